@@ -14,6 +14,7 @@ pub(crate) fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "alerts.js",
         "api.js",
         "app.js",
+        "chart.js",
         "dom.js",
         "export.js",
         "faults.js",
@@ -27,8 +28,10 @@ pub(crate) fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "query-box.js",
         "query-text.js",
         "readings.js",
+        "recent-alerts.js",
         "results.js",
         "route.js",
+        "rule-drafts.js",
         "rule-editor.js",
         "rule-saving.js",
         "rules.js",
@@ -36,6 +39,7 @@ pub(crate) fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "search.js",
         "status.js",
         "style.css",
+        "tasks.js",
         "timeline.js",
         "values.js"
     ];

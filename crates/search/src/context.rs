@@ -1,5 +1,6 @@
 //! The lines around a line, wherever its log has been rotated to since.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,7 +42,7 @@ struct Found {
 
 impl Searcher {
     /// Lines in file order, then a summary.
-    pub async fn context(&self, request: ContextRequest) -> Result<Events, SearchError> {
+    pub async fn context(&self, mut request: ContextRequest) -> Result<Events, SearchError> {
         let started = Instant::now();
         if request.before.max(request.after) > MOST_LINES {
             return Err(SearchError::Invalid(format!(
@@ -50,8 +51,11 @@ impl Searcher {
         }
         let mut around = self.around(&request, &request.file, started).await?;
         if around.as_ref().is_none_or(|(_, found)| found.is_another) {
-            around = match self.file_now(&request, started).await? {
-                Some(file) => self.around(&request, &file, started).await?,
+            around = match self.line_now(&request, started).await? {
+                Some(line) => {
+                    request.record = line.record;
+                    self.around(&request, &line.file, started).await?
+                }
                 None if around.is_some() => return Err(SearchError::LineGone(request.file)),
                 None => None,
             };
@@ -192,24 +196,41 @@ impl Searcher {
         Ok(around.filter(|(_, found)| !is_gone(found)))
     }
 
-    /// A rotated log keeps its folder, and each line keeps its number and its time.
-    async fn file_now(
+    /// A rotated log keeps its folder, and each line its number and its time. In a rewritten one a line may have
+    /// another number, and is then known only by its text.
+    async fn line_now(
         &self,
         request: &ContextRequest,
         started: Instant,
-    ) -> Result<Option<String>, SearchError> {
+    ) -> Result<Option<Line>, SearchError> {
+        match self.line_among(request, request.record..request.record.saturating_add(1), started).await? {
+            None if request.raw.is_some() => self.line_among(request, 1..FIRST_ASIDE, started).await,
+            found => Ok(found),
+        }
+    }
+
+    async fn line_among(
+        &self,
+        request: &ContextRequest,
+        records: Range<u64>,
+        started: Instant,
+    ) -> Result<Option<Line>, SearchError> {
         let Some(time) = request.time else { return Ok(None) };
-        let record = request.record..request.record.saturating_add(1);
-        let question = Question::context(&self.local, request, None, record, TimeRange::at(time));
+        let question = Question::context(&self.local, request, None, records, TimeRange::at(time));
         let mut events = self.ask(question, started).await?;
         let folder = |file: &str| file.rsplit_once('/').map(|(folder, _)| folder.to_owned());
         // Without its text, only the name tells it from a line that another log wrote in the same second.
-        let is_kin = |file: &str| request.raw.is_some() || is_rotation_of(&request.file, file);
-        let fits = |line: &Line| {
-            request.describes(line) && folder(&line.file) == folder(&request.file) && is_kin(&line.file)
+        let is_kin = |line: &Line| match line.record == request.record {
+            true => request.raw.is_some() || is_rotation_of(&request.file, &line.file),
+            false => *line.file == *request.file || is_rotation_of(&request.file, &line.file),
         };
-        let kinship =
-            |line: &Line| line.file.bytes().zip(request.file.bytes()).take_while(|(a, b)| a == b).count();
+        let fits = |line: &Line| {
+            request.describes(line) && folder(&line.file) == folder(&request.file) && is_kin(line)
+        };
+        let kinship = |line: &Line| {
+            let alike = line.file.bytes().zip(request.file.bytes()).take_while(|(a, b)| a == b).count();
+            (alike, Reverse(line.record.abs_diff(request.record)))
+        };
         let mut closest: Option<Line> = None;
         while let Some(event) = events.next().await {
             let Event::Line(line) = event else { continue };
@@ -220,7 +241,7 @@ impl Searcher {
                 _ => closest = Some(line),
             }
         }
-        Ok(closest.map(|line| line.file.to_string()))
+        Ok(closest)
     }
 }
 

@@ -26,20 +26,14 @@ export class AlertFeed {
   #newest;
   /** @type {Entry | undefined} */
   #oldest;
-  #patience = PATIENCE_MS;
-  #filter;
+  #list;
   #choice;
   #room;
-  #signal;
 
-  /**
-   * @param {Record<string, string>} filter for the node
-   * @param {Choice} choice @param {number} shownMax @param {AbortSignal} signal
-   */
-  constructor(filter, choice, shownMax, signal) {
-    this.#filter = filter;
+  /** @param {import("./recent-alerts.js").Lister} list @param {Choice} choice @param {number} shownMax */
+  constructor(list, choice, shownMax) {
+    this.#list = list;
     this.#choice = choice;
-    this.#signal = signal;
     this.#room = shownMax + ALERTS_PER_READ;
   }
 
@@ -110,17 +104,22 @@ export class AlertFeed {
     this.#kept = this.#first(this.#room);
     this.#hasDropped = true;
   }
+}
 
-  /** @param {{cursor?: string, newest_first?: boolean, limit?: number}} part */
-  async *#list(part) {
-    const given = Object.entries({ ...this.#filter, ...part }).filter(([, value]) => value !== undefined);
+/** @param {Record<string, string>} filter for the node @param {AbortSignal} signal @returns {import("./recent-alerts.js").Lister} */
+export function lister(filter, signal) {
+  let patience = PATIENCE_MS;
+  return async function* (part) {
+    const given = Object.entries({ ...filter, ...part, no_wait: true }).filter(
+      ([, value]) => value !== undefined,
+    );
     const path = `alerts?${new URLSearchParams(given.map(([name, value]) => [name, String(value)]))}`;
     try {
-      yield* lines(path, { signal: this.#signal, patience: this.#patience });
+      yield* lines(path, { signal, patience });
     } catch (error) {
       // A narrow filter may rightly keep the node looking for long.
-      if (/** @type {Error} */ (error).name === "TimeoutError") this.#patience *= 2;
+      if (/** @type {Error} */ (error).name === "TimeoutError") patience *= 2;
       throw error;
     }
-  }
+  };
 }

@@ -1,21 +1,24 @@
 // The alerts view: each recorded match, with its evidence and how far its delivery has come.
 
-import { AlertFeed } from "./alert-feed.js";
-import { arrange, button, fill, h, row, select, update } from "./dom.js";
-import { counted, text, time } from "./format.js";
-import { evidence } from "./line.js";
+import { AlertFeed, lister } from "./alert-feed.js";
+import { call, list as listOf } from "./api.js";
+import { arrange, button, fill, h, row, select, showFailure, update } from "./dom.js";
+import { count, counted, text, time } from "./format.js";
+import { evidence, timeOf } from "./line.js";
 import { readings } from "./readings.js";
+import { RecentAlerts } from "./recent-alerts.js";
 import { go, link } from "./route.js";
 import { watchStatus } from "./status.js";
 
 const PAGE_ALERTS = 200;
+const TITLES_OFFERED_MAX = 10;
 const LEVELS = ["informational", "low", "medium", "high", "critical"];
 
-/** Ties go to the newest. @type {Record<string, [name: string, compare: (a: any, b: any) => number]>} */
+/** Ties go to the newest line. @type {Record<string, [name: string, compare: (a: any, b: any) => number]>} */
 const ORDERS = {
-  "": ["Newest first", () => 0],
+  "": ["Last recorded first", (a, b) => Date.parse(b.recorded_at) - Date.parse(a.recorded_at)],
+  newest: ["Newest first", () => 0],
   oldest: ["Oldest first", (a, b) => Date.parse(a.time) - Date.parse(b.time)],
-  recorded: ["Last recorded first", (a, b) => Date.parse(b.recorded_at) - Date.parse(a.recorded_at)],
   level: ["Highest level first", (a, b) => LEVELS.indexOf(b.level) - LEVELS.indexOf(a.level)],
   rule: ["By rule", (a, b) => a.title.localeCompare(b.title)],
   source: ["By source", (a, b) => a.source.localeCompare(b.source)],
@@ -37,6 +40,8 @@ function choiceOf(words, order) {
 
 /** @type {import("./route.js").View} */
 export function alertsView(main, params, signal) {
+  const id = params.get("id");
+  if (id) return showAlert(main, id, signal);
   /** @param {string} name @param {string} label */
   const box = (name, label) =>
     h("input", { value: params.get(name) ?? "", placeholder: label, ariaLabel: label });
@@ -44,7 +49,7 @@ export function alertsView(main, params, signal) {
   const choice = (name, label, options) => select(label, options, params.get(name) ?? "");
   const levels = LEVELS.slice(1).map((level) => [level, `${level} and above`]);
   const forNode = {
-    rule: box("rule", "Rule ID"),
+    rule: box("rule", "Rule ID or title"),
     source: box("source", "Source"),
     min_level: choice("min_level", "Level", [["", "Any level"], ...levels]),
     historical: choice("historical", "Kind", [
@@ -88,10 +93,19 @@ export function alertsView(main, params, signal) {
   /** Kept, so that a row stays open while others arrive. @type {Map<string, HTMLElement>} */
   let rows = new Map();
   let feeding = new AbortController();
-  const newFeed = () => new AlertFeed(filter, chosen, shownMax, AbortSignal.any([signal, feeding.signal]));
+  // Any other order, and the text filter, are of all alerts and must read them all.
+  const wantsRecent = () => !forPage.words.value.trim() && !forPage.sort.value;
+  function newFeed() {
+    const list = lister(filter, AbortSignal.any([signal, feeding.signal]));
+    return wantsRecent() ? new RecentAlerts(list, shownMax) : new AlertFeed(list, chosen, shownMax);
+  }
   let feed = newFeed();
-  /** The feed that is being read. @type {AlertFeed | undefined} */
+  /** The feed that is being read. @type {typeof feed | undefined} */
   let reading;
+  /** @type {number | undefined} */
+  let everRecorded;
+  /** @type {Promise<Node> | undefined} */
+  let whyEmpty;
   /** The status's counts when all that is shown was last up to date. @type {string | undefined} */
   let seen;
   /** A token that is limited to some sources is told nothing of delivery. */
@@ -99,7 +113,7 @@ export function alertsView(main, params, signal) {
 
   function choose() {
     seen = undefined;
-    if (!feed.choose(chosen, shownMax)) {
+    if (wantsRecent() || feed instanceof RecentAlerts || !feed.choose(chosen, shownMax)) {
       feeding.abort();
       feeding = new AbortController();
       feed = newFeed();
@@ -109,6 +123,7 @@ export function alertsView(main, params, signal) {
   }
 
   function show() {
+    if (feed instanceof RecentAlerts && !feed.isWhole) return fill(total, "Reading…");
     const shown = feed.first(shownMax);
     rows = new Map(
       shown.map((alert) => [
@@ -117,14 +132,23 @@ export function alertsView(main, params, signal) {
       ]),
     );
     arrange(list, [...rows.values()]);
-    const provisional = feed.isWhole ? "" : " so far; those still being read may come first";
-    fill(total, counted(feed.total, "alert") + provisional);
+    fill(total, extent());
     const more = button("More alerts", () => {
       shownMax += PAGE_ALERTS;
       choose();
     });
     if (feed.total > shownMax) update(end, h("div", "bar", more));
-    else fill(end, feed.isWhole && !feed.total && h("div", "empty", "No such alert has been recorded."));
+    else if (!feed.isWhole || feed.total) fill(end);
+    else (whyEmpty ??= explainEmpty(state(), signal)).then((why) => feed.total || fill(end, why));
+  }
+
+  function extent() {
+    if (feed instanceof AlertFeed || feed.total <= shownMax)
+      return (
+        counted(feed.total, "alert") + (feed.isWhole ? "" : " so far; those still being read may come first")
+      );
+    const all = !Object.keys(filter).length && everRecorded;
+    return `the ${count(shownMax)} recorded last${all ? `, of ${counted(all, "alert")} so far` : "; there are more"}`;
   }
 
   /** @param {string} [counts] */
@@ -136,7 +160,7 @@ export function alertsView(main, params, signal) {
         await mine.read();
         show();
       } while (!mine.isWhole);
-      await mine.readDeliveries(shownMax);
+      if (mine instanceof AlertFeed) await mine.readDeliveries(shownMax);
       fill(notice);
       show();
     } catch (error) {
@@ -160,12 +184,41 @@ export function alertsView(main, params, signal) {
       it.backlog,
       it.withheld,
     ]);
+    everRecorded = status?.alerts_recorded;
     knowsDelivery ||= Boolean(delivery);
     const counts = delivery && JSON.stringify([status.alerts_recorded, delivery]);
     if (reading || silence) return;
     // The counts may be ahead of the listed states.
     if (!counts || counts !== seen || feed.first(shownMax).some(isPending)) read(counts);
   }, signal);
+}
+
+/** @param {HTMLElement} main @param {string} id @param {AbortSignal} signal */
+function showAlert(main, id, signal) {
+  const body = h("div", "scroll");
+  fill(main, h("div", "bar outcome", h("a", { href: link("alerts") }, "All alerts")), body);
+  call(`alerts/${encodeURIComponent(id)}`, { signal }).then(
+    (alert) => fill(body, Object.assign(withDelivery(alertRow(alert), alert, false), { open: true })),
+    showFailure(body),
+  );
+}
+
+/** A rule that does not exist has no alerts, which must not look like a quiet one. @param {Record<string, string>} state @param {AbortSignal} signal */
+async function explainEmpty(state, signal) {
+  const rules = state.rule ? await listOf("rules", { signal }).catch(() => null) : null;
+  if (!rules || rules.some(({ id }) => id === state.rule))
+    return h("div", "empty", "No such alert has been recorded.");
+  const titled = rules.filter(({ title }) => folded(title).includes(folded(state.rule)));
+  const exact = titled.filter(({ title }) => folded(title) === folded(state.rule));
+  if (exact.length === 1) location.replace(link("alerts", { ...state, rule: exact[0].id }));
+  return h(
+    "div",
+    "empty",
+    h("div", "warn", `No saved rule has this ID.${titled.length ? " These have it in their titles:" : ""}`),
+    titled
+      .slice(0, TITLES_OFFERED_MAX)
+      .map(({ id, title }) => h("div", {}, h("a", { href: link("alerts", { ...state, rule: id }) }, title))),
+  );
 }
 
 /** @param {any} alert */
@@ -187,9 +240,9 @@ function withDelivery(element, alert, isKnown) {
 /** @param {any} alert */
 function alertRow(alert) {
   const summary = [
-    h("span", "time", time(alert.time)),
+    timeOf({ time: alert.time, time_guessed: alert.time_guessed || alert.times_guessed }),
     h("span", `level ${alert.level}`, alert.level),
-    h("span", "title", alert.title),
+    h("span", { className: "title", title: alert.title }, alert.title),
     h("span", "source", alert.source),
     h("span", "grow quiet", alert.raw.slice(0, 300)),
     h("span", "delivery"),
@@ -199,20 +252,21 @@ function alertRow(alert) {
     const facts = [
       [
         "rule",
-        h("a", { href: link("rules", { id: alert.rule }) }, `${alert.rule}, version ${alert.rule_version}`),
+        h("a", { href: link("rules", { id: alert.rule, matched: String(alert.rule_version) }) }, alert.rule),
       ],
+      ["version", String(alert.rule_version)],
       ["author", alert.author],
       ["tags", alert.tags.join(", ")],
       [
         "counted",
         alert.window &&
-          `${text(alert.window.value)} for ${alert.window.group.map((/** @type {string[]} */ pair) => pair.join("=")).join(", ") || "all"}`,
+          `${text(alert.window.value)} for ${alert.window.group.map((/** @type {string[]} */ pair) => pair.join("=")).join(", ") || "all"}${alert.times_guessed ? "; some of their times are guesses" : ""}`,
       ],
       [
         "recorded",
         `${time(alert.recorded_at)}${alert.historical ? ", from a file that was there before its source was added" : ""}`,
       ],
-      ["alert", alert.id],
+      ["alert", h("a", { href: link("alerts", { id: alert.id }) }, alert.id)],
     ];
     const listed = facts
       .filter(([, value]) => value)

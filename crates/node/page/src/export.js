@@ -1,11 +1,15 @@
 // Saves a whole answer as a file.
 
 import { answer, missing } from "./api.js";
-import { h } from "./dom.js";
+import { button, h } from "./dom.js";
 import { gapText, text } from "./format.js";
+import { inBackground } from "./tasks.js";
 
 const LINES_MAX = 1_000_000;
 const GAPS_SHOWN_MAX = 10;
+const QUERY_CHARACTERS_SHOWN = 60;
+
+/** @typedef {{path: string, body: {query?: string, list?: string}, columns?: string[]}} Question `columns` are those of its rows */
 
 /** A leading quote makes a spreadsheet show a cell instead of computing it. @param {unknown} value */
 function csvCell(value) {
@@ -36,22 +40,42 @@ function csv(columns, rows, lacking) {
   const header = lacking.length ? [...columns, "not covered"] : columns;
   const ending = lacking.length ? ',""\r\n' : "\r\n";
   return [
-    header.length ? `${csvRow(header)}\r\n` : "",
+    `${csvRow(header)}\r\n`,
     ...rows.map((row) => row + ending),
     ...lacking.map((what) => `${csvRow([...columns.map(() => ""), what])}\r\n`),
   ];
 }
 
-/** Gives what the user must know about the file, if anything. @param {"csv" | "jsonl"} format @param {string} path @param {object} request @param {AbortSignal} signal */
-export async function exportAnswer(format, path, request, signal) {
+/** @param {() => Question} question */
+export function exportButtons(question) {
+  /** @param {"csv" | "jsonl"} format */
+  const start = (format) => () => {
+    const asked = question();
+    const name = (asked.body.query ?? asked.body.list ?? "").slice(0, QUERY_CHARACTERS_SHOWN);
+    inBackground(JSON.stringify([format, asked]), `Exporting “${name}”`, (signal, onProgress) =>
+      exportAnswer(format, asked, signal, onProgress),
+    );
+  };
+  return [button("Export CSV", start("csv"), "export"), button("JSON", start("jsonl"), "export")];
+}
+
+/**
+ * Gives what the user must know about the file, if anything.
+ * @param {"csv" | "jsonl"} format @param {Question} question @param {AbortSignal} signal @param {(event: any) => void} onProgress
+ */
+async function exportAnswer(format, { path, body: request, columns: ofRows }, signal, onProgress) {
   /** @type {string[][]} */
-  const [columns, rows, notSearched] = [[], [], []];
+  const [rows, notSearched] = [[], []];
+  let columns = ofRows?.length
+    ? ofRows
+    : Object.keys(cells({ type: path === "search" ? "line" : "indicator" }));
   const body = path === "search" ? { ...request, limit: LINES_MAX } : request;
   const summary = await answer(path, { body, signal }, (event) => {
+    if (event.type === "progress") return onProgress(event);
     const isNotSearched = ["rejected", "skipped"].includes(event.type);
     if (isNotSearched) notSearched.push(`${event.text ?? event.indicator}: ${event.reason}`);
     if (!["line", "row", "indicator"].includes(event.type) && !(isNotSearched && format === "jsonl")) return;
-    if (!rows.length) columns.push(...Object.keys(cells(event)));
+    if (!rows.length) columns = Object.keys(cells(event));
     rows.push(format === "csv" ? csvRow(Object.values(cells(event))) : `${JSON.stringify(event)}\n`);
   });
   // Any smaller limit is the query's own.

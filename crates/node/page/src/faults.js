@@ -6,7 +6,7 @@ import { count, counted, duration } from "./format.js";
 export const LAG_SECONDS_WORRYING = 120;
 const SILENCE_SECONDS_WORRYING = 3600;
 
-/** @typedef {[what: string, remedy: string]} Fault */
+/** @typedef {[what: string, remedy: string, gravity?: "warn"]} Fault one that only warns may be as the user meant */
 
 /** @param {any} source @returns {number} NaN if it never had a file */
 export function secondsSinceNewestFile(source) {
@@ -54,6 +54,11 @@ function ofSource(source) {
       `${counted(source.files_kept, "file")} of ${name} could not be indexed again, and are searched as they were first read.`,
       `Mend the cause that is listed below, then run \`spoor source reindex ${name}\`.`,
     ],
+    source.files_skipped > 0 && [
+      `${counted(source.files_skipped, "file")} of ${name} ${source.files_skipped === 1 ? "is" : "are"} not searched, being excluded, hidden, temporary or linked${source.skipped_names?.length ? `, such as ${source.skipped_names.join(", ")}` : ""}.`,
+      "To index one, rename it, or change the source's exclusions with `spoor source set`. A folder counts as one file.",
+      "warn",
+    ],
     ...(source.warnings ?? []).map((/** @type {string} */ warning) => [
       warning,
       `If a setting is the cause, change it with \`spoor source set ${name}\`, then run \`spoor source reindex ${name}\`.`,
@@ -80,15 +85,27 @@ function ofSource(source) {
   ];
 }
 
-/** @param {any} destination @returns {Fault | false} */
-function ofDestination({ name, backlog, last_error }) {
-  return (
+/** @param {any} destination @returns {(Fault | false)[]} */
+function ofDestination({ name, backlog, unreadable, last_error }) {
+  return [
     backlog > 0 &&
-    last_error && [
-      `${counted(backlog, "alert")} cannot be delivered to ${name}: ${last_error.message}`,
-      "Check its address and secret. Nothing is dropped, and delivery resumes by itself.",
-    ]
-  );
+      last_error && [
+        `${counted(backlog, "alert")} cannot be delivered to ${name}: ${last_error.message}`,
+        "Check its address and secret. Nothing is dropped, and delivery resumes by itself.",
+      ],
+    unreadable > 0 && [
+      `${counted(unreadable, "alert")} cannot be read from the index's store, so ${name} has had only stand-ins.`,
+      "Restore the objects that the stand-ins name, and the alerts are sent. Meanwhile a backtest finds their lines.",
+    ],
+  ];
+}
+
+/** @param {any} declined @returns {Fault} */
+function ofDeclinedDuty({ node, duty, cause }) {
+  return [
+    `Node ${node} has given up a duty (${duty}): ${cause}`,
+    "Another node takes it over, if there is one. Mend the cause, or restart this node.",
+  ];
 }
 
 /** @param {any} node @returns {Fault} */
@@ -109,6 +126,11 @@ export function faults(status) {
       "A change of leader takes seconds. If this lasts, check that this node reaches the index's store and the other nodes.",
     ],
     ...status.silent_nodes.map(ofSilentNode),
+    ...(status.declined_duties ?? []).map(ofDeclinedDuty),
+    !status.sources.length && [
+      "There is no source, so nothing is searched and no rule can fire.",
+      "Add one with `spoor source add NAME URL`.",
+    ],
     status.rules_broken > 0 && [
       `Saved rules that cannot run: ${status.rules_broken}.`,
       "The list of rules says why. Mend each and save it again.",
@@ -133,7 +155,11 @@ export function faults(status) {
       `Rule ${rule} outgrew its memory and forgot ${count(Number(matches))} matches early.`,
       "Narrow the rule, shorten its window, or group by a field with fewer values.",
     ]),
-    ...(status.destinations ?? []).map(ofDestination),
+    ...Object.entries(status.counting?.not_judged ?? {}).map(([rule, verdicts]) => [
+      `Rule ${rule} has withheld ${counted(Number(verdicts), "verdict")}, since the windows may have lacked matches.`,
+      "Backtest the rule to see what it would have found.",
+    ]),
+    ...(status.destinations ?? []).flatMap(ofDestination),
     ...status.sources.flatMap(ofSource),
   ].filter(Boolean);
 }

@@ -47,6 +47,11 @@ export function scanCost({ log_bytes, scan_seconds, dollars = 0 }) {
   return `${bytes(log_bytes)} in about ${duration(scan_seconds)}${price}`;
 }
 
+/** @param {any} event of an answer's progress */
+export function progressText({ segments_done, segments, blocks_done, blocks, raw_bytes }) {
+  return `${count(segments_done)} of ${count(segments)} segments · ${count(blocks_done)} of ${count(blocks)} blocks · ${bytes(raw_bytes)} read `;
+}
+
 /** @param {string | number | null | undefined} value */
 export function time(value) {
   return value === null || value === undefined

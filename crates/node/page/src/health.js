@@ -83,8 +83,8 @@ const section = (title, columns, rows) => [
 
 /** @param {any} status @param {boolean} isStale */
 function faultList(status, isStale) {
-  const shown = faults(status).map(([what, remedy]) =>
-    h("div", "fault", sentence("bad", what), sentence("remedy", remedy)),
+  const shown = faults(status).map(([what, remedy, gravity = "bad"]) =>
+    h("div", "fault", sentence(gravity, what), sentence("remedy", remedy)),
   );
   const verdict = isStale
     ? h("div", "bad", "The node gives no status, so the cluster's health is not known.")

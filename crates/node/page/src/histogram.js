@@ -31,8 +31,9 @@ export function histogram(zoom) {
    * @param {import("./timeline.js").Timeline} timeline
    * @param {import("./api.js").Uncovered[]} unreadable where lines could not be read, though the index may count them
    */
-  function draw({ points, range: [from, to], uncovered, lost = [], mayHoldLost }, unreadable = []) {
-    const step = stepFor(to - from);
+  function draw({ points, range: [from, to], grain, uncovered, lost = [], mayHoldLost }, unreadable = []) {
+    // A bar holds whole spans of the count, or it would stand at the wrong time.
+    const step = Math.ceil(stepFor(to - from) / grain) * grain;
     const floor = (/** @type {number} */ at) => Math.floor(at / step) * step;
     [start, end] = [floor(from), floor(to - 1) + step];
     /** @type {Map<number, number>} */

@@ -68,13 +68,20 @@ export function evidence(line, finder) {
     fill(around);
     // With its time and text, the line is found even if its file has been rotated since.
     const body = { source, file, record, time: line.time, raw: line.raw };
-    let fileNow = file;
+    /** @type {import("./api.js").Line[]} */
+    const lines = [];
     const summary = await answer("context", { body, signal: reading.signal }, (event) => {
-      if (event.type !== "line") return;
-      fileNow = event.file;
-      around.append(neighbour(event, event.record === record));
+      if (event.type === "line") lines.push(event);
     });
-    if (fileNow !== file) around.prepend(h("div", "warn", `The line is now in ${fileNow}.`));
+    const distance = (/** @type {import("./api.js").Line} */ it) => Math.abs(it.record - record);
+    const [hit] = lines.filter((it) => it.raw === line.raw).sort((a, b) => distance(a) - distance(b));
+    const now = hit ?? lines[0] ?? line;
+    fill(
+      around,
+      now.file !== file && h("div", "warn", `The line is now in ${now.file}.`),
+      hit && hit.record !== record && h("div", "warn", `The line is now record ${hit.record}.`),
+      lines.map((it) => neighbour(it, it === hit)),
+    );
     around.append(...missing(summary).map((gap) => h("div", "bad", gap.reason)));
   }
   const place = `${source}: ${file}, ${record > RECORD_MAX ? "header or comment" : `record ${record}`}${line.time_guessed ? " (its time is a guess)" : ""}`;
@@ -87,13 +94,19 @@ export function evidence(line, finder) {
   return [bar, around, h("pre", {}, highlighted(line.raw, placesIn(line.raw, finder)))];
 }
 
+/** @param {{time: string, time_guessed?: boolean}} line */
+export function timeOf(line) {
+  return line.time_guessed
+    ? h("span", { className: "time guessed", title: "This time is a guess" }, time(line.time))
+    : h("span", "time", time(line.time));
+}
+
 /** @param {import("./api.js").Line} line @param {Finder} finder @param {import("./values.js").Origin} origin */
 export function lineRow(line, finder, origin) {
   const text = h("span", "grow", ...excerpt(line.raw, finder));
-  const when = line.time_guessed
-    ? h("span", { className: "time guessed", title: "This time is a guess" }, time(line.time))
-    : h("span", "time", time(line.time));
-  return row([when, h("span", "source", line.source), text], () => {
+  const title = "It is shown from the index's copy";
+  const gone = line.gone && h("span", { className: "gone warn", title }, "no longer in its file");
+  return row([timeOf(line), h("span", "source", line.source), text, gone], () => {
     const fields = inPortions(Object.entries(line.fields ?? {}), ([name, values]) => [
       h("dt", {}, name),
       h("dd", {}, valueButtons(name, values, origin)),

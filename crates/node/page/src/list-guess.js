@@ -18,11 +18,11 @@ const ADDRESS_OR_HASH = /\d+(\.\d+){3}|[\da-f]{32}/i;
 const EXCLUSION = /!=|^not \S+$/i;
 const KIND_OF_INDICATOR = /^(ip(v[46])?|domain|url|hash|md5|sha-?(1|256)|ioc|indicator)$/i;
 
-/** The values of one `in (...)` are on one line. @param {string} text */
+/** The cells of a spreadsheet's row count as lines. The values of one `in (...)` are on one line. @param {string} text */
 const linesOf = (text) =>
   text
     .replace(/^[^\s,]+ (not )?in ?\([^()]*\)/gim, (test) => test.replace(/\s+/g, " "))
-    .split(/[\r\n]+/)
+    .split(/[\r\n\t]+/)
     .map((line) => line.trim())
     .filter(Boolean);
 
@@ -30,11 +30,19 @@ const linesOf = (text) =>
 const hasOperator = (line) => OPERATOR_AT_AN_END.test(line) || EXCLUSION.test(line);
 
 /** The lines of one quoted value are no list. @param {string} text */
-export const withValuesOnOneLine = (text) => text.replace(/"[^"]*"/g, (it) => it.replace(/[\r\n]/g, " "));
+export const withValuesOnOneLine = (text) => text.replace(/"[^"]*"/g, (it) => it.replace(/[\r\n\t]/g, " "));
 
 /** Whether it may have been meant as a list, however it was run. @param {string} text */
 export function mayBeList(text) {
   return linesOf(text).filter((line) => INDICATOR.test(line) && !hasOperator(line)).length > 1;
+}
+
+/** Words with an indicator among them and no query syntax, as in a report's sentence. @param {string} text */
+export function mayBeProse(text) {
+  const words = text.trim().split(/[\s,;]+/);
+  const isOfQuery = (/** @type {string} */ word) =>
+    /^(AND|OR|NOT)$/.test(word) || COMPARISON.test(word) || LABEL.test(word);
+  return words.length > 1 && words.some((word) => INDICATOR.test(word)) && !words.some(isOfQuery);
 }
 
 /** @param {string} text @param {boolean} ifPlainWords the answer if it holds neither query syntax nor an indicator */

@@ -33,14 +33,14 @@ export function queryBox(initial, initialIsList, scope, submit, signal) {
   const reading = h("div", { className: "reading quiet", role: "status" });
   let [timer, holdsList] = [0, initialIsList];
 
-  /** Several lines may be either, so the guess can be overruled. */
+  /** Several words may be either, so the guess can be overruled. */
   function switchButton() {
     const flip = () => {
       holdsList = !holdsList;
       submit();
     };
     const label = holdsList ? "Run as one query" : "Sweep as a list";
-    return (holdsList || input.value.trim().includes("\n")) && button(label, flip, "plain link");
+    return (holdsList || /[\s,;]/.test(input.value.trim())) && button(label, flip, "plain link");
   }
 
   async function check() {
@@ -92,7 +92,8 @@ export function queryBox(initial, initialIsList, scope, submit, signal) {
   };
   input.onpaste = (event) => {
     const pasted = event.clipboardData?.getData("text") ?? "";
-    if (!isList(pasted, true)) return;
+    const kept = input.value.slice(0, input.selectionStart) + input.value.slice(input.selectionEnd);
+    if (kept.trim() || !isList(pasted, true)) return;
     event.preventDefault();
     [input.value, holdsList] = [pasted, true];
     submit();

@@ -6,6 +6,10 @@
  *   sought: string[], from: string | null, to: string | null}} Outline
  */
 
+const IPV6 = /^[\da-f]*(:[\da-f.]*){7}$|^[\da-f:]*::[\da-f:.]*$/i;
+/** Its other spellings need no quotes anyway. */
+const MAC = /^[\da-f]{1,2}(:[\da-f]{1,2}){5}$/i;
+
 /** Bytes that were not UTF-8 are shown as U+FFFD, and only a wildcard finds them. @param {string} value */
 export function quote(value) {
   const plain = /^[\w.@-]+$/.test(value) && !/^(and|or|not|in|null)$|^-|^hxxp/i.test(value);
@@ -22,7 +26,7 @@ export function quoteField(field) {
 
 /** An address is left bare, so that it is found in any spelling. @param {string} value */
 export function hunt(value) {
-  return /^[\da-f]*(:[\da-f.]*){7}$|^[\da-f:]*::[\da-f:.]*$/i.test(value) ? value : quote(value);
+  return IPV6.test(value) || MAC.test(value) ? value : quote(value);
 }
 
 /** @param {Outline | undefined} outline @param {string} condition */
@@ -32,5 +36,5 @@ export function narrow(outline, condition) {
 
 /** For an address. Left unmarked, a query of several lines could be taken for a list. @param {string} q */
 export function asQuery(q) {
-  return { q, as: /[\r\n]/.test(q) ? "query" : undefined };
+  return { q, as: /[\r\n\t]/.test(q) ? "query" : undefined };
 }

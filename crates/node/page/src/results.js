@@ -2,7 +2,19 @@
 
 import { answer, call, missing, needsScan, Refusal, Unreachable } from "./api.js";
 import { button, fill, h, sentence, showFailure, table } from "./dom.js";
-import { bytes, count, counted, duration, gapText, lag, lateLag, scanCost, text, time } from "./format.js";
+import {
+  bytes,
+  count,
+  counted,
+  duration,
+  gapText,
+  lag,
+  lateLag,
+  progressText,
+  scanCost,
+  text,
+  time,
+} from "./format.js";
 import { highlights } from "./highlight.js";
 import { lineRow } from "./line.js";
 import { asQuery } from "./query-text.js";
@@ -45,6 +57,10 @@ export class Results {
   /** @type {import("./highlight.js").Finder | null} */
   #finder = null;
   #pages = 0;
+  /** Of the last page, unless another is being read or has failed. @type {import("./api.js").Summary | undefined} */
+  #summary;
+  /** Stays among the notices, whatever else they say. */
+  #remark = h("div");
 
   /** @param {import("./values.js").State} state @param {AbortSignal} signal */
   constructor(state, signal) {
@@ -58,6 +74,7 @@ export class Results {
    * @param {(outline?: import("./query-text.js").Outline) => object} begin gives what the request needs for such a query
    */
   async run(path, request, again, begin = () => ({})) {
+    this.#summary = undefined;
     const cancel = new AbortController();
     const progress = h("span", {}, "Searching… ");
     fill(
@@ -88,7 +105,9 @@ export class Results {
         h("b", "bad", cancel.signal.aborted ? "Cancelled" : "Failed"),
         ": this is not the whole answer",
       );
-      showFailure(this.notice)(/** @type {Error} */ (error));
+      const failure = h("div");
+      showFailure(failure)(/** @type {Error} */ (error));
+      this.#showNotices(...failure.childNodes);
       if (error instanceof Refusal && error.details.cost) this.#offerScan(retry, error.details.cost);
       if (error instanceof Unreachable) whenNodeAnswers(retry, signal);
       return null;
@@ -106,21 +125,67 @@ export class Results {
         this.body,
         shown.filter((element) => !element.matches(".bar")),
       );
-      fill(this.notice);
+      this.#showNotices();
     };
   }
 
   /** @param {() => void} retry @param {import("./format.js").Cost} [known] */
   async #offerScan(retry, known) {
-    const body = { query: "f=*", ...requestScope(this.state) };
-    const cost = known ?? (await call("explain", { body, signal: this.signal }).catch(() => null))?.cost;
-    if (!cost) return;
-    const raise = () => {
-      // The cost is an estimate.
-      this.allowance = { max_scan_bytes: 2 * cost.log_bytes };
+    const raise = (/** @type {{max_scan_bytes: number}} */ allowance) => {
+      this.allowance = allowance;
       retry();
     };
-    this.notice.prepend(h("div", "", button("Scan it anyway", raise), ` Up to ${scanCost(cost)}.`));
+    const offer = await this.scanOffer("Scan it anyway", raise, known);
+    if (offer) this.notice.prepend(h("div", "", offer));
+  }
+
+  /**
+   * A button that allows a scan of the whole scope, with its cost.
+   * @param {string} label @param {(allowance: {max_scan_bytes: number}) => void} raise @param {import("./format.js").Cost} [known]
+   */
+  async scanOffer(label, raise, known) {
+    const body = { query: "f=*", ...requestScope(this.state) };
+    const cost = known ?? (await call("explain", { body, signal: this.signal }).catch(() => null))?.cost;
+    if (!cost) return null;
+    // The cost is an estimate.
+    const allow = () => raise({ max_scan_bytes: 2 * cost.log_bytes });
+    return h("span", "", button(label, allow), ` Up to ${scanCost(cost)}.`);
+  }
+
+  /** Replaces the last remark. @param {import("./dom.js").Child[]} children */
+  remark(...children) {
+    fill(this.#remark, ...children);
+    if (children.length) this.notice.append(this.#remark);
+    else this.#remark.remove();
+  }
+
+  /** Gaps of this answer that another request has met. @param {import("./api.js").Uncovered[]} gaps */
+  addGaps(gaps) {
+    if (!gaps.length) return;
+    this.#merge([...this.uncovered, ...gaps]);
+    if (this.#summary) this.#showVerdict(this.#summary);
+  }
+
+  /** A later page's gap ends at its cursor, so of those that start alike the widest is kept. @param {import("./api.js").Uncovered[]} gaps */
+  #merge(gaps) {
+    const all = gaps.toSorted((a, b) => Date.parse(a.to) - Date.parse(b.to));
+    this.uncovered = [
+      ...new Map(all.map((gap) => [JSON.stringify([gap.source, gap.from, gap.reason]), gap])).values(),
+    ];
+  }
+
+  /** What is known to be missing is always among them. @param {import("./dom.js").Child[]} others */
+  #showNotices(...others) {
+    fill(
+      this.notice,
+      ...notices(this.#notSearched, (entry) => this.#notSearchedNotice(entry)),
+      ...notices(
+        missing(this).filter((gap) => gap.reason !== "skipped"),
+        (gap) => sentence("bad", `Not covered: ${gapText(gap)}`),
+      ),
+      ...others,
+      this.#remark.hasChildNodes() && this.#remark,
+    );
   }
 
   /** @param {any} event @param {Element} progress */
@@ -136,13 +201,9 @@ export class Results {
       this.#notSearched.push(event);
     } else if (event.type === "scan") {
       this.scans = true;
-      fill(this.notice, h("div", "warn", `The index cannot narrow this: it scans up to ${scanCost(event)}.`));
+      this.#showNotices(h("div", "warn", `The index cannot narrow this: it scans up to ${scanCost(event)}.`));
     } else if (event.type === "progress" && event.segments) {
-      const { segments_done, segments, blocks_done, blocks, raw_bytes } = event;
-      fill(
-        progress,
-        `${count(segments_done)} of ${count(segments)} segments · ${count(blocks_done)} of ${count(blocks)} blocks · ${bytes(raw_bytes)} read `,
-      );
+      fill(progress, progressText(event));
     }
   }
 
@@ -150,11 +211,16 @@ export class Results {
   #conclude(summary) {
     this.isAnswered = true;
     this.#pages += 1;
-    // A later page's gap ends at its cursor, so of those that start alike the widest is kept.
-    const all = [...missing(this), ...summary.uncovered].sort((a, b) => Date.parse(a.to) - Date.parse(b.to));
-    this.uncovered = [
-      ...new Map(all.map((gap) => [JSON.stringify([gap.source, gap.from, gap.reason]), gap])).values(),
-    ];
+    this.#summary = summary;
+    this.#merge([...missing(this), ...summary.uncovered]);
+    const isPartial = this.#showVerdict(summary);
+    if (this.#indicators.length) this.#showIndicators();
+    else if (this.#rows.length) this.#showRows();
+    else if (!this.lines.length) fill(this.body, h("div", "empty", this.#nothing(summary, isPartial)));
+  }
+
+  /** Gives whether the answer is partial. @param {import("./api.js").Summary} summary */
+  #showVerdict(summary) {
     const gaps = missing(this);
     const limited = gaps.length < this.uncovered.length;
     const isPartial =
@@ -176,19 +242,11 @@ export class Results {
         `· ${duration(elapsed_seconds)}${read} · lag ${lag(summary.lag_seconds)}${lateLag(summary)}`,
       ),
     );
-    fill(
-      this.notice,
-      ...notices(this.#notSearched, (entry) => this.#notSearchedNotice(entry)),
-      ...notices(
-        gaps.filter((gap) => gap.reason !== "skipped"),
-        (gap) => sentence("bad", `Not covered: ${gapText(gap)}`),
-      ),
+    this.#showNotices(
       ...(summary.warnings ?? []).map((warning) => sentence("warn", warning)),
       ...(summary.hints ?? []).map((hint) => sentence("warn hint", hint)),
     );
-    if (this.#indicators.length) this.#showIndicators();
-    else if (this.#rows.length) this.#showRows();
-    else if (!this.lines.length) fill(this.body, h("div", "empty", this.#nothing(summary, isPartial)));
+    return isPartial;
   }
 
   /** @param {import("./api.js").Summary} summary @param {boolean} limited */

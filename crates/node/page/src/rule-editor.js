@@ -5,7 +5,8 @@ import { button, fill, h, moreButton, select, sentence, showFailure, table } fro
 import { count, text as valueText, time } from "./format.js";
 import { Results } from "./results.js";
 import { go, link } from "./route.js";
-import { readRule, RuleSaving, silencing } from "./rule-saving.js";
+import { drafts, keepDraft } from "./rule-drafts.js";
+import { isSaved, planOf, readRule, RuleSaving, silencing, unsilencing } from "./rule-saving.js";
 import { requestScope, scopeControls } from "./scope.js";
 
 const BACKTEST_LINES = 200;
@@ -62,17 +63,46 @@ export function editor(params, signal, onChange) {
     placeholder: "Sample log lines to test it on",
   });
   const output = h("div", { className: "scroll", role: "status" });
-  const scope = scopeControls(new URLSearchParams({ last: "720" }), signal);
+  const scope = scopeControls(new URLSearchParams({ last: "720" }), signal, () => {
+    // It would stand under a range that it is not of.
+    if (!output.querySelector(".outcome")) return;
+    backtesting.abort();
+    fill(output);
+  });
   const saving = new RuleSaving();
-  if (id)
+  /** As it was opened or last saved. */
+  let baseline = text.value;
+  const address = () => Object.fromEntries(new URLSearchParams(location.hash.split("?")[1]));
+  let [draftAddress, draftKey] = [address(), id ?? address().draft];
+  const unsaved = drafts().get(draftKey);
+  function keep() {
+    const draft = { text: text.value, address: draftAddress, edited: [...saving.edited.values()] };
+    if (!keepDraft(draftKey, text.value === baseline ? undefined : draft))
+      fill(output, h("div", "said warn", "This text is too long to be kept if you leave without saving it."));
+    discard.hidden = text.value === baseline;
+  }
+  const discard = button("Discard", () => (keepDraft(draftKey), go("rules", id ? { id } : {})));
+  discard.hidden = !unsaved;
+  if (unsaved) {
+    unsaved.edited.forEach((rule) => saving.edited.set(rule.id, rule));
+    [text.value, text.disabled, baseline] = [unsaved.text, false, unsaved.edited[0]?.text ?? baseline];
+    fill(output, h("div", "said warn", "This is your edit, which is not saved yet."));
+  } else if (id)
     readRule(id, signal)
       .then((rule) => {
         saving.edited.set(rule.id, rule);
         text.value = rule.text;
+        baseline = text.value;
+        const matched = params.get("matched") ?? rule.version;
+        const other = `The alert was raised by version ${matched}, whose text is not kept. This is version ${rule.version}.`;
+        fill(output, Number(matched) !== rule.version && h("div", "said warn", other));
       }, showFailure(output))
       .finally(() => (text.disabled = false));
-  // It was said of another text.
-  text.oninput = () => output.querySelectorAll(".said.good").forEach((said) => said.remove());
+  text.oninput = () => {
+    // It was said of another text.
+    output.querySelectorAll(".said.good").forEach((said) => said.remove());
+    keep();
+  };
 
   // Field maps and kinds of log belong to a source, so a sample is read as one's.
   const source = select("Sample's source", [["", "As whichever source fits"]], "");
@@ -118,6 +148,7 @@ export function editor(params, signal, onChange) {
             `${result instanceof Refusal && result.status < 500 ? "Not saved" : "It may not have been saved"}: ${result.message}`,
           ]
         : result.outcomes.filter((rule) => rule.reason).map((rule) => `Not saved: ${rule.reason}`);
+    if (!failures.length && drafts().get(draftKey)?.text === typed) keepDraft(draftKey);
     if (signal.aborted) return void (failures.length && alert(`${id ?? "New rule"}. ${failures.join("\n")}`));
     fill(
       output,
@@ -126,14 +157,19 @@ export function editor(params, signal, onChange) {
     if (result instanceof Error) return;
     if (text.value === typed) text.value = result.text;
     showSaved(result);
+    if (!failures.length) baseline = result.text;
+    keep();
     onChange();
   }
 
   /** @param {Awaited<ReturnType<RuleSaving["save"]>>} result */
   function showSaved({ outcomes, silenced, overtaken }) {
-    const saved = outcomes.filter((rule) => !rule.reason);
+    const saved = outcomes.filter(isSaved);
     output.append(
       ...saved.map((rule) => sentence("said good", `${rule.id}: ${rule.status}, version ${rule.version}`)),
+      ...outcomes
+        .filter((rule) => rule.status === "removed")
+        .map((rule) => sentence("said good", `${rule.id}: removed`)),
     );
     if (silenced.length) output.append(sentence("said warn", silencing(silenced)));
     for (const { now } of overtaken)
@@ -142,14 +178,20 @@ export function editor(params, signal, onChange) {
     const overwrite = () => (overtaken.forEach((rule) => saving.accept(rule)), save());
     if (overtaken.length) output.append(h("div", "said", action("Save anyway", overwrite)));
     if (!saved.length || saved.some((rule) => rule.id === id)) return;
-    id = String(saved[0].id);
+    keepDraft(draftKey);
+    id = draftKey = String(saved[0].id);
+    draftAddress = { id };
     history.replaceState(null, "", link("rules", { id }));
     showTop();
   }
 
   async function remove() {
-    if (!id || !confirm(`Stop running ${id}? Its alerts stay.`)) return;
+    if (!id) return;
+    const { unsilenced } = await planOf([], [id]);
+    const warning = unsilenced.length ? `${unsilencing(unsilenced)}\n\n` : "";
+    if (!confirm(`${warning}Stop running ${id}? Its alerts stay.`)) return;
     await call(`rules/${encodeURIComponent(id)}`, { method: "DELETE" });
+    keepDraft(draftKey);
     if (!signal.aborted) go("rules");
   }
   const action = (/** @type {string} */ label, /** @type {() => Promise<void>} */ act, className = "") =>
@@ -159,6 +201,7 @@ export function editor(params, signal, onChange) {
     fill(
       top,
       h("b", "grow", id ?? "New rule"),
+      discard,
       id && action("Remove", remove),
       action("Save", save, "primary"),
     );

@@ -2,11 +2,11 @@
 
 import { call, list, Refusal } from "./api.js";
 
-/** @typedef {{ids: string[], silenced: string[], unmapped?: string[]}} Plan */
+/** @typedef {{ids: string[], silenced: string[], unsilenced: string[], doubled: string[][], unmapped?: string[]}} Plan */
 /** @typedef {{id: string, version: number, text: string}} Saved */
 
-/** @param {string} text @returns {Promise<Plan>} */
-const planOf = (text) => call("rule-plans", { body: { texts: [text] } });
+/** @param {string[]} texts @param {string[]} [remove] @returns {Promise<Plan>} */
+export const planOf = (texts, remove) => call("rule-plans", { body: { texts, remove } });
 
 /** @param {unknown} error */
 function ifRefused(error) {
@@ -17,9 +17,16 @@ function ifRefused(error) {
 /** @param {string} id @param {AbortSignal} [signal] @returns {Promise<Saved>} */
 export const readRule = (id, signal) => call(`rules/${encodeURIComponent(id)}`, { signal });
 
+/** @param {any} outcome */
+export const isSaved = ({ reason, status }) => !reason && status !== "removed";
+
 /** @param {string[]} ids */
 export const silencing = (ids) =>
   `As the input of a correlation, ${ids.join(", ")} raises no alerts of its own. To keep them, add \`generate: true\` to the correlation.`;
+
+/** @param {string[]} ids */
+export const unsilencing = (ids) =>
+  `${ids.join(", ")} only feeds a correlation now, and would then raise an alert for every match.`;
 
 /** No request here can be cancelled, since the user has asked for the change. */
 export class RuleSaving {
@@ -31,14 +38,20 @@ export class RuleSaving {
    * @param {string} typed
    */
   async save(typed) {
-    const { text, plan } = await this.#keepingId(typed);
-    const left = [...this.edited.keys()].filter((id) => !plan.ids.includes(id));
-    const others = plan.ids.filter((id) => !this.edited.has(id));
+    const { text, plan: ofText } = await this.#keepingId(typed);
+    const left = [...this.edited.keys()].filter((id) => !ofText.ids.includes(id));
+    const others = ofText.ids.filter((id) => !this.edited.has(id));
+    // With none of its rules kept the text is another, and says nothing of them.
+    const remove = left.length < this.edited.size ? left : [];
+    const plan = remove.length ? await planOf([text], remove) : ofText;
     const questions = [
-      left.length > 0 &&
+      remove.length > 0 &&
+        `${remove.join(", ")} is no longer in the text, and would be removed. Its alerts stay.`,
+      left.length > remove.length &&
         others.length > 0 &&
         `${others.join(", ")} would be a second rule beside ${left.join(", ")}, which goes on alerting until it is removed.`,
       plan.silenced.length > 0 && silencing(plan.silenced),
+      plan.unsilenced.length > 0 && unsilencing(plan.unsilenced),
       plan.unmapped?.length &&
         `With its new query, ${plan.unmapped.join(", ")} no longer reads a source's field map. Write the log's own field names in it.`,
     ].filter(Boolean);
@@ -47,15 +60,18 @@ export class RuleSaving {
 
     const versions = Object.fromEntries([...this.edited].map(([id, { version }]) => [id, version]));
     const send = (/** @type {string[]} */ agreed) =>
-      list("rules", { body: { files: [{ text }], replace: [...this.edited.keys(), ...agreed], versions } });
+      list("rules", {
+        body: { files: [{ text }], replace: [...this.edited.keys(), ...agreed], versions, remove },
+      });
     let outcomes = await send([]);
     const taken = outcomes.filter((rule) => rule.exists);
     const clashes = taken.map((rule) => `${rule.id}: ${rule.reason}`).join("\n");
     if (taken.length && confirm(`${clashes}\n\nOverwrite it?`))
       outcomes = await send(taken.map(({ id }) => id));
 
-    const saved = outcomes.filter((rule) => !rule.reason);
-    if (saved.length) left.forEach((id) => this.edited.delete(id));
+    const saved = outcomes.filter(isSaved);
+    if (saved.length && !remove.length) left.forEach((id) => this.edited.delete(id));
+    outcomes.forEach(({ id, status }) => status === "removed" && this.edited.delete(id));
     saved.forEach(({ id, version }) => this.edited.set(id, { id, version, text }));
     const refused = outcomes.filter((rule) => rule.reason && this.edited.has(rule.id));
     const now = await Promise.all(refused.map(({ id }) => readRule(id).catch(ifRefused)));
@@ -73,15 +89,18 @@ export class RuleSaving {
 
   /** A rule that states no ID has one made from its title, and must state that one to keep it. @param {string} text */
   async #keepingId(text) {
-    const plan = await planOf(text);
+    const plan = await planOf([text]);
     const [old, ...more] = this.edited.values();
     if (!old || more.length || plan.ids.length > 1 || plan.ids[0] === old.id) return { text, plan };
     const stating = (/** @type {string} */ text) =>
       `${text.replace(/\n$/, "")}\nid: ${JSON.stringify(old.id)}\n`;
     // The node refuses a text that states an ID twice.
     const [before, after] = await Promise.all(
-      [old.text, text].map((it) => planOf(stating(it)).catch(ifRefused)),
+      [old.text, text].map((it) => planOf([stating(it)]).catch(ifRefused)),
     );
-    return before && after?.ids[0] === old.id ? { text: stating(text), plan: after } : { text, plan };
+    if (!before || after?.ids[0] !== old.id) return { text, plan };
+    const isRetitled = plan.doubled.some(([, twin]) => twin === old.id);
+    const question = `This text states no ID, and differs from ${old.id} in more than its title.\n\nReplace ${old.id} with it? If not, it can be saved as a new rule.`;
+    return isRetitled || confirm(question) ? { text: stating(text), plan: after } : { text, plan };
   }
 }

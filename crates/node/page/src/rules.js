@@ -4,6 +4,7 @@ import { list, Unreachable } from "./api.js";
 import { button, fill, h, select, showFailure, table } from "./dom.js";
 import { count } from "./format.js";
 import { go, link } from "./route.js";
+import { drafts } from "./rule-drafts.js";
 import { editor } from "./rule-editor.js";
 import { whenNodeAnswers } from "./status.js";
 
@@ -30,12 +31,22 @@ export function rulesView(main, params, signal) {
     filter.fed,
   );
   const [total, body] = [h("span", "grow quiet"), h("div", "scroll")];
+  const unsaved = h("span", "drafts values warn");
+  function showDrafts() {
+    const links = [...drafts()].map(([key, { address, text }]) =>
+      h("a", { href: link("rules", address) }, address.id ?? text.match(/^id: *(\S+)/m)?.[1] ?? key),
+    );
+    fill(unsaved, links.length > 0 && "Unsaved:", links);
+  }
+  addEventListener("drafts", showDrafts, { signal });
+  showDrafts();
   const bar = h(
     "div",
     "bar outcome",
     words,
     fed,
     total,
+    unsaved,
     button("New rule", () => go("rules", { query: "user=root" })),
   );
   fill(
@@ -47,9 +58,11 @@ export function rulesView(main, params, signal) {
   /** @param {any[]} rules */
   function show(rules) {
     Object.assign(filter, { words: words.value, fed: fed.value });
-    const named = rules.filter((rule) =>
-      [rule.id, rule.title, ...rule.tags].join(" ").toLowerCase().includes(words.value.toLowerCase()),
-    );
+    const sought = words.value.toLowerCase().split(/\s+/);
+    const named = rules.filter((rule) => {
+      const names = [rule.id, rule.title, ...rule.tags].join(" ").toLowerCase();
+      return sought.every((word) => names.includes(word));
+    });
     const chosen = named.filter((rule) => !fed.value || (fed.value === "yes") === rule.fed_by.length > 0);
     const rows = chosen
       .slice(0, RULES_SHOWN_MAX)

@@ -15,23 +15,39 @@ const RANGES = [
   ["custom", "From … to …"],
 ];
 
-/** @param {URLSearchParams} params @param {AbortSignal} signal */
-export function scopeControls(params, signal) {
+/** A range such as "Last day" is shown as its times once it has grown by this much, as in an old link. */
+const STRETCH_MAX = 1.05;
+
+/** @param {URLSearchParams} params */
+function rangeIn(params) {
+  const [last, from] = [params.get("last"), params.get("from")];
+  const isStretched = Date.now() - Date.parse(from ?? "") > Number(last) * HOUR_MS * STRETCH_MAX;
+  return last && !isStretched ? last : from || params.get("to") ? "custom" : "";
+}
+
+/**
+ * @param {URLSearchParams} params @param {AbortSignal} signal
+ * @param {(isChosen: boolean) => void} onChange is told of every change, and again once the user has finished choosing
+ */
+export function scopeControls(params, signal, onChange) {
   const [from, to] = ["from", "to"].map((name) =>
     h("input", {
       value: params.get(name) ?? "",
       className: "mono",
       size: 24,
+      oninput: () => onChange(false),
       ariaLabel: name,
       placeholder: `${name}, in UTC`,
     }),
   );
-  const range = select("Time range", RANGES, params.get("last") ?? (from.value || to.value ? "custom" : ""));
-  range.onchange = () => (from.hidden = to.hidden = range.value !== "custom");
-  range.dispatchEvent(new Event("change"));
+  const range = select("Time range", RANGES, rangeIn(params));
+  const showTimes = () => (from.hidden = to.hidden = range.value !== "custom");
+  range.onchange = () => onChange(showTimes());
+  showTimes();
 
   const chosen = new Set(params.get("sources")?.split(","));
   const [label, choices] = [h("summary"), h("div")];
+  const picker = h("details", "picker", label, choices);
   const relabel = () =>
     fill(label, chosen.size > 2 ? `${chosen.size} sources` : [...chosen].join(", ") || "All sources");
   /** @param {string} name */
@@ -39,6 +55,8 @@ export function scopeControls(params, signal) {
     const onchange = () => {
       if (!chosen.delete(name)) chosen.add(name);
       relabel();
+      picker.ontoggle = () => picker.open || onChange(true);
+      onChange(false);
     };
     return h("label", {}, h("input", { type: "checkbox", checked: chosen.has(name), onchange }), name);
   };
@@ -57,7 +75,7 @@ export function scopeControls(params, signal) {
     const start = new Date(Date.now() - Number(range.value) * HOUR_MS);
     return { last: range.value, from: start.toISOString(), sources };
   }
-  return { elements: [range, from, to, h("details", "picker", label, choices)], state };
+  return { elements: [range, from, to, picker], state };
 }
 
 /** For a request. @param {Record<string, string | undefined>} state */

@@ -1,16 +1,15 @@
 // The search view.
 
 import { answer, missing } from "./api.js";
-import { button, fill, h, moreButton, showFailure } from "./dom.js";
-import { exportAnswer } from "./export.js";
-import { histogram } from "./histogram.js";
-import { isList, mayBeList, withValuesOnOneLine } from "./list-guess.js";
+import { Chart } from "./chart.js";
+import { button, fill, h, moreButton } from "./dom.js";
+import { exportButtons } from "./export.js";
+import { isList, mayBeList, mayBeProse, withValuesOnOneLine } from "./list-guess.js";
 import { queryBox } from "./query-box.js";
 import { asQuery } from "./query-text.js";
 import { Results, TABLE_ROWS_MAX } from "./results.js";
 import { go, link } from "./route.js";
 import { requestScope, scopeControls } from "./scope.js";
-import { countTimeline, timelineOfLines } from "./timeline.js";
 import { showFields } from "./values.js";
 
 const PAGE_LINES = 200;
@@ -23,7 +22,7 @@ export function searchView(main, params, signal) {
   const state = Object.fromEntries(params);
   const query = state.long ? (history.state?.text ?? "") : (state.q ?? "");
   const isSweep = state.as ? state.as === "list" : isList(query, true);
-  const scope = scopeControls(params, signal);
+  const scope = scopeControls(params, signal, (isChosen) => query && (isChosen ? submit() : markStale()));
   const box = queryBox(query, isSweep, () => requestScope(scope.state()), submit, signal);
   function submit() {
     const q = box.typed().trim() || "*";
@@ -40,24 +39,27 @@ export function searchView(main, params, signal) {
 
   const here = { ...state, long: undefined, q: query };
   const request = { query, ...requestScope(state) };
-  const [path, body] = isSweep ? ["sweep", { list: query, ...requestScope(state) }] : ["search", request];
+  const sweep = { path: "sweep", body: { list: query, ...requestScope(state) } };
+  const { path, body } = isSweep ? sweep : { path: "search", body: request };
   const results = new Results(here, signal);
-  const chart = histogram((from, to) => go("search", { ...here, last: undefined, from, to }));
-  chart.element.hidden = true;
+  const chart = new Chart(results, request, (from, to) =>
+    go("search", { ...here, last: undefined, from, to }),
+  );
   const fields = h("aside", { className: "fields", ariaLabel: "Fields" });
-  const download = (/** @type {"csv" | "jsonl"} */ format) => () =>
-    exportAnswer(format, path, { ...body, ...results.allowance }, signal).then(
-      (caveat) => caveat && results.notice.append(h("div", "warn", caveat)),
-      showFailure(results.notice),
-    );
-  /** For an answer that shows no lines. @type {Promise<number | undefined> | undefined} */
+  /** What the buttons above the answer export. @type {() => import("./export.js").Question} */
+  let exported = () => ({ path, body: { ...body, ...results.allowance }, columns: results.outline?.columns });
+  function markStale() {
+    const stale = "The answer below is not for this range and these sources. Press Search.";
+    if (!main.querySelector(".outdated")) box.reading.after(h("div", "outdated bar warn", stale));
+    main.querySelectorAll("button.export").forEach((it) => it.setAttribute("disabled", ""));
+  }
+  /** For an answer that shows more than lines. @type {Promise<number | undefined> | undefined} */
   let newestLog;
   const actions = h(
     "div",
     "bar outcome",
     results.outcome,
-    button("Export CSV", download("csv")),
-    button("JSON", download("jsonl")),
+    exportButtons(() => exported()),
     linkButton(state, results, () => newestLog),
   );
   if (!isSweep) actions.append(button("Save as rule", () => go("rules", { query, sources: state.sources })));
@@ -71,18 +73,6 @@ export function searchView(main, params, signal) {
     h("div", "split", fields, results.body),
   );
 
-  /** @type {import("./timeline.js").Timeline | undefined} */
-  let counted;
-  /** @param {import("./query-text.js").Outline} outline @param {import("./timeline.js").Timeline} ofLines */
-  const countAll = (outline, ofLines) =>
-    countTimeline({ ...request, ...results.allowance }, outline, ofLines, results.scans, signal).then(
-      (timeline) => {
-        counted = timeline;
-        chart.draw(counted, missing(results));
-      },
-      showFailure(results.notice),
-    );
-
   /** @param {import("./query-text.js").Outline} [outline] */
   function begin(outline) {
     const isPlain = Boolean(outline && !outline.stages);
@@ -93,16 +83,24 @@ export function searchView(main, params, signal) {
   /** List or query is a guess, and a list that runs as a query misses the lines that hold only some of it. */
   function sweepToo() {
     const swept = new Results(here, signal);
-    const parts = [h("div", "bar outcome", swept.outcome), swept.notice, swept.body];
+    const ofSweep = () => ({ ...sweep, body: { ...sweep.body, ...swept.allowance } });
+    const outcome = h("div", "bar outcome", swept.outcome);
+    const parts = [outcome, swept.notice, swept.body];
+    if (!state.to) newestLog ??= newestTime(request, signal);
     const why =
       "No line holds all of these at once. For a list of indicators that is no all-clear, so here is each by itself.";
     if (results.lines.length) {
       const other =
         "The lines below hold all of these at once. In case this is a list, here is each by itself.";
       main.querySelector(".swept")?.remove();
+      outcome.append(...exportButtons(ofSweep));
       results.notice.after(h("div", "swept", h("div", "bar quiet", other), ...parts));
-    } else fill(results.body, h("div", "empty", why), ...parts);
-    const run = () => swept.run("sweep", { list: query, ...requestScope(state) }, run);
+    } else {
+      exported = ofSweep;
+      results.outcome.querySelector(".good")?.classList.replace("good", "warn");
+      fill(results.body, h("div", "empty", why), ...parts);
+    }
+    const run = () => swept.run(sweep.path, sweep.body, run);
     run();
   }
   /** @param {string} [cursor] */
@@ -116,18 +114,11 @@ export function searchView(main, params, signal) {
     }
     const { outline } = results;
     if (!outline || outline.stages) return;
-    if (!cursor && mayBeList(results.lines.length ? withValuesOnOneLine(query) : query)) sweepToo();
-    if (counted) return chart.draw(counted, missing(results));
-    if (!results.lines.length && !results.uncovered.length) return chart.element.remove();
-    const ofLines = timelineOfLines(outline, results.lines, results.uncovered);
-    chart.draw(ofLines);
-    // Counting a scan reads everything, so that is the user's decision.
-    if (summary.cursor && results.scans)
-      results.outcome.append(
-        " ",
-        button("Count all", () => countAll(outline, ofLines)),
-      );
-    else if (summary.cursor && !cursor) countAll(outline, ofLines);
+    const isDoubtful = results.lines.length
+      ? mayBeList(withValuesOnOneLine(query))
+      : mayBeList(query) || mayBeProse(query);
+    if (!cursor && isDoubtful) sweepToo();
+    chart.update(outline, Boolean(summary.cursor));
   }
   showPage();
 }
@@ -152,14 +143,14 @@ function newestTime(request, signal) {
 
 /**
  * @param {import("./values.js").State} state @param {Results} results
- * @param {() => Promise<number | undefined> | undefined} newestLog for an answer that shows no lines
+ * @param {() => Promise<number | undefined> | undefined} newestLog for an answer that shows more than lines
  */
 function linkButton(state, results, newestLog) {
   const searched = Date.now();
   /** An open range is closed, so that newer lines do not change what the link shows, once it is known where. */
   async function end() {
     const [line] = results.lines;
-    const newest = line ? Date.parse(line.time) : await (newestLog() ?? -Infinity);
+    const newest = await (newestLog() ?? (line ? Date.parse(line.time) : -Infinity));
     if (!results.isAnswered || newest === undefined) return undefined;
     // This browser's clock may be behind the logs', so it has a say only if there is no line.
     // Without its gaps the link would look complete.

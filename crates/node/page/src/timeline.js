@@ -12,8 +12,9 @@ const GONE_FILES_MAX = 10_000;
 
 /**
  * @typedef {import("./query-text.js").Outline} Outline
- * @typedef {{points: [number, number][], range: [number, number], uncovered: import("./api.js").Uncovered[],
- *   lost?: import("./api.js").Uncovered[], mayHoldLost?: boolean}} Timeline `lost` is where the count may hold lines of deleted files
+ * @typedef {{points: [number, number][], range: [number, number], grain: number, uncovered: import("./api.js").Uncovered[],
+ *   lost?: import("./api.js").Uncovered[], mayHoldLost?: boolean}} Timeline each point counts `grain` milliseconds, and
+ *   `lost` is where the count may hold lines of deleted files
  */
 
 /** The search's range, or where it has none, the matches'. @param {Outline} outline @param {[number, number][]} points @param {number} step */
@@ -32,15 +33,16 @@ function rangeOf(outline, points, step) {
 export function timelineOfLines(outline, lines, uncovered) {
   /** @type {[number, number][]} */
   const points = lines.map((line) => [Date.parse(line.time), 1]);
-  return { points, range: rangeOf(outline, points, 1), uncovered };
+  return { points, range: rangeOf(outline, points, 1), grain: 1, uncovered };
 }
 
 /**
  * Counts every match: by day if the range has no start, and again more finely if they lie close.
  * @param {{sources?: string[]}} request @param {Outline} outline @param {Timeline} ofLines of the newest lines
- * @param {boolean} scans whether any count reads the lines @param {AbortSignal} signal
+ * @param {boolean} scans whether any count reads the lines
+ * @param {{signal: AbortSignal, onProgress: (event: any) => void}} options
  */
-export async function countTimeline(request, outline, ofLines, scans, signal) {
+export async function countTimeline(request, outline, ofLines, scans, { signal, onProgress }) {
   /** @param {number} step @returns {Promise<Timeline>} */
   async function countBy(step, measure = "count") {
     const query = `${outline.matching} | stats ${measure} by @time(${step / 1000}s)`;
@@ -48,25 +50,28 @@ export async function countTimeline(request, outline, ofLines, scans, signal) {
     const points = [];
     const summary = await answer("search", { body: { ...request, query }, signal }, (event) => {
       if (event.type === "row") points.push([Date.parse(event.values.time), event.values.count]);
+      else if (event.type === "progress") onProgress(event);
     });
-    return { points, range: rangeOf(outline, points, step), uncovered: missing(summary) };
+    return { points, range: rangeOf(outline, points, step), grain: step, uncovered: missing(summary) };
   }
   const stepOf = (/** @type {Timeline} */ { range }) => stepFor(range[1] - range[0]);
-  const firstStep = outline.from ? stepOf(ofLines) : DAY_MS;
-  const first = await countBy(firstStep);
-  const step = Math.min(stepOf(first), firstStep);
+  let counted = await countBy(outline.from ? stepOf(ofLines) : DAY_MS);
+  // Each count narrows the range, and so the step. A scan is too dear to repeat often.
+  for (let left = scans ? 1 : Infinity; left > 0 && stepOf(counted) < counted.grain; left--) {
+    if (counted.uncovered.some(needsScan)) break;
+    counted = await countBy(stepOf(counted));
+  }
   const withLosses = ((await someReport(signal)).status?.sources ?? []).filter(
     (/** @type {any} */ { name, files_gone }) => files_gone > 0 && (request.sources?.includes(name) ?? true),
   );
   // The index also counts the lines of deleted files. Only reading the lines tells which matches those are.
-  const total = first.points.reduce((sum, [, lines]) => sum + lines, 0);
+  const total = counted.points.reduce((sum, [, lines]) => sum + lines, 0);
   if (!scans && total <= (withLosses.length ? READ_LINES_MAX_AFTER_A_LOSS : READ_LINES_MAX)) {
-    const read = await countBy(step, "count(@raw) as count").catch((error) => {
+    const read = await countBy(counted.grain, "count(@raw) as count").catch((error) => {
       if (!(error instanceof Refusal)) throw error;
     });
     if (read && !read.uncovered.some(needsScan)) return read;
   }
-  const counted = step < firstStep ? await countBy(step) : first;
   const lost = await Promise.all(
     withLosses.map((/** @type {any} */ { name }) => lostTimes(name, counted.range, signal)),
   );

@@ -35,7 +35,7 @@ setUp(() => {
 });
 
 test("the order and the text filter are of all alerts, not of those recorded last", async () => {
-  await open("alerts");
+  await open("alerts", { sort: "newest" });
   await first("Grave");
   await outcome("7,001 alerts");
   await page.getByLabel("Order").selectOption("Last recorded first");
@@ -52,7 +52,7 @@ test("the order and the text filter are of all alerts, not of those recorded las
   await rows().nth(399).waitFor();
 });
 
-test("known_issue_alerts_view_reads_every_alert", { todo: true }, async (context) => {
+test("the view opens without reading every alert", async (context) => {
   context.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
   await open("health");
   let sent = 0;
@@ -63,7 +63,9 @@ test("known_issue_alerts_view_reads_every_alert", { todo: true }, async (context
   });
   await page.evaluate(() => (location.hash = "#/alerts"));
   await outcome("7,001 alerts");
-  assert.ok(sent < BACKFILLED, `${sent} alerts were sent to show 200`);
+  await press("More alerts");
+  await rows().nth(399).waitFor();
+  assert.ok(sent < BACKFILLED, `${sent} alerts were sent to show 400`);
 });
 
 test("the text filter finds what a line says once it is decoded", async () => {
@@ -91,7 +93,7 @@ test("the delivery of an old alert is kept up to date, also after a replay", asy
   context.after(() => receiver.close().closeAllConnections());
   spoor("destination", "add", "hook", `http://127.0.0.1:${receiver.address().port}/`);
   land("app", { "b.json": jsonLines([{ time: daysAgo(2), kind: "grave" }]) });
-  await open("alerts", { rule: "grave" });
+  await open("alerts", { rule: "grave", sort: "newest" });
   await rows().nth(1).getByText("hook: delivered").waitFor();
   await first("withheld");
   spoor("destination", "replay", "hook", "--rule", "grave");

@@ -124,7 +124,7 @@ test("saving asks before it overwrites another rule", async () => {
 });
 
 test("alerts come newest first, can be sorted and filtered, and arrive by themselves", async () => {
-  await open("alerts");
+  await open("alerts", { sort: "newest" });
   await rows().nth(2).waitFor();
   assert.deepEqual(await titles(), ["Alpha", "Beta", "Alpha"]);
   await rows().nth(1).locator("summary").click();

@@ -43,6 +43,32 @@ test("an index that cannot be written is not blamed on the logs", async (context
   assert.match(fault, /may write to the index/);
 });
 
+test("health is not called well while anything is given up, left out or absent", async (context) => {
+  context.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  for (const [change, shown] of [
+    [
+      (it) => (it.declined_duties = [{ node: "n:1", duty: "counting", cause: "full" }]),
+      /n:1.*counting.*full/,
+    ],
+    [(it) => (it.counting.not_judged = { quiet: 3 }), /quiet.*3 verdicts/],
+    [(it) => (it.sources[0].files_skipped = 2), /2 files of app/],
+    [(it) => (it.sources = []), /no source/],
+    [
+      (it) => (it.destinations = [{ name: "hook", delivered: 0, withheld: 0, unreadable: 4 }]),
+      /4 alerts.*hook/,
+    ],
+  ]) {
+    await page.route(STATUS, async (route) => {
+      const json = await (await route.fetch()).json();
+      change(json);
+      await route.fulfill({ json });
+    });
+    await open("health");
+    await page.locator(".fault", { hasText: shown }).waitFor();
+    assert.equal(await allWell().count(), 0);
+  }
+});
+
 test("health names the file that fails now, not the one that was mended", async () => {
   land("app", { "first.gz": BROKEN_GZIP });
   await open("health");

@@ -19,6 +19,8 @@ test("a limited token's alerts are all read, and their delivery is not guessed",
   await open("search", { q: "noise" });
   await page.locator(".peak", { hasText: "5,100 in all" }).waitFor();
   await open("alerts");
+  await outcome("the 200 recorded last; there are more");
+  await open("alerts", { sort: "newest" });
   await outcome("5,100 alerts");
   land("mine", { "b.json": jsonLines([{ kind: "noise" }]) });
   await outcome("5,101 alerts");

@@ -43,15 +43,18 @@ export async function open(view, state = {}) {
   await page.reload();
 }
 
-/** @param {string} text */
-export function paste(text) {
-  return page.getByLabel("Query").evaluate((box, text) => {
-    const clipboardData = new DataTransfer();
-    clipboardData.setData("text", text);
-    box.select();
-    const goesOn = box.dispatchEvent(new ClipboardEvent("paste", { clipboardData, cancelable: true }));
-    if (goesOn) box.ownerDocument.execCommand("insertText", false, text);
-  }, text);
+/** @param {string} text @param {boolean} replacesAll */
+export function paste(text, replacesAll = true) {
+  return page.getByLabel("Query").evaluate(
+    (box, [text, replacesAll]) => {
+      const clipboardData = new DataTransfer();
+      clipboardData.setData("text", text);
+      if (replacesAll) box.select();
+      const goesOn = box.dispatchEvent(new ClipboardEvent("paste", { clipboardData, cancelable: true }));
+      if (goesOn) box.ownerDocument.execCommand("insertText", false, text);
+    },
+    [text, replacesAll],
+  );
 }
 
 /** Returns once the files are indexed. @param {string} source @param {Record<string, string | Buffer>} files */
