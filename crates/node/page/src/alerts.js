@@ -68,7 +68,15 @@ export function alertsView(main, params, signal) {
         .filter(([, value]) => value),
     );
   const state = () => values({ ...forNode, ...forPage });
-  for (const control of Object.values(forNode)) control.onchange = () => go("alerts", state());
+  /** The view is drawn anew, so the focus is put back where it has gone by then. */
+  const refilter = () =>
+    setTimeout(() => {
+      if (signal.aborted) return;
+      const label = document.activeElement?.ariaLabel;
+      go("alerts", state());
+      /** @type {HTMLElement | null} */ (main.querySelector(`[aria-label="${label}"]`))?.focus();
+    });
+  for (const control of Object.values(forNode)) control.onchange = refilter;
   for (const control of Object.values(forPage)) {
     control.oninput = () => {
       history.replaceState(null, "", link("alerts", state()));
@@ -111,7 +119,10 @@ export function alertsView(main, params, signal) {
   /** A token that is limited to some sources is told nothing of delivery. */
   let knowsDelivery = false;
 
+  let isChosenAnew = false;
+
   function choose() {
+    isChosenAnew = true;
     seen = undefined;
     if (wantsRecent() || feed instanceof RecentAlerts || !feed.choose(chosen, shownMax)) {
       feeding.abort();
@@ -125,12 +136,16 @@ export function alertsView(main, params, signal) {
   function show() {
     if (feed instanceof RecentAlerts && !feed.isWhole) return fill(total, "Reading…");
     const shown = feed.first(shownMax);
+    // One that is being read stays, although newer ones have pushed it out.
+    const opened = [...rows].filter(([, element]) => element.hasAttribute("open") && !isChosenAnew);
+    isChosenAnew = false;
     rows = new Map(
       shown.map((alert) => [
         alert.id,
         withDelivery(rows.get(alert.id) ?? alertRow(alert), alert, knowsDelivery),
       ]),
     );
+    opened.forEach(([id, element]) => rows.set(id, element));
     arrange(list, [...rows.values()]);
     fill(total, extent());
     const more = button("More alerts", () => {

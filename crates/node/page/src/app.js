@@ -64,8 +64,15 @@ function signIn() {
 function showLag({ status, silence, refusal }) {
   const isKnown = status && !silence && !refusal && status.lag_seconds !== null;
   const failed = status?.files_failed ? `, failed files: ${status.files_failed}` : "";
-  fill(find("#lag"), `lag ${lag(isKnown ? status.lag_seconds : null)}${failed}`);
-  const isWell = isKnown && status.current && !failed && status.lag_seconds < LAG_SECONDS_WORRYING;
+  const late = (status?.destinations ?? []).filter(
+    (/** @type {any} */ it) => it.backlog_seconds >= LAG_SECONDS_WORRYING,
+  );
+  const waiting = late.length
+    ? `, alerts wait for ${late.map((/** @type {any} */ it) => it.name).join(", ")}`
+    : "";
+  fill(find("#lag"), `lag ${lag(isKnown ? status.lag_seconds : null)}${failed}${waiting}`);
+  const isWell =
+    isKnown && status.current && !failed && !waiting && status.lag_seconds < LAG_SECONDS_WORRYING;
   find("#lag").className = isWell ? "quiet" : "bad";
 }
 
@@ -92,8 +99,10 @@ function showSilence({ status, heard, silence }) {
 }
 
 async function showUser() {
-  const { name, role } = await call("whoami");
-  Object.assign(find("#user"), { textContent: `${name} (${role})`, hidden: false });
+  const { name, role, sources } = await call("whoami");
+  document.body.dataset.role = role;
+  const limit = sources ? `, only ${sources.join(", ")}` : "";
+  Object.assign(find("#user"), { textContent: `${name} (${role}${limit})`, hidden: false });
   find("#user").onclick = () => {
     sessionStorage.removeItem("token");
     location.reload();

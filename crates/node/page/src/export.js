@@ -29,6 +29,9 @@ function cells(event) {
   );
 }
 
+/** Programs look a column up by its name, and a name such as `@time` calls nothing. @param {string} name */
+const csvTitle = (name) => (/^@[\w.@-]*$/.test(name) ? `"${name}"` : csvCell(name));
+
 /** @param {unknown[]} values */
 const csvRow = (values) => values.map(csvCell).join(",");
 
@@ -40,7 +43,7 @@ function csv(columns, rows, lacking) {
   const header = lacking.length ? [...columns, "not covered"] : columns;
   const ending = lacking.length ? ',""\r\n' : "\r\n";
   return [
-    `${csvRow(header)}\r\n`,
+    `${header.map(csvTitle).join(",")}\r\n`,
     ...rows.map((row) => row + ending),
     ...lacking.map((what) => `${csvRow([...columns.map(() => ""), what])}\r\n`),
   ];

@@ -18,7 +18,7 @@ import {
 import { highlights } from "./highlight.js";
 import { lineRow } from "./line.js";
 import { asQuery } from "./query-text.js";
-import { link } from "./route.js";
+import { go, link } from "./route.js";
 import { requestScope } from "./scope.js";
 import { whenNodeAnswers } from "./status.js";
 import { valueButtons } from "./values.js";
@@ -109,6 +109,8 @@ export class Results {
       showFailure(failure)(/** @type {Error} */ (error));
       this.#showNotices(...failure.childNodes);
       if (error instanceof Refusal && error.details.cost) this.#offerScan(retry, error.details.cost);
+      if (!(error instanceof Refusal) || error.status >= 500)
+        this.outcome.append(" ", button("Try again", retry));
       if (error instanceof Unreachable) whenNodeAnswers(retry, signal);
       return null;
     }
@@ -275,11 +277,25 @@ export class Results {
 
   /** @param {string} label @param {string} query */
   #searchLink(label, query) {
-    return h("a", { className: "mono", href: link("search", { ...this.state, ...asQuery(query) }) }, label);
+    return h(
+      "a",
+      { className: "mono", href: link("search", { ...this.state, column: undefined, ...asQuery(query) }) },
+      label,
+    );
   }
 
   /** @param {any} entry */
-  #notSearchedNotice({ text, indicator, query, reason }) {
+  #notSearchedNotice({ text, indicator, query, reason, columns }) {
+    if (columns) {
+      const offer = (/** @type {string} */ column) =>
+        button(column, () => go("search", { ...this.state, as: "list", column }));
+      return h(
+        "div",
+        "warn",
+        `Not searched: ${text}. Sweep a column: `,
+        h("span", "values", columns.map(offer)),
+      );
+    }
     return h(
       "div",
       "warn",
@@ -316,7 +332,11 @@ export class Results {
   #showTable(columns, items, cells) {
     const most = this.#pages * TABLE_ROWS_MAX;
     const rest = items.length - most;
-    const more = rest > 0 && h("div", "empty", `${count(rest)} more are in the export.`);
+    const isCut = items.length >= most && this.uncovered.some((gap) => gap.reason === "limit");
+    const more =
+      rest > 0
+        ? h("div", "empty", `${count(rest)} more are in the export.`)
+        : isCut && h("div", "empty", "The export has the rest.");
     fill(this.body, table(columns, items.slice(0, most).map(cells)), more);
   }
 }

@@ -202,8 +202,8 @@ export function editor(params, signal, onChange) {
       top,
       h("b", "grow", id ?? "New rule"),
       discard,
-      id && action("Remove", remove),
-      action("Save", save, "primary"),
+      id && action("Remove", remove, "changes"),
+      action("Save", save, "primary changes"),
     );
   showTop();
   const trials = h(

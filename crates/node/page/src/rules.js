@@ -1,7 +1,7 @@
 // The rules view: the saved rules, beside the editor.
 
 import { list, Unreachable } from "./api.js";
-import { button, fill, h, select, showFailure, table } from "./dom.js";
+import { button, fill, h, moreButton, select, sentence, showFailure, table } from "./dom.js";
 import { count } from "./format.js";
 import { go, link } from "./route.js";
 import { drafts } from "./rule-drafts.js";
@@ -56,7 +56,7 @@ export function rulesView(main, params, signal) {
   );
 
   /** @param {any[]} rules */
-  function show(rules) {
+  function show(rules, most = RULES_SHOWN_MAX) {
     Object.assign(filter, { words: words.value, fed: fed.value });
     const sought = words.value.toLowerCase().split(/\s+/);
     const named = rules.filter((rule) => {
@@ -65,16 +65,17 @@ export function rulesView(main, params, signal) {
     });
     const chosen = named.filter((rule) => !fed.value || (fed.value === "yes") === rule.fed_by.length > 0);
     const rows = chosen
-      .slice(0, RULES_SHOWN_MAX)
+      .slice(0, most)
       .map((rule) => [
         h("a", { href: link("rules", { id: rule.id }) }, rule.title),
         h("span", rule.level, rule.level),
-        feeding(rule),
+        [feeding(rule), ...(rule.hints ?? []).map((/** @type {string} */ hint) => sentence("warn", hint))],
         String(rule.version),
         h("a", { href: link("alerts", { rule: rule.id }) }, "alerts"),
       ]);
     fill(total, `${count(rows.length)} of ${count(rules.length)} shown`);
-    fill(body, table(["Rule", "Level", "Fed by", "Version", ""], rows));
+    const more = chosen.length > most && moreButton("More rules", () => show(rules, most + RULES_SHOWN_MAX));
+    fill(body, table(["Rule", "Level", "Fed by", "Version", ""], rows), more);
   }
   function reload() {
     list("rules", { signal }).then(

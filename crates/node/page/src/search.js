@@ -26,7 +26,8 @@ export function searchView(main, params, signal) {
   const box = queryBox(query, isSweep, () => requestScope(scope.state()), submit, signal);
   function submit() {
     const q = box.typed().trim() || "*";
-    go("search", { ...(box.holdsList() ? { q, as: "list" } : asQuery(q)), ...scope.state() });
+    const column = q === query ? state.column : undefined;
+    go("search", { ...(box.holdsList() ? { q, as: "list", column } : asQuery(q)), ...scope.state() });
   }
   const bar = h("div", "bar", box.element, ...scope.elements, button("Search", submit, "primary"));
   bar.onkeydown = (event) =>
@@ -39,7 +40,8 @@ export function searchView(main, params, signal) {
 
   const here = { ...state, long: undefined, q: query };
   const request = { query, ...requestScope(state) };
-  const sweep = { path: "sweep", body: { list: query, ...requestScope(state) } };
+  const columns = state.column ? [state.column] : undefined;
+  const sweep = { path: "sweep", body: { list: query, columns, ...requestScope(state) } };
   const { path, body } = isSweep ? sweep : { path: "search", body: request };
   const results = new Results(here, signal);
   const chart = new Chart(results, request, (from, to) =>
@@ -120,6 +122,7 @@ export function searchView(main, params, signal) {
     if (!cursor && isDoubtful) sweepToo();
     chart.update(outline, Boolean(summary.cursor));
   }
+  if (columns) results.remark(`Only the column ${columns} is swept.`);
   showPage();
 }
 

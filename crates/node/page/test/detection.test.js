@@ -101,12 +101,12 @@ test("Test reads the sample with a source's field map", async () => {
   await page.getByText("0 matched, as source app").waitFor();
 });
 
-test("Test and Backtest warn of a habit that would keep a rule from ever firing", async () => {
+test("Test and Backtest refuse a habit that would keep a rule from ever firing", async () => {
   await draft(`id: trial\nquery: 'word="*eta"'`);
   await press("Test");
-  await page.getByText("looks for a literal").waitFor();
+  await page.getByText("for the wildcard").waitFor();
   await press("Backtest");
-  await notice("looks for a literal");
+  await notice("for the wildcard");
 });
 
 test("saving asks before it overwrites another rule", async () => {

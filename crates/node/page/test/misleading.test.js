@@ -183,7 +183,7 @@ test("an export and a count can be cancelled", async (context) => {
     await press(start);
     await notice(doing);
     assert.equal(
-      await page.getByRole("button", { name: "Count all" }).count(),
+      await page.getByRole("button", { name: "Count all", exact: true }).count(),
       Number(start !== "Count all"),
     );
     const [request] = await Promise.all([page.waitForEvent("requestfailed"), press("Cancel")]);
