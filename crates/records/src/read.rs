@@ -10,6 +10,7 @@ use spoor_model::{FileId, FileRef, FileVersion, ReadSettings, SourceId, Timestam
 use crate::asides::Asides;
 use crate::block::Context;
 use crate::codec::{Content, FILL_BYTES_MIN, Location, checksum, encoding_named};
+use crate::formats::LogFormat;
 use crate::framing::{Detected, Framer, Progress};
 use crate::nodes::Span;
 use crate::resume::{Cut, Head, Resume};
@@ -78,7 +79,7 @@ pub fn check_settings(settings: &ReadSettings) -> Result<(), ReadError> {
     formats::check_name(settings.format.as_deref())?;
     crate::wrapping::Declared::check(settings.wrapper.as_deref())?;
     encoding_named(settings.encoding.as_deref())?;
-    Shape::from(settings).log_format()?;
+    LogFormat::of(&settings.into())?;
     TimeRules::new(settings.into(), Timestamp::default()).map(drop)
 }
 
@@ -115,7 +116,7 @@ pub fn follow_file(
     formats::check_name(settings.format.as_deref())?;
     let time = TimeRules::new(TimeSettings::from(settings), file.version.modified)?;
     let shape = Shape::from(settings);
-    let mut context = Context { time, log_format: shape.log_format()?, shape, ..Context::default() };
+    let mut context = Context { time, log_format: LogFormat::of(&shape)?, shape, ..Context::default() };
     let mut content = Content::open(input, options.block_bytes.clamp(1, 16 << 20), settings)?;
     let mut summary = FileSummary { encodings: content.encodings(), ..FileSummary::default() };
 

@@ -4,6 +4,7 @@ use spoor_model::{BlockInfo, FileId, TimeRange};
 
 use crate::block::Context;
 use crate::codec::{Reopener, Stored};
+use crate::formats::LogFormat;
 use crate::nodes::Span;
 use crate::resume::{Head, Resume};
 use crate::time::TimeRules;
@@ -53,7 +54,7 @@ impl BlockReader {
         self.context = Context {
             edition: resume.edition,
             layout: framer.layout,
-            log_format: resume.shape.log_format()?,
+            log_format: LogFormat::of(&resume.shape)?,
             shape: resume.shape,
             time,
             envelopes,

@@ -2,6 +2,8 @@
 //!
 //! With the layout given, nothing is guessed, so no text of a client can pass for another column.
 
+use std::sync::Arc;
+
 use memchr::memmem;
 
 use super::escapes::{add_unescaped, byte_escape};
@@ -10,6 +12,7 @@ use super::web_access;
 use crate::ReadError;
 use crate::edition::Edition;
 use crate::fields::Fields;
+use crate::shape::Shape;
 use crate::time;
 
 /// Every block stores the setting.
@@ -77,11 +80,15 @@ struct Column {
 }
 
 impl LogFormat {
-    pub fn new(layout: &str) -> Result<Self, ReadError> {
-        Self::compile(layout).map_err(|cause| {
-            let example = r#"$remote_addr - $remote_user [$time_local] "$request" $status"#;
-            ReadError::Refused(format!("log_format {cause}; write it as for nginx or Apache, like {example}"))
-        })
+    pub fn of(shape: &Shape) -> Result<Option<Arc<Self>>, ReadError> {
+        shape.log_format.as_deref().map(|layout| Self::compile(layout).map(Arc::new)).transpose().map_err(
+            |cause| {
+                let example = r#"$remote_addr - $remote_user [$time_local] "$request" $status"#;
+                ReadError::Refused(format!(
+                    "log_format {cause}; write it as for nginx or Apache, like {example}"
+                ))
+            },
+        )
     }
 
     fn compile(layout: &str) -> Result<Self, String> {
