@@ -6,8 +6,8 @@
 
 use std::ops::Range;
 
+use super::columns::Subject;
 use super::cursor::{Cursor, Word};
-use super::filter::Subject;
 use super::{ParseError, is_bare_field, quote};
 use crate::{Comparison, Part, refang};
 

@@ -12,6 +12,24 @@ pub(super) enum Holds {
     Anything,
 }
 
+/// Which filter of a query is being read.
+#[derive(Clone, Copy)]
+pub(super) enum Subject<'a> {
+    /// The one before the first `|`.
+    Search,
+    /// A `where` before any aggregate.
+    Lines,
+    /// A `where` after one.
+    Rows(&'a Columns),
+}
+
+impl Subject<'_> {
+    /// What it holds, if there is such a column.
+    pub fn column(self, name: &str) -> Option<Holds> {
+        if let Self::Rows(columns) = self { columns.holds(name) } else { None }
+    }
+}
+
 pub(super) struct Columns(Vec<(String, Holds)>);
 
 impl Columns {

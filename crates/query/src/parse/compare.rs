@@ -3,10 +3,9 @@
 use spoor_model::Timestamp;
 use spoor_records::FieldPath;
 
-use super::columns::Holds;
+use super::columns::{Holds, Subject};
 use super::cursor::{Cursor, Word};
-use super::filter::Subject;
-use super::term::field_name;
+use super::names::field_name;
 use super::{ParseError, Parsed, is_bare_field};
 use crate::text::Number;
 use crate::{Comparison, Expr, Input, Relation, Test};

@@ -4,28 +4,10 @@ use std::ops::Range;
 
 use spoor_records::FieldPath;
 
-use super::columns::{Columns, Holds};
+use super::columns::Subject;
 use super::cursor::Cursor;
 use super::{MAX_NESTING, ParseError, Parsed, term};
 use crate::Expr;
-
-/// Which filter of a query is being read.
-#[derive(Clone, Copy)]
-pub(super) enum Subject<'a> {
-    /// The one before the first `|`.
-    Search,
-    /// A `where` before any aggregate.
-    Lines,
-    /// A `where` after one.
-    Rows(&'a Columns),
-}
-
-impl Subject<'_> {
-    /// What it holds, if there is such a column.
-    pub fn column(self, name: &str) -> Option<Holds> {
-        if let Self::Rows(columns) = self { columns.holds(name) } else { None }
-    }
-}
 
 /// What the terms being read lie inside.
 #[derive(Clone, Copy)]

@@ -6,6 +6,7 @@ mod compare;
 mod cursor;
 mod filter;
 mod habits;
+mod names;
 mod outline;
 mod stages;
 mod term;
@@ -20,8 +21,8 @@ use self::cursor::Cursor;
 use crate::Query;
 
 pub(crate) use self::ambiguity::has_star_at_an_end;
+pub(crate) use self::names::is_bare_field;
 pub use self::outline::{Outline, outline};
-pub(crate) use self::term::is_bare_field;
 
 pub const MAX_QUERY_BYTES: usize = 256 << 10;
 /// Of parentheses and `NOT`.
@@ -87,7 +88,7 @@ fn read(cursor: &mut Cursor<'_>) -> Parsed<Query> {
         let message = format!("the query has {} bytes, and the limit is {MAX_QUERY_BYTES}", text.len());
         return Err(ParseError::new(0..0, message).suggest("for a long list of indicators use `spoor sweep`"));
     }
-    let filter = filter::whole_filter(cursor, filter::Subject::Search)?;
+    let filter = filter::whole_filter(cursor, columns::Subject::Search)?;
     stages::pipeline(cursor, filter)
 }
 

@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 
+use super::columns::Subject;
 use super::cursor::Cursor;
 use super::{ParseError, filter, parse};
 use crate::{Aggregate, Expr, Input, Key, Part, Pipeline, RowOperator, Test};
@@ -25,7 +26,7 @@ pub struct Outline {
 pub fn outline(text: &str) -> Result<Outline, ParseError> {
     let query = parse(text)?;
     let mut cursor = Cursor::new(text);
-    let first = filter::whole_filter(&mut cursor, filter::Subject::Search)?;
+    let first = filter::whole_filter(&mut cursor, Subject::Search)?;
     let (typed, stages) = text.split_at(cursor.at);
     let filter = open_ended(typed.trim(), &first);
     let columns = query.pipeline.columns();

@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use spoor_records::FieldPath;
 
-use super::columns::Columns;
+use super::columns::{Columns, Subject};
 use super::cursor::Cursor;
-use super::filter::Subject;
-use super::{MAX_LISTED, ParseError, Parsed, filter, parse_duration, term};
+use super::names::field_name;
+use super::{MAX_LISTED, ParseError, Parsed, filter, parse_duration};
 use crate::{Aggregate, Expr, Function, Input, Key, Measure, Pipeline, Query, RowOperator, SortKey, Test};
 
 const DEFAULT_TOP: u64 = 10;
@@ -226,7 +226,7 @@ fn positive_number(cursor: &mut Cursor<'_>) -> Parsed<u64> {
 
 fn input(cursor: &mut Cursor<'_>) -> Parsed<Input> {
     let is_quoted = cursor.peek() == Some('"');
-    let field = term::field_name(cursor)?.ok_or_else(|| {
+    let field = field_name(cursor)?.ok_or_else(|| {
         cursor
             .error("expected the name of a field")
             .suggest("a name with spaces, or that starts with a digit, needs quotes")

@@ -2,8 +2,10 @@
 
 use spoor_records::FieldPath;
 
+use super::columns::Subject;
 use super::cursor::{Cursor, Word, ends_word};
-use super::filter::{Context, Subject, group};
+use super::filter::{Context, group};
+use super::names::{field_name, is_bare_field, is_field_char};
 use super::{MAX_QUERY_BYTES, MAX_REGEXES, ParseError, Parsed, ambiguity, compare, quote};
 use crate::matcher::compile_regex;
 use crate::regex_size::{MAX_REGEX_BYTES, regex_bytes};
@@ -52,7 +54,9 @@ fn field_or_text(cursor: &mut Cursor<'_>, context: Context<'_>) -> Option<Expr> 
     let (start, rest) = (cursor.at, cursor.rest());
     let (name, after) = rest.split_at(rest.find(|c| !is_field_char(c))?);
     let is_name = name.starts_with(|c: char| c.is_ascii_digit()) && name.contains(char::is_alphabetic);
-    (is_name && after.starts_with(['=', '!', '<', '>'])).then_some(())?;
+    if !is_name || !after.starts_with(['=', '!', '<', '>']) {
+        return None;
+    }
     let field = FieldPath::new(name);
     cursor.at += name.len();
     let operator = operator(cursor)?;
@@ -81,36 +85,6 @@ fn is_text_with_colons(word: &str) -> bool {
             || tail.starts_with("//")
             || (head.len() == 1 && tail.starts_with('\\'))
             || (matches!(head, "arn" | "urn") && tail.starts_with(char::is_alphabetic) && tail.contains(':')))
-}
-
-fn is_field_char(c: char) -> bool {
-    is_word_char(c) || matches!(c, '_' | '.' | '-' | '@' | '$' | '#')
-}
-
-/// Whether the name can be written without quotes. One that starts with a digit cannot: `10:00` is text.
-pub(crate) fn is_bare_field(name: &str) -> bool {
-    name.starts_with(|c: char| c.is_alphabetic() || matches!(c, '_' | '@' | '$' | '#'))
-        && name.chars().all(is_field_char)
-}
-
-/// Reads a name, quoted or bare. A bare one may end in parentheses, as `cs(Referer)` and `sum(bytes)` do.
-pub(super) fn field_name(cursor: &mut Cursor<'_>) -> Parsed<Option<FieldPath>> {
-    let rest = cursor.rest();
-    if rest.starts_with('"') {
-        return Ok(Some(FieldPath::new(cursor.quoted()?)));
-    }
-    let name_length = |text: &str| text.find(|c| !is_field_char(c)).unwrap_or(text.len());
-    let mut length = name_length(rest);
-    if !is_bare_field(&rest[..length]) {
-        return Ok(None);
-    }
-    if let Some(inside) = rest[length..].strip_prefix('(')
-        && inside[name_length(inside)..].starts_with(')')
-    {
-        length += name_length(inside) + 2;
-    }
-    cursor.at += length;
-    Ok(Some(FieldPath::new(&rest[..length])))
 }
 
 fn operator(cursor: &mut Cursor<'_>) -> Option<Operator> {

@@ -192,7 +192,10 @@ impl Builder {
     }
 
     pub fn finish(mut self) -> Result<IndicatorList, ListError> {
-        self.list.unsearched = std::mem::take(&mut self.columns).finish()?;
+        if let Some((name, titles)) = self.columns.missing() {
+            return Err(ListError::NoColumn(name, titles));
+        }
+        self.list.unsearched = std::mem::take(&mut self.columns).finish();
         if !self.is_empty() {
             let (doubtful, left_out) = self.doubts.finish(&self.seen);
             self.list.doubtful = doubtful;

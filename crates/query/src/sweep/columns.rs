@@ -5,7 +5,7 @@
 
 use indexmap::{IndexMap, IndexSet};
 
-use super::{ListError, Rejected};
+use super::Rejected;
 
 /// The column of all that stands beside the entries of a line that is in no table.
 pub(super) const REMARKS: &str = "remarks";
@@ -60,16 +60,19 @@ impl Columns {
         self.unknown_title.get_or_insert_with(|| (line, shown(title)));
     }
 
-    /// One report of all that was not searched for. A chosen column that is missing is more likely misspelt.
-    pub fn finish(mut self) -> Result<Option<Rejected>, ListError> {
+    /// A chosen column that the list lacks, with the titles that it has.
+    pub fn missing(&self) -> Option<(String, String)> {
+        let (name, _) = self.chosen.iter().find(|(_, is_there)| !is_there)?;
+        Some((shown(name), Vec::from_iter(self.passed_over.iter().map(String::as_str)).join(", ")))
+    }
+
+    /// One report of all that was not searched for.
+    pub fn finish(mut self) -> Option<Rejected> {
         // Any other report already asks for the columns, and choosing them confirms the header.
         if self.unsearched.is_empty() && !self.are_chosen() {
             self.unsearched.extend(self.unknown_title.map(|title| ("header".to_owned(), title)));
         }
-        if let Some((name, _)) = self.chosen.into_iter().find(|(_, is_there)| !is_there) {
-            return Err(ListError::NoColumn(shown(&name), Vec::from_iter(self.passed_over).join(", ")));
-        }
-        let Some((_, &(line, _))) = self.unsearched.first() else { return Ok(None) };
+        let (_, &(line, _)) = self.unsearched.first()?;
         let named = self.unsearched.iter().take(MOST_NAMED);
         let text =
             Vec::from_iter(named.clone().map(|(column, (_, text))| format!("{column} ({text})"))).join(", ");
@@ -77,7 +80,7 @@ impl Columns {
         let reason = "of these columns, only what looks like an indicator was searched for; \
             choose the columns to search with --column, by title or number";
         let columns = named.map(|(column, _)| column.clone()).collect();
-        Ok(Some(Rejected { line, text: text + more, reason: reason.to_owned(), columns }))
+        Some(Rejected { line, text: text + more, reason: reason.to_owned(), columns })
     }
 }
 
