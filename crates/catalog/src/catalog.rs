@@ -28,6 +28,11 @@ pub struct Catalog {
 }
 
 impl Catalog {
+    /// Whether these are the bytes of an object of some catalog, of any release.
+    pub fn is_own_object(bytes: &[u8]) -> bool {
+        matches!(crate::codec::unpack(bytes), Ok(_) | Err(CatalogError::OfLaterRelease { .. }))
+    }
+
     /// Opens the catalog under `catalog/` in the index area, creating it if the area is empty.
     /// Other nodes must already be able to reach `services` at `me.address`.
     pub async fn start(

@@ -46,6 +46,8 @@ pub struct Config {
     pub stall_limit: Duration,
     /// A local file's last line counts without a line end once the file has been still for this long.
     pub writer_patience: Duration,
+    /// A local file with a name like `app.log.part` is taken for a log once it has been there for this long.
+    pub draft_patience: Duration,
     // Off in the library's default, which knows no lasting folder; every node sets it. A lone node then learns which
     // file killed it, which was not measured. See journal/indexing-batches.md.
     /// A local directory, the same after a restart, that names the files being read when the node died.
@@ -76,6 +78,7 @@ impl Config {
             stall_limit: Duration::from_secs(60),
             writer_patience: Duration::from_secs(30),
             breadcrumbs: None,
+            draft_patience: Duration::from_secs(30),
             absence_patience: Duration::from_secs(60),
             open: Arc::new(|url, access| Cloud::of_this_process().open(url, access)),
             cloud: Cloud::of_this_process(),

@@ -3,14 +3,12 @@
 
 use spoor_catalog::{Catalog, Command, CommitError, Refusal, RegisterUpdate, Snapshot};
 use spoor_model::{Source, SourceSettings};
-use spoor_store::{Cloud, Location, ReadError};
+use spoor_store::{Cloud, Location, ReadError, object_path};
 
 use crate::Error;
-use crate::discovery::Lister;
+use crate::discovery::{INDEX_HEAD, Lister};
 use crate::node::{Node, Place};
 
-/// Every index has this object.
-const HEAD: &str = "catalog/head";
 /// The URLs at which the index has been.
 const REGISTER: &str = "former-indexes";
 
@@ -84,6 +82,30 @@ pub(crate) async fn exclude_noted(
     exclude_indexes(node, url, folders, settings).await
 }
 
+/// For a source that is about to be added, with folders that have a file of the head's name. No catalog has a note of
+/// another's index, or of one that 0.2.0 moved.
+pub(crate) async fn exclude_found(
+    node: &Node,
+    url: &str,
+    folders: Vec<String>,
+    settings: &mut SourceSettings,
+) -> Result<(), Error> {
+    let reader = node.reader(Place { url, access: &settings.access }).map_err(Error::invalid)?;
+    for folder in folders {
+        let is_index = match reader.whole(&object_path(&format!("{folder}/{INDEX_HEAD}"))).await {
+            Ok(head) => Catalog::is_own_object(&head),
+            Err(error @ ReadError::Unavailable(_)) => {
+                return Err(Error::cannot_list(url, &error.to_string()));
+            }
+            Err(_) => false,
+        };
+        if is_index && !settings.exclude.contains(&glob_of(&folder)) {
+            settings.exclude.push(glob_of(&folder));
+        }
+    }
+    Ok(())
+}
+
 /// Excludes those of the folders that hold an index.
 async fn exclude_indexes(
     node: &Node,
@@ -95,7 +117,7 @@ async fn exclude_indexes(
     for folder in folders {
         let lister =
             Lister::new(node, Place { url, access: &settings.access }, &[]).map_err(Error::Invalid)?;
-        match lister.file(&format!("{folder}/{HEAD}")).await {
+        match lister.file(&format!("{folder}/{INDEX_HEAD}")).await {
             Ok(Some(_)) => settings.exclude.push(glob_of(&folder)),
             Ok(None) | Err(ReadError::Denied(_)) => {}
             Err(error) => return Err(Error::cannot_list(url, &error.to_string())),

@@ -53,8 +53,9 @@ impl Indexer {
         let place = Place { url: &url, access: &settings.access };
         let exclude = settings.exclude.clone();
         check_is_apart(node, place, &exclude, sources(&snapshot).collect()).await?;
-        let baseline = note_baseline(node, &snapshot, name, place).await?;
+        let (baseline, indexes) = note_baseline(node, &snapshot, name, place).await?;
         let added_at = node.time_at(place).from;
+        former_index::exclude_found(node, &url, indexes, &mut settings).await?;
         // Kept, or each new worker would first try the wrong one.
         if let (None, Ok(Location::S3 { bucket, .. })) = (&settings.access.region, Location::parse(&url)) {
             settings.access.region = node.config.cloud.region_found(&bucket, &settings.access);

@@ -30,7 +30,7 @@ impl Source {
 #[serde(default, deny_unknown_fields)]
 pub struct SourceSettings {
     pub read: ReadSettings,
-    // Off by default, because what expires is gone for good. It frees the index of older lines; the saving was not
+    // Off by default, because expired lines whose files are gone are lost. It frees the index of older lines; the saving was not
     // measured. Set it to how long the bucket keeps its files. See journal/merge-policy.md and
     // journal/reindexing.md.
     pub retention_days: Option<u32>,
@@ -45,6 +45,12 @@ pub struct SourceSettings {
     /// Globs of keys that are not logs. `*` also matches `/`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub exclude: Vec<String>,
+    // Off by default, because old files dated after it then page. In a source too large to list when it is added, it
+    // keeps an upload that began long before from being taken for an old file. Set it if uploads take over 15 minutes,
+    // or a day in parts. See journal/which-files.md.
+    /// No file that is dated from this time on is taken for historical by its date.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub live_from: Option<Timestamp>,
     #[serde(skip_serializing_if = "Access::is_default")]
     pub access: Access,
     #[serde(skip_serializing_if = "Overwrites::is_default")]

@@ -30,12 +30,11 @@ pub use holder::Holder;
 pub use overlap::Overlap;
 pub use proviso::Proviso;
 pub use reindexing::Reindexing;
-pub use retention::{Restoration, RestorationStep};
 pub use rows::RecordedBatch;
 pub use rows::RequestId;
 pub use snapshot::AlertPosition;
 pub use snapshot::{Register, Retired, Segment, Snapshot};
-pub use source::{SourceState, SourceTotals, Unread};
+pub use source::{Restoration, RestorationStep, SourceState, SourceTotals, Unread};
 pub use succession::{Former, Lead, Original, Succession, Taken};
 
 /// Stores a value as JSON inside a binary format, so that it can gain fields.

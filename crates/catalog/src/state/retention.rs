@@ -5,32 +5,12 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use spoor_model::{Seq, TimeRange, Timestamp};
 
-use super::source::SourceState;
+use super::source::{Restoration, RestorationStep, SourceState};
 use super::{FileEntry, FileOutcome};
 
 const DAY: Duration = Duration::from_hours(24);
-
-/// The return of a source's lines that had expired, and are within its retention again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Restoration {
-    /// From the new bound to the old one.
-    pub time: TimeRange,
-    pub step: RestorationStep,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum RestorationStep {
-    /// Segments still have blocks of expired files, which only the bound keeps out of sight. They must be hidden before
-    /// it moves, or they would show beside their files' new reading. Nothing more expires meanwhile.
-    Hiding,
-    /// The bound has moved, and files are being read.
-    Reading,
-    /// Snapshots from this commit on have the lines.
-    Done(Seq),
-}
 
 impl SourceState {
     /// A time whose zone was guessed may be this much too early. Other guesses err late.

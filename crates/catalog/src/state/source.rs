@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use spoor_model::{Seq, Source, SourceSettings, TimeRange, Timestamp};
 
-use super::{FileEntry, FileOutcome, Reindexing, Restoration, RestorationStep, as_json};
+use super::{FileEntry, FileOutcome, Reindexing, as_json};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredSource", into = "StoredSource")]
@@ -28,6 +28,25 @@ pub struct SourceState {
     pub allows_for_guesses: bool,
     /// It has divided its folder with an older source, so each has files that the other lacks, whatever they exclude now.
     pub has_divided: bool,
+}
+
+/// The return of a source's lines that had expired, and are within its retention again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restoration {
+    /// From the new bound to the old one.
+    pub time: TimeRange,
+    pub step: RestorationStep,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestorationStep {
+    /// Segments still have blocks of expired files, which only the bound keeps out of sight. They must be hidden before
+    /// it moves, or they would show beside their files' new reading. Nothing more expires meanwhile.
+    Hiding,
+    /// The bound has moved, and files are being read.
+    Reading,
+    /// Snapshots from this commit on have the lines.
+    Done(Seq),
 }
 
 /// How late a line can be that lies in a failed file, or in the lost part of one.

@@ -119,24 +119,26 @@ impl Baseline {
                 Err(error) => Err(cannot(&error)),
             }
         };
+        let live_from = source.settings.live_from.unwrap_or(Timestamp::MAX);
         Ok(match serde_json::from_slice(&register.value).map_err(|error| cannot(&error))? {
             Stored::ListedV1 { blob, checksum } => Self::Listed(read(blob, checksum).await?),
-            Stored::WrittenBeforeV1(time) => Self::WrittenBefore(time, None),
+            Stored::WrittenBeforeV1(time) => Self::WrittenBefore(time.min(live_from), None),
             Stored::InFoldersV1 { time, blob, checksum, unknown_from } => {
                 let folders = Folders { fingerprints: read(blob, checksum).await?, unknown_from };
-                Self::WrittenBefore(time, Some((source.url.clone().into(), folders)))
+                Self::WrittenBefore(time.min(live_from), Some((source.url.clone().into(), folders)))
             }
         })
     }
 }
 
-/// To be committed with the source. No file that lands after this returns is in the baseline.
+/// To be committed with the source. No file that lands after this returns is in the baseline. Also gives the folders that
+/// look like an index.
 pub(crate) async fn note_baseline(
     node: &Node,
     snapshot: &Snapshot,
     name: &str,
     place @ Place { url, .. }: Place<'_>,
-) -> Result<Command, Error> {
+) -> Result<(Command, Vec<String>), Error> {
     let lister = Lister::new(node, place, &[]).map_err(Error::Invalid)?;
     let mut newest = Newest::default();
     let (stored, blobs) = match list_all(&lister, node.config.baseline_listing_limit, &mut newest)
@@ -159,12 +161,14 @@ pub(crate) async fn note_baseline(
             }
         }
     };
+    let indexes = std::mem::take(&mut newest.indexes);
     let old_logs = note_old_logs(node, snapshot, name, url, newest).await?;
     let name = register_name(name);
     let value = serde_json::to_vec(&stored).map_err(Error::unavailable)?.into();
     let expected = snapshot.register(&name).map(|register| register.version);
     let baseline = RegisterUpdate { name, expected, change: RegisterChange::Set { value, blobs } };
-    Ok(Command::Transact { registers: old_logs.into_iter().chain([baseline]).collect(), alerts: Vec::new() })
+    let registers = old_logs.into_iter().chain([baseline]).collect();
+    Ok((Command::Transact { registers, alerts: Vec::new() }, indexes))
 }
 
 /// An earlier release added the source, and skipped every log with a draft's name. What those have by now is history,
@@ -200,6 +204,7 @@ struct Newest {
     older: Vec<u64>,
     /// Some may be logs that have not lasted long enough to show it.
     skipped: Vec<String>,
+    indexes: Vec<String>,
 }
 
 /// Every directory gets the register, which shows that it has been done.
@@ -208,11 +213,14 @@ async fn note_old_logs(
     snapshot: &Snapshot,
     name: &str,
     url: &str,
-    Newest { files, mut older, skipped }: Newest,
+    Newest { files, mut older, skipped, .. }: Newest,
 ) -> Result<Option<RegisterUpdate>, Error> {
     let Ok(Location::Directory(root)) = Location::parse(url) else { return Ok(None) };
     let note = move || {
-        let skipped = skipped.into_iter().filter(|key| may_be_log(&root.join(key))).take(SKIPPED_LOGS_MAX);
+        let skipped = skipped
+            .into_iter()
+            .filter(|key| may_be_log(&root.join(key), &|_, _| Vec::new()))
+            .take(SKIPPED_LOGS_MAX);
         OldLogs::note(&root, files.into_iter().map(|(_, key, ..)| key).chain(skipped))
     };
     let logs = tokio::task::spawn_blocking(note).await.map_err(Error::unavailable)?;
@@ -235,6 +243,9 @@ async fn list_all(lister: &Lister, limit: Duration, newest: &mut Newest) -> Resu
         }
         let page = lister.page(&after, None, started).await?;
         fingerprints.extend(page.files.iter().map(ListedFile::fingerprint));
+        newest
+            .indexes
+            .extend(page.files.iter().filter_map(ListedFile::folder_if_index_head).map(str::to_owned));
         for file in page.files {
             let print = file.fingerprint_under_any_name();
             newest.files.insert((file.version.modified, file.key, file.version.size, print));
@@ -286,16 +297,6 @@ mod tests {
     use object_store::ObjectMeta;
 
     use super::*;
-
-    #[test]
-    #[ignore = "known issue: a very slow upload that began before a large source was added is historical"]
-    fn known_issue_slow_upload_is_historical() {
-        // It lands after the source was added, dated by its start an hour before.
-        let last_modified = (SystemTime::UNIX_EPOCH + Duration::from_secs(996_400)).into();
-        let meta = ObjectMeta { location: "a".into(), last_modified, size: 1, e_tag: None, version: None };
-        let baseline = Baseline::WrittenBefore(Timestamp::from_seconds(1_000_000), None);
-        assert_ne!(baseline.reason_for(&meta.into()), Reason::Historical);
-    }
 
     #[test]
     fn an_upload_that_may_have_been_under_way_pages_but_does_not_crowd_out_new_files() {

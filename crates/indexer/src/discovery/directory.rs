@@ -5,6 +5,7 @@ use std::io::ErrorKind::{InvalidFilename, PermissionDenied};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fs, io};
 
 use parking_lot::Mutex;
@@ -26,6 +27,13 @@ struct Names {
     /// Those of `sorted` that stand, escaped, for a name that no key can hold.
     unusable: HashSet<String>,
     links: HashSet<String>,
+}
+
+impl Names {
+    fn starting_with(&self, start: &str) -> Vec<String> {
+        let from = self.sorted.partition_point(|name| name.as_str() < start);
+        self.sorted[from..].iter().take_while(|name| name.starts_with(start)).cloned().collect()
+    }
 }
 
 type Remembered = Arc<Mutex<Option<(Instant, Arc<Names>)>>>;
@@ -52,9 +60,14 @@ struct Walk<'a> {
 }
 
 impl Walker {
-    pub fn new(root: PathBuf, index_area: Option<String>, is_listed: IsListed) -> Self {
+    pub fn new(
+        root: PathBuf,
+        index_area: Option<String>,
+        is_listed: IsListed,
+        draft_patience: Duration,
+    ) -> Self {
         Self {
-            drafts: Drafts::new(root.clone()),
+            drafts: Drafts::new(root.clone(), draft_patience),
             root,
             index_area,
             is_listed,
@@ -65,11 +78,14 @@ impl Walker {
     /// Whether a listing passes over the key for its name.
     pub fn skips(&self, key: &str) -> bool {
         let (folders, name) = key.rsplit_once('/').unwrap_or(("", key));
-        folders.split('/').any(is_draft) || self.is_skipped(key, name)
+        let names = |folder: &Path, start: &str| read_names(folder).unwrap_or_default().starting_with(start);
+        folders.split('/').any(is_draft) || (is_draft(name) && !self.drafts.is_log(key, &names))
     }
 
-    fn is_skipped(&self, key: &str, name: &str) -> bool {
-        is_draft(name.trim_end_matches('/')) && !self.drafts.is_log(key)
+    /// `names` are those of its folder.
+    fn is_skipped(&self, key: &str, name: &str, names: &Names) -> bool {
+        is_draft(name.trim_end_matches('/'))
+            && !self.drafts.is_log(key, &|_, start| names.starting_with(start))
     }
 
     /// Whether the key leads through a link to what is indexed anyway.
@@ -153,7 +169,7 @@ impl Walker {
             let moved = link.and_then(Result::ok).map_or(moved, |link| moved.max(changed(&link)));
             let visited = if Some(&key) == self.index_area.as_ref() {
                 Ok(())
-            } else if self.is_skipped(&key, name) || (is_linked && self.is_alias(&key)) {
+            } else if self.is_skipped(&key, name, &names) || (is_linked && self.is_alias(&key)) {
                 walk.skip(&key);
                 Ok(())
             } else if names.unusable.contains(name) {
@@ -302,7 +318,8 @@ mod tests {
         }
         std::os::unix::fs::symlink(root.path(), root.path().join("a/loop")).unwrap();
         std::os::unix::fs::symlink("nowhere", root.path().join("dangling")).unwrap();
-        let walker = Walker::new(root.path().into(), Some("index/".into()), Box::new(|_| false));
+        let walker =
+            Walker::new(root.path().into(), Some("index/".into()), Box::new(|_| false), Duration::MAX);
         let bounds = || keys.into_iter().chain(["", "a", "a/", "a/b", "a/c", "c"]);
         for (after, through) in bounds().flat_map(|after| bounds().map(move |through| (after, through))) {
             let page = walker.page(after, Some(through), Instant::now(), 3).unwrap();
@@ -342,7 +359,7 @@ mod tests {
         let list = || {
             // SAFETY: it takes no pointers. Root could read anything, so this one thread becomes nobody.
             unsafe { libc::setfsuid(65_534) };
-            Walker::new(root.path().into(), None, Box::new(|_| false))
+            Walker::new(root.path().into(), None, Box::new(|_| false), Duration::MAX)
                 .page("", None, Instant::now(), 9)
                 .unwrap()
                 .files

@@ -2,19 +2,19 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File, Metadata};
-use std::io::Read;
+use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
 use std::panic::catch_unwind;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use spoor_records::{ReadError, text_of};
-use spoor_store::{is_staged, without_draft_suffix};
+use spoor_store::{is_draft, without_draft_suffix};
 
-use crate::pipeline::{earlier_keys, head, uncompressed};
+use crate::pipeline::{earlier_keys, head};
 
-/// A temporary file that is younger would be read for nothing, and a rewrite of a log would alert twice.
+/// A dot file that is younger may be a rewrite of a log, which would alert twice.
 const LASTS_FOR: Duration = Duration::from_secs(30);
 const HEAD_BYTES: u64 = 256;
 const LOGS_REMEMBERED: usize = 100_000;
@@ -24,21 +24,27 @@ const LOG_ENDINGS: [&str; 7] = [".log", ".jsonl", ".ndjson", ".csv", ".tsv", ".t
 /// Every call blocks.
 pub(super) struct Drafts {
     root: PathBuf,
+    /// How long a file with a transfer's name must have been there.
+    patience: Duration,
     /// The keys that have been taken for logs. What is rotated from one does not wait, or its lines would be missing.
     logs: Mutex<HashSet<String>>,
 }
 
 impl Drafts {
-    pub fn new(root: PathBuf) -> Self {
-        Self { root, logs: Mutex::default() }
+    pub fn new(root: PathBuf, patience: Duration) -> Self {
+        Self { root, patience, logs: Mutex::default() }
     }
 
-    /// For a key whose last name is a draft's.
-    pub fn is_log(&self, key: &str) -> bool {
+    /// For a key whose last name is a draft's. `names` gives those in a folder that start with some text.
+    pub fn is_log(&self, key: &str, names: &dyn Fn(&Path, &str) -> Vec<String>) -> bool {
         let path = self.root.join(key);
-        let is_rotated_from = |log: &String| self.logs.lock().contains(log) || self.is_log(log);
-        let is_due = |metadata| has_lasted(&metadata) || earlier_keys(key).iter().any(is_rotated_from);
-        let is_log = may_be_log(&path) && fs::metadata(&path).is_ok_and(is_due);
+        let is_rotated_from = |log: &String| self.logs.lock().contains(log) || self.is_log(log, names);
+        let is_due = |metadata: Metadata| match without_draft_suffix(key) {
+            // A transfer is given its original's date before it is renamed.
+            Some(_) => is_as_old(metadata.created().or_else(|_| metadata.modified()), self.patience),
+            None => has_lasted(&metadata) || earlier_keys(key).iter().any(is_rotated_from),
+        };
+        let is_log = fs::metadata(&path).is_ok_and(is_due) && may_be_log(&path, names);
         let mut logs = self.logs.lock();
         if logs.len() > LOGS_REMEMBERED {
             logs.clear();
@@ -49,7 +55,7 @@ impl Drafts {
 }
 
 /// Whether a file with a draft's name will be taken for a log if it lasts. It blocks.
-pub(super) fn may_be_log(path: &Path) -> bool {
+pub(super) fn may_be_log(path: &Path, names: &dyn Fn(&Path, &str) -> Vec<String>) -> bool {
     let Some(name) = path.file_name().and_then(|it| it.to_str()).filter(|_| path.is_file()) else {
         return false;
     };
@@ -60,19 +66,17 @@ pub(super) fn may_be_log(path: &Path) -> bool {
             let is_named_so = ends_like_log(shown) || earlier_keys(shown).iter().any(|it| ends_like_log(it));
             (shown, is_named_so && !is_binary(path))
         }
-        (None, Some(stem)) => {
-            // `app.log.tmp` and `app.part` are unfinished, and another file has their lines or will have.
-            let stands_alone =
-                name.ends_with(".tmp") && !stem.contains('.') && !path.with_file_name(stem).exists();
-            (stem, (stands_alone || is_staged(name)) && starts_with_text(path))
-        }
+        (None, Some(stem)) => (stem, starts_with_text(path)),
         (None, None) => return false,
     };
-    let is_version_of = |other| {
+    let is_version_of = |other: &String| {
         let other = path.with_file_name(other);
         starts_alike(path, &other) && outlives(path, &other) != Some(true)
     };
-    is_log && !is_version_of(final_name) && !is_version_of(uncompressed(final_name))
+    // The file that it was to become may have been rotated or compressed since.
+    let stem = final_name.split('.').next().unwrap_or_default();
+    let others = || names(path.parent().unwrap_or(path), stem);
+    is_log && !others().iter().filter(|other| !is_draft(other)).any(is_version_of)
 }
 
 fn ends_like_log(name: &str) -> bool {
@@ -81,8 +85,11 @@ fn ends_like_log(name: &str) -> bool {
 
 /// A live log is never still, so it counts from when it was made.
 fn has_lasted(metadata: &Metadata) -> bool {
-    let mut times = metadata.created().into_iter().chain(metadata.modified());
-    times.any(|time| time.elapsed().is_ok_and(|age| age >= LASTS_FOR))
+    is_as_old(metadata.created(), LASTS_FOR) || is_as_old(metadata.modified(), LASTS_FOR)
+}
+
+fn is_as_old(time: io::Result<SystemTime>, age: Duration) -> bool {
+    time.is_ok_and(|time| time.elapsed().is_ok_and(|it| it >= age))
 }
 
 /// The start of its text. `None` if it has none, or cannot be read.

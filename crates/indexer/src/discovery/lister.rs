@@ -76,7 +76,8 @@ impl Lister {
         let store = (node.config.open)(url, access).map_err(|error| error.to_string())?;
         let walker = match &location {
             Location::Directory(root) => {
-                Some(Arc::new(Walker::new(root.clone(), index_area.clone(), is_listed(node, root, exclude))))
+                let (is_listed, patience) = (is_listed(node, root, exclude), node.config.draft_patience);
+                Some(Arc::new(Walker::new(root.clone(), index_area.clone(), is_listed, patience)))
             }
             Location::S3 { .. } => None,
         };

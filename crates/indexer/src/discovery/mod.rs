@@ -27,7 +27,7 @@ mod watermark;
 
 pub(crate) use baseline::{note_baseline, register_name as baseline_register};
 pub(crate) use lister::Lister;
-pub(crate) use page::ListedFile;
+pub(crate) use page::{INDEX_HEAD, ListedFile};
 pub(crate) use remote::{Order, announce, order};
 pub(crate) use sns::confirm as confirm_subscription;
 pub(crate) use sqs::check_queue_url;

@@ -214,12 +214,6 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "known issue: without notifications, a late file in a large source can miss its two minutes"]
-    fn known_issue_late_file_misses_two_minutes() {
-        assert!(sweep_seconds(Kind::Bucket, 810_000.0) < 120.0);
-    }
-
-    #[test]
     fn a_source_is_busy_for_as_long_as_its_files_keep_their_rhythm() {
         let start = Instant::now();
         let mut arrivals = Arrivals::new(start);

@@ -12,6 +12,11 @@ const UPLOAD_TIME: Duration = Duration::from_secs(15 * 60);
 
 const MULTIPART_UPLOAD_TIME: Duration = Duration::from_secs(24 * 3600);
 
+/// Every index has this object.
+pub(crate) const INDEX_HEAD: &str = "catalog/head";
+/// Far more than any has, so that no large log is read for its name.
+const INDEX_HEAD_BYTES_MAX: u64 = 64 << 20;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct ListedFile {
     pub key: String,
@@ -30,6 +35,14 @@ impl ListedFile {
 
     pub fn is_folder_marker(&self) -> bool {
         self.key.ends_with('/') && self.version.size == 0
+    }
+
+    /// The folder that holds an index, if this is what its name and size suggest.
+    pub fn folder_if_index_head(&self) -> Option<&str> {
+        self.key
+            .strip_suffix(INDEX_HEAD)?
+            .strip_suffix('/')
+            .filter(|_| self.version.size <= INDEX_HEAD_BYTES_MAX)
     }
 
     /// Of the key and its content. Baselines store these, so it must not change.

@@ -241,6 +241,19 @@ fn two_hundred_quiet_sources_cost_under_500_dollars_a_month_and_lag_covers_what_
 }
 
 #[test]
+fn a_late_file_that_the_sweep_of_a_large_source_takes_over_two_minutes_to_find_shows_in_the_late_lag() {
+    let mut world = World::new(year(1, 5_500));
+    world.list();
+    let (landed, key) = (world.now(), "logs/s0/2026/06/03/late.gz");
+    world.bucket.insert(key.to_owned(), world.second);
+    while !world.found.contains(key) {
+        assert!(world.ranges.summary(world.now()).everything <= Some(landed));
+        world.round();
+    }
+    assert!(world.now() - landed > Duration::from_secs(120));
+}
+
+#[test]
 fn a_round_that_comes_late_does_not_pass_for_a_listing() {
     for is_listed_first in [false, true] {
         let mut world = World::new(year(1, 1));

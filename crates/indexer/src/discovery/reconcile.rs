@@ -199,7 +199,9 @@ impl Reconciler {
         let (mut files, mapped) =
             (Vec::from_iter(files.iter().filter(is_watched).cloned()), self.mapped.clone());
         if !files.is_empty() {
-            let sift = move || Vec::from_iter(files.into_iter().filter(|it| mapped.may_have_changed(it)));
+            let now = Instant::now();
+            let sift =
+                move || Vec::from_iter(files.into_iter().filter(|it| mapped.may_have_changed(it, now)));
             files = self.stalls.watch(tokio::task::spawn_blocking(sift)).await.map_err(text)?;
         }
         if files.is_empty() {

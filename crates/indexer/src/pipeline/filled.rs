@@ -18,9 +18,7 @@ const UNDATED_WRITES_FOR: Duration = Duration::from_hours(1);
 /// Spares most files from being opened.
 pub(crate) fn may_be_mapped(key: &str, version: &FileVersion, now: Timestamp) -> bool {
     let is_recent = now.since(version.modified) < UNDATED_WRITES_FOR;
-    version.size >= PAGE_BYTES
-        && (is_recent || version.size.is_multiple_of(PAGE_BYTES))
-        && uncompressed(key) == key
+    version.size > 0 && (is_recent || version.size.is_multiple_of(PAGE_BYTES)) && uncompressed(key) == key
 }
 
 /// The digest of a file as the ledger has it, and where its last byte that is not zero ends.

@@ -60,7 +60,7 @@ pub(crate) use old_logs::{OldLogs, has_drafts_name};
 pub(crate) use older_files::fingerprint as older_file_fingerprint;
 pub(crate) use origin::Origin;
 pub use pass::BEFORE_EACH_BLOCK;
-pub(crate) use rotation::{COMPRESSIONS, earlier_keys, uncompressed};
+pub(crate) use rotation::{COMPRESSIONS, earlier_keys};
 pub use trial::trial_main;
 pub(crate) use uploaded_rotation::equal_generations;
 pub(crate) use whereabouts::{shows_growth, start_of, without_heirs};

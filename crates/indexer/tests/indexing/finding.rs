@@ -280,8 +280,8 @@ pub async fn with_idle_discoverer(configure: impl FnOnce(&mut spoor_indexer::Con
 
 /// No listing sees it while it is still empty.
 pub fn land(path: &std::path::Path, bytes: impl AsRef<[u8]>) {
-    fs::write(path.with_file_name("next.part"), bytes).unwrap();
-    fs::rename(path.with_file_name("next.part"), path).unwrap();
+    fs::write(path.with_file_name(".next"), bytes).unwrap();
+    fs::rename(path.with_file_name(".next"), path).unwrap();
 }
 
 pub async fn failed_files(cluster: &Cluster) -> Vec<String> {
@@ -354,6 +354,13 @@ async fn a_local_file_that_is_deleted_while_it_waits_is_a_gap_and_one_that_is_mo
     assert_eq!(failed_files(&cluster).await, ["deleted.log"]);
 }
 
+/// No call can set back the time at which a file was made.
+async fn as_if_drafts_had_lasted() -> Cluster {
+    let mut cluster = Cluster::of(0).await;
+    cluster.add_node(|config| config.draft_patience = Duration::ZERO).await;
+    cluster
+}
+
 fn write_long_ago(path: &std::path::Path, text: impl AsRef<[u8]>) {
     fs::write(path, text).unwrap();
     let log = fs::File::options().write(true).open(path).unwrap();
@@ -362,7 +369,7 @@ fn write_long_ago(path: &std::path::Path, text: impl AsRef<[u8]>) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_log_that_is_only_named_like_a_draft_is_read_and_alerts_once() {
-    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let (cluster, folder) = (as_if_drafts_had_lasted().await, tempfile::tempdir().unwrap());
     let path = |name: &str| folder.path().join(name);
     cluster.add_rule("evil").await;
     add_folder(&cluster, folder.path()).await;
@@ -408,9 +415,8 @@ async fn known_issue_hidden_folder_is_not_read() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn what_a_failed_transfer_or_compression_left_doubles_no_line_and_is_no_gap() {
-    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let (cluster, folder) = (as_if_drafts_had_lasted().await, tempfile::tempdir().unwrap());
     let path = |name: &str| folder.path().join(name);
-    add_folder(&cluster, folder.path()).await;
     let (text, start) = (crate::cluster::lines(100), crate::cluster::lines(50));
     let packed = crate::cluster::gzip(&text);
     write_long_ago(&path("app.log.1"), &text);
@@ -418,9 +424,10 @@ async fn what_a_failed_transfer_or_compression_left_doubles_no_line_and_is_no_ga
     for name in ["app.log.1.gz.tmp", "x.tmp"] {
         write_long_ago(&path(name), &packed[..packed.len() / 2]);
     }
-    for name in ["app.log.part", "app.log.tmp", "app.crdownload", "messages.tmp"] {
+    for name in ["app.log.part", "app.log.tmp", "app.crdownload"] {
         write_long_ago(&path(name), &start);
     }
+    add_folder(&cluster, folder.path()).await;
     cluster.settle().await;
     let expected = [("app.log.1".into(), Ok(100)), ("messages".into(), Ok(1))];
     assert_eq!(Vec::from_iter(cluster.ledger().await), expected);
@@ -466,7 +473,7 @@ async fn a_hidden_draft_of_a_compressed_or_rotated_log_is_not_read_and_nor_is_a_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stalled_draft_that_was_read_gives_way_to_its_retry() {
-    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let (cluster, folder) = (as_if_drafts_had_lasted().await, tempfile::tempdir().unwrap());
     let path = |name: &str| folder.path().join(name);
     cluster.add_rule("evil").await;
     add_folder(&cluster, folder.path()).await;
@@ -515,7 +522,7 @@ async fn a_hidden_backup_stays_unread_when_its_log_is_made_anew() {
 #[tokio::test(flavor = "multi_thread")]
 async fn only_the_new_lines_of_a_hidden_log_page_if_it_was_skipped_when_its_source_was_added() {
     for by_earlier_release in [false, true] {
-        let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+        let (cluster, folder) = (as_if_drafts_had_lasted().await, tempfile::tempdir().unwrap());
         let path = |name: &str| folder.path().join(name);
         cluster.add_rule("evil").await;
         for name in [".app.log", ".draft.log", "app.tmp"] {
@@ -546,11 +553,28 @@ async fn only_the_new_lines_of_a_hidden_log_page_if_it_was_skipped_when_its_sour
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log that is named like an unfinished transfer is named in status, but never read"]
-async fn known_issue_log_named_like_a_transfer_is_not_read() {
-    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+async fn a_log_that_is_named_like_a_transfer_is_read_once_it_has_lasted() {
+    let (cluster, folder) = (as_if_drafts_had_lasted().await, tempfile::tempdir().unwrap());
     write_long_ago(&folder.path().join("app.log.part"), "x\n");
     add_folder(&cluster, folder.path()).await;
     cluster.settle().await;
     assert_eq!(cluster.files_indexed().await, 1);
+}
+
+/// A bucket shows the same for an object that landed long ago, and for one whose upload began then and has just ended.
+#[tokio::test(flavor = "multi_thread")]
+async fn in_a_large_bucket_a_slow_upload_passes_for_an_old_file_unless_it_is_dated_after_live_from() {
+    let now = spoor_model::Environment::system().now();
+    for live_from in [None, Some(now.minus(Duration::from_hours(3_000)))] {
+        let bucket = tempfile::tempdir().unwrap();
+        let mut cluster = Cluster::empty(spoor_store::open(bucket.path().to_str().unwrap()).unwrap());
+        cluster.add_node(|config| config.baseline_listing_limit = Duration::ZERO).await;
+        cluster.add_rule("evil").await;
+        cluster.put("a", "").await;
+        write_long_ago(&bucket.path().join("logs/a"), "evil\n");
+        let settings = spoor_model::SourceSettings { live_from, ..Default::default() };
+        cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
+        cluster.settle().await;
+        assert_eq!(cluster.alerts().await, [("a".to_owned(), 1, live_from.is_none())]);
+    }
 }

@@ -86,8 +86,7 @@ async fn known_issue_hidden_log_stays_beside_its_longer_copy() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a mirror's rotated log is counted and alerts again if it is seen with its old date under a name like `next.tmp`"]
-async fn known_issue_mirrored_generation_seen_as_an_old_draft_doubles() {
+async fn a_mirrored_generation_that_is_seen_as_a_draft_with_an_old_date_counts_once() {
     let (site, now) = (Site::new().await, SystemTime::now());
     land(&site.path("app.log"), "");
     let (old, new) = ("app.log.9", "app.log.10");

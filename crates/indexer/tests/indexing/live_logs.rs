@@ -210,11 +210,11 @@ async fn lines_that_fill_a_log_of_fixed_size_and_date_are_shown_and_alert_once()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a line that is written over an old one through a memory map is not read until the file's date changes"]
-async fn known_issue_ring_of_fixed_date_is_not_followed() {
+async fn a_line_that_is_written_over_an_old_one_with_no_new_date_is_read() {
     let mut logs = Logs::holding(&[]).await;
     let (mut file, date) = (fs::File::create(logs.path("a.part")).unwrap(), SystemTime::now());
-    file.write_all(b"2026-03-01T10:00:00Z fine\n2026-03-01T10:01:00Z fine\n").unwrap();
+    file.write_all(b"2026-03-01T10:00:00Z fine\n2026-03-01T10:01:00Z fine\n2026-03-01T10:01:30Z fine\n")
+        .unwrap();
     file.set_modified(date).unwrap();
     fs::rename(logs.path("a.part"), logs.path("a.log")).unwrap();
     logs.cluster.settle().await;
@@ -226,4 +226,9 @@ async fn known_issue_ring_of_fixed_date_is_not_followed() {
     logs.cluster.add_node(|_| {}).await;
     logs.cluster.settle().await;
     assert_eq!(logs.cluster.alerts().await.len(), 1);
+    // And with no restart. Seeing the new date for a moment would only find it sooner.
+    file.write_all(b"2026-03-01T10:03:00Z evil\n").unwrap();
+    file.set_modified(date).unwrap();
+    crate::cluster::eventually(async || logs.cluster.alerts().await.len() >= 2).await;
+    assert_eq!(logs.cluster.alerts().await.len(), 2);
 }

@@ -252,18 +252,19 @@ async fn an_exclusion_that_takes_a_file_for_a_folder_can_be_replaced() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: what is left of an index that an earlier release moved is read by a source that is added around it"]
-async fn known_issue_index_moved_by_an_earlier_release_is_taken_for_logs() {
+async fn a_new_source_leaves_out_any_index_that_lies_in_it() {
     use object_store::ObjectStoreExt;
     let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
     cluster.node().catalog.confirmed().await.unwrap();
     let head = cluster.index.get(&"catalog/head".into()).await.unwrap().bytes().await.unwrap();
-    for (key, bytes) in [("old/catalog/head", &head[..]), ("old/audit/a", b"x\n"), ("web/a", b"x\n")] {
+    for (key, bytes) in
+        [("old/catalog/head", &head[..]), ("old/audit/a", b"x\n"), ("web/catalog/head", b"x\n")]
+    {
         std::fs::create_dir_all(folder.path().join(key).parent().unwrap()).unwrap();
         std::fs::write(folder.path().join(key), bytes).unwrap();
     }
     let url = folder.path().to_str().unwrap();
     cluster.node().indexer.add_source("logs", url, Default::default()).await.unwrap();
     cluster.settle().await;
-    assert_eq!(Vec::from_iter(cluster.ledger().await.into_keys()), ["web/a"]);
+    assert_eq!(Vec::from_iter(cluster.ledger().await.into_keys()), ["web/catalog/head"]);
 }
