@@ -26,3 +26,12 @@ The mark now only tells upkeep to look. A router that was built before the damag
 
 A rebuild indexes all of the segment's files again, even if one row of the block table is at fault: about 4.5 core-hours for the largest
 (calculated). A gap from a damaged page of terms spans the segment's time, since that page was all that could have narrowed it.
+
+## A whole index that is missing
+
+After an import into an empty bucket, `status` showed no problem until a search met a segment. Segments were then rebuilt one at a time, each with two passes over its
+sources' ledger: 3.1 s and 56 MB a segment at 200,000 files, and by extrapolation months at a year's size. The import now marks what it finds missing, and all damaged segments share
+two passes. The new pace was not measured.
+
+Copies in a segment that was merged away after an export stay a gap. A segment's layout is only in the catalog, so its successor cannot be read without one. Pinning an export's segments
+would keep erased and expired lines for as long as the pin, and putting them into the export would make it as large as the copies.

@@ -34,3 +34,30 @@ did not catch it; a test of its own covers the restart.
 
 The check also caught the first version of the fix, with the store two days behind: 172,801 s. A notification came before the first
 listing, so no `Date` had been seen and the node's clock stood in. The date is now also taken from a HEAD.
+
+## A file's date is only that of its last write
+
+The rule above, "whichever gives less", was wrong for a file that is uploaded twice between two listings: 12.7 s were reported for one that had
+waited 15.2 s behind listings that fell silent. Local logs had the same fault, and `first_line.rs` mended it by guessing at their earlier names, which a copy
+to any other name defeated.
+
+Now whatever a listing finds is at least as old as the last listing of the places where files land. That is the lag that was being reported anyway, so it
+never rises by this; it only falls later. A new discoverer takes that age from its node. After every node has restarted it comes from a *watermark* in the catalog, which
+each source moves every five minutes, and all together once a second at most.
+
+| For after a restart | Why not |
+|---|---|
+| Say "not known" until what was found is indexed | One stuck file hides the figure for good |
+| Note each file before it is reported | [A second commit for each file](waiting-files.md), and nothing for one that lands twice while no node runs |
+| **A watermark** | The lag may be five minutes too high for the seconds that it takes to catch up |
+
+## A lag above the source's age
+
+One run showed 419 s at 366 s, under pauses of up to 55 s. It was not reproduced. Reading found two ways in which a whole pause is added: the
+bucket's clock was bounded from above by when a request was *made*, and each node that passes a report on adds the time for which it may have been under way.
+A slow reply no longer replaces a better reading of the clock, and reports carry the source's age, of which each node keeps the least and caps the lag by it.
+
+## The backlog through a failover
+
+`files_pending` showed 0 with 748,000 left, because a new leader and a new discoverer both start from nothing. The number of files found now travels with the
+ages to every node. Until the source has been counted again, pending is that number less what the catalog has, and is marked as an estimate.

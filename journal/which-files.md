@@ -1,0 +1,37 @@
+# Which names are files
+
+## The problem
+
+In a directory, names that start with a dot or end like a transfer's were skipped, with exceptions that had grown one by one: `app.tmp` was
+read only with no other extension and no `app` beside it, and a dot folder never. So `.pm2/out.log` and `app.log.part` were named in
+status and never read, while a mirror's `next.tmp` was read at once because it had been given its original's date.
+
+## What decides now
+
+| Name | Is read |
+|---|---|
+| Any that `--include` matches | always. Nothing else is, as with ripgrep's `--glob` |
+| `x.part`, `x.tmp` and the like | if it is text, was made 30 s ago, and does not start like a file beside it whose name has the same first word |
+| A dot file, or any file under a dot folder | if it ends like a log and is not binary |
+
+The age is the time at which the file was made, which a copy cannot set back. The change time, as proposed, would never let a live log be read.
+
+A dead transfer with no twin beside it looks like a log of that name. It is read, which may double lines but loses none, and `--exclude '*.part'`
+chooses the other side. The same holds for `.snapshot/` against `.pm2/`. Reading everything under dot folders was tried on paper only: one `.git`
+would fail as thousands of binary files and make every answer partial.
+
+Comparing a draft with every file of its folder, and not only its namesakes, would also catch a transfer whose original has been renamed. It costs an open
+for each pair at each listing, and equal text under unrelated names is two files everywhere else.
+
+The manual used to say "add a skipped folder as a source". Such a pair is now a division, in which the inner source has the files.
+
+## Rings
+
+A write through a memory map may change no date. Zeros at the end show a log that is being filled, but nothing shows one that is written over. So the digest
+of a plain file that is under an hour old, or a whole number of pages long, is compared at pauses that double from 5 s to 10 minutes. By calculation that is
+about a dozen more reads of such a file in its first hour; it was not measured.
+
+## Slow uploads
+
+S3 dates an object by the start of its upload. In a source too large to list at `source add`, one that began 15 minutes before (a day, in parts) and ends
+before its range is first listed shows the same key, date and ETag as an old file. Paging for every old file is no choice, so `live_from` lets the owner move the line.
