@@ -244,13 +244,6 @@ impl<'a> Fields<'a> {
         added.find(|node| self.view().key(node) == name.as_bytes()).map(|node| node.value)
     }
 
-    /// Takes back the nodes from `first` on.
-    #[inline]
-    pub fn drop_from(&mut self, first: usize) {
-        self.table.nodes.set_count(first);
-        while self.table.written_values.pop_if(|(node, _)| *node >= first).is_some() {}
-    }
-
     /// False inside a line that the record carries.
     pub fn is_whole_record(&self) -> bool {
         self.line_start == 0
@@ -323,7 +316,8 @@ impl<'a> Fields<'a> {
             (self.table.nodes.count(), self.table.text.len(), self.table.time.is_some());
         let outcome = parse(self);
         if outcome.is_none() {
-            self.drop_from(nodes);
+            self.table.nodes.set_count(nodes);
+            while self.table.written_values.pop_if(|(node, _)| *node >= nodes).is_some() {}
             self.keeps_time = false;
             self.table.text.truncate(text);
             while self.table.doubtful.pop_if(|doubtful| doubtful.start >= nodes).is_some() {}

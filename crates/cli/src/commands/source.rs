@@ -70,7 +70,7 @@ pub struct Settings {
     /// Read every file as this format, instead of recognising it
     #[arg(long)]
     format: Option<String>,
-    /// The field in which a shipper put each log line, such as message
+    /// The field in which a shipper put each log line, such as message or _raw, or `none` if the records are events
     #[arg(long, value_name = "FIELD")]
     wrapper: Option<String>,
     /// The files' character encoding, such as windows-1251 or utf-16le [default: by each file's start]

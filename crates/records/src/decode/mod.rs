@@ -75,12 +75,14 @@ pub(crate) fn add_readings(
         None => memchr::memchr(b'}', raw).is_some(),
     };
     let mut copy = mem::take(&mut table.decoding.copy);
+    let first_loose = if table.format == formats::TEXT { Some(0) } else { table.loose_from };
+    let loose_pairs = first_loose.unwrap_or(table.own_nodes)..table.own_nodes;
     let own_wrappers = wrappers::add_own_lines(raw, columns, table, &mut copy);
     if may_hold_json {
         embedded::add_fields(raw, columns.is_some(), own_wrappers, table, &mut copy);
     }
     table.decoding.copy = copy;
-    wrappers::finish(table);
+    wrappers::finish(table, loose_pairs);
     if columns.is_none() {
         formats::name_values(raw, table);
     }

@@ -1,6 +1,8 @@
 //! Which fields of a record are wrappers: those that hold another program's whole record, whose fields then answer
 //! at the top too. The source's settings may name them, and otherwise they are known by their usual names.
 
+use std::ops::Range;
+
 use crate::FieldPath;
 use crate::fields::{Table, Wrapper};
 use crate::formats::add_wrapped_line;
@@ -84,20 +86,31 @@ fn is_under(table: &Table, index: usize, ancestor: usize) -> bool {
     std::iter::successors(parent(&index), parent).any(|at| at == ancestor)
 }
 
-/// Lets the innermost line answer at the top, unless JSON beside it does.
+/// Lets the innermost line answer at the top, unless JSON beside it does. `loose_pairs` are the record's own.
 #[inline]
-pub(super) fn finish(table: &mut Table) {
+pub(super) fn finish(table: &mut Table, loose_pairs: Range<usize>) {
     if table.wrappers.iter().any(|it| it.json_bytes.is_some()) && table.format != "json" {
         table.inner_formats.push("json");
     }
     let innermost = table.lines.iter().filter(|line| line.depth == table.wrappers.len());
     let Some(line) = innermost.rev().max_by_key(|line| line.sure.len()) else { return };
     table.wrappers.push(line.wrapper);
-    // Before the JSON was read, the line's pairs were taken from it still escaped, and would hide the true ones.
+    // Before the JSON was read, pairs were taken from it still escaped. They would hide the line's own.
     if table.is_json_after_header && table.edition.since_fourth() {
-        let (key, value) = (Span::default(), Span::default());
-        let nameless = Node { key, value, parent: 0, kind: Kind::Object, key_home: KeyHome::Names };
-        for index in 0..table.own_nodes {
+        hide(table, loose_pairs);
+    }
+}
+
+/// Takes the names and values from these nodes and all below them. Removing them would move the others.
+#[cold]
+fn hide(table: &mut Table, nodes: Range<usize>) {
+    let (key, value) = (Span::default(), Span::default());
+    let nameless = Node { key, value, parent: 0, kind: Kind::Object, key_home: KeyHome::Names };
+    let mut is_hidden = vec![false; table.nodes.count()];
+    for index in nodes.start..is_hidden.len() {
+        let parent = (table.nodes.all()[index].parent as usize).checked_sub(1);
+        if nodes.contains(&index) || parent.is_some_and(|parent| is_hidden[parent]) {
+            is_hidden[index] = true;
             table.nodes.room().write(index, nameless, signature_of(b""));
         }
     }

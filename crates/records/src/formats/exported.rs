@@ -1,7 +1,7 @@
 //! A line after the time that CloudWatch's export, Logstash or a container's runtime has put before it.
 
 use super::split::split_once;
-use super::{LineFormat, attempt, auditd, carried, syslog, vpc_flow, web_error};
+use super::{LineFormat, attempt, auditd, carried, load_balancer, syslog, vpc_flow, web_error, windows_xml};
 use crate::fields::Fields;
 use crate::time::{self, Written};
 
@@ -12,6 +12,8 @@ const FORMATS: &[LineFormat] = &[
     LineFormat { parse: carried::parse_error, ..web_error::FORMAT },
     LineFormat { parse: syslog::parse_with_program, ..syslog::FORMAT },
 ];
+const SINCE_FOURTH: &[LineFormat] =
+    &[windows_xml::FORMAT, load_balancer::APPLICATION, load_balancer::NETWORK];
 
 /// Gives the format. The record has the first time, which states its year and its zone.
 pub(super) fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<&'static str> {
@@ -24,7 +26,9 @@ pub(super) fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<&'static str
         _ => None,
     };
     let mut lines = [rest].into_iter().chain(after_origin);
-    let format = lines.find_map(|line| FORMATS.iter().find_map(|format| attempt(format, line, fields)))?;
+    let newer = if fields.table.edition.since_fourth() { SINCE_FOURTH } else { &[] };
+    let format = lines
+        .find_map(|line| FORMATS.iter().chain(newer).find_map(|format| attempt(format, line, fields)))?;
     fields.table.time = Some(Written::Civil(civil));
     Some(format)
 }

@@ -10,6 +10,7 @@ use super::{
     JSON, SYSLOG, TEXT, attempt, auditd, carried, json, key_value, parse_particular, web_access, web_error,
 };
 use crate::fields::Fields;
+use crate::wrapping::ends_in_a_record;
 
 /// A relay's message may be a line of syslog, and a shipper may wrap that.
 const DEPTH_MAX: u8 = 3;
@@ -66,18 +67,19 @@ pub(super) fn add_message(
                 let (_, rest) = split_once(text, b' ').filter(|(tag, _)| !tag.contains(&b'='))?;
                 in_a_format(rest.trim_ascii_start(), fields).filter(|&it| it != SYSLOG)
             }
-            Program::Other => None,
+            Program::Sudo | Program::Other => None,
         });
         found.unwrap_or_else(|| add_pairs(text, fields))
     })
 }
 
 /// What the header says of who wrote a message.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum Program {
     None,
     /// journald's name for the kernel's audit records, which it rewrites.
     Audit,
+    Sudo,
     Other,
 }
 
@@ -86,12 +88,17 @@ impl Program {
         match name {
             None => Self::None,
             Some(b"audit") => Self::Audit,
+            Some(b"sudo") => Self::Sudo,
             Some(_) => Self::Other,
         }
     }
 }
 
 fn add_pairs(text: &[u8], fields: &mut Fields<'_>) -> &'static str {
+    // Those of a wrapped record's JSON are parts of its values, and would stand beside its own fields.
+    if fields.table.nesting.is_wrapped && ends_in_a_record(text) {
+        return TEXT;
+    }
     let is_all_pairs = key_value::starts_with_key(text);
     if !is_all_pairs {
         fields.table.loose_from.get_or_insert(fields.table.nodes.count());

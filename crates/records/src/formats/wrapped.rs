@@ -1,51 +1,62 @@
 //! A line of text that Docker or a shipper has wrapped in a record of its own.
 
+use std::ops::Range;
+
 use super::nested::{self, Program};
 use super::{json, sudo, syslog, third_edition};
-use crate::decode::adopt;
+use crate::decode::{COLOUR_ESCAPE, adopt, strip_colours};
 use crate::fields::{Fields, Table, WebLine, WrappedLine, Wrapper};
-use crate::wrapping::ends_in_a_record;
 
 /// The fields stand under the wrapper, as those of JSON in it do. `copy` is only there to be reused.
 pub(crate) fn add_wrapped_line(raw: &[u8], table: &mut Table, wrapper: Wrapper, copy: &mut Vec<u8>) {
-    let owner = wrapper.node;
-    let (view, value) = (table.view(raw, &[]), table.nodes.all()[owner].value);
-    let text = value.of(view.text).trim_ascii_end();
-    if text.is_empty() || json::starts_record(text) && table.edition.since_fourth() {
+    let (view, value) = (table.view(raw, &[]), table.nodes.all()[wrapper.node].value);
+    let (text, since_fourth) = (value.of(view.text).trim_ascii_end(), table.edition.since_fourth());
+    if text.is_empty() || json::starts_record(text) && since_fourth {
         return;
     }
-    let journals_program = view.unwrapped().last().unwrap_or(view).find(b"SYSLOG_IDENTIFIER").first_value();
-    let journals_program = journals_program.map(|it| (Program::named(Some(it.bytes)), it.bytes == b"sudo"));
-    let is_sudos = journals_program.is_some_and(|(_, is_sudos)| is_sudos);
+    let in_journal = view.unwrapped().last().unwrap_or(view).find(b"SYSLOG_IDENTIFIER").first_value();
+    let journals_program = Program::named(in_journal.map(|it| it.bytes));
+    let (first, mut start) = (table.nodes.count(), value.start as usize);
     copy.clear();
-    copy.extend_from_slice(text);
-    let (line, first) = (copy.trim_ascii_start(), table.nodes.count());
-    let (outer_time, outer_web_line) = (table.time.take(), table.web_line.take());
-    table.loose_from = None;
-    let mut fields = Fields::new(table, raw, copy, value.start as usize);
-    let sure = if fields.table.edition.since_fourth() {
-        match journals_program {
-            Some((program, _)) => nested::add_message(line, program, true, &mut fields),
-            None => nested::add_wrapped_line(line, &mut fields),
-        };
-        let is_sudos = is_sudos
-            || fields.added_since(first, "program").is_some_and(|it| it.of(fields.view().text) == b"sudo");
-        let all = fields.table.nodes.count();
-        let loose = fields.table.loose_from.filter(|_| !(is_sudos && sudo::has_only_own_pairs(line)));
-        // Pairs in a record's JSON are parts of its values.
-        if let Some(loose) = loose.filter(|&loose| loose < all && ends_in_a_record(line)) {
-            fields.drop_from(loose);
-        }
-        (fields.table.nodes.count() > first).then_some(first..loose.unwrap_or(all))
+    if since_fourth && memchr::memchr(COLOUR_ESCAPE, text).is_some() {
+        strip_colours(text, copy);
+        Fields::new(table, raw, raw, 0).add_decoded("plain_text", |out| out.extend_from_slice(copy));
+        start = table.text.len() - copy.len();
     } else {
-        third_edition::add_wrapped_line(line, syslog::program_of(line, &mut fields), is_sudos, &mut fields)
+        copy.extend_from_slice(text);
+    }
+
+    let (outer_time, outer_web_line) = (table.time.take(), table.web_line.take());
+    let (line, mut fields) = (copy.trim_ascii_start(), Fields::new(table, raw, copy, start));
+    let sure = if since_fourth {
+        add_fields(line, journals_program, &mut fields)
+    } else {
+        let program = syslog::program_of(line, &mut fields);
+        third_edition::add_wrapped_line(line, program, journals_program == Program::Sudo, &mut fields)
     };
     let time = std::mem::replace(&mut table.time, outer_time);
-    adopt(raw, table, first, Some(owner), false);
-    table.web_line =
-        table.web_line.take().map(|it| WebLine { wrapper: Some(owner), ..it }).or(outer_web_line);
+    let web_line = table.web_line.take().map(|it| WebLine { wrapper: Some(wrapper.node), ..it });
+    table.web_line = web_line.or(outer_web_line);
+
+    adopt(raw, table, first, Some(wrapper.node), false);
     if let Some(sure) = sure {
         let (nodes, depth) = (first..table.nodes.count(), table.wrappers.len());
         table.lines.push(WrappedLine { wrapper, depth, nodes, sure, time });
     }
+}
+
+/// If the line has any fields, gives the nodes of those that no client's text in its prose can have given.
+fn add_fields(line: &[u8], journals_program: Program, fields: &mut Fields<'_>) -> Option<Range<usize>> {
+    let first = fields.table.nodes.count();
+    fields.table.loose_from = None;
+    match journals_program {
+        Program::None => nested::add_wrapped_line(line, fields),
+        program => nested::add_message(line, program, true, fields),
+    };
+    let own_program =
+        Program::named(fields.added_since(first, "program").map(|it| it.of(fields.view().text)));
+    let is_all_sudos =
+        [journals_program, own_program].contains(&Program::Sudo) && sudo::has_only_own_pairs(line);
+    let (all, loose) = (fields.table.nodes.count(), fields.table.loose_from.filter(|_| !is_all_sudos));
+    (all > first).then(|| first..loose.unwrap_or(all))
 }

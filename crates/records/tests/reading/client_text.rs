@@ -130,6 +130,9 @@ fn repeated_text_is_read_in_linear_time() {
             assert_linear(&template.replace('§', &text));
             assert_linear(&format!("{start}{text}"));
         }
+        for start in ["", "Mar  1 10:07:00 gw tag "] {
+            assert_linear(&serde_json::json!({ "message": format!("{start}{text}") }).to_string());
+        }
     }
 }
 

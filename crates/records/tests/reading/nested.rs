@@ -1,9 +1,12 @@
-//! A line gives the same fields and time whatever carries it, and a block of 0.3.0 those that it was indexed with.
+//! A line gives the same fields and time whatever carries it.
 
+use rand::RngExt;
 use serde_json::json;
 use spoor_model::ReadSettings;
 
+use crate::formats::CASES;
 use crate::harness::{Reading, one, time, values};
+use crate::properties::{for_seeds, mangle, pick};
 
 fn shipped(line: &str) -> String {
     json!({ "message": line }).to_string()
@@ -11,7 +14,7 @@ fn shipped(line: &str) -> String {
 
 #[test]
 fn a_wrapped_line_has_all_its_fields_under_the_wrapper() {
-    for (line, ..) in crate::formats::CASES.iter().filter(|case| !case.0.contains(['\n', '{', '\x1b'])) {
+    for (line, ..) in CASES.iter().filter(|case| !case.0.contains(['\n', '{'])) {
         let (bare, wrapped) = (one(line), one(shipped(line)));
         for (name, _) in &bare.fields {
             assert_eq!(values(&wrapped, &format!("message.{name}")), values(&bare, name), "{name} in {line}");
@@ -65,4 +68,56 @@ fn a_wrapper_setting_that_names_no_field_is_refused() {
         let settings = ReadSettings { wrapper: Some(wrapper.into()), ..Default::default() };
         assert_eq!(spoor_records::check_settings(&settings).is_ok(), is_ok, "{wrapper}");
     }
+}
+
+#[test]
+fn a_wrapped_line_is_also_read_without_its_colours() {
+    assert_eq!(
+        values(&one(shipped("\x1b[36mINFO\x1b[0m login \x1b[36muser\x1b[0m=ann")), "message.user"),
+        ["ann"]
+    );
+}
+
+#[test]
+fn pairs_in_a_wrapped_records_values_are_no_fields_of_it() {
+    let record = one(shipped(r#"Mar  1 10:07:00 h app[7]: INFO {"user":"ann","query":"a user=bob"}"#));
+    assert_eq!(
+        [values(&record, "message.user"), values(&record, "message.syslog_program")],
+        [["ann"], ["app"]]
+    );
+}
+
+/// The harness checks what the index and the prefilters rely on.
+#[test]
+fn mangled_lines_keep_the_contract_in_any_carriers() {
+    let carriers: [fn(&str) -> String; 8] = [
+        shipped,
+        |line| json!({"log": format!("{line}\n"), "type": "a"}).to_string(),
+        |line| json!({"SYSLOG_IDENTIFIER": "audit", "MESSAGE": line}).to_string(),
+        |line| json!({"event": {"original": line}}).to_string(),
+        |line| format!("Mar  1 10:07:00 h app[1]: {line}"),
+        |line| format!("<13>Mar  1 10:07:00 h tag {line}"),
+        |line| format!("2026-03-01T10:07:00Z stdout F {line}"),
+        |line| format!("time,log\n2026-03-01T10:07:00Z,\"{}\"", line.replace('"', "\"\"")),
+    ];
+    for_seeds(6000, |random| {
+        let mut bytes = pick(random, CASES).0.as_bytes().to_vec();
+        if random.random_bool(0.7) {
+            mangle(random, &mut bytes);
+        }
+        let mut text = String::from_utf8_lossy(&bytes).into_owned();
+        for _ in 0..random.random_range(1..5) {
+            text = pick(random, &carriers)(&text);
+        }
+        let wrapper = pick(random, &[None, None, Some("log"), Some("event.original,message"), Some("none")]);
+        let settings = ReadSettings { wrapper: wrapper.map(String::from), ..Default::default() };
+        Reading::with(settings).run(text.as_bytes()).unwrap();
+    });
+}
+
+#[test]
+fn a_header_keeps_its_fields_before_a_wrapped_line_and_gives_up_the_lines_pairs() {
+    let record = one(format!("Mar  1 10:07:00 h app[7]: INFO {}", shipped(r#"a=1 user="ann lee""#)));
+    assert_eq!([values(&record, "host"), values(&record, "user")], [vec!["h"], vec![]]);
+    assert_eq!(values(&record, "message.user"), ["ann lee"]);
 }

@@ -40,3 +40,35 @@ fn what_is_laid_out_otherwise_today_is_reopened_as_it_was() {
         ],
     );
 }
+
+/// The records are those that 0.3.0 previewed, and the resume point is that of its plain lines. Never change them.
+#[test]
+fn nested_text_is_reopened_as_it_was() {
+    let lines = [
+        r#"Mar  1 10:07:00 h tag type=EXECVE msg=audit(1772359620.123:7): a0="wget""#,
+        r#"Mar  1 10:07:00 h kernel: audit: type=1309 audit(1772359620.123:7): argc=1"#,
+        r#"Mar  1 10:07:00 h audit[1]: EXECVE argc=1"#,
+        r#"Mar  1 10:07:00 h a: Mar  1 10:07:00 b c: d"#,
+        r#"2026-03-01 10:07:00 WARN a.B - CEF:0|a|b|c|d|e|1|rt=1772323200000"#,
+        r#"2026-03-01T10:07:00Z <Event><System><EventID>1</EventID></System></Event>"#,
+        r#"Mar  1 10:07:00 h sudo: a : USER=b ; COMMAND=c USER=d"#,
+        r#"{"ts":1772359620,"message":"type=EXECVE msg=audit(1772359620.123:7): a0=\"wget\""}"#,
+        r#"{"ts":1772359620,"log":"Mar  1 10:07:00 h sudo: a : USER=b ; COMMAND=c"}"#,
+        r#"{"ts":1772359620,"httpRequest":{"headers":[{"name":"a","value":"b"}]}}"#,
+    ];
+    let records = [
+        r#"syslog 2026-03-01T10:07:00Z timestamp=Mar  1 10:07:00 host=h message=tag type=EXECVE msg=audit(1772359620.123:7): a0="wget" type=EXECVE msg=audit(1772359620.123:7): a0=wget"#,
+        r#"syslog 2026-03-01T10:07:00Z timestamp=Mar  1 10:07:00 host=h program=kernel message=audit: type=1309 audit(1772359620.123:7): argc=1 type=1309 argc=1"#,
+        r#"syslog 2026-03-01T10:07:00Z timestamp=Mar  1 10:07:00 host=h program=audit pid=1 message=EXECVE argc=1 argc=1"#,
+        r#"syslog 2026-03-01T10:07:00Z timestamp=Mar  1 10:07:00 host=h program=a message=Mar  1 10:07:00 b c: d"#,
+        r#"cef 2026-03-01T00:00:00Z timestamp=2026-03-01 10:07:00 host=WARN cefVersion=0 deviceVendor=a deviceProduct=b deviceVersion=c deviceEventClassId=d name=e severity=1 rt=1772323200000"#,
+        r#"text 2026-03-01T10:07:00Z"#,
+        r#"syslog 2026-03-01T10:07:00Z timestamp=Mar  1 10:07:00 host=h program=sudo message=a : USER=b ; COMMAND=c USER=d USER=b COMMAND=c USER=d USER=d"#,
+        r#"json 2026-03-01T10:07:00Z ts=1772359620 message=type=EXECVE msg=audit(1772359620.123:7): a0="wget""#,
+        r#"json 2026-03-01T10:07:00Z ts=1772359620 log=Mar  1 10:07:00 h sudo: a : USER=b ; COMMAND=c log.syslog_program=sudo log.USER=b log.COMMAND=c"#,
+        r#"json 2026-03-01T10:07:00Z ts=1772359620 httpRequest.headers.name=a httpRequest.headers.value=b"#,
+    ];
+    let resume =
+        b"\x07\x00\x3e\xee\x4d\x79\x00\x00\x0a\x00\x01\x00\x00\x00\x00\x00\x00\x00\x00\x02\x00\x00\x00";
+    assert_reopens(&(lines.join("\n") + "\n"), 0..655, resume, &records);
+}

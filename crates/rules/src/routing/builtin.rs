@@ -142,7 +142,9 @@ fn family(formats: &'static [&str], fields: &[&[&str]], kinds: &[&str], renames:
 }
 
 fn web(formats: &'static [&str], fields: &[&[&str]], renames: Renames) -> Family {
-    let naming = Naming { dash_is_null: true, parents: IN_LINE, ..Naming::renaming(renames) };
+    // Where the record's own fields are the request's, a client's line in its `message` must not stand in for them.
+    let parents = if fields.is_empty() { IN_LINE } else { Naming::SAME.parents };
+    let naming = Naming { dash_is_null: true, parents, ..Naming::renaming(renames) };
     Family {
         formats,
         claim: has_each(fields),

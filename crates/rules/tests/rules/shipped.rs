@@ -391,3 +391,31 @@ fn a_request_in_wafs_log_meets_web_rules_by_each_header() {
         }
     }
 }
+
+#[test]
+fn a_request_in_a_message_does_not_hide_the_records_own() {
+    let log = json!({
+        "client_ip": "192.0.2.1", "method": "POST", "uri": "/shell", "protocol": "HTTP/1.1", "status": 200,
+        "message": REQUEST,
+    });
+    assert_eq!(alerts(&sigma("category: webserver", "{cs-uri-stem: /shell}"), &log.to_string()), 1);
+}
+
+#[test]
+fn a_line_meets_its_rules_after_an_exports_time_or_under_its_format_setting() {
+    for (format, rule, line) in [
+        ("auditd", sigma("product: linux, service: auditd", "{a0: wget}"), AUDIT),
+        ("windows-xml", sigma("product: windows, service: security", "{EventID: 1102}"), XML),
+    ] {
+        for prefix in [format!("{AT} "), format!("{AT} stdout F ")] {
+            assert_eq!(alerts(&rule, &format!("{prefix}{line}")), 1, "{prefix}{line}");
+        }
+        let mut source = source("s");
+        source.settings.read.format = Some(format.into());
+        assert_eq!(
+            matched_ids(&rule_set(&format!("id: r\n{rule}")), &source, &filebeat(line)),
+            ["r"],
+            "{format}"
+        );
+    }
+}
