@@ -55,3 +55,9 @@ often valid UTF-8 (`通` is), and the second byte of a character of Shift JIS ma
 Of the 174 shared sample files, five are read otherwise than by 0.3.0: ModSecurity's, Azure's two, CloudFront's and the transit gateway's, which loses its dashes.
 Writing five samples again in 174 ways found thousands marks, and ModSecurity with CR line ends. Both are fixed.
 The access-log line of 200 KB of `"a ` takes 0.02 to 0.09 s in a debug build of 0.3.0: it had been fixed before, and has a test.
+
+## Layers
+
+Ten of the crate's top modules lay on one circle of imports, and four remain: `formats`, `decode`, `fields` and `view`, since decoded text may be a record in turn.
+The rest was accident. `time` both read spellings, which formats need, and chose a record's time, which needs formats; the second half is now `dating`.
+`Context` lived with the block, and detection called the public parser where the formats' own function would do. No behaviour changed.

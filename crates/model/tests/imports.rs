@@ -12,16 +12,10 @@ const KNOWN: &[&str] = &[
     // A term may hold a filter in parentheses, so the grammar itself is a circle.
     "query: parse::filter uses parse::term:",
     "query: parse::term uses parse::filter:",
-    // Framing parses records and parsing decodes values, which may hold JSON that is framed and parsed in turn.
-    "records: asides uses",
-    "records: block uses",
+    // Parsing decodes values, which may hold a record that is parsed in turn.
     "records: decode uses",
     "records: fields uses",
     "records: formats uses",
-    "records: framing uses",
-    "records: record uses",
-    "records: resume uses",
-    "records: time uses",
     "records: view uses",
     // A relay scatters as a coordinator does, and a scatter runs some slices on its own node.
     "search: coordinator uses",

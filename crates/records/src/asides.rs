@@ -10,9 +10,10 @@ use spoor_model::{BlockInfo, FIRST_ASIDE, FileRef, TimeRange, Timestamp};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::OwnedBlock;
-use crate::block::Context;
 use crate::codec::{self, Entry, checksum};
-use crate::framing::{Framer, split_lines};
+use crate::formats::Context;
+use crate::formats::Envelope;
+use crate::framing::{Aside, Framer, members, split_lines};
 use crate::resume::{Head, Resume};
 use crate::time::InForce;
 
@@ -102,5 +103,19 @@ impl Asides {
             resume: Resume::new(head, Vec::new(), &context).encode(),
         };
         Some(OwnedBlock { info, sidecar: codec::copy_of(&bytes), bytes, spans, context })
+    }
+}
+
+impl Aside {
+    pub fn add_to(self, asides: &mut Asides, bytes: &[u8]) {
+        let span = match self {
+            Self::Text(span) => return asides.add(&[span.of(bytes)]),
+            Self::Members(span) | Self::EnvelopeMembers(span) => span,
+        };
+        for (key, member) in members(span.of(bytes)) {
+            if matches!(self, Self::Members(_)) || !Envelope::shares(key) {
+                asides.add(&[b"{", member, b"}"]);
+            }
+        }
     }
 }

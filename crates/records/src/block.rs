@@ -5,12 +5,9 @@ use std::sync::Arc;
 
 use spoor_model::{BlockInfo, FileRef, TimeRange};
 
-use crate::edition::Edition;
-use crate::formats::{Envelopes, Layout, LogFormat};
+use crate::formats::{Context, Layout};
 use crate::nodes::Span;
-use crate::resume::Resume;
-use crate::shape::Shape;
-use crate::time::{Heirs, Inherited, TimeRules};
+use crate::time::Heirs;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RawRecord<'a> {
@@ -27,25 +24,6 @@ impl RawRecord<'_> {
     pub fn range(self) -> Range<usize> {
         self.offset..self.offset + self.bytes.len()
     }
-}
-
-/// All that parsing needs beside a record's bytes.
-#[derive(Clone, Default)]
-pub(crate) struct Context {
-    pub edition: Edition,
-    pub layout: Layout,
-    pub shape: Shape,
-    /// That of `shape`, ready for use.
-    pub log_format: Option<Arc<LogFormat>>,
-    pub time: TimeRules,
-    pub envelopes: Envelopes,
-    pub inherited: Inherited,
-    /// Every record is known to have the file's time.
-    pub is_undated: bool,
-    /// The file looks like a table, but no row of names was found. Known only while it is indexed.
-    pub is_unnamed_table: bool,
-    /// The indexes of the records that are this block's, if others in its bytes belong to another.
-    pub owned: Option<Vec<u32>>,
 }
 
 /// A run of whole records. Never empty.
@@ -72,15 +50,6 @@ impl<'a> Block<'a> {
     /// block.
     pub fn sidecar(&self) -> &'a [u8] {
         self.sidecar
-    }
-
-    /// The number of the record that starts each section but the first.
-    pub fn section_starts(&self) -> impl Iterator<Item = u64> + use<> {
-        let cuts = Resume::decode(self.resume).map(|resume| resume.cuts);
-        cuts.unwrap_or_default().into_iter().scan(self.first_record, |start, cut| {
-            *start += u64::from(cut.records);
-            Some(*start)
-        })
     }
 
     /// Whether it can be opened without its log file.

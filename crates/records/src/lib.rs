@@ -2,8 +2,20 @@
 //!
 //! ```text
 //! file --codec--> bytes --framing--> Block of raw records --formats--> fields --decode--> readings
-//!                                                                      `--time--> event time
+//!                                                                      `--dating--> event time
 //! ```
+//!
+//! Each of these layers uses only those above it:
+//!
+//! | Modules | Know |
+//! |---|---|
+//! | `codec` | compression and encodings |
+//! | `time` | how times are written, and where they lie in UTC |
+//! | `formats`, `decode`, `fields`, `view` | one record's fields. They use each other, since decoded text may be a record in turn |
+//! | `block`, `record` | a run of records, and a record that parses itself when asked |
+//! | `dating` | which time is a record's |
+//! | `framing` | where records begin and end. It parses some, to tell a page of records from one event |
+//! | `resume`, `read`, `reopen` | whole files, and the way back into them |
 //!
 //! [`read_file`] streams a file as blocks when it is indexed. [`BlockReader`] gives any one of them back
 //! from a range of the file and the block's sidecar, or just some of its sections after [`narrow`].
@@ -11,7 +23,9 @@
 
 mod asides;
 mod block;
+mod brackets;
 mod codec;
+mod dating;
 mod decode;
 mod edition;
 mod error;
@@ -40,6 +54,7 @@ mod wrapping;
 pub use asides::split_asides;
 pub use block::{Block, OwnedBlock, RawRecord};
 pub use codec::{FILL_BYTES_MIN, text_in, text_of};
+pub use dating::WallClock;
 pub use decode::{Hidden, composed, find_hidden};
 pub use error::ReadError;
 pub use field_set::{FieldSet, Sighted};
@@ -53,5 +68,5 @@ pub use record::{Parser, Record};
 pub use reopen::BlockReader;
 pub use resume::{SectionSum, is_asides, narrow, needs_sidecar, own_records, section_sums};
 pub use sections::Sections;
-pub use time::{TimeDoubt, WallClock};
+pub use time::TimeDoubt;
 pub use view::Field;

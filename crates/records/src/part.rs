@@ -7,6 +7,17 @@ use crate::nodes::Span;
 use crate::resume::Resume;
 use crate::{Block, OwnedBlock, Sections, narrow};
 
+impl Block<'_> {
+    /// The number of the record that starts each section but the first.
+    pub fn section_starts(&self) -> impl Iterator<Item = u64> + use<> {
+        let cuts = Resume::decode(self.resume).map(|resume| resume.cuts);
+        cuts.unwrap_or_default().into_iter().scan(self.first_record, |start, cut| {
+            *start += u64::from(cut.records);
+            Some(*start)
+        })
+    }
+}
+
 /// `indexes` count from the block's first record. They must rise, and not be empty.
 impl Block<'_> {
     /// Like `info`, for a block that has only these of the records.

@@ -8,14 +8,15 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{FileId, FileRef, FileVersion, ReadSettings, SourceId, Timestamp};
 
 use crate::asides::Asides;
-use crate::block::Context;
 use crate::codec::{Content, FILL_BYTES_MIN, Location, checksum, encoding_named};
+use crate::dating::{self, Carry};
+use crate::formats::Context;
 use crate::formats::LogFormat;
-use crate::framing::{Detected, Framer, Progress};
+use crate::framing::{Detected, Framer, Progress, split_lines};
 use crate::nodes::Span;
 use crate::resume::{Cut, Head, Resume};
 use crate::shape::Shape;
-use crate::time::{self, Carry, TimeRules, TimeSettings};
+use crate::time::{TimeRules, TimeSettings};
 use crate::{Block, Parser, ReadError, formats, garbled, limits};
 
 /// How much of a file decides its layout.
@@ -127,13 +128,16 @@ pub fn follow_file(
     let mut asides = Asides::new(earlier_asides.is_some());
     let head = read_head(&mut content)?;
     let Detected { mut framer, preamble, is_unnamed_table } =
-        Framer::detect(head, &file.key, settings, context.log_format.as_deref(), &mut asides);
+        Framer::detect(head, &file.key, settings, context.log_format.as_deref());
+    let mut above = Vec::new();
+    split_lines(&head[..preamble], framer.line_end, &mut above);
+    above.iter().for_each(|line| asides.add(&[line.of(head)]));
     context.is_unnamed_table = is_unnamed_table;
     let (mut spans, mut carry) = (Vec::new(), Carry::default());
     let (mut ahead, body) = (framer.clone(), &head[preamble..]);
     ahead.frame(body, SAMPLE_BYTES, true, &mut Progress::default(), &mut spans);
     context.layout = ahead.layout;
-    time::learn_habits(&mut context, &file.key, body, &spans);
+    dating::learn_habits(&mut context, &file.key, body, &spans);
     on_text(&content.bytes()[..preamble]);
     content.advance(preamble);
 
@@ -150,7 +154,7 @@ pub fn follow_file(
             let length = progress.kept;
             context.layout.clone_from(&framer.layout);
             context.envelopes = progress.envelopes;
-            time::learn_date_order(&mut context, content.bytes(), &spans);
+            dating::learn_date_order(&mut context, content.bytes(), &spans);
             let is_last_block = content.has_all() && framed == content.bytes().len();
             let (records, sections) = (
                 (content.bytes(), &spans[..], summary.records + 1),

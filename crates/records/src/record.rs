@@ -5,9 +5,9 @@ use std::sync::LazyLock;
 
 use spoor_model::FIRST_ASIDE;
 
-use crate::block::Context;
 use crate::decode::{self, Reading};
 use crate::fields::Table;
+use crate::formats::Context;
 use crate::formats::{self, Envelope};
 use crate::nodes::Span;
 use crate::view::{Matches, View};

@@ -2,8 +2,8 @@
 
 use spoor_model::{BlockInfo, FileId, TimeRange};
 
-use crate::block::Context;
 use crate::codec::{Reopener, Stored};
+use crate::formats::Context;
 use crate::formats::LogFormat;
 use crate::nodes::Span;
 use crate::resume::{Head, Resume};
@@ -50,12 +50,14 @@ impl BlockReader {
 
         self.resume.clone_from(&info.resume);
         let mut time = TimeRules::new(time, info.file.version.modified)?;
-        (time.edition, time.habits) = (resume.edition, resume.habits);
+        let (habits, time_habits) = resume.habits;
+        (time.edition, time.habits) = (resume.edition, time_habits);
         self.context = Context {
             edition: resume.edition,
             layout: framer.layout,
             log_format: LogFormat::of(&resume.shape)?,
             shape: resume.shape,
+            habits,
             time,
             envelopes,
             inherited: resume.inherited,

@@ -5,9 +5,9 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use spoor_model::{BlockInfo, FIRST_ASIDE, Timestamp};
 
-use crate::block::Context;
 use crate::codec::{Checksum, Entry, checksum};
 use crate::edition::Edition;
+use crate::formats::{Context, LineHabits};
 use crate::framing::Framer;
 use crate::shape::Shape;
 use crate::time::{Habits, InForce, Inherited, TimeSettings};
@@ -30,7 +30,7 @@ pub(crate) struct Resume {
     /// One for each section but the first.
     pub cuts: Vec<Cut>,
     pub inherited: Inherited,
-    pub habits: Habits,
+    pub habits: (LineHabits, Habits),
     pub shape: Shape,
     /// The records that are this block's, as runs of their numbers. Empty if all are.
     pub owned: Vec<Range<u64>>,
@@ -67,7 +67,7 @@ pub(crate) struct Cut {
 
 impl Resume {
     pub fn new(head: Head, cuts: Vec<Cut>, context: &Context) -> Self {
-        let (inherited, habits) = (context.inherited.clone(), context.time.habits);
+        let (inherited, habits) = (context.inherited.clone(), (context.habits, context.time.habits));
         let shape = context.shape.clone();
         Self { edition: context.edition, head, cuts, inherited, habits, shape, owned: Vec::new() }
     }
@@ -99,7 +99,15 @@ impl Resume {
         let damaged = || ReadError::Damaged("the block's resume point is unreadable".into());
         let older = |edition, (head, cuts, times, owned): (_, _, Vec<(u64, Option<Timestamp>)>, _)| {
             let inherited = times.into_iter().map(|(start, time)| (start, InForce::at(time))).collect();
-            Self { edition, head, cuts, inherited, habits: Habits::default(), shape: Shape::default(), owned }
+            Self {
+                edition,
+                head,
+                cuts,
+                inherited,
+                habits: Default::default(),
+                shape: Shape::default(),
+                owned,
+            }
         };
         let first = |(head, cuts)| older(Edition::First, (head, cuts, Vec::new(), Vec::new()));
         let third = |(head, cuts, inherited, habits, owned)| Self {

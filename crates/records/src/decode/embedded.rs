@@ -4,9 +4,9 @@ use memchr::memchr_iter;
 
 use super::allowance;
 use super::wrappers::{self, Own};
+use crate::brackets::{Extent, extent};
 use crate::fields::{Fields, Table, Wrapper};
 use crate::formats::{add_broken_json, add_wrapped_line, parse_inner, starts_json};
-use crate::framing::brackets::{Extent, extent};
 use crate::limits;
 use crate::nodes::{KeyHome, Kind, NO_CHARACTER, Node, Span, signature};
 use crate::wrapping::is_only_a_record;

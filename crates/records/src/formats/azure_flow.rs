@@ -1,5 +1,8 @@
 //! A tuple of Azure's flow logs, for virtual networks and for network security groups.
 
+use serde::{Deserialize, Serialize};
+
+use super::SharedMembers;
 use super::split::{is_number, plain, with_name};
 use crate::fields::Fields;
 use crate::time;
@@ -36,6 +39,23 @@ const OF_GROUPS: &[&str] = &[
     "packets_received",
     "bytes_received",
 ];
+
+/// The objects and lists that framing is inside.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FlowNesting {
+    pub levels: Vec<FlowLevel>,
+    pub members: SharedMembers,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FlowLevel {
+    pub is_list: bool,
+    /// Empty for an element of a list.
+    pub key: Vec<u8>,
+    pub members_outside: usize,
+    /// A level inside it has ended.
+    pub is_past_list: bool,
+}
 
 pub(super) fn parse(tuple: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     let (time, protocol) = (time::epoch(plain(tuple, b',').next()?)?, plain(tuple, b',').nth(5)?);

@@ -64,7 +64,7 @@ fn add_extension(text: &[u8], fields: &mut Fields<'_>) {
         }
         add_unescaped(fields, &text[key], value, escape);
     }
-    fields.set_time(time.map(|time| time::in_stated_zone(fields.view(), time)));
+    fields.set_time(time.map(|time| super::zone_fields::in_stated_zone(fields.view(), time)));
 }
 
 fn escape(after: &[u8]) -> Option<(u8, usize)> {

@@ -298,7 +298,7 @@ pub(crate) fn looks_like_table(head: &Head<'_>) -> bool {
     let is_logged = time::scan(middle, Default::default())
         .is_some_and(|(_, length)| middle.get(length).is_some_and(|&next| next == b' '));
     (is_regular && !is_logged || has_table_name(head) && width(middle) >= 2)
-        && crate::Parser::default().parse_line(middle).format() == super::TEXT
+        && super::format_of(middle) == super::TEXT
 }
 
 /// The delimiter and the width of a table with no header, whose quoted cells may hold line ends.
@@ -312,8 +312,7 @@ pub(crate) fn unnamed_table(head: &Head<'_>, looks_like_one: bool) -> Option<Hea
     let is_table = shown.len() >= 3
         && as_wide * 4 >= rows.len() * 3
         && (rows.len() > 1 || is_time_or_address(shown[0]))
-        && (looks_like_one
-            || has_quoted_cell() && crate::Parser::default().parse_line(middle).format() == super::TEXT);
+        && (looks_like_one || has_quoted_cell() && super::format_of(middle) == super::TEXT);
     is_table.then(|| Header::new(delimiter, shown.iter().map(|_| &b""[..])))
 }
 

@@ -3,10 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::web_client::ClientPlace;
-use super::{Layout, cef, leef, panos, web_access};
-use crate::Parser;
-use crate::block::Context;
-use crate::nodes::Span;
+use super::{cef, leef, panos, web_access};
 
 /// Stored with each block.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -16,29 +13,23 @@ pub(crate) struct LineHabits {
     pub(super) has_long_prefix: bool,
 }
 
-/// `spans` are the records in the head of the file, which is the same whatever the size of a block.
-pub(crate) fn learn_line_habits(context: &mut Context, bytes: &[u8], spans: &[Span]) {
-    const SAMPLE: usize = 12;
-    const FEWEST: usize = 3;
-    if !matches!(context.layout, Layout::Lines { .. } | Layout::Rows(_)) {
-        return;
-    }
-    let lines = || spans.iter().map(|span| span.of(bytes));
-    context.time.habits.lines.client = ClientPlace::learn(lines().filter_map(web_access::before_time));
-
-    let (mut parser, carried) =
-        (Parser::default(), [cef::FORMAT, leef::FORMAT, panos::FORMAT, web_access::FORMAT]);
-    let mut events = |has_long_prefix| {
-        context.time.habits.lines.has_long_prefix = has_long_prefix;
-        let is_event = |line: &&[u8]| {
-            let mut record = parser.begin(context, 0, line, None);
-            record.leave_undecoded();
-            carried.iter().any(|format| format.name == record.format())
+impl LineHabits {
+    /// `format_with` says how a line would be read under some habits.
+    pub(super) fn learn(lines: &[&[u8]], mut format_with: impl FnMut(Self, &[u8]) -> &'static str) -> Self {
+        const SAMPLE: usize = 12;
+        const FEWEST: usize = 3;
+        let client = ClientPlace::learn(lines.iter().copied().filter_map(web_access::before_time));
+        let sample = &lines[..lines.len().min(SAMPLE)];
+        let carried =
+            [cef::FORMAT, leef::FORMAT, panos::FORMAT, web_access::FORMAT].map(|format| format.name);
+        let mut events = |has_long_prefix| {
+            let habits = Self { client, has_long_prefix };
+            sample.iter().filter(|line| carried.contains(&format_with(habits, line))).count()
         };
-        lines().take(SAMPLE).filter(is_event).count()
-    };
-    let most = events(true);
-    let has_long_prefix =
-        most >= FEWEST && most * 2 > spans.len().min(SAMPLE) && most >= events(false) + FEWEST;
-    context.time.habits.lines.has_long_prefix = has_long_prefix;
+        let most = events(true);
+        Self {
+            client,
+            has_long_prefix: most >= FEWEST && most * 2 > sample.len() && most >= events(false) + FEWEST,
+        }
+    }
 }

@@ -67,5 +67,5 @@ fn add_attributes(text: &[u8], delimiter: &[u8], fields: &mut Fields<'_>) {
         }
         fields.add(&text[start..equals], value);
     }
-    fields.set_time(time.map(|time| time::in_stated_zone(fields.view(), time)));
+    fields.set_time(time.map(|time| super::zone_fields::in_stated_zone(fields.view(), time)));
 }

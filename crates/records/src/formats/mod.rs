@@ -9,6 +9,7 @@ mod carried;
 mod cef;
 mod cloudfront_real_time;
 mod cloudwatch;
+mod context;
 mod csv;
 mod csv_header;
 mod escapes;
@@ -42,6 +43,7 @@ mod web_error;
 mod windows_xml;
 mod wrapped;
 mod zeek;
+pub(crate) mod zone_fields;
 
 use std::cell::Cell;
 
@@ -51,18 +53,18 @@ use memchr::memchr;
 use serde::{Deserialize, Serialize};
 
 use crate::ReadError;
-use crate::block::Context;
 use crate::decode::{self, COLOUR_ESCAPE};
 use crate::fields::{Fields, Table};
-use crate::framing::Nesting as FlowNesting;
 use crate::nodes::Span;
 use crate::vector::{CHUNK, Chunk};
 use header::HeaderFormat;
 
+pub(crate) use azure_flow::{FlowLevel, FlowNesting};
 pub(crate) use cloudwatch::{Envelope, Envelopes, SharedMembers};
+pub(crate) use context::Context;
 pub(crate) use csv_header::{has_log_after_feed, looks_like_table, next_table, unnamed_table};
 pub(crate) use escapes::hex;
-pub(crate) use habits::{LineHabits, learn_line_habits};
+pub(crate) use habits::LineHabits;
 pub(crate) use header::{CSV, Head, Header, HeaderLine};
 pub(crate) use json::broken::add_fields as add_broken_json;
 pub(crate) use json::{
@@ -239,7 +241,7 @@ pub(crate) fn parse(
     table: &mut Table,
     scratch: &Cell<Vec<u8>>,
 ) {
-    (table.edition, table.habits) = (context.edition, context.time.habits.lines);
+    (table.edition, table.habits) = (context.edition, context.habits);
     table.log_format.clone_from(&context.log_format);
     let mut fields = Fields::new(table, raw, raw, 0);
     table.format = match &context.layout {
@@ -337,9 +339,32 @@ pub(crate) fn should_have_fields(context: &Context, record: &[u8]) -> bool {
         && !is_text_by_choice
 }
 
+/// For a line on its own, while a file's layout is being decided.
+fn format_of(line: &[u8]) -> &'static str {
+    format_in(&Context::default(), line)
+}
+
+fn format_in(context: &Context, line: &[u8]) -> &'static str {
+    let mut table = Table { wants_readings: false, ..Table::default() };
+    parse(context, line, None, &mut table, &Cell::default());
+    table.format
+}
+
+/// `spans` are the records in the head of the file, which is the same whatever the size of a block.
+pub(crate) fn learn_line_habits(context: &mut Context, bytes: &[u8], spans: &[Span]) {
+    if matches!(context.layout, Layout::Lines { .. } | Layout::Rows(_)) {
+        let lines = Vec::from_iter(spans.iter().map(|span| span.of(bytes)));
+        let mut trial = context.clone();
+        context.habits = LineHabits::learn(&lines, |habits, line| {
+            trial.habits = habits;
+            format_in(&trial, line)
+        });
+    }
+}
+
 /// Whether a line has a time or a known format, and so is no title or row of column names.
 fn is_log_line(line: &[u8]) -> bool {
-    crate::Parser::default().parse_line(line).format() != TEXT
+    format_of(line) != TEXT
         || crate::time::scan(line.strip_prefix(b"[").unwrap_or(line), Default::default())
             .is_some_and(|(civil, _)| civil.has_clock)
         // A title may hold a time too, but not after a level, and not to the millisecond.

@@ -93,7 +93,7 @@ fn fortigates_time(fields: &Fields<'_>) -> Option<Written> {
     (is_its_own && fields.table.time.is_some_and(|time| !has_zone(&time))).then_some(())?;
     let (date, _) = time::scan(value(b"date")?, Edition::Third)?;
     let local = time::scan_date_and_clock(date, value(b"time")?, Edition::Third)?;
-    Some(time::in_stated_zone(view, local)).filter(has_zone)
+    Some(super::zone_fields::in_stated_zone(view, local)).filter(has_zone)
 }
 
 /// [`add_prefix`] for a format whose name must start a word. It may follow a tag's colon, or RFC 5424's byte-order mark.

@@ -3,11 +3,9 @@
 //! Each string is a record here, since a search for an address and a port must not join two flows. The members of the
 //! objects around it are its fields too.
 
-use serde::{Deserialize, Serialize};
-
 use super::json_tokens::{Member, container, member, skip, string_end, token, value_end};
 use super::{Advance, Aside, NeedMore, Window};
-use crate::formats::{Layout, SharedMembers};
+use crate::formats::{FlowLevel, FlowNesting, Layout};
 use crate::nodes::Span;
 
 const CATEGORIES: [&[u8]; 2] = [b"\"FlowLogFlowEvent\"", b"\"NetworkSecurityGroupFlowEvent\""];
@@ -21,23 +19,6 @@ const LEVELS_MAX: usize = 12;
 const SHARED_BYTES_MAX: usize = 4 << 10;
 /// A tuple this near the start of an object spares a look at the rest of it.
 const LOOK_AHEAD_BYTES: usize = 16 << 10;
-
-/// The objects and lists that framing is inside.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Nesting {
-    levels: Vec<Level>,
-    pub members: SharedMembers,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Level {
-    is_list: bool,
-    /// Empty for an element of a list.
-    key: Vec<u8>,
-    members_outside: usize,
-    /// A level inside it has ended.
-    is_past_list: bool,
-}
 
 /// By the category of the first record, which stands before its lists.
 pub(super) fn starts_file(head: Window<'_>) -> bool {
@@ -65,7 +46,7 @@ fn key<'a>(window: Window<'a>, member: &Member) -> &'a [u8] {
     &window.bytes[member.key.start + 1..member.key.end - 1]
 }
 
-impl Nesting {
+impl FlowNesting {
     pub(super) fn is_inside(&self) -> bool {
         !self.levels.is_empty()
     }
@@ -74,13 +55,13 @@ impl Nesting {
         let start = skip(window.bytes, position, |byte| byte.is_ascii_whitespace() || byte == b',');
         let Some(&byte) = window.bytes.get(start) else { return Ok(Advance::skip_to(start)) };
         let step = match (self.levels.last(), byte) {
-            (Some(Level { is_list: true, key, .. }), b'"') if key == TUPLES => string_end(window, start)?
+            (Some(FlowLevel { is_list: true, key, .. }), b'"') if key == TUPLES => string_end(window, start)?
                 .map(|end| Advance {
                     record: (end - start > 2).then(|| Span::new(start + 1, end - 1)),
                     ..Advance::skip_to(end)
                 }),
-            (Some(Level { is_list: false, .. }), b'"') => self.member(window, start)?,
-            (None | Some(Level { is_list: true, .. }), b'{') => Some(self.object(window, start)?),
+            (Some(FlowLevel { is_list: false, .. }), b'"') => self.member(window, start)?,
+            (None | Some(FlowLevel { is_list: true, .. }), b'{') => Some(self.object(window, start)?),
             (Some(level), b']' | b'}') if level.is_list == (byte == b']') => {
                 Some(self.changed(start + 1, |it| {
                     it.levels.pop();
@@ -145,7 +126,7 @@ impl Nesting {
 
     fn entered(&self, key: &[u8], is_list: bool, bracket: usize) -> Advance {
         let level =
-            Level { is_list, key: key.into(), members_outside: self.members.len(), is_past_list: false };
+            FlowLevel { is_list, key: key.into(), members_outside: self.members.len(), is_past_list: false };
         self.changed(bracket + 1, |it| it.levels.push(level))
     }
 

@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::brackets::{Extent, extent};
 use super::json_tokens::{Member, container, member, skip, string_end, token, value_end};
 use super::page::{self, Place, Role, Verdict};
 use super::{Advance, Aside, BYTE_ORDER_MARK, NeedMore, Window};
+use crate::brackets::{Extent, extent};
 use crate::edition::Edition;
 use crate::formats::{Envelope, Layout};
 use crate::nodes::Span;
@@ -384,7 +384,7 @@ fn members_aside(start: usize, end: usize) -> Advance {
 }
 
 /// The key and the whole text of each.
-pub(super) fn members(bytes: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+pub(crate) fn members(bytes: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
     let window = whole(bytes);
     let mut position = 0;
     std::iter::from_fn(move || {

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use super::brackets::{Extent, extent};
 use super::{NeedMore, Window};
+use crate::brackets::{Extent, extent};
 
 #[inline]
 pub(super) fn skip(bytes: &[u8], start: usize, is_skipped: impl Fn(u8) -> bool) -> usize {

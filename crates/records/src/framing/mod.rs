@@ -5,7 +5,6 @@
 //! up on something (a quote or brace that never closes), and running out of bytes must give up likewise.
 
 mod azure_flow;
-pub(crate) mod brackets;
 mod counted;
 mod json;
 mod json_tokens;
@@ -22,13 +21,12 @@ use memchr::{memchr, memchr_iter, memchr2, memchr3};
 use serde::{Deserialize, Serialize};
 use spoor_model::{LineEnd, ReadSettings};
 
-use crate::asides::Asides;
 use crate::edition::Edition;
 use crate::formats::{self, Envelopes, Header, HeaderLine, Layout, LogFormat};
 use crate::nodes::Span;
 use crate::vector::each_sparse;
 
-pub(crate) use azure_flow::Nesting;
+pub(crate) use json::members;
 pub(crate) use oversized::Oversized;
 use unclosed::Unclosed;
 
@@ -77,20 +75,6 @@ pub(crate) enum Aside {
     Members(Span),
     /// Likewise, before CloudWatch's events, which have some of them as fields.
     EnvelopeMembers(Span),
-}
-
-impl Aside {
-    pub fn add_to(self, asides: &mut Asides, bytes: &[u8]) {
-        let span = match self {
-            Self::Text(span) => return asides.add(&[span.of(bytes)]),
-            Self::Members(span) | Self::EnvelopeMembers(span) => span,
-        };
-        for (key, member) in json::members(span.of(bytes)) {
-            if matches!(self, Self::Members(_)) || !formats::Envelope::shares(key) {
-                asides.add(&[b"{", member, b"}"]);
-            }
-        }
-    }
 }
 
 impl Default for Progress {
@@ -275,7 +259,6 @@ impl Framer {
         key: &str,
         settings: &ReadSettings,
         log_format: Option<&LogFormat>,
-        asides: &mut Asides,
     ) -> Detected {
         let format = settings.format.as_deref();
         let line_end = match settings.line_end {
@@ -296,17 +279,13 @@ impl Framer {
         };
         let text = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes);
         if format.map_or_else(|| azure_flow::starts_file(json::whole(text)), |it| it == formats::AZURE_FLOW) {
-            return plain(Layout::AzureFlows(Nesting::default()));
+            return plain(Layout::AzureFlows(Default::default()));
         }
         let is_laid_out = |line| log_format.is_some_and(|it| it.fits(line)) && !formats::starts_json(line);
         if format.is_none() && head.line(0).is_some_and(is_laid_out) {
             return plain(Layout::default());
         }
         let (layout, preamble) = formats::detect(&head, format);
-        lines
-            .iter()
-            .take_while(|line| line.end as usize <= preamble)
-            .for_each(|line| asides.add(&[line.of(bytes)]));
         let is_unnamed_table = layout == Layout::default() && formats::looks_like_table(&head);
         let rows = (layout == Layout::default()).then(|| formats::unnamed_table(&head, is_unnamed_table));
         let layout = rows.flatten().map_or(layout, Layout::Rows);

@@ -5,8 +5,8 @@
 use super::json_tokens::{Member, container, member, token, value_end};
 use super::{NeedMore, Window};
 use crate::Parser;
-use crate::block::Context;
 use crate::edition::Edition;
+use crate::formats::Context;
 use crate::formats::{Layout, SharedMembers};
 
 /// Lists are sought in an object, and in those of its members that wrap them, to this depth.

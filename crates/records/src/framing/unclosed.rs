@@ -5,8 +5,8 @@
 
 use std::cell::RefCell;
 
-use super::brackets::{Extent, extent, left_open};
 use super::{Oversized, Window};
+use crate::brackets::{Extent, extent, left_open};
 use crate::limits::RECORD_BYTES;
 
 /// For one run of bytes, which may grow at its end.

@@ -56,13 +56,13 @@ impl Civil {
 }
 
 #[inline]
-pub(super) fn billionths(digits: &[u8]) -> u32 {
+pub(crate) fn billionths(digits: &[u8]) -> u32 {
     const SCALE: [u32; 10] = [0, 100_000_000, 10_000_000, 1_000_000, 100_000, 10_000, 1000, 100, 10, 1];
     let digits = &digits[..digits.len().min(9)];
     value(digits) * SCALE[digits.len()]
 }
 
-pub(super) const MONTHS: [&str; 12] = [
+pub(crate) const MONTHS: [&str; 12] = [
     "january",
     "february",
     "march",
@@ -78,6 +78,6 @@ pub(super) const MONTHS: [&str; 12] = [
 ];
 
 #[inline]
-pub(super) fn value(digits: &[u8]) -> u32 {
+pub(crate) fn value(digits: &[u8]) -> u32 {
     digits.iter().fold(0, |sum, digit| sum * 10 + u32::from(digit - b'0'))
 }

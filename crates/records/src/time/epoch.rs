@@ -5,7 +5,7 @@ use spoor_model::Timestamp;
 use super::{Civil, NANOS_PER_SECOND, SECONDS_PER_DAY, Written};
 
 /// In 1973. A smaller number is a time only where its format says so.
-pub(super) const FIRST_EPOCH_SECOND: i64 = 100_000_000;
+pub(crate) const FIRST_EPOCH_SECOND: i64 = 100_000_000;
 
 /// The whole part, and the fraction in billionths.
 #[inline]
@@ -50,12 +50,12 @@ pub(crate) fn epoch(text: &[u8]) -> Option<Written> {
 }
 
 /// Under a name that is not a usual one, a smaller number is more likely an identifier or a size.
-pub(super) fn is_recent(time: Timestamp) -> bool {
+pub(crate) fn is_recent(time: Timestamp) -> bool {
     time.seconds() >= 1_000_000_000
 }
 
 /// Windows' count of tenths of a microsecond since 1601, for the years 2000 to 2076.
-pub(super) fn windows_ticks(text: &[u8]) -> Option<Written> {
+pub(crate) fn windows_ticks(text: &[u8]) -> Option<Written> {
     const TICKS_BEFORE_1970: i64 = 116_444_736_000_000_000;
     let (ticks, _) = (text.len() == 18).then(|| decimal(text))??;
     (125_911_584_000_000_000..150_000_000_000_000_000)
@@ -64,7 +64,7 @@ pub(super) fn windows_ticks(text: &[u8]) -> Option<Written> {
 }
 
 /// .NET's count of tenths of a microsecond since the year 1, for the years 2000 to 2100.
-pub(super) fn dotnet_ticks(text: &[u8]) -> Option<Written> {
+pub(crate) fn dotnet_ticks(text: &[u8]) -> Option<Written> {
     const TICKS_BEFORE_1970: i64 = 621_355_968_000_000_000;
     let (ticks, _) = (text.len() == 18).then(|| decimal(text))??;
     (630_822_816_000_000_000..662_380_416_000_000_000)
@@ -77,7 +77,7 @@ pub(crate) fn epoch_millis(text: &[u8]) -> Option<Written> {
 }
 
 /// A spreadsheet's count of days, for the years 2000 to 2063. It is a local time, to the millisecond.
-pub(super) fn spreadsheet_serial(text: &[u8]) -> Option<Written> {
+pub(crate) fn spreadsheet_serial(text: &[u8]) -> Option<Written> {
     const DAYS_BEFORE_1970: i64 = 25_569;
     let (days, billionths) = decimal(text).filter(|(days, _)| (36_526..60_000).contains(days))?;
     let millis = ((days - DAYS_BEFORE_1970) * 1000 * SECONDS_PER_DAY)

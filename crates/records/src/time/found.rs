@@ -8,13 +8,13 @@ use spoor_model::Timestamp;
 use super::civil::Written;
 use super::zones;
 
-pub(super) struct Located {
+pub(crate) struct Located {
     pub written: Written,
     pub standing: Standing,
 }
 
 #[derive(Clone, Copy)]
-pub(super) enum Standing {
+pub(crate) enum Standing {
     Own,
     /// It is a value in a line of text, which may be only mentioning it.
     Labelled,

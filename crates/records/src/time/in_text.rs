@@ -6,14 +6,14 @@ use super::civil::value;
 use super::epoch::epoch;
 use super::names::{Name, is_name_of_time};
 use super::written::{scan_clock, scan_month_and_day};
-use super::{Civil, DAY, TimeRules, Written, continuation, scan, small_letters};
+use super::{Civil, DAY, TimeRules, Written, scan, small_letters};
 use crate::edition::Edition;
 
 /// How far into a line of text its time may start.
 const TEXT_REACH: usize = 100;
 
 /// Also gives where it starts.
-pub(super) fn in_text(line: &[u8], rules: &TimeRules) -> Option<(usize, Written)> {
+pub(crate) fn in_text(line: &[u8], rules: &TimeRules) -> Option<(usize, Written)> {
     let (edition, marked) = (rules.edition, || marked_number(line).map(|found| (0, found)));
     if rules.settings.format.is_none() && !may_hold_time(line) {
         return marked();
@@ -44,7 +44,7 @@ pub(super) fn in_text(line: &[u8], rules: &TimeRules) -> Option<(usize, Written)
     {
         return Some(marked);
     }
-    (!continuation::is_in_trace(&line[..index])).then_some((index, found))
+    (!is_in_trace(&line[..index])).then_some((index, found))
 }
 
 /// The first date with a clock near the start of a text, whatever it is the time of, and where it stands.
@@ -67,7 +67,7 @@ fn short_date(line: &[u8], rules: &TimeRules) -> Option<Written> {
 }
 
 /// The time of day of a line that starts with one, perhaps after its level or a date that is not understood.
-pub(super) fn leading_clock(line: &[u8]) -> Option<Civil> {
+pub(crate) fn leading_clock(line: &[u8]) -> Option<Civil> {
     const REACH: usize = 32;
     let colon = memchr::memchr(b':', &line[..line.len().min(REACH)])?;
     let start = colon - line[..colon].iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
@@ -88,7 +88,7 @@ pub(crate) fn is_level(word: &[u8]) -> bool {
 }
 
 /// Whether a time that follows this start of its line is a header's or a key's value, or lies within a longer one.
-pub(super) fn is_labelled(before: &[u8]) -> bool {
+pub(crate) fn is_labelled(before: &[u8]) -> bool {
     let label = before.split(|&byte| byte == b' ').next().and_then(|word| word.strip_suffix(b":"));
     before.first().is_some_and(u8::is_ascii_whitespace)
         || label.is_some_and(|label| !is_level(label) && !label.contains(&b':'))
@@ -97,7 +97,7 @@ pub(super) fn is_labelled(before: &[u8]) -> bool {
 }
 
 /// As `Time: ...` and `timestamp=...` do, and `Last-Modified: ...` does not.
-pub(super) fn starts_with_name_of_time(line: &[u8]) -> bool {
+pub(crate) fn starts_with_name_of_time(line: &[u8]) -> bool {
     memchr::memchr2(b':', b'=', line).is_some_and(|end| {
         let name = Name::new([&line[..end]].into_iter());
         line[0].is_ascii_alphabetic()
@@ -108,7 +108,7 @@ pub(super) fn starts_with_name_of_time(line: &[u8]) -> bool {
 }
 
 /// Whether the time at `start` is part of a logger's header, as in ` INFO [main] <time>` or `db: <time> INFO`.
-pub(super) fn is_beside_level(line: &[u8], start: usize) -> bool {
+pub(crate) fn is_beside_level(line: &[u8], start: usize) -> bool {
     let words = |text| <[u8]>::split(text, |byte| b" \t[]".contains(byte)).filter(|word| !word.is_empty());
     let is_loggers = |word: &[u8]| word.iter().all(u8::is_ascii_uppercase) && is_level(word);
     let (before, rest) = line.split_at(start);
@@ -124,7 +124,7 @@ pub(super) fn is_beside_level(line: &[u8], start: usize) -> bool {
 
 /// Whether only an indent, a priority, `[tags]`, a quote or a host's label stands before the time at `start`, and a
 /// message after it.
-pub(super) fn opens_message(line: &[u8], start: usize) -> bool {
+pub(crate) fn opens_message(line: &[u8], start: usize) -> bool {
     let (before, rest) = line.split_at(start);
     let before = before.strip_suffix(b"\"").or_else(|| before.strip_suffix(b"[")).unwrap_or(before);
     let starts_line = matches!(
@@ -160,7 +160,7 @@ fn is_in_sentence(before: &[u8]) -> bool {
 }
 
 /// The time of ModSecurity's `[time] id client port server port`.
-pub(super) fn of_audit_entry(line: &[u8], edition: Edition) -> Option<Written> {
+pub(crate) fn of_audit_entry(line: &[u8], edition: Edition) -> Option<Written> {
     let rest = &line.strip_prefix(b"[")?[memchr::memchr(b']', line)?..];
     let words = Vec::from_iter(rest.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty()).take(6));
     let is_port = |word: &[u8]| word.iter().all(u8::is_ascii_digit);
@@ -168,7 +168,7 @@ pub(super) fn of_audit_entry(line: &[u8], edition: Edition) -> Option<Written> {
         .then(|| leading(line, edition))?
 }
 
-pub(super) fn is_value(before: &[u8]) -> bool {
+pub(crate) fn is_value(before: &[u8]) -> bool {
     matches!(before, [_, .., b'=' | b'"' | b'\'' | b'/' | b'>'])
 }
 
@@ -183,7 +183,7 @@ fn may_hold_time(line: &[u8]) -> bool {
         || (7..head.len()).step_by(8).any(in_long_run)
 }
 
-pub(super) fn word_starts(line: &[u8]) -> impl Iterator<Item = usize> {
+pub(crate) fn word_starts(line: &[u8]) -> impl Iterator<Item = usize> {
     let starts_word = move |&index: &usize| {
         line[index].is_ascii_alphanumeric() && (index == 0 || !line[index - 1].is_ascii_alphanumeric())
     };
@@ -197,21 +197,34 @@ fn marked_number(line: &[u8]) -> Option<Written> {
     epoch(rest.split(|byte| b"]\"".contains(byte)).next()?).filter(|_| rest.first() == Some(&b'1'))
 }
 
-pub(super) fn leading_number(line: &[u8]) -> Option<Written> {
+pub(crate) fn leading_number(line: &[u8]) -> Option<Written> {
     epoch(line.split(u8::is_ascii_whitespace).next().filter(|word| word.contains(&b'.'))?)
 }
 
 #[inline]
-pub(super) fn time_at(text: &[u8], rules: &TimeRules, edition: Edition) -> Option<Written> {
+pub(crate) fn time_at(text: &[u8], rules: &TimeRules, edition: Edition) -> Option<Written> {
     rules.by_layout(text).or_else(|| with_clock(text, edition))
 }
 
 #[inline]
-pub(super) fn leading(line: &[u8], edition: Edition) -> Option<Written> {
+pub(crate) fn leading(line: &[u8], edition: Edition) -> Option<Written> {
     with_clock(line.strip_prefix(b"[").unwrap_or(line), edition)
 }
 
 fn with_clock(text: &[u8], edition: Edition) -> Option<Written> {
     let (civil, length) = scan(text, edition).filter(|(civil, _)| civil.has_clock)?;
     Some(Written::Civil(small_letters::with_zone_after(civil, &text[length..], false, edition)))
+}
+
+/// Whether a line is a later one of a stack trace, in which a time is only something that a message mentions.
+/// `before` is what stands before that time.
+pub(crate) fn is_in_trace(before: &[u8]) -> bool {
+    let mut words = before.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
+    let names_exception = |word: &[u8]| {
+        [&b"Exception:"[..], b"Error:"].iter().any(|end| word.len() > end.len() && word.ends_with(end))
+    };
+    before.starts_with(b"Caused by:")
+        || words.clone().next().is_some_and(names_exception)
+        || before.first().is_some_and(u8::is_ascii_whitespace)
+            && (words.next() == Some(b"at") || words.nth(1).is_some())
 }

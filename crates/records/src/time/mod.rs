@@ -1,23 +1,17 @@
-//! Event time: finding it in a record, reading it as written, and placing it in UTC.
+//! Times as they are written, and how to place them in UTC. It knows no record; `dating` says which time is a record's.
 
-mod any_field;
-mod civil;
-mod continuation;
-mod epoch;
-mod event;
-mod found;
-mod habits;
-mod in_text;
-mod locate;
-mod names;
-mod other_fields;
+pub(crate) mod civil;
+pub(crate) mod epoch;
+pub(crate) mod found;
+pub(crate) mod habits;
+mod in_force;
+pub(crate) mod in_text;
+pub(crate) mod names;
 mod placing;
-mod small_letters;
-mod usual;
-mod verdict;
-mod wall_clock;
-mod written;
-mod zones;
+pub(crate) mod small_letters;
+pub(crate) mod usual;
+pub(crate) mod written;
+pub(crate) mod zones;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -32,29 +26,26 @@ use crate::ReadError;
 use crate::edition::Edition;
 
 pub(crate) use civil::{Civil, Written};
-pub(crate) use continuation::{Carry, Heirs, InForce, Inherited};
 pub(crate) use epoch::{epoch, epoch_millis};
 pub(crate) use found::FoundTime;
 pub use found::TimeDoubt;
-pub(crate) use habits::{Habits, learn_date_order, learn_habits};
+pub(crate) use habits::Habits;
+pub(crate) use in_force::{Heirs, InForce, Inherited};
 pub(crate) use in_text::{find_with_clock, is_level};
-use locate::{in_usual_place, locate};
 pub(crate) use names::is_name_of_time;
-pub(crate) use other_fields::in_stated_zone;
-pub use wall_clock::WallClock;
 pub(crate) use written::{scan, scan_date_and_clock, whole};
 
-const DAY: Duration = Duration::from_hours(24);
+pub(crate) const DAY: Duration = Duration::from_hours(24);
 const SECONDS_PER_DAY: i64 = 86_400;
 const NANOS_PER_SECOND: i64 = 1_000_000_000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TimeSettings {
-    field: Option<String>,
-    format: Option<String>,
+    pub field: Option<String>,
+    pub format: Option<String>,
     zone: Option<String>,
     /// From the source's settings, or else learnt from the file.
-    date_order: Option<DateOrder>,
+    pub date_order: Option<DateOrder>,
 }
 
 impl From<&ReadSettings> for TimeSettings {
@@ -74,13 +65,13 @@ pub(crate) struct TimeRules {
     pub file_time: Timestamp,
     pub edition: Edition,
     pub habits: Habits,
-    zone: Option<TimeZone>,
+    pub zone: Option<TimeZone>,
     /// The source's layout has a date.
     is_layout_dated: bool,
     /// The latest that a date with no year can be in.
     latest_year: OnceLock<i16>,
     /// The first date that could be read two ways.
-    ambiguous: Arc<OnceLock<Civil>>,
+    pub ambiguous: Arc<OnceLock<Civil>>,
 }
 
 impl TimeRules {
@@ -116,13 +107,13 @@ impl TimeRules {
     }
 
     /// Whether the source's layout says how an entry's time is written, so that a clock or a labelled time is none.
-    fn knows_entries(&self) -> bool {
+    pub fn knows_entries(&self) -> bool {
         self.is_layout_dated && self.edition.since_fourth()
     }
 
     /// Reads the start of `text` by the source's own layout, if it has one.
     #[inline(always)]
-    fn by_layout(&self, text: &[u8]) -> Option<Written> {
+    pub fn by_layout(&self, text: &[u8]) -> Option<Written> {
         self.by(self.settings.format.as_ref()?, text)
     }
 

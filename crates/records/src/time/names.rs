@@ -118,7 +118,7 @@ const TIME_SPENT: Stems = &[
 ];
 
 /// A field's key and those above it, in words.
-pub(super) struct Name {
+pub(crate) struct Name {
     /// Each word in lower case, between `^` and `$`.
     words: Vec<u8>,
     /// Where the words of the field's own key end. Its parents' follow.

@@ -14,12 +14,12 @@ use super::{Civil, DAY, NANOS_PER_SECOND, TimeRules, Written, usual};
 
 impl TimeRules {
     /// A line is not newer than its file, give or take a wrong zone or clock.
-    pub(super) fn latest(&self) -> Timestamp {
+    pub fn latest(&self) -> Timestamp {
         self.file_time.plus(2 * DAY)
     }
 
     #[inline]
-    pub(super) fn place(&self, written: Written) -> FoundTime {
+    pub fn place(&self, written: Written) -> FoundTime {
         match written {
             Written::Instant(time) if self.is_far_fetched(time) => FoundTime::Likely(time, Guess::Number),
             Written::Instant(time) => FoundTime::Sure(time),
@@ -87,7 +87,7 @@ impl TimeRules {
 
     /// Of `26/03/01`, the reading nearest the file's time, and whether the other is out of the question.
     #[cold]
-    pub(super) fn with_short_year(&self, last: Civil) -> (Civil, bool) {
+    pub fn with_short_year(&self, last: Civil) -> (Civil, bool) {
         let last = Civil { may_be_year_first: false, ..last };
         let first = Civil {
             year: Some(2000 + i16::from(last.month)),
@@ -146,7 +146,7 @@ impl TimeRules {
     }
 
     /// The first time at or after `above` that has this time of day, unless it is only a little out of order.
-    pub(super) fn at_clock_after(&self, above: Timestamp, clock: Civil) -> Option<Timestamp> {
+    pub fn at_clock_after(&self, above: Timestamp, clock: Civil) -> Option<Timestamp> {
         let on_day_of = |time: Timestamp| {
             let date = self.zone.as_ref().unwrap_or(&TimeZone::UTC).to_datetime(time.to_jiff());
             self.in_year(Civil { month: date.month() as u8, day: date.day() as u8, ..clock }, date.year())
@@ -158,7 +158,7 @@ impl TimeRules {
     }
 
     #[inline]
-    pub(super) fn resolve(&self, mut civil: Civil) -> Option<Timestamp> {
+    pub fn resolve(&self, mut civil: Civil) -> Option<Timestamp> {
         if civil.may_be_day_first {
             let usual = civil.has_dots.then_some(DateOrder::DayFirst);
             match civil.evident_order().or(self.settings.date_order).or(usual) {

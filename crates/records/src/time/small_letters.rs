@@ -8,7 +8,7 @@ use crate::edition::Edition;
 
 /// Gives a local time the zone that `rest`, the text after it, starts with. `is_value` if no message can follow.
 #[inline]
-pub(super) fn with_zone_after(civil: Civil, rest: &[u8], is_value: bool, edition: Edition) -> Civil {
+pub(crate) fn with_zone_after(civil: Civil, rest: &[u8], is_value: bool, edition: Edition) -> Civil {
     match rest {
         [b' ', name @ ..]
             if name.first().is_some_and(|first| first.is_ascii_lowercase() || is_value && first.is_ascii_alphabetic())
@@ -25,7 +25,7 @@ pub(super) fn with_zone_after(civil: Civil, rest: &[u8], is_value: bool, edition
 }
 
 /// None unless the text starts with what may be a zone.
-pub(super) fn in_zone(civil: Civil, text: &[u8], is_value: bool) -> Option<Civil> {
+pub(crate) fn in_zone(civil: Civil, text: &[u8], is_value: bool) -> Option<Civil> {
     const LONGEST_WORD: usize = "antarctica".len();
     if is_value && let Some(zone) = zones::whole_name_in_any_case(text) {
         return Some(Civil { zone, ..civil });

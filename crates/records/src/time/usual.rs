@@ -9,7 +9,7 @@ const FIRST_DAY_OF_1970: i64 = 719_469;
 
 /// The date and clock at the start of `text`, and their length.
 #[inline(always)]
-pub(super) fn scan(text: &[u8]) -> Option<(Civil, usize)> {
+pub(crate) fn scan(text: &[u8]) -> Option<(Civil, usize)> {
     let (civil, length) = match text.first_chunk::<7>()? {
         [_, _, _, _, b'-', _, _] => iso_8601(text)?,
         [_, _, b'/', _, _, _, b'/'] => common_log(text)?,
@@ -22,14 +22,14 @@ pub(super) fn scan(text: &[u8]) -> Option<(Civil, usize)> {
 
 /// A value that is all one ISO time. `assumed_offset` is for one that has none.
 #[inline(always)]
-pub(super) fn instant(text: &[u8], assumed_offset: impl FnOnce() -> Option<i32>) -> Option<Timestamp> {
+pub(crate) fn instant(text: &[u8], assumed_offset: impl FnOnce() -> Option<i32>) -> Option<Timestamp> {
     let (civil, _) = iso_8601(text).filter(|&(_, length)| length == text.len())?;
     at_offset(civil, civil.year?, civil.offset.or_else(assumed_offset)?)
 }
 
 /// None if there is no such day, or nanoseconds do not reach it.
 #[inline(always)]
-pub(super) fn at_offset(civil: Civil, year: i16, offset: i32) -> Option<Timestamp> {
+pub(crate) fn at_offset(civil: Civil, year: i16, offset: i32) -> Option<Timestamp> {
     jiff::civil::Date::new(year, civil.month as i8, civil.day as i8).ok().filter(|_| year > 0)?;
     // In years that start with March, so that the leap day is the last.
     let (year, month) = (year as u32 - u32::from(civil.month < 3), (u32::from(civil.month) + 9) % 12);
@@ -68,13 +68,13 @@ fn iso_8601(text: &[u8]) -> Option<(Civil, usize)> {
 
 /// What programs usually write after the time, and cannot be a zone or `pm`.
 #[inline(always)]
-pub(super) fn starts_message(text: &[u8]) -> bool {
+pub(crate) fn starts_message(text: &[u8]) -> bool {
     starts_level(text)
         || matches!(text, [b'0'..=b'9' | b'b'..=b'o' | b'q'..=b'z', ..] | [b'[', b'0'..=b'9' | b'a'..=b'z', ..])
 }
 
 #[inline(always)]
-pub(super) fn starts_level(text: &[u8]) -> bool {
+pub(crate) fn starts_level(text: &[u8]) -> bool {
     matches!(text.first_chunk(), Some(b"INFO" | b"WARN" | b"ERRO" | b"DEBU" | b"TRAC"))
 }
 

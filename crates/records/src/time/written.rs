@@ -64,7 +64,7 @@ fn run_of_digits(text: &[u8]) -> Option<Written> {
 }
 
 /// A time of day with no date at the start of `text`, and its length.
-pub(super) fn scan_clock(text: &[u8]) -> Option<(Civil, usize)> {
+pub(crate) fn scan_clock(text: &[u8]) -> Option<(Civil, usize)> {
     let mut scanner = Scanner { rest: text, civil: Civil::default(), edition: Edition::Third };
     scanner.clock()?;
     let goes_on = matches!(scanner.rest, [b':', next, ..] | [next, ..] if next.is_ascii_alphanumeric());
@@ -86,7 +86,7 @@ pub(crate) fn scan(text: &[u8], edition: Edition) -> Option<(Civil, usize)> {
 }
 
 #[inline(never)]
-pub(super) fn scan_any(text: &[u8], edition: Edition) -> Option<(Civil, usize)> {
+pub(crate) fn scan_any(text: &[u8], edition: Edition) -> Option<(Civil, usize)> {
     let mut scanner = Scanner { rest: text, civil: Civil::default(), edition };
     scanner.date_and_clock()?;
     let ends_cleanly = !scanner.rest.first().is_some_and(u8::is_ascii_alphanumeric);
@@ -102,7 +102,7 @@ pub(crate) fn scan_date_and_clock(date: Civil, clock: &[u8], edition: Edition) -
 
 /// Gives a local time the zone that stands in another field: a name, an offset, or a number of hours, minutes or
 /// seconds.
-pub(super) fn with_zone(civil: Civil, zone: &[u8], edition: Edition) -> Option<Civil> {
+pub(crate) fn with_zone(civil: Civil, zone: &[u8], edition: Edition) -> Option<Civil> {
     let zone = trim(zone);
     if let Some(place) = zones::place(zone)
         .filter(|_| zone.len() > 4 && !zone.starts_with(b"GMT+") && !zone.starts_with(b"GMT-"))
@@ -134,7 +134,7 @@ pub(super) fn with_zone(civil: Civil, zone: &[u8], edition: Edition) -> Option<C
 
 /// The times with no year and a month of digits: `I0304 09:15:01.120` of Kubernetes, `03-04 09:15:01.120` of Android,
 /// and `03/04-09:15:01.120` of Snort.
-pub(super) fn scan_month_and_day(text: &[u8], edition: Edition) -> Option<Civil> {
+pub(crate) fn scan_month_and_day(text: &[u8], edition: Edition) -> Option<Civil> {
     if let [b'I' | b'W' | b'E' | b'F', b'2', b'0', _, _, _, _, _, _, b' ', ..] = text {
         return scan(&text[1..], edition).map(|(civil, _)| civil);
     }

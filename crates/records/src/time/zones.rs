@@ -7,7 +7,7 @@ use jiff::tz::{TimeZone, TimeZoneDatabase};
 use crate::edition::Edition;
 
 /// The bundled database, so that every node reads a local time alike.
-pub(super) static DATABASE: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
+pub(crate) static DATABASE: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Zone {
@@ -38,21 +38,21 @@ const AMBIGUOUS: [(&str, &[i32]); 7] = [
     ("AMT", &[240, -240]),
 ];
 
-pub(super) fn ambiguous_name(index: u8) -> &'static str {
+pub(crate) fn ambiguous_name(index: u8) -> &'static str {
     AMBIGUOUS[usize::from(index)].0
 }
 
-pub(super) fn commonest_minutes(name: &str) -> i32 {
+pub(crate) fn commonest_minutes(name: &str) -> i32 {
     AMBIGUOUS.iter().find(|(known, _)| *known == name).map_or(0, |(_, meanings)| meanings[0])
 }
 
-pub(super) fn can_mean(index: u8, offset: i32) -> bool {
+pub(crate) fn can_mean(index: u8, offset: i32) -> bool {
     AMBIGUOUS[usize::from(index)].1.iter().any(|minutes| minutes * 60 == offset)
 }
 
 /// The offset in seconds. Names that are likelier to be words, such as Georgia's `GET`, are left out.
 #[inline]
-pub(super) fn abbreviation(name: &[u8], edition: Edition) -> Option<(i32, Zone)> {
+pub(crate) fn abbreviation(name: &[u8], edition: Edition) -> Option<(i32, Zone)> {
     let minutes = match name {
         b"UTC" | b"GMT" => 0,
         b"CET" => 60,
@@ -103,14 +103,14 @@ pub(super) fn abbreviation(name: &[u8], edition: Edition) -> Option<(i32, Zone)>
 }
 
 /// Whether a known abbreviation is also a word that a message may start with.
-pub(super) fn is_word(name: &[u8]) -> bool {
+pub(crate) fn is_word(name: &[u8]) -> bool {
     matches!(name, b"ART" | b"CAT" | b"COT" | b"EAT" | b"MET" | b"PET" | b"VET" | b"WEST" | b"WET" | b"WIT")
 }
 
 /// Whether some zone has had this abbreviation, whose offset is not known here. Words and programs (`VOLT`, `NFT`) are
 /// left out.
 #[rustfmt::skip]
-pub(super) fn is_rare_abbreviation(name: &[u8]) -> bool {
+pub(crate) fn is_rare_abbreviation(name: &[u8]) -> bool {
     name.ends_with(b"T") && matches!(
         name,
         b"ACWST" | b"ALMT" | b"AMST" | b"ANAT" | b"AQTT" | b"AZOST" | b"AZOT" | b"AZST" | b"BNT" | b"BTT"
@@ -125,7 +125,7 @@ pub(super) fn is_rare_abbreviation(name: &[u8]) -> bool {
 
 /// Whether any place has had this offset, in seconds, in the age of logs.
 #[inline]
-pub(super) fn is_in_use(offset: i32) -> bool {
+pub(crate) fn is_in_use(offset: i32) -> bool {
     offset % (15 * 60) == 0 && (-11 * 3600..=14 * 3600).contains(&offset)
 }
 
@@ -135,12 +135,12 @@ const NOT_ZONES: &str = "ABORT ACCT ACT AGENT ALERT ALRT APT AUDIT BOOT CERT CHA
     MOUNT MQTT NAT NET NEXT NOT OUT PORT POST PRINT PUT QUIT RCPT RESET REST RET ROOT RST SENT SET SNAT SPLIT START \
     STAT TEST TEXT TRUST TXT UAT UNIT WAIT";
 
-pub(super) const REGIONS: &str =
+pub(crate) const REGIONS: &str =
     "Africa America Antarctica Asia Atlantic Australia Etc Europe Indian Pacific";
 
 /// The length of the name that the text starts with, if that is written like a zone's: `ALMT`, `Asia/Nowhere` or
 /// `Nepal Standard Time`.
-pub(super) fn name_length(text: &[u8]) -> Option<usize> {
+pub(crate) fn name_length(text: &[u8]) -> Option<usize> {
     const LONGEST_NAME: usize = 48;
     text.first().filter(|first| first.is_ascii_uppercase())?;
     let is_among = |list: &str, word: &[u8]| list.split(' ').any(|it| it.as_bytes() == word);
@@ -212,7 +212,7 @@ const SPELT_OUT: [(&str, &str); 26] = [
 const ENDINGS: [&str; 4] = [" Standard Time", " Daylight Time", " Summer Time", " Time"];
 
 /// The place whose time the text starts with, as in `Pacific Daylight Time`, and the rest of the text.
-pub(super) fn spelt_out(text: &[u8]) -> Option<(Zone, &[u8])> {
+pub(crate) fn spelt_out(text: &[u8]) -> Option<(Zone, &[u8])> {
     SPELT_OUT.iter().find_map(|(region, name)| {
         let after = text.strip_prefix(region.as_bytes())?;
         let rest = ENDINGS.iter().find_map(|ending| after.strip_prefix(ending.as_bytes()))?;
@@ -221,7 +221,7 @@ pub(super) fn spelt_out(text: &[u8]) -> Option<(Zone, &[u8])> {
 }
 
 /// `Europe/Paris`, or an American zone's initials.
-pub(super) fn place(name: &[u8]) -> Option<Zone> {
+pub(crate) fn place(name: &[u8]) -> Option<Zone> {
     let name = match name {
         b"ET" => &b"America/New_York"[..],
         b"CT" => b"America/Chicago",
@@ -234,13 +234,13 @@ pub(super) fn place(name: &[u8]) -> Option<Zone> {
 }
 
 /// A name with a region, in any case.
-pub(super) fn place_in_any_case(name: &[u8]) -> Option<Zone> {
+pub(crate) fn place_in_any_case(name: &[u8]) -> Option<Zone> {
     let index = PLACES.iter().position(|(known, _)| known.as_bytes().eq_ignore_ascii_case(name))?;
     Some(Zone::Place(index as u16))
 }
 
 /// `us/eastern` or `eastern standard time`, with nothing after it.
-pub(super) fn whole_name_in_any_case(name: &[u8]) -> Option<Zone> {
+pub(crate) fn whole_name_in_any_case(name: &[u8]) -> Option<Zone> {
     if name.contains(&b'/') {
         return place_in_any_case(name);
     }
@@ -251,7 +251,7 @@ pub(super) fn whole_name_in_any_case(name: &[u8]) -> Option<Zone> {
     is_whole.then(|| place(place_name.as_bytes()))?
 }
 
-pub(super) fn rules_of(place: u16) -> Option<&'static TimeZone> {
+pub(crate) fn rules_of(place: u16) -> Option<&'static TimeZone> {
     let (name, zone) = &PLACES[usize::from(place)];
     zone.get_or_init(|| DATABASE.get(name).ok()).as_ref()
 }

@@ -2,8 +2,8 @@
 
 use std::cell::RefCell;
 
-use super::names::Name;
 use crate::nodes::Node;
+use crate::time::names::Name;
 use crate::view::View;
 
 /// Names further up say little about a field.

@@ -2,35 +2,16 @@
 //!
 //! A section is read alone, so one that starts with such a line has the time stored with it.
 
-use std::cell::RefCell;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use spoor_model::Timestamp;
 
-use super::found::Guess;
-use super::{Civil, DAY, FoundTime, TimeRules};
-use crate::block::Context;
+use crate::formats::Context;
 use crate::formats::{Layout, starts_json};
 use crate::nodes::Span;
+use crate::time::found::Guess;
+use crate::time::{Civil, DAY, FoundTime, InForce, TimeRules};
 use crate::{Parser, Record};
-
-/// The numbers of the records that start a section and depend on an earlier one, rising, and the time before each.
-pub(crate) type Inherited = Vec<(u64, InForce)>;
-
-/// A line's time, as the next line finds it.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct InForce {
-    pub time: FoundTime,
-    /// It goes back to a line whose time is plainly its own. Where none is, labelled times are the log's way.
-    is_from_entry: bool,
-}
-
-impl InForce {
-    pub fn at(time: Option<Timestamp>) -> Self {
-        Self { time: time.into(), is_from_entry: false }
-    }
-}
 
 /// What a record says of its time.
 #[derive(Clone, Copy)]
@@ -73,10 +54,6 @@ impl Stated {
         InForce { time, ..above }
     }
 }
-
-/// The lines whose times have been worked out, so that a long trace is not walked once for each of its lines.
-#[derive(Default)]
-pub(crate) struct Heirs(RefCell<Vec<Option<InForce>>>);
 
 /// A row of a table or a JSON document is an event of its own.
 #[inline]
@@ -177,17 +154,4 @@ impl Carry {
             }
         }
     }
-}
-
-/// Whether a line is a later one of a stack trace, in which a time is only something that a message mentions.
-/// `before` is what stands before that time.
-pub(super) fn is_in_trace(before: &[u8]) -> bool {
-    let mut words = before.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
-    let names_exception = |word: &[u8]| {
-        [&b"Exception:"[..], b"Error:"].iter().any(|end| word.len() > end.len() && word.ends_with(end))
-    };
-    before.starts_with(b"Caused by:")
-        || words.clone().next().is_some_and(names_exception)
-        || before.first().is_some_and(u8::is_ascii_whitespace)
-            && (words.next() == Some(b"at") || words.nth(1).is_some())
 }

@@ -1,13 +1,13 @@
 //! The time of a record that has none under a usual name: the likeliest of all its values that are times.
 
-use super::epoch::{is_recent, spreadsheet_serial, windows_ticks};
-use super::found::{Located, Standing};
-use super::in_text::in_text;
 use super::other_fields::{complete, in_zone_of_name};
 use super::verdict::{judge, keys};
-use super::{DAY, TimeRules, Written, whole};
 use crate::Kind;
 use crate::nodes::Node;
+use crate::time::epoch::{is_recent, spreadsheet_serial, windows_ticks};
+use crate::time::found::{Located, Standing};
+use crate::time::in_text::in_text;
+use crate::time::{DAY, TimeRules, Written, whole};
 use crate::view::View;
 
 /// A shipper puts the line that it carries in one of these.

@@ -4,9 +4,9 @@ use jiff::civil::Time;
 use jiff::tz::Offset;
 use spoor_model::DateOrder;
 
-use super::{Written, whole};
 use crate::Record;
 use crate::edition::Edition;
+use crate::time::{Written, whole};
 
 /// A part is None if the value leaves it out, or can be read in two ways.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,18 +2,18 @@
 
 use spoor_model::Timestamp;
 
-use super::epoch::{epoch, spreadsheet_serial, windows_ticks};
-use super::found::{Located, Standing};
-use super::in_text::{
-    in_text, is_beside_level, is_labelled, is_value, leading, leading_number, of_audit_entry, opens_message,
-    time_at, word_starts,
-};
-use super::other_fields::{
-    complete, first_value, in_zone_of_name, may_have_zone_field, signatures, with_separate_clock,
-};
-use super::{TimeRules, Written, any_field, continuation, epoch_millis, usual, whole};
-use crate::block::Context;
+use super::any_field;
+use super::other_fields::{complete, in_zone_of_name, with_separate_clock};
 use crate::edition::Edition;
+use crate::formats::Context;
+use crate::formats::zone_fields::{first_value, may_have_zone_field, signatures};
+use crate::time::epoch::{epoch, spreadsheet_serial, windows_ticks};
+use crate::time::found::{Located, Standing};
+use crate::time::in_text::{
+    in_text, is_beside_level, is_in_trace, is_labelled, is_value, leading, leading_number, of_audit_entry,
+    opens_message, time_at, word_starts,
+};
+use crate::time::{TimeRules, Written, epoch_millis, usual, whole};
 use crate::view::View;
 
 /// Best first. Case does not matter. Sysmon's `UtcTime` comes before `EventTime`, which shippers write in
@@ -191,7 +191,7 @@ fn within_text(view: View<'_>, line: &[u8], rules: &TimeRules) -> Option<Located
             is_labelled(before) && !is_beside_level(line, before.len()) && !opens_message(line, before.len()),
         ),
     };
-    let may_have_own = !continuation::is_in_trace(line);
+    let may_have_own = !is_in_trace(line);
     if let Some((before, _)) = bare.filter(|_| since_third) {
         let is_before_fields = memchr::memchr2(b'=', b'{', before).is_none();
         let start = view.table.plain_line.map_or(0, |line| line.start as usize) + before.len();

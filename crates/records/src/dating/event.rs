@@ -3,9 +3,10 @@
 use spoor_model::Timestamp;
 
 use super::continuation::{self, Stated};
-use super::found::{FoundTime, Guess, Located, Standing, TimeDoubt};
-use super::{DAY, Written, in_text, in_usual_place, locate};
+use super::locate::{in_usual_place, locate};
 use crate::Record;
+use crate::time::found::{FoundTime, Guess, Located, Standing, TimeDoubt};
+use crate::time::{DAY, Written, in_text};
 
 impl Record<'_> {
     #[inline]
