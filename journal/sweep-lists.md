@@ -46,5 +46,5 @@ So do 429 of 432 texts taken from the old tests; two of the others now name what
 `columns.rs` plants one shapeless text in each of 5,000 lists; each is an entry or is named. The `variants` tool wrote 176 forms of five lists: none lost an entry,
 and two with several title rows above the header also searched a title.
 
-**What missed.** The aim was 600 lines for the 2,249 that interpret lists. It is 2,244: five files went, and `--column` and the accounting took their place.
+**What missed.** The aim was 600 lines for the 2,249 that interpret lists. It is 2,250: five files went, and `--column` and the accounting took their place.
 The rest reads free text, ranges and odd spellings. Deleting it would turn indicators that are found today into a note, or into a literal search that finds nothing.

@@ -12,3 +12,5 @@ so the prefilter did not see that it completes another encoding.
 in `crates/query/tests/query/short_cuts.rs`.
 
 **What is not known.** The eight cases were not kept. These two came from reading the code and from 150,000 rounds of each generator (`SPOOR_FUZZ_ROUNDS`).
+
+A generator of malformed addresses came later (`an_address_is_found_in_malformed_text`). With it, seven generators of 150,000 queries each showed no disagreement.
