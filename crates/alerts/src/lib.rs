@@ -57,8 +57,10 @@ pub struct Config {
     pub counting_interval: Duration,
     /// The memory for the open windows of all counting rules.
     pub counting_bytes: usize,
-    /// How much more of them may wait in the store. One round may have to read it all.
-    pub counting_spilled_bytes: usize,
+    /// What does not fit there, or is old, is stored in pages of this size.
+    pub counting_page_bytes: usize,
+    /// One group may take this much while its windows are judged, or `counting_bytes` if that is more.
+    pub counting_group_bytes: usize,
     /// A verdict that more matches could undo waits for the files that had landed.
     pub indexing_lag: IndexingLag,
 }
@@ -73,7 +75,8 @@ impl Default for Config {
             save_interval: Duration::from_secs(1),
             counting_interval: Duration::from_millis(500),
             counting_bytes: 512 << 20,
-            counting_spilled_bytes: 4 << 30,
+            counting_page_bytes: 32 << 20,
+            counting_group_bytes: 512 << 20,
             indexing_lag: std::sync::Arc::new(|_| [Some(Duration::ZERO); 2]),
         }
     }

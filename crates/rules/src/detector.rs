@@ -59,7 +59,7 @@ impl Detector {
                     |name: &str| rules.names_for(index, names).read(name, |it| exact_field(it, record));
                 if let Some(mut matched) = rules.match_of(index, read) {
                     if !matched.tallies.is_empty() && record.time_is_guessed() {
-                        matched.tallies.iter_mut().for_each(Tally::mark_time_guessed);
+                        matched.tallies.iter_mut().for_each(|tally| tally.is_time_guessed = true);
                     }
                     found(matched);
                 }

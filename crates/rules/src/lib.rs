@@ -10,6 +10,7 @@ mod engine;
 mod id;
 mod link;
 mod overlay;
+mod recorded_tally;
 mod routing;
 mod rule;
 mod set;
@@ -20,12 +21,13 @@ mod trial;
 mod yaml;
 
 pub use correlator::{
-    Correlator, CountedAlert, Horizon, Line, LinePlace, Observed, Omissions, SettledCorrelator, SourceLag,
-    SpilledPage, Verdict, WallClockCorrelator, Window,
+    Correlator, CountedAlert, Expired, Horizon, Limits, Line, LinePlace, Observed, Recovery, SourceLag,
+    SpilledPage, Verdict, Window,
 };
 pub use counting::Tally;
 pub use detector::{Detector, Match};
 pub use id::{alert_id, in_generation};
+pub use recorded_tally::{RecordedTally, TallyReader};
 pub use rule::{Refusal, Rule, RuleKind, load, load_within, most_results};
 pub use set::RuleSet;
 pub use size::{Allowance, MAX_TOTAL_BYTES};

@@ -14,7 +14,7 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{AlertPosition, Ledger, RecordedBatch};
 use spoor_model::{AlertId, Level, ObjectId, ObjectKind, RuleInfo, SourceId, Timestamp};
-use spoor_rules::{Tally, Window};
+use spoor_rules::{RecordedTally, Window};
 
 pub use self::recorded::{FormerNames, Lineage, MatchedText, Recorded};
 pub use self::writer::{Batch, BatchWriter, MatchedLine};
@@ -69,7 +69,7 @@ pub(crate) struct Entry {
     pub record: u64,
     pub time: Timestamp,
     pub raw: String,
-    pub tallies: Vec<Tally>,
+    pub tallies: Vec<RecordedTally>,
     pub counted: Counted,
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use spoor_model::{AlertBatchMeta, FileId, FileRef, ObjectId, RuleInfo, Source, SourceId, Timestamp};
-use spoor_rules::{CountedAlert, Match, Tally, alert_id, in_generation};
+use spoor_rules::{CountedAlert, Match, RecordedTally, alert_id, in_generation};
 
 use super::{Counted, Entry, Label, RuleKey, Section, SummaryEntry};
 use crate::stored::{encode, pack};
@@ -52,8 +52,8 @@ pub struct Batch {
 impl BatchWriter {
     pub fn push(&mut self, matched: Match<'_>, line: MatchedLine<'_>) {
         let MatchedLine { source, file, generation, record, time, historical, raw } = line;
-        let Match { rule, alerts, mut tallies } = matched;
-        tallies.iter_mut().for_each(|tally| tally.mark_generation(generation));
+        let Match { rule, alerts, tallies } = matched;
+        let tallies = Vec::from_iter(tallies.into_iter().map(|tally| RecordedTally::new(tally, generation)));
         let id = in_generation(alert_id(&rule.id, source.id, &file.key, record, raw), generation);
         let raw = String::from_utf8_lossy(raw).into_owned();
         self.files.insert(file.id);
@@ -158,5 +158,5 @@ fn entry_bytes(entry: &Entry) -> usize {
     size_of::<Entry>()
         + entry.file.len()
         + entry.raw.len()
-        + entry.tallies.iter().map(Tally::bytes).sum::<usize>()
+        + entry.tallies.iter().map(RecordedTally::bytes).sum::<usize>()
 }

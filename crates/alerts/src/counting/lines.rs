@@ -2,21 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use spoor_catalog::Ledger;
 use spoor_model::{AlertId, SourceId};
-use spoor_rules::{Correlator, Line, LinePlace, Verdict};
+use spoor_rules::{Line, LinePlace, Verdict};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::BatchWriter;
-use crate::batch::{Entry, READ_AHEAD, sections_of};
+use crate::batch::{Entry, Place, READ_AHEAD, section_at};
 use crate::error::{AlertsError, Result};
 use crate::stored::Backend;
 
 pub(super) async fn write_alerts(
     backend: &Backend,
     ledger: &Ledger,
-    windows: &Correlator,
     verdicts: Vec<Verdict>,
 ) -> Result<BatchWriter> {
     let mut by_section = BTreeMap::<_, Vec<Verdict>>::new();
@@ -34,8 +33,7 @@ pub(super) async fn write_alerts(
                 let &Entry { id, record, time, ref file, ref raw, .. } = entry;
                 Line { id, source, file: file.clone(), record, time, raw: raw.clone() }
             });
-            let line = recorded.or_else(|| windows.inherited_line(verdict.line).cloned());
-            let line = line.unwrap_or_else(|| stand_in(source, &verdict));
+            let line = recorded.unwrap_or_else(|| stand_in(source, &verdict));
             writer.push_counted(verdict.with_line(line), name);
         }
     }
@@ -44,12 +42,10 @@ pub(super) async fn write_alerts(
 
 /// No entries if they are lost, since the alert is due all the same.
 async fn read(backend: &Backend, ledger: &Ledger, place: LinePlace) -> Result<(SourceId, Vec<Entry>)> {
-    let batch = match place.batch.checked_sub(1) {
-        Some(before) => ledger.alert_batches(before).try_next().await?,
-        None => None,
+    let Some(section) = section_at(ledger, Place { batch: place.batch, section: place.section }).await?
+    else {
+        return Ok((SourceId(0), Vec::new()));
     };
-    let sections = batch.as_ref().map(sections_of).transpose()?.unwrap_or_default();
-    let Some(section) = sections.get(place.section as usize) else { return Ok((SourceId(0), Vec::new())) };
     let entries = match section.read(backend).await {
         Err(error @ AlertsError::Damaged(_)) => {
             tracing::error!(%error, "the line of a counting alert is lost");
@@ -68,6 +64,7 @@ fn stand_in(source: SourceId, verdict: &Verdict) -> Line {
         file: String::new(),
         record: 0,
         time,
-        raw: "Evidence lost: the stored line is damaged. A backtest of the rule finds it.".to_owned(),
+        raw: "Evidence lost: the stored line is damaged or has expired. A backtest of the rule finds it."
+            .to_owned(),
     }
 }

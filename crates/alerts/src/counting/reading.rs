@@ -1,11 +1,13 @@
-//! Gives recorded matches to the windows: new ones, or all those of windows that were lost.
+//! Gives recorded matches to the windows, and moves pages between them and the store until all are judged.
+
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use spoor_catalog::{AlertPosition, Ledger};
-use spoor_model::{ObjectKind, Timestamp};
-use spoor_rules::{Correlator, Horizon, LinePlace, Observed, RuleSet, Verdict};
+use spoor_catalog::Ledger;
+use spoor_model::{ObjectKind, Source, SourceId, Timestamp};
+use spoor_rules::{Correlator, Horizon, Limits, LinePlace, Observed, RuleSet, TallyReader, Verdict};
 
-use crate::batch::{Counted, Entry, READ_AHEAD, RuleKey, Section, SectionRef, sections_of};
+use crate::batch::{Counted, Entry, READ_AHEAD, RuleKey, Section, SectionRef};
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, compute, pack, unpack};
 
@@ -17,81 +19,71 @@ pub(super) struct Reading<'a> {
     pub backend: &'a Backend,
     pub ledger: &'a Ledger,
     pub rules: RuleSet,
-    pub budget: usize,
-    pub spill_limit: usize,
+    pub limits: Limits,
+    pub largest_group: usize,
     /// By the stopwatch.
     pub now: Timestamp,
     pub windows: Correlator,
     pub verdicts: Vec<Verdict>,
-    /// What was damaged last, and how.
-    pub loss: Option<(String, AlertsError)>,
+    pub unreadable: Vec<(SectionRef, AlertsError)>,
 }
 
 impl Reading<'_> {
-    /// `before` holds until these are read, and `after` from then on. `Damaged` means that a page of the windows is.
-    pub async fn count(
-        &mut self,
-        sections: Vec<SectionRef>,
-        before: &Horizon,
-        after: &Horizon,
-    ) -> Result<()> {
-        self.read(sections, Some(before)).await?;
-        self.judge(Some(after)).await
-    }
-
-    /// The matches and the alerts that they gave are all recorded, so the windows follow from them.
-    pub async fn rebuild(&mut self, after: AlertPosition, counted_through: AlertPosition) -> Result<()> {
-        let counting = Vec::from_iter(self.rules.counting_ids().map(RuleKey::of));
-        // The alerts of the last round lie past the matches that it counted.
-        let bears = |it: &SectionRef| match it.label.has_tallies {
-            true => it.place.batch <= counted_through,
-            false => it.label.alerts && counting.contains(&it.label.rule),
-        };
-        let (mut batches, mut sections) = (self.ledger.alert_batches(after), Vec::new());
-        while let Some(batch) = batches.try_next().await? {
-            sections.extend(sections_of(&batch)?.into_iter().filter(bears));
-        }
-        self.read(sections, None).await?;
-        self.judge(None).await
-    }
-
-    /// With no horizon, they were judged once before.
-    async fn read(&mut self, sections: Vec<SectionRef>, horizon: Option<&Horizon>) -> Result<()> {
+    /// The first horizon holds until these are read, and the second from then on. With none, they were judged once
+    /// before. `Damaged` means that a page of the windows is.
+    pub async fn count(&mut self, sections: Vec<SectionRef>, horizons: Option<[&Horizon; 2]>) -> Result<()> {
         let backend = self.backend;
         let read = |place: SectionRef| async move { (place.read(backend).await, place) };
         let mut reads = stream::iter(sections).map(read).buffered(READ_AHEAD);
         while let Some((section, place)) = reads.next().await {
             match section {
-                Ok(section) => self.observe(&place, section),
-                // Waiting for damaged data would stop every counting rule for ever. Any other error may pass.
+                Ok(section) => self.observe(&place, section, horizons.is_none()),
+                // Waiting for it would stop every counting rule, perhaps for ever. Any other error passes.
                 Err(error @ AlertsError::Damaged(_)) => {
                     self.windows.doubt_waiting(&self.rules, |rule| RuleKey::of(rule) == place.label.rule);
-                    self.loss = Some((format!("went on without {} matches", place.matches), error));
+                    self.unreadable.push((place, error));
                 }
                 Err(error) => return Err(error),
             }
             if self.windows.grown_bytes() >= UNJUDGED_BYTES {
-                self.judge(horizon).await?;
+                self.judge(horizons.map(|[before, _]| before)).await?;
             }
         }
-        Ok(())
+        self.judge(horizons.map(|[_, after]| after)).await
     }
 
-    fn observe(&mut self, at: &SectionRef, section: Section) {
+    fn observe(&mut self, at: &SectionRef, section: Section, is_replay: bool) {
         let (source, historical) = (at.label.source, at.label.historical);
+        self.windows.note_source(source, &section.source);
+        let settings = self.source(source, section.source);
+        let mut reader = TallyReader::new(&self.rules, &settings);
         for (Entry { file, record, time, raw, tallies, counted, .. }, entry) in
             section.entries.into_iter().zip(0..)
         {
             let line = LinePlace { batch: at.place.batch, section: at.place.section, entry };
-            let matched = Observed { line, source, file: &file, record, text: &raw, time, historical };
-            if let Counted::In(_, window)
-            | Counted::AtGuessedTimes(_, window)
-            | Counted::InUnknownSources(window) = counted
+            let matched = Observed { line, source, file: &file, record, time, historical };
+            if let Counted::In(_, mut window)
+            | Counted::AtGuessedTimes(_, mut window)
+            | Counted::InUnknownSources(mut window) = counted
             {
+                reader.read_group(&section.rule.id, &mut window, &raw);
                 self.windows.recall(&self.rules, &section.rule, &window, matched, self.now);
             }
-            self.windows.observe(&self.rules, matched, tallies, self.now);
+            let observe = if is_replay { Correlator::observe_again } else { Correlator::observe };
+            observe(&mut self.windows, &self.rules, matched, reader.read(tallies, &raw), self.now);
         }
+    }
+
+    /// With the default settings, if it has been removed.
+    fn source(&self, id: SourceId, name: String) -> Arc<Source> {
+        let removed = || Source {
+            id,
+            name,
+            url: String::new(),
+            added_at: Timestamp::MIN,
+            settings: Default::default(),
+        };
+        self.ledger.snapshot().source(id).map_or_else(|| Arc::new(removed()), |state| state.source.clone())
     }
 
     async fn judge(&mut self, horizon: Option<&Horizon>) -> Result<()> {
@@ -106,10 +98,13 @@ impl Reading<'_> {
 
     /// Brings back wanted pages, as many as may be held before they are judged.
     async fn restore(&mut self) -> Result<()> {
-        while let Some(object) = self.windows.wanted_page() {
-            // Rebuilding is quicker than waiting to be sure that it is lost.
-            let bytes = self.backend.read_once(ObjectKind::Blob, object, None).await?;
-            let (mut windows, rules) = (std::mem::take(&mut self.windows), self.rules.clone());
+        let (backend, wanted) = (self.backend, Vec::from_iter(self.windows.wanted_pages()));
+        // A rebuild gives up nothing, so there is no need to wait and be sure that it is lost.
+        let read = |object| async move { (object, backend.read_once(ObjectKind::Blob, object, None).await) };
+        let ahead = (UNJUDGED_BYTES / self.limits.page.max(1)).clamp(1, READ_AHEAD);
+        let mut pages = stream::iter(wanted).map(read).buffered(ahead);
+        while let Some((object, bytes)) = pages.next().await {
+            let (mut windows, rules, bytes) = (std::mem::take(&mut self.windows), self.rules.clone(), bytes?);
             self.windows = compute(move || {
                 windows.restore(&rules, object, unpack(&bytes)?);
                 Ok::<_, AlertsError>(windows)
@@ -123,26 +118,19 @@ impl Reading<'_> {
     }
 
     async fn pass(&mut self, horizon: Option<&Horizon>) -> Result<()> {
-        let (mut windows, rules, budget) =
-            (std::mem::take(&mut self.windows), self.rules.clone(), self.budget);
-        let sources = self.ledger.snapshot().sources().map(|state| state.source.id).collect();
-        let horizon = horizon.cloned();
-        let (backend, spill_limit) = (self.backend.clone(), self.spill_limit);
+        let (mut windows, rules) = (std::mem::take(&mut self.windows), self.rules.clone());
+        let (backend, limits, is_replay) = (self.backend.clone(), self.limits, horizon.is_none());
+        let horizon = horizon.cloned().unwrap_or(Horizon::at(Timestamp::MIN));
+        let horizon = Horizon { largest_group: self.largest_group, ..horizon };
         let (verdicts, pages);
         (self.windows, verdicts, pages) = compute(move || {
-            windows.set_sources(sources);
-            let verdicts = match &horizon {
-                Some(horizon) => windows.advance(&rules, horizon),
-                None => {
-                    windows.advance_silently(&rules);
-                    Vec::new()
-                }
-            };
-            let pages = windows.spill(budget, spill_limit, || backend.new_object());
-            let pages = Vec::from_iter(pages.into_iter().map(|(object, page)| (object, pack(&page))));
-            let horizon = horizon.unwrap_or(Horizon::at(Timestamp::MIN));
-            windows.forget(&rules, &Horizon { date: backend.environment.now(), ..horizon }, budget);
-            (windows, verdicts, pages)
+            let mut verdicts = Vec::new();
+            match is_replay {
+                true => windows.advance_silently(&rules, horizon.largest_group),
+                false => verdicts = windows.advance(&rules, &horizon),
+            }
+            let pages = windows.tidy(&rules, &horizon, limits, || backend.new_object());
+            (windows, verdicts, Vec::from_iter(pages.into_iter().map(|(object, page)| (object, pack(&page)))))
         })
         .await?;
         self.verdicts.extend(verdicts);

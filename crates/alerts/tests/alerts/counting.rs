@@ -1,10 +1,12 @@
 //! Each match counts once, and a counting rule alerts exactly when it should.
 
 mod cases;
-mod future_dates;
+mod history;
 mod model;
+mod older_lines;
 mod rig;
 mod spill;
+mod upgrade;
 
 use spoor_alerts::{AlertFilter, DestinationKind};
 

@@ -213,6 +213,7 @@ impl Node {
         let mut detector = Detector::new(&book.for_snapshot(snapshot).await.unwrap(), source);
         let mut met = std::collections::HashMap::new();
         let (mut writer, mut parser) = (BatchWriter::default(), Parser::default());
+        let mut time = TimeRange::EMPTY;
         read_file(
             text.as_bytes(),
             Arc::new(file.clone()),
@@ -221,6 +222,7 @@ impl Node {
             |block| {
                 for raw in block.records() {
                     let record = parser.parse(block, raw);
+                    time = time.hull(TimeRange::at(record.time()));
                     let line = MatchedLine {
                         source,
                         file: &file,
@@ -230,10 +232,7 @@ impl Node {
                         historical,
                         raw: raw.bytes,
                     };
-                    detector.detect(&record, |mut matched| {
-                        if historical && entry.is_some() {
-                            matched.tallies.iter_mut().for_each(spoor_rules::Tally::mark_old);
-                        }
+                    detector.detect(&record, |matched| {
                         let text = MatchedText::of(&matched.rule.id, &String::from_utf8_lossy(raw.bytes));
                         if *met.entry(text).and_modify(|count| *count += 1).or_insert(1) > earlier.count(text)
                         {
@@ -257,7 +256,7 @@ impl Node {
             file,
             replaces: entry.map(|entry| entry.file.id),
             facts: Default::default(),
-            outcome: FileOutcome::Indexed { records: 0, log_bytes: 0, time: TimeRange::EMPTY, warning: None },
+            outcome: FileOutcome::Indexed { records: 0, log_bytes: 0, time, warning: None },
             alerts: alerts.iter().map(|meta| meta.object).collect(),
             log: None,
         };

@@ -2,6 +2,7 @@
 
 mod change;
 mod command;
+mod coverage;
 mod decide;
 mod file;
 mod holder;

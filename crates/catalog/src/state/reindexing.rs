@@ -3,12 +3,10 @@
 //! No file is marked, since there may be hundreds of millions. An *order* names a commit and a time range, and a
 //! file is due for as long as its entry is older than an order for its times.
 
-use std::ops::RangeInclusive;
-
 use serde::{Deserialize, Serialize};
 use spoor_model::{Reading, Seq, TimeRange};
 
-const ORDERS_REMEMBERED: usize = 64;
+use super::coverage::Coverage;
 
 /// The default is that of format 1.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,14 +17,13 @@ pub struct Reindexing {
     orders: Vec<(Seq, TimeRange)>,
     /// Only for show. `None` until the ledger has been counted for the newest order.
     files: Option<u64>,
-    /// The times of the last orders, done or not, and the positions of the alert batches that were recorded while each ran.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    history: Vec<(TimeRange, RangeInclusive<u64>)>,
+    #[serde(default)]
+    pub(super) coverage: Coverage,
 }
 
 impl Reindexing {
     pub(super) fn nothing() -> Self {
-        Self { reading: Reading::VERSION, ..Self::default() }
+        Self { reading: Reading::VERSION, coverage: Coverage::NOTHING, ..Self::default() }
     }
 
     fn is_behind(&self) -> bool {
@@ -34,30 +31,26 @@ impl Reindexing {
     }
 
     /// Before commit `seq` changes anything, so that the files which it brings are not taken for old ones.
-    pub(super) fn catch_up(&mut self, seq: Seq, alerts: u64) {
+    pub(super) fn catch_up(&mut self, seq: Seq) {
         if self.is_behind() {
             self.reading = Reading::VERSION;
-            self.order(seq, alerts, TimeRange::ALL);
+            self.order(seq, TimeRange::ALL);
         }
     }
 
-    pub(super) fn order(&mut self, seq: Seq, alerts: u64, time: TimeRange) {
+    pub(super) fn order(&mut self, seq: Seq, time: TimeRange) {
         self.orders.retain(|(_, earlier)| !time.covers(*earlier));
         self.orders.push((seq, time));
         self.files = None;
-        self.history.push((time, alerts + 1..=u64::MAX));
-        self.history.drain(..self.history.len().saturating_sub(ORDERS_REMEMBERED));
     }
 
     /// Files never become due without an order, so a count of none is final, however stale its ledger was.
-    pub(super) fn counted(&mut self, as_of: Seq, alerts: u64, files: u64) {
+    pub(super) fn counted(&mut self, as_of: Seq, files: u64) {
         match files {
             _ if self.newest_order().is_none_or(|order| order > as_of) => {}
             0 => {
-                let ended = |(time, batches): &(_, RangeInclusive<_>)| {
-                    (*time, *batches.start()..=alerts.min(*batches.end()))
-                };
-                *self = Self { history: self.history.iter().map(ended).collect(), ..Self::nothing() };
+                self.orders.drain(..).for_each(|(order, time)| self.coverage.note_order_done(order, time));
+                (self.reading, self.files) = (Reading::VERSION, None);
             }
             _ => self.files = Some(files),
         }
@@ -76,8 +69,8 @@ impl Reindexing {
         self.files.filter(|_| !self.is_behind())
     }
 
-    pub fn history(&self) -> &[(TimeRange, RangeInclusive<u64>)] {
-        &self.history
+    pub fn coverage(&self) -> &Coverage {
+        &self.coverage
     }
 
     pub fn newest_order(&self) -> Option<Seq> {

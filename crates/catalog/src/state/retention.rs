@@ -68,13 +68,13 @@ impl SourceState {
     }
 
     /// Ends the hiding, in commit `seq`. Files that lie across the old bound may have lost blocks to merges.
-    pub(super) fn move_bound_back(&mut self, seq: Seq, alerts: u64, now: Timestamp) {
+    pub(super) fn move_bound_back(&mut self, seq: Seq, now: Timestamp) {
         let Some(Restoration { time, step }) = &mut self.restoration else { return };
         // A wrong clock may have put the bound in the future.
         self.once_retained_from = self.once_retained_from.max(Some(time.to.min(now)));
         (self.retained_from, *step) = (time.from, RestorationStep::Reading);
         (self.bound_moved_back, self.revised) = (seq, seq);
-        self.reindexing.order(seq, alerts, *time);
+        self.reindexing.order(seq, *time);
     }
 
     /// The first guessed times just before the bound may in truth be within the retention.

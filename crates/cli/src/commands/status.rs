@@ -146,10 +146,10 @@ fn show(status: &Value) -> std::io::Result<()> {
         say(&format!("A verdict of rule {rule} has waited {seconds} s for files to be indexed."))?;
     }
     for (rule, windows) in status["counting"]["not_judged"].as_object().into_iter().flatten() {
-        say(&format!("Rule {rule} gave no verdict on {windows} windows that may have lacked matches."))?;
+        say(&format!("Rule {rule} has {windows} windows that may lack matches; a backtest judges them."))?;
     }
-    for (rule, matches) in status["counting"]["forgotten_early"].as_object().into_iter().flatten() {
-        say(&format!("Rule {rule} outgrew its memory and forgot {matches} matches early."))?;
+    for (rule, windows) in status["counting"]["too_large"].as_object().into_iter().flatten() {
+        say(&format!("Rule {rule} gave no verdict on {windows} windows that would not fit in memory."))?;
     }
     for source in each("sources") {
         for (count, state, what) in

@@ -12,6 +12,7 @@ mod lifecycle;
 mod memory;
 mod moving;
 mod nodes;
+mod old_counts;
 mod overlap;
 mod revocation;
 mod sealing;

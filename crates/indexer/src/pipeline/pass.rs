@@ -184,9 +184,6 @@ impl Pass {
                     // The writer may have paused inside the value that the line is counted under.
                     matched.tallies.retain(|tally| !counted.contains(tally));
                 }
-                if is_old && past.review == Review::Historical {
-                    matched.tallies.iter_mut().for_each(Tally::mark_old);
-                }
                 let (generation, historical) =
                     (past.generation, *historical || past.is_historical(&line, end, time));
                 let (record, raw) = (raw.number, raw.bytes);

@@ -10,25 +10,22 @@ use crate::counting::{Counting, Exact, Measure, decimal, shortest};
 /// Where the caller can find a match's line again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LinePlace {
-    /// 0 for a line that is in no batch.
     pub batch: u64,
     pub section: u32,
     pub entry: u32,
-}
-
-impl LinePlace {
-    pub(super) fn in_batch(self) -> Option<u64> {
-        Some(self.batch).filter(|batch| *batch > 0)
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Progress {
     /// No window that holds it has been judged.
     Fresh,
+    /// It was judged before the windows were lost, so a window of only such matches raises nothing new.
+    Replayed,
     Judged,
     /// Judged as the first of a window that waits to close, or a refund after which a window is not over.
     Opened,
+    /// The first of a historical window that gets its verdict once the rule has read the older lines of its time.
+    Withheld,
 }
 
 /// Ordered by how much an alert is worth: a live one stands for a historical one, but never the reverse.
@@ -58,21 +55,15 @@ pub struct Event {
     pub exact: Option<Box<Exact>>,
     pub line: LinePlace,
     /// A hash of the source, key and generation. For a finding that is counted, of its rule and group.
-    pub file: u32,
+    pub file: u64,
     /// For a finding that is counted, the start of its window.
     pub record: u64,
-    /// A hash of the line, or 0 if there is none.
-    pub text: u16,
-    /// It has taken the place of a removed source's match.
-    pub is_read_again: bool,
     pub kind: Kind,
     /// It is another counting rule's finding.
     pub is_derived: bool,
     pub is_time_guessed: bool,
-    /// Its line was indexed again, and its neighbours in other files may not have been.
-    pub is_old: bool,
-    /// An earlier version put it in its group, and took an empty value for a missing one.
-    pub is_grouped_loosely: bool,
+    /// It was waiting for its verdict while other matches of its rule went uncounted.
+    pub is_doubted: bool,
     pub progress: Progress,
     /// Temporal rules have been told that the threshold holds at this match.
     pub reported: Option<Kind>,
@@ -91,21 +82,13 @@ impl Event {
             line: LinePlace::default(),
             file: 0,
             record: 0,
-            text: 0,
-            is_read_again: false,
             kind: Kind::Historical,
             is_derived: false,
             is_time_guessed: false,
-            is_old: false,
-            is_grouped_loosely: false,
+            is_doubted: false,
             progress: Progress::Fresh,
             reported: None,
         }
-    }
-
-    /// Earlier versions kept only some lines.
-    pub fn has_line(&self) -> bool {
-        self.line != LinePlace::default()
     }
 
     pub fn number(&self) -> BigDecimal {
@@ -121,18 +104,24 @@ impl Event {
         self.exact.as_deref().map_or(1, |it| it.count)
     }
 
-    /// An earlier version counted it, and kept neither its line's number nor a hash of it.
-    pub fn is_inherited(&self) -> bool {
-        self.text == 0 && !self.is_derived
-    }
-
     /// Whether it makes a sum smaller.
     pub fn is_refund(&self, rule: &Counting) -> bool {
         rule.measure == Measure::Sum && f64::from_bits(self.value) < 0.0
     }
 
     pub fn is_fresh(&self) -> bool {
-        self.progress == Progress::Fresh
+        matches!(self.progress, Progress::Fresh | Progress::Replayed)
+    }
+
+    /// Whether these matches, of a window that waits to close, have been looked at as that very window.
+    pub fn have_had_their_turn(window: &[Self]) -> bool {
+        matches!(window[0].progress, Progress::Opened | Progress::Withheld)
+            && !window.iter().any(Self::is_fresh)
+    }
+
+    /// A burst that an inner rule found as historical and then as live is one burst.
+    pub fn may_supersede(&self) -> bool {
+        self.is_derived && self.kind == Kind::Live && self.is_fresh()
     }
 
     /// Makes it last as long as a repeat that is dropped would have.
@@ -149,8 +138,4 @@ impl Event {
         let line = |it: &Self| (it.time, it.file, it.record, it.value);
         self.input != other.input && !self.is_derived && !other.is_derived && line(self) == line(other)
     }
-}
-
-pub fn short_hash(of: &impl Serialize) -> u32 {
-    crate::counting::stable_hash(of) as u32
 }

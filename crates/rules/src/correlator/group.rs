@@ -1,7 +1,6 @@
 //! The matches of one group of one counting rule, and the alerts that it has had.
 
 use std::collections::{BTreeSet, HashMap};
-use std::hash::Hash;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -39,13 +38,30 @@ pub struct Finding {
     pub times_guessed: bool,
     /// By the stopwatch.
     pub at: Timestamp,
+    /// Its window had a verdict before the windows were lost.
+    pub is_replayed: bool,
 }
 
 /// What is kept of matches that no longer take a match's room.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Packed {
-    repeats: RepeatTimes,
+    pub repeats: RepeatTimes,
     pub payments: Payments,
+}
+
+impl Packed {
+    pub fn is_empty(&self) -> bool {
+        self.repeats.chunks().next().is_none() && self.payments.chunks().is_empty()
+    }
+
+    pub fn split_before(&mut self, end: Timestamp) -> Self {
+        Self { repeats: self.repeats.split_before(end), payments: self.payments.split_before(end) }
+    }
+
+    pub fn join(&mut self, other: Self) {
+        self.repeats.join(other.repeats);
+        self.payments.join(other.payments);
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -90,14 +106,14 @@ impl Group {
         }
     }
 
-    /// A burst that an inner rule found as historical and then as live is one burst. `spans` are the inputs'.
+    /// Drops each historical finding whose burst was then found as live. `spans` are the inputs'.
     pub fn drop_superseded(&mut self, spans: &[Duration]) {
         let is_found = |event: &Event, kind| event.is_derived && event.kind == kind;
         if !self.events.iter().any(|event| is_found(event, Kind::Historical)) {
             return;
         }
         let start = |event: &Event| Timestamp(event.record as i64);
-        let live = self.events.iter().filter(|event| is_found(event, Kind::Live) && event.is_fresh());
+        let live = self.events.iter().filter(|event| event.may_supersede());
         let live = BTreeSet::from_iter(live.map(|event| (event.input, event.file, start(event))));
         let is_superseded = |old: &Event| {
             let span = spans.get(usize::from(old.input)).copied().unwrap_or_default();
@@ -106,77 +122,6 @@ impl Group {
             live.range(from..=to).next().is_some()
         };
         self.retain(|event| !(is_found(event, Kind::Historical) && is_superseded(event)));
-    }
-
-    /// A source that is added again has a higher ID, and each of its lines takes the place of its old self.
-    pub fn drop_read_again(&mut self, is_removed: impl Fn(SourceId) -> bool) {
-        // Packed payments cannot be told apart, so those of a time that is being read again go together.
-        if let Some(packed) = &mut self.packed {
-            packed.payments.retain(|chunk| {
-                let from = &self.events[self.events.partition_point(|it| it.time < chunk.first)..];
-                let mut within = from.iter().take_while(|it| it.time <= chunk.last);
-                !chunk.source.is_some_and(&is_removed)
-                    || !within
-                        .any(|it| it.is_fresh() && it.kind == Kind::Historical && it.source > chunk.source)
-            });
-        }
-        let is_orphan = |it: &Event| it.source.is_some_and(&is_removed);
-        self.drop_twins(is_orphan, Kind::Live, |it| (it.time, it.record, it.text));
-        // Another setting or file date gives it another time, an edit another number, and a new reading other text.
-        // A live line landed after its source was added, so one that is only alike is another.
-        let has_text = |it: &Event| is_orphan(it) && it.text != 0;
-        self.drop_twins(has_text, Kind::Historical, |it| (it.time, it.text));
-        self.drop_twins(has_text, Kind::Historical, |it| (it.record, it.text));
-        self.drop_twins(is_orphan, Kind::Historical, |it| (it.time, it.record));
-        self.drop_twins(|it| is_orphan(it) && it.is_inherited(), Kind::Historical, |it| it.time);
-    }
-
-    /// Only a match up to the kind `most` takes an orphan's place.
-    fn drop_twins<K: Hash + Eq>(
-        &mut self,
-        is_orphan: impl Fn(&Event) -> bool,
-        most: Kind,
-        known_by: fn(&Event) -> K,
-    ) {
-        let line = |event: &Event| (known_by(event), event.input, event.value);
-        let mut orphans = HashMap::<_, Vec<usize>>::new();
-        for (at, event) in self.events.iter().enumerate().filter(|(_, it)| is_orphan(it)) {
-            orphans.entry(line(event)).or_default().push(at);
-        }
-        if orphans.is_empty() {
-            return;
-        }
-        let mut stays = vec![true; self.events.len()];
-        for at in 0..self.events.len() {
-            let event = &self.events[at];
-            let may_be_twin = event.is_fresh() && !event.is_read_again && event.kind <= most;
-            let Some(twins) = orphans.get_mut(&line(event)).filter(|_| may_be_twin) else { continue };
-            let Some(twin) = twins.iter().position(|&it| self.events[it].source < event.source) else {
-                continue;
-            };
-            let twin = twins.swap_remove(twin);
-            stays[twin] = false;
-            let Event { time, kind, progress, reported, .. } = self.events[twin];
-            let event = &mut self.events[at];
-            event.is_read_again = true;
-            // At another time it is judged anew, and must not page for what has been judged.
-            if kind >= event.kind && (time == event.time || progress == Progress::Fresh) {
-                (event.kind, event.progress, event.reported) = (kind, progress, reported);
-            }
-        }
-        let mut stays = stays.into_iter();
-        self.retain(|_| stays.next().unwrap_or(true));
-    }
-
-    /// Earlier versions kept an array as one value. `arrays` has the elements of some such values.
-    pub fn part_inherited(&mut self, arrays: &HashMap<u64, Vec<u64>>) {
-        for at in 0..self.events.len() {
-            let event = &mut self.events[at];
-            let elements = event.is_inherited().then(|| arrays.get(&event.value)?.split_first());
-            let Some((&first, others)) = elements.flatten() else { continue };
-            event.value = first;
-            others.iter().for_each(|&value| self.push(Event { value, ..self.events[at].clone() }));
-        }
     }
 
     /// Also gives back the room of those that go.
@@ -247,16 +192,6 @@ impl Group {
         }
         let mut stays = stays.into_iter();
         self.retain(|_| stays.next().unwrap_or(true));
-        self.drop_lone_repeats(rule);
-    }
-
-    /// A repeat starts no window unless a match that stands for it follows within a span.
-    pub fn drop_lone_repeats(&mut self, rule: &Counting) {
-        let Some(packed) = &mut self.packed else { return };
-        packed.repeats.retain(|first, last| {
-            let next = self.events.get(self.events.partition_point(|event| event.time < first));
-            next.is_some_and(|event| event.time <= last.plus(rule.span))
-        });
     }
 
     pub fn bytes_of_repeats(&self) -> usize {
@@ -273,14 +208,51 @@ impl Group {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.events.is_empty() && self.packed_payments().is_empty() && self.alerted.0.is_empty()
+        self.events.is_empty()
+            && self.packed.as_deref().is_none_or(Packed::is_empty)
+            && self.alerted.0.is_empty()
     }
 
-    /// Those that hold its lines, or that led to its alerts.
-    pub fn batches(&self) -> impl Iterator<Item = u64> {
-        let batches =
-            self.events.iter().map(|it| it.line.batch).chain(self.alerted.0.iter().map(|it| it.batch));
-        batches.filter(|batch| *batch > 0).chain(self.packed_payments().iter().filter_map(|it| it.batch))
+    /// Those that hold its lines, or that led to its alerts, of what arrived after that time or has yet to be judged.
+    pub fn batches(&self, after: Timestamp) -> impl Iterator<Item = u64> {
+        let events = self.events.iter().filter(move |it| it.arrived > after || it.is_fresh());
+        let alerts = self.alerted.0.iter().filter(move |it| it.at > after);
+        let payments = self.packed_payments().iter().filter(move |it| it.arrived > after);
+        events.map(|it| it.line.batch).chain(alerts.map(|it| it.batch)).chain(payments.map(|it| it.batch))
+    }
+
+    /// The earliest with a match that may yet get a verdict with no other coming.
+    pub fn awaited_batch(&self) -> Option<u64> {
+        let awaited = self.events.iter().filter(|it| it.is_fresh() || it.progress == Progress::Withheld);
+        awaited.map(|it| it.line.batch).min()
+    }
+
+    /// Marks the matches that await a verdict, and gives the earliest of their batches.
+    pub fn doubt_waiting(&mut self) -> Option<u64> {
+        let mark = |event: &mut Event| {
+            event.is_doubted = true;
+            event.line.batch
+        };
+        self.events
+            .iter_mut()
+            .filter(|event| event.progress == Progress::Fresh && !event.is_doubted)
+            .map(mark)
+            .min()
+    }
+
+    /// Has the windows looked at again whose verdicts were withheld. Gives their number.
+    pub fn release(&mut self) -> u64 {
+        let withheld = self.events.iter_mut().filter(|event| event.progress == Progress::Withheld);
+        let count = withheld.map(|event| event.progress = Progress::Fresh).count();
+        self.changed |= count > 0;
+        count as u64
+    }
+
+    /// By the stopwatch.
+    pub fn last_used(&self) -> Timestamp {
+        let matches =
+            self.events.iter().map(|it| it.arrived).chain(self.packed_payments().iter().map(|it| it.arrived));
+        matches.chain(self.alerted.0.iter().map(|it| it.at)).fold(Timestamp::MIN, Timestamp::max)
     }
 }
 

@@ -1,11 +1,12 @@
 //! How far the matches that were observed are known to be all that there are.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use spoor_model::{Source, TimeRange, Timestamp};
+use spoor_model::{Seq, Source, TimeRange, Timestamp};
 
+use super::basis::InForce;
+use super::ranges::{joined, without};
 use crate::{Rule, RuleSet};
 
 /// How long a file of a source may have waited to be indexed. `None` if that is not known.
@@ -18,26 +19,30 @@ pub struct SourceLag {
     pub longest: Option<Duration>,
     /// Files are to be indexed again, which no lag shows. They may have historical matches that are new.
     pub is_reindexing: bool,
-    /// The times that were last ordered to be indexed again, each with the batches that were recorded meanwhile.
-    pub reindexed: Vec<(TimeRange, RangeInclusive<u64>)>,
+    /// The times of its indexed lines, by the version of the saved rules that judged them, or an earlier one.
+    pub judged: Vec<(Seq, TimeRange)>,
+    /// The times that have been indexed again, each with the commit that ordered it.
+    pub reindexed: Vec<(Seq, TimeRange)>,
 }
 
 #[derive(Clone, Debug)]
 pub struct Horizon {
     /// By the stopwatch. Every match that was recorded by then has been observed.
     pub at: Timestamp,
-    /// By the node's clock. It only decides which of the forgotten times are joined.
-    pub date: Timestamp,
+    /// For how long alerts are kept, if not for ever, and the date by the node's clock.
+    pub retention: Option<(Duration, Timestamp)>,
     /// The lags at that time.
     pub lags: Vec<SourceLag>,
     /// Event time that a backtest did not search.
     pub unsearched: Vec<TimeRange>,
+    /// The bytes that one group may take once the pages have given it what its windows need.
+    pub largest_group: usize,
 }
 
 impl Horizon {
     /// With no file waiting.
     pub fn at(at: Timestamp) -> Self {
-        Self { at, date: Timestamp::MAX, lags: Vec::new(), unsearched: Vec::new() }
+        Self { at, retention: None, lags: Vec::new(), unsearched: Vec::new(), largest_group: usize::MAX }
     }
 
     /// The time by which every file that had landed for this rule has been observed.
@@ -56,8 +61,29 @@ impl Horizon {
         self.lags.iter().filter(move |it| bases.iter().any(|base| rules.may_reach(base, &it.source)))
     }
 
-    pub(super) fn is_reindexing(&self, rules: &RuleSet, rule: &Rule) -> bool {
-        self.lags.iter().any(|it| it.is_reindexing) && self.read_by(rules, rule).any(|it| it.is_reindexing)
+    /// The times of the indexed lines that the rule has not been shown, if more matches could undo its verdicts.
+    /// None if this horizon does not tell.
+    pub(super) fn unread(
+        &self,
+        rules: &RuleSet,
+        rule: &Rule,
+        in_force: Option<InForce>,
+    ) -> Option<Vec<TimeRange>> {
+        let counting = rule.body.counting.as_ref()?;
+        if self.at == Timestamp::MIN || counting.is_threshold() || !counting.can_be_undone() {
+            return None;
+        }
+        let InForce { since, can_catch_up, .. } = in_force?;
+        let unread = |source: &SourceLag| {
+            if source.is_reindexing {
+                return vec![TimeRange::ALL];
+            }
+            let shown = source.reindexed.iter().filter(|(order, _)| can_catch_up && *order > since);
+            let shown = joined(shown.map(|(_, time)| *time));
+            let older = source.judged.iter().filter(|(version, _)| *version < since);
+            older.flat_map(|(_, time)| without(*time, &shown)).collect()
+        };
+        Some(joined(self.read_by(rules, rule).flat_map(unread)))
     }
 
     /// The time as of which the rule's windows may be closed.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::counting::Counting;
+use crate::counting::{Counting, stable_hash};
 use crate::{Rule, RuleSet};
 
 impl RuleSet {
@@ -12,10 +12,25 @@ impl RuleSet {
         self.linked.links[index].shape.zip(self.linked.rules[index].body.counting.as_ref())
     }
 
-    /// The same, if what was tallied or stored under `shape` is still what it counts.
-    pub(crate) fn counting_of(&self, id: &str, shape: u64) -> Option<(u64, &Counting)> {
-        let links = &self.linked.links[*self.linked.by_id.get(id)?];
-        self.counting(id).filter(|_| [links.shape, links.outline].contains(&Some(shape)))
+    /// The rule, if what was tallied or stored under `shape` is still what it counts.
+    pub(crate) fn counting_of(&self, id: &str, shape: u64) -> Option<&Counting> {
+        self.counting(id).filter(|(present, _)| *present == shape).map(|(_, rule)| rule)
+    }
+
+    /// A hash of which of a rule and those below it are enabled.
+    pub(crate) fn switches(&self, rule: &Rule) -> u64 {
+        let below = self.position(rule).into_iter().flat_map(|at| self.linked.below(at));
+        stable_hash(&(
+            rule.is_enabled(),
+            Vec::from_iter(
+                below.filter(|&at| !self.rules()[at].is_enabled()).map(|at| &self.rules()[at].info().id),
+            ),
+        ))
+    }
+
+    /// No match bears on a window that lies further from it.
+    pub fn longest_span(&self) -> Duration {
+        self.counting_in_order().map(|(_, counting, _)| counting.span).max().unwrap_or_default()
     }
 
     pub fn counting_ids(&self) -> impl Iterator<Item = &str> {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{SourceId, Timestamp};
 use spoor_query::text::Number;
 
-use super::event::{Event, Progress};
+use super::event::Event;
 use crate::counting::decimal;
 
 /// A chunk is unpacked whole, if a window has only part of it.
@@ -24,9 +24,9 @@ pub struct Chunk {
     pub first: Timestamp,
     pub last: Timestamp,
     /// The latest, by the stopwatch.
-    arrived: Timestamp,
+    pub arrived: Timestamp,
     /// The earliest that holds one of its lines.
-    pub batch: Option<u64>,
+    pub batch: u64,
     /// As text, since it may have any number of digits.
     total: Box<str>,
     /// Each step to the next instant, and what was paid then (postcard).
@@ -49,15 +49,10 @@ impl Chunk {
             first,
             last,
             arrived: events.iter().map(|it| it.arrived).fold(Timestamp::MIN, Timestamp::max),
-            batch: events.iter().filter_map(|it| it.line.in_batch()).min(),
+            batch: events.iter().map(|it| it.line.batch).fold(u64::MAX, u64::min),
             total: steps.iter().map(|it| decimal(it.1)).sum::<BigDecimal>().to_string().into(),
             steps: postcard::to_stdvec(&steps).expect("plain data always encodes").into(),
         }
-    }
-
-    /// It is forgotten when such a match would be: a historical one, which pushes out no live count.
-    pub fn as_a_match(&self) -> Event {
-        Event { progress: Progress::Judged, ..Event::new(self.last, self.arrived) }
     }
 
     pub fn bytes(&self) -> usize {
@@ -87,6 +82,14 @@ impl Payments {
 
     pub fn chunks(&self) -> &[Chunk] {
         &self.0
+    }
+
+    pub fn split_before(&mut self, end: Timestamp) -> Self {
+        Self(self.0.extract_if(.., |chunk| chunk.first < end).collect())
+    }
+
+    pub fn join(&mut self, other: Self) {
+        self.0.extend(other.0);
     }
 
     pub fn retain(&mut self, keep: impl FnMut(&Chunk) -> bool) {

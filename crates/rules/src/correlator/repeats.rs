@@ -59,6 +59,21 @@ impl RepeatTimes {
         self.0 = chunks.into_iter().chain(old).collect();
     }
 
+    /// The first and last time of each, and its bytes.
+    pub fn chunks(&self) -> impl Iterator<Item = (Timestamp, Timestamp, usize)> {
+        self.0.iter().map(|chunk| (chunk.first, chunk.last, size_of::<Chunk>() + chunk.steps.len()))
+    }
+
+    pub fn split_before(&mut self, end: Timestamp) -> Self {
+        let mut earlier = std::mem::take(&mut self.0).into_vec();
+        self.0 = earlier.split_off(earlier.partition_point(|chunk| chunk.first < end)).into();
+        Self(earlier.into())
+    }
+
+    pub fn join(&mut self, other: Self) {
+        self.add(other.0.iter().flat_map(Chunk::times).collect());
+    }
+
     pub fn first_from(&self, from: Timestamp) -> Option<Timestamp> {
         self.0.get(self.0.partition_point(|chunk| chunk.last < from))?.times().find(|time| *time >= from)
     }
@@ -69,7 +84,7 @@ impl RepeatTimes {
     }
 
     pub fn bytes(&self) -> usize {
-        self.0.iter().map(|chunk| size_of::<Chunk>() + chunk.steps.len()).sum()
+        self.chunks().map(|(.., bytes)| bytes).sum()
     }
 }
 

@@ -21,7 +21,7 @@ impl Starts {
 }
 
 struct Tie {
-    file: u32,
+    file: u64,
     record: u64,
     starts: Starts,
 }

@@ -7,20 +7,23 @@ use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
 use bigdecimal::{BigDecimal, Signed};
-use spoor_model::{SourceId, Timestamp};
+use spoor_model::{SourceId, TimeRange, Timestamp};
 
 use super::event::{Event, Kind, Progress};
 use super::group::{Finding, Group};
 use super::payments::Payments;
+use super::ranges::{overlaps, through};
 use super::sequence::Sequences;
-use super::unknown::Unknown;
 use super::waiting::GRACE;
 use crate::counting::{Counting, Measure, nearest_float};
 
 /// Judges the windows that hold a fresh match, or were not over. The others were tried before.
 pub struct Slider<'a> {
     pub rule: &'a Counting,
-    pub unknown: Unknown<'a>,
+    /// The times at which refunds may have passed the retention.
+    pub expired: &'a [TimeRange],
+    /// Those, and all other times at which matches may be missing.
+    pub missing: &'a [TimeRange],
     pub now: Timestamp,
     /// Every match that had landed by then has been observed.
     pub complete_at: Timestamp,
@@ -169,7 +172,7 @@ impl Slider<'_> {
                 let end = right;
                 right += 1;
                 (from, to) = (event.time.minus(self.rule.span), event.time);
-                unknown = Unknown { missing: &[], ..self.unknown };
+                unknown = self.expired;
                 fresh = event.is_fresh().then_some(end).or(fresh);
                 if is_covered(event) {
                     covered += event.number();
@@ -201,7 +204,7 @@ impl Slider<'_> {
                     continue;
                 }
                 (from, to) = (gone.time.plus(Duration::from_nanos(1)), gone.time.plus(self.rule.span));
-                unknown = self.unknown;
+                unknown = self.missing;
             }
             let (end, event) = (right - 1, events[right - 1]);
             // A sequence is live by its own steps, and any other window by any of its matches.
@@ -224,7 +227,7 @@ impl Slider<'_> {
             }
             let within = |at: &usize| events[*at].time >= first;
             let Some(shown) = fresh_of_kind.filter(within).or(of_kind.filter(within)) else { continue };
-            if self.rule.holds(&value) && !unknown.meets(from, to) {
+            if self.rule.holds(&value) && !overlaps(unknown, through(from, to)) {
                 let sources =
                     sources.iter().filter(|(_, at)| within(at)).map(|(source, _)| *source).collect();
                 let times_guessed = guessed.filter(within).is_some();
@@ -245,6 +248,7 @@ impl Slider<'_> {
             sources: met.sources.clone(),
             times_guessed: met.times_guessed,
             at: self.now,
+            is_replayed: false,
         }
     }
 }

@@ -1,64 +1,64 @@
-//! The groups of one counting rule.
+//! The groups of one counting rule, and how each is judged once it has what it needs from the pages.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{SourceId, TimeRange, Timestamp};
+use spoor_model::{TimeRange, Timestamp};
 
+use super::basis::{Basis, add_time};
+use super::event::{Event, Progress};
 use super::group::{Finding, Group};
-use super::reindexed::Reindexed;
+use super::pages::{Pages, Presence};
+use super::ranges::{joined, overlaps, through, widened, without};
+use super::replaced::Sources;
+use super::retention::Expiry;
 use super::sliding::Slider;
-use super::spill::{Restored, Spilled};
-use super::unknown::{Forgotten, Unknown};
-use super::waiting::Closer;
-use super::weight::passed_on_bytes;
+use super::waiting::{Closer, Unjudged};
+use super::weight::{group_bytes, passed_on_bytes};
 use crate::counting::{Counting, Measure};
 use crate::link::Output;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RuleState {
-    pub shape: u64,
+    pub basis: Basis,
+    /// What is in memory of each. There may be more in the pages.
     pub groups: BTreeMap<Vec<String>, Group>,
-    pub spilled: Spilled,
-    pub forgotten: Forgotten,
+    pub pages: Pages,
     /// The earliest of its groups'.
     pub due: Option<Timestamp>,
-    /// Matches and alerts that were forgotten for lack of room.
-    pub overflow: u64,
-    /// Verdicts that were not given, since matches may have been missing.
-    pub doubted: u64,
-    /// That of the first match that indexing again has brought it.
-    pub first_old_batch: Option<u64>,
+    pub unjudged: Unjudged,
+    /// The times of the older lines that it had not read when it last judged.
+    pub unread: Vec<TimeRange>,
+    /// As of the last sweep.
+    #[serde(skip)]
+    pub expiry: Option<Expiry>,
     /// What its groups have grown by since it was last judged.
     #[serde(skip)]
     pub unjudged_bytes: usize,
-    /// The elements of the arrays that have come since then, by the hash of each whole.
-    #[serde(skip)]
-    pub arrays: HashMap<u64, Vec<u64>>,
 }
 
-/// How one rule is judged in one round.
+/// How one rule is judged in one pass.
 pub struct Session<'a> {
     pub rule: &'a Counting,
     pub output: &'a Output,
     pub delay: Duration,
-    /// Windows that wait are judged as of then.
-    pub complete_at: Timestamp,
-    /// A source that it reads has files to be indexed again.
-    pub is_reindexing: bool,
-    pub reindexed: Reindexed<'a>,
-    /// Times that were not searched, or at which an input forgot matches.
+    /// Windows that wait are judged as of then. None while more may come from the rules that it reads.
+    pub complete_at: Option<Timestamp>,
+    /// The times of indexed lines that it has not been shown. None if that has not been looked up.
+    pub unread: Option<Vec<TimeRange>>,
+    /// Times that were not searched, or at which an input lacks findings.
     pub missing: &'a [TimeRange],
     /// The matches were judged once before, and the alerts that they gave are known.
     pub is_replay: bool,
     /// A rule that is not raises nothing, so it must mute nothing.
     pub is_enabled: bool,
-    pub sources: Option<&'a BTreeSet<SourceId>>,
+    pub sources: &'a Sources,
     /// Of the counting rules that it reads, by input.
     pub input_spans: &'a [Duration],
     /// What its findings may take in each rule that reads them. The others are left for the next pass.
     pub room: usize,
+    pub largest_group: usize,
 }
 
 #[derive(Default)]
@@ -72,89 +72,153 @@ pub struct Findings {
 }
 
 impl RuleState {
+    pub fn new(shape: u64) -> Self {
+        Self { basis: Basis { shape, ..Basis::default() }, ..Self::default() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.groups.iter().map(|(key, group)| group_bytes(key, group)).sum()
+    }
+
+    pub fn awaited_batch(&self) -> Option<u64> {
+        let in_pages = self.pages.summaries().filter_map(|it| it.awaited_batch);
+        self.groups.values().filter_map(Group::awaited_batch).chain(in_pages).min()
+    }
+
+    /// Whether that is news to any window.
+    pub fn doubt_waiting(&mut self, newest_batch: u64) -> bool {
+        let in_memory = self.groups.values_mut().filter_map(Group::doubt_waiting);
+        let Some(first) = in_memory.chain(self.pages.doubt_waiting()).min() else { return false };
+        self.basis.doubt(first..=newest_batch);
+        true
+    }
+
+    pub fn has_read_more(&self, unread: &[TimeRange]) -> bool {
+        self.unread.iter().any(|before| !without(*before, unread).is_empty())
+    }
+
     pub fn judge(&mut self, session: &Session<'_>) -> Findings {
-        let &Session { rule, output, complete_at: now, missing, mut room, .. } = session;
+        let &Session { output, mut room, .. } = session;
+        let now = session.complete_at.unwrap_or(Timestamp::MIN);
+        if let Some(unread) = &session.unread {
+            if self.unjudged.withheld > 0 && self.has_read_more(unread) {
+                self.unjudged.release(self.groups.values_mut().map(Group::release).sum());
+                self.pages.want_withheld();
+            }
+            self.unread.clone_from(unread);
+        }
         let most_fields = output.feeds.iter().map(|feed| feed.group_by.len()).max();
         let mut findings = Findings::default();
         self.unjudged_bytes = 0;
-        self.spilled.want_due(now);
-        self.due = self.spilled.due();
-        for (key, group) in &mut self.groups {
+        self.pages.want_due(now);
+        self.due = self.pages.summaries().filter_map(|it| it.due).min();
+        let Self { groups, pages, basis, unjudged, unread, due, .. } = self;
+        let mut judge = Judge { session, now, pages, basis, unjudged, unread };
+        for (key, group) in groups {
             let is_due = group.changed || group.due.is_some_and(|due| due <= now);
-            if (group.changed && self.spilled.want(key)) || (is_due && room == 0) {
-                findings.is_unfinished = true;
-            } else if is_due {
-                group.part_inherited(&self.arrays);
-                let unknown = match rule.can_be_undone() {
-                    true => Unknown { forgotten: self.forgotten.of(key), missing },
-                    false => Unknown::default(),
-                };
+            if is_due && room > 0 {
                 let each = most_fields.map(|fields| passed_on_bytes(key, fields));
                 let most = each.map_or(usize::MAX, |each| room.div_ceil(each));
-                let [alerts, moments] = session.judge(group, unknown, most, &mut self.doubted);
+                let [alerts, moments] = judge.group(key, group, most);
                 room = room.saturating_sub(each.unwrap_or(0) * alerts.len().max(moments.len()));
                 findings.is_unfinished |= group.changed;
                 findings.alerts.extend(alerts.into_iter().map(|it| (key.clone(), it)));
                 findings.moments.extend(moments.into_iter().map(|it| (key.clone(), it)));
+            } else {
+                findings.is_unfinished |= is_due;
             }
-            self.due = self.due.into_iter().chain(group.due).min();
+            *due = due.iter().copied().chain(group.due).min();
         }
-        findings.is_unfinished |= self.spilled.wanted().is_some();
-        if !findings.is_unfinished {
-            self.arrays = HashMap::new();
-        }
+        findings.is_unfinished |= self.pages.wanted().next().is_some();
         findings
-    }
-
-    /// Joins groups that were spilled with what has been observed for them since.
-    pub fn restore(&mut self, rule: &Counting, Restored { groups, given_up, is_doubted, old_by }: Restored) {
-        self.give_up(rule, given_up);
-        for (key, mut group) in groups {
-            if is_doubted {
-                self.forgotten.add_waiting(&key, &group, rule.span);
-            }
-            if let Some(newer) = self.groups.remove(&key) {
-                group.events.reserve_exact(newer.events.len());
-                group.events.extend(newer.events);
-                newer.alerted.0.into_iter().for_each(|stretch| group.alerted.add(stretch));
-                group.changed = true;
-            }
-            self.groups.insert(key, group);
-        }
-        if let Some(limit) = old_by {
-            self.forget_old(rule, limit);
-        }
     }
 }
 
-impl Session<'_> {
-    /// The alerts and the moments. A group that gives `most` of either stays `changed`.
-    fn judge(
-        &self,
-        group: &mut Group,
-        unknown: Unknown<'_>,
-        most: usize,
-        doubted: &mut u64,
-    ) -> [Vec<Finding>; 2] {
-        let &Self { rule, output, delay, complete_at: now, is_replay, is_enabled, sources, .. } = self;
+struct Judge<'a> {
+    session: &'a Session<'a>,
+    now: Timestamp,
+    pages: &'a mut Pages,
+    basis: &'a mut Basis,
+    unjudged: &'a mut Unjudged,
+    unread: &'a [TimeRange],
+}
+
+impl Judge<'_> {
+    /// The alerts and the moments. A group stays `changed` if it gives `most` of either, or waits for a page.
+    fn group(&mut self, key: &[String], group: &mut Group, most: usize) -> [Vec<Finding>; 2] {
+        let &Session { rule, sources, input_spans, .. } = self.session;
         group.is_stored = false;
         group.put_in_order(rule);
-        group.drop_read_again(|source| sources.is_some_and(|all| !all.contains(&source)));
+        if rule.is_threshold() && !self.fetch_neighbours(key, group) {
+            return Default::default();
+        }
+        let postponed = sources.retire(group, rule);
         if !rule.measure.is_temporal() {
-            group.drop_superseded(self.input_spans);
+            group.drop_superseded(input_spans);
         }
-        if !rule.is_threshold() {
-            let holds_historical = self.is_reindexing && rule.can_be_undone();
-            let reindexed = Some(self.reindexed).filter(|_| rule.can_be_undone());
-            let closer = Closer { rule, unknown, reindexed, delay, now, holds_historical, is_enabled, most };
-            let alerts = closer.alerts(group, doubted);
-            group.changed = alerts.len() == most;
-            return [alerts, Vec::new()];
+        let found = match rule.is_threshold() {
+            true => self.slide(key, group, most),
+            false => [self.close(key, group, most), Vec::new()],
+        };
+        postponed.into_iter().for_each(|event| group.push(event));
+        found
+    }
+
+    /// The times at which the group may lack matches.
+    fn missing(&self, key: &[String]) -> Vec<TimeRange> {
+        joined(self.session.missing.iter().chain(self.basis.expired.of(key)).copied())
+    }
+
+    /// How far from a live finding the historical one of the same burst may lie, which it supersedes.
+    fn reach_of_findings(&self) -> Duration {
+        2 * self.session.input_spans.iter().copied().max().unwrap_or_default()
+    }
+
+    /// Whether the group has all that bears on the sliding windows that are to be tried.
+    fn fetch_neighbours(&mut self, key: &[String], group: &mut Group) -> bool {
+        if self.pages.is_empty() {
+            return true;
         }
+        let (rule, reach) = (self.session.rule, self.reach_of_findings());
+        let untried = || group.events.iter().filter(|event| event.progress != Progress::Judged);
+        // A window that holds it may end a span later, and be muted by an alert that starts a span after that.
+        let around =
+            |it: &Event| widened(through(it.time.minus(rule.span), it.time.plus(2 * rule.span)), reach);
+        let times = joined(untried().map(around));
+        let room = self.session.largest_group.saturating_sub(group_bytes(key, group));
+        let mut presence = self.pages.seek(key, &times, room);
+        // The window after a refund is over if the group has any later match.
+        if let (Presence::Whole, Some(newest)) = (presence, group.events.last())
+            && group.events.iter().any(|it| it.is_refund(rule) && newest.time <= it.time.plus(rule.span))
+            && self.pages.seek(key, &[through(newest.time, Timestamp::MAX)], room) == Presence::Coming
+        {
+            presence = Presence::Coming;
+        }
+        match presence {
+            Presence::Whole => return true,
+            Presence::Coming => group.changed = true,
+            Presence::TooLarge => {
+                self.unjudged.too_large += 1;
+                times.into_iter().for_each(|time| add_time(&mut self.basis.skipped, time));
+                group.events.iter_mut().for_each(|event| event.progress = Progress::Judged);
+                (group.changed, group.due) = (false, None);
+            }
+        }
+        false
+    }
+
+    fn slide(&mut self, key: &[String], group: &mut Group, most: usize) -> [Vec<Finding>; 2] {
+        let &Session { rule, output, delay, is_replay, is_enabled, .. } = self.session;
+        let (expired, missing) = (self.basis.expired.of(key), &self.missing(key)[..]);
+        let lacks =
+            |it: &Event| it.is_fresh() && overlaps(expired, widened(TimeRange::at(it.time), rule.span));
+        self.unjudged.doubted += u64::from(!expired.is_empty() && group.events.iter().any(lacks));
+        // With fewer matches a threshold is only harder to reach, unless they were refunds.
+        let (expired, missing) = if rule.can_be_undone() { (expired, missing) } else { Default::default() };
         // While counting is behind, `now` is earlier than what it has read.
-        let now = group.events.iter().map(|event| event.arrived).fold(now, Timestamp::max);
+        let now = group.events.iter().map(|event| event.arrived).fold(self.now, Timestamp::max);
         let newest = group.events.last().map_or(Timestamp::MIN, |event| event.time);
-        let slider = Slider { rule, unknown, now, complete_at: self.complete_at, delay, newest, most };
+        let slider = Slider { rule, expired, missing, now, complete_at: self.now, delay, newest, most };
         let feeds_temporal = output.feeds.iter().any(|feed| feed.measure.is_temporal());
         let raises = is_enabled && (!is_replay || !output.feeds.is_empty());
         let alerts = if raises { slider.alerts(group) } else { Vec::new() };
@@ -170,5 +234,25 @@ impl Session<'_> {
             slider.mark_judged(group);
         }
         [alerts, moments]
+    }
+
+    fn close(&mut self, key: &[String], group: &mut Group, most: usize) -> Vec<Finding> {
+        let &Session { rule, output, delay, is_enabled, largest_group, .. } = self.session;
+        let missing = &self.missing(key)[..];
+        let (missing, unread) =
+            if rule.can_be_undone() { (missing, self.unread) } else { Default::default() };
+        let is_read = !output.feeds.is_empty();
+        let closer = Closer { rule, missing, unread, delay, now: self.now, is_enabled, is_read, most };
+        let reach = self.reach_of_findings();
+        let fetch = |window: &[Event], time: TimeRange| {
+            let supersedes = window.iter().any(Event::may_supersede);
+            let times = [if supersedes { widened(time, reach) } else { time }];
+            let presence = self.pages.seek(key, &times, largest_group.saturating_sub(size_of_val(window)));
+            if presence == Presence::TooLarge {
+                add_time(&mut self.basis.skipped, time);
+            }
+            presence
+        };
+        closer.alerts(group, self.unjudged, fetch)
     }
 }

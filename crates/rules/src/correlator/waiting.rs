@@ -6,19 +6,17 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use bigdecimal::{BigDecimal, ToPrimitive};
-use spoor_model::Timestamp;
+use serde::{Deserialize, Serialize};
+use spoor_model::{TimeRange, Timestamp};
 
 use super::event::{Event, Kind, Progress};
 use super::group::{Finding, Group, Stretches};
-use super::reindexed::Reindexed;
-use super::unknown::Unknown;
+use super::pages::Presence;
+use super::ranges::{overlaps, through};
 use crate::counting::{Counting, Measure, decimal_of_float, nearest_float};
 
 /// How long a window that must be complete waits for files that are on their way.
 pub const GRACE: Duration = Duration::from_secs(120);
-
-/// How long past its rule's span a match is remembered, from its arrival, to be joined by late ones.
-pub const MEMORY: Duration = Duration::from_secs(24 * 3600);
 
 /// How much later than a window's last match its finding may come.
 pub fn delay_of(rule: &Counting) -> Duration {
@@ -26,7 +24,7 @@ pub fn delay_of(rule: &Counting) -> Duration {
 }
 
 /// The windows of matches that are in time order.
-pub fn windows(mut events: &mut [Event], span: Duration) -> impl Iterator<Item = &mut [Event]> {
+fn windows(mut events: &mut [Event], span: Duration) -> impl Iterator<Item = &mut [Event]> {
     std::iter::from_fn(move || {
         let last = events.first()?.time.plus(span);
         let length = events.partition_point(|event| event.time <= last);
@@ -34,46 +32,91 @@ pub fn windows(mut events: &mut [Event], span: Duration) -> impl Iterator<Item =
     })
 }
 
+/// How many of a rule's windows have had no verdict, by the reason.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Unjudged {
+    /// They may lack matches that will never come.
+    pub doubted: u64,
+    /// They may lack older lines, which indexing again would bring.
+    pub withheld: u64,
+    pub too_large: u64,
+}
+
+impl Unjudged {
+    pub fn release(&mut self, windows: u64) {
+        self.withheld = self.withheld.saturating_sub(windows);
+    }
+}
+
 pub struct Closer<'a> {
     pub rule: &'a Counting,
-    pub unknown: Unknown<'a>,
-    /// None if more matches could not undo a verdict.
-    pub reindexed: Option<Reindexed<'a>>,
+    /// The times at which matches may be missing that could undo a verdict.
+    pub missing: &'a [TimeRange],
+    /// Those of indexed lines that the rule has not been shown. They hold back only historical verdicts: a live one
+    /// cannot wait for days, and a single line with a wrong date would stop them all.
+    pub unread: &'a [TimeRange],
     /// The rule's inputs may come this much later than the lines that they rest on.
     pub delay: Duration,
     /// Every match that had landed by then has been observed.
     pub now: Timestamp,
-    /// More historical matches may come that had landed long before.
-    pub holds_historical: bool,
     pub is_enabled: bool,
+    /// Another rule counts its findings.
+    pub is_read: bool,
     /// It stops at so many findings, and leaves the later windows as they are.
     pub most: usize,
 }
 
 impl Closer<'_> {
-    /// Adds to `doubted` each window that gets no verdict since it may lack matches.
-    pub fn alerts(&self, group: &mut Group, doubted: &mut u64) -> Vec<Finding> {
+    /// `fetch` says whether a window has all its matches at hand. The group stays `changed` if it has more to judge.
+    pub fn alerts(
+        &self,
+        group: &mut Group,
+        unjudged: &mut Unjudged,
+        mut fetch: impl FnMut(&[Event], TimeRange) -> Presence,
+    ) -> Vec<Finding> {
         let (span, mut found) = (self.rule.span, Vec::new());
-        group.due = None;
+        (group.due, group.changed) = (None, false);
         for window in windows(&mut group.events, span) {
-            if window[0].progress == Progress::Opened && !window.iter().any(Event::is_fresh) {
+            let time = through(window[0].time, window[0].time.plus(span));
+            if Event::have_had_their_turn(window) {
                 continue;
             }
-            let is_cut = self.reindexed.is_some_and(|it| it.cuts(window, span));
-            let due = self.due(window, is_cut);
+            for event in window.iter_mut().filter(|it| it.progress != Progress::Replayed) {
+                let was_withheld =
+                    std::mem::replace(&mut event.progress, Progress::Fresh) == Progress::Withheld;
+                unjudged.release(was_withheld.into());
+            }
+            let due = self.due(window);
             if self.now < due {
-                window.iter_mut().for_each(|event| event.progress = Progress::Fresh);
                 group.due = Some(group.due.map_or(due, |earlier| earlier.min(due)));
                 continue;
             }
+            let presence = fetch(window, time);
+            if presence == Presence::Coming {
+                group.changed = true;
+                break;
+            }
+            let is_cut = overlaps(self.unread, time) && window.iter().all(|it| it.kind == Kind::Historical);
+            let is_replayed = window.iter().all(|event| event.progress == Progress::Replayed);
             window.iter_mut().for_each(|event| event.progress = Progress::Judged);
             window[0].progress = Progress::Opened;
-            if is_cut || self.unknown.meets(window[0].time, window[0].time.plus(span)) {
-                *doubted += 1;
+            if is_replayed && !self.is_read {
+                continue;
+            }
+            if presence == Presence::TooLarge {
+                unjudged.too_large += 1;
+            } else if overlaps(self.missing, time)
+                || (self.rule.can_be_undone() && window.iter().any(|it| it.is_doubted))
+            {
+                unjudged.doubted += 1;
+            } else if is_cut && !is_replayed {
+                window[0].progress = Progress::Withheld;
+                unjudged.withheld += 1;
             } else if let Some(finding) = self.verdict(window, &group.alerted).filter(|_| self.is_enabled) {
                 group.alerted.add_finding(&finding, span);
-                found.push(finding);
+                found.push(Finding { is_replayed, ..finding });
                 if found.len() == self.most {
+                    group.changed = true;
                     break;
                 }
             }
@@ -81,19 +124,11 @@ impl Closer<'_> {
         found
     }
 
-    fn due(&self, window: &[Event], is_cut: bool) -> Timestamp {
+    fn due(&self, window: &[Event]) -> Timestamp {
         let arrivals = || window.iter().map(|event| event.arrived);
         // A match happened before it arrived, so a span later its window is over, whatever any clock says.
         let over = arrivals().fold(Timestamp::MAX, Timestamp::min).plus(self.rule.span);
-        let due = arrivals().fold(over, Timestamp::max).plus(GRACE + self.delay);
-        // The next order may be for the rest of it.
-        let awaits_order = is_cut && self.now < due.plus(MEMORY);
-        if !(self.holds_historical || awaits_order) || window.iter().any(|event| event.kind == Kind::Live) {
-            return due;
-        }
-        // All are looked at again together, so that no rule goes before one that it reads.
-        let period = GRACE.as_secs() as i64;
-        due.max(Timestamp::from_seconds((self.now.seconds().max(0) / period + 1) * period))
+        arrivals().fold(over, Timestamp::max).plus(GRACE + self.delay)
     }
 
     fn verdict(&self, window: &[Event], alerted: &Stretches) -> Option<Finding> {
@@ -111,8 +146,7 @@ impl Closer<'_> {
             return None;
         }
         let candidates = unheard.into_iter().filter(|event| event.kind == kind);
-        let shown =
-            candidates.min_by_key(|it| (!it.has_line(), telling.is_some_and(|value| value != it.value)))?;
+        let shown = candidates.min_by_key(|it| telling.is_some_and(|value| value != it.value))?;
         Some(Finding {
             shown: shown.clone(),
             value: nearest_float(&value),
@@ -121,6 +155,7 @@ impl Closer<'_> {
             sources: window.iter().map(|event| event.source).collect(),
             times_guessed: window.iter().any(|event| event.is_time_guessed),
             at: self.now,
+            is_replayed: false,
         })
     }
 }

@@ -9,11 +9,9 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::{Measure, decimal, shortest};
 
-/// Of one line. Each takes the room of a match.
-const MOST_VALUES: usize = 100_000;
-
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Measured {
-    /// A number's bits or a text's hash. Of an array of texts, the hash that earlier versions took for its one value.
+    /// A number's bits or a text's hash. Of an array of texts, that of the whole.
     pub first: u64,
     /// All the values, between spaces, if there are several or a double would round the one.
     pub spelt: Option<String>,
@@ -73,12 +71,7 @@ impl Measured {
         if texts.len() < 2 {
             return texts.first().map(|_| Self::together(texts));
         }
-        let mut hashes = BTreeSet::new();
-        for text in texts.chunks(1) {
-            if hashes.len() < MOST_VALUES {
-                hashes.insert(hash(text));
-            }
-        }
+        let hashes = BTreeSet::from_iter(texts.chunks(1).map(hash));
         Some(Self { first: hash(&[texts.join(", ")]), spelt: Some(spell(&hashes)) })
     }
 
@@ -95,7 +88,6 @@ impl Measured {
             Measure::Min => once(numbers.iter().min()?),
             Measure::Max => once(numbers.iter().max()?),
             _ => {
-                numbers.truncate(MOST_VALUES);
                 numbers.sort_unstable();
                 let run = |equal: &[Number]| Exact { number: equal[0], count: equal.len() as u64 };
                 numbers.chunk_by(Number::eq).map(run).collect()

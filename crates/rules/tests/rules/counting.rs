@@ -1,16 +1,17 @@
 //! Correlations and native counting rules: windows in event time, whatever the order of arrival.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use spoor_model::{FileId, TimeRange, Timestamp};
+use spoor_model::{FileId, ObjectId, TimeRange, Timestamp};
 use spoor_query::Matcher;
 use spoor_records::{Parser, loose_file};
 use spoor_rules::{
-    Correlator, CountedAlert, CountingBacktest, Detector, FoundLine, Horizon, Line, LinePlace, Observed,
-    RuleSet, SettledCorrelator, Trial, WallClockCorrelator, alert_id,
+    Correlator, CountedAlert, CountingBacktest, Detector, FoundLine, Horizon, Limits, Line, LinePlace,
+    Observed, RuleSet, Trial, alert_id,
 };
 
 use crate::{for_each_record, rule_set, source};
@@ -70,25 +71,30 @@ fn assert_windows(set: &RuleSet, events: &[Event<'_>], expected: &[(&str, f64)])
     assert_eq!(windows(set, &events.iter().rev().copied().collect::<Vec<_>>()), expected);
 }
 
-/// A live correlator that is stored and restored after every step, as across restarts.
+/// A live correlator that is stored and restored after every step, as across restarts. It has the shortest retention.
 struct Live {
     set: RuleSet,
     state: Vec<u8>,
+    pages: BTreeMap<ObjectId, Vec<u8>>,
     lines: Vec<Line>,
     /// Otherwise each line is in a file of its own, so nothing orders those of one second.
     is_one_file: bool,
-    /// The lines are of a source that was added in the place of the first.
-    is_added_again: bool,
 }
 
 impl Live {
     fn new(set: RuleSet) -> Self {
         let state = postcard::to_stdvec(&Correlator::default()).unwrap();
-        Self { set, state, lines: Vec::new(), is_one_file: true, is_added_again: false }
+        Self { set, state, pages: BTreeMap::new(), lines: Vec::new(), is_one_file: true }
     }
 
     fn correlator(&self) -> Correlator {
         postcard::from_bytes(&self.state).unwrap()
+    }
+
+    /// All that is left is a note, of a fixed size, of what has expired.
+    fn is_empty(&self) -> bool {
+        let correlator = self.correlator();
+        correlator.bytes() == 0 && correlator.pages().next().is_none() && self.state.len() < 200
     }
 
     fn land(&mut self, events: &[Event<'_>], second: i64) -> Vec<CountedAlert> {
@@ -97,13 +103,8 @@ impl Live {
 
     /// Only what was recorded by `all_read` is known to have been read.
     fn land_behind(&mut self, events: &[Event<'_>], second: i64, all_read: i64) -> Vec<CountedAlert> {
-        let (mut correlator, mut source, now) =
+        let (mut correlator, source, now) =
             (self.correlator(), source("s"), Timestamp::from_seconds(EPOCH + second));
-        let historical = self.is_added_again;
-        if historical {
-            source.id.0 += 1;
-            correlator.set_sources([source.id].into());
-        }
         let (mut detector, mut parser) = (Detector::new(&self.set, &source), Parser::default());
         for &event in events {
             let (raw, time) = (line(event), Timestamp::from_seconds(EPOCH + event.0));
@@ -112,18 +113,31 @@ impl Live {
             let id = alert_id("", source, &file, record, raw.as_bytes());
             detector.detect(&parser.parse_line(raw.as_bytes()), |matched| {
                 let line = LinePlace { batch: record, ..LinePlace::default() };
-                let observed = Observed { line, source, file: &file, record, text: &raw, time, historical };
+                let observed = Observed { line, source, file: &file, record, time, historical: false };
                 correlator.observe(&self.set, observed, matched.tallies, now);
             });
             self.lines.push(Line { id, source, file, record, time, raw });
         }
-        let horizon = Horizon::at(Timestamp::from_seconds(EPOCH + all_read));
+        let at = Timestamp::from_seconds(EPOCH + all_read);
+        let horizon = Horizon { retention: Some((Duration::ZERO, at)), ..Horizon::at(at) };
         let with_line = |it: spoor_rules::Verdict| {
             let line = self.lines[it.line.batch as usize - 1].clone();
             it.with_line(line)
         };
-        let alerts = correlator.advance(&self.set, &horizon).into_iter().map(with_line).collect();
-        correlator.forget(&self.set, &horizon, 16 << 20);
+        let (mut alerts, limits) = (Vec::new(), Limits { memory: 16 << 20, page: 4 << 20 });
+        loop {
+            alerts.extend(correlator.advance(&self.set, &horizon).into_iter().map(with_line));
+            let new_object = || ObjectId { born: 0, random: rand::random() };
+            for (object, page) in correlator.tidy(&self.set, &horizon, limits, new_object) {
+                self.pages.insert(object, postcard::to_stdvec(&page).unwrap());
+            }
+            if !correlator.is_unfinished() {
+                break;
+            }
+            for object in Vec::from_iter(correlator.wanted_pages()) {
+                correlator.restore(&self.set, object, postcard::from_bytes(&self.pages[&object]).unwrap());
+            }
+        }
         self.state = postcard::to_stdvec(&correlator).unwrap();
         alerts
     }
@@ -276,15 +290,16 @@ fn a_window_that_alerted_while_counting_was_behind_stays_settled() {
 }
 
 #[test]
-fn state_is_bounded_and_says_when_it_overflowed() {
+fn state_is_bounded_and_its_pages_give_every_group_back() {
     let users: Vec<_> = (0..40_000).map(|user| format!("{user:0500}")).collect();
     let mut live = Live::new(correlation(THREE));
     live.land(&(0..).zip(&users).map(|(second, user)| (second, "a", &**user, "")).collect::<Vec<_>>(), 0);
-    assert!(live.state.len() < 16 << 20);
-    assert!(matches!(&live.correlator().overflow()[..], [(rule, 1..20_000)] if rule == "r"));
-    assert_eq!(live.land(&at(&[39_999, 39_999], &users[39_999]), 1).len(), 1);
-    live.land(&[], 2 * 24 * 3600);
-    assert!(live.state.len() < 100);
+    assert!(live.state.len() < 16 << 20 && !live.pages.is_empty());
+    for user in [0, 39_999] {
+        assert_eq!(live.land(&at(&[user; 2], &users[user as usize]), 1).len(), 1);
+    }
+    live.land(&[], 3 * 24 * 3600);
+    assert!(live.is_empty());
 
     // Neither repeats of a value take room, nor the matches of a span that has alerted.
     for section in ["type: value_count, rules: [a], condition: {field: v, gte: 2}", THREE] {
@@ -304,19 +319,18 @@ fn after_repeats_of_one_value() -> Live {
 fn repeats_of_one_value_are_kept_for_a_late_match_of_another() {
     for late in [-300, 1500, 3299] {
         let mut live = after_repeats_of_one_value();
-        assert!(live.state.len() < 3000 * 80 && live.correlator().overflow().is_empty());
+        assert!(live.state.len() < 3000 * 80);
         assert_eq!(live.land(&[(late, "a", "x", "other")], 1).len(), 1, "{late}");
         live.land(&[], 2 * 24 * 3600);
-        assert!(live.state.len() < 100);
+        assert!(live.is_empty());
     }
 }
 
 #[test]
 fn repeats_of_one_value_take_next_to_no_room() {
     let mut live = after_repeats_of_one_value();
-    let (stored_bytes, mut cramped) = (live.state.len(), live.correlator());
-    cramped.forget(&live.set, &Horizon::at(Timestamp::from_seconds(EPOCH)), 10_000);
-    live.state = postcard::to_stdvec(&cramped).unwrap();
+    let stored_bytes = live.state.len();
+    assert!(live.correlator().bytes() < 10_000);
     assert_eq!(live.land(&[(1000, "a", "x", "other")], 1).len(), 1, "of {stored_bytes} bytes");
     assert!(stored_bytes < 1000);
 }
@@ -399,62 +413,6 @@ fn an_average_and_equal_elements_take_less_room_than_their_line() {
     assert_takes_little_room("value_avg", 1_000, 499.5);
     assert_takes_little_room("value_median", 10, 4.5);
     assert_takes_little_room("value_median", 3, 1.0);
-}
-
-#[test]
-#[ignore = "known issue: under a percentile or distinct count, wide arrays of unequal values slow all counting"]
-fn known_issue_unequal_elements_take_more_room_than_their_line() {
-    assert_takes_little_room("value_median", 1_000, 499.5);
-}
-
-/// A threshold with matches of the user `x` that an earlier version has judged, by their second and value.
-fn upgraded(section: &str, matches: &[(i64, u64)]) -> Live {
-    let set = correlation(section);
-    let event = |&(second, value): &(i64, u64)| {
-        let time = Timestamp::from_seconds(EPOCH + second);
-        (time, time, Some(source("s").id), 0u16, value, None::<u8>)
-    };
-    let group = (vec!["x"], Vec::from_iter(matches.iter().map(event)), [0u8; 0].to_vec(), false, None::<u8>);
-    let (measure, fields) = if section.contains("value_count") { (1u8, vec!["v"]) } else { (0, vec![]) };
-    let parts = (vec!["a"], vec!["user"], 0u8, measure, fields, None::<u8>);
-    let shape = xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&parts).unwrap());
-    let old = postcard::to_stdvec(&vec![("r", shape, vec![group], 0u64)]).unwrap();
-    let upgraded = postcard::from_bytes::<SettledCorrelator>(&old).unwrap().upgrade(&set);
-    Live { state: postcard::to_stdvec(&upgraded).unwrap(), ..Live::new(set) }
-}
-
-#[test]
-fn a_match_of_an_earlier_version_counts_once_if_its_source_is_added_again() {
-    let mut live = Live { is_added_again: true, ..upgraded(THREE, &[(0, 0), (1, 0)]) };
-    assert_eq!(live.land(&at(&[0, 1], "x"), 5), []);
-    assert_eq!(live.land(&at(&[1], "x"), 6)[0].window.value, 3.0);
-}
-
-#[test]
-#[ignore = "known issue: a match counted before the upgrade counts twice if its source is added again in another zone"]
-fn known_issue_a_match_of_an_earlier_version_counts_twice_at_another_time() {
-    let mut live = Live { is_added_again: true, ..upgraded(THREE, &[(0, 0), (1, 0)]) };
-    assert_eq!(live.land(&at(&[60, 61], "x"), 65), []);
-}
-
-/// An earlier version has counted `["a", "b"]`, and the rule is met by three values.
-fn upgraded_with_an_array() -> Live {
-    let joined = xxhash_rust::xxh3::xxh3_64(&[&4u64.to_le_bytes()[..], b"a, b"].concat());
-    upgraded("type: value_count, rules: [a], condition: {field: v, gte: 3}", &[(0, joined)])
-}
-
-#[test]
-fn an_array_that_an_earlier_version_joined_is_parted_when_it_comes_again() {
-    let mut live = upgraded_with_an_array();
-    assert_eq!(live.land(&[(200, "a", "x", r#"["a", "b"]"#)], 200), []);
-    // Only the earlier version's match is near enough.
-    assert_eq!(live.land(&[(-200, "a", "x", "c")], 201)[0].window.value, 3.0);
-}
-
-#[test]
-#[ignore = "known issue: an array counted before the upgrade is one more distinct value until the same array comes again"]
-fn known_issue_an_array_that_an_earlier_version_joined_is_a_value_beside_its_elements() {
-    assert_eq!(upgraded_with_an_array().land(&[(1, "a", "x", r#"["b", "a"]"#)], 1), []);
 }
 
 #[test]
@@ -570,22 +528,6 @@ fn a_disabled_rule_neither_alerts_nor_counts_nor_filters() {
 }
 
 #[test]
-fn windows_that_an_earlier_version_stored_go_on() {
-    let mut live = Live::new(correlation(THREE));
-    // One rule, with the shape that it had then, and one group of two matches that have no source.
-    let parts = (vec!["a"], vec!["user"], 0u8, 0u8, 0u8, 0u8);
-    let shape = xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&parts).unwrap());
-    let event = |second| (Timestamp::from_seconds(EPOCH + second), Timestamp::MAX, 0u16, 0u64, None::<u8>);
-    let group = (vec!["x"], vec![event(0), event(1)], Vec::<u8>::new(), false, None::<u8>);
-    let old = postcard::to_stdvec(&vec![("r", shape, vec![group], 0u64)]).unwrap();
-    let restored = SettledCorrelator::from(postcard::from_bytes::<WallClockCorrelator>(&old).unwrap())
-        .upgrade(&live.set);
-    live.state = postcard::to_stdvec(&restored).unwrap();
-    let alerts = live.land(&at(&[2], "x"), -EPOCH);
-    assert!(matches!(&alerts[..], [alert] if alert.window.value == 3.0 && alert.sources.is_none()));
-}
-
-#[test]
 fn a_backtest_gives_no_verdict_on_a_window_that_its_range_cuts() {
     for (condition, expected) in
         [("count by user | where count < 3", 1), ("stats max(v) by user | where max(v) > 0", 2)]
@@ -651,55 +593,4 @@ fn a_native_rule_reads_fields_as_its_search_does_whatever_the_field_map() {
     let search = set.backtest_filter(set.get("native").unwrap(), &source).unwrap();
     let matcher = Matcher::new(&search).unwrap();
     for_each_record(log.as_bytes(), &source, |record| assert!(matcher.matches(record)));
-}
-
-#[test]
-fn a_window_that_was_waiting_at_the_upgrade_gets_its_verdict_and_a_settled_one_no_second() {
-    let set = correlation("type: event_count, rules: [a], condition: {lt: 3}");
-    let parts = (vec!["a"], vec!["user"], 0u8, 0u8, 0u8, Some(std::time::Duration::from_secs(300)));
-    let shape = xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&parts).unwrap());
-    let [start, end, due] = [0, 300, 420].map(|second| Timestamp::from_seconds(EPOCH + second));
-    let line = ([7u8; 16], 1u32, "f", 1u64, start, false, "kept");
-    let event = (start, start, Some(1u32), 0u16, 0u64, Some(line));
-    let waiting = (vec!["open"], vec![event], vec![], false, Some(due));
-    let settled = (vec!["settled"], vec![], vec![(start, end, start)], false, None);
-    let old = postcard::to_stdvec(&vec![("r", shape, vec![waiting, settled], 0u64)]).unwrap();
-    let mut upgraded = postcard::from_bytes::<SettledCorrelator>(&old).unwrap().upgrade(&set);
-    let [verdict] = &upgraded.advance(&set, &Horizon::at(due))[..] else { panic!("one verdict is due") };
-    assert_eq!(upgraded.inherited_line(verdict.line).unwrap().raw, "kept");
-
-    let mut live = Live::new(set);
-    live.state = postcard::to_stdvec(&upgraded).unwrap();
-    assert_eq!((live.land(&at(&[10], "settled"), 500), live.land(&[], 1000)), (vec![], vec![]));
-}
-
-#[test]
-fn a_group_that_an_earlier_version_kept_for_an_empty_or_missing_value_goes_on_for_either() {
-    let closes = Some(std::time::Duration::from_secs(300));
-    let [start, end] = [0, 300].map(|second| Timestamp::from_seconds(EPOCH + second));
-    // The condition, whether it has alerted, and the values of the alerts after one old and two new matches.
-    for (condition, closes, is_muted, expected) in [
-        ("gte: 3", None, false, &[3.0][..]),
-        ("gte: 2", None, true, &[]),
-        ("lt: 3", closes, false, &[]),
-        ("lt: 4", closes, false, &[3.0]),
-    ] {
-        for field in ["user", "absent"] {
-            let set = rule_set(&format!(
-                "id: a\nquery: kind=a\n---\nid: r\ncorrelation: \
-                {{type: event_count, rules: [a], group-by: [{field}], timespan: 5m, condition: {{{condition}}}}}"
-            ));
-            let parts = (vec!["a"], vec![field], 0u8, 0u8, 0u8, closes);
-            let shape = xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&parts).unwrap());
-            let event = (start, start, Some(1u32), 0u16, 0u64, None::<u8>);
-            let alerted = Vec::from_iter(is_muted.then_some((start, end, start)));
-            let group = (vec![""], vec![event], alerted, false, None::<u8>);
-            let old = postcard::to_stdvec(&vec![("r", shape, vec![group], 0u64)]).unwrap();
-            let upgraded = postcard::from_bytes::<SettledCorrelator>(&old).unwrap().upgrade(&set);
-            let mut live = Live { state: postcard::to_stdvec(&upgraded).unwrap(), ..Live::new(set) };
-            let alerts = [live.land(&at(&[5], ""), 5), live.land(&at(&[6], ""), 6), live.land(&[], 1000)];
-            let values = Vec::from_iter(alerts.concat().iter().map(|alert| alert.window.value));
-            assert_eq!(values, expected, "{condition} by {field}");
-        }
-    }
 }

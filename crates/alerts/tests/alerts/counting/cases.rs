@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use spoor_alerts::AlertFilter;
 use spoor_catalog::Command;
-use spoor_model::{LogSource, ObjectKind, SourceSettings, TimeRange, Timestamp};
+use spoor_model::{LogSource, ObjectKind, SourceSettings, Timestamp};
 
 use super::rig::{BASES, EPOCH, Rig, line};
 use crate::fixture::seconds;
 
-const NONE: [&str; 0] = [];
+pub const NONE: [&str; 0] = [];
 
-fn native(pipeline: &str) -> String {
+pub fn native(pipeline: &str) -> String {
     format!("id: r\nwindow: 1m\nquery: 'a=true | {pipeline}'\n")
 }
 
@@ -37,12 +37,8 @@ pub fn b(user: &str, second: i64) -> String {
     line(second, user, r#""b":true"#)
 }
 
-fn pays(user: &str, second: i64, amount: &str) -> String {
+pub fn pays(user: &str, second: i64, amount: &str) -> String {
     line(second, user, &format!(r#""a":true,"v":{amount}"#))
-}
-
-fn with_no_room_to_spill(config: &mut spoor_alerts::Config) {
-    (config.counting_bytes, config.counting_spilled_bytes) = (20_000, 0);
 }
 
 /// So many groups of one match each.
@@ -169,21 +165,11 @@ async fn a_log_that_takes_the_name_of_another_is_another_file() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known issue: a sequence is missed if its steps are of one instant, in logs of one name that are a multiple of 32 generations apart"]
-async fn known_issue_sequence_across_32_generations_is_missed() {
+async fn a_sequence_is_found_across_32_generations() {
     let rig = Rig::new(&correlation("type: temporal_ordered, rules: [a, b]")).await;
     rig.node.land_generation("logs", ("app.log", 0), &(a("other", [0]) + &a("eve", [0])), false).await;
     rig.node.land_generation("logs", ("app.log", 32), &b("eve", 0), false).await;
     assert_eq!(rig.outcome().await, ["eve 2"]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_late_match_of_a_window_that_is_forgotten_is_not_taken_to_be_alone() {
-    let mut rig = Rig::new(&count("< 2")).await;
-    rig.land(&(a("busy", [0, 1]) + &a("quiet", [0, 1]))).await;
-    seconds(25.0 * 3600.0).await;
-    rig.land(&(a("busy", [30]) + &a("quiet", [61]))).await;
-    assert_eq!((rig.outcome().await, rig.status().await.not_judged["r"]), (vec!["quiet 1".to_owned()], 1));
 }
 
 #[tokio::test(start_paused = true)]
@@ -300,13 +286,12 @@ async fn thousands_of_values_under_an_alert_push_out_neither_a_refund_nor_its_pa
 #[tokio::test(start_paused = true)]
 async fn a_flood_of_payments_under_an_alert_does_not_fill_the_memory() {
     let rule = native("stats sum(v) as s by user | where s >= 100");
-    let mut rig =
-        Rig::with(1, &rule, |it| (it.counting_bytes, it.counting_spilled_bytes) = (400_000, 0)).await;
+    let mut rig = Rig::with(1, &rule, |it| it.counting_bytes = 400_000).await;
     for minute in 0..3 {
         let flood = (0..6_000).map(|at| pays("ann", minute * 6_100 + at, "100"));
         rig.land(&String::from_iter(flood)).await;
     }
-    assert!(rig.status().await.forgotten_early.is_empty());
+    assert_eq!(rig.pages().await, []);
     assert_eq!(rig.outcome().await.len(), 297);
 }
 
@@ -348,7 +333,10 @@ async fn it_counts_with_just_the_payments_of_its_window_however_many_came_since(
                 add_the_source_again(&rig, Default::default()).await;
                 rig.land_as(&log, true).await;
             }
-            Removed => add_the_source_again(&rig, Default::default()).await,
+            Removed => {
+                remove_the_source(&rig).await;
+                rig.source = "other";
+            }
         }
         rig.land(&(pays("ann", 55, "-5000") + &pays("ann", 65, "1000") + &pays("ann", 70, "-9000"))).await;
         let mut outcome = rig.outcome().await;
@@ -421,12 +409,91 @@ async fn a_new_rule_cannot_take_the_place_of_one_that_a_correlation_names() {
     }
 }
 
+async fn remove_the_source(rig: &Rig) {
+    let id = rig.node.catalog.latest().source_named("logs").unwrap().source.id;
+    rig.node.catalog.commit(Command::RemoveSource { id }).await.unwrap();
+}
+
+async fn add_source(rig: &Rig, name: &str, url: &str, settings: SourceSettings) {
+    let add = Command::AddSource { name: name.into(), url: url.into(), added_at: Timestamp(0), settings };
+    rig.node.catalog.commit(add).await.unwrap();
+}
+
 async fn add_the_source_again(rig: &Rig, settings: SourceSettings) {
-    let catalog = &rig.node.catalog;
-    let id = catalog.latest().source_named("logs").unwrap().source.id;
-    catalog.commit(Command::RemoveSource { id }).await.unwrap();
-    let (name, url) = ("logs".into(), "s3://logs".into());
-    catalog.commit(Command::AddSource { name, url, added_at: Timestamp(0), settings }).await.unwrap();
+    remove_the_source(rig).await;
+    add_source(rig, "logs", "s3://logs", settings).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_source_with_its_files_or_its_name_takes_a_removed_ones_place() {
+    let sources = [("logs", "s3://moved", 3), ("new", "s3://logs/a", 3), ("new", "s3://logs-2", 6)];
+    for (name, url, expected) in sources {
+        for fault in ["none", "counting is down", "lost windows"] {
+            let mut rig = Rig::new(&count(&format!("= {expected}"))).await;
+            rig.land(&a("ann", 0..3)).await;
+            if fault == "counting is down" {
+                rig.stop().await;
+            }
+            remove_the_source(&rig).await;
+            add_source(&rig, name, url, Default::default()).await;
+            rig.source = name;
+            rig.land_as(&a("ann", 0..3), true).await;
+            match fault {
+                "counting is down" => rig.start().await,
+                "lost windows" => rig.lose_windows().await,
+                _ => {}
+            }
+            assert_eq!(rig.outcome().await, [format!("ann {expected}")], "{url}, {fault}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_sources_matches_alert_before_they_give_way() {
+    let mut rig = Rig::new(&count(">= 3")).await;
+    rig.stop().await;
+    rig.land(&(a("eve", 0..3) + &a("ann", 0..2))).await;
+    add_the_source_again(&rig, Default::default()).await;
+    rig.land_as(&(a("eve", [0]) + &a("ann", 0..2)), true).await;
+    rig.start().await;
+    assert_eq!(rig.outcome().await, ["eve 3"]);
+    rig.land(&a("ann", [3])).await;
+    assert_eq!(rig.outcome().await, ["ann 3", "eve 3"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn equal_lines_that_are_read_again_each_count_once() {
+    let mut rig = Rig::new(&count("= 4")).await;
+    let files = [a("ann", [0]), a("ann", [0, 0])];
+    for historical in [false, true] {
+        if historical {
+            add_the_source_again(&rig, Default::default()).await;
+        }
+        for file in &files {
+            rig.land_as(file, historical).await;
+        }
+    }
+    rig.land(&a("ann", [1])).await;
+    assert_eq!(rig.outcome().await, ["ann 4"]);
+}
+
+/// The undated lines of the two histories are the same. In one they are copies, and in the other new events.
+#[tokio::test(start_paused = true)]
+async fn a_source_that_is_changed_in_place_keeps_its_counts_and_one_that_is_added_again_starts_anew() {
+    let undated = "{\"user\":\"ann\",\"a\":true}\n".repeat(3);
+    for (is_added_again, expected) in [(true, &NONE[..]), (false, &["ann 4"])] {
+        let mut rig = Rig::new(&count(">= 4")).await;
+        rig.land(&undated).await;
+        let id = rig.node.catalog.latest().source_named("logs").unwrap().source.id;
+        if is_added_again {
+            add_the_source_again(&rig, Default::default()).await;
+        } else {
+            let (replaces, settings) = Default::default();
+            rig.node.catalog.commit(Command::UpdateSource { id, replaces, settings }).await.unwrap();
+        }
+        rig.land(&undated).await;
+        assert_eq!(rig.outcome().await, expected);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -483,8 +550,7 @@ async fn a_removed_source_swallows_no_like_lines_of_another() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known issue: a removed source's line counts twice if it lands again as a live one under another number"]
-async fn known_issue_dated_line_counts_twice_if_it_lands_again_under_another_number() {
+async fn a_line_that_lands_again_under_another_number_counts_once() {
     let mut rig = Rig::new(&count(">= 4")).await;
     rig.land(&a("ann", 0..3)).await;
     add_the_source_again(&rig, Default::default()).await;
@@ -495,8 +561,7 @@ async fn known_issue_dated_line_counts_twice_if_it_lands_again_under_another_num
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known issue: a removed source's line counts twice if it lands again as a live one and gets another time, as an undated one does"]
-async fn known_issue_line_that_lands_again_at_another_time_counts_twice() {
+async fn a_line_that_lands_again_at_another_time_counts_once() {
     let undated =
         String::from_iter((0..3).map(|at| format!("{{\"user\":\"ann\",\"a\":true,\"try\":{at}}}\n")));
     let rig = Rig::new(&count(">= 4")).await;
@@ -568,17 +633,6 @@ async fn forget_who_has_the_name(rig: &Rig) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_line_that_is_read_again_stands_for_only_one_of_its_equals() {
-    let mut rig = Rig::new(&count("= 4")).await;
-    rig.land(&a("ann", [0])).await;
-    rig.land(&a("ann", [0, 0])).await;
-    add_the_source_again(&rig, Default::default()).await;
-    rig.land_as(&a("ann", [0]), true).await;
-    rig.land(&a("ann", [1])).await;
-    assert_eq!(rig.outcome().await, ["ann 4"]);
-}
-
-#[tokio::test(start_paused = true)]
 async fn lost_windows_are_rebuilt_with_their_counts_and_their_alerts() {
     let mut rig = Rig::new(&count(">= 3")).await;
     rig.land(&(a("open", 0..2) + &a("alerted", 0..3))).await;
@@ -627,34 +681,11 @@ async fn the_line_of_a_waiting_window_outlasts_the_retention_of_alerts() {
 
 #[tokio::test(start_paused = true)]
 async fn matches_that_have_alerted_take_no_room() {
-    let mut rig = Rig::with(1, &count(">= 5"), with_no_room_to_spill).await;
+    let mut rig = Rig::with(1, &count(">= 5"), |it| it.counting_bytes = 20_000).await;
     for file in 0..10 {
         rig.land(&a(&format!("scanner{file}"), [0; 1_000])).await;
     }
-    assert_eq!((rig.so_far().await.len(), rig.status().await.forgotten_early.len()), (10, 0));
-}
-
-#[tokio::test(start_paused = true)]
-async fn matches_that_did_not_fit_are_reported_and_not_taken_for_none() {
-    let mut rig = Rig::with(1, &count("< 100"), with_no_room_to_spill).await;
-    rig.land(&a("busy", [0; 1_000])).await;
-    rig.land(&a("quiet", [5; 10])).await;
-    rig.lose_windows().await;
-    rig.land(&a("busy", [0; 10])).await;
-    assert_eq!(rig.outcome().await, ["quiet 10"]);
-    let status = rig.status().await;
-    assert_eq!((status.forgotten_early["r"], status.not_judged["r"]), (1_000, 1));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_ceiling_gives_no_verdict_where_its_inner_rule_forgot_matches() {
-    let inner = "---\nid: many\ncorrelation: {type: event_count, rules: [a], group-by: [user], timespan: 10s, condition: {gte: 2}}";
-    let rules = correlation("type: event_count, rules: [many], condition: {lt: 2}") + inner;
-    let mut rig = Rig::with(1, &rules, with_no_room_to_spill).await;
-    rig.land(&a("eve", [0, 1, 30])).await;
-    rig.land(&crowd(1_000)).await;
-    rig.land(&a("eve", [31])).await;
-    assert_eq!(rig.outcome().await, NONE);
+    assert_eq!((rig.so_far().await.len(), rig.pages().await.len()), (10, 0));
 }
 
 #[tokio::test(start_paused = true)]
@@ -669,18 +700,6 @@ async fn an_alert_says_if_its_matches_have_guessed_times() {
             assert_eq!(is_marked, alert.raw.contains("undated"));
         }
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_rule_that_floods_the_memory_takes_nothing_from_a_small_one() {
-    let flood = count(">= 3").replace("id: r", "id: flood");
-    let rules = format!("{flood}---\n{}", count(">= 3").replace("a=", "b="));
-    let mut rig = Rig::with(1, &rules, with_no_room_to_spill).await;
-    rig.land(&b("eve", 0).repeat(2)).await;
-    rig.land(&crowd(1_000)).await;
-    rig.land(&b("eve", 1)).await;
-    assert_eq!(rig.so_far().await, ["eve 3"]);
-    assert_eq!(Vec::from_iter(rig.status().await.forgotten_early.into_keys()), ["flood"]);
 }
 
 /// With the seconds for which a file has been pending, which the test sets.
@@ -702,6 +721,49 @@ async fn a_ceiling_waits_for_a_file_that_is_pending_and_says_so() {
     lag.store(0, Relaxed);
     assert_eq!(rig.outcome().await, ["quiet 1"]);
     assert!(rig.status().await.held_seconds.is_empty());
+}
+
+/// Until the stuck file is read, the two histories are the same.
+#[tokio::test(start_paused = true)]
+async fn a_stuck_file_holds_a_verdict_that_it_could_undo_unless_the_rule_leaves_its_source_out() {
+    let a_day = 25.0 * 3600.0;
+    for (stuck_file, expected) in [(b("bob", 0), &["quiet 1"][..]), (a("quiet", 1..3), &[])] {
+        let (mut rig, lag) = lagging(&count("< 3")).await;
+        rig.land(&a("quiet", [0])).await;
+        lag.store(1_000_000, Relaxed);
+        seconds(a_day).await;
+        assert!(rig.so_far().await.is_empty() && rig.status().await.held_seconds["r"] as f64 > a_day - 300.0);
+        rig.node.land_in("other", "stuck.json", &stuck_file, false).await;
+        lag.store(0, Relaxed);
+        assert_eq!(rig.outcome().await, expected);
+    }
+    let only_logs_is_read = |id: spoor_model::SourceId| [(id.0 == 1).then_some(Duration::ZERO); 2];
+    let rule = count("< 3") + "sources: [logs]\n";
+    let mut rig = Rig::with(1, &rule, |config| config.indexing_lag = Arc::new(only_logs_is_read)).await;
+    rig.land(&a("quiet", [0])).await;
+    assert_eq!(rig.outcome().await, ["quiet 1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn matches_that_could_not_be_read_count_once_they_can() {
+    let mut rig = Rig::new(&count(">= 3")).await;
+    rig.land(&a("eve", [0])).await;
+    rig.stop().await;
+    rig.land(&(a("eve", 1..3) + &a("ann", 0..2))).await;
+    let ledger = rig.node.catalog.confirmed_ledger().await.unwrap();
+    let source = ledger.snapshot().source_named("logs").unwrap().source.id;
+    let batch = ledger.file(source, "2.json").await.unwrap().unwrap().alerts[0].key(ObjectKind::Alerts);
+    let meanwhile = async {
+        let duties = rig.cluster.double(&rig.node);
+        seconds(600.0).await;
+        assert!(duties.status().await.unwrap().counting.last_loss.is_some() && rig.so_far().await.is_empty());
+        duties.stop().await;
+    };
+    tokio::join!(rig.cluster.lie_about(&batch, None, 3_600.0), meanwhile);
+    rig.start().await;
+    assert_eq!(rig.outcome().await, ["eve 3"]);
+    rig.lose_windows().await;
+    assert_eq!(rig.outcome().await, ["eve 3"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -803,116 +865,7 @@ async fn a_verdict_that_fell_due_while_its_rule_was_disabled_mutes_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known issue: one file that stays pending holds every `lt` or average verdict of the rules that read its source"]
-async fn known_issue_stuck_file_holds_verdicts() {
-    let (mut rig, lag) = lagging(&count("< 3")).await;
-    rig.land(&a("quiet", [0])).await;
-    lag.store(1_000_000, Relaxed);
-    seconds(48.0 * 3600.0).await;
-    assert_eq!(rig.so_far().await, ["quiet 1"]);
-}
-
-async fn order_reindexing(rig: &Rig, time: TimeRange) {
-    let source = rig.node.catalog.latest().source_named("logs").unwrap().source.id;
-    rig.node.catalog.commit(Command::Reindex { source, time }).await.unwrap();
-}
-
-async fn finish_reindexing(rig: &Rig) {
-    let snapshot = rig.node.catalog.confirmed().await.unwrap();
-    let (source, as_of) = (snapshot.source_named("logs").unwrap().source.id, snapshot.seq());
-    rig.node.catalog.commit(Command::CountReindexing { source, as_of, files: 0 }).await.unwrap();
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_historical_window_waits_for_the_files_that_are_still_to_be_indexed_again() {
-    let mut rig = Rig::new(&count("< 3")).await;
-    order_reindexing(&rig, TimeRange::ALL).await;
-    rig.land_as(&(a("busy", [30, 31]) + &a("quiet", [30])), true).await;
-    rig.land(&a("live", [9_000])).await;
-    assert_eq!(rig.outcome().await, ["live 1"]);
-    rig.land_as(&a("busy", [0, 1]), true).await;
-    finish_reindexing(&rig).await;
-    assert_eq!(rig.outcome().await, ["live 1", "quiet 1h"]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_window_that_a_reindexed_range_cuts_waits_for_an_order_for_the_rest() {
-    let edge = Timestamp::from_seconds(EPOCH + 35);
-    let early = a("busy", [30, 31]) + &a("quiet", [30]) + &a("inside", [-100]);
-    let halves = [
-        (TimeRange { from: Timestamp::MIN, to: edge }, "early.json", early),
-        (TimeRange { from: edge, to: Timestamp::MAX }, "late.json", a("busy", [40, 41, 42])),
-    ];
-    for orders in [&[0][..], &[0, 1], &[1, 0]] {
-        let mut rig = Rig::new("id: other\nquery: b=true\n").await;
-        for (_, key, text) in &halves {
-            rig.node.land(key, text).await;
-        }
-        assert!(rig.save(&count("< 3")).await);
-        for (time, key, text) in orders.iter().map(|at| &halves[*at]) {
-            order_reindexing(&rig, *time).await;
-            rig.node.land_in("logs", key, text, true).await;
-            // A backfill meanwhile is new to every rule.
-            rig.land_as(&a("backfilled", [9_000]), true).await;
-            finish_reindexing(&rig).await;
-            seconds(600.0).await;
-            rig.lose_windows().await;
-        }
-        seconds(if orders.len() == 1 { 25.0 * 3600.0 } else { 600.0 }).await;
-        let (all, not_judged) = (["backfilled 1h", "inside 1h", "quiet 1h"], rig.status().await.not_judged);
-        assert_eq!(rig.so_far().await, all[..orders.len() + 1], "{orders:?}");
-        assert_eq!(not_judged.get("r"), (orders.len() == 1).then_some(&2), "{orders:?}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-#[ignore = "known issue: an `lt` or average rule that is saved during a backfill can record a false historical alert where that had got to"]
-async fn known_issue_rule_saved_during_a_backfill_cuts_a_window() {
-    let mut rig = Rig::new("id: other\nquery: b=true\n").await;
-    rig.land_as(&a("busy", [40, 41]), true).await;
-    assert!(rig.save(&count("< 3")).await);
-    rig.land_as(&a("busy", [30, 31]), true).await;
-    assert_eq!(rig.outcome().await, NONE);
-}
-
-#[tokio::test(start_paused = true)]
-#[ignore = "known issue: an `lt` or average rule can record false historical alerts if only one of its sources is indexed again"]
-async fn known_issue_reindexing_one_of_two_sources_cuts_a_window() {
-    let rig = Rig::new("id: other\nquery: b=true\n").await;
-    rig.node.land_in("other", "a.json", &a("busy", [40, 41]), false).await;
-    rig.node.land("a.json", &a("busy", [30, 31])).await;
-    assert!(rig.save(&count("< 3")).await);
-    order_reindexing(&rig, TimeRange::ALL).await;
-    rig.node.land_in("logs", "a.json", &a("busy", [30, 31]), true).await;
-    finish_reindexing(&rig).await;
-    assert_eq!(rig.outcome().await, NONE);
-}
-
-#[tokio::test(start_paused = true)]
-async fn forgotten_matches_of_many_dates_withhold_no_verdict_between_them() {
-    const DAY: i64 = 86_400;
-    let mut rig = Rig::new(&count("< 3")).await;
-    rig.land(&a("ann", [2, 4, 10, 20, 30, 40, 50, 60, 70].into_iter().flat_map(|day| [day * DAY; 3]))).await;
-    seconds((3 * DAY) as f64).await;
-    rig.land(&a("ann", [3 * DAY])).await;
-    assert_eq!(rig.outcome().await, ["ann 1"]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn what_is_forgotten_of_the_past_and_of_future_dates_is_not_joined_across_the_present() {
-    const DAY: i64 = 86_400;
-    let mut rig = Rig::new(&count("< 3")).await;
-    let today = rig.node.environment.now().seconds() - EPOCH;
-    let days = (-200..0).map(|at| at * 10).chain([2, 4]).chain((1..200).map(|at| at * 10));
-    rig.land(&a("ann", days.flat_map(|day| [today + day * DAY; 3]))).await;
-    seconds((3 * DAY) as f64).await;
-    rig.land(&a("ann", [today + 3 * DAY])).await;
-    assert_eq!(rig.outcome().await, ["ann 1"]);
-}
-
-#[tokio::test(start_paused = true)]
-#[ignore = "known issue: another source's new line replaces a removed source's counted match if their times, line numbers and 16-bit hashes are equal, so an alert can be lost"]
-async fn known_issue_like_line_of_another_source_replaces_a_removed_sources_match() {
+async fn a_like_line_of_another_source_counts_beside_a_removed_sources_match() {
     let on_host = |host: u32| line(0, "ann", &format!(r#""a":true,"host":{host}"#));
     let hash = |host| xxhash_rust::xxh3::xxh3_64(on_host(host).trim_end().as_bytes()) as u16;
     let colliding = (2..).find(|&host| hash(host) == hash(0)).unwrap();

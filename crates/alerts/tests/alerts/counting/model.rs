@@ -1,5 +1,5 @@
 //! Counting against brute force: any measure, order of arrival and mix of live and historical files, with restarts,
-//! lost windows and too little memory.
+//! lost windows, too little memory and files that are a day late.
 //!
 //! `SPOOR_COUNTING_SEEDS=1000..2000` runs other seeds.
 
@@ -238,7 +238,7 @@ fn files(random: &mut StdRng, windows: Windows) -> Vec<Vec<Row>> {
     files
 }
 
-/// How many alerts there were. If it `spills`, next to nothing fits in memory, and yet nothing may be forgotten.
+/// How many alerts there were. If it `spills`, next to nothing fits in memory, and pages are tiny.
 async fn try_seed(seed: u64, spills: bool) -> usize {
     try_rule(seed, spills, RULES[seed as usize % RULES.len()], files).await
 }
@@ -274,8 +274,8 @@ async fn try_rule(
     let mut random = StdRng::seed_from_u64(seed);
     let (is_cramped, is_faulty) = (random.random_bool(0.2), random.random_bool(0.5));
     let budget = if is_cramped { random.random_range(500..3_000) } else { 1 << 20 };
-    let limits = if spills { (seed as usize % 1_500, 1 << 20) } else { (budget, 0) };
-    let configure = |config: &mut Config| (config.counting_bytes, config.counting_spilled_bytes) = limits;
+    let limits = if spills { (seed as usize % 1_500, 200 << (seed % 7)) } else { (budget, 2_000) };
+    let configure = |config: &mut Config| (config.counting_bytes, config.counting_page_bytes) = limits;
     let mut rig = Rig::with(seed, &yaml(rule, windows), configure).await;
     let (mut landed, mut alerts) = (Vec::new(), Vec::<Raised>::new());
     let (files, mut landings) = (files(&mut random, windows), Vec::new());
@@ -295,6 +295,8 @@ async fn try_rule(
                 rig.start().await;
             }
             4 if is_faulty && spills => rig.lose_a_page().await,
+            // Long enough for all to have gone to pages by age.
+            2 if seed % 61 == 1 && number < 3 => seconds(90_000.0).await,
             2 | 3 => seconds(200.0).await,
             _ => {}
         }
@@ -312,7 +314,7 @@ async fn try_rule(
             assert!(is_true.contains(&true), "seed {seed}, {rule}: false at {}", alert.first);
             alerts.push(alert);
         }
-        if windows == Windows::Slide && rig.status().await.forgotten_early.is_empty() {
+        if windows == Windows::Slide {
             for (user, name) in USERS.iter().enumerate() {
                 let own = Vec::from_iter(alerts.iter().filter(|alert| alert.user == user));
                 let late = overdue(&seen(&landed, user, windows), &own, holds, number + 1 == files.len());
@@ -321,15 +323,14 @@ async fn try_rule(
         }
     }
     let ids = BTreeSet::from_iter(rig.alerts().await.into_iter().map(|alert| alert.id));
-    let has_forgotten = !rig.status().await.forgotten_early.is_empty();
-    assert!((is_cramped && !spills) || !has_forgotten, "seed {seed}, {rule}");
-    // With too little memory alerts may be missed or repeated, but only if the status says so.
-    for user in (0..USERS.len()).filter(|_| !has_forgotten) {
+    let status = rig.status().await;
+    assert!(status.not_judged.is_empty() && status.too_large.is_empty(), "seed {seed}, {rule}");
+    for (user, name) in USERS.iter().enumerate() {
         assert_eq!(ids.len(), alerts.len(), "seed {seed}, {rule}");
         let own = Vec::from_iter(alerts.iter().filter(|alert| alert.user == user));
         for (first, live) in due(&seen(&landed, user, windows), windows, holds) {
             let covers = |alert: &&Raised| (alert.first - first).abs() <= SPAN && alert.live >= live;
-            assert!(own.iter().any(covers), "seed {seed}, {rule}: nothing for {} at {first}", USERS[user]);
+            assert!(own.iter().any(covers), "seed {seed}, {rule}: nothing for {name} at {first}");
         }
         // These may raise a window that overlaps an alert's span, but only by a row outside that.
         let may_overlap = ["avg", "median", "percentile: ", "stats"].iter().any(|it| rule.contains(it));

@@ -19,6 +19,8 @@ pub fn line(second: i64, user: &str, fields: &str) -> String {
 pub struct Rig {
     pub cluster: Cluster,
     pub node: Node,
+    /// Where files land.
+    pub source: &'static str,
     duties: Alerts,
     files: usize,
     lost_pages: Vec<ObjectId>,
@@ -32,8 +34,19 @@ impl Rig {
     pub async fn with(seed: u64, rules: &str, configure: impl FnOnce(&mut Config)) -> Self {
         let mut cluster = Cluster::new(seed);
         configure(&mut cluster.config);
+        Self::on(cluster, rules).await
+    }
+
+    pub async fn on(cluster: Cluster, rules: &str) -> Self {
         let node = cluster.start("a").await;
-        let rig = Self { duties: node.alerts.clone(), cluster, node, files: 0, lost_pages: Vec::new() };
+        let rig = Self {
+            duties: node.alerts.clone(),
+            cluster,
+            node,
+            source: "logs",
+            files: 0,
+            lost_pages: Vec::new(),
+        };
         assert!(rig.save(rules).await, "{rules}");
         rig
     }
@@ -51,7 +64,7 @@ impl Rig {
     /// Returns once it has been counted.
     pub async fn land_as(&mut self, text: &str, historical: bool) {
         self.files += 1;
-        self.node.land_in("logs", &format!("{}.json", self.files), text, historical).await;
+        self.node.land_in(self.source, &format!("{}.json", self.files), text, historical).await;
         seconds(10.0).await;
     }
 
@@ -85,6 +98,18 @@ impl Rig {
         if let Some(page) = self.pages().await.into_iter().find(|page| !self.lost_pages.contains(page)) {
             self.lost_pages.push(page);
             self.cluster.damage(&page.key(ObjectKind::Blob), |_| None).await;
+        }
+    }
+
+    pub async fn suffer(&mut self, fault: &str) {
+        match fault {
+            "restart" => {
+                self.stop().await;
+                self.start().await;
+            }
+            "lost page" => self.lose_a_page().await,
+            "lost windows" => self.lose_windows().await,
+            _ => assert_eq!(fault, "none"),
         }
     }
 

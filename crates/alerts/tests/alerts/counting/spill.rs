@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
-use spoor_alerts::{AlertFilter, ListedAlert};
+use spoor_alerts::{AlertFilter, Config, ListedAlert};
 use spoor_model::ObjectKind;
 
-use super::cases::{a, b, correlation, count, crowd};
-use super::rig::Rig;
+use super::cases::{NONE, a, b, correlation, count, crowd, pays};
+use super::rig::{EPOCH, Rig};
 use crate::fixture::{Cluster, seconds};
 
 async fn cramped(rules: &str) -> Rig {
@@ -23,19 +23,11 @@ async fn a_crowd_beyond_the_memory_pushes_out_no_count_and_no_mute() {
         rig.land(&(a("eve", [0]) + &a("alerted", 0..2))).await;
         rig.land(&crowd(1_000)).await;
         assert!(!rig.pages().await.is_empty());
-        match fault {
-            "restart" => {
-                rig.stop().await;
-                rig.start().await;
-            }
-            "lost page" => rig.lose_a_page().await,
-            "lost windows" => rig.lose_windows().await,
-            _ => {}
-        }
+        rig.suffer(fault).await;
         rig.land(&(a("eve", [20]) + &a("alerted", 20..22))).await;
         assert_eq!(rig.outcome().await, ["alerted 2", "eve 2"], "{fault}");
         let status = rig.status().await;
-        assert!(status.forgotten_early.is_empty() && status.last_loss.is_some() == fault.starts_with("lost"));
+        assert!(status.last_loss.is_some() == fault.starts_with("lost"));
     }
 }
 
@@ -72,32 +64,6 @@ async fn what_a_disabled_rule_missed_is_not_taken_for_none_in_the_store_either()
 }
 
 #[tokio::test(start_paused = true)]
-async fn pages_go_when_their_matches_are_old_or_their_rule_is() {
-    let mut rig = cramped(&count(">= 2")).await;
-    rig.land(&crowd(300)).await;
-    seconds(23.0 * 3600.0).await;
-    assert!(!rig.pages().await.is_empty());
-    seconds(2.0 * 3600.0).await;
-    assert_eq!(rig.pages().await, []);
-    rig.land(&crowd(300)).await;
-    assert!(rig.save(&count(">= 2").replace("a=", "b=")).await);
-    rig.land(&b("eve", 0)).await;
-    assert_eq!((rig.pages().await, rig.so_far().await), (vec![], vec![]));
-}
-
-#[tokio::test(start_paused = true)]
-#[ignore = "known issue: past their limits in memory and in the store, counting rules forget matches and miss alerts"]
-async fn known_issue_counting_past_its_budget() {
-    let limits = |config: &mut spoor_alerts::Config| {
-        (config.counting_bytes, config.counting_spilled_bytes) = (10_000, 20_000)
-    };
-    let mut rig = Rig::with(1, &count(">= 2"), limits).await;
-    rig.land(&crowd(1_000)).await;
-    rig.land(&crowd(1_000)).await;
-    assert_eq!(rig.outcome().await.len(), 1_000);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_rebuild_knows_what_a_disabled_rule_missed_in_the_store() {
     for fault in ["lost page", "lost windows"] {
         let mut rig = cramped(&count("< 2")).await;
@@ -108,24 +74,10 @@ async fn a_rebuild_knows_what_a_disabled_rule_missed_in_the_store() {
         assert!(rig.save(&(count("< 2") + "enabled: false\n")).await);
         rig.land(&busy).await;
         assert!(rig.save(&count("< 2")).await);
-        match fault {
-            "lost page" => rig.lose_a_page().await,
-            _ => rig.lose_windows().await,
-        }
+        rig.suffer(fault).await;
         seconds(600.0).await;
         assert_eq!((rig.outcome().await, rig.status().await.not_judged["r"]), (vec![], 400), "{fault}");
     }
-}
-
-async fn with_a_full_store(rules: &str) -> Rig {
-    let limits = |config: &mut spoor_alerts::Config| {
-        (config.counting_bytes, config.counting_spilled_bytes) = (10_000, 100_000)
-    };
-    let mut rig = Rig::with(1, rules, limits).await;
-    for file in 0..10 {
-        rig.land(&strangers(&format!("old{file}-"), 50, -1_000)).await;
-    }
-    rig
 }
 
 fn strangers(prefix: &str, size: usize, second: i64) -> String {
@@ -133,33 +85,119 @@ fn strangers(prefix: &str, size: usize, second: i64) -> String {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_full_store_gives_up_its_oldest_groups_for_newer_ones() {
-    let mut rig = with_a_full_store(&count(">= 2")).await;
-    rig.land(&crowd(150)).await;
-    rig.land(&crowd(150)).await;
-    assert_eq!(rig.outcome().await.len(), 150);
-    assert!(rig.status().await.forgotten_early["r"] >= 500 + 150 - 110_000 / 300);
+async fn pages_go_with_their_rule() {
+    let mut rig = cramped(&count(">= 2")).await;
+    rig.land(&crowd(300)).await;
+    assert!(!rig.pages().await.is_empty());
+    assert!(rig.save(&count(">= 2").replace("a=", "b=")).await);
+    rig.land(&b("eve", 0)).await;
+    assert_eq!((rig.pages().await, rig.so_far().await), (vec![], vec![]));
 }
 
 #[tokio::test(start_paused = true)]
-async fn what_a_full_store_gave_up_is_not_taken_for_none() {
-    let mut rig = with_a_full_store(&count("< 2")).await;
-    rig.land(&strangers("old0-", 50, -999)).await;
-    let outcome = rig.outcome().await;
-    assert!(!outcome.iter().any(|it| it.starts_with("old0-")), "{outcome:?}");
-    rig.land(&crowd(150)).await;
-    assert_eq!(rig.outcome().await.iter().filter(|it| it.starts_with('u')).count(), 150);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_backfill_pushes_no_live_group_out_of_the_store() {
-    let mut rig = with_a_full_store(&count(">= 2")).await;
-    rig.land(&crowd(100)).await;
-    for file in 0..10 {
-        rig.land_as(&strangers(&format!("past{file}-"), 100, -5_000), true).await;
+async fn counting_a_hundred_times_past_its_memory_misses_no_alert() {
+    for condition in [">= 2", "= 2"] {
+        let limits =
+            |config: &mut Config| (config.counting_bytes, config.counting_page_bytes) = (10_000, 20_000);
+        let mut rig = Rig::with(1, &count(condition), limits).await;
+        rig.land(&crowd(1_000)).await;
+        rig.land_as(&strangers("past", 2_000, -5_000), true).await;
+        rig.land(&crowd(1_000)).await;
+        assert_eq!(rig.outcome().await.len(), 1_000);
+        assert_eq!(rig.status().await, Default::default());
     }
-    rig.land(&crowd(100)).await;
-    assert_eq!(rig.outcome().await.len(), 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_that_makes_counting_slow_shows_as_its_backlog() {
+    let limits = |config: &mut Config| (config.counting_bytes, config.counting_page_bytes) = (10_000, 1_000);
+    let mut rig = Rig::with(1, &count(">= 2"), limits).await;
+    rig.land(&crowd(10_000)).await;
+    let status = rig.status().await;
+    assert!(status.backlog == 10_000 && status.lag_seconds > 5.0, "{status:?}");
+    rig.land(&crowd(10)).await;
+    assert_eq!((rig.outcome().await.len(), rig.status().await), (10, Default::default()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ceiling_counts_the_findings_of_an_inner_rule_that_a_crowd_pushed_out() {
+    let inner = "---\nid: many\ncorrelation: {type: event_count, rules: [a], group-by: [user], timespan: 10s, condition: {gte: 2}}";
+    let mut rig =
+        cramped(&(correlation("type: event_count, rules: [many], condition: {lt: 2}") + inner)).await;
+    rig.land(&(a("eve", [0, 1, 30]) + &a("ann", [0, 1, 30]))).await;
+    rig.land(&crowd(1_000)).await;
+    rig.land(&a("eve", [31])).await;
+    assert_eq!(rig.outcome().await, ["ann 1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_floods_the_memory_takes_nothing_from_a_small_one() {
+    let flood = count(">= 3").replace("id: r", "id: flood");
+    let mut rig = cramped(&format!("{flood}---\n{}", count(">= 3").replace("a=", "b="))).await;
+    rig.land(&b("eve", 0).repeat(2)).await;
+    rig.land(&crowd(1_000)).await;
+    rig.lose_a_page().await;
+    rig.land(&b("eve", 1)).await;
+    assert_eq!((rig.so_far().await, rig.status().await.last_loss), (vec!["eve 3".to_owned()], None));
+}
+
+async fn with_small_groups(rules: &str) -> Rig {
+    let limits = |config: &mut Config| {
+        (config.counting_bytes, config.counting_page_bytes, config.counting_group_bytes) =
+            (5_000, 8_000, 40_000)
+    };
+    Rig::with(1, rules, limits).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_may_be_far_larger_than_the_memory_if_each_window_fits() {
+    let mut rig = with_small_groups(&count("< 20")).await;
+    // Newest first, as a backfill goes, so that each file moves the windows of all the others.
+    for file in (0..10).rev() {
+        let times = (file * 500..(file + 1) * 500).filter(|second| !(2_000..2_200).contains(second));
+        rig.land_as(&a("busy", times.chain((file == 4).then_some(2_100))), true).await;
+    }
+    let (outcome, status) = (rig.outcome().await, rig.status().await);
+    assert!(
+        outcome.contains(&"busy 1h".to_owned()) && status == Default::default(),
+        "{outcome:?} {status:?}"
+    );
+    for alert in rig.alerts().await {
+        let first = alert.window.unwrap().time.from.seconds() - EPOCH;
+        assert!([1_982..2_101, 4_981..5_000].iter().any(|sparse| sparse.contains(&first)), "{first}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_does_not_fit_is_reported_and_holds_up_no_other() {
+    let inner = "---\nid: big\ncorrelation: {type: event_count, rules: [a], group-by: [user], timespan: 1m, condition: {gte: 1001}}";
+    let outer = correlation("type: event_count, rules: [big, b], condition: {lt: 2}") + inner;
+    for (rules, reported) in [(count("< 100"), "r"), (outer, "big")] {
+        let mut rig = with_small_groups(&rules).await;
+        rig.land(&a("busy", [0; 1_000])).await;
+        assert_eq!(rig.outcome().await, NONE);
+        rig.land(&(a("busy", [0; 10]) + &b("busy", 0))).await;
+        rig.land(&(a("busy", [9_000]) + &b("busy", 9_000))).await;
+        assert_eq!(rig.outcome().await, ["busy 1"]);
+        assert_eq!(rig.alerts().await[0].time.seconds(), EPOCH + 9_000);
+        assert_eq!(Vec::from_iter(rig.status().await.too_large.into_keys()), [reported]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn wide_arrays_of_unequal_values_are_measured_exactly_past_the_memory() {
+    let values = |from| format!("{:?}", Vec::from_iter(from..from + 120_000));
+    for measure in
+        ["value_median, condition: {field: v, gt: 0}", "value_count, condition: {field: v, gte: 130000}"]
+    {
+        let mut rig = cramped(&correlation(&format!("rules: [a], type: {measure}"))).await;
+        rig.land(&pays("ann", 0, &values(0))).await;
+        rig.land(&pays("ann", 1, &values(10_000))).await;
+        assert_eq!(
+            rig.outcome().await,
+            [if measure.contains("median") { "ann 64999.5" } else { "ann 130000" }]
+        );
+    }
 }
 
 /// Users with three matches meet one rule, and those with two the other, so a match lost or doubled would show.
@@ -167,9 +205,8 @@ async fn a_backfill_pushes_no_live_group_out_of_the_store() {
 async fn pages_survive_crashes_two_owners_and_losses() {
     for seed in super::model::seeds_or(0..12) {
         let (mut cluster, mut random) = (Cluster::new(seed), StdRng::seed_from_u64(seed));
-        let is_full = seed % 3 == 0;
         cluster.config.counting_bytes = random.random_range(2_000..20_000);
-        cluster.config.counting_spilled_bytes = if is_full { 30_000 } else { 1 << 20 };
+        cluster.config.counting_page_bytes = if seed % 3 == 0 { 3_000 } else { 1 << 20 };
         let mut nodes = vec![cluster.start("a").await, cluster.start("b").await];
         let rule = |id: &str, condition| count(condition).replace("id: r", id);
         nodes[0].add_rules([rule("id: 3", ">= 3"), rule("id: 2", "< 3")]).await;
@@ -208,11 +245,7 @@ async fn pages_survive_crashes_two_owners_and_losses() {
         assert!(found.iter().all(|it| users.contains(it)), "seed {seed}: {found:?}");
         assert_eq!(BTreeSet::from_iter(&found).len(), found.len(), "seed {seed}");
         let status = nodes[0].alerts.status().await.unwrap().counting;
-        let has_forgotten = !status.forgotten_early.is_empty();
-        assert!(
-            found.len() == users.len() || (is_full && has_forgotten),
-            "seed {seed}: {found:?}, {status:?}"
-        );
+        assert_eq!(found.len(), users.len(), "seed {seed}: {found:?}, {status:?}");
         // Or they would slow every later seed.
         nodes.iter().for_each(|node| cluster.kill(node));
         doubles.iter().for_each(|double| double.abort());

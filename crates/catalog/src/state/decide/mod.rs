@@ -1,5 +1,6 @@
 //! From a command to its effects, or to the reason that it has none.
 
+mod coverage;
 mod files;
 mod ownership;
 mod succession;
@@ -158,19 +159,21 @@ impl<'a> Draft<'a> {
             Command::Publish { files, segments, alerts } => {
                 self.publish(files, segments, alerts)?;
                 // A repeat has no effect, and so nothing to check.
-                return if self.changes.is_empty() { Ok(()) } else { self.settle_ownership(files) };
+                if self.changes.is_empty() {
+                    return Ok(());
+                }
+                self.note_coverage(files)?;
+                return self.settle_ownership(files);
             }
             Command::Amend { source, files } => return self.amend(*source, files),
             &Command::Reindex { source, time } => {
-                let alerts = self.snapshot.alert_position();
                 return self.change_source(source, |state, seq| {
-                    state.reindexing.order(seq, alerts, time);
+                    state.reindexing.order(seq, time);
                     state.revised = seq;
                 });
             }
             &Command::CountReindexing { source, as_of, files } => {
-                let alerts = self.snapshot.alert_position();
-                return self.change_source(source, |state, _| state.reindexing.counted(as_of, alerts, files));
+                return self.change_source(source, |state, _| state.reindexing.counted(as_of, files));
             }
             &Command::BoundUnread { source, as_of, until } => {
                 return self.change_source(source, |SourceState { unread, .. }, _| {
@@ -231,8 +234,8 @@ impl<'a> Draft<'a> {
                 for (segment, files) in expired {
                     self.changes.push(Change::Hide(self.segment(*segment)?.meta.id, files.clone()));
                 }
-                let (alerts, now) = (self.snapshot.alert_position(), self.now);
-                return self.change_source(source, |state, seq| state.move_bound_back(seq, alerts, now));
+                let now = self.now;
+                return self.change_source(source, |state, seq| state.move_bound_back(seq, now));
             }
             &Command::EndRestoration { source, bound_moved_back } => {
                 self.require_step(source, RestorationStep::Reading, bound_moved_back)?;
@@ -322,7 +325,7 @@ impl<'a> Draft<'a> {
     ) -> Result<(), Stop> {
         let before = self.sources.get(&id).unwrap_or(self.source(id)?).clone();
         let mut state = before.clone();
-        state.reindexing.catch_up(self.seq, self.snapshot.alert_position());
+        state.reindexing.catch_up(self.seq);
         change(&mut state, self.seq);
         self.sources.insert(id, state.clone());
         if state != (SourceState { totals: state.totals, ..before.clone() }) {

@@ -1,0 +1,102 @@
+//! What a rule's verdicts rest on beside its matches. The recorded matches cannot tell it, so it is stored apart too.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use spoor_model::{Seq, TimeRange};
+
+use super::ranges::joined;
+use crate::counting::stable_hash;
+
+/// Past this many ranges of either kind, the oldest two are taken for one. That can only withhold a verdict.
+const MOST_RANGES: usize = 16;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Basis {
+    /// Matches that were tallied under another mean something else.
+    pub shape: u64,
+    /// None until the rule has been seen among the saved ones.
+    pub in_force: Option<InForce>,
+    pub expired: Expired,
+    /// The times of the windows that were too large to judge, whose findings other rules lack.
+    pub skipped: Vec<TimeRange>,
+    /// The matches of these batches were waiting while others of the rule went uncounted.
+    pub doubted_batches: Vec<RangeInclusive<u64>>,
+    /// The matches of earlier batches have all had their verdict.
+    pub judged_before: u64,
+}
+
+/// Since when a rule has been shown every line that was indexed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct InForce {
+    /// A hash of which of the rule and its inputs are enabled.
+    pub switches: u64,
+    /// The version of the saved rules.
+    pub since: Seq,
+    /// Indexing again shows it the older lines. It does not bring back the findings of an older counting rule.
+    pub can_catch_up: bool,
+}
+
+/// The matches that have passed the retention of alerts. Their groups must take no room, so they share a bit by hash.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Expired {
+    pub times: Vec<TimeRange>,
+    groups: Vec<u64>,
+}
+
+impl Expired {
+    const WORDS: usize = 32;
+
+    /// `groups` has a bit for each remainder of a key's hash by 64.
+    pub fn new(times: Vec<TimeRange>, groups: u64) -> Self {
+        Self { times, groups: vec![groups; Self::WORDS] }
+    }
+
+    fn bit_of(key: &[String]) -> (usize, u64) {
+        let hash = stable_hash(&key);
+        ((hash / 64) as usize % Self::WORDS, 1 << (hash % 64))
+    }
+
+    /// Which times had matches is not kept, so all since the first count as lacking some.
+    pub fn add(&mut self, key: &[String], time: TimeRange) {
+        if time.is_empty() {
+            return;
+        }
+        let (word, bit) = Self::bit_of(key);
+        self.groups.resize(Self::WORDS, 0);
+        self.groups[word] |= bit;
+        let from = self.times.first().map_or(time.from, |first| first.from.min(time.from));
+        add_time(&mut self.times, TimeRange { from, ..time });
+    }
+
+    pub fn of(&self, key: &[String]) -> &[TimeRange] {
+        if self.groups.is_empty() {
+            return &[];
+        }
+        let (word, bit) = Self::bit_of(key);
+        if self.groups[word] & bit == 0 { &[] } else { &self.times }
+    }
+}
+
+impl Basis {
+    pub fn doubt(&mut self, batches: RangeInclusive<u64>) {
+        let all = &mut self.doubted_batches;
+        let mut first = *batches.start();
+        while let Some(last) = all.pop_if(|last| first <= *last.end()) {
+            first = first.min(*last.start());
+        }
+        all.push(first..=*batches.end());
+        if all.len() > MOST_RANGES {
+            let oldest = all.remove(0);
+            all[0] = *oldest.start()..=*all[0].end();
+        }
+    }
+}
+
+pub fn add_time(set: &mut Vec<TimeRange>, time: TimeRange) {
+    *set = joined(set.iter().copied().chain([time]));
+    if set.len() > MOST_RANGES {
+        let oldest = set.remove(0);
+        set[0] = set[0].hull(oldest);
+    }
+}

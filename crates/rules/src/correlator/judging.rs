@@ -1,0 +1,197 @@
+//! One pass over all counting rules, each after those that it reads, which hand it their findings as matches.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use spoor_model::{Seq, TimeRange};
+
+use super::Correlator;
+use super::basis::InForce;
+use super::event::{Event, Kind};
+use super::group::Finding;
+use super::horizon::Horizon;
+use super::ranges::{joined, through, widened};
+use super::state::{Findings, RuleState, Session};
+use super::verdict::{Verdict, Window};
+use super::waiting::delay_of;
+use crate::counting::{Counting, Feed, stable_hash, value_in_key};
+use crate::{Rule, RuleSet};
+
+/// What the findings of one pass may take in the rules that read them.
+const PASSED_ON_BYTES: usize = 64 << 20;
+
+/// What a rule must know of the counting rules that it reads.
+#[derive(Default)]
+struct Inputs {
+    /// The times at which their findings may be missing.
+    missing: Vec<TimeRange>,
+    is_unfinished: bool,
+}
+
+/// How much later than their lines the findings may come that each rule reads, by its ID.
+pub fn input_delays(rules: &RuleSet) -> impl Fn(&str) -> Duration {
+    let mut delays = BTreeMap::<&str, Duration>::new();
+    for (rule, counting, output) in rules.counting_in_order() {
+        let delay = delays.get(&*rule.info().id).copied().unwrap_or_default() + delay_of(counting);
+        for feed in &output.feeds {
+            let longest = delays.entry(&feed.rule).or_default();
+            *longest = delay.max(*longest);
+        }
+    }
+    move |id| delays.get(id).copied().unwrap_or_default()
+}
+
+impl Correlator {
+    /// One pass over what was observed. Repeat it while `is_unfinished` before storing the state, and again by `next_due`.
+    pub fn advance(&mut self, rules: &RuleSet, horizon: &Horizon) -> Vec<Verdict> {
+        self.judge(rules, horizon, false)
+    }
+
+    pub(super) fn judge(&mut self, rules: &RuleSet, horizon: &Horizon, is_replay: bool) -> Vec<Verdict> {
+        // What such a rule misses now would be taken for none once it is enabled again.
+        self.doubt_where(rules, |rule| {
+            !rule.is_enabled() || rules.bases_of(rule).iter().all(|base| !base.is_enabled())
+        });
+        let mut verdicts = Vec::new();
+        let mut inputs = BTreeMap::<&str, Inputs>::new();
+        let input_delay = input_delays(rules);
+        let links: usize = rules.counting_in_order().map(|(_, _, output)| output.feeds.len()).sum();
+        let room = PASSED_ON_BYTES.div_ceil(links.max(1));
+        (self.grown, self.is_unfinished) = (0, false);
+        for (rule, counting, output) in rules.counting_in_order() {
+            let info = rule.info();
+            let Inputs { missing, is_unfinished } = inputs.remove(&*info.id).unwrap_or_default();
+            let mut missing = joined(missing.into_iter().chain(horizon.unsearched.iter().copied()));
+            let mut found = Findings::default();
+            if let Some(state) = self.rules.get_mut(&info.id) {
+                // On part of its inputs it might raise a historical alert that the rest would have made live.
+                // So it waits for them all while it has room, since only what is judged can be spilled.
+                if !is_unfinished || state.unjudged_bytes >= 2 * room * counting.inputs.len() {
+                    found = state.judge(&Session {
+                        rule: counting,
+                        output,
+                        delay: input_delay(&info.id),
+                        complete_at: (!is_unfinished).then(|| horizon.complete_at(rules, rule)),
+                        unread: horizon.unread(rules, rule, state.basis.in_force),
+                        missing: &missing,
+                        is_replay,
+                        is_enabled: rule.is_enabled(),
+                        sources: &self.sources,
+                        input_spans: &rules.input_spans(rule),
+                        room,
+                        largest_group: horizon.largest_group,
+                    });
+                }
+                missing.extend(state.basis.expired.times.iter().chain(&state.basis.skipped));
+            }
+            self.is_unfinished |= found.is_unfinished;
+            for feed in &output.feeds {
+                let reader = inputs.entry(&feed.rule).or_default();
+                let lacks = missing.iter().map(|time| widened(*time, counting.span));
+                reader.missing = joined(lacks.chain(std::mem::take(&mut reader.missing)));
+                reader.is_unfinished |= is_unfinished || found.is_unfinished;
+                let is_of_moments = feed.measure.is_temporal() && counting.is_threshold();
+                for (key, finding) in if is_of_moments { &found.moments } else { &found.alerts } {
+                    self.pass_on(rules, (counting, key), finding, feed, is_replay);
+                }
+            }
+            let is_news = |(_, finding): &(_, Finding)| output.alerts && !finding.is_replayed;
+            for (key, finding) in found.alerts.into_iter().filter(is_news) {
+                let Finding { shown, value, first, last, sources, times_guessed, .. } = finding;
+                let group = counting.group_by.iter().cloned().zip(key).collect();
+                verdicts.push(Verdict {
+                    line: shown.line,
+                    rule: info.clone(),
+                    historical: shown.kind == Kind::Historical,
+                    window: Window { group, value, time: through(first, last) },
+                    sources,
+                    times_guessed,
+                    is_derived: shown.is_derived,
+                });
+            }
+        }
+        verdicts
+    }
+
+    /// Makes a finding of a group of the rule `inner` a match of the rule that reads it.
+    fn pass_on(
+        &mut self,
+        rules: &RuleSet,
+        (inner, key): (&Counting, &[String]),
+        finding: &Finding,
+        feed: &Feed,
+        is_replay: bool,
+    ) {
+        let read = |field: &str| value_in_key(&key[inner.group_by.iter().position(|name| name == field)?]);
+        let Some(tally) = feed.tally(|field| Vec::from_iter(read(field).map(str::to_owned))) else { return };
+        let Finding { shown, sources, .. } = finding;
+        let mut event = Event {
+            source: sources.as_ref().filter(|all| all.len() == 1).and_then(|all| all.first().copied()),
+            line: shown.line,
+            file: shown.file,
+            record: shown.record,
+            kind: shown.kind,
+            is_derived: true,
+            is_time_guessed: finding.times_guessed,
+            ..Event::new(finding.last, finding.at)
+        };
+        if !feed.measure.is_temporal() {
+            (event.file, event.record) = (stable_hash(&key), finding.first.0 as u64);
+        }
+        self.add(rules, tally, event, is_replay || finding.is_replayed);
+    }
+
+    /// Whether `follow_rules` would change nothing.
+    pub fn follows(&self, rules: &RuleSet) -> bool {
+        let is_followed = |(id, state): (&String, &RuleState)| {
+            let switches = rules.get(id).map(|rule| rules.switches(rule));
+            rules.counting_of(id, state.basis.shape).is_some()
+                && state.basis.in_force.map(|it| it.switches) == switches
+        };
+        self.rules.len() == rules.counting_ids().count() && self.rules.iter().all(is_followed)
+    }
+
+    /// Call it before a round. `version` is that of the saved rules, or a later one.
+    pub fn follow_rules(&mut self, rules: &RuleSet, version: Seq) {
+        if self.follows(rules) {
+            return;
+        }
+        self.has_only_grown = false;
+        self.rules.retain(|id, state| rules.counting_of(id, state.basis.shape).is_some());
+        let mut has_older_input = BTreeMap::<&str, bool>::new();
+        for (rule, _, output) in rules.counting_in_order() {
+            let (id, switches) = (&rule.info().id, rules.switches(rule));
+            let Some((shape, _)) = rules.counting(id) else { continue };
+            let basis = &mut self.rules.entry(id.clone()).or_insert_with(|| RuleState::new(shape)).basis;
+            let can_catch_up = !has_older_input.remove(id.as_str()).unwrap_or_default();
+            let kept = basis.in_force.filter(|it| it.switches == switches);
+            let in_force =
+                *basis.in_force.insert(kept.unwrap_or(InForce { switches, since: version, can_catch_up }));
+            for feed in &output.feeds {
+                *has_older_input.entry(&feed.rule).or_default() |= in_force.since < version;
+            }
+        }
+    }
+
+    /// Whether a verdict that was withheld can be given, now that its rule has read more of the older lines.
+    pub fn has_caught_up(&self, rules: &RuleSet, horizon: &Horizon) -> bool {
+        self.rules.iter().filter(|(_, state)| state.unjudged.withheld > 0).any(|(id, state)| {
+            let unread = rules.get(id).and_then(|rule| horizon.unread(rules, rule, state.basis.in_force));
+            unread.is_some_and(|unread| state.has_read_more(&unread))
+        })
+    }
+
+    /// Matches of some rules were lost unread, and may have belonged in any window of theirs that waits to close.
+    pub fn doubt_waiting(&mut self, rules: &RuleSet, is_lost: impl Fn(&str) -> bool) {
+        self.doubt_where(rules, |rule| rules.bases_of(rule).iter().any(|base| is_lost(&base.info().id)));
+    }
+
+    fn doubt_where(&mut self, rules: &RuleSet, is_hit: impl Fn(&Rule) -> bool) {
+        for (rule, ..) in rules.counting_in_order().filter(|(rule, it, _)| !it.is_threshold() && is_hit(rule))
+        {
+            if let Some(state) = self.rules.get_mut(&rule.info().id) {
+                self.has_only_grown &= !state.doubt_waiting(self.newest_batch);
+            }
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Rebuilding the windows from the recorded matches and alerts, after a loss or an upgrade.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use spoor_model::{RuleInfo, Timestamp};
+
+use super::basis::{Basis, Expired};
+use super::event::Kind;
+use super::group::Stretch;
+use super::horizon::Horizon;
+use super::replaced::{Removals, Sources};
+use super::state::RuleState;
+use super::verdict::Window;
+use super::{Correlator, Observed};
+use crate::{RuleSet, Tally};
+
+/// What a rebuild must know beside the recorded matches. It is small, and changes seldom.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Recovery {
+    rules: BTreeMap<String, Basis>,
+    removals: Removals,
+}
+
+impl Recovery {
+    /// For windows of which only this is known: the matches of batches before `judged_before` had their verdicts, and
+    /// each rule lacks some.
+    pub fn assumed(rules: &RuleSet, judged_before: u64, lacks: impl Fn(&str) -> Expired) -> Self {
+        let basis = |id: &str| {
+            let (shape, _) = rules.counting(id)?;
+            Some((id.to_owned(), Basis { shape, judged_before, expired: lacks(id), ..Basis::default() }))
+        };
+        Self { rules: rules.counting_ids().filter_map(basis).collect(), removals: Removals::default() }
+    }
+}
+
+impl Correlator {
+    pub fn recovery(&self, rules: &RuleSet) -> Recovery {
+        // A threshold is judged on whatever it has, so most need nothing.
+        let is_needed = |(id, state): &(&String, &RuleState)| {
+            !state.basis.expired.times.is_empty()
+                || !state.basis.skipped.is_empty()
+                || rules.counting(id).is_some_and(|(_, rule)| !rule.is_threshold())
+        };
+        let bases = self.rules.iter().filter(is_needed).map(|(id, state)| (id.clone(), state.basis.clone()));
+        Recovery { rules: bases.collect(), removals: self.sources.removals.clone() }
+    }
+
+    /// Where rebuilding starts.
+    pub fn recovering(Recovery { rules, removals }: Recovery) -> Self {
+        let rules = rules.into_iter().map(|(id, basis)| (id, RuleState { basis, ..RuleState::default() }));
+        Self { rules: rules.collect(), sources: Sources::after(removals), ..Self::default() }
+    }
+
+    /// In place of `observe` while rebuilding.
+    pub fn observe_again(
+        &mut self,
+        rules: &RuleSet,
+        seen: Observed<'_>,
+        tallies: Vec<Tally>,
+        now: Timestamp,
+    ) {
+        self.take(rules, seen, tallies, now, true);
+    }
+
+    /// Takes an alert that was recorded, in its place among the matches.
+    pub fn recall(
+        &mut self,
+        rules: &RuleSet,
+        rule: &RuleInfo,
+        window: &Window,
+        seen: Observed<'_>,
+        at: Timestamp,
+    ) {
+        let (Some((_, counting)), Some(state)) = (rules.counting(&rule.id), self.rules.get_mut(&rule.id))
+        else {
+            return;
+        };
+        let key = Vec::from_iter(window.group.iter().map(|(_, value)| value.clone()));
+        let matches = state.groups.get(&key);
+        // With no match before it, the alert of an earlier version of the rule may be of something else.
+        let is_current = rules.get(&rule.id).is_some_and(|now| now.info().version == rule.version);
+        if !is_current && matches.is_none() && state.pages.is_empty() {
+            return;
+        }
+        // Such a threshold is judged again, since the rules that read it need its findings.
+        if counting.is_threshold() && rules.is_counted(&rule.id) {
+            return;
+        }
+        let batches = matches.into_iter().flat_map(|group| group.batches(Timestamp::MIN));
+        let batch = batches.max().unwrap_or(seen.line.batch);
+        self.oldest_batch = self.oldest_batch.into_iter().chain([batch]).min();
+        let (group, first) = (state.groups.entry(key).or_default(), window.time.from);
+        let kind = Kind::of(seen.historical);
+        group.alerted.add(Stretch { first, last: first.plus(counting.span), kind, at, batch });
+        (group.changed, group.is_stored) = (true, false);
+    }
+
+    /// In place of `advance` while rebuilding. Windows that wait to close wait again, and only they can alert later.
+    pub fn advance_silently(&mut self, rules: &RuleSet, largest_group: usize) {
+        self.judge(rules, &Horizon { largest_group, ..Horizon::at(Timestamp::MIN) }, true);
+    }
+}

@@ -1,0 +1,227 @@
+//! Moves pieces of groups between memory and pages: those that are old, and those that do not fit.
+//!
+//! There is no limit to the pages, so a flood makes rounds slower, and the matches wait in their batches meanwhile.
+
+use std::time::Duration;
+
+use spoor_model::{ObjectId, Timestamp};
+
+use super::Correlator;
+use super::event::Kind;
+use super::group::Group;
+use super::horizon::Horizon;
+use super::judging::input_delays;
+use super::pages::SpilledPage;
+use super::retention::Expiry;
+use super::state::RuleState;
+use super::weight::{group_bytes, shares};
+use crate::RuleSet;
+use crate::counting::Counting;
+
+/// Looking for old matches takes a pass over all of them.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
+/// How long past its rule's span a match stays in memory if there is room, and is kept whatever the retention.
+const IN_MEMORY: Duration = Duration::from_hours(24);
+
+/// In bytes, as groups weigh in memory.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// For all rules. Half as much again caches which groups the pages have.
+    pub memory: usize,
+    pub page: usize,
+}
+
+type Leaving = Vec<(Vec<String>, Group)>;
+
+impl Correlator {
+    /// Call it after each `advance`, and by `next_sweep`. Store the pages that it gives before the windows.
+    pub fn tidy(
+        &mut self,
+        rules: &RuleSet,
+        horizon: &Horizon,
+        limits: Limits,
+        mut new_object: impl FnMut() -> ObjectId,
+    ) -> Vec<(ObjectId, SpilledPage)> {
+        let mut pages = Vec::new();
+        if self.next_sweep().is_some_and(|due| due <= horizon.at) {
+            pages = self.sweep(rules, horizon, limits, &mut new_object);
+        }
+        let weights = Vec::from_iter(self.rules.iter_mut().map(|(id, state)| (state.bytes(), (id, state))));
+        if weights.iter().map(|(bytes, _)| bytes).sum::<usize>() > limits.memory {
+            // With room to spare, or every later round would have to do this again.
+            for (bytes, share, (id, state)) in shares(weights, limits.memory - limits.memory / 8) {
+                let Some((_, rule)) = rules.counting(id) else { continue };
+                let leaving = state.take_idle(rule, bytes - share, limits);
+                pages.extend(state.pages.write(rule, leaving, limits.page, &mut new_object));
+            }
+        }
+        self.has_only_grown &= pages.is_empty();
+        // Until then, they are how a group knows that it has been given all its pieces.
+        if !self.is_unfinished() {
+            self.trim_caches(limits.memory / 2);
+        }
+        pages
+    }
+
+    fn sweep(
+        &mut self,
+        rules: &RuleSet,
+        horizon: &Horizon,
+        limits: Limits,
+        mut new_object: impl FnMut() -> ObjectId,
+    ) -> Vec<(ObjectId, SpilledPage)> {
+        let (input_delay, mut pages) = (input_delays(rules), Vec::new());
+        for (rule, counting, _) in rules.counting_in_order() {
+            let Some(state) = self.rules.get_mut(&rule.info().id) else { continue };
+            let in_use = counting.span + input_delay(&rule.info().id) + IN_MEMORY;
+            state.expiry = horizon.retention.map(|(kept_for, date)| Expiry {
+                arrived_by: horizon.behind(rules, rule, |lag| lag.longest).minus(in_use.max(kept_for)),
+                dated_before: date.minus(in_use.max(kept_for)),
+            });
+            if let Some(expiry) = state.expiry {
+                self.has_only_grown &= !state.expire(counting, expiry);
+                state.pages.want_expired(expiry);
+            }
+            if !counting.is_threshold() {
+                let awaited = state.awaited_batch().unwrap_or(self.newest_batch);
+                state.basis.judged_before = state.basis.judged_before.max(awaited);
+            }
+            state.pages.want_small(limits.page);
+            let leaving = state.take_old(counting, horizon.at.minus(in_use), limits);
+            pages.extend(state.pages.write(counting, leaving, limits.page, &mut new_object));
+        }
+        self.swept_at = horizon.at;
+        self.oldest_batch = self.rules.values().filter_map(RuleState::oldest_batch).min();
+        pages
+    }
+
+    fn trim_caches(&mut self, mut room: usize) {
+        let mut cached = Vec::from_iter(self.rules.values_mut().flat_map(|state| state.pages.cached()));
+        cached.sort_by_key(|(last_used, ..)| std::cmp::Reverse(*last_used));
+        for (_, bytes, evict) in cached {
+            match room.checked_sub(bytes) {
+                Some(left) => room = left,
+                None => evict(),
+            }
+        }
+    }
+
+    /// When `tidy` should be called, even if nothing was observed.
+    pub fn next_sweep(&self) -> Option<Timestamp> {
+        let has_any =
+            self.oldest_batch.is_some() || self.groups().next().is_some() || self.pages().next().is_some();
+        has_any.then(|| self.swept_at.plus(SWEEP_INTERVAL))
+    }
+
+    /// Keep these stored with the windows.
+    pub fn pages(&self) -> impl Iterator<Item = ObjectId> {
+        self.rules.values().flat_map(|state| state.pages.objects())
+    }
+
+    /// Give some to `restore`, from the first on, before the next pass.
+    pub fn wanted_pages(&self) -> impl Iterator<Item = ObjectId> {
+        self.rules.values().flat_map(|state| state.pages.wanted())
+    }
+
+    pub fn restore(&mut self, rules: &RuleSet, object: ObjectId, page: SpilledPage) {
+        let owner = self.rules.iter_mut().find(|(_, state)| state.pages.objects().any(|it| it == object));
+        let Some((id, state)) = owner else { return };
+        let Some((_, rule)) = rules.counting(id) else { return };
+        for (key, mut piece) in state.pages.take_back(object, page) {
+            self.has_only_grown = false;
+            if let Some(expiry) = state.expiry {
+                state.basis.expired.add(&key, expiry.apply(&mut piece, rule));
+            }
+            if piece.is_empty() {
+                continue;
+            }
+            if piece.changed {
+                state.unjudged.release(piece.release());
+            }
+            self.grown += group_bytes(&key, &piece);
+            match state.groups.get_mut(&key) {
+                Some(group) => group.join(piece),
+                None => drop(state.groups.insert(key, piece)),
+            }
+        }
+    }
+}
+
+impl RuleState {
+    /// Whether anything went.
+    fn expire(&mut self, rule: &Counting, expiry: Expiry) -> bool {
+        let mut has_shrunk = false;
+        self.groups.retain(|key, group| {
+            let time = expiry.apply(group, rule);
+            self.basis.expired.add(key, time);
+            has_shrunk |= !time.is_empty();
+            !group.is_empty()
+        });
+        has_shrunk
+    }
+
+    /// A match that has outlived the retention only by its date does not hold its batch, or one line of 2099 would.
+    fn oldest_batch(&self) -> Option<u64> {
+        let after = self.expiry.map_or(Timestamp::MIN, |it| it.arrived_by);
+        let pages = self.pages.summaries().filter(|it| it.last_used > after || it.due.is_some());
+        let in_memory = self.groups.values().flat_map(|group| group.batches(after));
+        pages.filter_map(|it| it.oldest_batch).chain(in_memory).min()
+    }
+
+    /// What had arrived by `limit` and has been judged, once that is worth a page.
+    fn take_old(&mut self, rule: &Counting, limit: Timestamp, limits: Limits) -> Leaving {
+        let start =
+            |group: &Group| Some(group).filter(|it| !it.changed).map(|it| it.settled_start(rule, limit));
+        let weigh = |(key, group): (&Vec<String>, &Group)| match start(group) {
+            Some((Timestamp::MAX, _)) => group_bytes(key, group),
+            part => part.map_or(0, |(_, bytes)| bytes),
+        };
+        if self.groups.iter().map(weigh).sum::<usize>() < limits.page / 32 {
+            return Vec::new();
+        }
+        let mut leaving = Vec::new();
+        self.groups.retain(|key, group| {
+            match start(group) {
+                Some((Timestamp::MAX, _)) => leaving.push((key.clone(), std::mem::take(group))),
+                Some((end, 1..)) => leaving.push((key.clone(), group.split_before(rule, end))),
+                _ => {}
+            }
+            !group.is_empty()
+        });
+        leaving.retain(|(_, group)| !group.is_empty());
+        leaving
+    }
+
+    /// About so many bytes, if as many are not being judged. Historical groups go first, and then the longest unused.
+    fn take_idle(&mut self, rule: &Counting, mut excess: usize, limits: Limits) -> Leaving {
+        let mut leaving = Vec::new();
+        // A group that is working through a long row of windows gives back those that it has passed.
+        for (key, group) in self.groups.iter_mut().filter(|(_, it)| it.changed && !rule.is_threshold()) {
+            if group_bytes(key, group) > limits.page {
+                group.put_in_order(rule);
+                let (end, _) = group.settled_start(rule, Timestamp(Timestamp::MAX.0 - 1));
+                let piece = group.split_before(rule, end.minus(2 * rule.span));
+                excess = excess.saturating_sub(group_bytes(key, &piece));
+                leaving.extend((!piece.is_empty()).then(|| (key.clone(), piece)));
+            }
+        }
+        let standing = |group: &Group| {
+            let mut kinds =
+                group.events.iter().map(|it| it.kind).chain(group.alerted.0.iter().map(|it| it.kind));
+            (kinds.any(|kind| kind == Kind::Live), group.last_used())
+        };
+        let idle = self.groups.iter().enumerate().filter(|(_, (_, group))| !group.changed);
+        let mut idle =
+            Vec::from_iter(idle.map(|(at, (key, group))| (standing(group), at, group_bytes(key, group))));
+        idle.sort_unstable();
+        let mut goes = vec![false; self.groups.len()];
+        for (_, at, bytes) in idle {
+            goes[at] = excess > 0;
+            excess = excess.saturating_sub(bytes);
+        }
+        let mut goes = goes.into_iter();
+        leaving.extend(self.groups.extract_if(.., |_, _| goes.next().unwrap_or(false)));
+        leaving.retain(|(_, group)| !group.is_empty());
+        leaving
+    }
+}

@@ -1,0 +1,87 @@
+//! What one match adds to one counting rule, and the link between rules that makes it.
+
+use serde::{Deserialize, Serialize};
+
+use super::Measure;
+use super::measured::Measured;
+
+/// A longer value of a group keeps [`KEPT_OF_VALUE`] bytes and a hash.
+pub const LONGEST_VALUE: usize = KEPT_OF_VALUE + 20;
+const KEPT_OF_VALUE: usize = 512;
+
+/// In a group's key, for the empty text, which there stands for a missing field.
+pub const EMPTY_VALUE: &str = "\u{fffd}empty";
+
+/// None for a missing field.
+pub fn value_in_key(part: &str) -> Option<&str> {
+    (!part.is_empty()).then_some(if part == EMPTY_VALUE { "" } else { part })
+}
+
+/// It is stored as a [`crate::RecordedTally`], so another field needs another version of that.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tally {
+    pub(crate) rule: String,
+    pub(crate) shape: u64,
+    pub(crate) input: u16,
+    /// The `group-by` values.
+    pub(crate) group: Vec<String>,
+    pub(crate) measured: Measured,
+    pub(crate) is_time_guessed: bool,
+    /// How often other text has taken the key of the match's file.
+    pub(crate) generation: u32,
+}
+
+impl Tally {
+    /// The counting rule's ID.
+    pub fn rule(&self) -> &str {
+        &self.rule
+    }
+}
+
+/// The link from a rule to a counting rule that reads its matches.
+#[derive(Clone, Debug)]
+pub struct Feed {
+    pub rule: String,
+    pub shape: u64,
+    pub input: u16,
+    pub measure: Measure,
+    /// Under the names that the feeding rule uses.
+    pub group_by: Vec<String>,
+    pub fields: Vec<String>,
+}
+
+impl Feed {
+    /// None when the match lacks what is measured. `read` gives a field's values.
+    pub fn tally(&self, read: impl Fn(&str) -> Vec<String>) -> Option<Tally> {
+        let part_of_key = |text: String| if text.is_empty() { EMPTY_VALUE.to_owned() } else { shorten(text) };
+        let whole = |field: &String| Some(read(field)).filter(|it| !it.is_empty()).map(|it| it.join(", "));
+        let measured = match (self.measure, &self.fields[..]) {
+            (Measure::Count, _) => Measured::only(0),
+            (Measure::Inputs | Measure::InputsInOrder, _) => Measured::only(self.input.into()),
+            (Measure::Distinct | Measure::Share, [field]) => Measured::elements(&read(field))?,
+            (Measure::Distinct | Measure::Share, fields) => {
+                Measured::together(&fields.iter().map(whole).collect::<Option<Vec<_>>>()?)
+            }
+            (measure, fields) => Measured::numbers(measure, &read(fields.first()?))?,
+        };
+        let group = self.group_by.iter().map(|field| whole(field).map(part_of_key).unwrap_or_default());
+        Some(Tally {
+            rule: self.rule.clone(),
+            shape: self.shape,
+            input: self.input,
+            group: group.collect(),
+            measured,
+            is_time_guessed: false,
+            generation: 0,
+        })
+    }
+}
+
+/// Keeps a huge value from filling the state, while unequal values stay unequal.
+fn shorten(text: String) -> String {
+    if text.len() <= LONGEST_VALUE {
+        return text;
+    }
+    let hash = xxhash_rust::xxh3::xxh3_64(text.as_bytes());
+    format!("{}…{hash:016x}", &text[..text.floor_char_boundary(KEPT_OF_VALUE)])
+}

@@ -1,0 +1,174 @@
+//! Tallies as batches hold them. Batches are never rewritten, so those of releases up to 0.3.0 are converted here as
+//! they are read, and nothing else knows of them.
+
+use std::fmt;
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use spoor_model::Source;
+use spoor_records::Parser;
+
+use crate::counting::{EMPTY_VALUE, Measure, Measured, value_in_key};
+use crate::{Detector, RuleSet, Tally, Window};
+
+/// The first version began with its rule's ID, which is never empty. Later ones begin with an empty text and a number.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RecordedTally(Version);
+
+#[derive(Clone, Debug, PartialEq)]
+enum Version {
+    First(String, First),
+    Second(Tally),
+}
+
+const SECOND: u8 = 2;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct First {
+    /// Before 0.3.0, the rule's outline.
+    shape: u64,
+    /// Ten bits of input, five of the file's generation, and one for a guessed time.
+    input: u16,
+    /// The `group-by` values, then perhaps those of [`Measured::spelt`], then perhaps `old`.
+    group: Vec<String>,
+    value: u64,
+}
+
+impl RecordedTally {
+    /// `generation` is how often other text has taken the key of the match's file.
+    pub fn new(tally: Tally, generation: u32) -> Self {
+        Self(Version::Second(Tally { generation, ..tally }))
+    }
+
+    /// The counting rule's ID.
+    pub fn rule(&self) -> &str {
+        match &self.0 {
+            Version::First(rule, _) | Version::Second(Tally { rule, .. }) => rule,
+        }
+    }
+
+    /// About what it takes in memory.
+    pub fn bytes(&self) -> usize {
+        let (group, spelt) = match &self.0 {
+            Version::First(_, first) => (&first.group, &None),
+            Version::Second(tally) => (&tally.group, &tally.measured.spelt),
+        };
+        let texts = group.iter().chain(spelt).map(|text| size_of::<String>() + text.len());
+        size_of::<Self>() + self.rule().len() + texts.sum::<usize>()
+    }
+}
+
+impl Serialize for RecordedTally {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &self.0 {
+            Version::First(rule, first) => (rule, first).serialize(serializer),
+            Version::Second(tally) => ("", SECOND, tally).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for RecordedTally {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(3, AnyVersion).map(Self)
+    }
+}
+
+struct AnyVersion;
+
+impl<'de> Visitor<'de> for AnyVersion {
+    type Value = Version;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a tally")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Version, A::Error> {
+        let version = match parts.next_element::<String>()? {
+            Some(rule) if !rule.is_empty() => parts.next_element()?.map(|first| Version::First(rule, first)),
+            _ if parts.next_element()? == Some(SECOND) => parts.next_element()?.map(Version::Second),
+            _ => None,
+        };
+        version.ok_or_else(|| A::Error::custom("a tally of no known version"))
+    }
+}
+
+/// Gives the tallies of one source's recorded matches as they would be made today.
+pub struct TallyReader<'a> {
+    rules: &'a RuleSet,
+    source: &'a Source,
+    detector: Option<(Detector, Parser)>,
+}
+
+impl<'a> TallyReader<'a> {
+    pub fn new(rules: &'a RuleSet, source: &'a Source) -> Self {
+        Self { rules, source, detector: None }
+    }
+
+    /// `line` is the match's text.
+    pub fn read(&mut self, recorded: Vec<RecordedTally>, line: &str) -> Vec<Tally> {
+        let current = |RecordedTally(version)| match version {
+            Version::First(rule, first) => self.convert(rule, first, line),
+            Version::Second(tally) => Some(tally),
+        };
+        recorded.into_iter().filter_map(current).collect()
+    }
+
+    fn convert(&mut self, rule: String, first: First, line: &str) -> Option<Tally> {
+        let First { shape: stored_shape, input, mut group, value } = first;
+        let (shape, counting) = self.rules.counting(&rule)?;
+        let is_before_third_release = stored_shape == counting.outline();
+        if stored_shape != shape && !is_before_third_release {
+            return None;
+        }
+        let spelt = group.drain(counting.group_by.len().min(group.len())..).find(|it| it != "old");
+        let tally = Tally {
+            rule,
+            shape,
+            input: input & 0x3ff,
+            group,
+            measured: Measured { first: value, spelt },
+            is_time_guessed: input >> 15 == 1,
+            generation: u32::from(input >> 10 & 0x1f),
+        };
+        let may_be_array = matches!(counting.measure, Measure::Distinct | Measure::Share);
+        let may_be_empty = tally.group.iter().any(String::is_empty);
+        Some(if is_before_third_release && (may_be_array || may_be_empty) {
+            self.sharpen(tally, line)
+        } else {
+            tally
+        })
+    }
+
+    /// Those releases took an array for one value, and an empty value for a missing one. The line tells which it was.
+    fn sharpen(&mut self, mut tally: Tally, line: &str) -> Tally {
+        let is_the_same = |it: &Tally| (it.input, it.measured.first) == (tally.input, tally.measured.first);
+        match self.tallies_of(line, &tally.rule, &tally.group).into_iter().find(is_the_same) {
+            Some(Tally { group, measured, .. }) => (tally.group, tally.measured) = (group, measured),
+            // A table's row cannot be read without its header, but it has every column.
+            None => tally.group.iter_mut().filter(|it| it.is_empty()).for_each(|it| *it = EMPTY_VALUE.into()),
+        }
+        tally
+    }
+
+    /// Does the same for the group of an alert, so that it still mutes. `line` is the one that it shows.
+    pub fn read_group(&mut self, rule: &str, window: &mut Window, line: &str) {
+        let group = Vec::from_iter(window.group.iter().map(|(_, value)| value.clone()));
+        if group.iter().any(String::is_empty)
+            && let Some(today) = self.tallies_of(line, rule, &group).pop()
+        {
+            window.group.iter_mut().zip(today.group).for_each(|((_, value), part)| *value = part);
+        }
+    }
+
+    /// Those that the line has today for the rule, in a group that those releases knew by this key.
+    fn tallies_of(&mut self, line: &str, rule: &str, key: &[String]) -> Vec<Tally> {
+        let (detector, parser) =
+            self.detector.get_or_insert_with(|| (Detector::new(self.rules, self.source), Parser::default()));
+        let mut today = Vec::new();
+        detector.detect(&parser.parse_line(line.as_bytes()), |matched| today.extend(matched.tallies));
+        today.retain(|it| {
+            it.rule == rule && it.group.iter().map(|part| value_in_key(part).unwrap_or_default()).eq(key)
+        });
+        today
+    }
+}
