@@ -21,3 +21,5 @@ The pages are the blobs of the register `counting-pages`, which changes in the s
 | Alerts, of 2,000 that were due | 1,126 | 2,000 |
 | A file whose matches lie in every page | 0.9 s | 3.7 s |
 | Peak memory | 896 MB | 996 MB |
+
+The directory and the limit were later [replaced](counting-never-forgets.md).

@@ -13,3 +13,5 @@
 **Cost.** Up to 128 KiB more for a rule. It keeps 8,192 gaps ahead, or 8 once its windows were lost and rebuilt. Past that the narrowest close, and `not_judged` counts their windows.
 
 **Open.** `known_issue_thousands_of_future_dates_withhold_a_verdict`. Any bound on that memory has such an input.
+
+**Since then** this fix was replaced, and what was open ended: [counting never forgets](../counting-never-forgets.md).

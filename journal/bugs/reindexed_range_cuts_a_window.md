@@ -14,3 +14,5 @@
 
 **Open.** A rule that is saved during a backfill lacks the files that were read before: `known_issue_rule_saved_during_a_backfill_cuts_a_window`. So does one that is saved during an order, or that reads two sources of which one is indexed again (`known_issue_reindexing_one_of_two_sources_cuts_a_window`). Telling that needs the times of the files that are older than each rule, and the ledger is in order of key.
 Waiting for an order on every source that the rule reads would withhold true alerts, since a rule without `sources` reads them all, and most hold none of its lines.
+
+**Since then** this fix was replaced, and what was open ended: [counting never forgets](../counting-never-forgets.md).

@@ -37,3 +37,5 @@ For dated lines the 16 bits of text are too few: beside a removed source's 1,000
 
 **Open.** A live line of any later source still takes a removed source's match's place if time, number and the 16 bits are equal, and an alert is then lost
 (`known_issue_like_line_of_another_source_replaces_a_removed_sources_match`). Equal text does it always, and other text once in 65,536. No further fix was tried.
+
+**Since then** this fix was replaced, and what was open ended: [counting never forgets](../counting-never-forgets.md).

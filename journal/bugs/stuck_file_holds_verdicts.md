@@ -1,4 +1,4 @@
-# One stuck file holds verdicts with no end (open)
+# One stuck file holds verdicts with no end
 
 **Showed.** While a source lags, every `lt` or average rule that reads it gives no verdict. A rule with no `sources` reads them all, so a
 backfill or a source that cannot be listed holds rules that have nothing to do with it. `held_seconds` shows it.
@@ -13,4 +13,4 @@ Until it is read they look the same, so any verdict before then is false in the 
 a file that fails is no longer pending. A limit on the hold would raise false alerts. So, more rarely, would waiting only for sources that have given the rule a match.
 The verdicts come once the lag ends, and `sources` in the rule avoids the wait.
 
-**Test.** `known_issue_stuck_file_holds_verdicts`, in `crates/alerts/tests/alerts/counting/cases.rs`.
+**Test.** `a_stuck_file_holds_a_verdict_that_it_could_undo_unless_the_rule_leaves_its_source_out`, in `crates/alerts/tests/alerts/counting/cases.rs`.

@@ -11,3 +11,5 @@
 **Test.** `a_group_that_an_earlier_version_kept_for_an_empty_or_missing_value_goes_on_for_either`, in `rules/tests/rules/counting.rs`.
 
 **Cost.** Where logs have both empty and missing values, the matches from before the upgrade count for either, as they did then. A group that was spilled before its first new match is not taken over.
+
+**Since then** this fix was replaced, and what was open ended: [counting never forgets](../counting-never-forgets.md).

@@ -1,0 +1,65 @@
+# Counting never forgets
+
+**Problem.** Counting dropped matches in two ways. Past 4 GiB of pages it gave up the oldest groups, which it reported. And it dropped
+every match a span and a day after it arrived, which it did not: a threshold whose last match came two days late was missed in silence.
+To keep "forgotten" from passing for "none" it had time ranges in 4,096 buckets, thinned by rules that had known issues of their own.
+
+The cause was that the unit of storage was a whole group, found through a directory in memory. A busy group could never leave, and the
+directory grew with every group, so both had to be bounded by forgetting.
+
+**Design.** A group is cut by event time into pieces, and a page holds pieces of about one time. Before a window is judged, the pieces
+of its group that overlap it come back. Live matches need only the last span, so history stays in the store unread. Which groups a page
+has is a cache, filled by reading the page. Nothing limits the pages, so a flood slows the rounds and shows as backlog.
+
+Only this design was built. The others were rejected by reasoning, and nothing was timed.
+
+| Option | Why not |
+|---|---|
+| Lift the limits and keep the directory | 20 bytes for each group ever seen, and a busy group's history comes back with every match |
+| Read the batches again for a late match | Batches have no event times, so one stray date costs a day of a rule's matches. It cannot time a window that waits |
+| Pages by ranges of the key's hash | No directory is needed, but random groups touch every page of all history in each round. With five-minute windows, time prunes nearly all and the hash nothing |
+| A Bloom filter for each page | A round looks up 100,000 groups, so at one false hit in a hundred every page is read |
+| Only a time range for each page | Neighbouring pages overlap, so each piece that came back pulled in the next, and a year's backfill of one group ended in memory. So the table of contents has each piece's times |
+| Stop a rule whose group does not fit | One flood in one group would blind the rule for all others. That window alone is given up, and reported |
+
+**What is still dropped.** Matches go with the retention of alerts, if one is set, since they hold names from the logs. They must be old
+by the stopwatch and by their date, so what is forgotten is always in the past, and future dates withhold nothing. The first version kept
+only a rule's range of times. An existing test showed that it withheld the verdicts of groups that had forgotten nothing, so 2,048 bits
+tell groups apart.
+
+**Rebuilding** now reads all history, so it could not stay one uncommitted step. The cursor goes back, and rounds are committed as usual.
+A rebuild would also have raised a year of old windows that a since-changed `lt` now meets, so each rule notes the batch before which all
+had a verdict.
+
+**Upgrades** use the same path. Three formats of windows were read, with branches in judging for joined arrays, merged empty values and
+matches without lines. Now none is read: the windows are rebuilt from the batches, whose old tallies are converted in one module. The
+recorded line says whether a value was an array, or empty, which the old windows could not. From 0.3.0 that reads about a day of matches,
+and from earlier releases all.
+
+**Costs.** The store keeps every match that raised nothing, beside its line in the batch. Counting commits every ten minutes for as
+long as it has any. A late match that moves a busy group's `lt` windows has all later ones judged again, page by page. The list of pages is one
+register, and one thread still does all of it. Pages are already by rule and never rewritten, so dividing rules among nodes needs no new format
+for them; the groups in memory are still stored whole once an eighth has changed.
+
+## Windows that a rule has only half read
+
+A rule sees only files that are read after it was saved, so `count < 3` was false where a backfill had got to, and when only one of two
+sources was indexed again. Earlier fixes marked the matches that an order brought, and gave up after a day.
+
+The catalog now keeps, for each source, the times of its lines by the version of the rules that judged them, and the orders that have been
+done. A historical window that overlaps what its rule has not read is withheld, and is judged when that shrinks, with no timer.
+
+| Option | Why not |
+|---|---|
+| Withhold unless the rule has read every file | A rule without `sources` reads them all, so one older source would withhold every backfill's verdicts, even of other years |
+| Let counting note each source's times when it first sees the rule | Jobs that began before the save commit after it, which is just the case of a backfill |
+| Scan the ledger | It is in order of key, and a file that grows loses the commit as of which its start was read |
+| Withhold live windows too | One line dated 2099 among the older ones would stop a rule's live alerts for good |
+
+## A source that is added again
+
+Its lines were matched with the old ones by any two of time, number and 16 bits of text, in five passes. That swallowed other sources' lines,
+and still doubled those that changed in two ways. Now sources are compared, not lines: one with the same name or files that is added after
+the removal takes over, group by group. Matches that await a verdict are judged first, or hand their liveness on.
+
+The price is that old matches give way even if their files are gone and will not be read again. A search has lost those lines too.
