@@ -56,9 +56,10 @@ pub struct Recorded {
     counts: HashMap<MatchedText, u32>,
     /// With each counting rule that it was counted for.
     counted: HashSet<(MatchedText, RuleKey)>,
-    /// Those that were counted for none, as a line is whose beginning had been.
-    uncounted: HashSet<MatchedText>,
-    counted_lengths: BTreeSet<usize>,
+    /// The numbers of the records that had each text.
+    numbers: HashMap<MatchedText, Vec<u64>>,
+    /// By number, the lengths of the texts that were counted. A record has several if it was seen half written.
+    counted_lengths: HashMap<u64, BTreeSet<usize>>,
     /// By rule, if records may have been reframed.
     texts: HashMap<String, MatchedTexts>,
     /// Some of the matches have expired, or are damaged.
@@ -78,10 +79,10 @@ impl Recorded {
     pub fn has_counted(&self, rule: &str, text: &str, tally: &Tally) -> bool {
         let (whole, counter) = (MatchedText::of(rule, text), RuleKey::of(tally.rule()));
         let is_counted = |text: MatchedText| self.counted.contains(&(text, counter));
-        let mut beginnings =
-            self.counted_lengths.range(..text.len()).filter_map(|&length| text.get(..length));
-        is_counted(whole)
-            || (self.uncounted.contains(&whole) && beginnings.any(|it| is_counted(MatchedText::of(rule, it))))
+        let numbers = self.numbers.get(&whole).into_iter().flatten();
+        let lengths = numbers.filter_map(|number| self.counted_lengths.get(number)).flatten();
+        let mut beginnings = lengths.filter_map(|&length| text.get(..length));
+        is_counted(whole) || beginnings.any(|it| is_counted(MatchedText::of(rule, it)))
     }
 
     /// Whether the rule matched this text, perhaps within other bounds.
@@ -146,13 +147,14 @@ impl Recorded {
         Ok(all)
     }
 
-    fn add(&mut self, rule: &str, Entry { raw: text, tallies, .. }: &Entry, lineage: &Lineage) {
+    fn add(&mut self, rule: &str, Entry { raw: text, record, tallies, .. }: &Entry, lineage: &Lineage) {
         let matched = MatchedText::of(rule, text);
         *self.counts.entry(matched).or_default() += 1;
-        if lineage.recounts && tallies.is_empty() {
-            self.uncounted.insert(matched);
-        } else if lineage.recounts {
-            self.counted_lengths.insert(text.len());
+        if lineage.recounts {
+            self.numbers.entry(matched).or_default().push(*record);
+            if !tallies.is_empty() {
+                self.counted_lengths.entry(*record).or_default().insert(text.len());
+            }
             self.counted.extend(tallies.iter().map(|tally| (matched, RuleKey::of(tally.rule()))));
         }
         if lineage.is_reframed {

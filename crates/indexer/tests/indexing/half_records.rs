@@ -49,8 +49,7 @@ async fn known_issue_half_a_record_alerts_after_a_long_pause() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a line that was counted when half written counts again after `source reindex`, if another counting rule's value was cut"]
-async fn known_issue_half_line_counts_again_beside_another_rule() {
+async fn a_half_written_line_counts_once_although_another_rules_value_was_cut() {
     let run = async |fields: &[&str]| {
         let site = Site::new().await;
         let mut rules = "id: failed\ndetection: {s: {result: failure}, condition: s}\n".to_owned();
