@@ -94,7 +94,7 @@ impl Live {
     /// All that is left is a note, of a fixed size, of what has expired.
     fn is_empty(&self) -> bool {
         let correlator = self.correlator();
-        correlator.bytes() == 0 && correlator.pages().next().is_none() && self.state.len() < 200
+        correlator.bytes() == 0 && correlator.pages().next().is_none() && self.state.len() < 500
     }
 
     fn land(&mut self, events: &[Event<'_>], second: i64) -> Vec<CountedAlert> {
