@@ -35,7 +35,8 @@ messages whose counts are all 9,999,999 take 0.04 to 0.13 s in a debug build. 0.
 
 **Spreadsheets' numbers are respelt by the table,** not by the query's parser, which cannot know that `80,443` in JSON is a list. The plain number is the value, so
 sums are right, and the written cell is a reading. No escape shows this in the bytes, so a block names such records for the prefilter.
-Tables with commas are respelt only if their head shows a cell that can be no list, because looking at every quoted cell would slow all other tables.
+Other tables are respelt only in columns whose first cells show such numbers, because looking at every quoted cell would slow all tables.
+Where those cells could be lists too, the number is only the reading: a comparison finds it, and no value changes.
 
 **An open quote at the end of a growing table is still judged,** if its later lines look like rows. Holding it lets any client delay a file's alerts with one
 quote. `format: csv` says that the writer quotes properly, and then it waits.

@@ -36,6 +36,8 @@ fn a_value_that_its_table_spells_otherwise_is_found_both_ways() {
                   2026-03-01 10:07:00 'curl'\n2026-03-01 10:07:01 'a'' OR 1=1'\n";
     for (file, query) in [
         (table, "bytes>1000"),
+        ("time,bytes\n2026-03-01 10:07:00,999\n2026-03-01 10:07:01,\"1,500\"", "bytes>1000"),
+        ("time\tbytes\n2026-03-01 10:07:00\t999,5\n2026-03-01 10:07:01\t1500,5\n", "bytes>1000"),
         (table, "bytes=1500.5"),
         (table, r#"bytes="1.500,5""#),
         (tomcat, r#""a' OR 1=1""#),

@@ -1,7 +1,8 @@
 //! Numbers as spreadsheets write them: `1.500,5` in a table that is parted by semicolons, and `1,500.5` in any other.
 //!
 //! Such a cell's value is the plain number, so that it compares and adds up. What is written is one of its readings.
-//! A list such as `80,443` is spelt alike, so the head of the file says which columns hold which.
+//! A list such as `80,443` is spelt alike, so the head of the file says which columns hold which. Where it cannot,
+//! the value stays as it is written and the number is the reading.
 
 use super::header::{Head, Header};
 use super::split::{Quoting, cells, is_number};
@@ -10,6 +11,8 @@ use crate::nodes::Span;
 
 /// Spreadsheets choose this delimiter where the comma is the decimal mark.
 const SEMICOLON: u8 = b';';
+/// Added to a column's position, if its cells may be either.
+const DOUBTFUL: u16 = 1 << 15;
 
 struct Number<'a> {
     is_negative: bool,
@@ -41,31 +44,61 @@ impl<'a> Number<'a> {
         })
     }
 
+    fn write(&self, out: &mut Vec<u8>) {
+        out.extend(self.is_negative.then_some(b'-'));
+        out.extend(self.whole.bytes().filter(u8::is_ascii_digit));
+        out.extend(self.fraction.iter().flat_map(|fraction| [b'.'].into_iter().chain(fraction.bytes())));
+    }
+
     /// As `1,500.5` and `1,050` cannot.
     fn may_be_list(&self) -> bool {
         self.fraction.is_none() && !self.whole.contains(",0")
     }
 }
 
-/// The columns that are not read as is usual for the delimiter. With semicolons these hold lists, as `22,80,443` shows.
-/// With any other they hold numbers.
-pub(super) fn unusual_columns(head: &Head<'_>, header: &Header, first_row: usize) -> Vec<u16> {
-    let shows_it = |cell: &[u8]| match header.delimiter {
-        SEMICOLON => cell.split(|&byte| byte == b',').filter(|part| is_number(part)).count() > 2,
-        delimiter => Number::of(cell, delimiter).is_some_and(|number| !number.may_be_list()),
-    };
-    let mut is_unusual = vec![false; header.columns.len()];
-    // The head may end inside its last line.
-    let is_row = |line: &&Span| line.start as usize >= first_row && (line.end as usize) < head.bytes.len();
-    for line in head.lines.iter().filter(is_row) {
-        for (is_unusual, cell) in
-            is_unusual.iter_mut().zip(cells(line.of(head.bytes), header.delimiter, Quoting::Spaced))
-        {
-            *is_unusual |= cell.bytes.first().is_some_and(|first| matches!(first, b'0'..=b'9' | b'-'))
-                && shows_it(cell.bytes);
+/// What a column's first cells with commas show. The last that any of them shows holds.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Shown {
+    Nothing,
+    Either,
+    Lists,
+    Numbers,
+}
+
+impl Shown {
+    fn by(cell: &[u8], delimiter: u8) -> Self {
+        if !matches!(cell, [b'0'..=b'9' | b'-', ..]) {
+            return Self::Nothing;
+        }
+        match Number::of(cell, delimiter) {
+            Some(number) if delimiter != SEMICOLON && !number.may_be_list() => Self::Numbers,
+            Some(_) => Self::Either,
+            None if cell.split(|&byte| byte == b',').filter(|part| is_number(part)).count() > 2 => {
+                Self::Lists
+            }
+            None if Number::of(cell, SEMICOLON).is_some() => Self::Either,
+            None => Self::Nothing,
         }
     }
-    (0..).zip(is_unusual).filter(|(_, is_unusual)| *is_unusual).map(|(position, _)| position).collect()
+}
+
+/// The columns that are not read as is usual for the delimiter: with semicolons those of lists, and else those of numbers.
+pub(super) fn unusual_columns(head: &Head<'_>, header: &Header, first_row: usize) -> Vec<u16> {
+    let mut shown = vec![Shown::Nothing; header.columns.len()];
+    for line in head.lines.iter().filter(|line| line.start as usize >= first_row) {
+        let row = cells(line.of(head.bytes), header.delimiter, Quoting::Spaced);
+        for (shown, cell) in shown.iter_mut().zip(row) {
+            *shown = Shown::by(cell.bytes, header.delimiter).max(*shown);
+        }
+    }
+    let marked = |(position, shown): (u16, Shown)| match (shown, header.delimiter == SEMICOLON) {
+        (Shown::Lists, true) | (Shown::Numbers, false) => Some(position),
+        (Shown::Either, false) => Some(position + DOUBTFUL),
+        _ => None,
+    };
+    let mut columns = Vec::from_iter((0..).zip(shown).filter_map(marked));
+    columns.sort_unstable();
+    columns
 }
 
 /// True of any row that [`add`] would take a cell of.
@@ -86,16 +119,25 @@ pub(super) fn add(
     cell: &[u8],
     fields: &mut Fields<'_>,
 ) -> bool {
-    let is_unusual = u16::try_from(position).is_ok_and(|it| header.unusual.binary_search(&it).is_ok());
-    let holds_numbers = is_unusual != (header.delimiter == SEMICOLON);
-    let Some(number) = holds_numbers.then(|| Number::of(cell, header.delimiter)).flatten() else {
-        return false;
+    let is_marked = |mark: u16| {
+        position < header.columns.len() && header.unusual.binary_search(&(position as u16 + mark)).is_ok()
     };
-    fields.keep_written(cell);
-    fields.add_decoded(name, |out| {
-        out.extend(number.is_negative.then_some(b'-'));
-        out.extend(number.whole.bytes().filter(u8::is_ascii_digit));
-        out.extend(number.fraction.iter().flat_map(|fraction| [b'.'].into_iter().chain(fraction.bytes())));
-    });
-    true
+    if is_marked(0) != (header.delimiter == SEMICOLON)
+        && let Some(number) = Number::of(cell, header.delimiter)
+    {
+        fields.keep_written(cell);
+        fields.add_decoded(name, |out| number.write(out));
+        return true;
+    }
+    if is_marked(DOUBTFUL)
+        && let Some(number) = Number::of(cell, header.delimiter).or_else(|| Number::of(cell, SEMICOLON))
+    {
+        let start = fields.begin_decoded();
+        number.write(&mut fields.table.text);
+        let reading = (fields.table.nodes.count(), Span::new(start, fields.table.text.len()));
+        fields.table.written_values.push(reading);
+        fields.add(name, cell);
+        return true;
+    }
+    false
 }
