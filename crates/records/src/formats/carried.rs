@@ -54,7 +54,9 @@ pub(super) fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<WebLine> {
             fields.add_span(b"web_error_level", fields.added_since(first, "level")?);
             fields.table.web_line.iter_mut().for_each(|line| line.nodes.end += 1);
         } else {
-            starts_as_request(line).then(|| (web_access::FORMAT.parse)(line, fields))??;
+            // A layout from the settings says how a request starts.
+            (fields.table.log_format.is_some() || starts_as_request(line))
+                .then(|| (web_access::FORMAT.parse)(line, fields))??;
             gave(fields, "status").then_some(())?;
         }
         let nodes = first..fields.table.nodes.count();

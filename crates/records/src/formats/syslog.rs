@@ -107,7 +107,12 @@ pub(super) fn add_prefix_of_name(prefix: &[u8], fields: &mut Fields<'_>) -> Opti
 /// For a format that is carried by syslog: reads what stands before it. None if that is already some message's start,
 /// so that the rest is only text in it, which a client may have sent.
 pub(super) fn add_prefix(prefix: &[u8], fields: &mut Fields<'_>) -> Option<()> {
-    if fields.table.nesting.is_message && !prefix.is_empty() {
+    // In a message, only a further header that a relay has kept may stand first.
+    let is_relayed = || {
+        (prefix.starts_with(b"<") || time::scan(prefix, Edition::Third).is_some())
+            && is_only_header(prefix, false)
+    };
+    if fields.table.nesting.is_message && !prefix.is_empty() && !is_relayed() {
         return None;
     }
     let takes_any = !fields.table.edition.since_third() || fields.is_format_chosen;

@@ -121,3 +121,16 @@ fn a_header_keeps_its_fields_before_a_wrapped_line_and_gives_up_the_lines_pairs(
     assert_eq!([values(&record, "host"), values(&record, "user")], [vec!["h"], vec![]]);
     assert_eq!(values(&record, "message.user"), ["ann lee"]);
 }
+
+#[test]
+fn a_message_may_hold_cef_after_a_relays_header_or_a_request_in_the_sources_layout() {
+    let journal = |line| json!({"SYSLOG_IDENTIFIER": "app", "MESSAGE": line}).to_string();
+    for (header, vendors) in [("<14>gw ", 1), ("Mar  1 10:07:00 gw ", 1), ("user ", 0)] {
+        let record = one(journal(format!("{header}CEF:0|a|b|c|d|e|1|n=1")));
+        assert_eq!(values(&record, "MESSAGE.deviceVendor").len(), vendors, "{header}");
+    }
+    let settings =
+        ReadSettings { log_format: Some("[$time_local] $remote_addr $status".into()), ..Default::default() };
+    let line = "Mar  1 10:07:00 h nginx: [01/Mar/2026:10:07:00 +0000] 192.0.2.1 404";
+    assert_eq!(values(&Reading::with(settings).run(line.as_bytes()).unwrap().records[0], "status"), ["404"]);
+}
