@@ -124,3 +124,12 @@ pub async fn seal_destinations(
         }
     }
 }
+
+#[test]
+fn a_destination_of_0_3_0_opens() {
+    let replays = BTreeMap::from([(Some(RuleKey::of("evil")), 7u64)]);
+    let old = ("hook", 5u64, DestinationKind::Slack, "https://a", vec![1u8, 2], Level::High, 3u64, &replays);
+    let opened = Destination::from_bytes(&postcard::to_extend(&old, vec![2]).unwrap()).unwrap();
+    assert_eq!((opened.added_after, &opened.replays), (3, &replays));
+    assert_eq!(opened.retry_after, super::RetryAfterScope::Destination);
+}

@@ -39,3 +39,27 @@ impl Unreadable {
         self.0.retain(|_, all| !all.is_empty());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use spoor_catalog::RegisterUpdate;
+    use spoor_model::{Level, Timestamp};
+
+    use super::*;
+    use crate::batch::{Place, RuleKey};
+    use crate::stored::encode;
+
+    #[test]
+    fn it_is_full_before_it_outgrows_its_register() {
+        let mut unreadable = Unreadable::default();
+        for number in 0..MOST_STRETCHES as u64 {
+            assert!(number % 1_000 != 0 || unreadable.has_room());
+            let key = LaneKey { historical: false, rule: RuleKey::of(&number.to_string()) };
+            let mark = (Place { batch: (1 << 40) + number, section: 100_000 }, 3_999);
+            let (since, level) = (Timestamp::MAX, Level::Critical);
+            unreadable.add(key, Stretch { from: mark, last: mark, alerts: 4_000, since, level });
+        }
+        assert!(!unreadable.has_room());
+        assert!(encode(&unreadable.0).len() <= RegisterUpdate::MAX_VALUE_BYTES);
+    }
+}
