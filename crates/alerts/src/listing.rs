@@ -72,6 +72,9 @@ pub struct ListedAlert {
     pub file: String,
     pub record: u64,
     pub time: Timestamp,
+    /// Of a plain match. Releases before 0.4.0 did not record it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub time_guessed: bool,
     pub recorded_at: Timestamp,
     pub historical: bool,
     pub raw: String,
@@ -104,9 +107,10 @@ impl Section {
         let author = rule.author.as_deref().map(Arc::<str>::from);
         entries.into_iter().enumerate().map(
             move |(index, Entry { id, file, record, time, raw, counted, .. })| {
+                let time_guessed = matches!(counted, Counted::NothingAtAGuessedTime);
                 let times_guessed = matches!(counted, Counted::AtGuessedTimes(..));
                 let (counted_sources, window) = match counted {
-                    Counted::Nothing => (Vec::new(), None),
+                    Counted::Nothing | Counted::NothingAtAGuessedTime => (Vec::new(), None),
                     Counted::InUnknownSources(window) => (Vec::new(), Some(window)),
                     Counted::In(sources, window) | Counted::AtGuessedTimes(sources, window) => {
                         (sources, Some(window))
@@ -124,6 +128,7 @@ impl Section {
                     file,
                     record,
                     time,
+                    time_guessed,
                     recorded_at: at.recorded_at,
                     historical: at.label.historical,
                     raw,

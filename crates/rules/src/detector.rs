@@ -30,6 +30,7 @@ pub struct Match<'a> {
     pub rule: &'a Arc<RuleInfo>,
     /// False for a rule that only feeds counting rules.
     pub alerts: bool,
+    pub is_time_guessed: bool,
     /// Record these with the match, and give them to [`crate::Correlator::observe`] once it is committed.
     pub tallies: Vec<Tally>,
 }
@@ -58,7 +59,8 @@ impl Detector {
                 let read =
                     |name: &str| rules.names_for(index, names).read(name, |it| exact_field(it, record));
                 if let Some(mut matched) = rules.match_of(index, read) {
-                    if !matched.tallies.is_empty() && record.time_is_guessed() {
+                    if record.time_is_guessed() {
+                        matched.is_time_guessed = true;
                         matched.tallies.iter_mut().for_each(|tally| tally.is_time_guessed = true);
                     }
                     found(matched);
@@ -101,6 +103,7 @@ impl RuleSet {
         let output = &self.linked.links[index].matches;
         let tallies: Vec<_> = output.feeds.iter().filter_map(|feed| feed.tally(&read)).collect();
         let rule = self.rules()[index].info();
-        (output.alerts || !tallies.is_empty()).then_some(Match { rule, alerts: output.alerts, tallies })
+        let matched = Match { rule, alerts: output.alerts, is_time_guessed: false, tallies };
+        (matched.alerts || !matched.tallies.is_empty()).then_some(matched)
     }
 }

@@ -81,6 +81,8 @@ pub(crate) enum Counted {
     In(Vec<String>, Window),
     /// With no sources if they are not known.
     AtGuessedTimes(Vec<String>, Window),
+    /// A plain match. It is here because an entry has no room for another field.
+    NothingAtAGuessedTime,
 }
 
 /// A section's place in the one order of all sections.

@@ -52,7 +52,8 @@ pub struct Batch {
 impl BatchWriter {
     pub fn push(&mut self, matched: Match<'_>, line: MatchedLine<'_>) {
         let MatchedLine { source, file, generation, record, time, historical, raw } = line;
-        let Match { rule, alerts, tallies } = matched;
+        let Match { rule, alerts, is_time_guessed, tallies } = matched;
+        let counted = if is_time_guessed { Counted::NothingAtAGuessedTime } else { Counted::Nothing };
         let tallies = Vec::from_iter(tallies.into_iter().map(|tally| RecordedTally::new(tally, generation)));
         let id = in_generation(alert_id(&rule.id, source.id, &file.key, record, raw), generation);
         let raw = String::from_utf8_lossy(raw).into_owned();
@@ -69,7 +70,7 @@ impl BatchWriter {
             label,
             rule,
             &source.name,
-            Entry { id, file: file.key.clone(), record, time, raw, tallies, counted: Counted::Nothing },
+            Entry { id, file: file.key.clone(), record, time, raw, tallies, counted },
         );
     }
 

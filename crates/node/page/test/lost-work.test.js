@@ -99,6 +99,18 @@ test("a rule's title finds its alerts, and a mistyped ID is not called quiet", a
   await outcome("1 alert");
 });
 
+test("an alert marks a guessed time", async () => {
+  await open("alerts");
+  await outcome("2 alerts");
+  assert.deepEqual(
+    await rows()
+      .filter({ has: page.locator(".guessed") })
+      .locator(".source")
+      .allInnerTexts(),
+    ["plain"],
+  );
+});
+
 test("an alert's rule does not pass a later version off as the one that matched", async () => {
   addRules("id: undated\nquery: other\n");
   await open("alerts", { rule: "undated" });
