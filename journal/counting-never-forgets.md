@@ -11,16 +11,21 @@ directory grew with every group, so both had to be bounded by forgetting.
 of its group that overlap it come back. Live matches need only the last span, so history stays in the store unread. Which groups a page
 has is a cache, filled by reading the page. Nothing limits the pages, so a flood slows the rounds and shows as backlog.
 
-Only this design was built. The others were rejected by reasoning, and nothing was timed.
+Only this design was built. The others were rejected by reasoning.
 
 | Option | Why not |
 |---|---|
 | Lift the limits and keep the directory | 20 bytes for each group ever seen, and a busy group's history comes back with every match |
 | Read the batches again for a late match | Batches have no event times, so one stray date costs a day of a rule's matches. It cannot time a window that waits |
 | Pages by ranges of the key's hash | No directory is needed, but random groups touch every page of all history in each round. With five-minute windows, time prunes nearly all and the hash nothing |
-| A Bloom filter for each page | A round looks up 100,000 groups, so at one false hit in a hundred every page is read |
+| Only a Bloom filter for each page | A round looks up 100,000 groups, so at one false hit in a hundred every page is read |
 | Only a time range for each page | Neighbouring pages overlap, so each piece that came back pulled in the next, and a year's backfill of one group ended in memory. So the table of contents has each piece's times |
 | Stop a rule whose group does not fit | One flood in one group would blind the rule for all others. That window alone is given up, and reported |
+
+One run on a busy machine, in a test build, gave 2 million groups of one span to 64 MiB of memory, which they fill ten times. All 2,000 alerts
+that were due came, for `>= 2` and for `= 2`. A round of 100,000 new groups took 1 s at first, 3 s once they spilled, and 8 s at the end, when the
+tables of contents no longer fitted their cache. It had taken over 30 s while each group searched each page's table, so a table now has a filter of 16
+bits a piece. Closing the 2 million windows took about 100 s. The earlier design was not timed beside it.
 
 **What is still dropped.** Matches go with the retention of alerts, if one is set, since they hold names from the logs. They must be old
 by the stopwatch and by their date, so what is forgotten is always in the past, and future dates withhold nothing. The first version kept
@@ -29,7 +34,8 @@ tell groups apart.
 
 **Rebuilding** now reads all history, so it could not stay one uncommitted step. The cursor goes back, and rounds are committed as usual.
 A rebuild would also have raised a year of old windows that a since-changed `lt` now meets, so each rule notes the batch before which all
-had a verdict.
+had a verdict. Moving that mark every ten minutes was a wrong guess: in seed 5573 of the model a late match had yet to shift a window in a page
+when the state was lost, and the rebuild took the shifted window for a judged one. It now moves only when the rule changes, or under a retention.
 
 **Upgrades** use the same path. Three formats of windows were read, with branches in judging for joined arrays, merged empty values and
 matches without lines. Now none is read: the windows are rebuilt from the batches, whose old tallies are converted in one module. The

@@ -23,6 +23,7 @@ use crate::{Config, Failure, RuleBook};
 const MATCHES_PER_ROUND: u64 = 100_000;
 /// Batches with nothing to count are passed over in memory. This bounds how many a new owner passes again.
 const UNSAVED_BATCHES: u64 = 5_000;
+const QUICKLY_REPLAYED_BATCHES: u64 = 200;
 /// While a window waits, the stopwatch is stored this often. A new owner waits again for what was not stored.
 const STOPWATCH_SAVED_EVERY: Duration = Duration::from_secs(30);
 /// A shorter hold is the ordinary lag of indexing.
@@ -89,12 +90,20 @@ impl<'a> Counter<'a> {
             counter.go_back(recovery);
             return Ok(counter);
         }
-        match read_windows(backend, *whole, changes.first()).await {
+        match read_windows(&counter.backend_for_windows(), *whole, changes.first()).await {
             Ok(windows) => (counter.windows, counter.whole) = (windows, Some(*whole)),
             Err(error @ AlertsError::Damaged(_)) => counter.start_over(snapshot, &error)?,
             Err(error) => return Err(error),
         }
         Ok(counter)
+    }
+
+    /// Windows that seem lost are waited for only if rebuilding them would take longer.
+    fn backend_for_windows(&self) -> Backend {
+        match self.saved.counted_through.saturating_sub(self.saved.needed_after) > QUICKLY_REPLAYED_BATCHES {
+            true => self.backend.with_one_wait(),
+            false => self.backend.without_waiting(),
+        }
     }
 
     fn start_over(&mut self, snapshot: &Snapshot, cause: &AlertsError) -> Result<()> {
@@ -111,8 +120,6 @@ impl<'a> Counter<'a> {
             replay_through: replay_through.or(Some(counted_through)),
             ..self.saved.clone()
         };
-        // The others are read again with the rest.
-        self.progress.unreadable.retain(|place| place.batch <= needed_after);
         (self.windows, self.whole) = (Correlator::recovering(recovery), None);
         self.all_read = Horizon::at(Timestamp::MIN);
     }
@@ -210,7 +217,10 @@ impl<'a> Counter<'a> {
             for section in sections_of(&batch)? {
                 let label = section.label;
                 let is_recalled = !label.has_tallies && label.alerts && replayed.contains(&label.rule);
-                if (label.has_tallies && counts) || is_recalled {
+                // A replay raises nothing, so it must not be the first to count a section.
+                let is_awaited =
+                    replay_through.is_some() && self.progress.unreadable.contains(&section.place);
+                if (label.has_tallies && counts && !is_awaited) || is_recalled {
                     matches += section.matches;
                     sections.push(section);
                 }
@@ -258,6 +268,7 @@ impl<'a> Counter<'a> {
         let backend = &self.backend.with_one_wait();
         let mut reading = Reading {
             backend,
+            backend_for_pages: &self.backend_for_windows(),
             ledger,
             rules: self.rules.clone(),
             limits: Limits { memory: self.config.counting_bytes, page: self.config.counting_page_bytes },
@@ -362,12 +373,11 @@ fn rules_version(snapshot: &Snapshot) -> Option<Seq> {
     snapshot.register(crate::book::REGISTER).map(|register| register.version)
 }
 
-/// These can be rebuilt, which gives up nothing, so there is no need to wait and be sure that they are lost.
 async fn read_windows(backend: &Backend, whole: ObjectId, changes: Option<&ObjectId>) -> Result<Correlator> {
-    let mut windows: Correlator = backend.read_packed_once(ObjectKind::Blob, whole, None).await?;
+    let mut windows: Correlator = backend.read_packed(ObjectKind::Blob, whole, None).await?;
     windows.mark_stored();
     if let Some(&changes) = changes {
-        windows.apply(backend.read_packed_once(ObjectKind::Blob, changes, None).await?);
+        windows.apply(backend.read_packed(ObjectKind::Blob, changes, None).await?);
     }
     Ok(windows)
 }

@@ -17,6 +17,7 @@ const UNJUDGED_BYTES: usize = 128 << 20;
 /// Owns the windows while they are brought up to date.
 pub(super) struct Reading<'a> {
     pub backend: &'a Backend,
+    pub backend_for_pages: &'a Backend,
     pub ledger: &'a Ledger,
     pub rules: RuleSet,
     pub limits: Limits,
@@ -98,9 +99,8 @@ impl Reading<'_> {
 
     /// Brings back wanted pages, as many as may be held before they are judged.
     async fn restore(&mut self) -> Result<()> {
-        let (backend, wanted) = (self.backend, Vec::from_iter(self.windows.wanted_pages()));
-        // A rebuild gives up nothing, so there is no need to wait and be sure that it is lost.
-        let read = |object| async move { (object, backend.read_once(ObjectKind::Blob, object, None).await) };
+        let (backend, wanted) = (self.backend_for_pages, Vec::from_iter(self.windows.wanted_pages()));
+        let read = |object| async move { (object, backend.read(ObjectKind::Blob, object, None).await) };
         let ahead = (UNJUDGED_BYTES / self.limits.page.max(1)).clamp(1, READ_AHEAD);
         let mut pages = stream::iter(wanted).map(read).buffered(ahead);
         while let Some((object, bytes)) = pages.next().await {

@@ -30,6 +30,8 @@ pub struct CountingStatus {
     pub too_large: BTreeMap<String, u64>,
     /// For each rule, how many verdicts it has not given because their windows may lack matches.
     pub not_judged: BTreeMap<String, u64>,
+    /// Always empty, since no match is forgotten for lack of memory. It stays for the programs that read it.
+    pub forgotten_early: BTreeMap<String, u64>,
     /// What is holding counting up. No match is skipped meanwhile.
     pub last_error: Option<Failure>,
     /// Stored matches or windows were damaged. Shown for a week, and for as long as matches cannot be read.
@@ -62,6 +64,7 @@ pub(crate) async fn status(ledger: &Ledger, now: Timestamp) -> Result<CountingSt
         held_seconds: held_seconds.into_iter().collect(),
         too_large: too_large.into_iter().collect(),
         not_judged: not_judged.into_iter().collect(),
+        forgotten_early: BTreeMap::new(),
         last_error: read(snapshot, ERROR_REGISTER)?,
         last_loss: read(snapshot, LOSS_REGISTER)?.filter(is_shown),
     })

@@ -22,7 +22,10 @@ pub struct Basis {
     pub skipped: Vec<TimeRange>,
     /// The matches of these batches were waiting while others of the rule went uncounted.
     pub doubted_batches: Vec<RangeInclusive<u64>>,
-    /// The matches of earlier batches have all had their verdict.
+    /// That of the rule, which also changes with its threshold.
+    pub version: u32,
+    /// The matches of earlier batches had their verdicts under another version, or so long ago that their alerts may
+    /// have expired. A rebuild judges only the later ones again.
     pub judged_before: u64,
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use spoor_model::{Seq, TimeRange};
 
 use super::Correlator;
-use super::basis::InForce;
+use super::basis::{Basis, InForce};
 use super::event::{Event, Kind};
 use super::group::Finding;
 use super::horizon::Horizon;
@@ -144,9 +144,12 @@ impl Correlator {
     /// Whether `follow_rules` would change nothing.
     pub fn follows(&self, rules: &RuleSet) -> bool {
         let is_followed = |(id, state): (&String, &RuleState)| {
-            let switches = rules.get(id).map(|rule| rules.switches(rule));
-            rules.counting_of(id, state.basis.shape).is_some()
-                && state.basis.in_force.map(|it| it.switches) == switches
+            let Basis { shape, version, in_force, .. } = state.basis;
+            rules.counting_of(id, shape).is_some()
+                && rules.get(id).is_some_and(|rule| {
+                    rule.info().version == version
+                        && in_force.is_some_and(|it| it.switches == rules.switches(rule))
+                })
         };
         self.rules.len() == rules.counting_ids().count() && self.rules.iter().all(is_followed)
     }
@@ -162,11 +165,19 @@ impl Correlator {
         for (rule, _, output) in rules.counting_in_order() {
             let (id, switches) = (&rule.info().id, rules.switches(rule));
             let Some((shape, _)) = rules.counting(id) else { continue };
-            let basis = &mut self.rules.entry(id.clone()).or_insert_with(|| RuleState::new(shape)).basis;
+            let state = self.rules.entry(id.clone()).or_insert_with(|| RuleState::new(shape));
+            let kept = state.basis.in_force.filter(|it| it.switches == switches);
+            if std::mem::replace(&mut state.basis.version, rule.info().version) != rule.info().version
+                || kept.is_none()
+            {
+                state.close_batches_before(self.newest_batch + 1);
+            }
             let can_catch_up = !has_older_input.remove(id.as_str()).unwrap_or_default();
-            let kept = basis.in_force.filter(|it| it.switches == switches);
-            let in_force =
-                *basis.in_force.insert(kept.unwrap_or(InForce { switches, since: version, can_catch_up }));
+            let in_force = *state.basis.in_force.insert(kept.unwrap_or(InForce {
+                switches,
+                since: version,
+                can_catch_up,
+            }));
             for feed in &output.feeds {
                 *has_older_input.entry(&feed.rule).or_default() |= in_force.since < version;
             }

@@ -39,14 +39,49 @@ struct Listed {
     bytes: usize,
 }
 
+/// Which pieces a page has, in its order.
+#[derive(Debug)]
+struct Contents {
+    pieces: Box<[Listed]>,
+    /// A bit for each piece's hash. Every group that is judged asks each page of its time, and nearly all say no.
+    filter: Box<[u64]>,
+}
+
+impl Contents {
+    fn new(pieces: Box<[Listed]>) -> Self {
+        let mut filter = vec![0; pieces.len() / 4 + 1].into_boxed_slice();
+        for piece in &pieces {
+            let (word, bit) = Self::bit_of(piece.hash, &filter);
+            filter[word] |= bit;
+        }
+        Self { pieces, filter }
+    }
+
+    fn bit_of(hash: u64, filter: &[u64]) -> (usize, u64) {
+        ((((hash >> 32) * filter.len() as u64) >> 32) as usize, 1 << (hash % 64))
+    }
+
+    /// Each with its position.
+    fn find(&self, hash: u64) -> impl Iterator<Item = (&Listed, u32)> {
+        let (word, bit) = Self::bit_of(hash, &self.filter);
+        let candidates = if self.filter[word] & bit == 0 { &[] } else { &self.pieces[..] };
+        let start = candidates.partition_point(|it| it.hash < hash);
+        candidates[start..].iter().take_while(move |it| it.hash == hash).zip(start as u32..)
+    }
+
+    fn bytes(&self) -> usize {
+        size_of_val(&*self.pieces) + size_of_val(&*self.filter)
+    }
+}
+
 impl SpilledPage {
-    fn contents(&self) -> Arc<[Listed]> {
+    fn contents(&self) -> Arc<Contents> {
         let listed = |Piece { key, time, group }: &Piece| Listed {
             hash: stable_hash(key),
             time: *time,
             bytes: group_bytes(key, group),
         };
-        self.0.iter().map(listed).collect()
+        Arc::new(Contents::new(self.0.iter().map(listed).collect()))
     }
 }
 
@@ -67,7 +102,7 @@ struct Page {
     /// Its windows that wait may lack matches.
     is_doubted: bool,
     #[serde(skip)]
-    contents: Option<Arc<[Listed]>>,
+    contents: Option<Arc<Contents>>,
     /// It may have a piece that is sought.
     #[serde(skip)]
     is_sought: bool,
@@ -165,8 +200,7 @@ impl Pages {
                 continue;
             }
             let bytes = page.contents.as_deref().map(|contents| {
-                let start = contents.partition_point(|it| it.hash < hash);
-                let own = contents[start..].iter().take_while(|it| it.hash == hash).zip(start as u32..);
+                let own = contents.find(hash);
                 let own =
                     own.filter(|(it, position)| overlaps(times, it.time) && !page.taken.contains(position));
                 own.map(|(it, _)| it.bytes).sum::<usize>()
@@ -216,7 +250,7 @@ impl Pages {
     /// Each table of contents that is cached, with its page's last use and its size.
     pub fn cached(&mut self) -> impl Iterator<Item = (Timestamp, usize, impl FnOnce())> {
         self.all.values_mut().filter_map(|page| {
-            let bytes = size_of_val(page.contents.as_deref()?);
+            let bytes = page.contents.as_deref()?.bytes();
             Some((page.summary.last_used, bytes, || page.contents = None))
         })
     }
@@ -270,7 +304,7 @@ impl Pages {
         let chore = if std::mem::take(&mut page.is_sought) { None } else { page.chore.take() };
         let Chore { due_by, releases, takes_all } = chore.unwrap_or_default();
         let (mut taken, mut left) = (Vec::new(), Vec::new());
-        for ((mut piece, listed), position) in stored.0.into_iter().zip(&*contents).zip(0..) {
+        for ((mut piece, listed), position) in stored.0.into_iter().zip(&contents.pieces).zip(0..) {
             if page.taken.contains(&position) {
                 continue;
             }
@@ -281,7 +315,7 @@ impl Pages {
             if piece.group.changed { &mut taken } else { &mut left }.push((position, piece));
         }
         let is_doubted = page.is_doubted;
-        if takes_all || (left.len() <= contents.len() / 2 && page.chore.is_none()) {
+        if takes_all || (left.len() <= contents.pieces.len() / 2 && page.chore.is_none()) {
             taken.append(&mut left);
             self.all.remove(&name);
         } else {

@@ -80,9 +80,11 @@ impl RuleState {
         self.groups.iter().map(|(key, group)| group_bytes(key, group)).sum()
     }
 
-    pub fn awaited_batch(&self) -> Option<u64> {
+    /// A rebuild is to raise nothing for them, as far as their matches have had a verdict.
+    pub fn close_batches_before(&mut self, batch: u64) {
         let in_pages = self.pages.summaries().filter_map(|it| it.awaited_batch);
-        self.groups.values().filter_map(Group::awaited_batch).chain(in_pages).min()
+        let awaited = self.groups.values().filter_map(Group::awaited_batch).chain(in_pages);
+        self.basis.judged_before = self.basis.judged_before.max(awaited.fold(batch, u64::min));
     }
 
     /// Whether that is news to any window.

@@ -81,17 +81,20 @@ impl Correlator {
             if let Some(expiry) = state.expiry {
                 self.has_only_grown &= !state.expire(counting, expiry);
                 state.pages.want_expired(expiry);
-            }
-            if !counting.is_threshold() {
-                let awaited = state.awaited_batch().unwrap_or(self.newest_batch);
-                state.basis.judged_before = state.basis.judged_before.max(awaited);
+                if !counting.is_threshold() {
+                    let recent = state.oldest_batch(horizon.at.minus(IN_MEMORY / 2));
+                    state.close_batches_before(recent.unwrap_or(self.newest_batch));
+                }
             }
             state.pages.want_small(limits.page);
             let leaving = state.take_old(counting, horizon.at.minus(in_use), limits);
             pages.extend(state.pages.write(counting, leaving, limits.page, &mut new_object));
         }
         self.swept_at = horizon.at;
-        self.oldest_batch = self.rules.values().filter_map(RuleState::oldest_batch).min();
+        // A match that has outlived the retention only by its date does not hold its batch, or one line of 2099 would.
+        let held =
+            |it: &RuleState| it.oldest_batch(it.expiry.map_or(Timestamp::MIN, |expiry| expiry.arrived_by));
+        self.oldest_batch = self.rules.values().filter_map(held).min();
         pages
     }
 
@@ -160,9 +163,8 @@ impl RuleState {
         has_shrunk
     }
 
-    /// A match that has outlived the retention only by its date does not hold its batch, or one line of 2099 would.
-    fn oldest_batch(&self) -> Option<u64> {
-        let after = self.expiry.map_or(Timestamp::MIN, |it| it.arrived_by);
+    /// Of what arrived after that time, or has yet to be judged.
+    fn oldest_batch(&self, after: Timestamp) -> Option<u64> {
         let pages = self.pages.summaries().filter(|it| it.last_used > after || it.due.is_some());
         let in_memory = self.groups.values().flat_map(|group| group.batches(after));
         pages.filter_map(|it| it.oldest_batch).chain(in_memory).min()

@@ -746,6 +746,11 @@ async fn a_stuck_file_holds_a_verdict_that_it_could_undo_unless_the_rule_leaves_
 
 #[tokio::test(start_paused = true)]
 async fn matches_that_could_not_be_read_count_once_they_can() {
+    count_matches_that_come_back("none").await;
+    count_matches_that_come_back("lost windows").await;
+}
+
+async fn count_matches_that_come_back(fault: &str) {
     let mut rig = Rig::new(&count(">= 3")).await;
     rig.land(&a("eve", [0])).await;
     rig.stop().await;
@@ -760,7 +765,10 @@ async fn matches_that_could_not_be_read_count_once_they_can() {
         duties.stop().await;
     };
     tokio::join!(rig.cluster.lie_about(&batch, None, 3_600.0), meanwhile);
-    rig.start().await;
+    match fault {
+        "none" => rig.start().await,
+        _ => rig.suffer(fault).await,
+    }
     assert_eq!(rig.outcome().await, ["eve 3"]);
     rig.lose_windows().await;
     assert_eq!(rig.outcome().await, ["eve 3"]);

@@ -1,6 +1,7 @@
 //! A match is kept however late the rest of its window comes, unless a retention of alerts has passed it.
 
 use spoor_alerts::AlertFilter;
+use spoor_model::ObjectKind;
 
 use super::cases::{NONE, a, count, crowd};
 use super::rig::{EPOCH, Rig};
@@ -47,6 +48,20 @@ async fn live_matches_of_a_busy_group_leave_its_history_in_the_store() {
     rig.suffer("restart").await;
     rig.land(&a("busy", [2 * DAY])).await;
     assert_eq!((rig.outcome().await, rig.status().await.last_loss), (vec!["busy 1".to_owned()], None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_history_is_not_read_again_for_a_page_that_is_missing_for_a_moment() {
+    let mut rig = Rig::with(1, &count(">= 2"), |config| config.counting_bytes = 0).await;
+    for user in 0..210 {
+        rig.node.land(&format!("u{user}.json"), &a(&format!("u{user}"), [10])).await;
+    }
+    seconds(60.0).await;
+    let page = rig.pages().await[0].key(ObjectKind::Blob);
+    let all_again = crowd(210);
+    tokio::join!(rig.cluster.lie_about(&page, None, 20.0), rig.node.land("again.json", &all_again));
+    rig.land(&a("last", 0..2)).await;
+    assert_eq!((rig.outcome().await.len(), rig.status().await.last_loss), (211, None));
 }
 
 #[tokio::test(start_paused = true)]

@@ -391,6 +391,11 @@ fn the_same_holds_for_sums_with_many_refunds() {
 }
 
 #[test]
+fn a_rebuild_judges_a_window_that_a_late_match_had_yet_to_move() {
+    try_seeds(5_573..5_574, true);
+}
+
+#[test]
 fn a_sequence_is_not_judged_while_its_inner_rule_waits_for_a_page() {
     try_seeds(70_098..70_099, true);
 }
