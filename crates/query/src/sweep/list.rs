@@ -32,8 +32,8 @@ impl IndicatorList {
             let (part, after) = rest.split_at(reader.read_part(rest)?);
             reader.builder.line += part.matches('\n').count();
             rest = after;
-            // Repeats do not count against the limit on indicators.
-            lines_read += 1;
+            // Repeats do not count against the limit on indicators. The last line end was added above.
+            lines_read += usize::from(part != "\n" || !rest.is_empty());
             if lines_read > MAX_LINES {
                 return Err(ListError::TooLong);
             }

@@ -68,7 +68,7 @@ fn a_misspelt_column_and_a_list_with_none_to_search_are_refused() {
 fn a_list_of_too_many_lines_is_refused_whatever_they_repeat() {
     let list =
         |lines: usize| String::from_iter((0..lines).map(|at| ["a\n", "\n"][at.count_ones() as usize % 2]));
-    assert_eq!(read(&list(100_000), &[]).unwrap().indicators.len(), 1);
+    assert_eq!(read(&list(1_000_000), &[]).unwrap().indicators.len(), 1);
     assert_eq!(read(&list(1_000_001), &[]), Err(ListError::TooLong));
 }
 

@@ -53,6 +53,7 @@ fn nothing_in_a_request_parts_or_redates_its_entry() {
         r#"{"ts":"2019-01-01T00:00:00Z","cmd":"id"}"#,
         "ts=1500000000 a=1 b=2",
         "2019-01-01 00:00:00 x",
+        "[01/Jan/2019:00:00:00 +0000]",
         "03:00:00 x",
         "CEF:0|a|b|c|d|e|1|rt=1000000000000 msg=two words",
         &OPENING.replace("2026", "2019"),
@@ -64,6 +65,12 @@ fn nothing_in_a_request_parts_or_redates_its_entry() {
         assert_eq!(times(&entries.join("\n\n")), [Some(time("2026-03-01T10:07")); 2], "{sent}");
         let inside = format!("Message: Warning\n--a0b0c0d0-Z--\n{}", cut_entry("a1b2c3d4", sent));
         assert_eq!(times(&inside)[2], Some(time("2026-03-01T10:07")), "{sent}");
+        for id in ["a1b2c3d4", "-Xy12AbCd--"] {
+            let unended = [cut_entry(id, sent), cut_entry(id, sent).replace("05:07:00", "05:06:00")];
+            let expected = ["2026-03-01T10:07", "2026-03-01T10:06"].map(|it| Some(time(it)));
+            // With no last boundary, a forged entry cannot be told from the next one.
+            assert!(sent.contains("-A--") || times(&unended.join("\n")) == expected, "{id} {sent}");
+        }
     }
 }
 

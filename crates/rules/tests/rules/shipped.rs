@@ -132,6 +132,8 @@ fn sudos_pairs_are_fields_in_a_shippers_message() {
     }
     assert_eq!(alerts(&as_user("bob"), &journal("sudo")), 0);
     assert_eq!(alerts(&as_user("#-1"), &journal("sshd")), 0);
+    let fired = [None, Some("none")].map(|it| alerts_with(it, "query: TTY=pts/0", &journal("sshd")));
+    assert_eq!(fired, [1, 0]);
 }
 
 #[test]

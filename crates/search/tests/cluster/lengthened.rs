@@ -1,11 +1,13 @@
 //! What answers say of a retention, and of one that is being made longer.
 
+use object_store::ObjectStoreExt;
+use serde_json::json;
 use spoor_catalog::Command;
-use spoor_model::Timestamp;
+use spoor_model::{SegmentMeta, Timestamp};
 use spoor_search::*;
 
-use crate::logs::{BUSY, at, file, scan};
-use crate::rig::{Rig, request};
+use crate::logs::{BUSY, Entry, at, file, in_time_order, scan};
+use crate::rig::{Answer, Rig, log_path, request};
 
 /// The lines of `auth` before second 800 have expired.
 async fn with_a_bound() -> Rig {
@@ -59,4 +61,68 @@ async fn answers_are_partial_until_expired_lines_are_back_and_so_are_the_pages_o
     let kept = scan(&rig.entries, |it| it.source == "auth" && it.address == BUSY && it.second >= 100);
     rig.search(of_auth(BUSY)).await.assert_exact(&kept);
     assert_eq!(gaps(&rig.search(SearchRequest { cursor, ..of_auth(BUSY) }).await.summary), lacking);
+}
+
+async fn expire(rig: &mut Rig, second: i64) {
+    rig.commit(Command::Retain { source: rig.source("auth"), from: at(second) }).await;
+    rig.entries.retain(|entry| entry.source != "auth" || entry.second >= second);
+}
+
+async fn assert_all_agree(rig: &Rig) {
+    type Case = (&'static str, fn(&Entry) -> bool);
+    let cases: [Case; 3] =
+        [(BUSY, |entry| entry.address == BUSY), ("user3x", |entry| entry.user == "user3x"), ("*", |_| true)];
+    for (query, matches) in cases {
+        let expected = scan(&rig.entries, matches);
+        let (count, first) = (expected.len(), expected.last().unwrap().0);
+        rig.search(request(query)).await.assert_exact(&expected);
+        let rows = async |stage| rig.search(request(&format!("{query} | {stage}"))).await.rows;
+        assert_eq!(rows("count").await, [json!({ "count": count })]);
+        assert_eq!(rows("stats min(@time) as first").await, [json!({ "first": first })]);
+        for stage in ["count by @source", "histogram 1m"] {
+            let sum: u64 = rows(stage).await.iter().map(|row| row["count"].as_u64().unwrap()).sum();
+            assert_eq!(sum, count as u64, "{query} | {stage}");
+        }
+        if query != "*" {
+            let asked = SweepRequest { indicators: vec![query.into()], ..Default::default() };
+            let events = Answer::of(rig.nodes[0].searcher.sweep(asked).await.unwrap()).await.events;
+            let is_right = |it: &IndicatorReport| (it.count, it.first_seen) == (count as u64, Some(first));
+            assert!(events.iter().any(|event| matches!(event, Event::Indicator(it) if is_right(it))));
+        }
+    }
+}
+
+/// Files of `auth` that lie across the bound, in segments that they share with `web`.
+async fn across_a_bound() -> (Rig, Vec<SegmentMeta>) {
+    let mut rig = Rig::with_own_reads(2).await;
+    let segment =
+        |n| vec![file(n, 90, 0..1000), in_time_order(file(n + 2, 400, 0..2000)), file(n + 1, 90, 500..900)];
+    let segments = rig.publish([0, 4].map(segment).into()).await;
+    expire(&mut rig, 800).await;
+    (rig, segments)
+}
+
+#[tokio::test(start_paused = true)]
+async fn lines_counts_and_sweeps_leave_out_what_has_expired_before_and_after_a_merge() {
+    let (rig, segments) = across_a_bound().await;
+    assert_all_agree(&rig).await;
+    rig.merge(&segments).await;
+    assert_all_agree(&rig).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cursor_finds_no_expired_line_in_segments_that_were_merged_away() {
+    let (rig, segments) = across_a_bound().await;
+    let cursor = rig.search(SearchRequest { limit: Some(5), ..request(BUSY) }).await.summary.cursor;
+    rig.merge(&segments).await;
+    let rest = rig.search(SearchRequest { cursor, ..request(BUSY) }).await;
+    rest.assert_exact(&scan(&rig.entries, |entry| entry.address == BUSY)[5..]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_expired_lines_of_a_deleted_file_are_no_gap() {
+    let (rig, _) = across_a_bound().await;
+    rig.bucket.delete(&log_path(&file(0, 1, 0..1)[0])).await.unwrap();
+    let gaps = rig.search(request("*")).await.summary.uncovered;
+    assert!(!gaps.is_empty() && gaps.iter().all(|gap| gap.from >= at(800)), "{gaps:?}");
 }
