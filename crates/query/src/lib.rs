@@ -20,7 +20,9 @@ pub use aggregate::{
 pub use expr::{Comparison, Expr, Leaf, Relation, Test, TimeUnit, UrlPart};
 pub use matcher::{Interner, InvalidRegex, Matcher, SharedLists};
 pub use parse::{MAX_NESTING, MAX_QUERY_BYTES, ParseError, hints, parse, parse_duration};
-pub use parse::{Outline, hints_on_optional_terms, outline, parse_new_rule, parse_saved_rule, quote};
+pub use parse::{
+    Outline, first_call, hints_on_optional_terms, outline, parse_new_rule, parse_saved_rule, quote,
+};
 pub use pattern::{Edge, Part, Pattern};
 pub use pipeline::Row;
 pub use pipeline::{Aggregate, Function, Input, Key, Measure, Pipeline, Query, RowOperator, SortKey};

@@ -211,6 +211,12 @@ impl Rule {
         }
     }
 
+    /// The first `field(...)` or `text(...)` in its `query`.
+    pub fn first_call(&self) -> Option<String> {
+        let query = self.query().filter(|_| self.kind() != RuleKind::Sigma)?;
+        spoor_query::first_call(&query).map(String::from)
+    }
+
     /// A native rule's, as it is written.
     pub fn query(&self) -> Option<String> {
         let document = yaml::parse(self.text(), 0, &Allowance::default()).ok()?;

@@ -25,6 +25,8 @@ pub(super) struct Edition {
     /// A saved rule fails to load only if a later release reads rules more strictly.
     pub loaded: BTreeMap<String, std::result::Result<Rule, Refusal>>,
     pub set: RuleSet,
+    /// The rules whose text was saved by 0.3.0 or earlier, when `field()` and `text()` were words.
+    before_calls: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,10 +55,14 @@ pub enum SaveOutcome {
 impl Edition {
     /// Reuses the rules that `earlier` has already loaded.
     pub fn read(bytes: &[u8], earlier: &Self) -> Result<Self> {
-        // Earlier releases stored only the pages, and all of theirs are inherited.
-        let (pages, inherited): (BTreeMap<String, Page>, BTreeSet<String>) = unpack(bytes).or_else(|_| {
-            unpack::<BTreeMap<String, Page>>(bytes).map(|pages| (pages.clone(), pages.into_keys().collect()))
-        })?;
+        type Pages = BTreeMap<String, Page>;
+        let all = |pages: &Pages| BTreeSet::from_iter(pages.keys().cloned());
+        // 0.3.0 stored the first two. Earlier releases stored only the pages, and all of theirs are inherited.
+        let (pages, inherited, before_calls): (Pages, BTreeSet<String>, _) = unpack(bytes)
+            .or_else(|_| {
+                unpack(bytes).map(|(pages, inherited)| (Pages::clone(&pages), inherited, all(&pages)))
+            })
+            .or_else(|_| unpack(bytes).map(|pages| (Pages::clone(&pages), all(&pages), all(&pages))))?;
         let load = |(id, page): (&String, &Page)| {
             let is_same = |old: &Page| (old.version, &old.text) == (page.version, &page.text);
             let known = earlier.loaded.get(id).filter(|_| is_same(&earlier.pages[id]));
@@ -65,12 +71,22 @@ impl Edition {
             Some((id.clone(), if inherited.contains(id) { rule.map(Rule::inherited) } else { rule }))
         };
         let loaded = pages.par_iter().filter_map(load).collect();
-        Ok(Self { pages, loaded, set: RuleSet::default() }.compiled())
+        Ok(Self { pages, loaded, set: RuleSet::default(), before_calls }.compiled())
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
         let inherited = self.loaded.values().flatten().filter(|rule| rule.is_inherited());
-        pack(&(&self.pages, BTreeSet::from_iter(inherited.map(|rule| &rule.info().id))))
+        pack(&(&self.pages, BTreeSet::from_iter(inherited.map(|rule| &rule.info().id)), &self.before_calls))
+    }
+
+    /// Says so if the rule's query meant something else to the release that saved it.
+    pub fn change_of_meaning(&self, id: &str) -> Option<String> {
+        let rule = self.loaded.get(id).filter(|_| self.before_calls.contains(id))?.as_ref().ok()?;
+        Some(format!(
+            "It was saved by 0.3.0 or earlier, which searched for the words of `{}`. That is now a function, so check \
+             what the rule finds. Saving it with any change ends this hint.",
+            rule.first_call()?
+        ))
     }
 
     fn compiled(self) -> Self {
@@ -104,6 +120,7 @@ impl Edition {
                     );
                     let old = self.loaded.get(id).and_then(|old| old.as_ref().ok());
                     next.loaded.insert(id.clone(), Ok(rule.with_version(version).replacing(old)));
+                    next.before_calls.remove(id);
                     changed.insert(id.as_str(), index);
                 }
             }
@@ -289,6 +306,24 @@ mod tests {
         let draft = Rule::restore("id: old\nquery: 'user=ann'", 1).unwrap();
         edition.set = edition.set.overlaid(&[draft]);
         assert_eq!(fired(&edition, r#"{"actor":"ann"}"#), ["old"]);
+    }
+
+    #[test]
+    fn a_rule_that_was_saved_when_a_function_was_words_is_flagged_until_it_is_changed() {
+        let oldest = of_an_earlier_release(&[
+            ("a", "query: f=field(g)"),
+            ("b", r#"query: x text("y")"#),
+            ("c", r#"query: x "field(g)""#),
+        ]);
+        let of_0_3 = pack(&(&oldest.pages, BTreeSet::<String>::new()));
+        for old in [Edition::read(&of_0_3, &Edition::default()).unwrap(), oldest] {
+            let flagged = |it: &Edition| ["a", "b", "c", "new"].map(|id| it.change_of_meaning(id).is_some());
+            let (next, _) = after_saving(&old, "id: new\nquery: f=field(g)");
+            assert_eq!(flagged(&next), [true, true, false, false]);
+            assert!(next.change_of_meaning("a").unwrap().contains("`field(g)`"));
+            let (next, _) = after_saving(&next, "id: a\nlevel: high\nquery: f=field(g)");
+            assert_eq!(flagged(&next), [false, true, false, false]);
+        }
     }
 
     #[test]

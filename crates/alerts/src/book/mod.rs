@@ -315,6 +315,7 @@ impl RuleBook {
                     rule.is_some_and(|it| edition.set.is_fed(it, source, seen))
                 };
                 let mut hints = rule.map(Rule::hints).unwrap_or_default();
+                hints.extend(edition.change_of_meaning(id));
                 let mapped = sources.iter().filter(feeds).find(|(it, _)| !it.settings.field_map.is_empty());
                 if mapped.is_some() && rule.is_some_and(Rule::differs_from_its_search) {
                     hints.push(

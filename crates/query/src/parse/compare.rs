@@ -6,7 +6,7 @@ use spoor_records::FieldPath;
 use super::columns::{Holds, Subject};
 use super::cursor::{Cursor, Word};
 use super::names::field_name;
-use super::{ParseError, Parsed, is_bare_field};
+use super::{ParseError, Parsed, arithmetic, is_bare_field};
 use crate::text::Number;
 use crate::{Comparison, Expr, Input, Relation, Test};
 
@@ -18,6 +18,7 @@ pub(super) fn with_field(
 ) -> Parsed<Option<Expr>> {
     let start = cursor.at;
     let Some(other) = cursor.call("field", field_name)? else { return Ok(None) };
+    cursor.refuse(arithmetic::after_call(cursor));
     let (span, typed) = (start..cursor.at, &cursor.text[start..cursor.at]);
     if subject.column(other.as_str()).is_none() && Input::is_built_in(other.as_str()) && !typed.contains('"')
     {

@@ -19,6 +19,8 @@ pub(super) struct Cursor<'a> {
     pub quoted_star: Option<ParseError>,
     /// The first [ambiguity](super::ambiguity).
     pub ambiguity: Option<ParseError>,
+    /// The first `field(...)` or `text(...)`.
+    pub first_call: Option<Range<usize>>,
 }
 
 pub(super) struct Term {
@@ -61,6 +63,7 @@ impl<'a> Cursor<'a> {
             terms: Vec::new(),
             quoted_star: None,
             ambiguity: None,
+            first_call: None,
         }
     }
 
@@ -101,6 +104,7 @@ impl<'a> Cursor<'a> {
             if let Some(argument) = argument(self)?
                 && self.eat(')')
             {
+                self.first_call.get_or_insert(start..self.at);
                 return Ok(Some(argument));
             }
         }

@@ -1,6 +1,7 @@
 //! From the text of a query to a [`Query`], or to an error that shows the place and the fix.
 
 mod ambiguity;
+mod arithmetic;
 mod columns;
 mod compare;
 mod cursor;
@@ -58,6 +59,11 @@ pub fn parse_new_rule(text: &str) -> Result<Query, ParseError> {
 /// Reads whatever is ambiguous as text, as it was read when the rule was saved.
 pub fn parse_saved_rule(text: &str) -> Result<Query, ParseError> {
     read_or_ambiguity(text).map(|(query, _)| query)
+}
+
+/// The first `field(...)` or `text(...)` of a valid query. Up to 0.3.0 each was a word and a group.
+pub fn first_call(text: &str) -> Option<&str> {
+    text.get(read_or_ambiguity(text).ok()?.1.first_call?)
 }
 
 /// An ambiguity comes before any mistake that follows it, which is most often its consequence.

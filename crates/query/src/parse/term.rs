@@ -6,7 +6,7 @@ use super::columns::Subject;
 use super::cursor::{Cursor, Word, ends_word};
 use super::filter::{Context, group};
 use super::names::{field_name, is_bare_field, is_field_char};
-use super::{MAX_QUERY_BYTES, MAX_REGEXES, ParseError, Parsed, ambiguity, compare, quote};
+use super::{MAX_QUERY_BYTES, MAX_REGEXES, ParseError, Parsed, ambiguity, arithmetic, compare, quote};
 use crate::matcher::compile_regex;
 use crate::regex_size::{MAX_REGEX_BYTES, regex_bytes};
 use crate::text::names::{domain_name, is_invisible};
@@ -160,6 +160,7 @@ fn field_test(
             let name = head.trim_end().trim_end_matches(['=', '!', ' ']);
             cursor.refuse(ambiguity::of_value(cursor, start..start + head.len(), &word));
             cursor.refuse(ambiguity::of_name(cursor, (name, comparison), &word, subject));
+            cursor.refuse(arithmetic::of_value(cursor, &word, subject));
             let equal = equals(cursor, field, word, subject)?;
             if comparison == Comparison::Equal {
                 return Ok(equal);
@@ -208,6 +209,7 @@ fn list(cursor: &mut Cursor<'_>, field: &FieldPath, subject: Subject<'_>) -> Par
                     &word,
                     subject,
                 ));
+                cursor.refuse(arithmetic::of_value(cursor, &word, subject));
                 equals(cursor, field, word, subject)?
             }
         });
@@ -289,6 +291,7 @@ fn contains(cursor: &mut Cursor<'_>, field: Option<&FieldPath>, subject: Subject
         let text = word.text();
         if field.is_none() && Network::parse(&text).is_none() {
             cursor.refuse(ambiguity::of_lone_word(cursor, &word, subject));
+            cursor.refuse(arithmetic::of_lone_word(cursor, &word, subject));
         }
         if text.is_empty() {
             return Err(ParseError::new(word.span, "there is nothing to search for in these quotes")

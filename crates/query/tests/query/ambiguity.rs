@@ -105,3 +105,40 @@ fn a_saved_rule_is_read_as_it_was() {
         assert_eq!(parse_saved_rule(saved), Ok(parse_new_rule(meaning).unwrap()));
     }
 }
+
+#[test]
+fn arithmetic_is_refused_however_it_is_spaced() {
+    for sign in ["+", "-", "*", "/", "%"] {
+        for (before, after) in [("", ""), (" ", ""), ("", " "), (" ", " ")] {
+            let sign = format!("{before}{sign}{after}");
+            for condition in
+                ["a != b?1", "a=2?b", "a = b?c", "a in (b?1)", "a?2 > b", "2?a=5", "a = field(b)?1"]
+            {
+                for stage in ["* | where", "* | count by a, b, c | where"] {
+                    let query = format!("{stage} {}", condition.replace('?', &sign));
+                    // The first is also a wildcard and a word, and the second tests a field named `2-a`.
+                    let is_ordinary = ["* | where a = b* c", "* | where 2-a=5"].contains(&&*query);
+                    assert_eq!(parse(&query).is_ok(), is_ordinary, "{query}");
+                }
+            }
+        }
+    }
+    for query in ["| where a=60*60", "| where a+1!=b", "| where a = -b", "| where a=5 * 2", "a=field(b)+1"] {
+        assert!(parse(query).is_err(), "{query}");
+    }
+    let error = parse("| where a != b+1").unwrap_err().to_string();
+    assert!(error.contains("arithmetic") && error.contains(r#"`"b+1"`"#), "{error}");
+    assert!(parse("| where a = web*2").unwrap_err().to_string().contains(r#"`"web"*"2"`"#));
+}
+
+#[test]
+fn ordinary_values_are_no_arithmetic() {
+    let values = r#"2026-03-01 2026-03-01T10:00:00+01:00 15/Mar/2026 03/01/2026 /etc/passwd C:\a-1 10.0.0.0/8 -5 1e+5
+        +15551234 web* *.exe web*.example.com 192.168.*.1 https://a.example/b 550e8400-e29b-41d4 "b+1" "web"*"2""#;
+    for value in values.split_whitespace() {
+        assert_eq!(parse(&format!("| where a = {value}")).err(), None, "{value}");
+    }
+    for query in ["a=b+1", "a=text/html -enc", "a=web-1 /tmp", "| where /tmp", "| where a=1 AND -enc"] {
+        assert_eq!(parse(query).err(), None, "{query}");
+    }
+}
