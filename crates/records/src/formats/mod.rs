@@ -390,6 +390,7 @@ pub(crate) fn may_decode(context: &Context, record: &[u8]) -> bool {
             has_escapes
                 || web_error::may_split_ipv6(record)
                 || sudo::may_have_command(record)
+                || web_client::may_be_named_or_planted(record)
                 || load_balancer::may_be_carried(record)
                 || !json::starts_record(record)
                     && (has_doubled_quotes || load_balancer::may_split_ipv6(record))

@@ -154,12 +154,12 @@ fn add_client_from_left(text: &[u8], line: &[u8], time: Civil, fields: &mut Fiel
         before = header;
     }
     let first = fields.table.nodes.count();
-    match named_or_planted(text, client, alone).filter(|_| fields.table.edition.since_fourth()) {
-        Some(both) => both.into_iter().for_each(|client| add_endpoint(client, fields)),
-        None => earlier.into_iter().chain([client]).for_each(|client| add_endpoint(client, fields)),
-    }
+    // A reading and no second value, which would put each line in a group of its own where lines are counted by client.
+    let both = named_or_planted(text, client, alone).filter(|_| fields.table.edition.since_fourth());
+    both.into_iter().flatten().filter(|&it| it != client).for_each(|other| fields.keep_written(other));
+    earlier.into_iter().chain([client]).for_each(|client| add_endpoint(client, fields));
     let clients = first..fields.table.nodes.count();
-    if clients.len() > 1 && fields.added_since(first + 1, "client_ip").is_some() {
+    if both.is_some() || clients.len() > 1 && fields.added_since(first + 1, "client_ip").is_some() {
         fields.table.doubtful.push(clients);
     }
     fields.add("ident", ident);

@@ -3,6 +3,9 @@
 //! The user's name is the client's own text, and may look like a further client. But it can only add words, so the
 //! shortest of a file's first lines shows the layout.
 
+use std::sync::LazyLock;
+
+use memchr::memmem::Finder;
 use serde::{Deserialize, Serialize};
 
 /// `[vhost] [forwarded, ...] client ident user`
@@ -132,7 +135,20 @@ pub(super) fn named_or_planted<'a>(
 ) -> Option<[&'a [u8]; 2]> {
     let alone = alone.filter(|it| it.before.ends_with(b" -") && it.is_usual())?;
     let name = &text[..alone.before.len() - b" -".len()];
-    (is_host_name(name) && (name == client || name.contains(&b'.'))).then_some([name, alone.client])
+    let port =
+        alone.client.iter().position(|&byte| byte == b':').filter(|&at| alone.client[..at].contains(&b'.'));
+    let address = &alone.client[..port.unwrap_or(alone.client.len())];
+    (is_host_name(name) && (name == client || name.contains(&b'.'))).then_some([name, address])
+}
+
+/// True of any record in which [`named_or_planted`] finds both.
+#[inline]
+pub(super) fn may_be_named_or_planted(record: &[u8]) -> bool {
+    static DASH: LazyLock<Finder<'static>> = LazyLock::new(|| Finder::new(b" - "));
+    DASH.find_iter(record).any(|at| {
+        let mut words = record[at + b" - ".len()..].split(|&byte| byte == b' ');
+        words.next().is_some_and(is_address) && words.next() == Some(b"-")
+    })
 }
 
 /// A list of forwarded addresses counts as its last.

@@ -17,6 +17,8 @@ const COUNT_BYTES_MAX: usize = 16;
 const MESSAGE_BYTES_MIN: usize = 16;
 /// The third edition believed a larger count that covers more than ASCII as it is.
 const THIRD_EDITION_CHARACTERS_MAX: usize = 64 << 10;
+/// So far past a wrong count is its line's end looked for.
+const LINE_BYTES_MAX: usize = 64 << 10;
 const RUN_BYTES: usize = 1 << 10;
 
 /// What looking ahead has found in one run of bytes. Each of many counts that are far too large would else look again.
@@ -24,6 +26,8 @@ const RUN_BYTES: usize = 1 << 10;
 pub(crate) struct Seen {
     /// No line with a count starts in this range.
     uncounted: Cell<(usize, usize)>,
+    /// Neither a line end nor a right count is in this range.
+    unended: Cell<(usize, usize)>,
     /// Up to the end of each run of [`RUN_BYTES`], in each [`Unit`].
     lengths: RefCell<Vec<[usize; 2]>>,
 }
@@ -100,12 +104,46 @@ impl Messages<'_> {
                     return Ok(end);
                 }
             }
-            end = self.after_cut(start, end + COUNT_BYTES_MAX)?.map_or(end, |next| next.min(end));
+            end = self.end_of_miscounted(start, end)?;
         }
         if end == start + length && self.after_stump(end)?.is_some() {
             return Ok(end);
         }
         self.next_count_from(end)
+    }
+
+    /// Where a message was cut before `end`, or else the least that it reaches.
+    ///
+    /// A wrong count in it is that of another cut message, or one that it quotes. What was cut has no line end.
+    fn end_of_miscounted(self, start: usize, end: usize) -> Result<usize, NeedMore> {
+        let mut from = start;
+        while from < end
+            && let Some(next) = self.after_cut(from, end + COUNT_BYTES_MAX)?.filter(|&next| next < end)
+        {
+            match self.line_end_before_right_count(next)? {
+                Some(line_end) => from = line_end + 1,
+                None => return Ok(next),
+            }
+        }
+        Ok(end.max(from))
+    }
+
+    fn line_end_before_right_count(self, from: usize) -> Result<Option<usize>, NeedMore> {
+        let (window, (seen_from, seen_to)) = (self.window, self.seen.unended.get());
+        if !window.edition.since_fourth() {
+            return Ok(None);
+        }
+        let first = if (seen_from..=seen_to).contains(&from) { seen_to } else { from };
+        for at in first..from + LINE_BYTES_MAX {
+            self.seen.unended.set((from, at));
+            match window.bytes.get(at) {
+                None => return window.require_whole().map(|()| None),
+                Some(&byte) if byte == window.line_end => return Ok(Some(at)),
+                Some(byte) if byte.is_ascii_digit() && self.is_right(at)? => break,
+                Some(_) => {}
+            }
+        }
+        Ok(None)
     }
 
     /// Or the start of the next line.

@@ -193,7 +193,9 @@ fn both_addresses_are_clients_in_a_file_whose_lines_have_two() {
 
 #[test]
 fn a_users_name_plants_no_client_where_that_is_named_or_has_an_ident() {
-    assert_eq!(clients(&["203.0.113.9 dana 192.0.2.200 - dana"]), ["203.0.113.9"]);
+    for (client, ident) in [("pc.example", "-"), ("203.0.113.9", "dana")] {
+        assert_eq!(clients(&[&format!("{client} {ident} 192.0.2.200 - dana")]), [client]);
+    }
     for (client, ident) in
         [("pc.example", "-"), ("localhost", "-"), ("203.0.113.9", "dana"), ("pc.example", "dana")]
     {
@@ -207,10 +209,7 @@ fn a_users_name_plants_no_client_where_that_is_named_or_has_an_ident() {
         ] {
             for before in ["", "a.example:443 ", "2026-03-01 10:07:01,120 INFO "] {
                 let [planted, usual] = [user, "-"].map(|user| format!("{before}{client} {ident} {user}"));
-                // These are also the bytes of a host, a dash and its client.
-                let has_both = before.is_empty() && ident == "-" && user.starts_with("192.0.2.200 - ");
-                let first = if has_both { &format!("{client} 192.0.2.200") } else { client };
-                assert_eq!(clients(&[&planted, &usual]), [first, client], "{planted}");
+                assert_eq!(clients(&[&planted, &usual]), [client; 2], "{planted}");
             }
         }
     }
@@ -220,8 +219,11 @@ fn a_users_name_plants_no_client_where_that_is_named_or_has_an_ident() {
 
 #[test]
 fn a_host_before_the_client_is_not_the_client() {
+    let (plain, after_host) = ("203.0.113.9 - -", "a.example - 203.0.113.9 - dana");
     for starts in [
-        &["203.0.113.9 - -", "a.example 203.0.113.9 - -", "192.0.2.1 192.0.2.2 203.0.113.9 - -"][..],
+        &["a.example - 203.0.113.9 - -"][..],
+        &[after_host; 2],
+        &[plain, after_host, "a.example 203.0.113.9 - -", "192.0.2.1 192.0.2.2 203.0.113.9 - -"],
         &["192.0.2.1, 192.0.2.2 203.0.113.9 - -", "- 203.0.113.9 - a, b", "192.0.2.1 203.0.113.9 - -"],
     ] {
         assert_eq!(clients(starts), vec!["203.0.113.9"; starts.len()], "{starts:?}");
@@ -259,18 +261,5 @@ fn a_client_with_a_name_makes_no_other_layouts_words_a_client() {
     for start in ["web1 nginx 203.0.113.9 - -", "I0301 web 203.0.113.9 - dana"] {
         assert_eq!(clients(&["localhost - -", start]), ["localhost", "203.0.113.9"]);
     }
-}
-
-#[test]
-fn a_name_and_a_dash_before_an_address_give_both_as_clients() {
-    for starts in [
-        &["a.example - 203.0.113.9 - -"][..],
-        &["a.example - 203.0.113.9 - bob"],
-        &["a.example - 203.0.113.9 - bob"; 2],
-        &["localhost - -", "a.example - 203.0.113.9 - -"],
-        &["192.0.2.1 dana -", "a.example - 203.0.113.9 - -"],
-        &["203.0.113.9 - -", "a.example - 203.0.113.9 - dana"],
-    ] {
-        assert_eq!(clients(starts).pop().unwrap(), "a.example 203.0.113.9", "{starts:?}");
-    }
+    assert_eq!(clients(&["192.0.2.1 dana -", "a.example - 203.0.113.9 - -"])[1], "203.0.113.9");
 }

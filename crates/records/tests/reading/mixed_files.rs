@@ -532,3 +532,22 @@ fn a_long_cut_message_swallows_no_others_beyond_ascii() {
     let whole = "27 <13>Mar  1 10:00:02 h a: é";
     assert_eq!(read(format!("{whole}70000 <13>Mar  1 10:00:02 h a: cut{whole}{whole}")).records.len(), 4);
 }
+
+#[test]
+fn a_message_that_reaches_its_line_end_is_not_split_at_a_count_that_it_quotes() {
+    let whole = "<13>Mar  1 10:00:02 h a: z";
+    for quoted in
+        ["got 400 <13>Mar  1 10:00:00 dc sshd[7]: user=root", "got 20 <13>Mar  1 10:00 and 90 <13>a"]
+    {
+        let message = format!("<13>Mar  1 10:00:00 h app: {quoted}");
+        for count in [message.len() - 20, message.len() - 3, message.len() + 5, 900] {
+            for block_bytes in [1, 100, 1 << 20] {
+                let file = format!("26 {whole}\n{count} {message}\n26 {whole}\n");
+                let outcome = Reading { block_bytes, ..Reading::default() }.run(file.as_bytes()).unwrap();
+                assert_eq!(outcome.raws(), [whole, &message, whole], "{count}");
+            }
+        }
+    }
+    let cut = "927 <13>Mar  1 10:00:02 h a: cut";
+    assert_eq!(read(format!("26 {whole}\n{cut}{cut}26 {whole}\n")).records.len(), 4);
+}

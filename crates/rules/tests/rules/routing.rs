@@ -168,3 +168,24 @@ fn windows_events_in_xml_or_in_broken_json_reach_their_rules() {
         assert_eq!(matched_ids(&set, &source("s"), log), ["r"], "{log}");
     }
 }
+
+#[test]
+fn a_name_and_an_address_that_may_each_be_the_client_both_meet_rules_and_excuse_nothing() {
+    let line = |start: &str| format!("{start} [01/Mar/2026:10:07:00 +0000] \"GET / HTTP/1.1\" 401 5\n");
+    for others in ["", "localhost - -", "192.0.2.1 dana -", "192.0.2.1 - -"] {
+        for user in ["-", "bob"] {
+            let others = if others.is_empty() { String::new() } else { line(others).replace("401", "200") };
+            let log = others + &line(&format!("a.example - 203.0.113.9 - {user}"));
+            for client in ["a.example", "203.0.113.9"] {
+                for test in ["", "NOT "] {
+                    let set = crate::rule_set(&format!("id: r\nquery: status=401 {test}client_ip={client}"));
+                    assert_eq!(
+                        crate::matched_ids(&set, &crate::source("s"), &log),
+                        ["r"],
+                        "{test}{client}: {log}"
+                    );
+                }
+            }
+        }
+    }
+}
