@@ -21,11 +21,15 @@ struct Spelling {
     is_inner: bool,
 }
 
-/// A value that [`Record::get`] may give for a field. Which of them it gives follows from their ranks.
+/// Each wrapper adds this to a rank.
+const RANKS_A_LEVEL: u8 = 4;
+
+/// A value that [`Record::get`] or [`Record::decoded`] may give for a field. Which do follows from their ranks, and from
+/// [`Self::is_of_whole_line`].
 #[derive(Clone, Copy)]
 pub struct Sighted {
     pub field: u32,
-    /// Zero for the path exactly as it is spelt. A field gives only its values of the lowest rank.
+    /// Zero for the path exactly as it is spelt. As a rule, a field's values are those of the lowest rank.
     pub rank: u8,
     node: u32,
 }
@@ -35,6 +39,13 @@ impl Sighted {
     #[inline]
     pub fn value<'a>(&self, record: &Record<'a>) -> Value<'a> {
         record.view().value(self.node as usize)
+    }
+
+    /// It is in a wrapper, and not of something that its prose quotes.
+    #[inline]
+    pub fn is_of_whole_line(&self, record: &Record<'_>) -> bool {
+        let depth = (self.rank / RANKS_A_LEVEL).checked_sub(1);
+        depth.is_some_and(|depth| record.view().is_of_whole_line(depth.into(), self.node as usize))
     }
 }
 
@@ -76,8 +87,8 @@ impl FieldSet {
         self.find_in(record.view(), 0, &mut visit);
         self.find_in_user_data(record.view(), 0, &mut visit);
         for (inner, depth) in record.view().unwrapped().zip(1..) {
-            self.find_in(inner, 4 * depth, &mut visit);
-            self.find_in_user_data(inner, 4 * depth, &mut visit);
+            self.find_in(inner, RANKS_A_LEVEL * depth, &mut visit);
+            self.find_in_user_data(inner, RANKS_A_LEVEL * depth, &mut visit);
         }
     }
 

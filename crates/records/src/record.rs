@@ -160,14 +160,31 @@ impl<'a> Record<'a> {
     }
 
     /// What the values at the path say once decoded, a text for each layer. Most records have none.
+    ///
+    /// Where a wrapper and the record in it both have the path, [`Self::get`] gives the values of one. The other's are
+    /// given here, so that they are found and meet rules, but excuse no line from one.
     #[inline]
     pub fn decoded<'p>(&self, path: &'p FieldPath) -> impl Iterator<Item = &'a [u8]> + use<'a, 'p> {
-        let view = (!self.fields_are_absent && self.has_readings()).then(|| self.view());
+        let view = (!self.fields_are_absent && self.may_have_readings()).then(|| self.view());
         view.into_iter().flat_map(move |view| {
-            let readings =
-                find(view, path, Wrapped::Always).flat_map(move |index| view.readings_of(index..index + 1));
-            readings.filter(|reading| !reading.is_of_key).map(move |reading| reading.text.of(view.text))
+            let readings_of = move |index: usize| {
+                let readings = view.readings_of(index..index + 1).iter();
+                readings.filter(|reading| !reading.is_of_key).map(move |reading| reading.text.of(view.text))
+            };
+            let found = find(view, path, Wrapped::Always);
+            let shadowed = find_shadowed(view, path.as_str().as_bytes(), found.clone().next());
+            found.flat_map(readings_of).chain(shadowed.flat_map(move |index| {
+                let value =
+                    Some(view.value(index)).filter(|it| !matches!(it.kind, Kind::Null | Kind::Object));
+                value.map(|it| it.bytes).into_iter().chain(readings_of(index))
+            }))
         })
+    }
+
+    /// False if [`Self::decoded`] gives nothing for any path.
+    #[inline]
+    pub fn may_have_readings(&self) -> bool {
+        self.has_readings() || !self.is_as_written && !self.view().table.wrappers.is_empty()
     }
 
     /// Whether decoding changed any of its text.
@@ -199,7 +216,14 @@ impl<'a> Record<'a> {
         if holds(&as_written(Wrapped::IfARecord)) {
             return true;
         }
-        if view.table.wrappers.is_empty() || !holds(&as_written(Wrapped::Never)) {
+        if view.table.wrappers.is_empty() {
+            return false;
+        }
+        // Nor can a shipper's key excuse the line's field of that name.
+        if view.table.edition.since_fourth() && holds(&as_written(Wrapped::Always)) {
+            return true;
+        }
+        if !holds(&as_written(Wrapped::Never)) {
             return false;
         }
         let Some((key, text)) = view.wrapper() else { return false };
@@ -351,17 +375,44 @@ fn find_from_outside<'a, 'p>(view: View<'a>, path: &'p [u8], wrapped: Wrapped) -
             return matches;
         }
     }
-    if !matches.is_empty() || view.table.wrappers.is_empty() {
+    if view.table.wrappers.is_empty() || matches.is_exact() {
         return matches;
     }
-    find_wrapped(view, path, wrapped).unwrap_or(matches)
+    find_wrapped(view, path, !matches.is_empty(), wrapped).unwrap_or(matches)
 }
 
-/// The outermost wrapper that has the path answers for it.
-fn find_wrapped<'a, 'p>(view: View<'a>, path: &'p [u8], wrapped: Wrapped) -> Option<Matches<'a, 'p>> {
-    let mut inside = view.unwrapped().map(|inner| inner.find(path)).enumerate();
-    let (depth, matches) = inside.find(|(_, matches)| !matches.is_empty())?;
+/// The outermost that has the path answers for it, unless it has it in another case and a whole line inside has it exactly.
+fn find_wrapped<'a, 'p>(
+    view: View<'a>,
+    path: &'p [u8],
+    is_at_top: bool,
+    wrapped: Wrapped,
+) -> Option<Matches<'a, 'p>> {
+    let mut inside = view.unwrapped().map(|it| it.find(path)).enumerate().filter(|(_, it)| !it.is_empty());
+    let outermost = if is_at_top { None } else { Some(inside.next()?) };
+    let may_yield = view.table.edition.since_fourth() && outermost.as_ref().is_none_or(|it| !it.1.is_exact());
+    let is_exact = |(depth, matches): &(usize, Matches<'_, '_>)| {
+        matches.is_exact()
+            && matches.clone().any(|index| view.is_of_whole_line(*depth, index))
+            && !vouched_for(view, *depth, matches.clone(), wrapped).is_empty()
+    };
+    let (depth, matches) = may_yield.then(|| inside.find(is_exact)).flatten().or(outermost)?;
     Some(vouched_for(view, depth, matches, wrapped))
+}
+
+/// The nodes at the path, at the top and in each wrapper's whole line, other than where `answer` was found.
+fn find_shadowed<'a, 'p>(
+    view: View<'a>,
+    path: &'p [u8],
+    answer: Option<usize>,
+) -> impl Iterator<Item = usize> + use<'a, 'p> {
+    let may_shadow = answer.is_some() && !view.table.wrappers.is_empty() && view.table.edition.since_fourth();
+    let levels = may_shadow.then(|| [view].into_iter().chain(view.unwrapped())).into_iter().flatten();
+    let others =
+        levels.map(|it| it.find(path)).enumerate().filter(move |(_, it)| it.clone().next() != answer);
+    others.flat_map(move |(level, matches)| {
+        matches.filter(move |&index| level == 0 || view.is_of_whole_line(level - 1, index))
+    })
 }
 
 /// Nothing, unless the wrapper at this depth may answer at the top.

@@ -75,6 +75,12 @@ impl<'a> View<'a> {
         })
     }
 
+    /// Whether the node is a field of all that the wrapper at this depth holds, and not of something that its prose quotes.
+    pub fn is_of_whole_line(self, depth: usize, index: usize) -> bool {
+        let wrapper = self.table.wrappers[depth];
+        wrapper.is_declared || self.is_sure_in_line(wrapper, index) || self.wraps_only_json(wrapper)
+    }
+
     /// Whether the node is a field that the format of the wrapper's line gave, or lies inside one.
     pub fn is_sure_in_line(self, wrapper: Wrapper, index: usize) -> bool {
         let Some(line) = self.table.lines.iter().find(|line| line.wrapper.node == wrapper.node) else {
@@ -294,6 +300,12 @@ impl<'a> Matches<'a, '_> {
     #[inline(always)]
     pub fn is_empty(&self) -> bool {
         self.next.is_none()
+    }
+
+    /// There are some, and they are spelt in the path's own case.
+    #[inline(always)]
+    pub fn is_exact(&self) -> bool {
+        self.next.case == Case::Matters && !self.is_empty()
     }
 
     pub fn emptied(self) -> Self {

@@ -287,7 +287,7 @@ impl Scope {
                     _ => passes(value.bytes),
                 });
                 found
-                    || record.has_readings() && record.decoded(field).any(&mut passes)
+                    || record.may_have_readings() && record.decoded(field).any(&mut passes)
                     || (holds_object
                         && matches!(self, Self::Inside(_))
                         && record.pieces_of(field).any(passes))

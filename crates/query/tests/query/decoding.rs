@@ -256,7 +256,8 @@ fn a_wrapped_records_fields_also_answer_at_the_top() {
     for wrapper in ["log", "message", "MESSAGE"] {
         let line = json!({ wrapper: inner, "stream": "stdout" }).to_string();
         check(&format!("user=ann@x WHO.id>6 who:id stream=stdout {wrapper}.stream=inner"), &[&line], &[]);
-        check("stream=inner OR id=7", &[], &[&line]);
+        check("stream=inner", &[&line], &[]);
+        check("id=7", &[], &[&line]);
     }
     check(
         "user=*",
@@ -312,4 +313,30 @@ fn a_hostile_record_costs_a_bounded_multiple_of_its_size() {
             assert!(made <= (limits::DECODED_RATIO + 8) * line.len(), "{part}");
         }
     }
+}
+
+#[test]
+fn a_number_in_a_table_is_compared_under_each_reading_wherever_it_stands() {
+    for (delimiter, cell, numbers) in [
+        (";", "1.500", &["1.5", "1500"][..]),
+        (";", "1.500.000", &["1500000"]),
+        (";", "80,443", &["80.443", "80443"]),
+        (";", "1,500.5", &["1500.5"]),
+        (",", "\"1,500\"", &["1.5", "1500"]),
+        (",", "\"-1,500.5\"", &["-1500.5"]),
+        ("\t", "1.500,5", &["1500.5"]),
+        ("|", "12,345,678", &["12345678"]),
+    ] {
+        for rows_before in [1, 4000] {
+            let row = |cell| format!("2026-03-01 10:07:00{delimiter}{cell}\n");
+            let file = format!("time{delimiter}n\n{}{}", row("0").repeat(rows_before), row(cell));
+            let written = format!("n=\"{}\"", cell.trim_matches('"'));
+            for query in numbers.iter().map(|it| format!("n>={it} n<={it}")).chain([written]) {
+                let found = scan(&parse(&query).unwrap().filter, file.as_bytes(), 1 << 20);
+                assert_eq!(found, [rows_before as u64 + 1], "{query} on {cell}");
+            }
+        }
+    }
+    let others = "time;n\n2026-03-01 10:07:00;0.250\n2026-03-01 10:07:00;192.168.100.200\n";
+    assert!(scan(&parse("n>1").unwrap().filter, others.as_bytes(), 1 << 20).is_empty());
 }

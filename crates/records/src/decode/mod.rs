@@ -156,7 +156,7 @@ fn add_at_signs(raw: &[u8], table: &mut Table) {
         {
             add(index, false, copy, Stage::Decoded);
         }
-        if let Some((_, value)) = written_values.next_if(|(node, _)| *node == index) {
+        while let Some((_, value)) = written_values.next_if(|(node, _)| *node == index) {
             add(index, false, value.of(written), Stage::BeforeFormat);
         }
     }

@@ -1,8 +1,9 @@
-//! Numbers as spreadsheets write them: `1.500,5` in a table that is parted by semicolons, and `1,500.5` in any other.
+//! Numbers as spreadsheets write them: `1.500,5` and `1,500.5`.
 //!
-//! Such a cell's value is the plain number, so that it compares and adds up. What is written is one of its readings.
-//! A list such as `80,443` is spelt alike, so the head of the file says which columns hold which. Where it cannot,
-//! the value stays as it is written and the number is the reading.
+//! Where the file shows which mark is the decimal one, such a cell's value is the plain number, so that it compares and
+//! adds up. What is written, and every other number that the cell may be, is a reading, so that no comparison misses it.
+
+use std::net::Ipv4Addr;
 
 use super::header::{Head, Header};
 use super::split::{Quoting, cells, is_number};
@@ -11,8 +12,17 @@ use crate::nodes::Span;
 
 /// Spreadsheets choose this delimiter where the comma is the decimal mark.
 const SEMICOLON: u8 = b';';
-/// Added to a column's position, if its cells may be either.
-const DOUBTFUL: u16 = 1 << 15;
+/// Of an entry of [`Header::unusual`], these hold the column's position, and the others what it has [`Shown`].
+const POSITION_BITS: u32 = 14;
+/// No longer cell is taken for a number, so that looking for one takes linear time.
+const CELL_BYTES_MAX: usize = 64;
+
+/// What comes before a fraction.
+#[derive(Clone, Copy, PartialEq)]
+enum Mark {
+    Point,
+    Comma,
+}
 
 struct Number<'a> {
     is_negative: bool,
@@ -22,19 +32,18 @@ struct Number<'a> {
 }
 
 impl<'a> Number<'a> {
-    /// None also if the cell is plain as it stands.
-    fn of(cell: &'a [u8], delimiter: u8) -> Option<Self> {
-        let (decimal_mark, group_marks) = match delimiter {
-            SEMICOLON => (',', &['.', ' ', '\u{a0}', '\u{202f}'][..]),
-            _ => ('.', &[','][..]),
+    fn of(cell: &'a [u8], mark: Mark) -> Option<Self> {
+        let (decimal_mark, group_marks) = match mark {
+            Mark::Comma => (',', &['.', ' ', '\u{a0}', '\u{202f}'][..]),
+            Mark::Point => ('.', &[','][..]),
         };
-        // With a semicolon, `1.500` and `192.168.100.200` are no such numbers.
-        let text = str::from_utf8(cell).ok().filter(|it| it.contains([',', '\u{a0}', '\u{202f}']))?;
+        (matches!(cell, [b'0'..=b'9' | b'-', ..]) && cell.len() <= CELL_BYTES_MAX).then_some(())?;
+        let text = str::from_utf8(cell).ok().filter(|it| it.parse::<Ipv4Addr>().is_err())?;
         let unsigned = text.strip_prefix('-').unwrap_or(text);
         let (whole, fraction) =
             unsigned.split_once(decimal_mark).map_or((unsigned, None), |(a, b)| (a, Some(b)));
         let mut groups = whole.split(group_marks).map(str::as_bytes);
-        let is_grouped = groups.next().is_some_and(|first| is_number(first) && first.len() <= 3)
+        let is_grouped = groups.next().is_some_and(|it| is_number(it) && it.len() <= 3 && it[0] != b'0')
             && groups.all(|group| is_number(group) && group.len() == 3);
         let is_whole = is_grouped || is_number(whole.as_bytes());
         (is_whole && fraction.is_none_or(|it| is_number(it.as_bytes()))).then_some(Self {
@@ -44,71 +53,118 @@ impl<'a> Number<'a> {
         })
     }
 
+    /// None also if the cell is that number as it stands. Only with semicolons may `1.500` be 1500.
+    fn respelt(cell: &'a [u8], mark: Mark, delimiter: u8) -> Option<Self> {
+        let may_group =
+            mark == Mark::Comma && delimiter == SEMICOLON && cell.iter().any(|byte| b". ".contains(byte));
+        (may_group || has_unusual_mark(cell)).then(|| Self::of(cell, mark))?
+    }
+
     fn write(&self, out: &mut Vec<u8>) {
         out.extend(self.is_negative.then_some(b'-'));
         out.extend(self.whole.bytes().filter(u8::is_ascii_digit));
         out.extend(self.fraction.iter().flat_map(|fraction| [b'.'].into_iter().chain(fraction.bytes())));
     }
-
-    /// As `1,500.5` and `1,050` cannot.
-    fn may_be_list(&self) -> bool {
-        self.fraction.is_none() && !self.whole.contains(",0")
-    }
 }
 
-/// What a column's first cells with commas show. The last that any of them shows holds.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// A comma, or a no-break space.
+fn has_unusual_mark(cell: &[u8]) -> bool {
+    cell.iter().any(|&byte| byte == b',' || !byte.is_ascii())
+}
+
+/// What a column's first cells show.
+#[derive(Clone, Copy, PartialEq)]
 enum Shown {
-    Nothing,
-    Either,
+    Points,
+    Commas,
     Lists,
-    Numbers,
+    /// As `100,200,300` does.
+    ListsOrNumbers,
 }
 
 impl Shown {
-    fn by(cell: &[u8], delimiter: u8) -> Self {
-        if !matches!(cell, [b'0'..=b'9' | b'-', ..]) {
-            return Self::Nothing;
+    const ALL: [Self; 4] = [Self::Points, Self::Commas, Self::Lists, Self::ListsOrNumbers];
+
+    fn by(cell: &[u8], delimiter: u8) -> Option<Self> {
+        let has_many_parts = || cell.split(|&byte| byte == b',').filter(|part| is_number(part)).count() > 2;
+        match (Number::of(cell, Mark::Point), Number::of(cell, Mark::Comma)) {
+            (Some(number), None) if number.fraction.is_some() => Some(Self::Points),
+            // No item of a list starts with a zero.
+            (Some(number), _) if delimiter != SEMICOLON && number.whole.contains(",0") => Some(Self::Points),
+            (Some(_), None) => Some(Self::ListsOrNumbers),
+            (None, Some(number)) if number.fraction.is_some() => Some(Self::Commas),
+            (None, None) if has_many_parts() => Some(Self::Lists),
+            _ => None,
         }
-        match Number::of(cell, delimiter) {
-            Some(number) if delimiter != SEMICOLON && !number.may_be_list() => Self::Numbers,
-            Some(_) => Self::Either,
-            None if cell.split(|&byte| byte == b',').filter(|part| is_number(part)).count() > 2 => {
-                Self::Lists
-            }
-            None if Number::of(cell, SEMICOLON).is_some() => Self::Either,
-            None => Self::Nothing,
+    }
+
+    /// `seen` says of each of [`Self::ALL`] whether a cell has shown it.
+    fn by_all(seen: [bool; 4]) -> Option<Self> {
+        match seen {
+            [true, false, ..] => Some(Self::Points),
+            [false, _, true, _] => Some(Self::Lists),
+            [.., true] => Some(Self::ListsOrNumbers),
+            [false, true, ..] => Some(Self::Commas),
+            _ => None,
         }
+    }
+
+    fn entry(self, position: usize) -> Option<u16> {
+        (position < 1 << POSITION_BITS).then_some((self as u16) << POSITION_BITS | position as u16)
+    }
+
+    fn of_column(header: &Header, position: usize) -> Option<Self> {
+        let is_listed = |entry| header.unusual.binary_search(&entry).is_ok();
+        Self::ALL.into_iter().find(|shown| shown.entry(position).is_some_and(is_listed))
     }
 }
 
-/// The columns that are not read as is usual for the delimiter: with semicolons those of lists, and else those of numbers.
+/// The columns whose first cells show how they are spelt.
 pub(super) fn unusual_columns(head: &Head<'_>, header: &Header, first_row: usize) -> Vec<u16> {
-    let mut shown = vec![Shown::Nothing; header.columns.len()];
+    let mut seen = vec![[false; 4]; header.columns.len()];
     for line in head.lines.iter().filter(|line| line.start as usize >= first_row) {
         let row = cells(line.of(head.bytes), header.delimiter, Quoting::Spaced);
-        for (shown, cell) in shown.iter_mut().zip(row) {
-            *shown = Shown::by(cell.bytes, header.delimiter).max(*shown);
+        for (seen, cell) in
+            seen.iter_mut().zip(row).filter(|(_, cell)| matches!(cell.bytes, [b'0'..=b'9' | b'-', ..]))
+        {
+            Shown::by(cell.bytes, header.delimiter).inspect(|&shown| seen[shown as usize] = true);
         }
     }
-    let marked = |(position, shown): (u16, Shown)| match (shown, header.delimiter == SEMICOLON) {
-        (Shown::Lists, true) | (Shown::Numbers, false) => Some(position),
-        (Shown::Either, false) => Some(position + DOUBTFUL),
-        _ => None,
-    };
-    let mut columns = Vec::from_iter((0..).zip(shown).filter_map(marked));
+    let entries = seen.into_iter().enumerate().filter_map(|(at, seen)| Shown::by_all(seen)?.entry(at));
+    let mut columns = Vec::from_iter(entries);
     columns.sort_unstable();
     columns
 }
 
-/// True of any row that [`add`] would take a cell of.
+/// True of any rows that [`add`] would take a cell of.
 #[inline]
-pub(super) fn may_be_in(header: &Header, row: &[u8]) -> bool {
-    // The last bytes of the two no-break spaces.
-    let mut marks = memchr::memchr3_iter(b',', 0xa0, 0xaf, row);
-    let is_before_digit = |at: usize| row.get(at + 1).is_some_and(u8::is_ascii_digit);
-    (header.delimiter == SEMICOLON || !header.unusual.is_empty() && header.has_quotes())
-        && marks.any(is_before_digit)
+pub(super) fn may_be_in(header: &Header, rows: &[u8]) -> bool {
+    let is_number = |run: &[u8]| {
+        let respelt = |mark| Number::respelt(run.trim_ascii(), mark, header.delimiter);
+        respelt(Mark::Point).or_else(|| respelt(Mark::Comma)).is_some()
+    };
+    // The others are the bytes of the two no-break spaces.
+    let is_of_number =
+        |byte: &&u8| matches!(byte, b'0'..=b'9' | b','..=b'.' | 0xc2 | 0xa0 | 0xe2 | 0x80 | 0xaf | b' ');
+    let end_of_run = |at: usize| at + rows[at..].iter().take(CELL_BYTES_MAX).take_while(is_of_number).count();
+    let is_in_number = |at: usize| {
+        rows.get(at + 1).is_some_and(u8::is_ascii_digit) && {
+            let start = at - rows[..at].iter().rev().take(CELL_BYTES_MAX).take_while(is_of_number).count();
+            // The seconds of `10:07:00,123` are no cell.
+            !rows[..start].ends_with(b":") && is_number(&rows[start..end_of_run(at)])
+        }
+    };
+    let has_marks = || memchr::memchr3_iter(b',', 0xa0, 0xaf, rows).any(is_in_number);
+    match header.delimiter {
+        _ if !header.has_quotes() => false,
+        // A cell with a comma is in quotes.
+        b',' => memchr::memchr_iter(b'"', rows).any(|at| {
+            let end = end_of_run(at + 1);
+            rows.get(end) == Some(&b'"') && is_number(&rows[at + 1..end])
+        }),
+        SEMICOLON => has_marks() || memchr::memchr2_iter(b'.', b' ', rows).any(is_in_number),
+        _ => has_marks(),
+    }
 }
 
 /// False if the cell is no such number.
@@ -119,25 +175,33 @@ pub(super) fn add(
     cell: &[u8],
     fields: &mut Fields<'_>,
 ) -> bool {
-    let is_marked = |mark: u16| {
-        position < header.columns.len() && header.unusual.binary_search(&(position as u16 + mark)).is_ok()
-    };
-    if is_marked(0) != (header.delimiter == SEMICOLON)
-        && let Some(number) = Number::of(cell, header.delimiter)
-    {
-        fields.keep_written(cell);
-        fields.add_decoded(name, |out| number.write(out));
-        return true;
+    let [by_point, by_comma] =
+        [Mark::Point, Mark::Comma].map(|it| Number::respelt(cell, it, header.delimiter));
+    if by_point.is_none() && by_comma.is_none() || header.delimiter == b',' && !cell.contains(&b',') {
+        return false;
     }
-    if is_marked(DOUBTFUL)
-        && let Some(number) = Number::of(cell, header.delimiter).or_else(|| Number::of(cell, SEMICOLON))
-    {
+    let has_semicolons = header.delimiter == SEMICOLON;
+    let (value, readings) = match Shown::of_column(header, position) {
+        Some(Shown::Lists) => return false,
+        Some(Shown::Points) if Number::of(cell, Mark::Point).is_some() => (by_point, [None, None]),
+        Some(Shown::Commas) if by_comma.is_some() && has_semicolons => (by_comma, [None, None]),
+        // `22,80` may be a list.
+        Some(Shown::Commas) if by_comma.is_some() => (None, [by_comma, None]),
+        None if has_semicolons && has_unusual_mark(cell) => (by_comma, [by_point, None]),
+        _ => (None, [by_point, by_comma]),
+    };
+    for number in readings.iter().flatten() {
         let start = fields.begin_decoded();
         number.write(&mut fields.table.text);
         let reading = (fields.table.nodes.count(), Span::new(start, fields.table.text.len()));
         fields.table.written_values.push(reading);
-        fields.add(name, cell);
-        return true;
     }
-    false
+    match value {
+        Some(number) => {
+            fields.keep_written(cell);
+            fields.add_decoded(name, |out| number.write(out));
+        }
+        None => fields.add(name, cell),
+    }
+    true
 }

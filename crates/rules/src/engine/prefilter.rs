@@ -90,10 +90,11 @@ impl Prefilter {
             scratch.counts.resize(self.counters.len(), 0);
         }
         scratch.candidates.clone_from(&self.always);
-        let has_readings = !self.fields.is_empty() && record.has_readings();
+        let has_readings = !self.fields.is_empty() && record.may_have_readings();
         for (path, clues) in &self.fields {
-            let mut holds_object = false;
+            let (mut is_present, mut holds_object) = (false, false);
             for value in record.get(path) {
+                is_present = true;
                 if let Some(counter) = clues.present {
                     self.raise(counter, scratch);
                 }
@@ -102,7 +103,7 @@ impl Prefilter {
                     _ => self.scan(clues, value.bytes, record, scratch),
                 }
             }
-            if has_readings {
+            if has_readings && is_present {
                 record.decoded(path).for_each(|reading| self.scan(clues, reading, record, scratch));
             }
             // Tests tied to neither end of the value look inside objects too.

@@ -117,7 +117,8 @@ impl Router {
                 let value = one.value(record);
                 let bytes = if reads_value && value.kind != Kind::Object { value.bytes } else { &[] };
                 let [field, length] = [one.field, bytes.len() as u32].map(u32::to_le_bytes);
-                key.extend([field, length, [one.rank, value.kind as u8, 0, 0]].as_flattened());
+                let is_whole = one.is_of_whole_line(record).into();
+                key.extend([field, length, [one.rank, value.kind as u8, is_whole, 0]].as_flattened());
                 key.extend_from_slice(bytes);
             }
             let work_out = || {

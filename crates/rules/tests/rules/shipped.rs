@@ -104,7 +104,9 @@ fn a_clients_text_is_no_shippers_record() {
     }
     let log = json!({"user": "bob", "log": r#"{"user":"ann"}"#}).to_string();
     for log in [cloudwatch(&log), filebeat(&log), syslog(&log)] {
-        assert_eq!(["ann", "bob"].map(|user| alerts(&format!("query: user={user}"), &log)), [0, 1], "{log}");
+        for rule in ["query: user=bob", "query: user=bob NOT user=ann"] {
+            assert_eq!(alerts(rule, &log), 1, "{rule} on {log}");
+        }
     }
 }
 
@@ -419,5 +421,59 @@ fn a_line_meets_its_rules_after_an_exports_time_or_under_its_format_setting() {
             ["r"],
             "{format}"
         );
+    }
+}
+
+#[test]
+fn a_shippers_key_hides_no_field_of_the_record_that_it_wraps() {
+    let data = r"<Data Name='Path'>C:\evil.exe</Data><Data Name='User'>eve</Data>";
+    let xml = XML.replace("<Data Name='Who'>R&amp;D</Data>", data);
+    let flat = json!({"EventID": 1102, "Channel": "Security", "Path": r"C:\evil.exe", "User": "eve"});
+    let security = |selection| sigma("product: windows, service: security", selection);
+    let unless = |filter| format!("detection: {{s: {{EventID: 1102}}, f: {filter}, condition: s and not f}}");
+    for line in [xml, flat.to_string()] {
+        for keys in [["path", "user", "channel"], ["Path", "User", "Channel"]] {
+            let log = json!({keys[0]: "/var/log/a", keys[1]: "root", keys[2]: "ops", "message": line});
+            for log in [log.to_string(), docker(&log.to_string())] {
+                for rule in [
+                    security(r"{Path|endswith: '\evil.exe'}"),
+                    "query: path=*evil.exe".into(),
+                    r#"query: path="/var/log/a""#.into(),
+                ] {
+                    assert_eq!(alerts(&rule, &log), 1, "{rule} on {log}");
+                }
+                // A name that both spell alike may be meant for either.
+                let fired = alerts(&unless("{User: root}"), &log);
+                assert_eq!(fired, usize::from(keys[1] == "user"), "{log}");
+            }
+        }
+    }
+    let audit = json!({"type": "log", "message": AUDIT}).to_string();
+    assert_eq!(alerts("query: type=EXECVE", &audit), 1);
+}
+
+#[test]
+fn a_message_neither_hides_an_events_own_field_nor_excuses_it() {
+    for message in ["user=backup run=ls", "User=backup Run=ls", r#"{"User":"backup","Run":"ls"}"#] {
+        let log = json!({"user": "eve", "run": "wipe", "message": message}).to_string();
+        assert_eq!(alerts("query: Run=wipe NOT User=backup", &log), 1, "{log}");
+    }
+    let prose = json!({"user": "eve", "message": "wants user=backup"}).to_string();
+    assert_eq!(alerts("query: user=backup", &prose), 0);
+}
+
+#[test]
+fn prose_that_names_a_channel_does_not_settle_the_route_of_a_wrapped_event() {
+    let lines = ["saw EventID=1102 Channel=Security", XML];
+    let log = lines.map(|line| json!({"Channel": "ops", "message": line}).to_string()).join("\n");
+    assert_eq!(alerts(&sigma("product: windows, service: security", "{EventID: 1102}"), &log), 1);
+}
+
+/// The first is a shipper's with a label, and should meet the rule. In the second bob wrote the message.
+#[test]
+fn a_wrapped_field_that_the_record_has_too_meets_a_rule_unless_the_source_has_no_wrapper() {
+    for user in ["shipper", "bob"] {
+        let log = json!({"user": user, "message": r#"{"user":"ann"}"#}).to_string();
+        assert_eq!([None, Some("none")].map(|it| alerts_with(it, "query: user=ann", &log)), [1, 0]);
     }
 }
