@@ -33,10 +33,13 @@ must be searched for as itself or reported, and under 1% may be only reported.
 | Refuse a table without `--column` | Breaks every script that sweeps a feed |
 | Name what is left, by column | Chosen. Titles now decide only what is searched by default, and a missing title costs a second run |
 
-Each line or cell is accounted for: what remains once its entries and indicators are taken out is noted under its column. That replaced the guesses at
-whether a number after an address is a port, a size or the end of a range, at ranges broken across lines, and the three word lists that told a feed's banner
-from a commented-out entry. Those texts are now named, and comments are searched as citations were. Parts are read by kind, with `serde_json` and `csv-core`.
+Each line or cell is accounted for: what remains once its entries and indicators are taken out is noted under its column. That replaced the three word lists that told a feed's banner
+from a commented-out entry: comments are searched as citations were. Parts are read by kind, with `serde_json` and `csv-core`.
 The `csv` crate itself cannot skip the space of `"a", "b"`, which ThreatFox writes.
+
+At first it also replaced the guesses at whether a number after an address is a port, a size or the end of a range, and at ranges and masks broken across lines.
+That was a mistake. For `203.0.113.0,24`, 0.3.0 said that a line holds an address of the network; naming the column said only that something was not searched, and no
+`--column` made it a network. Seven tests had been loosened to accept that. The guesses are back beside the accounting, and so are the assertions.
 
 The exit code was the hard choice. Exiting with 3 whenever a column is named would stop `spoor sweep feed.csv && page` from paging on a hit.
 So named columns make only an answer with no hit partial.
@@ -46,5 +49,5 @@ So do 429 of 432 texts taken from the old tests; two of the others now name what
 `columns.rs` plants one shapeless text in each of 5,000 lists; each is an entry or is named. The `variants` tool wrote 176 forms of five lists: none lost an entry,
 and two with several title rows above the header also searched a title.
 
-**What missed.** The aim was 600 lines for the 2,249 that interpret lists. It is 2,250: five files went, and `--column` and the accounting took their place.
+**What missed.** The aim was 600 lines for the 2,249 that interpret lists. It was 2,250 before those guesses came back: five files went, and `--column` and the accounting took their place.
 The rest reads free text, ranges and odd spellings. Deleting it would turn indicators that are found today into a note, or into a literal search that finds nothing.

@@ -78,6 +78,7 @@ async fn what_a_list_only_cites_is_reported_if_it_is_seen() {
     assert!(quiet.code == 1 && !(quiet.out + &quiet.err).contains("blog"));
     for (list, seen) in [
         ("ip,reference\n10.1.2.3,http://blog.example/post", "line 2, `http://blog.example/post`"),
+        ("192.0.2.30,77", "line 1, `192.0.2.77`"),
         ("10.1.2.3\n0xC000024D", "line 2, `192.0.2.77`"),
     ] {
         let told = sweep(list).await;

@@ -63,6 +63,8 @@ pub(super) struct Builder {
     pub columns: Columns,
     /// Of the text that is being read.
     pub column: String,
+    /// Whether the lines are rows of one width, so that a number after an address is another cell.
+    pub numbers_are_cells: bool,
     /// Where the line, row or document that is being read starts.
     pub line: usize,
     /// Whether an entry other than plain text has come since this was last cleared.
@@ -130,8 +132,14 @@ impl Builder {
         let reason =
             "if it is a range, write it as a network, such as 10.0.0.0/24; only its ends were searched for";
         ranges.into_iter().try_for_each(|range| match range {
-            Range::Sure(networks) if !self.may_make(networks.len()) => Err(ListError::TooLong),
+            Range::Sure(networks) | Range::Unlikely(networks) if !self.may_make(networks.len()) => {
+                Err(ListError::TooLong)
+            }
             Range::Sure(networks) => networks.iter().try_for_each(|it| self.add(parse(&it.to_string()))),
+            Range::Unlikely(networks) => {
+                networks.iter().for_each(|it| self.doubt(&it.to_string(), DoubtKind::InRange));
+                Ok(())
+            }
             Range::Perhaps(text) => self.add(Err((&text, reason.to_owned()))),
         })
     }

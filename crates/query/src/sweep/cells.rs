@@ -63,8 +63,11 @@ impl Builder {
         for (address, is_sure) in abbreviated_addresses(&refang(text), is_row) {
             if is_sure {
                 self.add(parse(&address))?;
-            } else {
-                self.note_unsearched(text);
+                continue;
+            }
+            self.note_unsearched(text);
+            if !(is_row && self.numbers_are_cells) {
+                self.doubt(&address, DoubtKind::Abbreviated);
             }
         }
         Ok(())

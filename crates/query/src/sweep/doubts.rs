@@ -20,7 +20,9 @@ pub struct Doubt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum DoubtKind {
     Cited,
+    Abbreviated,
     BeforePort,
+    InRange,
     Wrapped,
     Respelled,
 }
@@ -30,7 +32,9 @@ impl Doubt {
     pub fn report(self, text: &str, lines: u64) -> Rejected {
         let why = match self.kind {
             DoubtKind::Cited => "the list has it only in a comment or as a source",
+            DoubtKind::Abbreviated => "the list has only its last number, which may be a port or a count",
             DoubtKind::BeforePort => "the list has it only if the last group of an address is a port",
+            DoubtKind::InRange => "the list has it only if a number after an address gives a range",
             DoubtKind::Wrapped => "the list has it only within or across other text",
             DoubtKind::Respelled => "the list has it only in a spelling that may mean something else",
         };

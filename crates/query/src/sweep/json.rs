@@ -8,16 +8,18 @@ use serde::de::{DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess,
 
 use super::builder::{Added, Builder, ListError};
 use super::columns::REMARKS;
+use super::doubts::DoubtKind;
 use super::entry::{bare_title, has_shape};
 use super::hosts::{is_among, regex};
 use super::ranges::{End, Ends};
+use super::respellings::numbered_address;
 use super::spot::holds_any;
 use super::titles::Role;
 
 /// MISP's types of attribute that talk about the others.
 const COMMENTARY_TYPES: &str = "comment text other datetime";
 /// Keys whose value makes a network of the address beside it.
-const MASK_KEYS: &str = "mask netmask subnetmask";
+const LENGTH_KEYS: &str = "prefix prefixlen prefixlength length bits cidr mask netmask subnetmask masklen";
 /// Keys under which an answer of an API has its list.
 const PAYLOAD_KEYS: &str = "data items results";
 /// Keys of an object that has a list for each kind of indicator.
@@ -51,7 +53,7 @@ impl Documents {
             return Ok(None);
         }
         let document = &text[..documents.byte_offset()];
-        let mut feed = Feed { builder, added: Ok(()), path: Vec::new() };
+        let mut feed = Feed { builder, added: Ok(()), path: Vec::new(), number: None };
         let top = Under { feed: &mut feed, role: Role::Listed };
         let outcome = top.deserialize(&mut serde_json::Deserializer::from_str(document));
         feed.added?;
@@ -89,7 +91,7 @@ pub(super) fn read_fragment(line: &str, builder: &mut Builder) -> Result<bool, L
             let value = part("value").unwrap_or_default();
             builder.add_end(key, &value)?;
         }
-        let mut feed = Feed { builder, added: Ok(()), path };
+        let mut feed = Feed { builder, added: Ok(()), path, number: None };
         match part("value").or_else(|| part("item")) {
             Some(text) => feed.add(role, &text),
             None => feed.add_bare(member["bare"].trim_start_matches("null")),
@@ -112,6 +114,8 @@ struct Feed<'a> {
     added: Added,
     /// The keys above the value that is being read.
     path: Vec<String>,
+    /// The value that was just read, if it is a whole number.
+    number: Option<u64>,
 }
 
 impl Feed<'_> {
@@ -214,7 +218,7 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Self::Value, A::Error> {
-        let (feed, mut strings) = (self.feed, Vec::new());
+        let (feed, mut strings, mut length) = (self.feed, Vec::new(), None);
         let mut least = if self.role >= Role::Commentary { self.role } else { Role::Listed };
         while let Some(key) = members.next_key::<String>()? {
             if feed.added.is_ok() && !feed.builder.columns.are_chosen() {
@@ -229,6 +233,11 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
             feed.path.push(key.clone());
             let value = members.next_value_seed(Under { feed, role })?;
             feed.path.pop();
+            let number = feed.number.take().filter(|_| value.is_none());
+            if is_among(LENGTH_KEYS, &bare_title(&key)) {
+                let text = || value.clone().filter(|it| it.len() < 16);
+                length = number.map(|it| it.to_string()).or_else(text).or(length);
+            }
             match value.as_deref().filter(|_| key == "type") {
                 Some("link") => least = Role::Reference,
                 Some(kind) if is_among(COMMENTARY_TYPES, kind) => least = least.max(Role::Commentary),
@@ -241,7 +250,7 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
             }
         }
         if feed.added.is_ok() {
-            feed.added = add_networks(&strings, feed.builder);
+            feed.added = add_networks(&strings, length.as_deref(), feed.builder);
         }
         let has_type = |kind: &str| strings.iter().any(|(key, _, text)| key == "type" && text == kind);
         let named_by = NAMED_BY.iter().find(|(kind, _)| has_type(kind)).map(|(_, key)| *key);
@@ -265,6 +274,12 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
     }
 
     fn visit_u64<E>(self, number: u64) -> Result<Self::Value, E> {
+        self.feed.number = Some(number);
+        if self.feed.role(self.role) == Some(Role::Listed)
+            && let Some(address) = numbered_address(&number.to_string())
+        {
+            self.feed.builder.doubt(&address, DoubtKind::Respelled);
+        }
         self.visit_bare(number)
     }
 
@@ -273,18 +288,17 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
     }
 }
 
-/// Those that an object gives by a first and a last address, or by an address and a mask.
-fn add_networks(members: &[(String, Role, String)], builder: &mut Builder) -> Added {
+/// Those that an object gives by a first and a last address, or by an address and a length or a mask.
+fn add_networks(members: &[(String, Role, String)], length: Option<&str>, builder: &mut Builder) -> Added {
     let short = members.iter().filter(|(.., text)| text.len() < 64);
-    let mask = short.clone().find(|(key, ..)| is_among(MASK_KEYS, &bare_title(key)));
     let mut ends = Ends::default();
     for (key, _, text) in short {
         if builder.columns.are_chosen() && !builder.columns.is_chosen(key) {
             continue;
         }
         builder.add_ranges(End::of(key).and_then(|end| ends.with(end, text)))?;
-        if let Some((.., mask)) = mask {
-            builder.add_implied(&format!("{text},{mask}"))?;
+        if let Some(length) = length {
+            builder.add_implied(&format!("{text},{length}"))?;
         }
     }
     Ok(())

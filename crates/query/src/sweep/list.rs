@@ -7,7 +7,9 @@ use super::encoding::{list_text, plain_lines};
 use super::entry::{has_shape, is_verbatim, refang};
 use super::hosts::host;
 use super::json::{self, Documents};
-use super::remarks::common_separator;
+use super::ranges::across_lines;
+use super::remarks::{common_separator, has_even_rows, tidy, with_masks_joined};
+use super::shorthand::are_all_neighbours;
 use super::spot::holds_any;
 use super::table::{Readers, Table};
 
@@ -26,6 +28,7 @@ impl IndicatorList {
         if text.contains('\0') {
             return Err(ListError::Binary);
         }
+        let text = with_masks_joined(&text);
         let mut reader = Reader::new(&text, Builder::new(columns)?);
         let (mut rest, mut lines_read) = (&*text, 0);
         while !rest.is_empty() {
@@ -67,14 +70,20 @@ struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
-    fn new(text: &'a str, builder: Builder) -> Self {
-        let lines = text.lines().map(str::trim).filter(|it| !it.is_empty());
+    fn new(text: &'a str, mut builder: Builder) -> Self {
+        let lines =
+            text.lines().map(str::trim).filter(|it| !it.is_empty() && !is_comment(it)).take(MAX_LINES);
+        let separator = common_separator(lines.clone());
+        builder.numbers_are_cells = separator.is_some_and(|separator| {
+            let rows = lines.filter(|it| it.contains(separator));
+            has_even_rows(rows.clone(), separator) && !are_all_neighbours(rows)
+        });
         Self {
             builder,
             documents: Documents::within(text),
             readers: Readers::new(),
             table: None,
-            separator: common_separator(lines.filter(|it| !is_comment(it)).take(MAX_LINES)),
+            separator,
             previous: "",
         }
     }
@@ -148,6 +157,11 @@ impl<'a> Reader<'a> {
             && host(&refang(previous)).is_some_and(|it| it.kind() == "address")
         {
             builder.note_unsearched_in(REMARKS, line);
+        }
+        if !line.contains('\t')
+            && let Some(range) = across_lines(&tidy(line), &tidy(next))
+        {
+            builder.add_implied(&range)?;
         }
         for name in numbered_names(line, next).into_iter().flatten() {
             builder.add_item(name)?;

@@ -30,6 +30,8 @@ pub(super) enum Range {
     Sure(Vec<Network>),
     /// Its text, since it may be just two addresses.
     Perhaps(String),
+    /// The networks after its first address, since that is more likely followed by a port or a count.
+    Unlikely(Vec<Network>),
 }
 
 impl End {
@@ -100,7 +102,7 @@ pub(super) fn each_range_in<E>(line: &str, mut visit: impl FnMut(Range) -> Resul
     any_address(text.as_bytes(), |found| {
         if !found.has_short_port {
             let ending = previous.replace(found.clone()).and_then(|first| range(first, &found));
-            let starting = with_mask(found.address, &text[found.span.end..]);
+            let starting = up_to_number(found.address, &text[found.span.end..]);
             visited = ending.into_iter().chain(starting).try_for_each(&mut visit);
         }
         visited.is_err()
@@ -108,16 +110,67 @@ pub(super) fn each_range_in<E>(line: &str, mut visit: impl FnMut(Range) -> Resul
     visited
 }
 
-/// `10.1.2.0` with a mask beside it.
-fn with_mask(first: Address, after: &str) -> Option<Range> {
-    static MASK: LazyLock<Regex> = LazyLock::new(|| {
-        regex(
-            r#"^"?(?:[,;|\t] ?| +)"?([0-9]{1,3}(?:\.[0-9]{1,3}){3}|0x[0-9a-fA-F]{8})(?:$|[\s,;|")]|\.(?:\s|$))"#,
-        )
+/// The text of a range that a narrow column may have broken before or after its joint.
+pub(super) fn across_lines(line: &str, next: &str) -> Option<String> {
+    fn without_start<'a>(text: &'a str, joint: &str) -> Option<&'a str> {
+        text.split_at_checked(joint.len()).filter(|it| it.0.eq_ignore_ascii_case(joint)).map(|it| it.1)
+    }
+    fn without_end<'a>(text: &'a str, joint: &str) -> Option<&'a str> {
+        let parts = text.split_at_checked(text.len().checked_sub(joint.len())?);
+        parts.filter(|it| it.1.eq_ignore_ascii_case(joint)).map(|it| it.0)
+    }
+    SURE_JOINTS.iter().chain(&LOOSE_JOINTS).find_map(|&joint| {
+        // On both lines it is a bullet, or an empty cell.
+        let ending = without_end(line, joint).filter(|_| without_end(next, joint).is_none());
+        let starting = || without_start(next, joint).filter(|_| without_start(line, joint).is_none());
+        let (before, after) = ending.map(|it| (it, next)).or_else(|| Some((line, starting()?)))?;
+        // At a line's start a sign may be a bullet, or mean "about".
+        let may_be_bullet = ending.is_none() && !joint.contains(char::is_alphabetic);
+        let counts_something = after.trim().split_once(' ').is_some_and(|it| it.0.parse::<u32>().is_ok());
+        if may_be_bullet && counts_something {
+            return None;
+        }
+        let mut words = before.split_whitespace().rev();
+        let (first, last) = (words.next()?, after.split_whitespace().next()?);
+        // With a dash it would pass for an entry, which is reported elsewhere.
+        let (joint, context) = match joint {
+            "-" | "–" => ("to", None),
+            "~" | "～" if may_be_bullet => ("to", None),
+            _ => (joint, words.next()),
+        };
+        let is_address = |word: &str| word.contains(|c: char| c.is_ascii_digit());
+        let context = context.filter(|word| !is_address(word)).unwrap_or_default();
+        (is_address(first) && is_address(last)).then(|| format!("{context} {first} {joint} {last}"))
+    })
+}
+
+/// `10.1.2.3 to 20`, or `10.1.2.0` with a length, a size or a mask beside it.
+fn up_to_number(first: Address, after: &str) -> Option<Range> {
+    static NUMBER: LazyLock<Regex> = LazyLock::new(|| {
+        regex(concat!(
+            r#"^(?:(?: [-–—−] ?|[-–—−] | ?[~～—] ?|\.\.| (?:to|up to|through|thru|until) )\.?(?<last>[0-9]{1,3})|"?(?<joint>[,;|\t] ?| +)"?"#,
+            r#"(?:(?<mask>[0-9]{1,3}(?:\.[0-9]{1,3}){3}|0x[0-9a-fA-F]{8})|/?(?<number>[0-9]{1,8})))(?:$|[\s,;|")]|\.(?:\s|$))"#,
+        ))
     });
-    let network = network_with_mask(&format!("{}/{}", Network::single(first), &MASK.captures(after)?[1]))?;
-    let is_meant = network.first() == first && network.prefix() >= 96 + 8 && !network.is_single();
-    is_meant.then(|| Range::Sure(vec![network]))
+    let seen = NUMBER.captures(after).filter(|_| Network::single(first).is_ipv4())?;
+    let number = |name| seen.name(name)?.as_str().parse::<Address>().ok();
+    if let Some(mask) = seen.name("mask") {
+        let network = network_with_mask(&format!("{}/{}", Network::single(first), mask.as_str()))?;
+        let is_meant = network.first() == first && network.prefix() >= 96 + 8 && !network.is_single();
+        return is_meant.then(|| Range::Sure(vec![network]));
+    }
+    let last = match (number("last"), number("number")) {
+        (Some(last @ ..=255), _) => first & !255 | last,
+        (_, Some(length @ 8..=30)) if first as u8 == 0 || length > 24 && first.trailing_zeros() >= 4 => {
+            Some(Network::new(first, 96 + length as u8)).filter(|it| it.first() == first)?.last()
+        }
+        // As the registries publish their blocks.
+        (_, Some(size @ 256..)) if &seen["joint"] == "|" && first as u8 == 0 && size % 256 == 0 => {
+            first + size - 1
+        }
+        _ => return None,
+    };
+    (last > first).then(|| Range::Unlikely(networks(first + 1, last)))
 }
 
 /// From a `.0` to a `.255` within one /8, or any other network that is too large to be there by chance.

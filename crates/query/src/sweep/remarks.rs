@@ -48,6 +48,18 @@ pub(super) fn tidy(text: &str) -> Cow<'_, str> {
     })
 }
 
+/// Moves a mask up to the line of its address, where [`tidy`] finds it. The later lines keep their numbers.
+pub(super) fn with_masks_joined(text: &str) -> Cow<'_, str> {
+    static MASKED: LazyLock<Regex> = LazyLock::new(|| {
+        regex(
+            r"(?i)[.\]][0-9]{1,3}\s+(?:subnet[ _]?|net)?mask[:=]?\s+(?:255(?:\.[0-9]+){3}|(?:0x)?[0-9a-f]{8}(?-u:\b))",
+        )
+    });
+    MASKED.replace_all(text, |found: &Captures<'_>| {
+        found[0].replace('\n', " ") + &String::from_iter(found[0].matches('\n'))
+    })
+}
+
 /// Whether its word has a slash after it, or one before that which it follows.
 fn is_in_path(text: &str, part: Range<usize>) -> bool {
     let is_in_word = |c: &char| !c.is_whitespace() && !SEPARATORS.contains(c) && !QUOTES.contains(c);
@@ -60,6 +72,13 @@ pub(super) fn common_separator<'a>(lines: impl Iterator<Item = &'a str> + Clone)
     let enough = lines.clone().count().div_ceil(2).max(2);
     let lines_with = |separator| lines.clone().filter(|line| cells(line, separator).nth(1).is_some()).count();
     SEPARATORS.into_iter().find(|&separator| lines_with(separator) >= enough)
+}
+
+/// Whether there are several rows with the separator, and all have as many.
+pub(super) fn has_even_rows<'a>(rows: impl Iterator<Item = &'a str>, separator: char) -> bool {
+    let mut widths = rows.map(|row| cells(row, separator).count()).filter(|&it| it > 1);
+    let first = widths.next();
+    widths.try_fold(1, |rows, width| (Some(width) == first).then_some(rows + 1)).is_some_and(|rows| rows >= 3)
 }
 
 /// Splits at the separator outside double quotes. Entries are slices of their line, which CSV's readers cannot give.

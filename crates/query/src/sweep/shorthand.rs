@@ -5,11 +5,19 @@ use std::sync::LazyLock;
 
 use regex::{Captures, Regex};
 
-use super::entry::is_verbatim;
+use super::entry::{is_verbatim, refang};
 use super::hosts::regex;
 
 /// A single number that is further from the address than this is more likely a port or a count.
 const FURTHEST_NEIGHBOUR: u8 = 9;
+
+/// Whether the numbers of every row are just above its address, which ports and counts would not be.
+pub(super) fn are_all_neighbours<'a>(mut rows: impl Iterator<Item = &'a str>) -> bool {
+    rows.all(|row| {
+        let sure = Vec::from_iter(abbreviated_addresses(&refang(row), false).map(|(_, is_sure)| is_sure));
+        !sure.is_empty() && !sure.contains(&false)
+    })
+}
 
 /// Each of them in full, with whether it is surely meant. In a row that commas divide, only numbers that count on are.
 pub(super) fn abbreviated_addresses(text: &str, is_row: bool) -> impl Iterator<Item = (String, bool)> {

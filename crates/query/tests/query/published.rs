@@ -29,13 +29,8 @@ fn is_entry_or_refused(list: &str, line: &str) -> bool {
     finds(&list, line) || !list.rejected.is_empty()
 }
 
-/// As a hit, or as an entry that is not understood.
-fn is_reported(list: &str, line: &str) -> bool {
-    is_entry_or_refused(list, line) || doubts(&read(list), line)
-}
-
 fn is_no_all_clear(list: &str, line: &str) -> bool {
-    is_reported(list, line) || read(list).unsearched.is_some()
+    is_entry_or_refused(list, line) || doubts(&read(list), line)
 }
 
 /// Whether the line makes the sweep report something that is no entry.
@@ -93,7 +88,7 @@ fn what_comments_and_references_hold_is_searched_for() {
         r#"{"previous": ["evil.example"], "current": ["10.1.2.3"]}"#,
         r#"[{"type": "link", "value": "hxxp://evil[.]example/a"}, {"value": "10.1.2.3"}]"#,
     ] {
-        assert!(is_reported(list, "GET http://evil.example/a?ref=source"), "{list}");
+        assert!(is_no_all_clear(list, "GET http://evil.example/a?ref=source"), "{list}");
     }
 }
 
@@ -304,12 +299,12 @@ fn what_may_be_a_range_is_reported() {
         "ip,first_seen,last_seen\n203.0.113.1,2026-01-01,2026-01-02",
         "text:203.0.113.1 through 203.0.113.20",
     ] {
-        assert!(!is_reported(list, "from 203.0.113.9"), "{list}: {:?}", read(list));
+        assert!(!is_no_all_clear(list, "from 203.0.113.9"), "{list}: {:?}", read(list));
     }
 }
 
 #[test]
-fn a_number_that_may_end_an_address_is_named_as_not_searched() {
+fn a_number_that_may_end_an_address_is_reported_if_a_line_holds_that() {
     for list in [
         "192.0.2.30,77",
         "192.0.2.90,77,12",
@@ -320,11 +315,7 @@ fn a_number_that_may_end_an_address_is_named_as_not_searched() {
         "192.0.2.30,77\n198.51.100.1,9,4\n198.51.100.70,3",
         "ip,note\n\"192.0.2.30,77\",x",
     ] {
-        assert!(
-            read(list).unsearched.is_some() && !finds(&read(list), "from 192.0.2.77"),
-            "{list}: {:?}",
-            read(list)
-        );
+        assert!(doubts(&read(list), "from 192.0.2.77"), "{list}: {:?}", read(list));
     }
     for list in ["192.0.2.90, .77", "192.0.2.90 and .77", "192.0.2.90, .12 & .77"] {
         assert!(finds(&read(list), "from 192.0.2.77"), "{list}: {:?}", read(list));
@@ -332,7 +323,7 @@ fn a_number_that_may_end_an_address_is_named_as_not_searched() {
     for list in
         ["192.0.2.30,77\n198.51.100.1,80\n198.51.100.2,22", "ip,port\n192.0.2.30,77", "192.0.2.30,77,443"]
     {
-        assert!(!is_reported(list, "from 192.0.2.77"), "{list}: {:?}", read(list));
+        assert!(!is_no_all_clear(list, "from 192.0.2.77"), "{list}: {:?}", read(list));
     }
 }
 
@@ -363,12 +354,13 @@ fn a_network_is_not_lost_when_its_size_stands_beside_it() {
         "203.0.113.1~20",
     ] {
         let read = read(list);
-        assert!(read.unsearched.is_some() && read.rejected.is_empty(), "{list}: {read:?}");
+        assert!(doubts(&read, "from 203.0.113.9") && !doubts(&read, "203.0.114.9"), "{list}: {read:?}");
+        assert!(!doubts(&read, &read.indicators.last().unwrap().text) && read.rejected.is_empty(), "{list}");
     }
     for list in
         ["ip,port\n203.0.113.1,22", "203.0.113.0\t3", "203.0.113.1 - 443", "203.0.113.1,255.255.255.0"]
     {
-        assert!(!is_reported(list, "from 203.0.113.9"), "{list}: {:?}", read(list));
+        assert!(!is_no_all_clear(list, "from 203.0.113.9"), "{list}: {:?}", read(list));
     }
 }
 
@@ -391,7 +383,7 @@ fn an_indicator_inside_a_link_or_a_pattern_or_broken_in_two_is_no_all_clear() {
         "evil&#46;example",
         "evil․example",
     ] {
-        assert!(is_reported(&format!("a.example\n{list}"), &line), "{list}");
+        assert!(is_no_all_clear(&format!("a.example\n{list}"), &line), "{list}");
     }
     for list in ["HASH\nHASH", "http://a.example/?next=http://evil.example/", r"\\.\pipe\a", "/tmp/.x/"] {
         assert!(read(list).doubtful.is_empty() && read(list).rejected.is_empty(), "{list}");
@@ -450,7 +442,7 @@ fn an_indicator_in_an_odd_spelling_is_no_all_clear() {
             serde_json::json!({"ioc": "a.example", "peer": spelled}).to_string(),
             serde_json::json!({"a.example": 1, *spelled: 2}).to_string(),
         ] {
-            assert!(is_reported(&list, line), "{list}: {:?}", read(&list));
+            assert!(is_no_all_clear(&list, line), "{list}: {:?}", read(&list));
         }
     }
     for list in ["3405803785", "ip,note\n3405803785,x", r#"[{"ip": 3405803785}]"#, "CB007109", "203 0 113 9"]
@@ -519,7 +511,7 @@ fn a_mask_may_be_hexadecimal_and_a_line_may_break_at_any_joint() {
         assert!(is_no_all_clear(&list, "from 203.0.113.9"), "{list}: {:?}", read(&list));
     }
     for list in ["- 203.0.113.1\n- 203.0.113.20", "— 203.0.113.1\n— 203.0.113.20"] {
-        assert!(!is_reported(list, "from 203.0.113.9"), "{list}: {:?}", read(list));
+        assert!(!is_no_all_clear(list, "from 203.0.113.9"), "{list}: {:?}", read(list));
     }
     assert!(finds(&read("seen: 203.0.113.9 0xc000006d"), "from 203.0.113.9"));
 }
@@ -537,7 +529,7 @@ fn a_part_of_a_url_is_no_mask_and_a_lone_bullet_is_no_joint() {
         assert!(finds(&read(url), &format!("GET {url}")), "{url}: {:?}", read(url));
     }
     for list in ["198.51.100.1\n- 20 hits seen", "198.51.100.1\n~20 hits seen"] {
-        assert!(!is_reported(list, "from 198.51.100.15"), "{list}: {:?}", read(list));
+        assert!(!is_no_all_clear(list, "from 198.51.100.15"), "{list}: {:?}", read(list));
     }
     let list = "198.51.100.1\n~198.51.100.200";
     assert!(!finds(&read(list), "from 198.51.100.15") && is_no_all_clear(list, "from 198.51.100.15"));
@@ -551,7 +543,7 @@ fn a_relay_in_a_sentence_gives_no_hits_for_the_addresses_between() {
 
 #[test]
 fn the_ports_of_a_table_with_semicolons_are_no_addresses() {
-    assert!(!is_reported("10.0.0.5;22\n198.51.100.5;80\n192.0.2.1;22", "from 10.0.0.22"));
+    assert!(!is_no_all_clear("10.0.0.5;22\n198.51.100.5;80\n192.0.2.1;22", "from 10.0.0.22"));
 }
 
 #[test]
