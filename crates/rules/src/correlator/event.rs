@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{SourceId, Timestamp};
 use spoor_query::text::Number;
 
-use crate::counting::{Counting, Exact, Measure, decimal, shortest};
+use crate::counting::{Counting, Exact, Measure, decimal, shortest, stable_hash};
 
 /// Where the caller can find a match's line again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -41,6 +41,20 @@ impl Kind {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    Line,
+    /// A line that has taken the place of one match of a removed source, and so takes no other's.
+    LineReadAgain,
+    /// Another counting rule's.
+    Finding,
+}
+
+/// For [`Event::file`]. Its lower half depends only on the key.
+pub fn file_hash(source: SourceId, key: &str, generation: u32) -> u64 {
+    stable_hash(&(source, key, generation)) << 32 | u64::from(stable_hash(&key) as u32)
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Event {
     pub time: Timestamp,
@@ -59,8 +73,7 @@ pub struct Event {
     /// For a finding that is counted, the start of its window.
     pub record: u64,
     pub kind: Kind,
-    /// It is another counting rule's finding.
-    pub is_derived: bool,
+    pub origin: Origin,
     pub is_time_guessed: bool,
     /// It was waiting for its verdict while other matches of its rule went uncounted.
     pub is_doubted: bool,
@@ -83,12 +96,21 @@ impl Event {
             file: 0,
             record: 0,
             kind: Kind::Historical,
-            is_derived: false,
+            origin: Origin::Line,
             is_time_guessed: false,
             is_doubted: false,
             progress: Progress::Fresh,
             reported: None,
         }
+    }
+
+    pub fn is_derived(&self) -> bool {
+        self.origin == Origin::Finding
+    }
+
+    /// The same for a file of this key in any source.
+    pub fn key_hash(&self) -> u32 {
+        self.file as u32
     }
 
     pub fn number(&self) -> BigDecimal {
@@ -121,7 +143,7 @@ impl Event {
 
     /// A burst that an inner rule found as historical and then as live is one burst.
     pub fn may_supersede(&self) -> bool {
-        self.is_derived && self.kind == Kind::Live && self.is_fresh()
+        self.is_derived() && self.kind == Kind::Live && self.is_fresh()
     }
 
     /// Makes it last as long as a repeat that is dropped would have.
@@ -136,6 +158,6 @@ impl Event {
     /// Whether both are one line, which two of the rule's inputs matched.
     pub fn is_echo_of(&self, other: &Self) -> bool {
         let line = |it: &Self| (it.time, it.file, it.record, it.value);
-        self.input != other.input && !self.is_derived && !other.is_derived && line(self) == line(other)
+        self.input != other.input && !self.is_derived() && !other.is_derived() && line(self) == line(other)
     }
 }

@@ -50,7 +50,7 @@ pub use verdict::{CountedAlert, Line, Verdict, Window};
 pub(crate) use waiting::GRACE;
 
 use crate::RuleSet;
-use crate::counting::{Tally, stable_hash};
+use crate::counting::Tally;
 
 /// The open windows of all counting rules. Store it (postcard) with the cursor and the alerts it gave.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -102,7 +102,7 @@ impl Correlator {
             let event = Event {
                 source: Some(source),
                 line,
-                file: stable_hash(&(source, file, tally.generation)),
+                file: event::file_hash(source, file, tally.generation),
                 record,
                 kind: Kind::of(historical),
                 is_time_guessed: tally.is_time_guessed,

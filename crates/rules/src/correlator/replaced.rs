@@ -1,13 +1,13 @@
 //! A source that is removed and added again reads its files anew, so its matches take the place of the old ones.
 //!
-//! No line is compared with another: a new setting changes its time, and an edit its number. The sources are.
+//! They do so one for one, since some old files may be gone, and their matches must go on counting.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{Source, SourceId, TimeRange};
+use spoor_model::{Source, SourceId, TimeRange, Timestamp};
 
-use super::event::{Event, Kind};
+use super::event::{Event, Kind, Origin};
 use super::group::Group;
 use super::ranges::{joined, overlaps, widened};
 use crate::counting::Counting;
@@ -87,7 +87,7 @@ impl Sources {
         true
     }
 
-    /// Drops the matches of a group whose source has a successor with new matches in it.
+    /// Drops the matches of a group that their source's successor has read again.
     ///
     /// Those that await a verdict are not simply dropped, or a live alert could be lost. A threshold judges them first,
     /// without the successor's, which are given back to be added afterwards. In a window that waits they stay until
@@ -98,7 +98,7 @@ impl Sources {
             return Vec::new();
         }
         // A finding is not found twice, since its alert mutes.
-        let source_of = |event: &Event| event.source.filter(|_| !event.is_derived);
+        let source_of = |event: &Event| event.source.filter(|_| !event.is_derived());
         let fresh = group.events.iter().filter(|it| it.is_fresh());
         let fresh = BTreeSet::from_iter(fresh.filter_map(|it| Some((source_of(it)?, it.kind))));
         let has_fresh = |id, kind| fresh.contains(&(id, kind));
@@ -112,21 +112,74 @@ impl Sources {
                 let awaited = group.events.iter().filter(|it| is_of(it, old) && it.is_fresh());
                 let live = awaited.filter(|it| it.kind == Kind::Live);
                 let live = joined(live.map(|it| widened(TimeRange::at(it.time), rule.span)));
+                drop_payments_read_again(group, new, old);
+                drop_lines_read_again(group, new, |event| is_of(event, old));
                 for event in group.events.iter_mut().filter(|it| is_of(it, new) && it.is_fresh()) {
                     event.kind = event.kind.max(Kind::of(!overlaps(&live, TimeRange::at(event.time))));
                 }
-                Self::drop_where(group, |event| is_of(event, old), old);
             } else {
-                Self::drop_where(group, |event| is_of(event, old) && !event.is_fresh(), old);
+                drop_lines_read_again(group, new, |event| is_of(event, old) && !event.is_fresh());
             }
         }
         postponed
     }
+}
 
-    fn drop_where(group: &mut Group, goes: impl Fn(&Event) -> bool, source: SourceId) {
-        group.retain(|event| !goes(event));
-        if let Some(packed) = &mut group.packed {
-            packed.payments.retain(|chunk| chunk.source != Some(source));
+/// What two readings of one line share. A new setting changes its time, and an edit or a rotation its place.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Likeness {
+    Time(Timestamp, u64),
+    Place {
+        key: u32,
+        record: u64,
+    },
+    /// It has no time of its own, so nothing else is left of it once its file has moved.
+    Undated(u64),
+}
+
+impl Likeness {
+    /// The surest first. In a live file, only a line with no time of its own is known by its place, as keys are used again.
+    fn all(event: &Event, may_be_old_file: bool) -> [Option<Self>; 3] {
+        let place = Self::Place { key: event.key_hash(), record: event.record };
+        [
+            Some(Self::Time(event.time, event.value)),
+            (may_be_old_file || event.is_time_guessed).then_some(place),
+            (may_be_old_file && event.is_time_guessed).then_some(Self::Undated(event.value)),
+        ]
+    }
+}
+
+/// Each new match of `successor` takes the place of at most one of those that `may_go`.
+fn drop_lines_read_again(group: &mut Group, successor: SourceId, may_go: impl Fn(&Event) -> bool) {
+    if !group.events.iter().any(&may_go) {
+        return;
+    }
+    let is_new = |it: &Event| it.source == Some(successor) && it.origin == Origin::Line && it.is_fresh();
+    let mut stays = vec![true; group.events.len()];
+    for likeness in 0..3 {
+        let mut old = BTreeMap::<_, Vec<usize>>::new();
+        for (at, event) in group.events.iter().enumerate().filter(|&(at, it)| stays[at] && may_go(it)) {
+            old.entry((event.input, Likeness::all(event, true)[likeness])).or_default().push(at);
+        }
+        for event in group.events.iter_mut().filter(|it| is_new(it)) {
+            if let own @ Some(_) = Likeness::all(event, event.kind == Kind::Historical)[likeness]
+                && let Some(at) = old.get_mut(&(event.input, own)).and_then(Vec::pop)
+            {
+                (stays[at], event.origin) = (false, Origin::LineReadAgain);
+            }
         }
     }
+    let mut stays = stays.into_iter();
+    group.retain(|_| stays.next().unwrap_or(true));
+}
+
+/// Packed payments have no lines to compare, so a chunk goes once an older file of its time is read.
+fn drop_payments_read_again(group: &mut Group, successor: SourceId, removed: SourceId) {
+    let Some(packed) = &mut group.packed else { return };
+    let is_read_again =
+        |it: &&Event| it.source == Some(successor) && it.kind == Kind::Historical && it.is_fresh();
+    let times = BTreeSet::from_iter(group.events.iter().filter(is_read_again).map(|it| it.time));
+    packed
+        .payments
+        .retain(|it| it.source != Some(removed) || times.range(it.first..=it.last).next().is_none());
 }

@@ -312,10 +312,11 @@ async fn it_counts_with_just_the_payments_of_its_window_however_many_came_since(
         Restart,
         LostWindows,
         AddedAgain,
+        AddedAgainWithoutItsFile,
         Removed,
     }
     use Meanwhile::*;
-    for meanwhile in [Nothing, Restart, LostWindows, AddedAgain, Removed] {
+    for meanwhile in [Nothing, Restart, LostWindows, AddedAgain, AddedAgainWithoutItsFile, Removed] {
         let mut rig = Rig::new(&native("stats sum(v) as s by user | where s >= 100")).await;
         // The window that ends at 65 starts at 5.
         let start = [(0, "100"), (4, "7000"), (5, "4000.25"), (5, "0.25"), (60, "500")];
@@ -333,6 +334,7 @@ async fn it_counts_with_just_the_payments_of_its_window_however_many_came_since(
                 add_the_source_again(&rig, Default::default()).await;
                 rig.land_as(&log, true).await;
             }
+            AddedAgainWithoutItsFile => add_the_source_again(&rig, Default::default()).await,
             Removed => {
                 remove_the_source(&rig).await;
                 rig.source = "other";
@@ -477,11 +479,48 @@ async fn equal_lines_that_are_read_again_each_count_once() {
     assert_eq!(rig.outcome().await, ["ann 4"]);
 }
 
-/// The undated lines of the two histories are the same. In one they are copies, and in the other new events.
 #[tokio::test(start_paused = true)]
-async fn a_source_that_is_changed_in_place_keeps_its_counts_and_one_that_is_added_again_starts_anew() {
+async fn a_line_that_is_read_again_stands_for_only_one_of_its_equals() {
+    let mut rig = Rig::new(&count("= 4")).await;
+    rig.land(&a("ann", [0])).await;
+    rig.land(&a("ann", [0, 0])).await;
+    add_the_source_again(&rig, Default::default()).await;
+    rig.land_as(&a("ann", [0]), true).await;
+    rig.land(&a("ann", [1])).await;
+    assert_eq!(rig.outcome().await, ["ann 4"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_alerts_across_adding_its_source_again_although_its_first_file_is_gone() {
+    for (historical, key) in [(false, "new.json"), (true, "new.json"), (false, "gone.json")] {
+        for loses_windows in [false, true] {
+            let mut rig = Rig::new(&count(">= 4")).await;
+            rig.node.land("gone.json", &a("eve", 1..4)).await;
+            seconds(10.0).await;
+            add_the_source_again(&rig, Default::default()).await;
+            if loses_windows {
+                rig.lose_windows().await;
+            }
+            rig.node.land_in("logs", key, &a("eve", [4]), historical).await;
+            assert_eq!(rig.outcome().await.len(), 1, "{historical} {key} {loses_windows}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_is_read_again_in_another_zone_counts_once() {
+    let rig = Rig::new(&count(">= 4")).await;
+    rig.node.land("auth.json", &a("ann", 0..3)).await;
+    seconds(10.0).await;
+    add_the_source_again(&rig, Default::default()).await;
+    rig.node.land_in("logs", "auth.json", &a("ann", 10..13), true).await;
+    assert_eq!(rig.outcome().await, NONE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn undated_lines_of_a_new_file_count_whether_their_source_was_changed_or_added_again() {
     let undated = "{\"user\":\"ann\",\"a\":true}\n".repeat(3);
-    for (is_added_again, expected) in [(true, &NONE[..]), (false, &["ann 4"])] {
+    for is_added_again in [true, false] {
         let mut rig = Rig::new(&count(">= 4")).await;
         rig.land(&undated).await;
         let id = rig.node.catalog.latest().source_named("logs").unwrap().source.id;
@@ -492,7 +531,7 @@ async fn a_source_that_is_changed_in_place_keeps_its_counts_and_one_that_is_adde
             rig.node.catalog.commit(Command::UpdateSource { id, replaces, settings }).await.unwrap();
         }
         rig.land(&undated).await;
-        assert_eq!(rig.outcome().await, expected);
+        assert_eq!(rig.outcome().await, ["ann 4"]);
     }
 }
 
