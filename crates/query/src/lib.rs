@@ -1,6 +1,7 @@
 //! The query language, the one matcher that search and rules share, and exact aggregates. No I/O.
 
 mod aggregate;
+mod ascii;
 mod display;
 mod expr;
 mod matcher;

@@ -1,24 +1,55 @@
 //! Counts the records that hold what is no text, even once their file is recoded.
 
-use crate::codec::Origin;
+use memchr::{memchr_iter, memmem};
+
+use crate::codec::{Origin, signatures};
 use crate::nodes::Span;
 
 /// What UTF-16 has for one if it is read a byte off. It is no character.
 const SHIFTED_LINE_FEED: &str = "\u{a00}";
 
 pub(crate) fn count(bytes: &[u8], spans: &[Span], origin: Origin) -> u64 {
-    let is_garbled = |text: &[u8]| match str::from_utf8(text) {
-        Ok(text) if memchr::memmem::find(text.as_bytes(), SHIFTED_LINE_FEED.as_bytes()).is_some() => true,
-        // UTF-16 has a zero beside each letter of ASCII.
-        Ok(text) if origin == Origin::Chosen && text.contains(char::REPLACEMENT_CHARACTER) => true,
-        Ok(text) if origin != Origin::Utf16 => memchr::memchr_iter(0, text.as_bytes())
-            .any(|at| matches!(text.as_bytes()[at..], [0, 1..=255, 0, 1..=255, 0, ..])),
-        Ok(text) => {
-            text.contains(char::REPLACEMENT_CHARACTER) || has_gzip_start(text) || has_ascii_in_pairs(text)
-        }
-        Err(_) => true,
+    if !is_garbled(bytes, origin) {
+        return 0;
+    }
+    spans.iter().filter(|span| is_garbled(span.of(bytes), origin)).count() as u64
+}
+
+/// Whether a garbled record may be whole lines in another form, so that not even their ASCII can be found. One in an
+/// unknown code page, or with a client's stray bytes, shows all its ASCII.
+pub(crate) fn may_hide_lines(bytes: &[u8], spans: &[Span], origin: Origin) -> bool {
+    let present = Vec::from_iter(signatures().filter(|it| memmem::find(bytes, it).is_some()));
+    // Recoding has replaced the bytes that would tell.
+    let hides = |text: &[u8]| {
+        origin != Origin::Bytes
+            || has_utf16(text)
+            || present.iter().any(|it| memmem::find(text, it).is_some())
     };
-    if is_garbled(bytes) { spans.iter().filter(|span| is_garbled(span.of(bytes))).count() as u64 } else { 0 }
+    spans.iter().map(|span| span.of(bytes)).any(|text| hides(text) && is_garbled(text, origin))
+}
+
+fn is_garbled(bytes: &[u8], origin: Origin) -> bool {
+    let Ok(text) = str::from_utf8(bytes) else { return true };
+    match origin {
+        Origin::Bytes => has_utf16(bytes),
+        Origin::Chosen => has_utf16(bytes) || text.contains(char::REPLACEMENT_CHARACTER),
+        Origin::Utf16 => {
+            has_shifted_line_feed(bytes)
+                || text.contains(char::REPLACEMENT_CHARACTER)
+                || has_gzip_start(text)
+                || has_ascii_in_pairs(text)
+        }
+    }
+}
+
+/// UTF-16 has a zero beside each letter of ASCII.
+fn has_utf16(bytes: &[u8]) -> bool {
+    has_shifted_line_feed(bytes)
+        || memchr_iter(0, bytes).any(|at| matches!(bytes[at..], [0, 1..=255, 0, 1..=255, 0, ..]))
+}
+
+fn has_shifted_line_feed(bytes: &[u8]) -> bool {
+    memmem::find(bytes, SHIFTED_LINE_FEED.as_bytes()).is_some()
 }
 
 /// Its first bytes, read as little-endian UTF-16.

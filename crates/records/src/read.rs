@@ -55,6 +55,8 @@ pub struct FileSummary {
     pub unreadable: Option<String>,
     /// Records with bytes that are no text in the file's encoding, so that words in them may not be found.
     pub garbled_records: u64,
+    /// Some of those may be whole lines, compressed or in UTF-16, of which no word can be found.
+    pub may_hide_lines: bool,
     /// It ends inside a list of JSON records, so that it was probably cut short. All that it holds was read.
     pub ends_in_list: bool,
     /// The last record of an [open](Following::is_open) file was left out, or its list of records goes on.
@@ -183,7 +185,9 @@ pub fn follow_file(
             flow = sink(&block);
             summary.records += spans.len() as u64;
             summary.blocks += 1;
-            summary.garbled_records += garbled::count(bytes, &spans, origin);
+            let garbled = garbled::count(bytes, &spans, origin);
+            summary.garbled_records += garbled;
+            summary.may_hide_lines |= garbled > 0 && garbled::may_hide_lines(bytes, &spans, origin);
         }
         summary.ends_in_list = progress.ends_in_broken_list || framer.is_in_list();
         let passed = if oversized.is_some() { framed } else { progress.kept };

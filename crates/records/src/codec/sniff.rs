@@ -50,6 +50,11 @@ const BINARY_FORMATS: &[(&str, usize, &[u8])] = &[
     ("UTF-32", 0, b"\0\0\xfe\xff"),
 ];
 
+/// What the files of each known binary format have near their start, gzip and zstd included.
+pub(crate) fn signatures() -> impl Iterator<Item = &'static [u8]> {
+    BINARY_FORMATS.iter().map(|(.., magic)| *magic).chain([&b"\x1f\x8b\x08"[..], b"\x28\xb5\x2f\xfd"])
+}
+
 pub(super) fn sniff(head: &[u8]) -> Sniffed {
     let is_at = |offset: usize, magic: &[u8]| head.get(offset..).is_some_and(|rest| rest.starts_with(magic));
     match head {

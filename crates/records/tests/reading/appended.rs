@@ -65,6 +65,7 @@ fn a_change_of_encoding_inside_a_line_is_reported() {
             let outcome = read(file);
             assert_eq!(outcome.raws()[..40], [EARLY.trim_end(); 40]);
             assert_ne!(outcome.summary.garbled_records, 0);
+            assert!(outcome.summary.may_hide_lines);
         }
     }
 }
@@ -301,6 +302,15 @@ fn zstd_after_text_is_reported() {
     let outcome = read([EARLY.repeat(60).as_bytes(), &zstd(EARLY.repeat(9).as_bytes())].concat());
     assert_eq!(outcome.raws()[..60], [EARLY.trim_end(); 60]);
     assert_ne!(outcome.summary.garbled_records, 0);
+    assert!(outcome.summary.may_hide_lines);
+}
+
+#[test]
+fn a_code_page_or_a_clients_stray_bytes_hide_no_lines() {
+    for odd in [&b"user=M\xfcller\n"[..], b"from 192.0.2.9 \x16\x03\x01\x00\xc8\x01\x00\x00\xc4\n"] {
+        let summary = read([EARLY.repeat(60).as_bytes(), odd, b"saved %PDF-1.7\n"].concat()).summary;
+        assert_eq!((summary.garbled_records, summary.may_hide_lines), (1, false));
+    }
 }
 
 fn read_in(encoding: &str, file: impl AsRef<[u8]>) -> Outcome {
