@@ -35,3 +35,9 @@ A saved rule runs as before, and the list of rules gives the refusal as a hint. 
 ## What stays
 
 `where lower(f) != "x"` names a field, as `cs(Referer)` does, and gets the hint that no line has it. `where a != b+1` compares with the text `b+1`.
+
+## Arithmetic
+
+`where a != b+1` compared with the text `b+1`. In `where`, names and numbers joined by a sign are now refused, as a bare name is. That takes
+`text/html` and `web*2` with it, since they have the form of `a/b` and `a*2`. Refusing `b* c` was tried and undone: it is also a wildcard and a word.
+`a-1=5` still tests a field named `a-1`.

@@ -47,3 +47,37 @@ Version 0.23.0 gave the same host, program and process for 9,421 of 9,524 real s
 program of a line with no host, and takes the first word of an untagged message for one (`Google` of `Google Chrome[7]:`). It was right on launchd's `name[1] (job):`,
 where ours gives no program. It reads no pairs or nested formats, and it accepts any line, so the code that tells syslog from other text would stay,
 as would ours for old blocks. Not adopted. Speed was not compared.
+
+## A name that the wrapper has too
+
+The outermost field answered for a name, in any case, so Logstash's `path` hid `Path` of wrapped Windows XML from rules and searches.
+
+| Option | Outcome |
+|---|---|
+| One more Windows route that reads the line first | Not built. It mends one family of rules and no search |
+| Evaluate twice, once with each side first | Not built. `NOT host=web1` would return every line whose inner host is spelt otherwise |
+| Both values as an array | Not built. `count by` would count a line twice, and the inner value could excuse it |
+| The hidden value is a reading | Chosen. It is found, excuses nothing, and needs no change to the index, which keys by a field's own name |
+
+An exact spelling inside also beats another case outside. The first try applied that to unvouched lines in the as-written test too, and a
+message of `User=backup Run=ls` then hid an event's own `run`; a test caught it. The router's memo had to learn whether a value is of a whole
+line, or a line of prose could have settled the route of a later event.
+
+The same device replaced the two values of `client_ip` in `NAME - ADDRESS - USER`. A counting rule takes an array as one value, so a client
+that varied its user's name had a group for each line.
+
+## What reading every message costs
+
+Instructions a line of `spoor rule test` with one rule, by cachegrind, less those of a file of one line. Development builds, 8,000 lines,
+real lines in Filebeat's JSON. No release build was measured.
+
+| Lines | 0.3.0 | Now | |
+|---|---|---|---|
+| Suricata's JSON, wrapped | 112,800 | 110,700 | -2% |
+| Access log, wrapped | 44,300 | 49,700 | +12% |
+| Windows JSON with its own `Message` | 168,200 | 195,800 | +16% |
+| Messages of auth.log with no header, wrapped | 17,200 | 23,200 | +35% |
+| auth.log, wrapped | 22,000 | 35,200 | +60% |
+
+No function is more than an eighth of the rise on auth.log. 0.3.0 took only the program's name from such a line, which now gives its header's
+fields and its pairs. On Windows JSON the largest part, 8,000, is the search for pairs in the message. The slowdown is not mended.
