@@ -38,14 +38,14 @@ impl<'a> Number<'a> {
             Mark::Point => ('.', &[','][..]),
         };
         (matches!(cell, [b'0'..=b'9' | b'-', ..]) && cell.len() <= CELL_BYTES_MAX).then_some(())?;
-        let text = str::from_utf8(cell).ok().filter(|it| it.parse::<Ipv4Addr>().is_err())?;
+        let text = str::from_utf8(cell).ok()?;
         let unsigned = text.strip_prefix('-').unwrap_or(text);
         let (whole, fraction) =
             unsigned.split_once(decimal_mark).map_or((unsigned, None), |(a, b)| (a, Some(b)));
         let mut groups = whole.split(group_marks).map(str::as_bytes);
         let is_grouped = groups.next().is_some_and(|it| is_number(it) && it.len() <= 3 && it[0] != b'0')
             && groups.all(|group| is_number(group) && group.len() == 3);
-        let is_whole = is_grouped || is_number(whole.as_bytes());
+        let is_whole = is_number(whole.as_bytes()) || is_grouped && text.parse::<Ipv4Addr>().is_err();
         (is_whole && fraction.is_none_or(|it| is_number(it.as_bytes()))).then_some(Self {
             is_negative: unsigned.len() < text.len(),
             whole,
@@ -157,14 +157,31 @@ pub(super) fn may_be_in(header: &Header, rows: &[u8]) -> bool {
     let has_marks = || memchr::memchr3_iter(b',', 0xa0, 0xaf, rows).any(is_in_number);
     match header.delimiter {
         _ if !header.has_quotes() => false,
-        // A cell with a comma is in quotes.
-        b',' => memchr::memchr_iter(b'"', rows).any(|at| {
-            let end = end_of_run(at + 1);
-            rows.get(end) == Some(&b'"') && is_number(&rows[at + 1..end])
-        }),
-        SEMICOLON => has_marks() || memchr::memchr2_iter(b'.', b' ', rows).any(is_in_number),
+        // A cell with a comma is in quotes, and has a digit on each side of it.
+        b',' => {
+            memchr::memchr(b'"', rows).is_some()
+                && has_comma_between_digits(rows)
+                && memchr::memchr_iter(b'"', rows).any(|at| {
+                    let end = end_of_run(at + 1);
+                    rows.get(end) == Some(&b'"') && is_number(&rows[at + 1..end])
+                })
+        }
+        SEMICOLON => {
+            let may_group = |&at: &usize| {
+                matches!(rows[..at], [.., b'0'..=b'9'])
+                    && matches!(rows[at + 1..], [b'0'..=b'9', b'0'..=b'9', b'0'..=b'9', ..])
+                    // Of the marks between thousands, only the last need be found.
+                    && !matches!(rows.get(at + 4), Some(b'0'..=b'9' | b'.'))
+            };
+            has_marks() || memchr::memchr2_iter(b'.', b' ', rows).filter(may_group).any(is_in_number)
+        }
         _ => has_marks(),
     }
+}
+
+fn has_comma_between_digits(rows: &[u8]) -> bool {
+    memchr::memchr_iter(b',', rows)
+        .any(|at| matches!((&rows[..at], &rows[at + 1..]), ([.., b'0'..=b'9'], [b'0'..=b'9', ..])))
 }
 
 /// False if the cell is no such number.
