@@ -20,7 +20,7 @@ Only this design was built. The others were rejected by reasoning.
 | Pages by ranges of the key's hash | No directory is needed, but random groups touch every page of all history in each round. With five-minute windows, time prunes nearly all and the hash nothing |
 | Only a Bloom filter for each page | A round looks up 100,000 groups, so at one false hit in a hundred every page is read |
 | Only a time range for each page | Neighbouring pages overlap, so each piece that came back pulled in the next, and a year's backfill of one group ended in memory. So the table of contents has each piece's times |
-| Stop a rule whose group does not fit | One flood in one group would blind the rule for all others. That window alone is given up, and reported |
+| Stop a rule whose group does not fit | One flood in one group would blind the rule for all others. That window alone is given up, and reported, unless its size decides it |
 
 One run on a busy machine, in a test build, gave 2 million groups of one span to 64 MiB of memory, which they fill ten times. All 2,000 alerts
 that were due came, for `>= 2` and for `= 2`. A round of 100,000 new groups took 1 s at first, 3 s once they spilled, and 8 s at the end, when the
@@ -62,10 +62,35 @@ done. A historical window that overlaps what its rule has not read is withheld, 
 | Scan the ledger | It is in order of key, and a file that grows loses the commit as of which its start was read |
 | Withhold live windows too | One line dated 2099 among the older ones would stop a rule's live alerts for good |
 
+So a live window can still be judged without lines that were indexed before its rule was saved. Withholding only those that opened before
+the save would cure the line of 2099. But a source's times do not say which groups its lines had, so it would hold back the true alerts of all
+the others, until someone ordered a reindex. The exact rule is to read the older lines of that window, and counting has no way to search.
+
 ## A source that is added again
 
-Its lines were matched with the old ones by any two of time, number and 16 bits of text, in five passes. That swallowed other sources' lines,
-and still doubled those that changed in two ways. Now sources are compared, not lines: one with the same name or files that is added after
-the removal takes over, group by group. Matches that await a verdict are judged first, or hand their liveness on.
+Its lines were matched with the old ones by any two of time, number and 16 bits of text. That swallowed other sources' lines, and doubled
+live ones whose time or number had changed.
 
-The price is that old matches give way even if their files are gone and will not be read again. A search has lost those lines too.
+| Option | Outcome |
+|---|---|
+| Compare sources, not lines: one with the same name or files takes over, group by group | A wrong guess. Matches whose files were gone gave way too, so a burst across the change missed its alert. Two tests had been changed to allow it |
+| Pair matches by time, or by key and number, with no text | Takes no room, but swallows any new line of the same second, and a new file under an old key |
+| Give way by file | Not built. A key does not say that the file still has its old lines, and a rotated file has them under another |
+| Pair matches one for one by 56 bits of text, and let the sources say how alike the rest must be | Chosen. A match takes 88 bytes, not 80 |
+
+The model now adds its source again at random, with some of its files. It found that a rebuild took a live line for a historical one, because only
+the dropped match had held its batch. It also found what cannot be told: a new line with the time and text of one whose file is gone. It is taken
+for a copy, since otherwise every file that lands again would count twice. A line whose text and number have both changed still counts twice.
+
+## Thresholds that do not fit
+
+A threshold sought the neighbours of all its fresh matches at once, and gave no verdict if they did not fit. That missed three kinds of alert.
+
+| Case | Now |
+|---|---|
+| Late matches all over a long history, where each window fits | The later ones are put off to the next pass, and the group leaves memory in between |
+| A live match in a backfilled flood, whose matches a historical alert does not drop | Judged by size |
+| A count whose threshold is larger than the memory | Judged by size |
+
+A page's table of contents has each piece's number of matches. The pieces that lie wholly in a window give a count that it has at least, and only those
+that hold alerts come back, for muting. If the pieces that its ends cut could decide it, the window is reported as before.

@@ -101,7 +101,7 @@ impl Count {
         // Each line is a batch of its own.
         let line = LinePlace { batch: self.lines.len() as u64, ..LinePlace::default() };
         let file = &format!("{file} {}", version.0);
-        let observed = Observed { line, source, file, record, time, historical };
+        let observed = Observed { line, source, file, record, text: raw, time, historical };
         self.correlator.observe(rules, observed, tallies, Timestamp::default());
         Ok(())
     }

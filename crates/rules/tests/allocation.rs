@@ -68,7 +68,7 @@ fn windows_after_a_refund_do_not_each_add_up_the_packed_payments() {
             let (text, time) = (format!(r#"{{"v":{amount}}}"#), Timestamp::from_seconds(record as i64));
             detector.detect(&parser.parse_line(text.as_bytes()), |matched| {
                 let (line, source, file) = (LinePlace::default(), source.id, "f");
-                let observed = Observed { line, source, file, record, time, historical: false };
+                let observed = Observed { line, source, file, record, text: "", time, historical: false };
                 correlator.observe(&set, observed, matched.tallies, now);
             });
         }

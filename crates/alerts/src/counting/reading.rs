@@ -62,7 +62,7 @@ impl Reading<'_> {
             section.entries.into_iter().zip(0..)
         {
             let line = LinePlace { batch: at.place.batch, section: at.place.section, entry };
-            let matched = Observed { line, source, file: &file, record, time, historical };
+            let matched = Observed { line, source, file: &file, record, text: &raw, time, historical };
             if let Counted::In(_, mut window)
             | Counted::AtGuessedTimes(_, mut window)
             | Counted::InUnknownSources(mut window) = counted

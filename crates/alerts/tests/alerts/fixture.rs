@@ -217,7 +217,7 @@ impl Node {
         read_file(
             text.as_bytes(),
             Arc::new(file.clone()),
-            &Default::default(),
+            &source.settings.read,
             Default::default(),
             |block| {
                 for raw in block.records() {

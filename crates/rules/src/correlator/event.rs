@@ -41,20 +41,6 @@ impl Kind {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Origin {
-    Line,
-    /// A line that has taken the place of one match of a removed source, and so takes no other's.
-    LineReadAgain,
-    /// Another counting rule's.
-    Finding,
-}
-
-/// For [`Event::file`]. Its lower half depends only on the key.
-pub fn file_hash(source: SourceId, key: &str, generation: u32) -> u64 {
-    stable_hash(&(source, key, generation)) << 32 | u64::from(stable_hash(&key) as u32)
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Event {
     pub time: Timestamp,
@@ -68,18 +54,35 @@ pub struct Event {
     /// If a double would round the number, or it stands for several.
     pub exact: Option<Box<Exact>>,
     pub line: LinePlace,
-    /// A hash of the source, key and generation. For a finding that is counted, of its rule and group.
+    /// See [`file_hash`]. For a finding that is counted, a hash of its group.
+    #[serde(with = "postcard::fixint::le")]
     pub file: u64,
+    /// See [`text_hash`].
+    pub text: [u8; 7],
+    /// A bit for each removed source of which it has replaced a match, and so can replace no other.
+    pub replaced: u8,
     /// For a finding that is counted, the start of its window.
     pub record: u64,
     pub kind: Kind,
-    pub origin: Origin,
+    /// It is another counting rule's finding.
+    pub is_derived: bool,
     pub is_time_guessed: bool,
     /// It was waiting for its verdict while other matches of its rule went uncounted.
     pub is_doubted: bool,
     pub progress: Progress,
     /// Temporal rules have been told that the threshold holds at this match.
     pub reported: Option<Kind>,
+}
+
+/// The upper half depends only on the key, by which a file is known again in another source.
+pub fn file_hash(source: SourceId, key: &str, generation: u32) -> u64 {
+    (stable_hash(&key) << 32) | (stable_hash(&(source, key, generation)) >> 32)
+}
+
+/// Seven bytes, since an eighth would add eight to every match.
+pub fn text_hash(text: &str) -> [u8; 7] {
+    let [hash @ .., _] = xxhash_rust::xxh3::xxh3_64(text.as_bytes()).to_le_bytes();
+    hash
 }
 
 impl Event {
@@ -94,9 +97,11 @@ impl Event {
             exact: None,
             line: LinePlace::default(),
             file: 0,
+            text: [0; 7],
+            replaced: 0,
             record: 0,
             kind: Kind::Historical,
-            origin: Origin::Line,
+            is_derived: false,
             is_time_guessed: false,
             is_doubted: false,
             progress: Progress::Fresh,
@@ -104,13 +109,9 @@ impl Event {
         }
     }
 
-    pub fn is_derived(&self) -> bool {
-        self.origin == Origin::Finding
-    }
-
-    /// The same for a file of this key in any source.
-    pub fn key_hash(&self) -> u32 {
-        self.file as u32
+    /// A hash of its file's key.
+    pub fn key(&self) -> u32 {
+        (self.file >> 32) as u32
     }
 
     pub fn number(&self) -> BigDecimal {
@@ -143,7 +144,7 @@ impl Event {
 
     /// A burst that an inner rule found as historical and then as live is one burst.
     pub fn may_supersede(&self) -> bool {
-        self.is_derived() && self.kind == Kind::Live && self.is_fresh()
+        self.is_derived && self.kind == Kind::Live && self.is_fresh()
     }
 
     /// Makes it last as long as a repeat that is dropped would have.
@@ -158,6 +159,6 @@ impl Event {
     /// Whether both are one line, which two of the rule's inputs matched.
     pub fn is_echo_of(&self, other: &Self) -> bool {
         let line = |it: &Self| (it.time, it.file, it.record, it.value);
-        self.input != other.input && !self.is_derived() && !other.is_derived() && line(self) == line(other)
+        self.input != other.input && !self.is_derived && !other.is_derived && line(self) == line(other)
     }
 }

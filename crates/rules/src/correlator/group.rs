@@ -108,7 +108,7 @@ impl Group {
 
     /// Drops each historical finding whose burst was then found as live. `spans` are the inputs'.
     pub fn drop_superseded(&mut self, spans: &[Duration]) {
-        let is_found = |event: &Event, kind| event.is_derived() && event.kind == kind;
+        let is_found = |event: &Event, kind| event.is_derived && event.kind == kind;
         if !self.events.iter().any(|event| is_found(event, Kind::Historical)) {
             return;
         }
@@ -169,7 +169,7 @@ impl Group {
     /// time, if those are at most a span apart. They must be alike in all that an alert says of its matches.
     pub fn drop_repeats(&mut self, rule: &Counting) {
         // Such a finding may yet be superseded, and then stands for no other.
-        let is_lasting = |event: &Event| !event.is_derived() || rule.measure.is_temporal();
+        let is_lasting = |event: &Event| !event.is_derived || rule.measure.is_temporal();
         let (mut stays, mut last_two) = (vec![true; self.events.len()], HashMap::new());
         for at in 0..self.events.len() {
             let event @ &Event { value, kind, source, is_time_guessed, time, .. } = &self.events[at];
@@ -299,6 +299,6 @@ mod tests {
         group.retain(|event| event.time < Timestamp(3));
         assert_eq!(group.events.capacity(), 3);
         // The manual gives this figure.
-        assert_eq!(size_of::<Event>(), 80);
+        assert_eq!(size_of::<Event>(), 88);
     }
 }

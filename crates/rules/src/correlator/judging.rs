@@ -7,7 +7,7 @@ use spoor_model::{Seq, TimeRange};
 
 use super::Correlator;
 use super::basis::{Basis, InForce};
-use super::event::{Event, Kind, Origin};
+use super::event::{Event, Kind};
 use super::group::Finding;
 use super::horizon::Horizon;
 use super::ranges::{joined, through, widened};
@@ -106,7 +106,7 @@ impl Correlator {
                     window: Window { group, value, time: through(first, last) },
                     sources,
                     times_guessed,
-                    is_derived: shown.is_derived(),
+                    is_derived: shown.is_derived,
                 });
             }
         }
@@ -131,7 +131,7 @@ impl Correlator {
             file: shown.file,
             record: shown.record,
             kind: shown.kind,
-            origin: Origin::Finding,
+            is_derived: true,
             is_time_guessed: finding.times_guessed,
             ..Event::new(finding.last, finding.at)
         };

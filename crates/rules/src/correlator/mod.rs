@@ -23,6 +23,7 @@ mod repeats;
 mod replaced;
 mod retention;
 mod sequence;
+mod sizing;
 mod sliding;
 mod state;
 mod stored;
@@ -36,7 +37,7 @@ use std::time::Duration;
 
 pub use basis::Expired;
 pub use event::LinePlace;
-use event::{Event, Kind, Progress};
+use event::{Event, Kind, Progress, file_hash, text_hash};
 use group::Group;
 pub use horizon::{Horizon, SourceLag};
 pub use pages::SpilledPage;
@@ -78,6 +79,7 @@ pub struct Observed<'a> {
     pub source: SourceId,
     pub file: &'a str,
     pub record: u64,
+    pub text: &'a str,
     pub time: Timestamp,
     pub historical: bool,
 }
@@ -96,13 +98,15 @@ impl Correlator {
         now: Timestamp,
         is_replay: bool,
     ) {
-        let Observed { line, source, file, record, time, historical } = matched;
+        let Observed { line, source, file, record, text, time, historical } = matched;
         self.newest_batch = self.newest_batch.max(line.batch);
+        let text = text_hash(text);
         for tally in tallies {
             let event = Event {
                 source: Some(source),
                 line,
-                file: event::file_hash(source, file, tally.generation),
+                file: file_hash(source, file, tally.generation),
+                text,
                 record,
                 kind: Kind::of(historical),
                 is_time_guessed: tally.is_time_guessed,
@@ -140,7 +144,7 @@ impl Correlator {
         self.grown += grown;
     }
 
-    /// Tells it which sources exist, in the order of their IDs. One that is added in the place of a removed one takes over from it.
+    /// Tells it which sources exist, in the order of their IDs. One that is added may read a removed one's lines again.
     pub fn follow_sources(&mut self, sources: &[&Source]) {
         self.has_only_grown &= !self.sources.follow(sources);
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use spoor_model::{ObjectId, TimeRange, Timestamp};
 
-use super::event::Progress;
+use super::event::{Kind, Progress};
 use super::group::Group;
 use super::ranges::overlaps;
 use super::retention::Expiry;
@@ -33,10 +33,28 @@ struct Piece {
 
 /// A piece in its page's table of contents.
 #[derive(Clone, Copy, Debug)]
-struct Listed {
+pub struct Listed {
     hash: u64,
-    time: TimeRange,
+    pub time: TimeRange,
     bytes: usize,
+    pub matches: u32,
+    /// The best kind among them.
+    pub kind: Kind,
+    has_alerts: bool,
+}
+
+/// Which of a group's pieces are wanted.
+#[derive(Clone, Debug)]
+struct Sought {
+    /// Sorted.
+    times: Vec<TimeRange>,
+    only_alerts: bool,
+}
+
+impl Sought {
+    fn includes(&self, piece: &Listed) -> bool {
+        overlaps(&self.times, piece.time) && (piece.has_alerts || !self.only_alerts)
+    }
 }
 
 /// Which pieces a page has, in its order.
@@ -80,6 +98,9 @@ impl SpilledPage {
             hash: stable_hash(key),
             time: *time,
             bytes: group_bytes(key, group),
+            matches: group.events.len().try_into().unwrap_or(u32::MAX),
+            kind: group.events.iter().map(|it| it.kind).fold(Kind::Historical, Kind::max),
+            has_alerts: !group.alerted.0.is_empty(),
         };
         Arc::new(Contents::new(self.0.iter().map(listed).collect()))
     }
@@ -89,9 +110,9 @@ impl SpilledPage {
 pub struct Pages {
     /// By the end of their times.
     all: BTreeMap<(Timestamp, ObjectId), Page>,
-    /// The times at which groups need their pieces, by the hash of their key.
+    /// By the hash of the group's key.
     #[serde(skip)]
-    sought: HashMap<u64, Vec<TimeRange>>,
+    sought: HashMap<u64, Sought>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -108,6 +129,14 @@ struct Page {
     is_sought: bool,
     #[serde(skip)]
     chore: Option<Chore>,
+}
+
+impl Page {
+    /// Those of a group that it still stands for, if its table of contents is cached.
+    fn pieces_of(&self, hash: u64) -> impl Iterator<Item = &Listed> {
+        let own = self.contents.iter().flat_map(move |contents| contents.find(hash));
+        own.filter(|(_, position)| !self.taken.contains(position)).map(|(piece, _)| piece)
+    }
 }
 
 /// Why a page is wanted when no group seeks it.
@@ -192,19 +221,31 @@ impl Pages {
     }
 
     /// `times` are sorted, and `room` is how much more the group may take.
-    pub fn seek(&mut self, key: &[String], times: &[TimeRange], mut room: usize) -> Presence {
-        let (Some(first), false) = (times.first(), self.all.is_empty()) else { return Presence::Whole };
+    pub fn seek(&mut self, key: &[String], times: &[TimeRange], room: usize) -> Presence {
+        if self.all.is_empty() {
+            return Presence::Whole;
+        }
+        self.want(key, Sought { times: times.to_vec(), only_alerts: false }, room)
+    }
+
+    /// Seeks only the pieces that hold alerts, and lists the others. None until those have come.
+    pub fn survey(&mut self, key: &[String], times: &[TimeRange]) -> Option<Vec<Listed>> {
+        let sought = Sought { times: times.to_vec(), only_alerts: true };
+        let (hash, presence) = (stable_hash(&key), self.want(key, sought, usize::MAX));
+        let own = self.all.values().flat_map(|page| page.pieces_of(hash));
+        (presence == Presence::Whole).then(|| own.filter(|it| overlaps(times, it.time)).copied().collect())
+    }
+
+    fn want(&mut self, key: &[String], sought: Sought, mut room: usize) -> Presence {
+        let times = &sought.times;
+        let Some(first) = times.first() else { return Presence::Whole };
         let (hash, mut found) = (stable_hash(&key), Vec::new());
         for (&(to, _), page) in self.all.iter_mut().rev().take_while(|((to, _), _)| *to > first.from) {
             if !overlaps(times, TimeRange { from: page.summary.from, to }) {
                 continue;
             }
-            let bytes = page.contents.as_deref().map(|contents| {
-                let own = contents.find(hash);
-                let own =
-                    own.filter(|(it, position)| overlaps(times, it.time) && !page.taken.contains(position));
-                own.map(|(it, _)| it.bytes).sum::<usize>()
-            });
+            let own = page.pieces_of(hash).filter(|it| sought.includes(it));
+            let bytes = page.contents.is_some().then(|| own.map(|it| it.bytes).sum::<usize>());
             let Some(left) = room.checked_sub(bytes.unwrap_or(0)) else { return Presence::TooLarge };
             room = left;
             found.extend((bytes != Some(0)).then_some(page));
@@ -213,7 +254,7 @@ impl Pages {
             return Presence::Whole;
         }
         found.into_iter().for_each(|page| page.is_sought = true);
-        self.sought.insert(hash, times.to_vec());
+        self.sought.insert(hash, sought);
         Presence::Coming
     }
 
@@ -309,7 +350,7 @@ impl Pages {
                 continue;
             }
             // So that it stays in memory until it has been judged.
-            piece.group.changed = self.sought.get(&listed.hash).is_some_and(|it| overlaps(it, piece.time))
+            piece.group.changed = self.sought.get(&listed.hash).is_some_and(|it| it.includes(listed))
                 || piece.group.due.is_some_and(|due| Some(due) <= due_by)
                 || (releases && has_withheld(&piece.group));
             if piece.group.changed { &mut taken } else { &mut left }.push((position, piece));

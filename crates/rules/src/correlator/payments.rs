@@ -1,7 +1,7 @@
 //! A sum's payments under its alerts, packed. They start no window, but a late refund must not count without them.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 
 use bigdecimal::BigDecimal;
 use serde::{Deserialize, Serialize};
@@ -35,24 +35,44 @@ pub struct Chunk {
 
 impl Chunk {
     fn of(events: &[Event]) -> Self {
-        let (first, mut steps) = (events[0].time, Vec::new());
+        let arrived = events.iter().map(|it| it.arrived).fold(Timestamp::MIN, Timestamp::max);
+        let batch = events.iter().map(|it| it.line.batch).fold(u64::MAX, u64::min);
+        let payments = Vec::from_iter(events.iter().map(|it| (it.time, it.amount())));
+        Self::new(&payments, events[0].source, arrived, batch)
+    }
+
+    fn new(
+        payments: &[(Timestamp, Number)],
+        source: Option<SourceId>,
+        arrived: Timestamp,
+        batch: u64,
+    ) -> Self {
+        let (first, mut steps) = (payments[0].0, Vec::new());
         let mut last = first;
-        for event in events {
-            steps.push((event.time.0.abs_diff(last.0), event.amount()));
-            last = event.time;
+        for &(time, amount) in payments {
+            steps.push((time.0.abs_diff(last.0), amount));
+            last = time;
         }
         steps.dedup_by(|(step, amount), (_, sum)| {
             *step == 0 && exact_sum(*amount, *sum).inspect(|both| *sum = *both).is_some()
         });
         Self {
-            source: events[0].source,
+            source,
             first,
             last,
-            arrived: events.iter().map(|it| it.arrived).fold(Timestamp::MIN, Timestamp::max),
-            batch: events.iter().map(|it| it.line.batch).fold(u64::MAX, u64::min),
+            arrived,
+            batch,
             total: steps.iter().map(|it| decimal(it.1)).sum::<BigDecimal>().to_string().into(),
             steps: postcard::to_stdvec(&steps).expect("plain data always encodes").into(),
         }
+    }
+
+    fn payments(&self) -> impl Iterator<Item = (Timestamp, Number)> {
+        let steps: Vec<(u64, Number)> = postcard::from_bytes(&self.steps).unwrap_or_default();
+        steps.into_iter().scan(self.first, |time, (step, amount)| {
+            time.0 = time.0.saturating_add_unsigned(step);
+            Some((*time, amount))
+        })
     }
 
     pub fn bytes(&self) -> usize {
@@ -90,6 +110,19 @@ impl Payments {
 
     pub fn join(&mut self, other: Self) {
         self.0.extend(other.0);
+    }
+
+    pub fn remove_instants(&mut self, source: SourceId, instants: &BTreeSet<Timestamp>) {
+        self.0.retain_mut(|chunk| {
+            if chunk.source != Some(source) || instants.range(chunk.first..=chunk.last).next().is_none() {
+                return true;
+            }
+            let rest = Vec::from_iter(chunk.payments().filter(|(time, _)| !instants.contains(time)));
+            if !rest.is_empty() {
+                *chunk = Chunk::new(&rest, chunk.source, chunk.arrived, chunk.batch);
+            }
+            !rest.is_empty()
+        });
     }
 
     pub fn retain(&mut self, keep: impl FnMut(&Chunk) -> bool) {

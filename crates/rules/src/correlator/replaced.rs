@@ -1,16 +1,15 @@
-//! A source that is removed and added again reads its files anew, so its matches take the place of the old ones.
+//! A source that is removed and added again reads its files anew, and each line then takes the place of its old self.
 //!
-//! They do so one for one, since some old files may be gone, and their matches must go on counting.
+//! A match gives way only to a new reading of its own line. Its file may be gone, and a burst must still count it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::hash::Hash;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{Source, SourceId, TimeRange, Timestamp};
+use spoor_model::{Source, SourceId};
 
-use super::event::{Event, Kind, Origin};
+use super::event::{Event, Kind, Progress};
 use super::group::Group;
-use super::ranges::{joined, overlaps, widened};
-use crate::counting::Counting;
 
 /// They are kept in the catalog. Only a source that takes the place of an older one than these counts lines twice.
 const REMOVALS_KEPT: usize = 1_000;
@@ -35,6 +34,8 @@ struct Identity {
     name: String,
     /// With a last slash. None if the source was gone before it was seen.
     url: Option<String>,
+    /// The last source that is known to have been there while this one was.
+    newest_beside: SourceId,
 }
 
 impl Identity {
@@ -55,9 +56,10 @@ impl Sources {
         if sources.iter().map(|it| it.id).eq(self.present.keys().copied()) {
             return false;
         }
+        let newest_beside = sources.last().map_or(SourceId(0), |it| it.id);
         let identity = |it: &&Source| {
             let url = format!("{}/", it.url.trim_end_matches('/'));
-            (it.id, Identity { name: it.name.clone(), url: Some(url) })
+            (it.id, Identity { name: it.name.clone(), url: Some(url), newest_beside })
         };
         let before = std::mem::replace(&mut self.present, sources.iter().map(identity).collect());
         let Removals { removed, successions, newest } = &mut self.removals;
@@ -83,103 +85,121 @@ impl Sources {
         }
         let namesakes = self.present.iter().chain(&*removed).filter(|(_, it)| it.name == name);
         successions.extend(namesakes.map(|(&other, _)| (other.max(id), other.min(id))));
-        removed.insert(id, Identity { name: name.to_owned(), url: None });
+        removed.insert(id, Identity { name: name.to_owned(), url: None, newest_beside: id });
         true
     }
 
-    /// Drops the matches of a group that their source's successor has read again.
-    ///
-    /// Those that await a verdict are not simply dropped, or a live alert could be lost. A threshold judges them first,
-    /// without the successor's, which are given back to be added afterwards. In a window that waits they stay until
-    /// the successor has read files again, which then count as live.
-    pub fn retire(&self, group: &mut Group, rule: &Counting) -> Vec<Event> {
-        let successions = &self.removals.successions;
-        if successions.is_empty() {
-            return Vec::new();
+    /// Drops each match of a removed source whose line another has read again.
+    pub fn retire(&self, group: &mut Group) {
+        let Removals { removed, successions, .. } = &self.removals;
+        if removed.is_empty() {
+            return;
         }
-        // A finding is not found twice, since its alert mutes.
-        let source_of = |event: &Event| event.source.filter(|_| !event.is_derived());
-        let fresh = group.events.iter().filter(|it| it.is_fresh());
-        let fresh = BTreeSet::from_iter(fresh.filter_map(|it| Some((source_of(it)?, it.kind))));
-        let has_fresh = |id, kind| fresh.contains(&(id, kind));
-        let has_any = |id| has_fresh(id, Kind::Live) || has_fresh(id, Kind::Historical);
-        let mut postponed = Vec::new();
-        for &(new, old) in successions.iter().filter(|(new, _)| has_any(*new)) {
-            let is_of = |event: &Event, id| source_of(event) == Some(id);
-            if rule.is_threshold() && has_any(old) {
-                postponed.extend(group.events.extract_if(.., |it| is_of(it, new) && it.is_fresh()));
-            } else if has_fresh(new, Kind::Historical) {
-                let awaited = group.events.iter().filter(|it| is_of(it, old) && it.is_fresh());
-                let live = awaited.filter(|it| it.kind == Kind::Live);
-                let live = joined(live.map(|it| widened(TimeRange::at(it.time), rule.span)));
-                drop_payments_read_again(group, new, old);
-                drop_lines_read_again(group, new, |event| is_of(event, old));
-                for event in group.events.iter_mut().filter(|it| is_of(it, new) && it.is_fresh()) {
-                    event.kind = event.kind.max(Kind::of(!overlaps(&live, TimeRange::at(event.time))));
+        let packed = group.packed_payments().iter().filter_map(|chunk| chunk.source);
+        let mut sources = BTreeSet::new();
+        sources.extend(group.events.iter().filter_map(source_of).chain(packed));
+        for &new in &sources {
+            for &old in sources.range(..new).rev() {
+                if successions.contains(&(new, old)) {
+                    drop_packed_twins(group, new, old);
+                    LIKENESSES.iter().for_each(|likeness| drop_twins(group, new, old, *likeness));
+                } else if removed.get(&old).is_some_and(|it| it.newest_beside < new) {
+                    // A folder that has moved and has a new name is known only by its lines.
+                    drop_twins(group, new, old, LIKENESSES[0]);
                 }
-            } else {
-                drop_lines_read_again(group, new, |event| is_of(event, old) && !event.is_fresh());
             }
         }
-        postponed
     }
 }
 
-/// What two readings of one line share. A new setting changes its time, and an edit or a rotation its place.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Likeness {
-    Time(Timestamp, u64),
-    Place {
-        key: u32,
-        record: u64,
-    },
-    /// It has no time of its own, so nothing else is left of it once its file has moved.
-    Undated(u64),
+/// A finding is not found twice, since its alert mutes.
+fn source_of(event: &Event) -> Option<SourceId> {
+    event.source.filter(|_| !event.is_derived)
 }
+
+/// What the two readings of a line still have in common.
+#[derive(Clone, Copy)]
+enum Likeness {
+    /// Its file's key, and its number, time and text.
+    Everything,
+    /// Its file was edited, or has another key.
+    TimeAndText,
+    /// Its time came from the file's date or from a setting.
+    PlaceAndText,
+    /// The same, and its file has another key.
+    NumberAndText,
+    /// It is decoded or cut in another way, or was half written.
+    PlaceAndTime,
+}
+
+/// The surest first, so that a line is not taken for its equal while its own old self is there.
+const LIKENESSES: [Likeness; 5] = {
+    use Likeness::*;
+    [Everything, TimeAndText, PlaceAndText, NumberAndText, PlaceAndTime]
+};
 
 impl Likeness {
-    /// The surest first. In a live file, only a line with no time of its own is known by its place, as keys are used again.
-    fn all(event: &Event, may_be_old_file: bool) -> [Option<Self>; 3] {
-        let place = Self::Place { key: event.key_hash(), record: event.record };
-        [
-            Some(Self::Time(event.time, event.value)),
-            (may_be_old_file || event.is_time_guessed).then_some(place),
-            (may_be_old_file && event.is_time_guessed).then_some(Self::Undated(event.value)),
-        ]
+    fn of(self, event: &Event) -> impl Hash + Eq + use<> {
+        let (key, record, time, text) =
+            (Some(event.key()), Some(event.record), Some(event.time), Some(event.text));
+        let line = match self {
+            Self::Everything => (key, record, time, text),
+            Self::TimeAndText => (None, None, time, text),
+            Self::PlaceAndText => (key, record, None, text),
+            Self::NumberAndText => (None, record, None, text),
+            Self::PlaceAndTime => (key, record, time, None),
+        };
+        (line, event.input, event.value)
+    }
+
+    /// A live line landed after its source was added, so one that is only somewhat alike is a new event.
+    fn suffices_for(self, kind: Kind) -> bool {
+        kind == Kind::Historical || !matches!(self, Self::NumberAndText | Self::PlaceAndTime)
     }
 }
 
-/// Each new match of `successor` takes the place of at most one of those that `may_go`.
-fn drop_lines_read_again(group: &mut Group, successor: SourceId, may_go: impl Fn(&Event) -> bool) {
-    if !group.events.iter().any(&may_go) {
+/// One for one, since a file may have equal lines.
+fn drop_twins(group: &mut Group, new: SourceId, old: SourceId, likeness: Likeness) {
+    // Sources that share a bit can only leave a match counted twice.
+    let bit = 1 << (old.0 % u8::BITS);
+    let is_candidate =
+        |it: &Event| source_of(it) == Some(new) && it.replaced & bit == 0 && likeness.suffices_for(it.kind);
+    let mut candidates = HashMap::<_, Vec<usize>>::new();
+    for (at, event) in group.events.iter().enumerate().rev().filter(|(_, it)| is_candidate(it)) {
+        candidates.entry(likeness.of(event)).or_default().push(at);
+    }
+    if candidates.is_empty() {
         return;
     }
-    let is_new = |it: &Event| it.source == Some(successor) && it.origin == Origin::Line && it.is_fresh();
     let mut stays = vec![true; group.events.len()];
-    for likeness in 0..3 {
-        let mut old = BTreeMap::<_, Vec<usize>>::new();
-        for (at, event) in group.events.iter().enumerate().filter(|&(at, it)| stays[at] && may_go(it)) {
-            old.entry((event.input, Likeness::all(event, true)[likeness])).or_default().push(at);
+    for (at, stays) in stays.iter_mut().enumerate() {
+        let event @ &Event { time, kind, progress, reported, replaced, line, .. } = &group.events[at];
+        if source_of(event) != Some(old) {
+            continue;
         }
-        for event in group.events.iter_mut().filter(|it| is_new(it)) {
-            if let own @ Some(_) = Likeness::all(event, event.kind == Kind::Historical)[likeness]
-                && let Some(at) = old.get_mut(&(event.input, own)).and_then(Vec::pop)
-            {
-                (stays[at], event.origin) = (false, Origin::LineReadAgain);
-            }
+        let Some(twin) = candidates.get_mut(&likeness.of(event)).and_then(Vec::pop) else { continue };
+        let twin = &mut group.events[twin];
+        *stays = false;
+        twin.replaced |= bit | replaced;
+        // At another time it is judged anew, and must not page for what has been judged.
+        if kind > twin.kind && (progress == Progress::Fresh || time == twin.time) {
+            // Only the old line's batch tells a rebuild that it is live.
+            (twin.kind, twin.line) = (kind, line);
+        }
+        if progress == Progress::Fresh {
+            twin.progress = progress;
+        } else if kind == twin.kind && time == twin.time && twin.is_fresh() {
+            (twin.progress, twin.reported) = (progress, reported);
         }
     }
     let mut stays = stays.into_iter();
     group.retain(|_| stays.next().unwrap_or(true));
 }
 
-/// Packed payments have no lines to compare, so a chunk goes once an older file of its time is read.
-fn drop_payments_read_again(group: &mut Group, successor: SourceId, removed: SourceId) {
+/// Of packed payments only the instants are known.
+fn drop_packed_twins(group: &mut Group, new: SourceId, old: SourceId) {
     let Some(packed) = &mut group.packed else { return };
-    let is_read_again =
-        |it: &&Event| it.source == Some(successor) && it.kind == Kind::Historical && it.is_fresh();
-    let times = BTreeSet::from_iter(group.events.iter().filter(is_read_again).map(|it| it.time));
-    packed
-        .payments
-        .retain(|it| it.source != Some(removed) || times.range(it.first..=it.last).next().is_none());
+    let read_again =
+        group.events.iter().filter(|it| source_of(it) == Some(new) && it.kind == Kind::Historical);
+    packed.payments.remove_instants(old, &read_again.map(|it| it.time).collect());
 }

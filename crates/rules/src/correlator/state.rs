@@ -9,10 +9,11 @@ use spoor_model::{TimeRange, Timestamp};
 use super::basis::{Basis, add_time};
 use super::event::{Event, Progress};
 use super::group::{Finding, Group};
-use super::pages::{Pages, Presence};
+use super::pages::{Listed, Pages, Presence};
 use super::ranges::{joined, overlaps, through, widened, without};
 use super::replaced::Sources;
 use super::retention::Expiry;
+use super::sizing::Sizer;
 use super::sliding::Slider;
 use super::waiting::{Closer, Unjudged};
 use super::weight::{group_bytes, passed_on_bytes};
@@ -36,6 +37,9 @@ pub struct RuleState {
     /// What its groups have grown by since it was last judged.
     #[serde(skip)]
     pub unjudged_bytes: usize,
+    /// Fresh matches that are left for the next pass of this round, so that their group can leave memory meanwhile.
+    #[serde(skip)]
+    pub postponed: BTreeMap<Vec<String>, Vec<Event>>,
 }
 
 /// How one rule is judged in one pass.
@@ -59,6 +63,24 @@ pub struct Session<'a> {
     /// What its findings may take in each rule that reads them. The others are left for the next pass.
     pub room: usize,
     pub largest_group: usize,
+}
+
+impl Session<'_> {
+    fn raises(&self) -> bool {
+        self.is_enabled && (!self.is_replay || !self.output.feeds.is_empty())
+    }
+
+    fn feeds_temporal(&self) -> bool {
+        self.output.feeds.iter().any(|feed| feed.measure.is_temporal())
+    }
+}
+
+/// Where the matches are that bear on a group's fresh ones.
+enum Neighbours {
+    Here,
+    Coming,
+    /// Of these times, these pieces have to stay in the pages. The alerts have come.
+    TooMany(Vec<TimeRange>, Vec<Listed>),
 }
 
 #[derive(Default)]
@@ -114,8 +136,11 @@ impl RuleState {
         self.unjudged_bytes = 0;
         self.pages.want_due(now);
         self.due = self.pages.summaries().filter_map(|it| it.due).min();
-        let Self { groups, pages, basis, unjudged, unread, due, .. } = self;
-        let mut judge = Judge { session, now, pages, basis, unjudged, unread };
+        let Self { groups, pages, basis, unjudged, unread, due, postponed, .. } = self;
+        for (key, events) in std::mem::take(postponed) {
+            groups.entry(key).or_default().join(Group { events, ..Group::default() });
+        }
+        let mut judge = Judge { session, now, pages, basis, unjudged, unread, postponed };
         for (key, group) in groups {
             let is_due = group.changed || group.due.is_some_and(|due| due <= now);
             if is_due && room > 0 {
@@ -131,7 +156,7 @@ impl RuleState {
             }
             *due = due.iter().copied().chain(group.due).min();
         }
-        findings.is_unfinished |= self.pages.wanted().next().is_some();
+        findings.is_unfinished |= self.pages.wanted().next().is_some() || !self.postponed.is_empty();
         findings
     }
 }
@@ -143,6 +168,7 @@ struct Judge<'a> {
     basis: &'a mut Basis,
     unjudged: &'a mut Unjudged,
     unread: &'a [TimeRange],
+    postponed: &'a mut BTreeMap<Vec<String>, Vec<Event>>,
 }
 
 impl Judge<'_> {
@@ -151,19 +177,29 @@ impl Judge<'_> {
         let &Session { rule, sources, input_spans, .. } = self.session;
         group.is_stored = false;
         group.put_in_order(rule);
-        if rule.is_threshold() && !self.fetch_neighbours(key, group) {
+        let neighbours =
+            if rule.is_threshold() { self.fetch_neighbours(key, group) } else { Neighbours::Here };
+        if matches!(neighbours, Neighbours::Coming) {
+            group.changed = true;
             return Default::default();
         }
-        let postponed = sources.retire(group, rule);
+        if self.unjudged.withheld == 0 {
+            sources.retire(group);
+        } else {
+            let withheld =
+                |it: &Group| it.events.iter().filter(|it| it.progress == Progress::Withheld).count();
+            let before = withheld(group);
+            sources.retire(group);
+            self.unjudged.release((before - withheld(group)) as u64);
+        }
         if !rule.measure.is_temporal() {
             group.drop_superseded(input_spans);
         }
-        let found = match rule.is_threshold() {
-            true => self.slide(key, group, most),
-            false => [self.close(key, group, most), Vec::new()],
-        };
-        postponed.into_iter().for_each(|event| group.push(event));
-        found
+        match neighbours {
+            Neighbours::TooMany(times, paged) => self.slide_in_part(key, group, most, &times, &paged),
+            _ if rule.is_threshold() => self.slide(key, group, most),
+            _ => [self.close(key, group, most), Vec::new()],
+        }
     }
 
     /// The times at which the group may lack matches.
@@ -176,18 +212,43 @@ impl Judge<'_> {
         2 * self.session.input_spans.iter().copied().max().unwrap_or_default()
     }
 
-    /// Whether the group has all that bears on the sliding windows that are to be tried.
-    fn fetch_neighbours(&mut self, key: &[String], group: &mut Group) -> bool {
+    /// Seeks all that bears on the sliding windows that are to be tried. If that is too much, the later of the fresh
+    /// matches are put off, as if they had yet to arrive.
+    fn fetch_neighbours(&mut self, key: &[String], group: &mut Group) -> Neighbours {
         if self.pages.is_empty() {
-            return true;
+            return Neighbours::Here;
         }
+        let span = self.session.rule.span;
+        loop {
+            let (presence, times) = self.seek_neighbours(key, group);
+            let fresh = || group.events.iter().filter(|it| it.is_fresh()).map(|it| it.time);
+            match (presence, fresh().next().zip(fresh().next_back())) {
+                (Presence::Whole, _) => return Neighbours::Here,
+                (Presence::Coming, _) => return Neighbours::Coming,
+                (Presence::TooLarge, Some((first, last))) if last > first.plus(span) => {
+                    let middle = Timestamp(first.0.midpoint(last.0)).max(first.plus(span));
+                    let later = group.events.extract_if(.., |it| it.is_fresh() && it.time > middle);
+                    self.postponed.entry(key.to_vec()).or_default().extend(later);
+                }
+                (Presence::TooLarge, _) => {
+                    let paged = self.pages.survey(key, &times);
+                    return paged.map_or(Neighbours::Coming, |paged| Neighbours::TooMany(times, paged));
+                }
+            }
+        }
+    }
+
+    /// With the times that were sought.
+    fn seek_neighbours(&mut self, key: &[String], group: &Group) -> (Presence, Vec<TimeRange>) {
         let (rule, reach) = (self.session.rule, self.reach_of_findings());
-        let untried = || group.events.iter().filter(|event| event.progress != Progress::Judged);
+        let untried = group.events.iter().filter(|event| event.progress != Progress::Judged);
         // A window that holds it may end a span later, and be muted by an alert that starts a span after that.
         let around =
             |it: &Event| widened(through(it.time.minus(rule.span), it.time.plus(2 * rule.span)), reach);
-        let times = joined(untried().map(around));
-        let room = self.session.largest_group.saturating_sub(group_bytes(key, group));
+        let times = joined(untried.map(around));
+        // Its matches of other times can leave memory once this has been judged.
+        let near = group.events.iter().filter(|it| overlaps(&times, TimeRange::at(it.time))).count();
+        let room = self.session.largest_group.saturating_sub(near * size_of::<Event>());
         let mut presence = self.pages.seek(key, &times, room);
         // The window after a refund is over if the group has any later match.
         if let (Presence::Whole, Some(newest)) = (presence, group.events.last())
@@ -196,21 +257,44 @@ impl Judge<'_> {
         {
             presence = Presence::Coming;
         }
-        match presence {
-            Presence::Whole => return true,
-            Presence::Coming => group.changed = true,
-            Presence::TooLarge => {
-                self.unjudged.too_large += 1;
-                times.into_iter().for_each(|time| add_time(&mut self.basis.skipped, time));
-                group.events.iter_mut().for_each(|event| event.progress = Progress::Judged);
-                (group.changed, group.due) = (false, None);
+        (presence, times)
+    }
+
+    /// Gives the verdicts that the matches which stay in the pages could not undo, and reports if they could add one.
+    fn slide_in_part(
+        &mut self,
+        key: &[String],
+        group: &mut Group,
+        most: usize,
+        times: &[TimeRange],
+        paged: &[Listed],
+    ) -> [Vec<Finding>; 2] {
+        let rule = self.session.rule;
+        let (mut alerts, mut is_open) = (Vec::new(), true);
+        if rule.measure == Measure::Count {
+            let now = group.events.iter().map(|event| event.arrived).fold(self.now, Timestamp::max);
+            let sizer = Sizer { rule, paged, now };
+            if self.session.raises() {
+                alerts = sizer.alerts(group);
             }
+            is_open = self.session.feeds_temporal() || (self.session.raises() && sizer.leaves_doubt(group));
         }
-        false
+        if is_open {
+            self.unjudged.too_large += 1;
+            times.iter().for_each(|time| add_time(&mut self.basis.skipped, *time));
+        }
+        if rule.can_be_undone() {
+            group.events.iter_mut().for_each(|event| event.progress = Progress::Judged);
+            (group.changed, group.due) = (false, None);
+            return Default::default();
+        }
+        let [more, moments] = self.slide(key, group, most);
+        alerts.extend(more);
+        [alerts, moments]
     }
 
     fn slide(&mut self, key: &[String], group: &mut Group, most: usize) -> [Vec<Finding>; 2] {
-        let &Session { rule, output, delay, is_replay, is_enabled, .. } = self.session;
+        let &Session { rule, delay, .. } = self.session;
         let (expired, missing) = (self.basis.expired.of(key), &self.missing(key)[..]);
         let lacks =
             |it: &Event| it.is_fresh() && overlaps(expired, widened(TimeRange::at(it.time), rule.span));
@@ -221,9 +305,8 @@ impl Judge<'_> {
         let now = group.events.iter().map(|event| event.arrived).fold(self.now, Timestamp::max);
         let newest = group.events.last().map_or(Timestamp::MIN, |event| event.time);
         let slider = Slider { rule, expired, missing, now, complete_at: self.now, delay, newest, most };
-        let feeds_temporal = output.feeds.iter().any(|feed| feed.measure.is_temporal());
-        let raises = is_enabled && (!is_replay || !output.feeds.is_empty());
-        let alerts = if raises { slider.alerts(group) } else { Vec::new() };
+        let feeds_temporal = self.session.feeds_temporal();
+        let alerts = if self.session.raises() { slider.alerts(group) } else { Vec::new() };
         let moments = if feeds_temporal { slider.moments(group) } else { Vec::new() };
         group.changed = alerts.len().max(moments.len()) == most;
         if !group.changed {

@@ -19,7 +19,8 @@ impl Correlator {
             let changed = state.groups.iter().filter(|(_, group)| !group.is_stored);
             let groups = changed.map(|(key, group)| (key.clone(), group.clone())).collect();
             let (basis, unread) = (state.basis.clone(), state.unread.clone());
-            (id.clone(), RuleState { groups, basis, unread, pages: Default::default(), ..*state })
+            let (pages, postponed) = Default::default();
+            (id.clone(), RuleState { groups, basis, unread, pages, postponed, ..*state })
         };
         let size = |group: &Group| group.events.len() + group.bytes_of_payments() / size_of::<Event>() + 1;
         let sizes = self.groups().map(|group| (size(group), group.is_stored));

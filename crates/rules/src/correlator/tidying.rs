@@ -167,7 +167,8 @@ impl RuleState {
     fn oldest_batch(&self, after: Timestamp) -> Option<u64> {
         let pages = self.pages.summaries().filter(|it| it.last_used > after || it.due.is_some());
         let in_memory = self.groups.values().flat_map(|group| group.batches(after));
-        pages.filter_map(|it| it.oldest_batch).chain(in_memory).min()
+        let postponed = self.postponed.values().flatten().map(|event| event.line.batch);
+        pages.filter_map(|it| it.oldest_batch).chain(in_memory).chain(postponed).min()
     }
 
     /// What had arrived by `limit` and has been judged, once that is worth a page.

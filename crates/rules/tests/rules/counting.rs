@@ -113,7 +113,8 @@ impl Live {
             let id = alert_id("", source, &file, record, raw.as_bytes());
             detector.detect(&parser.parse_line(raw.as_bytes()), |matched| {
                 let line = LinePlace { batch: record, ..LinePlace::default() };
-                let observed = Observed { line, source, file: &file, record, time, historical: false };
+                let observed =
+                    Observed { line, source, file: &file, record, text: "", time, historical: false };
                 correlator.observe(&self.set, observed, matched.tallies, now);
             });
             self.lines.push(Line { id, source, file, record, time, raw });

@@ -312,11 +312,11 @@ async fn it_counts_with_just_the_payments_of_its_window_however_many_came_since(
         Restart,
         LostWindows,
         AddedAgain,
-        AddedAgainWithoutItsFile,
         Removed,
+        RemovedForGood,
     }
     use Meanwhile::*;
-    for meanwhile in [Nothing, Restart, LostWindows, AddedAgain, AddedAgainWithoutItsFile, Removed] {
+    for meanwhile in [Nothing, Restart, LostWindows, AddedAgain, Removed, RemovedForGood] {
         let mut rig = Rig::new(&native("stats sum(v) as s by user | where s >= 100")).await;
         // The window that ends at 65 starts at 5.
         let start = [(0, "100"), (4, "7000"), (5, "4000.25"), (5, "0.25"), (60, "500")];
@@ -334,8 +334,8 @@ async fn it_counts_with_just_the_payments_of_its_window_however_many_came_since(
                 add_the_source_again(&rig, Default::default()).await;
                 rig.land_as(&log, true).await;
             }
-            AddedAgainWithoutItsFile => add_the_source_again(&rig, Default::default()).await,
-            Removed => {
+            Removed => add_the_source_again(&rig, Default::default()).await,
+            RemovedForGood => {
                 remove_the_source(&rig).await;
                 rig.source = "other";
             }
@@ -421,9 +421,18 @@ async fn add_source(rig: &Rig, name: &str, url: &str, settings: SourceSettings) 
     rig.node.catalog.commit(add).await.unwrap();
 }
 
-async fn add_the_source_again(rig: &Rig, settings: SourceSettings) {
+pub async fn add_the_source_again(rig: &Rig, settings: SourceSettings) {
     remove_the_source(rig).await;
     add_source(rig, "logs", "s3://logs", settings).await;
+}
+
+async fn change_the_source(rig: &Rig, by_adding_it_again: bool) {
+    if by_adding_it_again {
+        return add_the_source_again(rig, Default::default()).await;
+    }
+    let id = rig.node.catalog.latest().source_named("logs").unwrap().source.id;
+    let (replaces, settings) = Default::default();
+    rig.node.catalog.commit(Command::UpdateSource { id, replaces, settings }).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -464,6 +473,78 @@ async fn a_removed_sources_matches_alert_before_they_give_way() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_line_that_is_read_again_stands_for_only_one_of_its_equals() {
+    let mut rig = Rig::new(&count("= 4")).await;
+    rig.land(&a("ann", [0])).await;
+    rig.land(&a("ann", [0, 0])).await;
+    add_the_source_again(&rig, Default::default()).await;
+    rig.land_as(&a("ann", [0]), true).await;
+    rig.land(&a("ann", [1])).await;
+    assert_eq!(rig.outcome().await, ["ann 4"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_matches_of_a_file_that_is_gone_still_count_after_its_source_is_added_again() {
+    // The file that stays, and what has taken the key of the other.
+    for (key, historical) in [("new.json", false), ("gone.json", false), ("gone.json", true)] {
+        for fault in ["none", "restart", "lost windows", "lost page"] {
+            let mut rig = Rig::with(1, &count(">= 5"), |config| config.counting_bytes = 10_000).await;
+            rig.node.land("gone.json", &a("eve", 0..3)).await;
+            rig.node.land("kept.json", &a("eve", [3])).await;
+            rig.land(&crowd(300)).await;
+            add_the_source_again(&rig, Default::default()).await;
+            rig.node.land_in("logs", "kept.json", &a("eve", [3]), true).await;
+            seconds(10.0).await;
+            rig.suffer(fault).await;
+            assert_eq!(rig.so_far().await, NONE);
+            rig.node.land_in("logs", key, &a("eve", [4]), historical).await;
+            assert_eq!(rig.outcome().await, ["eve 5"], "{key}, {fault}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn packed_payments_give_way_only_at_the_instants_that_are_read_again() {
+    let mut rig = Rig::new(&native("stats sum(v) as s by user | where s >= 100")).await;
+    let kept = pays("ann", 0, "100") + &pays("ann", 10, "200");
+    let later = String::from_iter((1_000..6_000).map(|second| pays("ann", second, "9000")));
+    rig.land(&(kept.clone() + &pays("ann", 50, "4000") + &later)).await;
+    add_the_source_again(&rig, Default::default()).await;
+    rig.land_as(&kept, true).await;
+    rig.land(&(pays("ann", 55, "-5000") + &pays("ann", 65, "1000") + &pays("ann", 70, "-9000"))).await;
+    let mut outcome = rig.outcome().await;
+    outcome.retain(|alert| alert != "ann 9000");
+    assert_eq!(outcome, ["ann 100", "ann 200"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_folder_that_is_added_under_another_name_counts_once_even_if_it_has_moved() {
+    for url in ["s3://logs", "s3://moved"] {
+        for fault in ["none", "lost windows"] {
+            let mut rig = Rig::new(&count("= 4")).await;
+            rig.node.land("auth.json", &a("ann", 0..3)).await;
+            seconds(10.0).await;
+            remove_the_source(&rig).await;
+            add_source(&rig, "new", url, Default::default()).await;
+            rig.node.land_in("new", "auth.json", &a("ann", 0..4), true).await;
+            seconds(10.0).await;
+            rig.suffer(fault).await;
+            assert_eq!(rig.outcome().await, ["ann 4"], "{url}, {fault}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_that_is_read_again_as_other_text_counts_once() {
+    let rig = Rig::new(&count("= 3")).await;
+    rig.node.land("auth.json", &a("ann", 0..3)).await;
+    seconds(10.0).await;
+    add_the_source_again(&rig, Default::default()).await;
+    rig.node.land_in("logs", "auth.json", &a("ann", 0..3).replace('{', "{ "), true).await;
+    assert_eq!(rig.outcome().await, ["ann 3"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn equal_lines_that_are_read_again_each_count_once() {
     let mut rig = Rig::new(&count("= 4")).await;
     let files = [a("ann", [0]), a("ann", [0, 0])];
@@ -480,14 +561,15 @@ async fn equal_lines_that_are_read_again_each_count_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_line_that_is_read_again_stands_for_only_one_of_its_equals() {
-    let mut rig = Rig::new(&count("= 4")).await;
-    rig.land(&a("ann", [0])).await;
-    rig.land(&a("ann", [0, 0])).await;
-    add_the_source_again(&rig, Default::default()).await;
-    rig.land_as(&a("ann", [0]), true).await;
-    rig.land(&a("ann", [1])).await;
-    assert_eq!(rig.outcome().await, ["ann 4"]);
+async fn undated_lines_of_a_new_file_count_whether_their_source_was_changed_or_added_again() {
+    let undated = "{\"user\":\"ann\",\"a\":true}\n".repeat(3);
+    for is_added_again in [true, false] {
+        let mut rig = Rig::new(&count(">= 4")).await;
+        rig.land(&undated).await;
+        change_the_source(&rig, is_added_again).await;
+        rig.land(&undated).await;
+        assert_eq!(rig.outcome().await, ["ann 4"]);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -509,30 +591,39 @@ async fn a_burst_alerts_across_adding_its_source_again_although_its_first_file_i
 
 #[tokio::test(start_paused = true)]
 async fn a_file_that_is_read_again_in_another_zone_counts_once() {
-    let rig = Rig::new(&count(">= 4")).await;
-    rig.node.land("auth.json", &a("ann", 0..3)).await;
+    let rig = Rig::new(&count(">= 4").replace("1m", "2h")).await;
+    let line = |second| format!("{{\"time\":\"2026-03-01 10:00:0{second}\",\"user\":\"ann\",\"a\":true}}\n");
+    rig.node.land("auth.json", &String::from_iter((0..3).map(line))).await;
     seconds(10.0).await;
-    add_the_source_again(&rig, Default::default()).await;
-    rig.node.land_in("logs", "auth.json", &a("ann", 10..13), true).await;
+    let mut settings = SourceSettings::default();
+    settings.read.timezone = Some("Europe/Paris".into());
+    add_the_source_again(&rig, settings).await;
+    rig.node.land_in("logs", "auth.json", &String::from_iter((0..3).map(line)), true).await;
     assert_eq!(rig.outcome().await, NONE);
+    rig.node.land("later.json", &line(3)).await;
+    assert_eq!(rig.outcome().await, ["ann 4"]);
+    assert_eq!(rig.alerts().await[0].window.as_ref().unwrap().time.from.seconds(), EPOCH - 3_600);
+}
+
+/// The last line is a copy in one history and a new event in the other, and nothing in it tells which.
+#[tokio::test(start_paused = true)]
+async fn a_line_with_the_time_and_text_of_an_old_one_is_a_copy_only_if_the_source_was_added_again() {
+    for (is_added_again, expected) in [(true, &NONE[..]), (false, &["ann 4"])] {
+        let mut rig = Rig::new(&count(">= 4")).await;
+        rig.land(&a("ann", 0..3)).await;
+        change_the_source(&rig, is_added_again).await;
+        rig.land(&a("ann", [2])).await;
+        assert_eq!(rig.outcome().await, expected);
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn undated_lines_of_a_new_file_count_whether_their_source_was_changed_or_added_again() {
-    let undated = "{\"user\":\"ann\",\"a\":true}\n".repeat(3);
-    for is_added_again in [true, false] {
-        let mut rig = Rig::new(&count(">= 4")).await;
-        rig.land(&undated).await;
-        let id = rig.node.catalog.latest().source_named("logs").unwrap().source.id;
-        if is_added_again {
-            add_the_source_again(&rig, Default::default()).await;
-        } else {
-            let (replaces, settings) = Default::default();
-            rig.node.catalog.commit(Command::UpdateSource { id, replaces, settings }).await.unwrap();
-        }
-        rig.land(&undated).await;
-        assert_eq!(rig.outcome().await, ["ann 4"]);
-    }
+async fn a_line_with_only_the_time_of_an_old_one_is_new() {
+    let mut rig = Rig::new(&count(">= 4")).await;
+    rig.land(&a("ann", 0..3)).await;
+    add_the_source_again(&rig, Default::default()).await;
+    rig.land(&pays("ann", 2, "1")).await;
+    assert_eq!(rig.outcome().await, ["ann 4"]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -240,7 +240,7 @@ fn files(random: &mut StdRng, windows: Windows) -> Vec<Vec<Row>> {
 
 /// How many alerts there were. If it `spills`, next to nothing fits in memory, and pages are tiny.
 async fn try_seed(seed: u64, spills: bool) -> usize {
-    try_rule(seed, spills, RULES[seed as usize % RULES.len()], files).await
+    try_rule(seed, spills, Twist::None, RULES[seed as usize % RULES.len()], files).await
 }
 
 /// Nearly all rows are alike, so that the few others meet repeats that have been thinned out.
@@ -265,9 +265,19 @@ fn refunds(random: &mut StdRng, windows: Windows) -> Vec<Vec<Row>> {
     files
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Twist {
+    None,
+    /// Now and then, with only some of its files left. That must change nothing.
+    SourceIsAddedAgain,
+    /// Less than a group's history fits. Alerts must be true, and none missed until `too_large` is reported.
+    GroupsDoNotFit,
+}
+
 async fn try_rule(
     seed: u64,
     spills: bool,
+    twist: Twist,
     (rule, windows, holds): (&str, Windows, Holds),
     files: fn(&mut StdRng, Windows) -> Vec<Vec<Row>>,
 ) -> usize {
@@ -275,19 +285,36 @@ async fn try_rule(
     let (is_cramped, is_faulty) = (random.random_bool(0.2), random.random_bool(0.5));
     let budget = if is_cramped { random.random_range(500..3_000) } else { 1 << 20 };
     let limits = if spills { (seed as usize % 1_500, 200 << (seed % 7)) } else { (budget, 2_000) };
-    let configure = |config: &mut Config| (config.counting_bytes, config.counting_page_bytes) = limits;
+    let configure = |config: &mut Config| {
+        (config.counting_bytes, config.counting_page_bytes) = limits;
+        if twist == Twist::GroupsDoNotFit {
+            config.counting_group_bytes = 2_000 + seed as usize * 97 % 6_000;
+        }
+    };
     let mut rig = Rig::with(seed, &yaml(rule, windows), configure).await;
     let (mut landed, mut alerts) = (Vec::new(), Vec::<Raised>::new());
     let (files, mut landings) = (files(&mut random, windows), Vec::new());
     for (number, file) in files.iter().enumerate() {
         let text = |row: &Row| {
-            let fields = format!(r#""a":{},"b":{},"v":{}e-1"#, row.a, row.b, row.tenths);
+            let mut fields = format!(r#""a":{},"b":{},"v":{}e-1"#, row.a, row.b, row.tenths);
+            // A new line that equals one of a file that is gone cannot be told from a copy of it.
+            if twist == Twist::SourceIsAddedAgain {
+                fields += &format!(r#","file":{}"#, row.file);
+            }
             line(row.time, USERS[row.user], &fields)
         };
         landings.push(tokio::time::Instant::now());
         rig.land_as(&String::from_iter(file.iter().map(text)), !file[0].live).await;
         let before = landed.len();
         landed.extend(file);
+        if twist == Twist::SourceIsAddedAgain && random.random_bool(0.3) {
+            super::cases::add_the_source_again(&rig, Default::default()).await;
+            for (at, file) in files[..=number].iter().enumerate().rev().filter(|_| random.random_bool(0.6)) {
+                let (key, text) = (format!("{}.json", at + 1), String::from_iter(file.iter().map(text)));
+                rig.node.land_in("logs", &key, &text, true).await;
+            }
+            seconds(10.0).await;
+        }
         match random.random_range(0..5) {
             0 if is_faulty => rig.lose_windows().await,
             1 if is_faulty => {
@@ -313,6 +340,9 @@ async fn try_rule(
             });
             assert!(is_true.contains(&true), "seed {seed}, {rule}: false at {}", alert.first);
             alerts.push(alert);
+        }
+        if twist == Twist::GroupsDoNotFit && !rig.status().await.too_large.is_empty() {
+            return alerts.len();
         }
         if windows == Windows::Slide {
             for (user, name) in USERS.iter().enumerate() {
@@ -382,12 +412,27 @@ fn the_same_holds_for_groups_that_are_spilled() {
 fn the_same_holds_for_values_that_are_mostly_repeats() {
     let two: Holds = |rows| values(rows).len() >= 2;
     let rules = [RULES[1], RULES[4], ("value_count, condition: {field: v, gte: 2}", Windows::Slide, two)];
-    try_each(seeds(), |seed| try_rule(seed, seed % 2 == 0, rules[seed as usize % rules.len()], repeats));
+    try_each(seeds(), |seed| {
+        try_rule(seed, seed % 2 == 0, Twist::None, rules[seed as usize % rules.len()], repeats)
+    });
 }
 
 #[test]
 fn the_same_holds_for_sums_with_many_refunds() {
-    try_each(seeds(), |seed| try_rule(seed, seed % 3 == 0, RULES[2 + seed as usize % 2], refunds));
+    try_each(seeds(), |seed| {
+        try_rule(seed, seed % 3 == 0, Twist::None, RULES[2 + seed as usize % 2], refunds)
+    });
+}
+
+#[test]
+fn the_same_holds_if_the_source_is_added_again_with_some_of_its_files() {
+    let rule = |seed| RULES[seed as usize % RULES.len()];
+    try_each(seeds(), |seed| try_rule(seed, seed % 5 < 2, Twist::SourceIsAddedAgain, rule(seed), files));
+}
+
+#[test]
+fn the_same_holds_for_thresholds_whose_groups_do_not_fit() {
+    try_each(seeds(), |seed| try_rule(seed, true, Twist::GroupsDoNotFit, RULES[seed as usize % 5], files));
 }
 
 #[test]

@@ -169,14 +169,59 @@ async fn a_group_may_be_far_larger_than_the_memory_if_each_window_fits() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_count_that_does_not_fit_is_judged_by_its_size() {
+    for fault in ["none", "restart", "lost windows"] {
+        let mut rig = with_small_groups(&count(">= 1500")).await;
+        for file in 0..7 {
+            rig.land(&a("busy", (0..200).map(|at| file * 5 + at / 40))).await;
+        }
+        rig.land(&a("busy", [40; 99])).await;
+        assert_eq!(rig.so_far().await, NONE);
+        rig.suffer(fault).await;
+        rig.land(&a("busy", [41])).await;
+        assert_eq!(rig.so_far().await, ["busy 1500"], "{fault}");
+        rig.land(&crowd(300)).await;
+        rig.suffer(fault).await;
+        rig.land(&a("busy", [42; 2_000])).await;
+        assert_eq!(rig.outcome().await, ["busy 1500"], "{fault}");
+        assert!(rig.status().await.too_large.is_empty(), "{fault}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_historical_flood_that_does_not_fit_hides_no_live_alert() {
+    let mut rig = with_small_groups(&count(">= 5")).await;
+    rig.land_as(&a("busy", (0..3_000).map(|at| at / 50)), true).await;
+    rig.land(&a("busy", [30])).await;
+    assert_eq!(rig.outcome().await, ["busy 3001", "busy 5h"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_matches_all_over_a_history_that_does_not_fit_are_all_judged() {
+    let distinct = "type: value_count, rules: [a], condition: {field: v, gte: 21}";
+    let sum = "type: value_sum, rules: [a], condition: {field: v, gt: 210}";
+    for rules in [count(">= 21"), correlation(distinct), correlation(sum)] {
+        let mut rig = with_small_groups(&rules).await;
+        let bursts = |values: std::ops::Range<i64>| {
+            let burst = |at: i64| values.clone().map(move |v| pays("busy", at * 1_000 + v, &v.to_string()));
+            String::from_iter((0..100).flat_map(burst))
+        };
+        rig.land(&bursts(1..21)).await;
+        assert_eq!(rig.so_far().await, NONE);
+        rig.land(&bursts(21..22)).await;
+        assert_eq!((rig.outcome().await.len(), rig.status().await), (100, Default::default()), "{rules}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_window_that_does_not_fit_is_reported_and_holds_up_no_other() {
-    let inner = "---\nid: big\ncorrelation: {type: event_count, rules: [a], group-by: [user], timespan: 1m, condition: {gte: 1001}}";
+    let inner = "---\nid: big\ncorrelation: {type: value_sum, rules: [a], group-by: [user], timespan: 1m, condition: {field: v, gte: 1001}}";
     let outer = correlation("type: event_count, rules: [big, b], condition: {lt: 2}") + inner;
     for (rules, reported) in [(count("< 100"), "r"), (outer, "big")] {
         let mut rig = with_small_groups(&rules).await;
-        rig.land(&a("busy", [0; 1_000])).await;
+        rig.land(&pays("busy", 0, "1").repeat(1_000)).await;
         assert_eq!(rig.outcome().await, NONE);
-        rig.land(&(a("busy", [0; 10]) + &b("busy", 0))).await;
+        rig.land(&(pays("busy", 0, "1").repeat(10) + &b("busy", 0))).await;
         rig.land(&(a("busy", [9_000]) + &b("busy", 9_000))).await;
         assert_eq!(rig.outcome().await, ["busy 1"]);
         assert_eq!(rig.alerts().await[0].time.seconds(), EPOCH + 9_000);
