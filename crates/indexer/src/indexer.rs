@@ -66,6 +66,20 @@ impl Loops {
 }
 
 impl Indexer {
+    /// With none of its loops running.
+    pub(crate) fn idle(
+        catalog: Catalog,
+        rules: RuleBook,
+        transport: Arc<dyn Transport>,
+        environment: Environment,
+        config: Config,
+    ) -> Self {
+        let (lag, totals, readers) = (LagView::default(), Mutex::default(), Mutex::default());
+        let node = Arc::new(Node { catalog, rules, transport, environment, config, lag, totals, readers });
+        let (draining, stopped) = (CancellationToken::new(), Arc::new(CancellationToken::new().drop_guard()));
+        Self { worker: Worker::new(node.clone()), node, draining, stopped, working: TaskTracker::new() }
+    }
+
     pub fn start(
         catalog: Catalog,
         rules: RuleBook,
@@ -74,13 +88,11 @@ impl Indexer {
         environment: Environment,
         config: Config,
     ) -> Self {
-        let (lag, totals, readers) = (LagView::default(), Mutex::default(), Mutex::default());
-        let node = Arc::new(Node { catalog, rules, transport, environment, config, lag, totals, readers });
-        let (draining, stopped, working) =
-            (CancellationToken::new(), CancellationToken::new(), TaskTracker::new());
-        lag_relay::offer(&node, services);
-        let worker = Worker::new(node.clone());
-        let loops = Loops { node: node.clone(), services: services.clone(), stopped: stopped.clone() };
+        let indexer = Self::idle(catalog, rules, transport, environment, config);
+        let Self { node, draining, stopped, worker, working } = &indexer;
+        lag_relay::offer(node, services);
+        let loops =
+            Loops { node: node.clone(), services: services.clone(), stopped: stopped.token().clone() };
         tokio::spawn(loops.supervised("dispatch", dispatch::run));
         tokio::spawn(loops.supervised("discovery", discovery::run));
         tokio::spawn(loops.supervised("rebuild", |node, _| rebuild::run(node)));
@@ -92,7 +104,7 @@ impl Indexer {
         tokio::spawn(loops.supervised("leases", move |_, _| beating.clone().beat()));
         working.spawn(loops.supervised("indexing", move |_, _| indexing.clone().work(until.clone())));
         working.close();
-        Self { node, draining, stopped: Arc::new(stopped.drop_guard()), worker, working }
+        indexer
     }
 
     /// The largest lag among the chosen sources. It makes no request.

@@ -37,6 +37,7 @@ mod restore;
 mod scheduler;
 mod sources;
 mod status;
+mod stepper;
 mod task;
 
 pub use config::{Config, OpenSource, Publish};
@@ -49,3 +50,4 @@ pub use preview::FilePreview;
 pub use scheduler::Scheduler;
 pub use sources::CheckedSource;
 pub use status::{Lag, Notified, PendingFile, SourceStatus, Status, Totals};
+pub use stepper::Stepper;

@@ -9,6 +9,7 @@ mod given_up;
 mod heirs;
 mod lister;
 mod mapped;
+mod one_key;
 mod pace;
 mod page;
 mod pending;
@@ -27,6 +28,7 @@ mod watermark;
 
 pub(crate) use baseline::{note_baseline, register_name as baseline_register};
 pub(crate) use lister::Lister;
+pub(crate) use one_key::tasks_for_key;
 pub(crate) use page::{INDEX_HEAD, ListedFile};
 pub(crate) use remote::{Order, announce, order};
 pub(crate) use sns::confirm as confirm_subscription;

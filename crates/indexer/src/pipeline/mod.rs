@@ -64,4 +64,4 @@ pub(crate) use rotation::{COMPRESSIONS, earlier_keys};
 pub use trial::trial_main;
 pub(crate) use uploaded_rotation::equal_generations;
 pub(crate) use whereabouts::{shows_growth, start_of, without_heirs};
-pub(crate) use worker::Worker;
+pub(crate) use worker::{LoneJobs, Worker};

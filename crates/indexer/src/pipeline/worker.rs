@@ -17,7 +17,8 @@ use super::pool::Pool;
 use super::tools::Tools;
 use crate::lag_relay;
 use crate::node::{Node, RETRY_PAUSE};
-use crate::protocol::{Finish, Heartbeat, Lags, Lane, Lease, LeaseId, Want};
+use crate::protocol::{Finish, Heartbeat, Lags, Lane, Lease, LeaseId, LeasedFile, Want};
+use crate::task::Outcome;
 
 const HEARTBEAT: Duration = Duration::from_secs(1);
 const LEASE_PATIENCE: Duration = Want::WAIT.saturating_add(Duration::from_secs(3));
@@ -148,5 +149,25 @@ impl Worker {
         let outcomes = Job::run(self.node.clone(), tools, lease.files, turn).await;
         drop(crumb);
         self.node.insist(&Finish { lease: lease.id, outcomes }, FINISH_PATIENCE).await;
+    }
+}
+
+/// Runs jobs of one file that no dispatcher has leased, one at a time.
+pub(crate) struct LoneJobs {
+    node: Arc<Node>,
+    pool: CloseOnDrop,
+}
+
+impl LoneJobs {
+    pub fn new(node: Arc<Node>) -> Self {
+        Self { pool: CloseOnDrop(Pool::new(node.config.scheduler.clone(), "index-lone", 1, 0)), node }
+    }
+
+    pub async fn run(&self, file: LeasedFile) -> Outcome {
+        let fetcher = Fetcher::new(REQUESTS_PER_THREAD, self.node.config.scheduler.clone());
+        let turn = Arc::new(Semaphore::new(1)).try_acquire_owned().expect("nobody else has this semaphore");
+        Job::run(self.node.clone(), Tools { pool: self.pool.0.clone(), fetcher }, vec![file], turn)
+            .await
+            .remove(0)
     }
 }
