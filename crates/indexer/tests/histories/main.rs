@@ -1,0 +1,114 @@
+//! Seeded histories of changing files, read by the real indexer, and judged by serial numbers that it never sees.
+//!
+//! After each step of a writer the indexer reads some of the files, in any order. Time is counted and not waited for, so
+//! a seed always runs alike.
+//!
+//! | Variable | |
+//! |---|---|
+//! | `SPOOR_HISTORY_SEEDS=1000..3000` | Other seeds, or one, whose history is then printed. Any 180 in a row have every scene with every kind of line |
+//! | `SPOOR_HISTORY_ONLY="Mirror Dated"` | Only the histories whose scene and kind have these words |
+//! | `SPOOR_HISTORY_EXPORT=FILE` | Writes the histories and their scores, for `experiments/line-identity` |
+
+mod history;
+mod judge;
+mod logs;
+mod spoor;
+mod writer;
+
+use std::collections::BTreeMap;
+use std::io::{BufWriter, Write};
+use std::ops::Range;
+
+use futures::{StreamExt, stream};
+use serde::Serialize;
+
+use history::History;
+use judge::{Judge, Score};
+use logs::Logs;
+use spoor::Spoor;
+
+const SEEDS_IN_CI: Range<u64> = 0..360;
+const SEEDS_AT_ONCE: usize = 24;
+
+#[derive(Serialize)]
+struct Played {
+    history: History,
+    score: Score,
+    faults: BTreeMap<&'static str, String>,
+}
+
+async fn play(history: History) -> Played {
+    let (mut logs, mut judge) = (Logs::new(history.scene.is_bucket), Judge::default());
+    let mut spoor = Spoor::start(&logs).await;
+    for (at, look) in history.looks.iter().enumerate() {
+        logs.change_to(&look.files).await;
+        for key in &look.keys {
+            let when = format!("look {at}, after {key}");
+            if let Err(trouble) = spoor.read(key, look.second).await {
+                judge.note("a file cannot be indexed", format!("{when}: {trouble}"));
+            }
+            judge.after_read(&when, look, key, &spoor.answers(&logs).await);
+        }
+        judge.after_look(&format!("look {at}"), look, &spoor.answers(&logs).await);
+    }
+    let score = judge.at_end(&history, &spoor.answers(&logs).await, spoor.alerts().await);
+    Played { history, score, faults: judge.into_faults() }
+}
+
+fn chosen_histories() -> impl Iterator<Item = History> {
+    let seeds = std::env::var("SPOOR_HISTORY_SEEDS").map_or(SEEDS_IN_CI, |seeds| {
+        let number = |text: &str| text.parse::<u64>().expect("a seed, or a range such as 1000..3000");
+        seeds
+            .split_once("..")
+            .map_or_else(|| number(&seeds)..number(&seeds) + 1, |(from, to)| number(from)..number(to))
+    });
+    let only = std::env::var("SPOOR_HISTORY_ONLY").unwrap_or_default();
+    seeds.map(History::of).filter(move |history| {
+        let title = title(history);
+        only.split_whitespace().all(|word| title.split_whitespace().any(|it| it == word))
+    })
+}
+
+fn title(history: &History) -> String {
+    format!("{} {:?}", history.scene.name, history.kind)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_saved_line_is_dropped_and_distinct_dated_lines_are_shown_and_alert_once() {
+    let export = std::env::var_os("SPOOR_HISTORY_EXPORT").map(|path| std::fs::File::create(path).unwrap());
+    let (mut export, mut by_fault, mut played) =
+        (export.map(BufWriter::new), BTreeMap::<_, Vec<_>>::new(), 0);
+    let run = async |history: History| {
+        let seed = history.seed;
+        tokio::spawn(play(history)).await.unwrap_or_else(|_| panic!("seed {seed} panicked"))
+    };
+    let mut results = stream::iter(chosen_histories()).map(run).buffered(SEEDS_AT_ONCE);
+    while let Some(result) = results.next().await {
+        played += 1;
+        if std::env::var("SPOOR_HISTORY_SEEDS").is_ok_and(|seeds| !seeds.contains("..")) {
+            println!("{}\n{}{:?}", title(&result.history), result.history, result.score);
+        }
+        if let Some(export) = &mut export {
+            writeln!(export, "{}", serde_json::to_string(&result).unwrap()).unwrap();
+        }
+        for (fault, detail) in &result.faults {
+            let (history, seed) = (&result.history, result.history.seed);
+            let story = format!("seed {seed}, {}, {detail}\n{history}", title(history));
+            by_fault.entry(*fault).or_default().push((seed, title(history), story));
+        }
+    }
+    drop(export);
+    assert!(played > 0, "no history was chosen");
+    for (fault, failures) in &by_fault {
+        let shortest = failures.iter().map(|(.., story)| story).min_by_key(|story| story.len()).unwrap();
+        let seeds =
+            Vec::from_iter(failures.iter().take(30).map(|(seed, title, _)| format!("{seed} ({title})")));
+        println!(
+            "\n{fault}, in {} of {played}: {}\nThe shortest is {shortest}",
+            failures.len(),
+            seeds.join(", ")
+        );
+    }
+    let counts = Vec::from_iter(by_fault.iter().map(|(fault, failures)| (*fault, failures.len())));
+    assert_eq!(counts, [], "of {played} histories");
+}
