@@ -8,7 +8,7 @@ use crate::CatalogError;
 
 const MAGIC: [u8; 3] = *b"SPC";
 /// Each format only adds to the one before, so one decoder reads all.
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 /// Magic, version, checksum of the rest, uncompressed length.
 const HEADER_BYTES: usize = 12;
 const ZSTD_LEVEL: i32 = 1;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
-use spoor_model::{FileRef, ObjectId, ObjectKind, SegmentId, SourceId};
+use spoor_model::{FileRef, ObjectId, ObjectKind, SegmentId, SourceId, Timestamp};
 
 use crate::replica::{Replica, View};
 use crate::runs::filter;
@@ -61,6 +61,13 @@ impl Ledger {
     pub async fn displaced(&self, source: SourceId, key: &str) -> Result<Vec<FileEntry>, CatalogError> {
         let (first, last) = (displaced_key(key, 0), displaced_key(key, u64::MAX));
         self.entries(source, (Bound::Included(&first), Bound::Included(&last))).try_collect().await
+    }
+
+    /// The dated texts that have left their files, whose lines reach to `from` or later, and whose names are in this one's
+    /// folder and have its first word.
+    pub fn gone_since(&self, source: SourceId, name: &str, from: Timestamp) -> Entries {
+        let [start, end] = [from, Timestamp::MAX].map(|time| rows::gone_by_time_key(source, name, time));
+        self.values(start..end, move |key, value| FileEntry::decode(source, key, value))
     }
 
     /// The newest streams that have this [`Clue`](crate::Clue), newest first.

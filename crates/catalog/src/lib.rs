@@ -22,8 +22,7 @@ pub use cluster::{Declined, Member, Pin};
 pub use config::Config;
 pub use error::CatalogError;
 pub use ledger::Ledger;
-pub use state::sketch::{LinePrint, Sketch};
-pub use state::succession::{Clue, Ends, Former, Lead, LocalFile, Mark, Original, Stream, Succession, Taken};
+pub use state::succession::{Clue, Guard, Lead, Mark, Original, Rest, Share, Stream, Succession, Take};
 pub use state::{
     AlertPosition, Amend, Amendment, Command, CommitError, Committed, ExpiredBatch, FileEntry, FileFacts,
     FileOutcome, Holder, Kept, Overlap, Proviso, PublishedFile, RecordedBatch, Refusal, Register,

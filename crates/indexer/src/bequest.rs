@@ -4,13 +4,16 @@
 use std::ops::Bound::Unbounded;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use spoor_catalog::{Command, CommitError, FileEntry, FileOutcome, Ledger, Overlap, PublishedFile, Refusal};
-use spoor_model::{FileId, FileRef, Seq, Source};
+use spoor_catalog::{
+    Command, CommitError, FileEntry, FileFacts, FileOutcome, Ledger, Overlap, PublishedFile, Refusal, Stream,
+    Succession,
+};
+use spoor_model::{FileId, FileRef, Reading, Seq, Source};
 
 use crate::Error;
 use crate::exclusions::divisions;
 use crate::node::Node;
-use crate::pipeline::keepsake;
+use crate::pipeline::{clues_of_removed, names_from_outside};
 
 const FILES_PER_COMMIT: usize = 1_000;
 const LOOKUPS_AT_ONCE: usize = 64;
@@ -23,7 +26,7 @@ pub(crate) async fn leave(node: &Node, source: &Source, after: Seq) -> Result<Se
         let mut groups = ledger.entries(source.id, (Unbounded, Unbounded)).try_chunks(FILES_PER_COMMIT);
         while let Some(mut entries) = groups.try_next().await.map_err(|failed| failed.1)? {
             entries.retain(|entry| entry.is_listed() || entry.outcome == FileOutcome::Expired);
-            entries.retain(|entry| entry.seq > after && !entry.is_displaced() && !entry.facts.gone);
+            entries.retain(|entry| entry.seq > after);
             commit(node, source, pair, entries).await?;
         }
     }
@@ -66,9 +69,30 @@ async fn memory(
     if held.as_ref().is_some_and(FileEntry::is_listed) {
         return Ok(None);
     }
-    let (id, version) = (FileId(node.environment.random()), entry.file.version.clone());
-    Ok(keepsake(&source.name, entry, FileRef { id, source: heir, key, version }).map(|mut file| {
-        (file.replaces, file.facts.read_as_of) = (held.map(|it| it.file.id), Some(ledger.snapshot().seq()));
-        file
+    let Some(stream) = entry.facts.stream.clone().filter(|it| !it.is_rest) else { return Ok(None) };
+    let file = FileRef {
+        id: FileId(node.environment.random()),
+        source: heir,
+        key,
+        version: entry.file.version.clone(),
+    };
+    Ok(Some(PublishedFile {
+        replaces: held.map(|it| it.file.id),
+        outcome: FileOutcome::Forgotten,
+        facts: FileFacts {
+            // That of no settings, so rules that only read the other source judge the old lines, as history.
+            reading: Reading { settings: 0, ..entry.facts.reading },
+            stream: Some(Stream { alerted_as: names_from_outside(&source.name, &entry), ..stream }),
+            read_as_of: Some(ledger.snapshot().seq()),
+            overwritten: entry.facts.overwritten,
+            ..FileFacts::default()
+        },
+        alerts: Vec::new(),
+        log: Some(Succession {
+            alerts: entry.alerts,
+            clues: clues_of_removed(&file),
+            ..Succession::default()
+        }),
+        file,
     }))
 }

@@ -35,9 +35,4 @@ impl<'a> Takers<'a> {
         };
         self.others.iter().find_map(taken)
     }
-
-    /// Whether the source's owner has excluded this file, rather than another that divides the pair.
-    pub fn is_named(&self, key: &str) -> bool {
-        self.own.name(key)
-    }
 }

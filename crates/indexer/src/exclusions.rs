@@ -48,11 +48,6 @@ impl Exclusions {
         Ok(exclusions)
     }
 
-    /// Whether one of the source's own globs matches.
-    pub fn name(&self, key: &str) -> bool {
-        self.own.is_match(key)
-    }
-
     pub fn contain(&self, key: &str) -> bool {
         let takes = |(prefix, excluded): &(String, GlobSet)| {
             key.strip_prefix(prefix).is_some_and(|key| !excluded.is_match(key))

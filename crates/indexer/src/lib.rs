@@ -23,6 +23,7 @@ mod former_index;
 mod indexer;
 mod lag;
 mod lag_relay;
+mod migration;
 mod node;
 mod notification;
 mod pipeline;

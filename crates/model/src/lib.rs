@@ -4,6 +4,7 @@ mod alert;
 mod environment;
 mod file;
 mod object;
+pub mod rotation;
 mod segment;
 mod size;
 mod source;

@@ -19,6 +19,8 @@ const SECOND_PART_FORMAT: u8 = 4;
 /// Formats 5 and 6 were never released, and would be misread as these.
 const THIRD_FORMAT: u8 = 7;
 const THIRD_PART_FORMAT: u8 = 8;
+/// Only 0.4.0 and later write it, for what stays of an old copy.
+const FIRST_PART_FORMAT: u8 = 11;
 const FORMAT: u8 = 9;
 /// The same where `owned` is not empty, so that counting need not decode the others.
 const PART_FORMAT: u8 = 10;
@@ -76,7 +78,8 @@ impl Resume {
         let Self { edition, head, cuts, inherited, habits, shape, owned } = self;
         let times = || Vec::from_iter(inherited.iter().map(|(start, it)| (start, it.time.value())));
         match (edition, owned.is_empty()) {
-            (Edition::First, _) => postcard::to_extend(&(head, cuts), vec![2]),
+            (Edition::First, true) => postcard::to_extend(&(head, cuts), vec![2]),
+            (Edition::First, false) => postcard::to_extend(&(head, cuts, owned), vec![FIRST_PART_FORMAT]),
             (Edition::Second, true) => postcard::to_extend(&(head, cuts, times()), vec![SECOND_FORMAT]),
             (Edition::Second, false) => {
                 postcard::to_extend(&(head, cuts, times(), owned), vec![SECOND_PART_FORMAT])
@@ -122,6 +125,8 @@ impl Resume {
         let decoded = match bytes.split_first().ok_or_else(damaged)? {
             (1, rest) => postcard::from_bytes(rest).map(|head| first((head, Vec::new()))),
             (2, rest) => postcard::from_bytes(rest).map(first),
+            (&FIRST_PART_FORMAT, rest) => postcard::from_bytes(rest)
+                .map(|(head, cuts, owned)| older(Edition::First, (head, cuts, Vec::new(), owned))),
             (&SECOND_FORMAT, rest) => postcard::from_bytes(rest)
                 .map(|(head, cuts, times)| older(Edition::Second, (head, cuts, times, Vec::new()))),
             (&SECOND_PART_FORMAT, rest) => {
@@ -183,7 +188,7 @@ pub fn is_asides(info: &BlockInfo) -> bool {
 /// their stray times. None if its description is unreadable.
 pub fn own_records(info: &BlockInfo) -> Option<u64> {
     match info.resume.first() {
-        Some(&(PART_FORMAT | THIRD_PART_FORMAT | SECOND_PART_FORMAT)) => {
+        Some(&(PART_FORMAT | THIRD_PART_FORMAT | SECOND_PART_FORMAT | FIRST_PART_FORMAT)) => {
             Some(Resume::decode(&info.resume).ok()?.owned_indexes(info)?.len() as u64)
         }
         _ => Some(info.records.into()),
@@ -191,7 +196,7 @@ pub fn own_records(info: &BlockInfo) -> Option<u64> {
 }
 
 /// What a section's text can be known by, wherever it stands.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct SectionSum {
     pub bytes: usize,
     checksum: Checksum,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, stream};
-use spoor_model::{AlertId, ObjectId, ObjectKind, SourceId, TimeRange};
+use spoor_model::{AlertId, ObjectId, ObjectKind, SourceId, Timestamp};
 use spoor_rules::{Tally, alert_id};
 
 use super::reframed::MatchedTexts;
@@ -18,19 +18,19 @@ const FRAME_START: [u8; 4] = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
 pub type FormerNames = fn(&str) -> Vec<String>;
 
 /// Where a file's lines may have alerted before.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Lineage {
     pub source: String,
     /// Of the batches' matches, those count that were in a key which has or had one of these names.
     /// Those in another source come from [`Self::name_in`].
     pub names: BTreeSet<String>,
     pub batches: BTreeSet<ObjectId>,
-    /// Of these batches, only the matches within such times count.
-    pub within: BTreeMap<ObjectId, TimeRange>,
     /// The records were last read another way, which may have cut or joined them otherwise.
     pub is_reframed: bool,
     /// Counting rules that are newer than a match are to have it too.
     pub recounts: bool,
+    /// The matched lines themselves are wanted.
+    pub lists_lines: bool,
 }
 
 impl Lineage {
@@ -51,8 +51,17 @@ impl MatchedText {
     }
 }
 
+/// A line that one rule or more have matched.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RecordedLine {
+    pub record: u64,
+    pub time: Timestamp,
+    pub text: String,
+}
+
 #[derive(Debug, Default)]
 pub struct Recorded {
+    pub lines: BTreeSet<RecordedLine>,
     counts: HashMap<MatchedText, u32>,
     /// With each counting rule that it was counted for.
     counted: HashSet<(MatchedText, RuleKey)>,
@@ -109,11 +118,11 @@ impl Recorded {
                 Ok(false) => backend.read_once(ObjectKind::Alerts, object, None).await,
                 Err(error) => Err(error.into()),
             };
-            (object, bytes, readers)
+            (bytes, readers)
         };
         let mut objects = stream::iter(readers).map(read).buffer_unordered(READ_AHEAD);
         let mut all: Vec<Self> = lineages.iter().map(|_| Self::default()).collect();
-        while let Some((batch, object, readers)) = objects.next().await {
+        while let Some((object, readers)) = objects.next().await {
             let mut by_name = HashMap::<String, Vec<_>>::default();
             for &at in &readers {
                 let names =
@@ -128,13 +137,7 @@ impl Recorded {
             let add = |Section { rule, source, entries }| {
                 for of_file in entries.chunk_by(|a, b| a.file == b.file) {
                     for at in concerned(&source, &of_file[0].file) {
-                        let times = lineages[at].within.get(&batch);
-                        let counts =
-                            |it: &&Entry| times.is_none_or(|times| times.overlaps(TimeRange::at(it.time)));
-                        of_file
-                            .iter()
-                            .filter(counts)
-                            .for_each(|entry| all[at].add(&rule.id, entry, &lineages[at]));
+                        of_file.iter().for_each(|entry| all[at].add(&rule.id, entry, &lineages[at]));
                     }
                 }
             };
@@ -147,7 +150,10 @@ impl Recorded {
         Ok(all)
     }
 
-    fn add(&mut self, rule: &str, Entry { raw: text, record, tallies, .. }: &Entry, lineage: &Lineage) {
+    fn add(&mut self, rule: &str, Entry { raw: text, tallies, record, time, .. }: &Entry, lineage: &Lineage) {
+        if lineage.lists_lines {
+            self.lines.insert(RecordedLine { record: *record, time: *time, text: text.clone() });
+        }
         let matched = MatchedText::of(rule, text);
         *self.counts.entry(matched).or_default() += 1;
         if lineage.recounts {

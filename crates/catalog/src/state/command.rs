@@ -40,8 +40,7 @@ pub enum Command {
     RemoveSource {
         id: SourceId,
     },
-    /// Succeeds without effect if the ledger already holds exactly these file IDs. A file leaves any source that
-    /// held it across a [division](super::Overlap::is_division).
+    /// Succeeds without effect if the ledger already holds exactly these file IDs. Refused if it would drop a saved line.
     Publish {
         files: Vec<PublishedFile>,
         segments: Vec<SegmentMeta>,
@@ -105,6 +104,11 @@ pub enum Command {
         source: SourceId,
         bound_moved_back: Seq,
     },
+    /// Each of the source's entries has had [`Amend::Adopt`].
+    SetMigrated {
+        source: SourceId,
+        is_migrated: bool,
+    },
     /// From now on, refuses commits that bring objects born before this. The fence never moves back.
     FenceUploads {
         born_before: Seq,
@@ -142,8 +146,11 @@ pub struct Amendment {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Amend {
-    /// The same bytes now have this ETag.
-    Retag(String),
+    /// The same bytes now have this ETag, and in a directory this [identity](crate::Stream::identity).
+    Retag {
+        etag: String,
+        identity: Option<u64>,
+    },
     Gone(bool),
     /// It could not be indexed again, and is no longer due.
     Keep {
@@ -153,15 +160,12 @@ pub enum Amend {
     Dismiss,
     /// Makes it [`FileOutcome::Expired`], if all its lines are past retention.
     Expire,
-    /// Takes it out of the ledger and hides its lines. One that has alerted stays as [`FileOutcome::Forgotten`].
+    /// Takes it out of the ledger. One that has alerted stays as [`FileOutcome::Forgotten`]. Refused if it has lines.
     Forget,
-    /// Likewise, unless its file has come back.
+    /// Likewise with its lines, which its owner has dismissed, unless its file has come back.
     ForgetIfGone,
-    /// As `Retag`, for a local file that may be another inode, as after a restore. It is followed by this identity now.
-    RetagLocal {
-        etag: String,
-        identity: u64,
-    },
+    /// Writes the rows by which a later file finds it, which releases before 0.4.0 did not.
+    Adopt,
     /// Sets [`FileFacts::excused`].
     Excuse(bool),
 }
@@ -188,7 +192,7 @@ pub struct PublishedFile {
     pub facts: FileFacts,
     /// Those of the commit's alert batches that hold matches of this file.
     pub alerts: Vec<ObjectId>,
-    /// `None` replaces the entry under its key, and takes over its alert batches.
+    /// `None` replaces the entry under its key, and takes over its alert batches. That must have no lines, or the same bytes.
     pub log: Option<Succession>,
 }
 

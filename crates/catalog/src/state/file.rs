@@ -5,7 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use spoor_model::{FileRef, ObjectId, Reading, SegmentId, Seq, TimeRange, Timestamp};
 
-use super::succession::{DISPLACED, Original, Stream, Taken, displaced_key};
+use super::format3;
+use super::succession::{DISPLACED, Original, Share, Stream, Take, displaced_key, name_in};
 
 /// A line in a local time that names no zone can seem this much later than its file.
 const ZONES_AHEAD: Duration = Duration::from_hours(26);
@@ -33,6 +34,7 @@ pub struct FileFacts {
     /// The commit whose settings and rules it was read with.
     pub read_as_of: Option<Seq>,
     /// `None` if it has no text of its own.
+    #[serde(with = "format3")]
     pub stream: Option<Stream>,
     /// Rises when other text takes the key, so that equal lines in equal places get other alert IDs.
     pub generation: u32,
@@ -45,6 +47,14 @@ pub struct FileFacts {
     pub expired: Vec<(u64, Timestamp)>,
     /// It was cut short, which is no gap while its source excludes it.
     pub excused: bool,
+    /// Its inode has had another text since.
+    pub overwritten: bool,
+    /// If it stands for lines that were saved and have no copy, their times.
+    pub lost: Option<TimeRange>,
+    /// What such lines' text can be known by, if it has no mark. Only `spoor-indexer` reads it.
+    pub checksums: Vec<u8>,
+    /// For a gap, the numbers of the alerted lines that other files have taken, sorted.
+    pub given: Vec<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,7 +67,7 @@ pub struct Kept {
 impl FileEntry {
     /// The key of its file, which for a displaced entry is not its own.
     pub fn name(&self) -> &str {
-        self.file.key.split(DISPLACED).next().unwrap_or_default()
+        name_in(&self.file.key)
     }
 
     /// Whether another file has taken its name.
@@ -72,11 +82,36 @@ impl FileEntry {
 
     /// An entry from before there were streams is one by itself.
     pub fn stream_id(&self) -> u64 {
-        self.facts.stream.as_ref().map_or(self.file.id.0, |stream| stream.id)
+        let in_key = || u64::from_str_radix(self.file.key.split_once(DISPLACED)?.1, 16).ok();
+        self.facts.stream.as_ref().map(|stream| stream.id).or_else(in_key).unwrap_or(self.file.id.0)
     }
 
-    pub fn taken(&self, loses_end: bool) -> Taken {
-        Taken { name: self.name().to_owned(), stream: self.stream_id(), id: self.file.id, loses_end }
+    pub fn take(&self, share: Share) -> Take {
+        let FileRef { source, id, .. } = self.file;
+        Take { source, name: self.name().to_owned(), stream: self.stream_id(), id, share }
+    }
+
+    pub fn records(&self) -> u64 {
+        self.outcome.records()
+    }
+
+    /// Whether it stands for lines that were saved, and have left their file without a copy.
+    pub fn is_gap(&self) -> bool {
+        matches!(self.outcome, FileOutcome::Failed { tag: FileOutcome::GAP, .. })
+    }
+
+    /// Whether it could tell that a line of a new file has been judged before.
+    pub fn knows_a_text(&self) -> bool {
+        self.facts.stream.as_ref().is_some_and(|it| it.mark.bytes > 0) || !self.alerts.is_empty()
+    }
+
+    /// The times that its lines state themselves. For an entry without a mark, all their times.
+    pub fn stated(&self) -> TimeRange {
+        let of_text = self.facts.stream.as_ref().map(|it| it.stated);
+        match self.outcome {
+            FileOutcome::Indexed { time, .. } => time.intersect(of_text.unwrap_or(TimeRange::ALL)),
+            _ => of_text.or(self.facts.lost).unwrap_or(TimeRange::EMPTY),
+        }
     }
 
     /// Of its lines. For a file without any, all that it could hold.
@@ -89,13 +124,7 @@ impl FileEntry {
             FileOutcome::Indexed { .. } => {
                 TimeRange { from: Timestamp::MIN, to: self.file.version.written_by() }
             }
-            FileOutcome::Failed { .. }
-                if let Some(rest) = self.facts.stream.as_ref().and_then(|it| it.rest)
-                    && self.facts.guessed_times == 0
-                    && self.facts.cut_short.is_none() =>
-            {
-                rest
-            }
+            FileOutcome::Failed { .. } if let Some(lost) = self.facts.lost => lost,
             _ => self.until_landed(),
         }
     }
@@ -140,6 +169,15 @@ pub enum FileOutcome {
     Forgotten,
     /// Its lines are past retention. Kept only so that it is not taken for a new file. Listings leave it out.
     Expired,
+}
+
+impl FileOutcome {
+    /// The tag of a failure that stands for saved lines.
+    pub const GAP: u64 = u64::MAX;
+
+    pub fn records(&self) -> u64 {
+        if let Self::Indexed { records, .. } = self { *records } else { 0 }
+    }
 }
 
 /// The current version of a log file.

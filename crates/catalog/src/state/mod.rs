@@ -5,13 +5,13 @@ mod command;
 mod coverage;
 mod decide;
 mod file;
+mod format3;
 mod holder;
 mod overlap;
 mod proviso;
 mod reindexing;
 mod retention;
 pub mod rows;
-pub mod sketch;
 mod snapshot;
 mod source;
 pub(crate) mod succession;
@@ -36,7 +36,7 @@ pub use rows::RequestId;
 pub use snapshot::AlertPosition;
 pub use snapshot::{Register, Retired, Segment, Snapshot};
 pub use source::{Restoration, RestorationStep, SourceState, SourceTotals, Unread};
-pub use succession::{Former, Lead, Original, Succession, Taken};
+pub use succession::Succession;
 
 /// Stores a value as JSON inside a binary format, so that it can gain fields.
 mod as_json {

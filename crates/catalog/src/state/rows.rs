@@ -8,6 +8,8 @@ use spoor_model::{
     AlertBatchMeta, FileId, FileRef, FileVersion, ObjectId, SegmentId, Seq, SourceId, Timestamp,
 };
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use super::file::FileEntry;
 use super::snapshot::AlertPosition;
 use super::{FileFacts, FileOutcome, Snapshot};
@@ -44,18 +46,24 @@ pub enum Table {
     Clues = 9,
     /// The rows of `Files` again, for the links and copies whose lines are visible under another name.
     DuplicateFiles = 10,
+    /// The rows of `Files` again, for the dated texts that have left their files. They are sorted by family of names and
+    /// last time, so that a sliding export need not read its whole past.
+    GoneByTime = 20,
 }
 
 const FILE_PREFIX_BYTES: usize = 5;
+/// A hash of the family, and a time.
+const TIME_PREFIX_BYTES: usize = 16;
 
 impl Table {
-    const OF_SOURCES: [Self; 6] = [
+    const OF_SOURCES: [Self; 7] = [
         Self::Files,
         Self::TroubledFiles,
         Self::LogAlerts,
         Self::GoneFiles,
         Self::Clues,
         Self::DuplicateFiles,
+        Self::GoneByTime,
     ];
 
     fn key(self, first: &[u8], second: &[u8]) -> Key {
@@ -105,6 +113,16 @@ pub fn clue_key(source: SourceId, clue: u64) -> Key {
     Table::Clues.key(&source.0.to_be_bytes(), &clue.to_be_bytes())
 }
 
+/// The first key of the texts of this name's family whose last line is of this time or later.
+pub fn gone_by_time_key(source: SourceId, name: &str, time: Timestamp) -> Key {
+    // Stored, so it must not change: the folder, and the name's first word.
+    let start = name.rfind('/').map_or(0, |slash| slash + 1);
+    let family = &name[..name[start..].find(['.', '_', '-']).map_or(name.len(), |end| start + end)];
+    let time = time.0.abs_diff(i64::MIN);
+    let rest = [xxh3_64(family.as_bytes()).to_be_bytes(), time.to_be_bytes()];
+    Table::GoneByTime.key(&source.0.to_be_bytes(), rest.as_flattened())
+}
+
 pub fn request_key(id: RequestId) -> Key {
     Table::Requests.key(&id.since.to_be_bytes(), &id.random.to_be_bytes())
 }
@@ -130,13 +148,30 @@ pub fn is_obsolete(key: &[u8], snapshot: &Snapshot) -> bool {
 type StoredFile = (FileId, FileVersion, FileOutcome, Seq, Vec<SegmentId>, Vec<ObjectId>, FileFacts);
 
 impl FileEntry {
+    /// Its key in [`Table::GoneByTime`], if it belongs there.
+    pub(crate) fn key_by_time(&self) -> Option<Key> {
+        let has_left = self.facts.gone || self.is_displaced() || self.outcome == FileOutcome::Forgotten;
+        let is_comparable = self.is_listed() || !self.alerts.is_empty();
+        if !has_left || !is_comparable || self.stated().is_empty() {
+            return None;
+        }
+        let last = Timestamp(self.stated().to.0 - 1);
+        Some(
+            [&gone_by_time_key(self.file.source, self.name(), last), self.file.key.as_bytes()]
+                .concat()
+                .into(),
+        )
+    }
+
     pub(crate) fn encode(&self) -> Bytes {
         let Self { file, outcome, facts, seq, segments, alerts } = self;
         codec::encode(&(file.id, &file.version, outcome, seq, segments, alerts, facts))
     }
 
     pub(crate) fn decode(source: SourceId, row_key: &[u8], value: &[u8]) -> Result<Self, CatalogError> {
-        let key = str::from_utf8(row_key.get(FILE_PREFIX_BYTES..).unwrap_or_default());
+        let is_by_time = row_key.first() == Some(&(Table::GoneByTime as u8));
+        let start = FILE_PREFIX_BYTES + if is_by_time { TIME_PREFIX_BYTES } else { 0 };
+        let key = str::from_utf8(row_key.get(start..).unwrap_or_default());
         let key = key.map_err(codec::corrupt)?.to_owned();
         let (id, version, outcome, seq, segments, alerts, facts): StoredFile = codec::decode_grown(value)?;
         Ok(Self { file: FileRef { id, source, key, version }, outcome, facts, seq, segments, alerts })

@@ -28,6 +28,8 @@ pub struct SourceState {
     pub allows_for_guesses: bool,
     /// It has divided its folder with an older source, so each has files that the other lacks, whatever they exclude now.
     pub has_divided: bool,
+    /// Its ledger has the rows that releases before 0.4.0 did not write.
+    pub is_migrated: bool,
 }
 
 /// The return of a source's lines that had expired, and are within its retention again.
@@ -216,6 +218,8 @@ struct Described {
     allows_for_guesses: bool,
     #[serde(default)]
     has_divided: bool,
+    #[serde(default)]
+    is_migrated: bool,
 }
 
 impl From<StoredSource> for SourceState {
@@ -231,6 +235,7 @@ impl From<StoredSource> for SourceState {
             once_retained_from,
             allows_for_guesses,
             has_divided,
+            is_migrated,
         } = described;
         // 0.3.0 moved a bound back without reading anything again.
         let left_out = once_retained_from.map(|to| TimeRange { from: retained_from, to });
@@ -249,6 +254,7 @@ impl From<StoredSource> for SourceState {
             once_retained_from,
             allows_for_guesses,
             has_divided,
+            is_migrated,
         }
     }
 }
@@ -267,6 +273,7 @@ impl From<SourceState> for StoredSource {
             once_retained_from,
             allows_for_guesses,
             has_divided,
+            is_migrated,
         } = state;
         Self(
             Described {
@@ -280,6 +287,7 @@ impl From<SourceState> for StoredSource {
                 once_retained_from,
                 allows_for_guesses,
                 has_divided,
+                is_migrated,
             },
             FirstTotals::default(),
             retained_from,

@@ -1,11 +1,11 @@
-//! How a log's text passes from version to version and from name to name.
+//! How lines pass from one ledger entry to another.
 //!
-//! The versions that extend one another are a *stream*. One entry holds each stream, so its lines are visible once.
+//! One entry holds each saved line. A new version of a file takes the lines that it has from the entries that held
+//! them, and all others stay where they are. The indexer works out which are which, and the catalog checks the sums.
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{FileId, ObjectId, TimeRange};
-
-use super::sketch::Sketch;
+use spoor_model::{FileId, ObjectId, SourceId, TimeRange};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// No file's name holds it, and it sorts an entry that was displaced right after its key's.
 pub(crate) const DISPLACED: char = '\0';
@@ -17,48 +17,37 @@ pub struct Mark {
     pub hash: u64,
 }
 
+/// What an entry knows of its text. The versions that extend one another, under any names, are one stream.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stream {
     pub id: u64,
+    /// The first stream that it took lines from, or its own ID. The parts of a log that was cut in two share it.
+    pub log: u64,
+    /// The key under which that stream began, if this entry has another.
+    pub first_name: Option<String>,
+    /// The other keys that its file had when it was last read.
+    pub links: Vec<String>,
     /// What the rules have judged.
     pub mark: Mark,
-    /// A hash of how that was cut into records and parsed, which more text can change.
-    pub cut: u64,
-    /// How many asides it held.
+    /// Of the first few kilobytes, which tells most other texts apart unread.
+    pub head: Option<Mark>,
+    /// A hash of how the text was cut into records and parsed, which more text can change.
+    pub cut: Option<u64>,
     pub asides: u64,
-    /// Of the records that state their own time.
+    /// Of the records that have a time of their own.
     pub stated: TimeRange,
-    /// Of those too.
-    pub ends: Option<Ends>,
-    pub sketch: Sketch,
-    /// If its entry stands only for those of the text's lines that a later version lacks, the times that they state.
-    pub rest: Option<TimeRange>,
+    /// Other entries have taken some of its lines.
+    pub is_rest: bool,
+    /// The start of its text that they took, if that is what they took.
+    pub given_start: Option<Mark>,
     /// Hashes of the IDs of the rules that have matched in it, sorted. They outlast the alerts.
     pub matched: Vec<u32>,
     /// The keys that the entry's alerts were raised under.
     pub alerted_as: Vec<String>,
-    /// It began by rewriting a version that had matches, which may come again anywhere in it.
-    pub is_rewrite: bool,
-    /// It was displaced when its text had been seen under another name.
-    pub has_moved: bool,
-    pub local: Option<LocalFile>,
-    /// The names that it was written under, of which a local file has several if it was linked or moved.
-    pub logs: Vec<String>,
-}
-
-/// Hashes of the first and the last of some records.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ends {
-    pub first: u64,
-    pub last: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LocalFile {
-    /// A hash of its inode's number and birth.
-    pub identity: u64,
-    /// A hash.
-    pub first_line: u64,
+    /// A hash of its inode's number and birth, if it is in a directory.
+    pub identity: Option<u64>,
+    /// The index keeps a copy of it whatever its source's settings say, since it may change.
+    pub needs_copy: bool,
 }
 
 /// The file under whose name a link's or a copy's lines are visible.
@@ -69,46 +58,85 @@ pub struct Original {
     pub etag: String,
 }
 
-/// What publishing a version does to the entries that came before it.
+/// What publishing a version does to the entries that came before it. One under its own key that is not among the
+/// `takes` stays, as a gone file.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Succession {
-    /// For the entry under its own key.
-    pub former: Former,
-    pub taken: Vec<Taken>,
+    pub takes: Vec<Take>,
     /// The earlier alert batches that its entry is to list.
     pub alerts: Vec<ObjectId>,
     pub clues: Vec<Clue>,
+    /// The commit is refused if one of these keys has an entry, since the file was not compared with it.
+    pub absent: Vec<String>,
+    /// Likewise, if one of these clues leads anywhere.
+    pub absent_clues: Vec<u64>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Former {
-    #[default]
-    Replaced,
-    /// Its lines are hidden, and its stream is displaced, in case the text turns up again.
-    Remembered,
-    /// It is another file. It is displaced, and stays as a deleted file does.
-    Stays { has_moved: bool },
-}
-
-/// An entry, under any key, whose lines are hidden since the new version has them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Taken {
+pub struct Take {
+    pub source: SourceId,
     /// As [`FileEntry::name`](crate::FileEntry::name) gives it, since the entry may be displaced meanwhile.
     pub name: String,
     pub stream: u64,
     /// The commit is refused unless the stream's entry still has this.
     pub id: FileId,
-    /// The new version lacks the last of them, so the entry stays, as a failed file.
-    pub loses_end: bool,
+    pub share: Share,
 }
 
-/// Something to find a stream by when it turns up under another name.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// How much of an entry's text a new version has, and what becomes of the remainder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Share {
+    /// It starts with all of it.
+    Whole,
+    /// It has so many of the records, and the others stay in a rest.
+    Lines { taken: u64, rest: Option<Rest> },
+    /// It may have any of the records, and there is no copy to tell. The entry becomes a gap. One without a mark keeps
+    /// these checksums, in case its text comes back. `given` are the numbers of the alerted lines that it is known to have.
+    Unknown { checksums: Vec<u8>, given: Vec<u64> },
+    /// It has none. The entry stays, as a gone file.
+    Nothing,
+    /// The source's owner wants only the newest version. The entry is remembered for its alerts; a memory is deleted.
+    Dismissed,
+}
+
+/// The records of a copy that a new version lacks. They are in the commit's segments.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rest {
+    pub id: FileId,
+    pub records: u64,
+    pub log_bytes: u64,
+    pub time: TimeRange,
+    pub guessed_times: u64,
+    pub given_start: Option<Mark>,
+}
+
+/// Something to find a stream by when its text turns up under another name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Clue {
     pub hash: u64,
-    /// The commit is refused unless this is still the clue's newest stream, or zero for none. So two files that are
-    /// one log cannot both start a stream.
-    pub newest: Option<u64>,
+    pub guard: Guard,
+}
+
+/// Keeps two files that have not been compared from both being published. Each variant has the newest stream that the
+/// clue led to when the file was compared, or zero for none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Guard {
+    None,
+    /// The commit is refused if the clue has led to another stream since.
+    Any(u64),
+    /// Likewise, if that is a namesake's.
+    Namesakes(u64),
+}
+
+impl Clue {
+    pub fn unguarded(hash: u64) -> Self {
+        Self { hash, guard: Guard::None }
+    }
+
+    /// The hash of a local file's inode. `None` for an object.
+    pub fn of_inode(etag: &str) -> Option<u64> {
+        spoor_store::inode_of(etag).map(|inode| xxh3_64(inode.as_bytes()))
+    }
 }
 
 /// Where a clue leads.
@@ -116,6 +144,10 @@ pub struct Clue {
 pub struct Lead {
     pub name: String,
     pub stream: u64,
+}
+
+pub(crate) fn name_in(key: &str) -> &str {
+    key.split(DISPLACED).next().unwrap_or_default()
 }
 
 pub(crate) fn displaced_key(name: &str, stream: u64) -> String {

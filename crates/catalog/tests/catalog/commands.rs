@@ -2,8 +2,8 @@
 
 use futures::TryStreamExt;
 use spoor_catalog::{
-    Amend, Catalog, Clue, Command, CommitError, FileOutcome, Kept, PublishedFile, Refusal, RegisterChange,
-    RegisterUpdate, Succession,
+    Amend, Catalog, Clue, Command, CommitError, FileOutcome, Guard, Kept, PublishedFile, Refusal,
+    RegisterChange, RegisterUpdate, Succession,
 };
 use spoor_model::{FileId, ObjectId, ObjectKind, SourceId, SourceSettings, TimeRange, Timestamp};
 
@@ -243,8 +243,9 @@ async fn a_gap_is_not_narrowed_by_one_who_has_missed_a_failure() {
 #[tokio::test(start_paused = true)]
 async fn a_stream_that_moves_does_not_hide_a_newer_one_from_a_guard() {
     let (_nodes, catalog) = follower().await;
-    let with_clue = |key, stream, newest| {
-        let log = Some(Succession { clues: vec![Clue { hash: 7, newest }], ..Succession::default() });
+    let with_clue = |key, stream, newest: Option<u64>| {
+        let guard = newest.map_or(Guard::None, Guard::Any);
+        let log = Some(Succession { clues: vec![Clue { hash: 7, guard }], ..Succession::default() });
         let files = vec![PublishedFile { log, ..file(key, stream, None) }];
         Command::Publish { files, segments: Vec::new(), alerts: Vec::new() }
     };

@@ -10,7 +10,8 @@ use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use spoor_catalog::{
-    Amend, Amendment, Catalog, CatalogError, Command, Config, FileEntry, FileOutcome, Member, PublishedFile,
+    Amend, Amendment, Catalog, CatalogError, Command, Config, FileEntry, FileFacts, FileOutcome, Mark,
+    Member, PublishedFile, Stream,
 };
 use spoor_model::{
     AlertBatchMeta, Environment, FileId, FileRef, FileVersion, ObjectId, SegmentMeta, SourceId, SystemClock,
@@ -166,12 +167,34 @@ pub fn amend(key: &str, id: u64, change: Amend) -> Command {
     Command::Amend { source: SOURCE, files: vec![Amendment { key: key.into(), id: FileId(id), change }] }
 }
 
+pub fn with_text(id: u64, bytes: u64) -> FileFacts {
+    let stream = Stream {
+        links: Vec::new(),
+        id,
+        log: id,
+        first_name: None,
+        mark: Mark { bytes, hash: 0 },
+        head: None,
+        cut: None,
+        asides: 0,
+        stated: TimeRange::ALL,
+        is_rest: false,
+        given_start: None,
+        matched: Vec::new(),
+        alerted_as: Vec::new(),
+        identity: None,
+        needs_copy: false,
+    };
+    FileFacts { stream: Some(stream), ..FileFacts::default() }
+}
+
+/// One that replaces another is as long as that.
 pub fn file(key: &str, id: u64, replaces: Option<u64>) -> PublishedFile {
     let version = FileVersion { etag: format!("etag{id}"), size: 100, modified: Timestamp(5) };
     PublishedFile {
         file: FileRef { id: FileId(id), source: SOURCE, key: key.into(), version },
         replaces: replaces.map(FileId),
-        facts: Default::default(),
+        facts: if replaces.is_some() { with_text(id, 1_000) } else { Default::default() },
         outcome: FileOutcome::Indexed { records: 10, log_bytes: 1_000, time: TimeRange::ALL, warning: None },
         alerts: Vec::new(),
         log: None,

@@ -55,7 +55,7 @@ async fn files_of_the_first_format_are_counted_as_due_until_they_are_replaced() 
         guessed_times: 2,
         records_without_fields: 3,
         cut_short: Some("it ends early".into()),
-        ..FileFacts::default()
+        ..with_text(1, 1_000)
     };
     // Often enough for checkpoints to be written.
     for id in 100..300 {

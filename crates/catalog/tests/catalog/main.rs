@@ -10,3 +10,4 @@ mod histories;
 mod large;
 mod proviso;
 mod storage;
+mod succession;

@@ -25,7 +25,9 @@ async fn churn(catalog: &Catalog, model: &mut Model, seed: u64, commits: u64) {
         catalog.commit(Command::Publish { files, segments: vec![], alerts }).await.unwrap();
         model.extend(batch);
         if let Some((key, id)) = model.remove_entry(&key()) {
-            catalog.commit(amend(&key, id, Amend::Forget)).await.unwrap();
+            for change in [Amend::Gone(true), Amend::ForgetIfGone] {
+                catalog.commit(amend(&key, id, change)).await.unwrap();
+            }
         }
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use spoor_catalog::{
-    Amend, Amendment, Command, CommitError, FileEntry, FileOutcome, Former, Ledger, PublishedFile, Succession,
+    Amend, Amendment, Command, CommitError, FileEntry, FileOutcome, Ledger, PublishedFile, Succession,
 };
 use spoor_model::{FileId, FileRef, FileVersion, Source, SourceId, Timestamp};
 use spoor_store::{ReadError, Reader, has_grown, is_addressable};
@@ -18,7 +18,7 @@ use tokio::time::{Instant, timeout};
 
 use super::absences::Absences;
 use super::baseline::{Baseline, note_skipped_logs};
-use super::given_up::release;
+use super::given_up::twins_of;
 use super::lister::Lister;
 use super::mapped::MappedLogs;
 use super::page::ListedFile;
@@ -32,10 +32,9 @@ use super::waiting;
 use crate::divisions::Takers;
 use crate::exclusions::Exclusions;
 use crate::failure::{Failure, Need, facts_under, failed_in_earlier_release, need, was_unreadable};
+use crate::migration::migrate;
 use crate::node::{Node, Place};
-use crate::pipeline::{
-    COMPRESSIONS, equal_generations, has_drafts_name, may_be_mapped, start_of, without_heirs,
-};
+use crate::pipeline::{COMPRESSIONS, has_drafts_name, may_be_mapped, start_of, without_heirs};
 use crate::readable::can_be_read;
 use crate::task::{Reason, Task};
 
@@ -95,6 +94,7 @@ impl Reconciler {
     ) -> Result<Self, String> {
         let lister = Lister::of(&node, &source)?;
         let reader = node.reader(Place::of(&source)).map_err(text)?;
+        stalls.watch(migrate(&node, &source)).await.map_err(text)?;
         let patience = node.config.absence_patience;
         let baseline = stalls
             .watch(Baseline::load(&node, &node.catalog.latest(), &source, has_failed_for > patience))
@@ -359,41 +359,40 @@ impl Reconciler {
             );
             match (pair, takers.find(entry.name())) {
                 (Some((_, found)), _) => *found = Some(entry),
-                (None, Some(taker)) if entry.is_listed() => given_up.push((entry, taker)),
+                (None, Some(taker)) if entry.records() > 0 && !entry.is_displaced() => {
+                    given_up.push((entry, taker))
+                }
                 _ => {}
             }
             if given_up.len() == AMENDMENTS_PER_COMMIT {
-                self.let_go(&ledger, &takers, std::mem::take(&mut given_up)).await?;
+                self.let_go(&ledger, std::mem::take(&mut given_up)).await?;
             }
             if amendments.len() == AMENDMENTS_PER_COMMIT {
                 self.amend(std::mem::take(&mut amendments)).await?;
             }
         }
         self.amend(amendments).await?;
-        self.let_go(&ledger, &takers, given_up).await?;
+        self.let_go(&ledger, given_up).await?;
         Ok(pairs)
     }
 
     /// Takes entries with the places of their files in other sources. Those that an earlier release let both sources
-    /// index are moved by no commit.
+    /// index are moved by no new version.
     async fn let_go(
         &self,
         ledger: &Ledger,
-        takers: &Takers<'_>,
         given_up: Vec<(FileEntry, (SourceId, String))>,
     ) -> Result<(), String> {
-        let if_taken = |(entry, (taker, key)): (FileEntry, (SourceId, String))| async move {
-            let change =
-                self.stalls.watch(release(takers, ledger, &entry, taker, &key)).await.map_err(text)?;
-            Ok::<_, String>(change.map(|change| entry.amend(change)))
+        let twins = |(entry, (taker, key)): (FileEntry, (SourceId, String))| async move {
+            self.stalls.watch(twins_of(ledger, &entry, taker, &key)).await.map_err(text)
         };
-        let taken: Vec<_> =
-            stream::iter(given_up).map(if_taken).buffered(REQUESTS_AT_ONCE).try_collect().await?;
-        let files = Vec::from_iter(taken.into_iter().flatten());
-        if files.is_empty() {
-            return Ok(());
+        let tasks: Vec<_> = stream::iter(given_up).map(twins).buffered(REQUESTS_AT_ONCE).try_concat().await?;
+        for tasks in tasks.chunk_by(|a, b| a.source == b.source) {
+            // The order stands if nobody waits for it.
+            let _ = timeout(OUTER_PATIENCE, order(&self.node, tasks[0].source, Order::Redo(tasks.to_vec())))
+                .await;
         }
-        self.commit(Command::Amend { source: self.source.id, files }).await
+        Ok(())
     }
 
     /// Takes each with whether the store must confirm that its file is not there.
@@ -402,28 +401,11 @@ impl Reconciler {
             (!needs_proof || matches!(self.file(&amendment.key).await, Ok(None))).then_some(amendment)
         };
         let confirmed = stream::iter(amendments).map(confirm).buffered(REQUESTS_AT_ONCE);
-        let files = confirmed.filter_map(std::future::ready).map(|it| self.forget_if_rotated(it));
-        let files: Vec<_> = files.buffered(REQUESTS_AT_ONCE).try_collect().await?;
+        let files: Vec<_> = confirmed.filter_map(std::future::ready).collect().await;
         if files.is_empty() {
             return Ok(());
         }
         self.commit(Command::Amend { source: self.source.id, files }).await
-    }
-
-    /// A deleted object must not be counted beside the one that has its lines now.
-    async fn forget_if_rotated(&self, mut amendment: Amendment) -> Result<Amendment, String> {
-        if amendment.change == Amend::Gone(true) && !self.is_local() {
-            let ledger = self.node.catalog.ledger();
-            let equal = equal_generations(&ledger, self.source.id, &amendment.key);
-            for other in self.stalls.watch(equal).await.map_err(text)? {
-                // If both were deleted, each would be forgotten for the other.
-                if matches!(self.file(&other.key).await, Ok(Some(it)) if it.version.same_content(&other.version))
-                {
-                    amendment.change = Amend::Forget;
-                }
-            }
-        }
-        Ok(amendment)
     }
 
     /// What cannot be read is a failed file, so that answers say that they lack it.
@@ -594,7 +576,7 @@ impl Reconciler {
         let mut file =
             self.unread(key.to_string(), version, "it was deleted before it was read".into(), entry);
         // What was indexed of an earlier version stays, as a deleted file's lines do.
-        file.log = Some(Succession { former: Former::Stays { has_moved: false }, ..Succession::default() });
+        file.log = Some(Succession::default());
         file.facts.generation = generation;
         file
     }

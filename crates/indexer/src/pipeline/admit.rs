@@ -9,18 +9,17 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use spoor_catalog::{FileEntry, FileOutcome, Ledger, Overlap};
-use spoor_model::{FileId, FileRef, FileVersion, Source, SourceId, Timestamp};
+use spoor_model::{CopyPolicy, FileId, FileRef, FileVersion, ReadSettings, Source, SourceId, Timestamp};
 use spoor_store::{ReadError, has_grown};
 
 use super::filled::{is_filled_further, may_be_mapped};
 use super::folder::{Folder, Stat};
-use super::lineage::{Descent, Kin};
+use super::identity::{Plan, Subject};
 use super::local::explain;
-use super::moves::{self, Elsewhere};
 use super::origin::Origin;
 use super::past::Past;
 use crate::divisions::Takers;
-use crate::exclusions::{Exclusions, divisions};
+use crate::exclusions::Exclusions;
 use crate::failure::{Need, facts_under, need};
 use crate::node::{Node, Place};
 use crate::protocol::LeasedFile;
@@ -46,6 +45,8 @@ pub(super) struct Item {
     /// Its writer may be in the middle of a record.
     pub is_open: bool,
     pub runs_rules: bool,
+    /// The index keeps a copy of it, whatever its source is set to.
+    pub needs_copy: bool,
     pub past: Arc<Past>,
     /// If it is read from its only copy, the fewest records and asides that may replace that.
     pub fewest_records: Option<u64>,
@@ -64,8 +65,19 @@ impl Item {
             is_leaving: false,
             is_open: false,
             runs_rules: true,
+            needs_copy: false,
             past,
             fewest_records: None,
+        }
+    }
+
+    pub fn settings(&self) -> ReadSettings {
+        let read = &self.source.settings.read;
+        ReadSettings {
+            copy: if self.needs_copy { CopyPolicy::Always } else { read.copy },
+            // The index's copy has been decoded already.
+            encoding: read.encoding.clone().filter(|_| self.fewest_records.is_none()),
+            ..read.clone()
         }
     }
 }
@@ -78,19 +90,35 @@ pub(super) struct Admitted {
     pub origin: Origin,
     /// The ledger's entry for its key.
     pub replaces: Option<FileEntry>,
-    pub moves_from: Option<Elsewhere>,
+    pub exclusions: Arc<Exclusions>,
     pub folder: Option<Folder>,
-    pub kin: Kin,
+    pub plan: Plan,
+    /// This much of its text was there when its source was added.
+    pub historical_bytes: u64,
+    /// Reading it has shown that the text which it continues was cut into other records.
+    pub is_recut: bool,
 }
 
 impl Admitted {
-    pub fn descent(&self) -> Descent<'_> {
-        let reading = facts_under(&self.item.source.settings.read).reading;
-        Descent { kin: &self.kin, file: &self.item.file, own: self.replaces.as_ref(), reading }
+    pub fn subject(&self, patience: Duration) -> Subject<'_> {
+        let Self { item, leased, .. } = self;
+        Subject {
+            file: item.file.clone(),
+            source: item.source.clone(),
+            origin: self.origin.clone(),
+            folder: self.folder.clone(),
+            exclusions: &self.exclusions,
+            own: self.replaces.as_ref(),
+            is_redone: item.is_redone,
+            is_old: item.historical,
+            is_open: item.is_open,
+            is_still: if self.folder.is_some() { !item.is_open } else { leased.known_for >= patience },
+        }
     }
 
-    pub fn is_lost_end(&self) -> bool {
-        self.kin.lost_records.is_some()
+    /// It is to be indexed again, and another file has had its key since.
+    pub fn is_displaced(&self) -> bool {
+        self.replaces.as_ref().is_some_and(FileEntry::is_displaced)
     }
 
     pub fn input(&self) -> (Origin, Arc<FileRef>) {
@@ -122,7 +150,6 @@ pub(super) async fn admit(
         });
     }
     let (sources, overlaps) = (&sources, &ledger.snapshot().overlaps());
-    let divisions = &divisions(node, ledger.snapshot());
     let admit_one = |(position, leased): (usize, LeasedFile)| async move {
         let (task, (source, origin, exclusions, folder)) =
             (&leased.task, sources[&leased.task.source].clone()?);
@@ -130,7 +157,8 @@ pub(super) async fn admit(
             return Err(Outcome::Stale);
         }
         let replaces = ledger.file(task.source, &task.key).await.map_err(trouble)?;
-        let (id, key) = (FileId(node.environment.random()), task.key.to_string());
+        let id = FileId(node.environment.random());
+        let key = replaces.as_ref().map_or(&*task.key, FileEntry::name).to_owned();
         let outers = || overlaps.iter().filter(|pair| pair.inner.source.id == source.id && pair.is_repeat());
         let mut item = Item {
             also_in: outers().map(|repeat| repeat.outer.source.name.clone()).collect(),
@@ -160,11 +188,19 @@ pub(super) async fn admit(
         for pair in outers().filter(|_| task.reason == Reason::Fresh) {
             wait_for_outer(node, ledger, pair, &task.version, replaces.as_ref(), &mut item).await?;
         }
-        let moves_from =
-            moves::find(ledger, divisions, &item.file, replaces.is_none()).await.map_err(trouble)?;
-        item.historical |= moves_from.as_ref().is_some_and(|it| it.is_judged);
-        let (item, kin) = (Arc::new(item), Kin::default());
-        Ok(Admitted { position, leased, item, origin, replaces, moves_from, folder, kin })
+        let (item, plan) = (Arc::new(item), Plan::default());
+        Ok(Admitted {
+            position,
+            leased,
+            item,
+            origin,
+            replaces,
+            exclusions,
+            folder,
+            plan,
+            historical_bytes: 0,
+            is_recut: false,
+        })
     };
     stream::iter(files.into_iter().enumerate()).map(admit_one).buffered(LOOKUPS_AT_ONCE).collect().await
 }
@@ -333,7 +369,7 @@ mod tests {
     fn a_new_leader_does_not_begin_the_wait_for_a_last_line_anew() {
         let (task, changed) = (example(1, "log", 9, Reason::Fresh), Timestamp::from_seconds(1_000));
         let version = task.version.clone();
-        let file = Stat { version, identity: 1, device: 1, born: None, changed, has_links: false };
+        let file = Stat { version, identity: 1, device: 1, links: 1, born: None, changed };
         let cases =
             [(true, 10, 30, true), (true, 9, 99, false), (true, 29, 29, false), (false, 29, 99, false)];
         for (has_waited, watched, age, expected) in cases {

@@ -21,7 +21,7 @@ use tokio::sync::mpsc;
 
 use super::admit::Item;
 use super::input::FileInput;
-use super::marks::Marker;
+use super::marks::{HEAD_BYTES, Marker};
 use super::pass::{Findings, Pass};
 use super::pending_blocks::PendingBlocks;
 use super::pool::Pool;
@@ -54,6 +54,7 @@ pub(super) struct FileResult {
     pub time: TimeRange,
     pub findings: Findings,
     pub mark: Mark,
+    pub head: Mark,
     pub digest: Option<u64>,
     /// Some block has no copy.
     pub in_place: bool,
@@ -108,6 +109,7 @@ pub(super) fn index(plan: Plan, inputs: Vec<FileInput>) -> ReadResults {
         in_place: false,
         findings: Findings::default(),
         mark: Mark::default(),
+        head: Mark::default(),
     };
     let results = ReadResults { files: plan.items.iter().map(unread).collect(), ..ReadResults::default() };
     let crew = Arc::new(Crew {
@@ -159,9 +161,10 @@ fn as_of_its_version(
 ) -> Result<FileSummary, Fault> {
     let changed = Fault::Store(ReadError::Changed);
     let mut summary = read.map_err(|fault| if has_grown { changed.clone() } else { fault })?;
-    let is_judged_otherwise = item.past.mark.is_some_and(|mark| {
-        !text.has_passed(mark) && (text.mark().bytes >= mark.bytes || !summary.is_unfinished)
-    });
+    let is_judged_otherwise =
+        item.past.marks.iter().any(|&mark| {
+            !text.has_passed(mark) && (text.mark().bytes >= mark.bytes || !summary.is_unfinished)
+        });
     if (is_judged_otherwise && !item.is_redone) || (has_grown && (item.historical || !item.is_open)) {
         return Err(changed);
     }
@@ -188,14 +191,15 @@ impl Crew {
 
     fn read(self: &Arc<Self>, at: usize, mut input: FileInput, pass: &mut Pass, bytes_read: &mut u64) {
         let (item, mut blocks, mut records, mut in_place) = (&self.plan.items[at], 0, 0, false);
-        let (mut text, offset) = (Marker::stopping_at(item.past.mark.map(|mark| mark.bytes)), Cell::new(0));
+        let stops = item.past.marks.iter().map(|mark| mark.bytes).chain([HEAD_BYTES]);
+        let (mut text, offset) = (Marker::stopping_at(stops), Cell::new(0));
         let mut sink = |block: &Block<'_>| {
             blocks += 1;
             records += block.record_count() as u64;
             in_place |= !block.is_copied();
             *bytes_read += block.bytes().len() as u64;
             // The reader learns of ambiguous dates only from blocks that it indexes itself.
-            let is_alone = blocks == 1 || *bytes_read < BYTES_BEFORE_HELP || item.past.counts_repeats();
+            let is_alone = blocks == 1 || *bytes_read < BYTES_BEFORE_HELP;
             if is_alone || !self.pass_on((at, offset.get()), block) {
                 self.index_block((at, offset.get()), block, pass);
             }
@@ -209,7 +213,7 @@ impl Crew {
         let mut asides = input.asides.take();
         let earlier_asides = asides.as_deref_mut().map(|it| it as &mut dyn std::io::Read);
         let (settings, following) =
-            (&item.source.settings.read, Following { is_open: item.is_open, on_text, earlier_asides });
+            (&item.settings(), Following { is_open: item.is_open, on_text, earlier_asides });
         let read = contain(|| {
             follow_file(&mut input, item.file.clone(), settings, self.plan.options, following, &mut sink)
         });
@@ -227,7 +231,7 @@ impl Crew {
         let results = &mut self.state.lock().results;
         results.spoiled |= read.is_err() && blocks > 0;
         (results.files[at].digest, results.files[at].in_place) = (input.digest(), in_place);
-        results.files[at].mark = text.mark_before_fill();
+        (results.files[at].mark, results.files[at].head) = (text.mark_before_fill(), text.head());
         if results.files[at].read.is_ok() {
             results.files[at].read = read;
         }

@@ -58,7 +58,7 @@ impl Doubts {
             (garbled > 0).then(|| {
                 format!(
                     "{garbled} of its records hold binary data, or text in another encoding than the file starts in; \
-                     save it as UTF-8 throughout"
+                     if it is all in one other encoding, set the source's encoding"
                 )
             }),
             summary.ends_in_list.then(|| "it ends inside a list of records, so it may have been cut short".into()),

@@ -8,7 +8,7 @@ use spoor_model::{FileVersion, Timestamp};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::local::open;
-use super::rotation::uncompressed;
+use spoor_model::rotation::uncompressed;
 
 const PAGE_BYTES: u64 = 4 << 10;
 const CHUNK_BYTES: u64 = 64 << 10;

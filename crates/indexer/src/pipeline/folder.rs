@@ -1,28 +1,27 @@
 //! What a local source's files are at this moment. Every call blocks.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File, Metadata};
-use std::io::{self, Read};
+use std::io::{self};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
-use spoor_catalog::Mark;
+use spoor_model::rotation::split;
 use spoor_model::{FileVersion, Timestamp};
-use spoor_store::directory_e_tag;
+use spoor_store::{directory_e_tag, inode_of};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::local::open;
-use super::marks::{Marker, first_line, head};
-use super::neighbours::{Neighbours, keys_by_inode};
+use super::neighbours::{Neighbours, keys_by_inode, keys_in_folder};
 use crate::exclusions::Exclusions;
 
 /// A folder with more is read once for a batch, or rewriting all its files would take quadratic time.
 const FILES_READ_ANEW_MAX: usize = 200;
-/// So many of the files that were last written or moved are searched for a text that has left its name.
-const LATEST_SEARCHED: usize = 200;
+/// A file in a tree of snapshots has a link in each.
+const LINKS_MAX: usize = 8;
 
 #[derive(Clone)]
 pub(super) struct Folder {
@@ -30,7 +29,6 @@ pub(super) struct Folder {
     exclusions: Arc<Exclusions>,
     large: Arc<Mutex<HashMap<String, Arc<Neighbours>>>>,
     by_inode: Arc<OnceLock<HashMap<u64, Vec<String>>>>,
-    latest: Arc<OnceLock<HashMap<u64, Vec<String>>>>,
 }
 
 #[derive(Clone)]
@@ -40,11 +38,11 @@ pub(super) struct Stat {
     pub identity: u64,
     /// Files of two file systems can have one identity. This differs between nodes and restarts, so it is never stored.
     pub device: u64,
+    pub links: u64,
     /// `None` where the file system does not say.
     pub born: Option<Timestamp>,
     /// When it was last written, moved or linked.
     pub changed: Timestamp,
-    pub has_links: bool,
 }
 
 impl Stat {
@@ -57,22 +55,16 @@ impl Stat {
             version: FileVersion { etag: directory_e_tag(metadata)?, size: metadata.len(), modified },
             identity: xxh3_64_with_seed(&metadata.ino().to_le_bytes(), born.map_or(0, |it| it.0 as u64)),
             device: metadata.dev(),
+            links: metadata.nlink(),
             born,
             changed: time(metadata.ctime(), metadata.ctime_nsec()),
-            has_links: metadata.nlink() > 1,
         })
-    }
-
-    /// A file that was finished before the other began is an earlier generation, however alike they are.
-    pub fn may_be_copy_of(&self, original: &Self) -> bool {
-        let began = original.born.map(|born| born.min(original.version.modified));
-        self.born >= original.born && Some(self.version.modified) >= began
     }
 }
 
 impl Folder {
     pub fn new(root: Arc<Path>, exclusions: Arc<Exclusions>) -> Self {
-        Self { root, exclusions, large: Arc::default(), by_inode: Arc::default(), latest: Arc::default() }
+        Self { root, exclusions, large: Arc::default(), by_inode: Arc::default() }
     }
 
     pub fn stat(&self, key: &str) -> io::Result<Stat> {
@@ -95,27 +87,6 @@ impl Folder {
         Ok((file, stat))
     }
 
-    pub fn starts_with(&self, key: &str, first: u64) -> bool {
-        self.open(key).is_ok_and(|(mut file, _)| first_line(&mut file) == Some(first))
-    }
-
-    pub fn head(&self, key: &str) -> Vec<u8> {
-        self.open(key).map_or_else(|_| Vec::new(), |(mut file, _)| head(&mut file))
-    }
-
-    /// The file's text as far as the mark's length.
-    pub fn read_to(&self, key: &str, mark: Mark) -> Marker {
-        let marker = Marker::stopping_at([mark.bytes]);
-        match self.open(key) {
-            Ok((file, stat)) => marker.read(&mut file.take(stat.version.size)),
-            Err(_) => marker,
-        }
-    }
-
-    pub fn holds(&self, key: &str, mark: Mark) -> bool {
-        self.read_to(key, mark).has_passed(mark)
-    }
-
     /// The source's names are read once for a batch.
     fn by_inode(&self) -> &HashMap<u64, Vec<String>> {
         self.by_inode.get_or_init(|| keys_by_inode(&self.root))
@@ -130,20 +101,27 @@ impl Folder {
         u64::from_str_radix(inode, 16).ok().and_then(|it| self.by_inode().get(&it)).map_or(&[], Vec::as_slice)
     }
 
-    /// Those of the source's latest files that have this first line. They are looked for once for a batch.
-    pub fn latest_starting_with(&self, first: u64) -> &[String] {
-        let by_first_line = || {
-            let mut keys = Vec::from_iter(self.keys().filter_map(|key| Some((self.find(key)?.changed, key))));
-            keys.sort_unstable();
-            let mut found = HashMap::<_, Vec<_>>::new();
-            for (_, key) in keys.into_iter().rev().take(LATEST_SEARCHED) {
-                if let Some(line) = self.open(key).ok().and_then(|(mut file, _)| first_line(&mut file)) {
-                    found.entry(line).or_default().push(key.clone());
-                }
-            }
-            found
+    /// The names of an inode that had this key. Most renames stay in their folder, which spares reading the others.
+    pub fn names_near(&self, key: &str, inode: &str) -> Vec<String> {
+        let is_it = |name: &String| self.stat(name).is_ok_and(|it| inode_of(&it.version.etag) == Some(inode));
+        let near = u64::from_str_radix(inode, 16).map(|it| keys_in_folder(&self.root, split(key).0, it));
+        let mut names = near.unwrap_or_default();
+        if !names.iter().any(is_it) {
+            names = self.keys_of(inode).to_vec();
+        }
+        names
+    }
+
+    /// The file's other keys: the one that it is a symbolic link to, and its hard links.
+    pub fn links_of(&self, key: &str, file: &Stat) -> Vec<String> {
+        let target = || {
+            let (root, path) = (self.root.canonicalize().ok()?, self.root.join(key).canonicalize().ok()?);
+            Some(path.strip_prefix(root).ok()?.to_str()?.to_owned())
         };
-        self.latest.get_or_init(by_first_line).get(&first).map_or(&[], Vec::as_slice)
+        let inode = inode_of(&file.version.etag).filter(|_| file.links > 1);
+        let hard = inode.into_iter().flat_map(|inode| self.keys_of(inode)).cloned();
+        let others = BTreeSet::from_iter(hard.chain(target()).filter(|name| name != key));
+        others.into_iter().take(LINKS_MAX).collect()
     }
 
     pub fn neighbours(&self, key: &str) -> Arc<Neighbours> {

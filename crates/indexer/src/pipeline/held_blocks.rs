@@ -4,7 +4,7 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use spoor_catalog::{FileEntry, FileOutcome, Ledger};
+use spoor_catalog::{FileEntry, Ledger};
 use spoor_model::{FIRST_ASIDE, FileId, Reading, SegmentId, TimeRange};
 use spoor_segment::{Candidate, SegmentReader};
 use spoor_store::Reader;
@@ -66,10 +66,6 @@ impl HeldBlocks {
             || self.unseen.get(&entry.file.id).is_some_and(is_unknown)
     }
 
-    pub fn leave_out_asides(&mut self) {
-        self.found.values_mut().for_each(|blocks| blocks.retain(|it| it.info.first_record < FIRST_ASIDE));
-    }
-
     pub fn take_rows(&mut self, entry: &FileEntry) -> Vec<Candidate> {
         self.found.remove(&entry.file.id).unwrap_or_default()
     }
@@ -78,16 +74,4 @@ impl HeldBlocks {
     pub fn take_undamaged(&mut self, entry: &FileEntry) -> Option<Vec<Candidate>> {
         (!self.unseen.contains_key(&entry.file.id)).then(|| self.take_rows(entry))
     }
-
-    pub fn take_whole(&mut self, entry: &FileEntry) -> Option<Vec<Candidate>> {
-        whole(entry, self.found.remove(&entry.file.id)?)
-    }
-}
-
-/// In order. `None` if any are damaged, or past retention.
-pub(super) fn whole(entry: &FileEntry, mut blocks: Vec<Candidate>) -> Option<Vec<Candidate>> {
-    blocks.sort_by_key(|block| block.info.first_record);
-    let held: u64 = blocks.iter().map(|block| u64::from(block.info.records)).sum();
-    matches!(entry.outcome, FileOutcome::Indexed { records: records @ 1.., .. } if records == held)
-        .then_some(blocks)
 }

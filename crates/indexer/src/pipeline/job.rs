@@ -3,49 +3,43 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use spoor_catalog::{
-    Amend, Amendment, Command, CommitError, FileFacts, FileOutcome, Kept, PublishedFile, Refusal, Snapshot,
-    Succession,
+    Amend, Amendment, Command, CommitError, FileEntry, FileOutcome, Kept, Ledger, Original, PublishedFile,
+    Refusal, Snapshot,
 };
-use spoor_model::{
-    AlertBatchMeta, FileId, FileRef, ObjectId, ObjectKind, SegmentMeta, Seq, SourceId, TimeRange,
-};
-use spoor_records::{FileSummary, ReadOptions};
+use spoor_model::rotation::former_names;
+use spoor_model::{AlertBatchMeta, FileId, FileRef, ObjectId, ObjectKind, SegmentMeta, Seq, SourceId};
+use spoor_records::ReadOptions;
 use spoor_rules::RuleSet;
-use spoor_store::{ReadError, object_path, put_immutable};
+use spoor_store::{ReadError, has_grown, object_path, put_immutable};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::admit::{Admitted, admit, trouble};
 use super::crew::{self, Fault, FileResult, Plan, Product, ReadResults};
-use super::handover;
-use super::inherited;
+use super::folder::Folder;
+use super::identity::{self, Context, Verdict as Identity};
 use super::input::FileInput;
-use super::lineage::Text;
-use super::lost_end::{self, LostEnd};
-use super::older_files;
+use super::old_logs::OldLogs;
 use super::origin::Origin;
-use super::pass::Findings;
-use super::rest;
+use super::past::Review;
+use super::published::{duplicate, failed, indexed};
 use super::stall_detector::StallDetector;
 use super::tools::Tools;
-use super::trace;
 use super::trial::{Setup, Trial, Verdict};
-use super::untraced::Untraced;
-use super::uploaded_rotation;
+use super::{from_copy, old_text, older_files};
 use crate::exclusions::divisions;
-use crate::failure::{Failure, damage_is_dismissed, facts_under};
+use crate::failure::{Failure, facts_under};
 use crate::node::Node;
 use crate::protocol::LeasedFile;
 use crate::task::{Outcome, Reason};
 
 const UPLOADS_AT_ONCE: usize = 2;
-/// A rotated file that has lines of a log which is never indexed again must still alert within two minutes.
-const LOG_AWAITED_FOR: Duration = Duration::from_secs(60);
+/// Each local one keeps a file open.
+const COMPARISONS_AT_ONCE: usize = 16;
 /// A denial may be one node's, or a credential that is being renewed.
 const TROUBLES_UNTIL_DENIED: u8 = 3;
 /// Whoever kills processes may hit a child too, but hardly this often on one file.
@@ -67,8 +61,6 @@ pub(super) struct Job {
     damaged: Vec<(usize, PathBuf, FileRef)>,
     /// For files whose lines stay as they are, with their positions and outcomes.
     amendments: BTreeMap<SourceId, Vec<(usize, Amendment, Outcome)>>,
-    /// The positions of the rotated files whose lost ends have been looked for.
-    ends_sought: HashSet<usize>,
 }
 
 #[derive(Default)]
@@ -98,7 +90,6 @@ impl Job {
             failed,
             damaged,
             amendments,
-            ends_sought: HashSet::new(),
         };
         let (worked, amended) = (job.work(files).await, job.commit_amendments().await);
         let rest = worked.and(amended).err().unwrap_or(Outcome::Again);
@@ -116,10 +107,6 @@ impl Job {
         let mut rules = self.node.rules.for_snapshot(ledger.snapshot()).await.map_err(trouble)?;
         for (position, admitted) in admit(&self.node, &ledger, files).await.into_iter().enumerate() {
             match admitted {
-                Ok(admitted) if admitted.replaces.as_ref().is_some_and(|entry| entry.is_displaced()) => {
-                    let kept = Kept { cause: "replaced".into(), may_pass: false };
-                    self.amend(&admitted, Amend::Keep { kept, gone: true }, Outcome::Done);
-                }
                 Ok(admitted) if admitted.item.is_leaving => {
                     let kept =
                         Kept { cause: "it is no longer one of this source's files".into(), may_pass: false };
@@ -135,39 +122,19 @@ impl Job {
             let snapshot = self.node.catalog.confirmed().await.map_err(trouble)?;
             rules = self.node.rules.for_snapshot(&snapshot).await.map_err(trouble)?;
         }
-        for repeat in inherited::consult(&self.node, &ledger, &mut self.to_read).await? {
-            self.retag(&repeat);
+        from_copy::use_copies(&self.node, &ledger, &mut self.to_read).await?;
+        let is_lost = |it: &mut Admitted| it.is_displaced() && !matches!(it.origin, Origin::Copy(_));
+        for admitted in Vec::from_iter(self.to_read.extract_if(.., is_lost)) {
+            let kept = Kept { cause: "replaced".into(), may_pass: false };
+            self.amend(&admitted, Amend::Keep { kept, gone: true }, Outcome::Done);
         }
         self.pass_over_repeats(|file| file.folder.is_none()).await?;
         self.try_suspects(ledger.snapshot()).await?;
-        let mut duplicates = Vec::new();
-        let (index, files) = (self.node.config.index.clone().into(), std::mem::take(&mut self.to_read));
-        let divisions = divisions(&self.node, ledger.snapshot());
-        for (admitted, traced) in trace::trace(&ledger, &self.tools, index, &divisions, files).await {
-            let Admitted { kin, leased, item, .. } = &admitted;
-            let awaits_original = kin.is_being_copied && leased.known_for < self.node.config.writer_patience;
-            // Its new version is offered afresh, and so waits from now.
-            let has_gone_on = kin.is_being_copied && !item.file.version.same_content(&leased.task.version);
-            let awaits_log = admitted.kin.awaits_log && admitted.leased.known_for < LOG_AWAITED_FOR;
-            match traced {
-                Err(Untraced(error)) => self.give_up(admitted, Fault::Store(error)),
-                Ok(()) if has_gone_on => self.outcomes[admitted.position] = Some(Outcome::Stale),
-                Ok(()) if awaits_log || awaits_original => {
-                    self.outcomes[admitted.position] = Some(Outcome::Unfinished)
-                }
-                Ok(()) if admitted.kin.duplicate_of.is_some() => {
-                    self.failed.push((admitted.position, duplicate(&admitted)));
-                    duplicates.push(admitted);
-                }
-                Ok(()) => self.to_read.push(admitted),
-            }
-        }
-        // A log without times may say the same in its next generation, which only tracing tells.
-        let is_same_log = |file: &Admitted| file.descent().is_same_log();
-        self.pass_over_repeats(|file| file.folder.is_some() && is_same_log(file)).await?;
-        trace::leave_out_rivals(&mut self.to_read);
+        let originals = self.compare(&ledger).await?;
+        // A log without times may say the same in its next generation, which only the comparison tells.
+        self.pass_over_repeats(|file| file.folder.is_some() && file.plan.only_continues_own()).await?;
         older_files::recognise(&self.node, ledger.snapshot(), &self.tools, &mut self.to_read).await?;
-        trace::recall(&self.node, &ledger, self.to_read.iter_mut().collect()).await?;
+        recall(&self.node, &ledger, self.to_read.iter_mut().collect()).await?;
         drop(ledger);
         let mut tried_all = false;
         // Segments and alert batches mix files, so leaving one out means reading the others again.
@@ -186,16 +153,66 @@ impl Job {
             }
         }
         // A listing may have seen the original change before there was a duplicate to look at again.
-        let has_duplicates = !duplicates.is_empty();
-        let check = move || {
-            Vec::from_iter(duplicates.iter().filter(|it| trace::has_lost_original(it)).map(|it| it.position))
-        };
-        if has_duplicates {
-            let orphaned = tokio::task::spawn_blocking(check).await.map_err(trouble)?;
-            orphaned.into_iter().for_each(|position| self.outcomes[position] = None);
+        for (position, folder, Original { key, etag }) in originals {
+            let is_as_seen = move || {
+                folder
+                    .find(&key)
+                    .is_some_and(|now| now.version.etag == etag || has_grown(&etag, &now.version.etag))
+            };
+            if !tokio::task::spawn_blocking(is_as_seen).await.map_err(trouble)? {
+                self.outcomes[position] = None;
+            }
         }
         self.forget_failures_that_left().await;
         Ok(())
+    }
+
+    /// Gives each file its plan, and sets aside those that are copies, must wait, or have a rival in the batch. Gives the
+    /// originals of the local copies.
+    async fn compare(&mut self, ledger: &Ledger) -> Result<Vec<(usize, Folder, Original)>, Outcome> {
+        let (node, tools, files) = (self.node.clone(), self.tools.clone(), std::mem::take(&mut self.to_read));
+        let context =
+            &Context { node: &node, ledger, tools: &tools, divisions: divisions(&node, ledger.snapshot()) };
+        let compare = |file: Admitted| async move {
+            let verdict =
+                identity::compare(context, &file.subject(context.node.config.writer_patience)).await;
+            (file, verdict)
+        };
+        let verdicts: Vec<_> = stream::iter(files).map(compare).buffered(COMPARISONS_AT_ONCE).collect().await;
+        let (mut planned, mut old_logs, mut originals) = (Vec::new(), HashMap::new(), Vec::new());
+        for (mut file, verdict) in verdicts {
+            match verdict {
+                Err(error) => self.give_up(file, Fault::Store(error)),
+                // A new version is offered afresh, and so waits from now.
+                Ok(Identity::Wait) if !file.item.file.version.same_content(&file.leased.task.version) => {
+                    self.outcomes[file.position] = Some(Outcome::Stale);
+                }
+                Ok(Identity::Wait) => self.outcomes[file.position] = Some(Outcome::Unfinished),
+                Ok(Identity::Copy(original, plan)) => {
+                    planned.push((Admitted { plan, ..file }, Some(original)))
+                }
+                Ok(Identity::Index(plan)) => {
+                    let item = Arc::make_mut(&mut file.item);
+                    item.needs_copy = plan.needs_copy || matches!(file.origin, Origin::Copy(_));
+                    item.is_open |= plan.has_saved_tail;
+                    let of_source = || OldLogs::of(ledger.snapshot(), &item.source);
+                    let old_logs = old_logs.entry(item.source.id).or_insert_with(of_source);
+                    file.plan = plan;
+                    old_text::note(ledger, old_logs, &mut file).await.map_err(trouble)?;
+                    planned.push((file, None));
+                }
+            }
+        }
+        identity::leave_out_rivals(&mut planned, |(file, _)| (&file.item.file, &file.plan));
+        for (file, original) in planned {
+            let Some(original) = original else {
+                self.to_read.push(file);
+                continue;
+            };
+            originals.extend(file.folder.clone().map(|folder| (file.position, folder, original.clone())));
+            self.failed.push((file.position, duplicate(&file, original)));
+        }
+        Ok(originals)
     }
 
     /// A file that failed half written may have been renamed since, and a listing may have passed before there was a
@@ -214,7 +231,7 @@ impl Job {
     /// The same bytes under another ETag are no change. A file of the same size is read twice if they differ.
     async fn pass_over_repeats(&mut self, among: impl Fn(&Admitted) -> bool) -> Result<(), Outcome> {
         let known = |Admitted { replaces, item, .. }: &Admitted| {
-            let entry = replaces.as_ref().filter(|entry| entry.outcome != FileOutcome::Forgotten)?;
+            let entry = replaces.as_ref().filter(|entry| entry.is_listed())?;
             let (old, new) = (&entry.file.version, &item.file.version);
             entry
                 .facts
@@ -241,12 +258,7 @@ impl Job {
 
     fn retag(&mut self, admitted: &Admitted) {
         let etag = admitted.item.file.version.etag.clone();
-        let known = admitted.replaces.as_ref().and_then(|entry| entry.facts.stream.as_ref()?.local);
-        let change = match admitted.kin.local.zip(known).filter(|(new, old)| new.identity != old.identity) {
-            Some((new, _)) => Amend::RetagLocal { etag, identity: new.identity },
-            None => Amend::Retag(etag),
-        };
-        self.amend(admitted, change, Outcome::Done);
+        self.amend(admitted, Amend::Retag { etag, identity: admitted.plan.identity }, Outcome::Done);
     }
 
     fn amend(&mut self, admitted: &Admitted, change: Amend, outcome: Outcome) {
@@ -331,7 +343,8 @@ impl Job {
         };
         let (inputs, turn) =
             (self.tools.fetcher.start(self.to_read.iter().map(Admitted::input)), self.turn.take());
-        let inputs = inputs.into_iter().zip(&self.to_read).map(|(it, file)| it.starting_with(&file.kin.head));
+        let inputs =
+            inputs.into_iter().zip(&self.to_read).map(|(it, file)| it.starting_with(&file.plan.head));
         let (inputs, started) =
             (inputs.map(|it| it.watched_by(&stall_detector)).collect(), stall_detector.clone());
         let work = move || {
@@ -353,23 +366,6 @@ impl Job {
     /// Publishes what was read, unless a file that failed midway has spoilt it.
     async fn conclude(&mut self, results: ReadResults, mut uploaded: Uploaded) -> Result<(), Outcome> {
         assert_eq!(results.files.len(), self.to_read.len(), "each file that was read has a result");
-        for (admitted, result) in self.to_read.iter().zip(&results.files) {
-            // Its rotated file waits, since no later commit could save it.
-            if let (true, Err(Fault::Store(error @ ReadError::Unavailable(_)))) =
-                (admitted.is_lost_end(), &result.read)
-            {
-                return Err(trouble(error));
-            }
-        }
-        // A lost end that is cut into other records than its log was would double or lack a line, so its log stays failed.
-        let is_miscut = |(admitted, result): (&Admitted, &FileResult)| {
-            let read = result.read.as_ref().ok().filter(|_| !results.spoiled);
-            admitted.kin.lost_records.zip(read).is_some_and(|(lost, read)| lost != read.records)
-        };
-        if let Some(at) = self.to_read.iter().zip(&results.files).position(is_miscut) {
-            self.to_read.remove(at);
-            return Ok(());
-        }
         let mut misjudged = Vec::new();
         for (admitted, result) in self.to_read.iter_mut().zip(&results.files) {
             if !results.spoiled && note_misjudgement(admitted, result) {
@@ -377,19 +373,7 @@ impl Job {
             }
         }
         if !misjudged.is_empty() {
-            return trace::recall(&self.node, &self.node.catalog.ledger(), misjudged).await;
-        }
-        // Its failure leaves the same gap, and hides no saved line.
-        let damage = |(at, (admitted, result)): (usize, (&Admitted, &FileResult))| {
-            let cause = result.read.as_ref().ok().filter(|_| !results.spoiled)?.unreadable.clone()?;
-            let has_no_news = !uploaded.alerts_of.contains_key(&admitted.item.file.id)
-                && admitted.descent().falls_short_of_copy(result.mark);
-            has_no_news.then_some((at, cause))
-        };
-        if let Some((at, cause)) = self.to_read.iter().zip(&results.files).enumerate().find_map(damage) {
-            let admitted = self.to_read.remove(at);
-            self.give_up(admitted, Fault::Content(cause));
-            return Ok(());
+            return recall(&self.node, &self.node.catalog.ledger(), misjudged).await;
         }
         let mut files = Vec::new();
         for (admitted, result) in std::mem::take(&mut self.to_read).into_iter().zip(results.files) {
@@ -436,12 +420,10 @@ impl Job {
             unknown_notifications: 0,
         };
         let (positions, mut files): (Vec<_>, Vec<_>) = indexed.into_iter().chain(self.failed.clone()).unzip();
-        if files.is_empty() || self.revise_lost_ends(&files).await? {
+        if files.is_empty() {
             return Ok(());
         }
         files.iter_mut().for_each(|file| file.facts.read_as_of = self.as_of);
-        uploaded_rotation::hide_repeats(&self.node.catalog.ledger(), &self.tools, &self.to_read, &mut files)
-            .await?;
         // A later version than its task's has a task of its own, which does the waiting.
         let is_as_leased = |it: &&Admitted| it.leased.task.version.same_content(&it.item.file.version);
         let leased: HashSet<_> = self.to_read.iter().filter(is_as_leased).map(|it| it.item.file.id).collect();
@@ -450,18 +432,17 @@ impl Job {
             false => Outcome::Done,
         };
         let outcomes = Vec::from_iter(files.iter().map(done));
-        handover::take_superseded(&self.to_read, &mut files);
-        let rests = rest::part(&self.node, &self.to_read, &mut files).await?;
-        let parted_from: HashMap<_, _> = rests.files.iter().map(|(new, rest)| (rest.file.id, *new)).collect();
-        files.extend(rests.files.into_iter().map(|(_, rest)| rest));
-        segments.extend(rests.segments);
+        for (admitted, file) in self.to_read.iter().zip(&mut files) {
+            let rests =
+                identity::write_rests(&self.node, &admitted.plan, &admitted.item.source, &mut segments);
+            let takes = rests.await.map_err(trouble)?;
+            file.log.iter_mut().for_each(|log| log.takes.extend(takes.clone()));
+        }
         let command = Command::Publish { files, segments, alerts };
-        let command = handover::with_handovers(&self.node, &self.to_read, command);
         match (self.node.config.publish)(self.node.catalog.clone(), command).await {
             Ok(_) => {
                 for (at, outcome) in positions.into_iter().zip(outcomes) {
-                    // A lost end has the position of its rotated file, which is decided.
-                    self.outcomes[at].get_or_insert(outcome);
+                    self.outcomes[at] = Some(outcome);
                 }
                 self.to_read.clear();
                 self.failed.clear();
@@ -470,13 +451,8 @@ impl Job {
             }
             // The next lease of those finds out whether the ledger now has their version.
             Err(CommitError::Refused(Refusal::FilesChanged(refused))) if !refused.is_empty() => {
-                let refused =
-                    HashSet::<FileId>::from_iter(refused.iter().map(|id| *parted_from.get(id).unwrap_or(id)));
-                // A rotated file and its lost end go together.
-                let is_refused = |it: &&Admitted| refused.contains(&it.item.file.id);
-                let places: HashSet<_> =
-                    self.to_read.iter().filter(is_refused).map(|it| it.position).collect();
-                self.to_read.retain(|admitted| !places.contains(&admitted.position));
+                let refused = HashSet::<FileId>::from_iter(refused);
+                self.to_read.retain(|admitted| !refused.contains(&admitted.item.file.id));
                 self.failed.retain(|(_, failed)| !refused.contains(&failed.file.id));
                 Ok(())
             }
@@ -485,26 +461,7 @@ impl Job {
         }
     }
 
-    /// Has the batch hold the lost ends of its rotated files, and no others. True if it must then be read again.
-    async fn revise_lost_ends(&mut self, files: &[PublishedFile]) -> Result<bool, Outcome> {
-        let lost_end = |(admitted, file)| LostEnd::of(admitted, file);
-        let ends = Vec::from_iter(self.to_read.iter().zip(files).filter_map(lost_end));
-        let is_stray =
-            |it: &mut Admitted| it.is_lost_end() && ends.iter().all(|end| end.position != it.position);
-        let mut has_changed = self.to_read.extract_if(.., is_stray).count() > 0;
-        for end in ends.into_iter().filter(|end| self.ends_sought.insert(end.position)) {
-            let admitted = end.admit(&self.node).await?;
-            has_changed |= admitted.is_some();
-            self.to_read.extend(admitted);
-        }
-        Ok(has_changed)
-    }
-
-    fn give_up(&mut self, mut admitted: Admitted, fault: Fault) {
-        if admitted.is_lost_end() {
-            return;
-        }
-        admitted.kin.continues = None;
+    fn give_up(&mut self, admitted: Admitted, fault: Fault) {
         let LeasedFile { task, troubles, .. } = &admitted.leased;
         let is_missing = matches!(fault, Fault::Store(ReadError::Missing));
         // Another file under its key does not bring it back. A source that has taken that over would erase this one.
@@ -524,8 +481,6 @@ impl Job {
             Ok(failure) => {
                 let (source, file) = (admitted.item.source.name.as_str(), &*task.key);
                 tracing::warn!(source, file, cause = failure.cause(), "cannot index a file");
-                // What cannot be fetched may well be the same bytes, archived.
-                let succession = admitted.descent().without_text(matches!(failure, Failure::Content(_)));
                 if let (Failure::Content(_), Some(folder)) = (&failure, &admitted.folder) {
                     self.damaged.push((
                         admitted.position,
@@ -534,122 +489,61 @@ impl Job {
                     ));
                 }
                 let outcome = failure.into_outcome(&admitted.item.source.settings.read);
-                self.failed.push((admitted.position, published(&admitted, outcome, succession)));
+                self.failed.push((admitted.position, failed(&admitted, outcome)));
             }
             Err(outcome) => self.outcomes[admitted.position] = Some(outcome),
         }
     }
 }
 
-/// True if reading the file has shown that it must be judged by another past.
+/// Gives each file the past that it is to be judged by.
+async fn recall(node: &Node, ledger: &Ledger, mut files: Vec<&mut Admitted>) -> Result<(), Outcome> {
+    let recall_one = |file: &&mut Admitted| {
+        let Admitted { item, plan, .. } = &**file;
+        let state = ledger.snapshot().source(item.source.id);
+        // An order that could not be carried out is still owed. Rules that read only this source have not met the lines
+        // of another.
+        let is_due = |entry: &FileEntry| {
+            item.is_redone
+                || entry.facts.kept.is_some()
+                || entry.file.source != item.source.id
+                || state.is_some_and(|it| it.must_reindex(entry))
+        };
+        let (mut past, mut lineage) = plan.past(facts_under(&item.source.settings.read).reading, is_due);
+        let has_expired =
+            file.replaces.iter().chain(plan.continued()).any(|it| it.outcome == FileOutcome::Expired);
+        past.expired_before = state.filter(|_| has_expired).map(|it| it.retained_from);
+        past.historical_bytes = file.historical_bytes;
+        if file.is_recut {
+            (past.review, past.cut, lineage.is_reframed) = (Review::Live, None, true);
+        }
+        lineage.batches.retain(|_| item.runs_rules && past.review != Review::None);
+        (past, lineage)
+    };
+    let (pasts, lineages): (Vec<_>, Vec<_>) = files.iter().map(recall_one).unzip();
+    let recorded = node.rules.recorded(&lineages, former_names).await.map_err(trouble)?;
+    for ((file, mut past), recorded) in files.iter_mut().zip(pasts).zip(recorded) {
+        past.recorded = recorded;
+        Arc::make_mut(&mut file.item).past = Arc::new(past);
+    }
+    Ok(())
+}
+
+/// True if reading the file has shown that it must be read in another way.
 fn note_misjudgement(admitted: &mut Admitted, FileResult { read, mark, findings, .. }: &FileResult) -> bool {
-    // A line that has been found once must stay so. Only reading shows how long a compressed text is.
+    let (Ok(summary), past) = (read, admitted.item.past.clone()) else { return false };
+    // A line that was saved when half written must stay, though its writer has still not finished it.
     if admitted.item.is_open
-        && read.as_ref().is_ok_and(|it| {
-            it.is_unfinished && it.bytes == admitted.item.past.old_bytes && mark.bytes < it.bytes
-        })
+        && summary.is_unfinished
+        && mark.bytes < past.old_bytes
+        && past.old_bytes < u64::MAX
     {
         Arc::make_mut(&mut admitted.item).is_open = false;
         return true;
     }
-    admitted.kin.seen = findings.seen(read.as_ref().map_or(0, |it| it.records));
-    let caught_up = admitted.descent().catches_up_with();
-    if read.is_ok() && !caught_up.is_empty() {
-        admitted.kin.caught_up.extend(caught_up);
-        return true;
-    }
-    if read.is_err() || !admitted.item.runs_rules {
-        return false;
-    }
-    let overlapped = admitted.descent().overlaps();
-    if !findings.matched.is_empty() && !overlapped.is_empty() {
-        admitted.kin.overlapped.extend(overlapped);
-        return true;
-    }
-    let old_periods = admitted.descent().repeats_periods(&findings.matched);
-    if !old_periods.is_empty() {
-        admitted.kin.old_periods.extend(old_periods);
-        return true;
-    }
-    let past = &admitted.item.past;
-    if past.counts_repeats() && past.old_bytes == 0 && !findings.matched.is_empty() {
-        let apart = admitted.descent().lies_apart_from();
-        if !apart.is_empty() {
-            admitted.kin.apart.extend(apart);
-            return true;
-        }
-    }
-    let is_recut = mark.bytes >= past.old_bytes && past.cut.is_some_and(|cut| !findings.was_cut_as(cut));
-    let is_successor = past.counts_repeats() && admitted.descent().only_follows();
-    admitted.kin.is_recut |= is_recut;
-    admitted.kin.is_successor |= is_successor;
-    is_recut || is_successor
-}
-
-fn duplicate(admitted: &Admitted) -> PublishedFile {
-    let outcome = FileOutcome::Indexed { records: 0, log_bytes: 0, time: TimeRange::EMPTY, warning: None };
-    let mut file = published(admitted, outcome, admitted.descent().without_text(false));
-    file.facts.duplicate_of = admitted.kin.duplicate_of.clone();
-    file
-}
-
-fn indexed(
-    admitted: &Admitted,
-    summary: FileSummary,
-    result: FileResult,
-    alerts: Vec<ObjectId>,
-) -> PublishedFile {
-    let FileResult { time, findings: Findings { doubts, asides, matched, cut, sketcher, .. }, mark, .. } =
-        result;
-    let (records, log_bytes, warning) = (summary.records, summary.bytes, doubts.warning(&summary));
-    let text = Text { mark, cut, asides, ends: sketcher.ends(), matched, has_alerts: !alerts.is_empty() };
-    let (mut succession, mut stream) = admitted.descent().conclude(text);
-    if let Some((elsewhere, stream)) = admitted.moves_from.as_ref().zip(stream.as_mut()) {
-        elsewhere.bequeath(&mut succession, stream);
-    }
-    let file = published(admitted, FileOutcome::Indexed { records, log_bytes, time, warning }, succession);
-    // The bytes of a copy are not its file's.
-    let is_itself = !matches!(admitted.origin, Origin::Copy(_));
-    let of_original =
-        admitted.replaces.as_ref().filter(|_| !is_itself && admitted.item.is_redone).map(|it| &it.facts);
-    let facts = FileFacts {
-        guessed_times: doubts.guessed_times,
-        records_without_fields: doubts.without_fields,
-        records_read_in_part: doubts.read_in_part(&summary),
-        unfinished: summary.is_unfinished && summary.unreadable.is_none(),
-        cut_short: summary.unreadable.or(of_original.and_then(|it| it.cut_short.clone())),
-        digest: result
-            .digest
-            .filter(|_| is_itself && (!summary.is_unfinished || summary.has_fill))
-            .or(of_original.and_then(|it| it.digest)),
-        copied: !result.in_place,
-        stream: stream.filter(|_| is_itself),
-        ..file.facts
-    };
-    let file = PublishedFile { alerts, facts, ..file };
-    match admitted.replaces.as_ref().filter(|_| admitted.is_lost_end()) {
-        Some(log) => lost_end::in_place_of(log, file),
-        None => file,
-    }
-}
-
-fn published(admitted: &Admitted, outcome: FileOutcome, succession: Succession) -> PublishedFile {
-    let Admitted { item, replaces, origin, .. } = admitted;
-    let same_bytes = replaces.as_ref().filter(|entry| entry.file.version.same_content(&item.file.version));
-    let dismissed = same_bytes.is_some_and(damage_is_dismissed);
-    PublishedFile {
-        file: (*item.file).clone(),
-        replaces: replaces.as_ref().map(|entry| entry.file.id),
-        outcome,
-        facts: FileFacts {
-            dismissed,
-            generation: admitted.descent().generation(),
-            gone: matches!(origin, Origin::Copy(_)) && same_bytes.is_some_and(|entry| entry.facts.gone),
-            ..facts_under(&item.source.settings.read)
-        },
-        alerts: Vec::new(),
-        log: Some(succession),
-    }
+    let is_recut = admitted.item.runs_rules && past.cut.is_some_and(|cut| !findings.was_cut_as(cut));
+    admitted.is_recut |= is_recut;
+    is_recut
 }
 
 /// Whether the fault is the file's to bear, or else what to tell the dispatcher.

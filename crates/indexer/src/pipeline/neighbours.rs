@@ -5,7 +5,7 @@ use std::fs;
 use std::os::unix::fs::DirEntryExt;
 use std::path::Path;
 
-use super::rotation::earlier_keys;
+use spoor_model::rotation::earlier_keys;
 
 /// About a tenth of a second's worth.
 const NAMES_SEARCHED_MAX: usize = 100_000;
@@ -30,6 +30,15 @@ fn list(root: &Path, prefix: &str) -> impl Iterator<Item = Name> + use<> {
         let key = format!("{prefix}{}", entry.file_name().to_str()?);
         Some(Name { key, is_folder: entry.file_type().ok()?.is_dir(), inode: entry.ino() })
     })
+}
+
+/// It blocks.
+pub(super) fn keys_in_folder(root: &Path, prefix: &str, inode: u64) -> Vec<String> {
+    list(root, prefix)
+        .take(NAMES_SEARCHED_MAX)
+        .filter(|name| name.inode == inode)
+        .map(|name| name.key)
+        .collect()
 }
 
 /// Of the files at any depth, the shallowest first. It blocks, but reads only folders.

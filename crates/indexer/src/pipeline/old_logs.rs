@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::folder::{Folder, Stat};
 use super::local::open;
 use super::marks::Marker;
-use super::rotation::{earlier_keys, previous_generation, uncompressed};
+use spoor_model::rotation::{earlier_keys, previous_generation, uncompressed};
 
 const END_BYTES: u64 = 4 << 10;
 /// So that the register stays within its limit. A log with a longer one is known by its inode and date.
@@ -81,6 +81,10 @@ impl OldLogs {
     pub(super) fn of(snapshot: &Snapshot, source: &Source) -> Self {
         let register = snapshot.register(&Self::register_name(&source.name));
         register.and_then(|register| postcard::from_bytes(&register.value).ok()).unwrap_or_default()
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.logs.is_empty()
     }
 
     /// Those whose text this file may have, its own first.

@@ -13,10 +13,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::admit::{Admitted, trouble};
 use super::marks::Marker;
 use super::old_logs::OldLogs;
-use super::rotation::{previous_generation, uncompressed};
 use super::tools::Tools;
 use crate::node::Node;
 use crate::task::Outcome;
+use spoor_model::rotation::{previous_generation, uncompressed};
 
 /// The blob of the old logs' register holds these, sorted and little-endian.
 pub(crate) fn fingerprint(key: &str, modified: Timestamp, bytes: u64) -> u64 {
@@ -51,14 +51,14 @@ pub(super) async fn recognise(
             noted.as_chunks().0.binary_search_by_key(&print, |bytes| u64::from_le_bytes(*bytes)).is_ok()
         };
         if previous_generation(key).into_iter().chain([uncompressed(key).to_owned()]).any(was_named) {
-            file.kin.historical_bytes = bytes;
+            file.historical_bytes = bytes;
         }
     }
     Ok(())
 }
 
-fn may_be_one(Admitted { item, kin, folder, .. }: &Admitted) -> bool {
-    let is_news = !item.historical && kin.continues.is_none() && kin.historical_bytes == 0;
+fn may_be_one(Admitted { item, plan, folder, historical_bytes, .. }: &Admitted) -> bool {
+    let is_news = !item.historical && plan.continued().is_none() && *historical_bytes == 0;
     let is_packed = folder.is_some() && uncompressed(&item.file.key) != item.file.key;
     is_news && is_packed && item.file.version.modified < item.source.added_at
 }

@@ -3,8 +3,8 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::OnceLock;
 
-use spoor_alerts::{BatchWriter, MatchedLine, MatchedText};
-use spoor_model::{FileId, SourceId, TimeRange, Timestamp};
+use spoor_alerts::{BatchWriter, MatchedLine};
+use spoor_model::{SourceId, TimeRange, Timestamp};
 use spoor_records::{Block, Parser, RawRecord};
 use spoor_rules::{Detector, Match, RuleSet, Tally};
 use spoor_segment::{Builder, IndexedBlocks};
@@ -12,9 +12,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::admit::Item;
 use super::doubts::Doubts;
-use super::likeness::Seen;
+use super::identity::has_own_time;
 use super::past::{Line, Review, rule_hash};
-use super::sketching::{Found, Hashed, Sketcher};
 use super::strays;
 
 /// Slow rules can take minutes over a block, which is no hang.
@@ -36,8 +35,6 @@ pub(super) struct Findings {
     pub doubts: Doubts,
     /// Of the records that state their own time.
     pub stated: TimeRange,
-    pub sketcher: Sketcher,
-    pub found: Found,
     pub asides: u64,
     pub matched: BTreeSet<u32>,
     /// Sums of a hash of each record's place and format: of all, and of those that had been judged.
@@ -52,8 +49,6 @@ impl Default for Findings {
         Self {
             doubts: Doubts::default(),
             stated: TimeRange::EMPTY,
-            sketcher: Sketcher::default(),
-            found: Found::default(),
             asides: 0,
             matched: BTreeSet::new(),
             cut: 0,
@@ -69,14 +64,7 @@ impl Findings {
         cut == self.old_cut || cut == self.old_cut.wrapping_add(self.begun_cut)
     }
 
-    pub fn seen(&self, records: u64) -> Seen {
-        let (usual, sketch) = (self.sketcher.usual(self.stated), self.sketcher.sketch());
-        Seen { stated: self.stated, usual, records, sketch, found: self.found.clone() }
-    }
-
     pub fn add(&mut self, more: Self) {
-        self.sketcher.add(more.sketcher);
-        self.found.add(more.found);
         self.doubts.add(more.doubts);
         self.stated = self.stated.hull(more.stated);
         self.asides += more.asides;
@@ -95,14 +83,12 @@ pub(super) struct Pass {
     added: Vec<u32>,
     pub detectors: HashMap<SourceId, Detector>,
     pub alerts: BatchWriter,
-    /// For files that are compared with the matches of a version which they rewrite.
-    met: HashMap<FileId, HashMap<MatchedText, u32>>,
 }
 
 impl Pass {
     pub fn new(rules: RuleSet) -> Self {
-        let (parser, builder, times, added, detectors, alerts, met) = Default::default();
-        Self { rules, parser, builder, times, added, detectors, alerts, met }
+        let (parser, builder, times, added, detectors, alerts) = Default::default();
+        Self { rules, parser, builder, times, added, detectors, alerts }
     }
 
     /// `offset` is where the block starts in its file's text.
@@ -113,18 +99,16 @@ impl Pass {
         offset: u64,
         is_alive: &dyn Fn(),
     ) -> (Vec<Row>, Findings) {
-        let Self { rules, parser, builder, times, added, detectors, alerts, met } = self;
+        let Self { rules, parser, builder, times, added, detectors, alerts } = self;
         let Item { file, source, also_in, historical, past, .. } = item;
         BEFORE_EACH_BLOCK.get().inspect(|trap| trap(&file.key));
         let mut detector = item
             .runs_rules
             .then(|| detectors.entry(source.id).or_insert_with(|| Detector::new(rules, source)));
-        let (mut range, mut findings, met) =
-            (TimeRange::EMPTY, Findings::default(), met.entry(file.id).or_default());
+        let (mut range, mut findings) = (TimeRange::EMPTY, Findings::default());
         times.clear();
         added.clear();
         builder.start_block(block);
-        let mut lines = Vec::new();
         for raw in block.records() {
             if times.len() % RECORDS_PER_SIGN_OF_LIFE == 0 {
                 is_alive();
@@ -144,17 +128,14 @@ impl Pass {
             let record = parser.parse(block, raw);
             let time = record.time();
             findings.doubts.note(&record);
-            let hashed = Hashed::of(&record);
-            findings.found.note(&past.sought, hashed, &record, is_old);
             if record.is_aside() {
                 findings.asides += 1;
-            } else {
-                lines.push(hashed);
+            } else if past.notes_cut {
                 let cut = cut_of(record.format(), end, raw.bytes.len());
                 findings.cut = findings.cut.wrapping_add(cut);
-                findings.old_cut = findings.old_cut.wrapping_add(if is_old { cut } else { 0 });
+                findings.old_cut = findings.old_cut.wrapping_add(if end <= past.old_bytes { cut } else { 0 });
             }
-            let is_dated = hashed.time.is_some();
+            let is_dated = has_own_time(&record, file);
             if is_dated {
                 findings.stated = findings.stated.hull(TimeRange::at(time));
             }
@@ -166,32 +147,28 @@ impl Pass {
                 builder.add_record(&record);
             }
             times.push(time);
-            let Some(detector) = detector.as_mut().filter(|_| !is_old || past.judges_old_lines()) else {
+            let Some(detector) = detector.as_mut().filter(|_| !is_old || past.review != Review::None) else {
                 continue;
             };
-            let line = Line { number: raw.number, text: raw.bytes, is_old, is_dated };
+            let line = Line { number: raw.number, text: raw.bytes, is_old, time: is_dated.then_some(time) };
             detector.detect(&record, |matched| {
                 let rule = &matched.rule.id;
                 if also_in.iter().any(|other| rules.get(rule).is_some_and(|rule| rule.reads(other))) {
                     return;
                 }
-                if !is_old || past.review != Review::None {
-                    findings.matched.insert(rule_hash(rule));
-                }
-                let Some(mut matched) = past.sift(matched, &line, met) else { return };
+                findings.matched.insert(rule_hash(rule));
+                let Some(mut matched) = past.sift(matched, &line) else { return };
                 for (_, counted) in earlier.iter().filter(|(earlier, _)| earlier == rule) {
                     matched.alerts = false;
                     // The writer may have paused inside the value that the line is counted under.
                     matched.tallies.retain(|tally| !counted.contains(tally));
                 }
                 let (generation, historical) =
-                    (past.generation, *historical || past.is_historical(&line, end, time));
+                    (past.generation, *historical || past.is_historical(&line, end));
                 let (record, raw) = (raw.number, raw.bytes);
                 alerts.push(matched, MatchedLine { source, file, generation, record, time, historical, raw });
             });
         }
-        findings.sketcher = Sketcher::of(&lines);
-        findings.found.count(&past.sought, &lines, findings.stated);
         if added.len() < times.len() {
             return (self.index_by_time(block), findings);
         }

@@ -13,9 +13,9 @@ use spoor_store::inode_of;
 use super::folder::{Folder, Stat};
 use super::local::open;
 use super::marks::{Marker, head};
-use super::rotation::{earlier_keys, generation, uncompressed};
 use crate::exclusions::Exclusions;
 use crate::task::Task;
+use spoor_model::rotation::{earlier_keys, generation, uncompressed};
 
 /// A file that is renamed while the folders are read can be missed.
 const LOOKS: usize = 3;
@@ -39,17 +39,6 @@ pub(crate) fn start_of(root: &Path, Task { key, version, .. }: &Task) -> Option<
     Some(marker.mark_before_fill())
 }
 
-/// Whether the file starts with both texts, so that the longer has all of the shorter.
-pub(crate) fn shows_growth(path: &Path, shorter: Mark, longer: Mark) -> bool {
-    let has = |marks: &[Mark]| {
-        let marker = Marker::stopping_at(marks.iter().map(|it| it.bytes));
-        let text = open(path).map(|mut file| marker.read(&mut file));
-        text.is_ok_and(|text| marks.iter().all(|mark| text.has_passed(*mark)))
-    };
-    // One that differs is asked about again by later listings, so it is not read to its end.
-    has(&[shorter]) && has(&[shorter, longer])
-}
-
 /// Those whose lines are in no file that listings find.
 pub(crate) fn without_heirs(
     root: &Path,
@@ -71,7 +60,7 @@ pub(crate) fn without_heirs(
 }
 
 /// Whether another name has its inode, or is that of a later generation.
-pub(super) fn has_heir(folder: &Folder, task: &Task) -> bool {
+fn has_heir(folder: &Folder, task: &Task) -> bool {
     is_rotated(folder, task) || is_renamed(folder, task)
 }
 

@@ -24,7 +24,11 @@ pub(super) async fn assemble(
     let is_whole = matches!(entry.outcome, FileOutcome::Indexed { records, .. } if Some(records) == held)
         && rows.iter().all(|row| row.info.raw.is_empty())
         && of_asides.iter().map(|row| u64::from(row.info.records)).sum::<u64>() <= ASIDES_MAX;
-    let Some(blocks) = without_overlaps(rows).filter(|blocks| is_whole && !blocks.is_empty()) else {
+    // So do the lines that other files have taken.
+    let has_only_its_own = |blocks: &Vec<Candidate>| {
+        !blocks.is_empty() && Some(blocks.iter().map(|row| u64::from(row.info.records)).sum()) == held
+    };
+    let Some(blocks) = without_overlaps(rows).filter(|blocks| is_whole && has_only_its_own(blocks)) else {
         return Ok(None);
     };
     of_asides.sort_by_key(|row| row.info.first_record);

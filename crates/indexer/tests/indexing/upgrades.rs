@@ -1,5 +1,6 @@
 //! Files that grow, rotate or move between an upgrade, a new setting or an order, and their turn to be indexed again.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
@@ -43,15 +44,24 @@ pub(crate) async fn add_node(cluster: &mut Cluster, is_old: bool, block_bytes: u
         .add_node(|config| {
             config.block_bytes = block_bytes;
             config.publish = Arc::new(move |catalog, mut command| {
+                let mut sources = BTreeSet::new();
                 if let (Command::Publish { files, .. }, true) = (&mut command, is_old) {
                     for file in files {
+                        sources.insert(file.file.source);
                         let FileFacts { guessed_times, copied, .. } = file.facts;
                         let reading = Reading { version: 1, ..file.facts.reading };
                         file.facts = FileFacts { reading, guessed_times, copied, ..FileFacts::default() };
                         file.log = None;
                     }
                 }
-                async move { catalog.commit(command).await }.boxed()
+                async move {
+                    let committed = catalog.commit(command).await?;
+                    for source in sources {
+                        catalog.commit(Command::SetMigrated { source, is_migrated: false }).await?;
+                    }
+                    Ok(committed)
+                }
+                .boxed()
             })
         })
         .await;
@@ -113,6 +123,8 @@ impl Site {
     async fn stop(&mut self) {
         self.cluster.settle().await;
         self.cluster.add_rule("worse").await;
+        let unmigrated = Command::SetMigrated { source: self.source.id, is_migrated: false };
+        self.cluster.node().catalog.commit(unmigrated).await.unwrap();
         self.cluster.kill(0);
         self.cluster.add_node(|config| config.threads = 0).await;
         self.cluster.node().indexer.reindex(self.source.id, TimeRange::ALL).await.unwrap();

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use spoor_model::{AlertBatchMeta, FileId, ObjectId, SegmentId, SegmentMeta, Seq, SourceId, Timestamp};
 
+use super::succession::DROPS_A_LINE;
 use super::{Draft, Stop, distinct, require};
 use crate::codec;
 use crate::state::change::Change;
@@ -62,7 +63,10 @@ impl Draft<'_> {
             None => old.as_ref().map(|old| old.alerts.clone()).unwrap_or_default(),
         };
         let earlier_alerts = Vec::from_iter(files.iter().zip(&entries).map(earlier_alerts));
-        let mut entries = self.succeed(files, entries)?;
+        let segments_of = |source| {
+            Vec::from_iter(segments.iter().filter(|meta| meta.sources.contains(&source)).map(|meta| meta.id))
+        };
+        let mut entries = self.succeed(files, entries, &segments_of)?;
         self.hide(entries.hidden.iter())?;
         for meta in segments {
             meta.objects.iter().try_for_each(|object| self.admit(*object))?;
@@ -71,16 +75,14 @@ impl Draft<'_> {
         self.record_alerts(alerts)?;
 
         for (new, earlier_alerts) in files.iter().zip(earlier_alerts) {
-            let source = new.file.source;
             let in_commit = |object: &ObjectId| alerts.iter().any(|batch| batch.object == *object);
             require(new.alerts.iter().all(in_commit), "a file names an alert batch of another commit")?;
-            let holders = segments.iter().filter(|meta| meta.sources.contains(&source));
             entries.put(FileEntry {
                 file: new.file.clone(),
                 outcome: new.outcome.clone(),
                 facts: new.facts.clone(),
                 seq: self.seq,
-                segments: holders.map(|meta| meta.id).collect(),
+                segments: segments_of(new.file.source),
                 alerts: [earlier_alerts, new.alerts.clone()].concat(),
             });
         }
@@ -99,8 +101,13 @@ impl Draft<'_> {
                 continue;
             };
             let new = amended(old.clone(), change, retained_from, self.seq);
-            if let Amend::RetagLocal { identity, .. } = *change {
-                clues.push((old.file.clone(), old.stream_id(), Clue { hash: identity, newest: None }));
+            require(*change != Amend::Forget || old.records() == 0, DROPS_A_LINE)?;
+            if let (Amend::Retag { .. } | Amend::Adopt, Some(new)) = (change, &new) {
+                let inode = Clue::of_inode(&new.file.version.etag);
+                clues.extend(inode.map(|hash| (new.file.clone(), new.stream_id(), hash)));
+            }
+            if let Some(key) = old.key_by_time().filter(|_| *change == Amend::Adopt) {
+                self.write(key, Some(old.encode()));
             }
             if new.as_ref() != Some(&old) {
                 let forgets = matches!(change, Amend::Forget | Amend::ForgetIfGone);
@@ -108,7 +115,9 @@ impl Draft<'_> {
                 replaced.push((Some(old), new));
             }
         }
-        self.leave(Vec::from_iter(clues.iter().map(|(file, stream, clue)| (file, *stream, clue))))?;
+        self.leave(Vec::from_iter(
+            clues.iter().map(|(file, stream, hash)| (file, *stream, Clue::unguarded(*hash))),
+        ))?;
         self.hide(forgotten.iter())?;
         self.replace(source, &replaced, None)
     }
@@ -127,6 +136,13 @@ impl Draft<'_> {
                 if holds(old) || holds(new) {
                     self.write(table.file_key(source, &file.key), value.clone().filter(|_| holds(new)));
                 }
+            }
+            let [old_key, new_key] = [old, new].map(|entry| entry.as_ref()?.key_by_time());
+            if let Some(key) = old_key.filter(|key| Some(key) != new_key.as_ref()) {
+                self.write(key, None);
+            }
+            if let Some(key) = new_key {
+                self.write(key, value);
             }
         }
         self.change_source(source, |state, seq| {
@@ -160,9 +176,19 @@ impl Draft<'_> {
 
 /// What must be known of a file whose lines have left the index, in case its text comes back.
 pub(super) fn memory(entry: FileEntry, outcome: FileOutcome) -> FileEntry {
-    let FileFacts { reading, digest, stream, generation, read_as_of, expired, .. } = entry.facts;
-    let facts =
-        FileFacts { reading, digest, stream, generation, read_as_of, expired, ..FileFacts::default() };
+    let FileFacts { reading, digest, stream, generation, read_as_of, overwritten, checksums, given, .. } =
+        entry.facts;
+    let facts = FileFacts {
+        reading,
+        digest,
+        stream,
+        generation,
+        read_as_of,
+        overwritten,
+        checksums,
+        given,
+        ..FileFacts::default()
+    };
     FileEntry { outcome, facts, segments: Vec::new(), ..entry }
 }
 
@@ -170,10 +196,9 @@ fn amended(mut entry: FileEntry, change: &Amend, retained_from: Timestamp, seq: 
     let is_indexed = matches!(entry.outcome, FileOutcome::Indexed { .. });
     match change {
         // Its time stays, since times that were guessed from it must.
-        Amend::Retag(etag) => (entry.file.version.etag, entry.facts.gone) = (etag.clone(), false),
-        Amend::RetagLocal { etag, identity } => {
-            entry.facts.stream.iter_mut().flat_map(|it| &mut it.local).for_each(|it| it.identity = *identity);
-            return amended(entry, &Amend::Retag(etag.clone()), retained_from, seq);
+        Amend::Retag { etag, identity } => {
+            (entry.file.version.etag, entry.facts.gone) = (etag.clone(), false);
+            entry.facts.stream.iter_mut().for_each(|it| it.identity = *identity);
         }
         Amend::ForgetIfGone if entry.facts.gone || entry.is_displaced() => {
             return amended(entry, &Amend::Forget, retained_from, seq);
@@ -195,7 +220,7 @@ fn amended(mut entry: FileEntry, change: &Amend, retained_from: Timestamp, seq: 
             return None;
         }
         Amend::Forget => entry = memory(entry, FileOutcome::Forgotten),
-        Amend::Keep { .. } | Amend::Expire | Amend::ForgetIfGone => {}
+        Amend::Keep { .. } | Amend::Expire | Amend::ForgetIfGone | Amend::Adopt => {}
     }
     Some(entry)
 }

@@ -1,5 +1,6 @@
 //! From a command to its effects, or to the reason that it has none.
 
+mod clues;
 mod coverage;
 mod files;
 mod ownership;
@@ -163,7 +164,7 @@ impl<'a> Draft<'a> {
                     return Ok(());
                 }
                 self.note_coverage(files)?;
-                return self.settle_ownership(files);
+                return self.require_present_settings(files);
             }
             Command::Amend { source, files } => return self.amend(*source, files),
             &Command::Reindex { source, time } => {
@@ -243,6 +244,9 @@ impl<'a> Draft<'a> {
                     state.restoration.iter_mut().for_each(|it| it.step = RestorationStep::Done(seq))
                 });
             }
+            &Command::SetMigrated { source, is_migrated } => {
+                return self.change_source(source, |state, _| state.is_migrated = is_migrated);
+            }
             &Command::FenceUploads { born_before } => {
                 // Uploads that begin after this commit must stay possible.
                 let fence = born_before.min(self.seq);
@@ -313,6 +317,7 @@ impl<'a> Draft<'a> {
             once_retained_from: None,
             allows_for_guesses: false,
             has_divided: false,
+            is_migrated: true,
         };
         let retained_from = state.bound_at(added_at.min(self.now));
         Ok(Change::PutSource(Box::new(SourceState { retained_from, ..state })))

@@ -1,31 +1,31 @@
-//! Moves streams between entries as a commit's files succeed others.
+//! Moves lines between entries as a commit's files succeed others, and refuses a commit that would drop one.
 
 use std::collections::BTreeMap;
 
-use spoor_model::{FileId, FileRef, SourceId, TimeRange};
+use spoor_model::{FileId, FileRef, Overwrites, SegmentId, SourceId, TimeRange};
+use spoor_store::inode_of;
 
 use super::files::{Replacement, memory};
-use super::{Draft, Stop};
-use crate::codec;
-use crate::state::rows::clue_key;
-use crate::state::succession::{Clue, displaced_key};
-use crate::state::{
-    FileEntry, FileFacts, FileOutcome, Former, Lead, Original, PublishedFile, Refusal, Taken,
-};
+use super::{Draft, Stop, require};
+use crate::state::succession::{Original, Rest, Share, Take, displaced_key};
+use crate::state::{FileEntry, FileFacts, FileOutcome, PublishedFile, Refusal, SourceState};
 
-/// Many logs start alike, and the newest streams are the ones that get rotated.
-const LEADS_PER_CLUE: usize = 16;
-const END_IS_LOST: &str = "it was truncated, and its copy lacks its last lines";
+pub(super) const DROPS_A_LINE: &str = "the commit would drop a saved line";
+const LINES_ARE_LOST: &str = "it was overwritten, and the index has no copy of it";
+/// A rest never grows, and the version that took from it lists all the batches. If each rest of a sliding export did too,
+/// their size would grow with the square of its age.
+const ALERT_BATCHES_OF_A_REST: usize = 64;
 
 /// The entries that one commit touches.
-#[derive(Default)]
-pub(super) struct Entries {
+pub(super) struct Entries<'a> {
     rows: BTreeMap<(SourceId, String), Replacement>,
     /// Those whose lines are to be hidden, as they were.
     pub hidden: Vec<FileEntry>,
+    /// The commit's segments that hold lines of a source.
+    segments_of: &'a dyn Fn(SourceId) -> Vec<SegmentId>,
 }
 
-impl Entries {
+impl Entries<'_> {
     fn slot(&mut self, source: SourceId, key: &str) -> &mut Option<FileEntry> {
         &mut self.rows.entry((source, key.to_owned())).or_default().1
     }
@@ -43,58 +43,66 @@ impl Entries {
         changed
     }
 
-    /// False if the stream has changed, or moved on.
-    fn take(&mut self, taker: &PublishedFile, taken: &Taken) -> bool {
-        let is_holder =
-            |entry: &mut FileEntry| entry.file.id == taken.id && entry.stream_id() == taken.stream;
-        let mut keys = keys_of(taken).into_iter();
-        let Some(old) = keys.find_map(|key| self.slot(taker.file.source, &key).take_if(is_holder)) else {
-            return false;
-        };
-        if taken.loses_end {
-            self.put(old.with_end_lost());
-        }
+    /// Takes the entry out of its place. `None` if the stream has changed, or moved on.
+    fn remove(&mut self, take: &Take, taker: &FileRef) -> Option<FileEntry> {
+        let is_holder = |it: &mut FileEntry| it.file.id == take.id && it.stream_id() == take.stream;
+        let old = keys_of(take).iter().find_map(|key| self.slot(take.source, key).take_if(is_holder))?;
         if !old.is_displaced() {
-            self.put(vacated(&old, &taker.file.key));
+            self.put(vacated(&old, taker));
         }
-        self.hidden.push(old);
-        true
+        Some(old)
     }
 
-    /// Clears the key for a new version.
-    fn retire(&mut self, new: &PublishedFile, former: Former) {
-        let Some(mut old) = self.slot(new.file.source, &new.file.key).take() else { return };
-        let has_lines = matches!(old.outcome, FileOutcome::Indexed { records: 1.., .. });
-        if let (Former::Stays { has_moved }, Some(stream)) = (former, &mut old.facts.stream) {
-            stream.has_moved = has_moved;
-        }
-        if matches!(former, Former::Stays { .. }) && has_lines {
-            (old.facts.gone, old.facts.unfinished) = (true, false);
-            return self.put(displaced(old));
-        }
-        if former != Former::Replaced && (old.facts.stream.is_some() || !old.alerts.is_empty()) {
-            self.put(displaced(memory(old.clone(), FileOutcome::Forgotten)));
+    /// Puts back what stays of an entry of which the new file has this share.
+    fn divide(&mut self, mut old: FileEntry, share: &Share, new: &PublishedFile) {
+        let inode = inode_of(&new.file.version.etag);
+        let was_read = matches!(new.outcome, FileOutcome::Indexed { .. });
+        old.facts.overwritten |= was_read && inode.is_some() && inode == inode_of(&old.file.version.etag);
+        let remainder = match share {
+            Share::Nothing if old.records() > 0 || old.is_gap() => return self.put(gone(old)),
+            Share::Nothing if old.outcome == FileOutcome::Expired => return self.put(displaced(old)),
+            Share::Whole | Share::Lines { rest: None, .. } => None,
+            Share::Lines { rest: Some(rest), .. } => {
+                Some(gone(FileEntry { segments: (self.segments_of)(old.file.source), ..rest_of(&old, rest) }))
+            }
+            Share::Unknown { checksums, given } => Some(gone(gap_of(&old, checksums, given))),
+            Share::Dismissed if !old.is_listed() && old.is_displaced() => None,
+            Share::Nothing if old.alerts.is_empty() && old.outcome != FileOutcome::Forgotten => None,
+            Share::Nothing | Share::Dismissed => Some(displaced(memory(old.clone(), FileOutcome::Forgotten))),
+        };
+        if let Some(entry) = remainder.filter(|it| it.is_listed() || it.knows_a_text()) {
+            self.put(entry);
         }
         self.hidden.push(old);
     }
 }
 
-impl FileEntry {
-    /// What stays of a truncated log when a copy that lacks its end takes its stream.
-    pub fn with_end_lost(&self) -> Self {
-        let outcome = FileOutcome::Failed { cause: END_IS_LOST.into(), tag: u64::MAX };
-        let mut lost = displaced(memory(self.clone(), outcome));
-        (lost.facts.gone, lost.alerts) = (true, Vec::new());
-        // No later file rewrites it, but its mark shows when the end has turned up.
-        if let Some(stream) = &mut lost.facts.stream {
-            (stream.has_moved, stream.local, stream.logs) = (true, None, Vec::new());
+/// Whether each of the entry's records is still shown, is under a gap, has expired or was dismissed.
+fn is_accounted_for(old: &FileEntry, share: &Share, new: &PublishedFile, source: &SourceState) -> bool {
+    let is_indexed = matches!(new.outcome, FileOutcome::Indexed { .. });
+    let keeps_copy = new.facts.copied || !old.facts.copied;
+    match share {
+        _ if old.records() == 0 && !old.is_gap() => true,
+        Share::Nothing | Share::Unknown { .. } => true,
+        Share::Dismissed => source.source.settings.overwrites == Overwrites::Replace,
+        // Another reading of the same bytes may cut them otherwise.
+        Share::Whole if old.file.version.same_content(&new.file.version) => {
+            is_indexed && new.facts.duplicate_of.is_none()
         }
-        lost
+        Share::Whole => {
+            let bytes = |facts: &FileFacts| facts.stream.as_ref().map(|it| it.mark.bytes);
+            is_indexed && keeps_copy && bytes(&new.facts) >= bytes(&old.facts).or(Some(1))
+        }
+        Share::Lines { taken, rest } => {
+            let bound = source.once_retained_from.unwrap_or(source.retained_from).max(source.retained_from);
+            let kept = taken + rest.as_ref().map_or(0, |rest| rest.records);
+            keeps_copy && (kept >= old.records() || old.time().from < bound)
+        }
     }
 }
 
-fn keys_of(taken: &Taken) -> [String; 2] {
-    [taken.name.clone(), displaced_key(&taken.name, taken.stream)]
+fn keys_of(take: &Take) -> [String; 2] {
+    [take.name.clone(), displaced_key(&take.name, take.stream)]
 }
 
 fn displaced(mut entry: FileEntry) -> FileEntry {
@@ -102,10 +110,45 @@ fn displaced(mut entry: FileEntry) -> FileEntry {
     entry
 }
 
-/// What stands under a key whose stream has passed to another, until the key has been looked at again.
-fn vacated(old: &FileEntry, original: &str) -> FileEntry {
-    let original = Original { key: original.to_owned(), etag: String::new() };
-    let is_there = old.is_listed() && !old.facts.gone;
+fn gone(mut entry: FileEntry) -> FileEntry {
+    (entry.facts.gone, entry.facts.unfinished) = (true, false);
+    displaced(entry)
+}
+
+fn rest_of(old: &FileEntry, rest: &Rest) -> FileEntry {
+    let &Rest { id, records, log_bytes, time, guessed_times, given_start } = rest;
+    let mut entry = old.clone();
+    entry.file.id = id;
+    entry.outcome = FileOutcome::Indexed { records, log_bytes, time, warning: None };
+    entry.alerts.drain(..old.alerts.len().saturating_sub(ALERT_BATCHES_OF_A_REST));
+    let facts = &mut entry.facts;
+    (facts.copied, facts.digest, facts.guessed_times) = (true, None, guessed_times);
+    facts.records_without_fields = facts.records_without_fields.min(records);
+    facts.records_read_in_part = facts.records_read_in_part.min(records);
+    if let Some(stream) = &mut facts.stream {
+        (stream.is_rest, stream.given_start) = (true, given_start);
+    }
+    entry
+}
+
+fn gap_of(old: &FileEntry, checksums: &[u8], given: &[u64]) -> FileEntry {
+    let mut gap = old.clone();
+    if old.is_gap() {
+        // Another version that means to take the same lines must be refused.
+        gap.file.id.0 = old.file.id.0.wrapping_add(1);
+    } else {
+        gap = memory(gap, FileOutcome::Failed { cause: LINES_ARE_LOST.into(), tag: FileOutcome::GAP });
+        (gap.facts.lost, gap.facts.checksums) = (Some(old.time()), checksums.to_vec());
+    }
+    gap.facts.given.extend(given);
+    gap.facts.given.sort_unstable();
+    gap
+}
+
+/// What stands under a key whose entry was taken, until the key has been looked at again.
+fn vacated(old: &FileEntry, taker: &FileRef) -> FileEntry {
+    let original = Original { key: taker.key.clone(), etag: String::new() };
+    let is_there = old.is_listed() && !old.facts.gone && old.file.source == taker.source;
     FileEntry {
         // Whatever is under way for the old entry, such as its next version, must be refused.
         file: FileRef { id: FileId(!old.file.id.0), ..old.file.clone() },
@@ -125,65 +168,59 @@ fn vacated(old: &FileEntry, original: &str) -> FileEntry {
     }
 }
 
+fn takes_of(new: &PublishedFile) -> &[Take] {
+    new.log.as_ref().map_or(&[], |it| &it.takes)
+}
+
 impl Draft<'_> {
     /// Takes the entries under the files' own keys, and gives all that change, with those keys left free.
-    pub(super) fn succeed(
+    pub(super) fn succeed<'s>(
         &mut self,
         files: &[PublishedFile],
         own: Vec<Option<FileEntry>>,
-    ) -> Result<Entries, Stop> {
-        let takings =
-            || files.iter().flat_map(|new| new.log.iter().flat_map(|it| &it.taken).map(move |it| (new, it)));
-        let mut others = Vec::from_iter(
-            takings().flat_map(|(new, taken)| keys_of(taken).map(|key| (new.file.source, key))),
-        );
+        segments_of: &'s dyn Fn(SourceId) -> Vec<SegmentId>,
+    ) -> Result<Entries<'s>, Stop> {
+        let takes = files.iter().flat_map(takes_of);
+        let mut others = Vec::from_iter(takes.flat_map(|take| keys_of(take).map(|key| (take.source, key))));
         others.sort_unstable();
         others.dedup();
         let found = self.entries(others.iter().map(|(source, key)| (*source, key.as_str())))?;
         let own = files.iter().map(|new| (new.file.source, new.file.key.clone())).zip(own);
         let rows = others.into_iter().zip(found).chain(own).map(|(key, entry)| (key, (entry.clone(), entry)));
-        let mut entries = Entries { rows: rows.collect(), hidden: Vec::new() };
+        let mut entries = Entries { rows: rows.collect(), hidden: Vec::new(), segments_of };
 
         let mut overtaken = self.leave_clues(files)?;
-        overtaken.extend(takings().filter(|(new, it)| !entries.take(new, it)).map(|(new, _)| new.file.id));
+        overtaken.extend(self.with_unseen_namesakes(files)?);
+        for new in files {
+            let mut lines_taken = 0;
+            for take in takes_of(new) {
+                let Some(old) = entries.remove(take, &new.file) else {
+                    overtaken.push(new.file.id);
+                    break;
+                };
+                if let Share::Lines { taken, .. } = take.share {
+                    lines_taken += taken;
+                }
+                require(is_accounted_for(&old, &take.share, new, self.source(take.source)?), DROPS_A_LINE)?;
+                entries.divide(old, &take.share, new);
+            }
+            require(lines_taken <= new.outcome.records(), DROPS_A_LINE)?;
+        }
         if !overtaken.is_empty() {
             return Err(Refusal::FilesChanged(overtaken).into());
         }
         for new in files {
-            entries.retire(new, new.log.as_ref().map(|it| it.former).unwrap_or_default());
+            let Some(old) = entries.slot(new.file.source, &new.file.key).take() else { continue };
+            if new.log.is_some() {
+                entries.divide(old, &Share::Nothing, new);
+                continue;
+            }
+            let source = self.source(new.file.source)?;
+            let may_go =
+                [Share::Whole, Share::Dismissed].iter().any(|it| is_accounted_for(&old, it, new, source));
+            require(may_go, DROPS_A_LINE)?;
+            entries.hidden.push(old);
         }
         Ok(entries)
-    }
-
-    /// Gives the files that would start a stream beside one which they have not seen. Those of one commit have seen
-    /// each other.
-    fn leave_clues(&mut self, files: &[PublishedFile]) -> Result<Vec<FileId>, Stop> {
-        let stream_id = |new: &PublishedFile| new.facts.stream.as_ref().map_or(new.file.id.0, |it| it.id);
-        let streams = files.iter().filter_map(|new| Some((new, stream_id(new), new.log.as_ref()?)));
-        let clues =
-            streams.flat_map(|(new, stream, it)| it.clues.iter().map(move |clue| (&new.file, stream, clue)));
-        self.leave(clues.collect())
-    }
-
-    /// Likewise, for clues that each lead to a file and its stream.
-    pub(super) fn leave(&mut self, clues: Vec<(&FileRef, u64, &Clue)>) -> Result<Vec<FileId>, Stop> {
-        let keys = Vec::from_iter(clues.iter().map(|(file, _, clue)| clue_key(file.source, clue.hash)));
-        let (mut lists, mut overtaken) = (BTreeMap::new(), Vec::new());
-        for (((file, stream, clue), key), row) in clues.into_iter().zip(&keys).zip(self.read(&keys)?) {
-            let stored: Vec<Lead> = row.map(|row| codec::decode(row)).transpose()?.unwrap_or_default();
-            if clue.newest.is_some_and(|newest| newest != stored.first().map_or(0, |lead| lead.stream)) {
-                overtaken.push(file.id);
-            }
-            let leads = lists.entry(key.clone()).or_insert(stored);
-            let lead = Lead { name: file.key.clone(), stream };
-            // One that came to the front again would hide from a guard that others have begun since.
-            match leads.iter_mut().find(|known| known.stream == stream) {
-                Some(known) => *known = lead,
-                None => leads.insert(0, lead),
-            }
-            leads.truncate(LEADS_PER_CLUE);
-        }
-        lists.into_iter().for_each(|(key, leads)| self.write(key, Some(codec::encode(&leads))));
-        Ok(overtaken)
     }
 }

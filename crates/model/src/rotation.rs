@@ -1,18 +1,59 @@
-//! The names that log rotation gives.
+//! The names that rotation, compression and downloads give a log. A name only allows two files to be compared: their text
+//! decides whether they have the same lines.
 
-pub(crate) const COMPRESSIONS: [&str; 4] = [".gz", ".gzip", ".zst", ".zstd"];
+pub const COMPRESSIONS: [&str; 4] = [".gz", ".gzip", ".zst", ".zstd"];
 const DIGITS_OF_A_DATE: usize = 8;
+const GENERATIONS_MAX: u32 = 1_000;
 /// What logrotate's `addextension` usually puts after a generation's number.
 const ADDED_EXTENSIONS: [&str; 4] = [".old", ".bak", ".log", ".txt"];
 
-pub(crate) fn uncompressed(key: &str) -> &str {
+pub fn uncompressed(key: &str) -> &str {
     COMPRESSIONS.iter().find_map(|suffix| key.strip_suffix(suffix)).unwrap_or(key)
 }
 
+/// The folder, with its slash, and the name.
+pub fn split(key: &str) -> (&str, &str) {
+    key.split_at(key.rfind('/').map_or(0, |slash| slash + 1))
+}
+
+/// Whether the one name could have been made from the other, in any folder.
+pub fn follows(key: &str, earlier: &str) -> bool {
+    let (name, earlier) = (split(key).1, split(earlier).1);
+    let log = uncompressed(earlier);
+    if name == earlier || name == log {
+        return false;
+    }
+    if let Some((new, old)) = numbered(name).zip(numbered(log)).filter(|(new, old)| new.0 == old.0) {
+        return new.1 >= old.1;
+    }
+    let goes_on_from = |name: &str, start: &str| {
+        name.strip_prefix(start).is_some_and(|end| end.len() > 1 && end.starts_with(['.', '_', '-']))
+    };
+    match zeek_log(name) {
+        Some(archived) if zeek_log(log).is_none() => goes_on_from(log, archived),
+        _ => goes_on_from(name, log) || former_names(name).iter().any(|it| it == log),
+    }
+}
+
+pub fn are_namesakes(one: &str, other: &str) -> bool {
+    follows(one, other) || follows(other, one)
+}
+
+/// The parts of a name around a generation's number, which ends it or stands before its extension, and that number.
+fn numbered(name: &str) -> Option<((&str, &str), u32)> {
+    let (stem, extension) = uncompressed(name).rsplit_once('.')?;
+    let last = generation(name).map(|(log, number)| ((log, ""), number));
+    let found = last.or_else(|| generation(stem).map(|(log, number)| ((log, extension), number)));
+    // The last number of an address or a date counts no generations.
+    found.filter(|((log, _), number)| {
+        *number < GENERATIONS_MAX && !log.ends_with(|it: char| it.is_ascii_digit())
+    })
+}
+
 /// What the file may have been called in its folder while it was written, the likeliest first.
-pub(super) fn former_names(key: &str) -> Vec<String> {
+pub fn former_names(key: &str) -> Vec<String> {
     let plain = uncompressed(key);
-    let (folder, name) = plain.split_at(plain.rfind('/').map_or(0, |slash| slash + 1));
+    let (folder, name) = split(plain);
     let stamp_last = without_stamps(name).map(|name| format!("{folder}{name}"));
     let stamp_before_extension = name.rsplit_once('.').into_iter().flat_map(|(stem, extension)| {
         without_stamps(stem).map(move |stem| format!("{folder}{stem}.{extension}"))
@@ -24,19 +65,19 @@ pub(super) fn former_names(key: &str) -> Vec<String> {
 }
 
 /// The log and the number of a numbered file.
-pub(super) fn generation(key: &str) -> Option<(&str, u32)> {
+pub fn generation(key: &str) -> Option<(&str, u32)> {
     let (log, number) = uncompressed(key).rsplit_once('.')?;
     Some((log, number.parse().ok()?))
 }
 
 /// What a numbered file was called before the last rotation, if it was not compressed then.
-pub(crate) fn previous_generation(key: &str) -> Option<String> {
+pub fn previous_generation(key: &str) -> Option<String> {
     let (log, number) = generation(key)?;
     Some(format!("{log}.{}", number.checked_sub(1)?))
 }
 
 /// Each of those also in the folder above, from which logrotate's `olddir` takes it.
-pub(crate) fn earlier_keys(key: &str) -> Vec<String> {
+pub fn earlier_keys(key: &str) -> Vec<String> {
     let with_above = |key: String| {
         let above = key.rsplit_once('/').map(|(folder, name)| match folder.rsplit_once('/') {
             Some((above, _)) => format!("{above}/{name}"),
@@ -48,19 +89,14 @@ pub(crate) fn earlier_keys(key: &str) -> Vec<String> {
 }
 
 /// The log that Zeek has archived as `2026-03-01/conn.10:00:00-11:00:00.log.gz`.
-pub(super) fn archived_by_zeek(key: &str) -> Option<String> {
-    let (folder, name) = uncompressed(key).rsplit_once('/')?;
-    let (log, hours) = name.strip_suffix(".log")?.rsplit_once('.')?;
-    let above = &folder[..folder.rfind('/').map_or(0, |slash| slash + 1)];
-    is_shaped(hours, "00:00:00-00:00:00").then(|| format!("{above}current/{log}.log"))
+pub fn archived_by_zeek(key: &str) -> Option<String> {
+    let (folder, name) = key.rsplit_once('/')?;
+    Some(format!("{}current/{}.log", split(folder).0, zeek_log(name)?))
 }
 
-/// The name that the AWS SDKs, WinSCP or gsutil would give the file, if it is their download. A log may be named so too.
-pub(super) fn downloaded_as(key: &str) -> Option<&str> {
-    let is_random =
-        |end: &str| end.len() == 8 && end.bytes().all(|it| it.is_ascii_hexdigit()) && !is_date(end);
-    let without_random = key.rsplit_once('.').filter(|(_, end)| is_random(end)).map(|(name, _)| name);
-    without_random.or_else(|| [".filepart", "_.gstmp"].iter().find_map(|end| key.strip_suffix(end)))
+fn zeek_log(name: &str) -> Option<&str> {
+    let (log, hours) = uncompressed(name).strip_suffix(".log")?.rsplit_once('.')?;
+    is_shaped(hours, "00:00:00-00:00:00").then_some(log)
 }
 
 /// Whether it starts like the pattern, in which `0` stands for any digit.
@@ -94,6 +130,31 @@ fn without_stamps(name: &str) -> impl Iterator<Item = &str> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_name_follows_those_that_it_could_have_been_made_from() {
+        for (later, earlier) in [
+            ("old/app.log.1", "web/app.log"),
+            ("app.log.3.gz", "app.log.2"),
+            ("app.log.2.gz", "app.log.2"),
+            ("app.2.log.gz", "app.1.log.gz"),
+            ("app.log-01Mar2026.gz", "app.log"),
+            ("app.log.6E9cA1bF", "app.log"),
+            ("app-2026-03-01.3.log.gz", "app.log"),
+            ("2026-03-01/conn.10:00:00-11:00:00.log.gz", "current/conn.log"),
+            ("2026-03-01/conn.10:00:00-11:00:00.log.gz", "current/conn.2026-03-01-10-00-00.log"),
+        ] {
+            assert!(follows(later, earlier) && !follows(earlier, later), "{later}");
+        }
+        for (one, other) in [
+            ("h1/app.log", "h2/app.log"),
+            ("worker-2.log", "worker.log"),
+            ("10.0.0.1.log", "10.0.0.2.log"),
+            ("flow-2026030110.json.gz", "flow-2026030111.json.gz"),
+        ] {
+            assert!(!are_namesakes(one, other), "{one}");
+        }
+    }
 
     #[test]
     fn the_usual_rotations_lead_back_to_the_live_name() {

@@ -6,18 +6,20 @@ use std::collections::BinaryHeap;
 use std::io::{BufRead, BufReader, Read};
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use spoor_catalog::{FileEntry, FileOutcome, Mark};
-use spoor_records::{SectionSum, is_asides, own_records, section_sums, text_of};
+use spoor_records::{SectionSum, is_asides, own_records, section_sums};
 use spoor_segment::Candidate;
 
-use super::marks::Marker;
-use super::whole_copy::without_overlaps;
+use crate::pipeline::marks::Marker;
+use crate::pipeline::whole_copy::without_overlaps;
 
 /// Of text that lies in no block, such as a table's header.
 const SLACK_MAX: u64 = 1 << 20;
 const SKIPPED_LINES_MAX: usize = 16;
 
-pub(super) enum Imprint {
+#[derive(Serialize, Deserialize)]
+pub(super) enum Checksums {
     Sections {
         sums: Vec<SectionSum>,
         slack: usize,
@@ -26,10 +28,11 @@ pub(super) enum Imprint {
     Digest(Mark),
 }
 
-impl Imprint {
+impl Checksums {
     /// `rows` are those that the index has of the entry.
     pub fn of(entry: &FileEntry, rows: Vec<Candidate>) -> Option<Self> {
-        Self::of_rows(entry, rows).or(Self::digest_of(entry))
+        let of_gap = || postcard::from_bytes(&entry.facts.checksums).ok();
+        Self::of_rows(entry, rows).or_else(of_gap).or(Self::digest_of(entry))
     }
 
     pub fn digest_of(entry: &FileEntry) -> Option<Self> {
@@ -44,13 +47,15 @@ impl Imprint {
         rows.retain(|row| !is_asides(&row.info));
         rows.iter().map(|row| own_records(&row.info)).sum::<Option<u64>>().filter(|held| *held == records)?;
         let blocks = without_overlaps(rows)?;
+        // A rest's blocks still have the text of the lines that were taken.
+        (blocks.iter().map(|block| u64::from(block.info.records)).sum::<u64>() == records).then_some(())?;
         let sums = blocks.iter().map(|block| section_sums(&block.info)).collect::<Option<Vec<_>>>()?.concat();
         let slack = log_bytes.saturating_sub(sums.iter().map(|sum| sum.bytes as u64).sum());
         (slack <= SLACK_MAX).then_some(Self::Sections { sums, slack: slack as usize })
     }
 }
 
-/// The part of a text that some imprint has yet to be compared with.
+/// The part of a text that some checksums have yet to be compared with.
 struct Window<R> {
     text: R,
     start: u64,
@@ -79,21 +84,21 @@ fn skipped_before(sum: &SectionSum, text: &[u8], slack: usize) -> Option<usize> 
     places.find(|&at| text.get(at..at + sum.bytes).is_some_and(|section| sum.holds_for(section)))
 }
 
-/// For each imprint, its length if the text starts with it. The text is read once, and only as far as any of them fits.
-pub(super) fn lengths_in(text: impl Read, imprints: &[Option<Arc<Imprint>>]) -> Vec<Option<u64>> {
-    let mut lengths = vec![None; imprints.len()];
+/// For each text that is known by checksums, its length if the text starts with it. The text is read once, and only as far as any of them fits.
+pub(super) fn lengths_in(text: impl Read, all: &[Option<Arc<Checksums>>]) -> Vec<Option<u64>> {
+    let mut lengths = vec![None; all.len()];
     let (mut marks, mut next) = (Vec::new(), BinaryHeap::new());
-    for (at, imprint) in imprints.iter().enumerate() {
-        match imprint.as_deref() {
-            Some(Imprint::Sections { slack, .. }) => next.push(Reverse((0, at, 0, *slack))),
-            Some(Imprint::Digest(mark)) => marks.push((at, *mark)),
+    for (at, checksums) in all.iter().enumerate() {
+        match checksums.as_deref() {
+            Some(Checksums::Sections { slack, .. }) => next.push(Reverse((0, at, 0, *slack))),
+            Some(Checksums::Digest(mark)) => marks.push((at, *mark)),
             None => {}
         }
     }
     let marker = Marker::stopping_at(marks.iter().map(|(_, mark)| mark.bytes));
     let mut window = Window { text, start: 0, bytes: Vec::new(), marker };
     while let Some(Reverse((start, at, section, slack))) = next.pop() {
-        let Some(Imprint::Sections { sums, .. }) = imprints[at].as_deref() else { continue };
+        let Some(Checksums::Sections { sums, .. }) = all[at].as_deref() else { continue };
         let Some(sum) = sums.get(section) else {
             lengths[at] = Some(start);
             continue;
@@ -115,9 +120,4 @@ pub(super) fn lengths_in(text: impl Read, imprints: &[Option<Arc<Imprint>>]) -> 
         lengths[at] = marker.has_passed(mark).then_some(mark.bytes);
     }
     lengths
-}
-
-/// Likewise, for the text of a stored file.
-pub(super) fn lengths_in_file(stored: &mut dyn Read, imprints: &[Option<Arc<Imprint>>]) -> Vec<Option<u64>> {
-    text_of(stored).map_or_else(|_| vec![None; imprints.len()], |text| lengths_in(text, imprints))
 }

@@ -1,0 +1,80 @@
+//! Keeps the clues by which texts are found again, and checks that no file was compared with too few others.
+
+use std::collections::BTreeMap;
+
+use spoor_model::rotation::are_namesakes;
+use spoor_model::{FileId, FileRef};
+
+use super::{Draft, Stop};
+use crate::codec;
+use crate::state::PublishedFile;
+use crate::state::rows::{Table, clue_key};
+use crate::state::succession::{Clue, Guard, Lead, Succession, name_in};
+
+/// Many logs start alike, and the newest streams are the ones that get rotated.
+const LEADS_PER_CLUE: usize = 16;
+
+impl Guard {
+    /// `leads` are the clue's now, newest first.
+    fn holds(self, key: &str, leads: &[Lead]) -> bool {
+        let since = |newest: u64| leads.iter().take_while(move |lead| lead.stream != newest);
+        match self {
+            Self::None => true,
+            Self::Any(newest) => since(newest).next().is_none(),
+            Self::Namesakes(newest) => !since(newest).any(|lead| are_namesakes(key, &lead.name)),
+        }
+    }
+}
+
+impl Draft<'_> {
+    /// Gives the files whose guards fail. Those of one commit have seen each other.
+    pub(super) fn leave_clues(&mut self, files: &[PublishedFile]) -> Result<Vec<FileId>, Stop> {
+        let mut clues = Vec::new();
+        for new in files {
+            let stream = new.facts.stream.as_ref().map_or(new.file.id.0, |it| it.id);
+            clues.extend(new.log.iter().flat_map(|it| &it.clues).map(|clue| (&new.file, stream, *clue)));
+        }
+        self.leave(clues)
+    }
+
+    /// Likewise, for clues that each lead to a file and its stream.
+    pub(super) fn leave(&mut self, clues: Vec<(&FileRef, u64, Clue)>) -> Result<Vec<FileId>, Stop> {
+        let keys = Vec::from_iter(clues.iter().map(|(file, _, clue)| clue_key(file.source, clue.hash)));
+        let (mut lists, mut overtaken) = (BTreeMap::new(), Vec::new());
+        for (((file, stream, clue), key), row) in clues.into_iter().zip(&keys).zip(self.read(&keys)?) {
+            let stored: Vec<Lead> = row.map(|row| codec::decode(row)).transpose()?.unwrap_or_default();
+            if !clue.guard.holds(&file.key, &stored) {
+                overtaken.push(file.id);
+            }
+            let (_, leads) = lists.entry(key.clone()).or_insert_with(|| (stored.clone(), stored));
+            let lead = Lead { name: name_in(&file.key).to_owned(), stream };
+            // One that came to the front again would hide from a guard that others have begun since.
+            match leads.iter_mut().find(|known| known.stream == stream) {
+                Some(known) => *known = lead,
+                None => leads.insert(0, lead),
+            }
+            leads.truncate(LEADS_PER_CLUE);
+        }
+        for (key, (_, leads)) in lists.into_iter().filter(|(_, (stored, leads))| stored != leads) {
+            self.write(key, Some(codec::encode(&leads)));
+        }
+        Ok(overtaken)
+    }
+
+    /// The files that name a key or a clue as absent which has a row by now.
+    pub(super) fn with_unseen_namesakes(&self, files: &[PublishedFile]) -> Result<Vec<FileId>, Stop> {
+        let (mut ids, mut keys) = (Vec::new(), Vec::new());
+        for new in files {
+            let Some(Succession { absent, absent_clues, .. }) = &new.log else { continue };
+            keys.extend(absent.iter().map(|key| Table::Files.file_key(new.file.source, key)));
+            keys.extend(absent_clues.iter().map(|clue| clue_key(new.file.source, *clue)));
+            ids.resize(keys.len(), new.file.id);
+        }
+        Ok(ids
+            .into_iter()
+            .zip(self.read(&keys)?)
+            .filter(|(_, row)| row.is_some())
+            .map(|(id, _)| id)
+            .collect())
+    }
+}

@@ -1,0 +1,33 @@
+//! Brings a source's ledger from a release before 0.4.0 up to today's, once, before its files are looked for.
+//!
+//! Entries are read in either form, so this only writes the rows by which a later file finds them: the clue of each local
+//! file's inode, and the index of gone texts by time. No log file is read, and a bucket's ledger is not walked.
+
+use std::ops::Bound::Unbounded;
+
+use futures::{StreamExt, TryStreamExt};
+use spoor_catalog::{Amend, Command};
+use spoor_model::Source;
+
+use crate::Error;
+use crate::node::Node;
+
+const FILES_PER_COMMIT: usize = 1_000;
+
+/// Any number of nodes may do it at once, and one that is cut off starts again.
+pub(crate) async fn migrate(node: &Node, source: &Source) -> Result<(), Error> {
+    if node.catalog.latest().source(source.id).is_none_or(|state| state.is_migrated) {
+        return Ok(());
+    }
+    let ledger = node.catalog.confirmed_ledger().await?;
+    let entries = match source.url.starts_with("s3:") {
+        true => ledger.gone_files(source.id).boxed(),
+        false => ledger.entries(source.id, (Unbounded, Unbounded)),
+    };
+    let mut groups = entries.map_ok(|entry| entry.amend(Amend::Adopt)).try_chunks(FILES_PER_COMMIT);
+    while let Some(files) = groups.try_next().await.map_err(|failed| failed.1)? {
+        node.catalog.commit(Command::Amend { source: source.id, files }).await?;
+    }
+    node.catalog.commit(Command::SetMigrated { source: source.id, is_migrated: true }).await?;
+    Ok(())
+}

@@ -1,0 +1,215 @@
+//! A text as the hashes of its records, by which two texts show which lines they share.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::io::Read;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use spoor_catalog::Mark;
+use spoor_model::{CopyPolicy, FIRST_ASIDE, FileRef, ReadSettings, TimeRange, Timestamp};
+use spoor_records::{Block, Following, Parser, Record, TimeDoubt, follow_file};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::pipeline::marks::Marker;
+
+/// Whether the record's time comes from its text, and not from its file's date.
+pub fn has_own_time(record: &Record<'_>, file: &FileRef) -> bool {
+    !record.is_aside()
+        && match record.time_doubt() {
+            None => true,
+            Some(TimeDoubt::FromFile) => false,
+            Some(_) => record.time() != file.version.modified,
+        }
+}
+
+/// What two records must share to be equal.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Equality {
+    /// Their bytes. One that states no time must also follow a line of the same time, or else have the same number.
+    TextAndPlace,
+    Text,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Line {
+    /// The same for equal lines.
+    pub hash: u64,
+    pub number: u64,
+    /// [`Timestamp::MIN`] if it has none of its own.
+    time: Timestamp,
+}
+
+impl Line {
+    pub fn of(record: &Record<'_>, text: &[u8], file: &FileRef, equality: Equality) -> Self {
+        let (number, is_dated) = (record.number(), has_own_time(record, file));
+        let is_inferred = || matches!(record.time_doubt(), Some(TimeDoubt::Inferred(_)));
+        let hash = match equality {
+            Equality::TextAndPlace if !record.is_aside() && !is_dated => xxh3_64_with_seed(text, number),
+            Equality::TextAndPlace if is_dated && (is_inferred() || !record.states_time()) => {
+                xxh3_64_with_seed(text, record.time().0 as u64)
+            }
+            _ => xxh3_64(text),
+        };
+        Self { hash, number, time: if is_dated { record.time() } else { Timestamp::MIN } }
+    }
+
+    /// An alert does not say how its line was dated, so these are all that the line could be. At most one fits.
+    pub fn of_alert(text: &[u8], number: u64, time: Timestamp) -> [Self; 3] {
+        let undated = Self { hash: xxh3_64_with_seed(text, number), number, time: Timestamp::MIN };
+        let dated = |hash| Self { hash, number, time };
+        [dated(xxh3_64(text)), dated(xxh3_64_with_seed(text, time.0 as u64)), undated]
+    }
+
+    pub fn time(&self) -> Option<Timestamp> {
+        Some(self.time).filter(|time| *time > Timestamp::MIN)
+    }
+
+    pub fn is_aside(&self) -> bool {
+        self.number >= FIRST_ASIDE
+    }
+}
+
+pub(super) fn times_of<'a>(lines: impl IntoIterator<Item = &'a Line>) -> TimeRange {
+    lines.into_iter().filter_map(Line::time).map(TimeRange::at).fold(TimeRange::EMPTY, TimeRange::hull)
+}
+
+pub(super) fn has_two_times(times: TimeRange) -> bool {
+    !times.is_empty() && times != TimeRange::at(times.from)
+}
+
+/// The records of a version beyond the part that it is known to continue. It takes 33 bytes for each.
+#[derive(Default)]
+pub(super) struct Survey {
+    /// In order, and then the asides.
+    pub lines: Vec<Line>,
+    /// Where each ends in the text.
+    ends: Vec<u64>,
+    is_taken: Vec<bool>,
+    /// Alerts keep a line as valid UTF-8. From the hash of that to the line's own.
+    respelt: HashMap<u64, u64>,
+    /// In the whole text.
+    pub records: u64,
+    pub mark: Mark,
+    pub is_unfinished: bool,
+}
+
+#[derive(Clone)]
+pub(super) struct Surveyor {
+    pub file: Arc<FileRef>,
+    pub settings: ReadSettings,
+    pub equality: Equality,
+    pub is_open: bool,
+    /// Records that start before this place in the text are passed over unparsed.
+    pub from: u64,
+    /// It stops at the first block that shows two times.
+    pub only_times: bool,
+}
+
+impl Surveyor {
+    /// What cannot be read is for indexing to report.
+    pub fn read(mut self, stored: &mut dyn Read) -> Survey {
+        self.settings.copy = CopyPolicy::Auto;
+        let (marker, mut parser) = (RefCell::new(Marker::stopping_at([])), Parser::default());
+        let (mut survey, mut asides) = (Survey::default(), Vec::new());
+        let mut sink = |block: &Block<'_>| {
+            let (offset, known) = (marker.borrow().bytes(), survey.lines.len());
+            for raw in block
+                .records()
+                .filter(|raw| raw.number >= FIRST_ASIDE || offset + raw.offset as u64 >= self.from)
+            {
+                let record = parser.parse(block, raw);
+                let line = Line::of(&record, raw.bytes, &self.file, self.equality);
+                if str::from_utf8(raw.bytes).is_err() {
+                    let text = String::from_utf8_lossy(raw.bytes);
+                    let respelt = Line::of(&record, text.as_bytes(), &self.file, self.equality);
+                    survey.respelt.insert(respelt.hash, line.hash);
+                }
+                if line.is_aside() {
+                    asides.push(line);
+                } else {
+                    survey.lines.push(line);
+                    survey.ends.push(offset + raw.range().end as u64);
+                }
+            }
+            let is_enough =
+                self.only_times && has_two_times(times_of(&survey.lines[known.saturating_sub(1)..]));
+            if is_enough { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        let on_text = &mut |text: &[u8]| marker.borrow_mut().add(text);
+        let following = Following { is_open: self.is_open, on_text, earlier_asides: None };
+        let read =
+            follow_file(stored, self.file.clone(), &self.settings, Default::default(), following, &mut sink);
+        let Ok(summary) = read else { return Survey::default() };
+        survey.lines.extend(asides);
+        survey.is_taken = vec![false; survey.lines.len()];
+        (survey.records, survey.is_unfinished) = (summary.records, summary.is_unfinished);
+        Survey { mark: marker.into_inner().mark_before_fill(), ..survey }
+    }
+}
+
+/// Equal lines of a version and of an earlier text, one for one.
+#[derive(Default)]
+pub(super) struct Shared {
+    /// Positions in the survey.
+    taken: Vec<usize>,
+    /// The earlier text's.
+    pub given: Vec<Line>,
+}
+
+impl Shared {
+    pub fn records(&self) -> u64 {
+        self.given.iter().filter(|line| !line.is_aside()).count() as u64
+    }
+}
+
+impl Survey {
+    pub fn has_free_records(&self) -> bool {
+        self.is_taken[..self.ends.len()].contains(&false)
+    }
+
+    /// The record of this number, if it was surveyed.
+    pub fn record(&self, number: u64) -> Option<&Line> {
+        let records = &self.lines[..self.ends.len()];
+        records.get(number.checked_sub(records.first()?.number)? as usize)
+    }
+
+    /// Pairs the lines that nothing has taken yet with equal ones of an earlier text.
+    pub fn share(&self, earlier: &[Line]) -> Shared {
+        let hash_of = |line: &Line| self.respelt.get(&line.hash).copied().unwrap_or(line.hash);
+        let mut counts = HashMap::<(u64, bool), (u32, u32)>::new();
+        earlier.iter().for_each(|line| counts.entry((hash_of(line), line.is_aside())).or_default().0 += 1);
+        let mut shared = Shared::default();
+        for (at, line) in self.lines.iter().enumerate().filter(|(at, _)| !self.is_taken[*at]) {
+            if let Some((left @ 1.., paired)) = counts.get_mut(&(line.hash, line.is_aside())) {
+                (*left, *paired) = (*left - 1, *paired + 1);
+                shared.taken.push(at);
+            }
+        }
+        for line in earlier {
+            if let Some((_, paired @ 1..)) = counts.get_mut(&(hash_of(line), line.is_aside())) {
+                *paired -= 1;
+                shared.given.push(*line);
+            }
+        }
+        shared
+    }
+
+    /// Gives the numbers of the lines.
+    pub fn take(&mut self, shared: &Shared) -> Vec<u64> {
+        shared.taken.iter().for_each(|&at| self.is_taken[at] = true);
+        shared.taken.iter().map(|&at| self.lines[at].number).collect()
+    }
+
+    /// Takes the records in so much of the text, but for those with these sorted numbers.
+    pub fn take_start(&mut self, bytes: u64, except: &[u64]) {
+        for at in 0..self.ends.partition_point(|end| *end <= bytes) {
+            self.is_taken[at] |= except.binary_search(&self.lines[at].number).is_err();
+        }
+    }
+
+    /// How many records lie in so much of the text.
+    pub fn records_in(&self, bytes: u64) -> u64 {
+        self.records - (self.ends.len() - self.ends.partition_point(|end| *end <= bytes)) as u64
+    }
+}

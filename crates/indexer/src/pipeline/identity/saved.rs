@@ -1,0 +1,82 @@
+//! The lines that the index still knows of a text which has left its file: those of its copy, or else those that alerted.
+
+use spoor_alerts::Lineage;
+use spoor_catalog::FileEntry;
+use spoor_model::rotation::former_names;
+use spoor_model::{BlockInfo, TimeRange};
+use spoor_records::{Block, BlockReader, Parser};
+use spoor_segment::Candidate;
+use spoor_store::{ReadError, Reader};
+
+use super::lines::{Equality, Line};
+use super::plan::add_matches_of;
+use super::subject::{Context, unavailable};
+use crate::pipeline::held_blocks::HeldBlocks;
+use crate::pipeline::index_copy::unless_damaged;
+
+#[derive(Default)]
+pub(super) struct Saved {
+    pub lines: Vec<Line>,
+    /// One of its records starts with the version's last piece, and is longer.
+    pub completes_tail: bool,
+    /// All the rows of its copy, if it has one.
+    pub rows: Vec<Candidate>,
+}
+
+/// Reads the rows that are `wanted`. `None` if the copy is damaged, which makes it no evidence.
+pub(super) async fn in_copy(
+    context: &Context<'_>,
+    entry: &FileEntry,
+    equality: Equality,
+    tail: Vec<u8>,
+    is_wanted: impl Fn(&BlockInfo) -> bool,
+) -> Result<Option<Saved>, ReadError> {
+    let index = context.index();
+    let mut held = HeldBlocks::of(context.ledger, &index, vec![entry]).await.map_err(unavailable)?;
+    let Some(mut rows) = held.take_undamaged(entry) else { return Ok(None) };
+    rows.sort_by_key(|row| row.info.first_record);
+    let wanted = Vec::from_iter(rows.iter().filter(|row| is_wanted(&row.info)).cloned());
+    let add = move |saved: &mut Saved, block: &Block<'_>, _: &[u8]| {
+        let mut parser = Parser::default();
+        for raw in block.records() {
+            saved.lines.push(Line::of(&parser.parse(block, raw), raw.bytes, block.file(), equality));
+            saved.completes_tail |=
+                !tail.is_empty() && raw.bytes.len() > tail.len() && raw.bytes.starts_with(&tail);
+        }
+    };
+    fold(&index, &wanted, Saved { rows, ..Saved::default() }, add).await
+}
+
+pub(super) async fn in_alerts(context: &Context<'_>, entry: &FileEntry) -> Result<Saved, ReadError> {
+    let mut lineage = Lineage { lists_lines: true, ..Lineage::default() };
+    add_matches_of(context.ledger, entry, &mut lineage).await.map_err(unavailable)?;
+    let recorded = context.node.rules.recorded(&[lineage], former_names).await.map_err(unavailable)?;
+    // It may list the batches of texts that it took only some lines from.
+    let times = Some(entry.time()).filter(|_| !entry.stated().is_empty()).unwrap_or(TimeRange::ALL);
+    let lines = recorded
+        .iter()
+        .flat_map(|it| &it.lines)
+        .filter(|it| times.contains(it.time) && entry.facts.given.binary_search(&it.record).is_err());
+    let lines = lines.flat_map(|it| Line::of_alert(it.text.as_bytes(), it.record, it.time));
+    Ok(Saved { lines: lines.collect(), ..Saved::default() })
+}
+
+/// `read` is given each row with its sidecar, on a thread that may block. `None` if one is damaged, or is no copy.
+pub(super) async fn fold<T: Send + 'static>(
+    index: &Reader,
+    rows: &[Candidate],
+    mut state: T,
+    read: impl Fn(&mut T, &Block<'_>, &[u8]) + Clone + Send + 'static,
+) -> Result<Option<T>, ReadError> {
+    for Candidate { info, sidecar, .. } in rows {
+        let Some(sidecar) = unless_damaged(sidecar.read(index).await)? else { return Ok(None) };
+        let (info, read) = (info.clone(), read.clone());
+        let open = move || {
+            read(&mut state, &BlockReader::default().open(&info, &[], &sidecar).ok()?, &sidecar);
+            Some(state)
+        };
+        let Ok(Some(next)) = tokio::task::spawn_blocking(open).await else { return Ok(None) };
+        state = next;
+    }
+    Ok(Some(state))
+}

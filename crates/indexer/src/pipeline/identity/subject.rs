@@ -1,0 +1,92 @@
+//! The version that is being compared, and the means to look at it and at its neighbours.
+
+use std::io::Read;
+use std::sync::Arc;
+
+use spoor_catalog::{FileEntry, Ledger, Overlap};
+use spoor_model::{FileRef, FileVersion, Source};
+use spoor_records::text_in;
+use spoor_store::{ReadError, Reader};
+
+use crate::exclusions::Exclusions;
+use crate::node::Node;
+use crate::pipeline::folder::{Folder, Stat};
+use crate::pipeline::origin::Origin;
+use crate::pipeline::tools::Tools;
+
+/// What the files of one batch share.
+pub struct Context<'a> {
+    pub node: &'a Node,
+    pub ledger: &'a Ledger,
+    pub tools: &'a Tools,
+    pub divisions: Vec<Overlap<'a>>,
+}
+
+impl Context<'_> {
+    pub(super) fn index(&self) -> Reader {
+        self.node.config.index.clone().into()
+    }
+}
+
+pub struct Subject<'a> {
+    pub file: Arc<FileRef>,
+    pub source: Arc<Source>,
+    pub origin: Origin,
+    pub folder: Option<Folder>,
+    pub exclusions: &'a Exclusions,
+    /// The ledger's entry for its key.
+    pub own: Option<&'a FileEntry>,
+    /// This version is indexed already.
+    pub is_redone: bool,
+    /// It was there when its source was added.
+    pub is_old: bool,
+    /// Its writer may be in the middle of a record.
+    pub is_open: bool,
+    /// It has not changed for as long as a writer is waited for.
+    pub is_still: bool,
+}
+
+/// A file of the subject's source, as it is now.
+#[derive(Clone)]
+pub(super) struct Seen {
+    pub key: String,
+    pub version: FileVersion,
+    /// If it is in a directory.
+    pub stat: Option<Stat>,
+}
+
+impl Subject<'_> {
+    /// `None` if decoding panics. It will again when the file is indexed, which blames the file.
+    pub(super) async fn read<T: Send + 'static>(
+        &self,
+        tools: &Tools,
+        file: &Seen,
+        read: impl FnOnce(&mut dyn Read) -> T + Send + 'static,
+    ) -> Result<Option<T>, ReadError> {
+        let file = FileRef { key: file.key.clone(), version: file.version.clone(), ..*self.file };
+        tools.read((self.origin.clone(), file.into()), read).await
+    }
+
+    /// Likewise for its text. `None` too if it has none.
+    pub(super) async fn read_text<T: Send + 'static>(
+        &self,
+        tools: &Tools,
+        file: &Seen,
+        read: impl FnOnce(&mut dyn Read) -> T + Send + 'static,
+    ) -> Result<Option<T>, ReadError> {
+        let source = self.source.clone();
+        let decode =
+            move |stored: &mut dyn Read| Some(read(&mut text_in(stored, &source.settings.read).ok()?));
+        Ok(self.read(tools, file, decode).await?.flatten())
+    }
+}
+
+pub(super) fn unavailable(error: impl ToString) -> ReadError {
+    ReadError::Unavailable(error.to_string())
+}
+
+pub(super) async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, ReadError> {
+    tokio::task::spawn_blocking(work).await.map_err(unavailable)
+}
