@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use spoor_catalog::{Command, FileEntry};
-use spoor_model::{Source, SourceId, Timestamp};
+use spoor_model::{Source, SourceId, TimeRange};
 use tokio::time::{Instant, sleep};
 
 use crate::Error;
@@ -74,16 +74,16 @@ pub(crate) async fn retry_unreadable(node: &Node, source: &Source) -> Result<u32
     Ok(tried)
 }
 
-/// Once the latest of a source's unread files is mended, its gap ends with the latest of the others.
+/// Once the earliest or latest of a source's unread files is mended, its gap is as wide as the others.
 pub(crate) async fn tighten_gap(node: &Node, source: SourceId) -> Result<(), Error> {
     let ledger = node.catalog.ledger();
     if ledger.snapshot().source(source).is_none_or(|state| state.unread.is_tight) {
         return Ok(());
     }
-    let later = |until: Timestamp, entry: FileEntry| async move {
-        Ok(if entry.is_unread() { until.max(entry.time().to) } else { until })
+    let wider = |time: TimeRange, entry: FileEntry| async move {
+        Ok(if entry.is_unread() { time.hull(entry.time()) } else { time })
     };
-    let until = ledger.troubled_files(source).try_fold(Timestamp::MIN, later).await?;
-    node.catalog.commit(Command::BoundUnread { source, as_of: ledger.snapshot().seq(), until }).await?;
+    let time = ledger.troubled_files(source).try_fold(TimeRange::EMPTY, wider).await?;
+    node.catalog.commit(Command::BoundUnread { source, as_of: ledger.snapshot().seq(), time }).await?;
     Ok(())
 }

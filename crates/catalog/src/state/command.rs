@@ -62,11 +62,11 @@ pub enum Command {
         as_of: Seq,
         files: u64,
     },
-    /// No unread file in the ledger of `as_of` reached past `until`. It does nothing if there is a later one.
+    /// No unread file in the ledger of `as_of` reached outside `time`. It does nothing if there is a later one.
     BoundUnread {
         source: SourceId,
         as_of: Seq,
-        until: Timestamp,
+        time: TimeRange,
     },
     /// `dropped` are the hidden files that the output leaves out. It inherits the rest, so a file that
     /// was hidden during the merge stays hidden. With no output, the inputs are simply retired.

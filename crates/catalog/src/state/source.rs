@@ -51,24 +51,31 @@ pub enum RestorationStep {
     Done(Seq),
 }
 
-/// How late a line can be that lies in a failed file, or in the lost part of one.
+/// How early and how late a line can be that lies in a failed file, or in the lost part of one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unread {
+    #[serde(default = "earliest")]
+    pub from: Timestamp,
     pub until: Timestamp,
-    /// False once the latest of those files may have been mended, until someone has looked at the others.
+    /// False once the earliest or latest of those files may have been mended, until someone has looked at the others.
     pub is_tight: bool,
     /// The commit that last added such a file.
     pub grown: Seq,
 }
 
 impl Unread {
-    pub(super) const NOTHING: Self = Self { until: Timestamp::MIN, is_tight: true, grown: 0 };
+    pub(super) const NOTHING: Self =
+        Self { from: Timestamp::MAX, until: Timestamp::MIN, is_tight: true, grown: 0 };
+}
+
+fn earliest() -> Timestamp {
+    Timestamp::MIN
 }
 
 /// That of format 1.
 impl Default for Unread {
     fn default() -> Self {
-        Self { until: Timestamp::MAX, is_tight: false, grown: 0 }
+        Self { from: Timestamp::MIN, until: Timestamp::MAX, is_tight: false, grown: 0 }
     }
 }
 
@@ -111,7 +118,10 @@ impl SourceState {
             (0, cut) => format!("the end of {} could not be indexed", files(cut)),
             (failed, cut) => format!("{}, and the end of {cut} more, could not be indexed", files(failed)),
         };
-        Some((TimeRange { from: self.searchable_from(), to: self.unread.until }, reason))
+        Some((
+            TimeRange { from: self.searchable_from().max(self.unread.from), to: self.unread.until },
+            reason,
+        ))
     }
 
     pub(super) fn set(&mut self, settings: SourceSettings, seq: Seq, now: Timestamp) {
@@ -135,16 +145,21 @@ impl SourceState {
             self.allow_for_guesses_of(entry);
         }
 
-        let until =
-            |entry: Option<&FileEntry>| entry.filter(|entry| entry.is_unread()).map(|entry| entry.time().to);
-        let (before, after, unread) = (until(old), until(new), &mut self.unread);
+        let time = |entry: Option<&FileEntry>| {
+            entry.filter(|entry| entry.is_unread()).map_or(TimeRange::EMPTY, FileEntry::time)
+        };
+        let (before, after, unread) = (time(old), time(new), &mut self.unread);
         if self.totals.files_failed + self.totals.files_cut_short == 0 {
             *unread = Unread { grown: unread.grown, ..Unread::NOTHING };
-        } else if after > before {
-            (unread.until, unread.grown) = (after.map_or(unread.until, |after| after.max(unread.until)), seq);
-        } else if after < before && before == Some(unread.until) {
-            unread.is_tight = false;
+            return;
         }
+        if after.to > before.to || after.from < before.from {
+            (unread.from, unread.until) = (unread.from.min(after.from), unread.until.max(after.to));
+            unread.grown = seq;
+        }
+        let has_left_start = after.from > before.from && before.from == unread.from;
+        let has_left_end = after.to < before.to && before.to == unread.until;
+        unread.is_tight &= !has_left_start && !has_left_end;
     }
 }
 

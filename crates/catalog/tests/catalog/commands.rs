@@ -228,7 +228,7 @@ async fn a_gap_is_not_narrowed_by_one_who_has_missed_a_failure() {
     let bound = |as_of, until| Command::BoundUnread {
         source: SOURCE,
         as_of,
-        until: Timestamp::from_seconds(until + zones),
+        time: TimeRange { from: Timestamp::MIN, to: Timestamp::from_seconds(until + zones) },
     };
     fail("a", 10).await;
     fail("c", 30).await;

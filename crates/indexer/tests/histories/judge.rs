@@ -4,10 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
+use spoor_model::rotation::follows;
 
 use crate::history::{History, Look};
 use crate::spoor::Answers;
-use crate::writer::Line;
+use crate::writer::{File, Line};
 
 /// How often each text is there.
 #[derive(Clone, Debug, Default)]
@@ -151,8 +152,20 @@ impl Judge {
 
 /// Without the files that are the start of another, and those that may still be waited for.
 fn found_by_grep(look: &Look) -> Bag {
-    let files = look.keys.iter().filter_map(|key| look.files.get(key)).filter(|file| file.holes.is_empty());
-    let texts = BTreeSet::from_iter(files.map(|file| Vec::from_iter(file.written().map(Line::text))));
+    let files = Vec::from_iter(look.keys.iter().filter_map(|key| Some((key, look.files.get(key)?))));
+    let text_of = |file: &File| Vec::from_iter(file.written().map(Line::text));
+    // A download of a log that shows no two times cannot be told from its next generation until it is still.
+    let may_be_download = |key: &str, file: &File| {
+        files.iter().any(|(log, start)| {
+            let times = BTreeSet::from_iter(start.written().filter_map(Line::time));
+            let is_its_start = start.written().next().is_some() && text_of(file).starts_with(&text_of(start));
+            is_its_start && follows(key, log) && times.len() < 2
+        })
+    };
+    let is_due = |(key, file): &&(&String, &File)| {
+        file.holes.is_empty() && (look.is_late || !may_be_download(key, file))
+    };
+    let texts = BTreeSet::from_iter(files.iter().filter(is_due).map(|(_, file)| text_of(file)));
     let is_copy = |text: &Vec<String>| texts.iter().any(|other| other != text && other.starts_with(text));
     texts.iter().filter(|text| !is_copy(text)).flatten().cloned().collect()
 }

@@ -176,10 +176,11 @@ impl<'a> Draft<'a> {
             &Command::CountReindexing { source, as_of, files } => {
                 return self.change_source(source, |state, _| state.reindexing.counted(as_of, files));
             }
-            &Command::BoundUnread { source, as_of, until } => {
+            &Command::BoundUnread { source, as_of, time } => {
                 return self.change_source(source, |SourceState { unread, .. }, _| {
                     if unread.grown <= as_of {
-                        (unread.until, unread.is_tight) = (until.min(unread.until), true);
+                        (unread.from, unread.until) = (time.from.max(unread.from), time.to.min(unread.until));
+                        unread.is_tight = true;
                     }
                 });
             }

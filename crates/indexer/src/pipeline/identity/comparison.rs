@@ -343,8 +343,10 @@ impl Comparison<'_> {
                 let Some(bytes) = earlier.whole else { continue };
                 match pair.copying(earlier.entry.stated(), is_younger) {
                     Copying::Sure => shorter.push((at, bytes)),
+                    _ if has_own_lines || self.subject.is_old || !shorter.is_empty() => {}
+                    Copying::Likely if !is_younger => shorter.push((at, bytes)),
                     // It may be a download that is about to take the other's place.
-                    Copying::Likely if !has_own_lines && self.may_wait() && self.is_young() => {
+                    Copying::Likely if relation.follows && self.may_wait() && self.is_young() => {
                         return Ok(Outcome::Wait);
                     }
                     Copying::Likely | Copying::No => {}
@@ -437,13 +439,14 @@ impl Comparison<'_> {
         if !times.is_empty() && self.search.may_have_gone_texts() {
             self.find_by_time(times).await?;
         }
-        // The longest shared start first, and then the latest.
+        // The longest shared start first, and then the latest. Those that are known only by their alerts give last.
         let survey = &lines.survey;
         let shared = |it: &Earlier| match it.whole {
             Some(bytes) => survey.records_in(bytes),
             None if self.may_share_start(it) => survey.records,
             None => 0,
         };
+        let shared = |it: &Earlier| (it.is_copied || it.whole.is_some()).then(|| shared(it));
         let mut order =
             Vec::from_iter(self.found.entries.iter().map(|it| (shared(it), it.entry.seq, it.entry.file.id)));
         order.sort_unstable();
