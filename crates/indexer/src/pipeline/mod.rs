@@ -48,7 +48,7 @@ pub(crate) use old_logs::{OldLogs, has_drafts_name};
 pub(crate) use older_files::fingerprint as older_file_fingerprint;
 pub(crate) use origin::Origin;
 pub use pass::BEFORE_EACH_BLOCK;
-pub(crate) use spoor_model::rotation::{COMPRESSIONS, earlier_keys, uncompressed};
+pub(crate) use spoor_model::rotation::{COMPRESSIONS, earlier_keys};
 pub use trial::trial_main;
 pub(crate) use whereabouts::{start_of, without_heirs};
 pub(crate) use worker::{LoneJobs, Worker};

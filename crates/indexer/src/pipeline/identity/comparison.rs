@@ -421,7 +421,7 @@ impl Comparison<'_> {
             is_all(it)
                 && self.log.is_none()
                 && !it.is_rest()
-                && it.entry.facts.given.is_empty()
+                && !it.entry.is_gap()
                 && self.pair(it).is_shown_by_start(start)
         };
         if let Some(at) = self.position(is_plain_move)
@@ -439,14 +439,16 @@ impl Comparison<'_> {
         if !times.is_empty() && self.search.may_have_gone_texts() {
             self.find_by_time(times).await?;
         }
-        // The longest shared start first, and then the latest. Those that are known only by their alerts give last.
+        // The longest shared start first, and then the latest. Those with no copy give last, and a gap even if it is
+        // all there, since the versions after it may have saved its lines.
         let survey = &lines.survey;
         let shared = |it: &Earlier| match it.whole {
             Some(bytes) => survey.records_in(bytes),
             None if self.may_share_start(it) => survey.records,
             None => 0,
         };
-        let shared = |it: &Earlier| (it.is_copied || it.whole.is_some()).then(|| shared(it));
+        let shared =
+            |it: &Earlier| (it.is_copied || (it.whole.is_some() && !it.entry.is_gap())).then(|| shared(it));
         let mut order =
             Vec::from_iter(self.found.entries.iter().map(|it| (shared(it), it.entry.seq, it.entry.file.id)));
         order.sort_unstable();
