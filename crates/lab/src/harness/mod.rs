@@ -14,6 +14,7 @@ pub(crate) use client::send;
 pub use client::{Answer, Client, Line, Refused, SearchStats, Summary};
 pub use cluster::{Cluster, Node, STORE_AUTHORITY, Setup};
 pub use minio::Minio;
+pub use nix::sys::signal::Signal;
 pub use process::{Process, Usage};
 pub(crate) use testbed::{Testbed, TestbedArgs};
 
