@@ -193,6 +193,9 @@ pub struct Page {
     pub start: Seconds,
     pub end: Seconds,
     pub lines: Vec<SeenLine>,
+    /// The positions of the lines that are marked as no longer in their files.
+    #[serde(default)]
+    pub gone: Vec<usize>,
     pub counts: Vec<Count>,
     pub summary: Option<Summary>,
     /// Why there is no summary.

@@ -11,12 +11,15 @@ use serde::{Deserialize, Serialize};
 use super::wide::{self, Spelling};
 
 /// In the order in which they are added, which orders lines of equal time.
-pub const SOURCES: [&str; 7] = ["steady", "archive", GROWING, REWRITTEN, VANISHING, DAMAGED, EXPIRING];
+pub const SOURCES: [&str; 8] = ["steady", "archive", GROWING, REWRITTEN, VANISHING, DAMAGED, EXPIRING, KEPT];
 pub const GROWING: &str = "growing";
+/// With `--overwrites replace`.
 pub const REWRITTEN: &str = "rewritten";
 pub const VANISHING: &str = "vanishing";
 pub const DAMAGED: &str = "damaged";
 pub const EXPIRING: &str = "expiring";
+/// Its files are rewritten too, but the index has copies, and their old lines stay.
+pub const KEPT: &str = "kept";
 pub const CHANGING: [&str; 3] = [GROWING, REWRITTEN, VANISHING];
 
 const ADDRESS_BITS: u32 = 16;

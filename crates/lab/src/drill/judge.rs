@@ -5,7 +5,6 @@ use std::fmt;
 
 use jiff::Timestamp;
 
-use super::BUCKET_SOURCES;
 use super::history::{Alert, Entry, Event, Found, Gap, Match, NO_SUCH_KEY, Promise, Seconds};
 
 /// As docs/promises.md allows.
@@ -149,10 +148,7 @@ impl Answer<'_> {
         let Answer { entry, label, .. } = self;
         let mut accuse =
             |promise, evidence: String| verdict.accuse(promise, entry, format!("{label}: {evidence}"));
-        // A local log has a gap from each rotation until it is indexed.
-        if BUCKET_SOURCES.contains(&self.source)
-            && let Some(gap) = self.gaps.iter().find(|gap| !world.explains(gap, entry))
-        {
+        if let Some(gap) = self.gaps.iter().find(|gap| !world.explains(gap, entry)) {
             accuse(Promise::GapsHaveCauses, format!("{gap:?}"));
         }
         let possible: HashMap<_, _> = (world.lines.iter())

@@ -59,7 +59,7 @@ pub struct Args {
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Drill {
-    /// Local logs grow, pause in the middle of a line, and are rotated in each way
+    /// Local logs grow, pause in the middle of a line, and are rotated in each way, trimmed, emptied or deleted
     Rotation,
     /// Counting rules of every kind get late, historical and rewritten files
     Counting,

@@ -97,7 +97,7 @@ fn check_urgency(world: &World, history: &[Entry], owed: &HashSet<Match>, verdic
             continue;
         };
         let is_old = |tag, name, record, digest| {
-            let versions = world.file(name).into_iter().flat_map(|file| &file.versions);
+            let versions = world.files_named(name).flat_map(|file| &file.versions);
             let mut holding = versions.filter(|version| version.holds(record, digest));
             holding.all(|version| rule_sent.get(&tag).is_some_and(|sent| version.known_saved < *sent))
         };
@@ -119,7 +119,8 @@ fn check_urgency(world: &World, history: &[Entry], owed: &HashSet<Match>, verdic
 }
 
 fn match_of<'a>(world: &'a World, alert: &Alert) -> Option<Match<'a>> {
-    let (file, record, digest) = (world.file(&alert.file)?, alert.record, digest(&alert.raw));
+    let (record, digest) = (alert.record, digest(&alert.raw));
+    let file = world.file_holding(&alert.file, record, digest)?;
     let (line, _) = file.versions[file.first_holding(record, digest)?].line(record)?;
     if alert.rule == COUNTING_RULE {
         return line.group.map(Match::Group);
@@ -137,7 +138,7 @@ fn owed_matches<'a>(world: &'a World, history: &[Entry]) -> HashSet<Match<'a>> {
         .collect();
     let (mut owed, mut groups) = (HashSet::new(), HashMap::<u32, usize>::new());
     for file in &world.files {
-        let lasting = file.deleted.is_none().then(|| file.last());
+        let lasting = file.lasts().then(|| file.last());
         for version in file.versions.iter().filter(|version| version.known_saved.is_finite()).chain(lasting) {
             for (&(line, digest), record) in version.lines.iter().zip(1..) {
                 let Some(tag) = line.tag else { continue };

@@ -182,7 +182,7 @@ fn alert_journeys(world: &World, history: &[Entry]) -> Vec<(Seconds, Seconds)> {
     let (mut deliveries, first_rule) = (first_deliveries(history), crate::check::logs::tag_name(0));
     let alerts = history.iter().flat_map(alerts_of).filter(|alert| alert.rule == first_rule);
     let journeys = alerts.filter_map(|alert| {
-        let file = world.file(&alert.file)?;
+        let file = world.file_holding(&alert.file, alert.record, digest(&alert.raw))?;
         let version = &file.versions[file.first_holding(alert.record, digest(&alert.raw))?];
         Some((version.uploads[0].end, deliveries.remove(alert.id.as_str())?))
     });

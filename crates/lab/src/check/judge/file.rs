@@ -5,16 +5,23 @@ use std::ops::Range;
 use crate::check::history::Seconds;
 use crate::check::logs::{Content, Line};
 
+/// Where the old lines stay, a name that is written anew is another file.
 pub struct File {
     pub source: String,
     pub name: String,
     pub versions: Vec<Version>,
     pub deleted: Option<Seconds>,
+    /// When the next file of its name was sent.
+    pub overwritten: Option<Seconds>,
 }
 
 impl File {
     pub fn last(&self) -> &Version {
         &self.versions[self.versions.len() - 1]
+    }
+
+    pub fn lasts(&self) -> bool {
+        self.deleted.or(self.overwritten).is_none()
     }
 
     /// Whether it was deleted before `moment`, and no client can tell that its last upload had been read.

@@ -23,7 +23,7 @@ pub fn judge(unsaved: &[Unsaved], history: &[Entry], world: &World, verdict: &mu
         .collect();
     let mut compared = std::collections::HashSet::new();
     for Unsaved { file, version, page } in unsaved {
-        if file.deleted.is_some() || file.versions[*version].content.damaged {
+        if !file.lasts() || file.versions[*version].content.damaged {
             continue;
         }
         // Each upload replaces the object, and with it the time that the store shows.

@@ -26,6 +26,8 @@ enum Promise {
     SavedIsVisible,
     NeverTwice,
     OnlyRealLines,
+    /// A line says so once it is no longer in its file, and not before.
+    GoneIsMarked,
     /// Order, limits and the summary agree with the lines.
     WellFormed,
     NothingDeletedEarly,
@@ -148,7 +150,7 @@ fn check_bookkeeping(world: &World, entry: &Entry, verdict: &mut Verdict) {
                 if listed.len() < rows.len() {
                     accuse(Promise::NeverTwice, node, "a file is listed twice".into());
                 }
-                for file in world.files.iter().filter(|file| file.deleted.is_none()) {
+                for file in world.files.iter().filter(|file| file.lasts()) {
                     let row = listed.get(&file.name);
                     let has_expired = || world.retention.may_have_expired(file, &(entry.start..entry.end));
                     if !row.map_or_else(has_expired, |row| describes(row, file.last())) {
@@ -162,7 +164,7 @@ fn check_bookkeeping(world: &World, entry: &Entry, verdict: &mut Verdict) {
 }
 
 fn describes_a_version(world: &World, row: &FileRow, listed: Seconds) -> bool {
-    world.file(&row.file).is_some_and(|file| {
+    world.files_named(&row.file).any(|file| {
         row.state == "pending"
             || ((row.state.as_str(), row.records) == ("failed", 0) && file.may_be_lost_unread(listed))
             || file.versions.iter().any(|version| describes(row, version))

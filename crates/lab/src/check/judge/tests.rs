@@ -5,7 +5,9 @@ use crate::check::history::{
     Alert, Around, Count, Entry, Event, Failure, FileRow, HISTOGRAM_SPAN_MS, Page, Question, Seconds,
     SeenLine, Shape, Status, Summary, Twin, Uncovered,
 };
-use crate::check::logs::{Content, EXPIRING, Format, SOURCES, Term, VANISHING, digest, tag_name, timestamp};
+use crate::check::logs::{
+    Content, EXPIRING, Format, KEPT, REWRITTEN, SOURCES, Term, VANISHING, digest, tag_name, timestamp,
+};
 use crate::check::wide::Spelling;
 
 const SHORT: Content = Content {
@@ -87,6 +89,34 @@ fn either_state_is_right_until_the_newer_is_known_to_be_saved() {
     }
     assert_eq!(broken([answer(15.0, vec![], |_| {})]), [Promise::SavedIsVisible]);
     assert_eq!(broken([answer(35.0, lines_of(SHORT), |_| {})]), [Promise::SavedIsVisible]);
+}
+
+#[test]
+fn a_rewritten_file_keeps_its_saved_lines_and_marks_them_unless_its_source_replaces() {
+    let rewritten = Content { batch: 9_000, start_ms: 1_000_000, ..GROWN };
+    let with = |source: &str, shown: &[Content], marked: std::ops::Range<usize>| {
+        let upload = |content| Event::Uploaded { source: source.into(), file: "f".into(), content };
+        let lines =
+            shown.iter().flat_map(|it| lines_of(*it)).map(|it| SeenLine { source: source.into(), ..it });
+        let mut asked = answer(35.0, lines.collect(), |_| {});
+        let Event::Asked { pages, .. } = &mut asked.event else { unreachable!() };
+        pages[0].gone = marked.collect();
+        let history = [
+            at(1.0, upload(SHORT)),
+            at(10.0, listed(SHORT)),
+            at(20.0, upload(rewritten)),
+            at(30.0, listed(rewritten)),
+            asked,
+        ];
+        let promises = judge(&history).violations.into_iter().map(|violation| violation.promise);
+        Vec::from_iter(promises.filter(|&promise| promise != Promise::Exercised))
+    };
+    assert_eq!(with(KEPT, &[rewritten, SHORT], 320..620), []);
+    assert_eq!(with(KEPT, &[rewritten], 0..0), [Promise::SavedIsVisible]);
+    assert_eq!(with(KEPT, &[rewritten, SHORT], 321..620), [Promise::GoneIsMarked]);
+    assert_eq!(with(KEPT, &[rewritten, SHORT], 319..620), [Promise::GoneIsMarked]);
+    assert_eq!(with(REWRITTEN, &[rewritten], 0..0), []);
+    assert_eq!(with(REWRITTEN, &[rewritten, SHORT], 0..0), [Promise::OnlyRealLines]);
 }
 
 #[test]

@@ -6,13 +6,14 @@ use std::ops::Range;
 use super::file::{File, Version};
 use super::retention::Retention;
 use crate::check::history::{Alert, Entry, Event, Page, Seconds, Status};
-use crate::check::logs::{Content, Term, digest};
+use crate::check::logs::{Content, KEPT, Term, digest};
 
 #[derive(Default)]
 pub struct World {
     /// A name is used in one source only.
     pub files: Vec<File>,
-    by_name: HashMap<String, usize>,
+    /// Oldest first.
+    by_name: HashMap<String, Vec<usize>>,
     by_term: HashMap<Term, Vec<usize>>,
     pub retired_grace: Seconds,
     pub beside: bool,
@@ -40,7 +41,7 @@ impl World {
                     (world.retired_grace, world.beside, world.destroyed) = (retired_grace, beside, destroyed)
                 }
                 Event::Uploaded { source, file, content } => world.add_upload(source, file, content, entry),
-                Event::Deleted { file } => world.files[world.by_name[file]].deleted = Some(entry.start),
+                Event::Deleted { file } => world.files[world.by_name[file][0]].deleted = Some(entry.start),
                 Event::IndexDamaged { .. } => world.index_damaged = world.index_damaged.or(Some(entry.start)),
                 Event::Reindexing => world.reindexing = world.reindexing.or(Some(entry.start)),
                 Event::DamageLanded { source, at } => {
@@ -84,8 +85,21 @@ impl World {
         self.upgrade.as_ref().is_some_and(|upgrade| time < upgrade.end)
     }
 
+    /// Oldest first.
+    pub fn files_named(&self, name: &str) -> impl DoubleEndedIterator<Item = &File> {
+        self.by_name.get(name).into_iter().flatten().map(|&number| &self.files[number])
+    }
+
+    /// The last of that name.
     pub fn file(&self, name: &str) -> Option<&File> {
-        self.by_name.get(name).map(|&number| &self.files[number])
+        self.files_named(name).next_back()
+    }
+
+    /// The one of that name which has this line, or else the last.
+    pub fn file_holding(&self, name: &str, record: u32, digest: u32) -> Option<&File> {
+        self.files_named(name)
+            .find(|file| file.first_holding(record, digest).is_some())
+            .or_else(|| self.file(name))
     }
 
     pub fn files_with(&self, term: Term) -> impl Iterator<Item = &File> {
@@ -93,15 +107,18 @@ impl World {
     }
 
     fn add_upload(&mut self, source: &str, name: &str, content: &Content, entry: &Entry) {
-        let number = *self.by_name.entry(name.into()).or_insert_with(|| {
-            self.files.push(File {
-                source: source.into(),
-                name: name.into(),
-                versions: vec![],
-                deleted: None,
-            });
-            self.files.len() - 1
-        });
+        let numbers = self.by_name.entry(name.into()).or_default();
+        let is_overwritten =
+            |number: usize| source == KEPT && self.files[number].last().content.batch != content.batch;
+        let number = match numbers.last() {
+            Some(&last) if !is_overwritten(last) => last,
+            last => {
+                last.into_iter().for_each(|&last| self.files[last].overwritten = Some(entry.start));
+                let (source, name) = (source.into(), name.into());
+                self.files.push(File { source, name, versions: vec![], deleted: None, overwritten: None });
+                *numbers.push_mut(self.files.len() - 1)
+            }
+        };
         let (versions, upload) = (&mut self.files[number].versions, entry.start..entry.end);
         match versions.last_mut().filter(|last| last.content == *content) {
             Some(same) => same.uploads.push(upload),
@@ -143,9 +160,10 @@ impl World {
     }
 
     fn note_saved(&mut self, name: &str, heard: Seconds, fits: impl Fn(&Version) -> bool) {
-        let versions = self.by_name.get(name).map(|&number| &mut self.files[number].versions);
-        if let Some(version) = versions.into_iter().flatten().find(|version| fits(version)) {
-            version.known_saved = version.known_saved.min(heard);
+        for &number in self.by_name.get(name).into_iter().flatten() {
+            if let Some(version) = self.files[number].versions.iter_mut().find(|version| fits(version)) {
+                version.known_saved = version.known_saved.min(heard);
+            }
         }
     }
 }

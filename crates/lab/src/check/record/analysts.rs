@@ -10,7 +10,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use super::{Session, WITNESSES, event_time_ms};
 use crate::check::history::{Around, Event, Question, SeenLine, Shape, Twin};
 use crate::check::logs::{
-    Content, EXPIRING, GROWING, REWRITTEN, SOURCES, Term, USERS, VANISHING, skewed_address,
+    Content, EXPIRING, GROWING, KEPT, REWRITTEN, SOURCES, Term, USERS, VANISHING, skewed_address,
 };
 use crate::check::pause;
 use crate::check::wide::{INDICATORS, QUERIES, draw_needle};
@@ -20,7 +20,8 @@ const MOST_PAGES: usize = 8;
 /// One of a few hunts that come again and again while their files grow, change, vanish and are merged,
 /// which is when a remembered answer would go stale.
 pub fn standing_hunt(random: &mut SmallRng) -> Question {
-    let sources = [(None, 128), (Some(GROWING), 8), (Some(REWRITTEN), 8), (Some(VANISHING), 8)];
+    let sources =
+        [(None, 128), (Some(GROWING), 8), (Some(REWRITTEN), 8), (Some(VANISHING), 8), (Some(KEPT), 8)];
     let (source, busiest) = sources[random.random_range(0..sources.len())];
     let address = Term::Address(busiest << (2 * random.random_range(0..3)));
     Question { source: source.map(Into::into), ..Question::new(Shape::Lines, address) }
@@ -150,7 +151,9 @@ impl Session {
         let (node, question) = (self.any_node(&mut random), self.draw_needle_question(&mut random));
         let hits = self.ask(node, question, super::fork(&mut random)).await;
         let is_opened = random.random_ratio(1, 4);
-        let Some(hit) = hits.choose(&mut random).filter(|hit| is_opened && hit.source != EXPIRING) else {
+        // The versions of a kept file have the same numbers and times, so a call cannot say which it means.
+        let can_be_opened = |hit: &&SeenLine| ![EXPIRING, KEPT].contains(&hit.source.as_str());
+        let Some(hit) = hits.choose(&mut random).filter(|hit| is_opened && can_be_opened(hit)) else {
             return;
         };
         let time_ms = (hit.source != REWRITTEN && random.random()).then_some(hit.time_ms);

@@ -36,6 +36,8 @@ enum Streamed {
         record: u32,
         time: jiff::Timestamp,
         raw: String,
+        #[serde(default)]
+        gone: bool,
     },
     Row {
         values: Count,
@@ -159,7 +161,8 @@ fn read_stream(body: &[u8], http_status: Option<u16>, page: &mut Page) -> anyhow
     for line in body.split(|&byte| byte == b'\n').filter(|line| !line.is_empty()) {
         ensure!(page.summary.is_none(), "the summary is not last");
         match serde_json::from_slice(line).with_context(|| String::from_utf8_lossy(line).into_owned())? {
-            Streamed::Line { source, file, record, time, raw } => {
+            Streamed::Line { source, file, record, time, raw, gone } => {
+                page.gone.extend(gone.then_some(page.lines.len()));
                 let (time_ms, digest) = (time.as_millisecond(), digest(&raw));
                 page.lines.push(SeenLine { source, file, record, time_ms, digest });
             }

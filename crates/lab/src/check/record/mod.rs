@@ -100,10 +100,14 @@ impl Session {
         for name in session.sources() {
             let mut source = json!({ "name": name, "url": format!("s3://logs/{name}") });
             // With copies, a file that we change or delete makes nobody else's answer partial.
-            if args.beside && logs::CHANGING.iter().any(|changing| name.ends_with(changing)) {
+            let is_changing = logs::CHANGING.iter().any(|changing| name.ends_with(changing));
+            if name.ends_with(logs::KEPT) || (args.beside && is_changing) {
                 source["settings"] = json!({ "read": { "copy": "always" } });
             }
             session.api.send(0, Method::POST, "sources", &source).await.context("adding a source")?;
+        }
+        if !args.has_upgrade() {
+            session.begin_rewriting(0).await.context("changing a source")?;
         }
         let destination =
             json!({ "name": session.api.scope.full_name(DESTINATION), "kind": "webhook", "url": webhook });
@@ -111,6 +115,22 @@ impl Session {
         session.save_rule(0, logs::COUNTING_RULE, logs::counting_rule()).await?;
         session.save_tag_rule(0, &mut SmallRng::seed_from_u64(args.seed)).await?;
         Ok(Arc::new(session))
+    }
+
+    /// Earlier releases do not know the setting.
+    async fn begin_rewriting(&self, node: usize) -> anyhow::Result<()> {
+        let call = format!("sources/{}", self.api.scope.full_name(logs::REWRITTEN));
+        self.api.send(node, Method::PATCH, &call, &json!({ "overwrites": "replace" })).await?;
+        self.producers.lock().rewrites_files = true;
+        Ok(())
+    }
+
+    async fn begin_rewriting_after_upgrade(&self, mut random: SmallRng) {
+        while !self.producers.lock().rewrites_files && pause(1.0, &self.load_ended).await {
+            if self.is_current.is_cancelled() {
+                let _ = self.begin_rewriting(self.any_node(&mut random)).await;
+            }
+        }
     }
 
     fn sources(&self) -> impl Iterator<Item = String> {
@@ -159,6 +179,7 @@ impl Session {
             let _ = session.damage_router(random).await;
         });
         let expiring = self.shorten_retention(fork(seeds));
+        let upgraded = self.begin_rewriting_after_upgrade(fork(seeds));
         let ending = async {
             pause(self.args.seconds, &self.load_ended).await;
             let latest = self.recorder.now() + self.args.overtime;
@@ -168,8 +189,17 @@ impl Session {
             self.load_ended.cancel();
         };
         let searching = async { tokio::join!(asking, repeating, needles, twins, stampedes) };
-        let (.., expired, operated) =
-            tokio::join!(landing, large, searching, decay, router_decay, ending, expiring, operating);
+        let (.., expired, operated) = tokio::join!(
+            landing,
+            large,
+            searching,
+            decay,
+            router_decay,
+            upgraded,
+            ending,
+            expiring,
+            operating
+        );
         self.calls.close();
         self.calls.wait().await;
         operated.and(expired)

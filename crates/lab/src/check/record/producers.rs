@@ -13,7 +13,7 @@ use super::{event_time_ms, retention};
 use crate::check::Args;
 use crate::check::history::Seconds;
 use crate::check::logs::{
-    BURST_THRESHOLD, Burst, Content, DAMAGED, EXPIRING, Format, GROWING, REWRITTEN, SOURCES, VANISHING,
+    BURST_THRESHOLD, Burst, Content, DAMAGED, EXPIRING, Format, GROWING, KEPT, REWRITTEN, SOURCES, VANISHING,
     timestamp,
 };
 
@@ -41,6 +41,8 @@ pub struct Producers {
     pub full_groups: usize,
     /// Every large file, as it was made.
     pub large: Vec<Content>,
+    /// Only once the sources have their settings for overwritten files.
+    pub rewrites_files: bool,
     damages_files: bool,
     deletes_files: bool,
     burst: Option<Burst>,
@@ -73,12 +75,7 @@ impl Producers {
                 file.content.records += random.random_range(1..40);
                 Action::Upload(file)
             }),
-            24..28 => self.take(random, |file| file.source == REWRITTEN).map(|mut file| {
-                // The count of records tells the judge which version `/files` speaks of.
-                file.content.records += 1;
-                file.content.batch = self.new_batch(random);
-                Action::Upload(file)
-            }),
+            24..28 if self.rewrites_files => self.rewrite(REWRITTEN, random),
             28..30 => self.take(random, |file| file.content.damaged).map(|mut file| {
                 file.content.damaged = false;
                 Action::Upload(file)
@@ -86,9 +83,18 @@ impl Producers {
             30..33 if self.deletes_files => {
                 self.take(random, |file| file.source == VANISHING).map(Action::Delete)
             }
+            33..37 if self.rewrites_files => self.rewrite(KEPT, random),
             _ => None,
         };
         change.unwrap_or_else(|| Action::Upload(self.new_file(now, false, random)))
+    }
+
+    fn rewrite(&mut self, source: &str, random: &mut SmallRng) -> Option<Action> {
+        let mut file = self.take(random, |file| file.source == source)?;
+        // The count of records tells the judge which version `/files` speaks of.
+        file.content.records += 1;
+        file.content.batch = self.new_batch(random);
+        Some(Action::Upload(file))
     }
 
     /// Half the time one of the newest, which may still be on its way into the index.
@@ -104,7 +110,7 @@ impl Producers {
     }
 
     fn new_file(&mut self, now: Seconds, wide: bool, random: &mut SmallRng) -> LogFile {
-        let source = SOURCES[[0, 0, 0, 0, 0, 1, 1, 2, 3, 4, 5, 6][random.random_range(0..12)]];
+        let source = SOURCES[[0, 0, 0, 0, 0, 1, 1, 2, 3, 4, 5, 6, 7][random.random_range(0..13)]];
         let damaged = source == DAMAGED && random.random() && self.damages_files;
         let lateness = if random.random_ratio(1, 10) { random.random_range(2..2_000) * HOUR_MS } else { 0 };
         let start_ms =

@@ -119,7 +119,7 @@ impl Session {
 
     /// Our damaged files would make other people's answers partial for good.
     async fn leave(&self, node: usize) -> anyhow::Result<()> {
-        let sources = self.sources().map(|source| format!("sources/{source}"));
+        let sources = self.sources().map(|source| format!("sources/{source}?confirm=true"));
         let destination = format!("destinations/{}", self.api.scope.full_name(DESTINATION));
         let rules = self.saved_rules.lock().clone().into_iter().map(|rule| format!("rules/{rule}"));
         for call in sources.chain([destination]).chain(rules) {

@@ -1,4 +1,4 @@
-//! Local logs that grow and are rotated. Each way of rotating has its own source.
+//! Local logs that grow and are rotated, or lose their lines for good. Each way has its own source.
 
 use std::fs;
 use std::io::Write;
@@ -19,6 +19,8 @@ type Rotate = fn(&Path, u32) -> std::io::Result<()>;
 
 const STYLES: [(&str, Rotate); 4] =
     [("dated", dated), ("numbered", numbered), ("compressed", compressed), ("truncated", copy_and_truncate)];
+/// After these only the index has the old lines, so their writers first wait until those are saved.
+const LOSING_STYLES: [(&str, Rotate); 3] = [("trimmed", trim), ("emptied", empty), ("deleted", delete)];
 const FEWEST_ROTATIONS: u32 = 6;
 
 fn named(log: &Path, suffix: impl std::fmt::Display) -> PathBuf {
@@ -57,17 +59,35 @@ fn copy_and_truncate(log: &Path, earlier: u32) -> std::io::Result<()> {
     fs::File::create(log).map(drop)
 }
 
+/// Keeps the newer half.
+fn trim(log: &Path, _: u32) -> std::io::Result<()> {
+    let text = fs::read_to_string(log)?;
+    fs::write(log, String::from_iter(text.split_inclusive('\n').skip(text.lines().count() / 2)))
+}
+
+fn empty(log: &Path, _: u32) -> std::io::Result<()> {
+    fs::write(log, "")
+}
+
+fn delete(log: &Path, _: u32) -> std::io::Result<()> {
+    fs::remove_file(log)
+}
+
+fn styles() -> impl Iterator<Item = (&'static str, Rotate)> {
+    STYLES.into_iter().chain(LOSING_STYLES)
+}
+
 fn folder_of(stage: &Stage, source: &str) -> PathBuf {
     stage.clients.site.folder.join("local").join(source)
 }
 
 pub async fn add_sources(stage: &Stage) -> anyhow::Result<Vec<&'static str>> {
-    for (source, _) in STYLES {
+    for (source, _) in styles() {
         let folder = folder_of(stage, source);
         fs::create_dir_all(&folder)?;
         stage.clients.add_source(source, &folder.to_string_lossy()).await?;
     }
-    Ok(STYLES.map(|(source, _)| source).into())
+    Ok(styles().map(|(source, _)| source).collect())
 }
 
 pub async fn run(stage: &Stage) -> anyhow::Result<()> {
@@ -80,7 +100,7 @@ pub async fn run(stage: &Stage) -> anyhow::Result<()> {
         stage.crash(&EVERY_NODE).await?;
         stage.demand_progress(&EVERY_NODE).await
     };
-    let writers = try_join_all(STYLES.map(|(source, rotate)| write(stage, source, rotate, &ended)));
+    let writers = try_join_all(styles().map(|(source, rotate)| write(stage, source, rotate, &ended)));
     let (written, scripted) = tokio::join!(writers, script);
     written.and(scripted)
 }
@@ -100,6 +120,9 @@ async fn write(stage: &Stage, source: &str, rotate: Rotate, ended: &Cancellation
             }
             file.write_all(format!("{}\n", &line.text[half.len()..]).as_bytes())?;
             stage.clients.wrote(start, source, time, vec![line]);
+        }
+        if LOSING_STYLES.iter().any(|(name, _)| *name == source) {
+            stage.clients.await_indexing().await?;
         }
         rotate(&log, rotations)?;
         rotations += 1;

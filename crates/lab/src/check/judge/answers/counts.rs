@@ -21,11 +21,20 @@ impl Answer<'_> {
             self.accuse(Promise::NeverTwice, "a file has two rows".into());
         }
         let term = self.question.terms[0];
-        for file in self.world.files_with(term) {
-            let count = counts.remove(file.name.as_str()).unwrap_or(0);
-            let versions = self.possibilities(term, file);
-            let bounds: Vec<_> = versions.iter().map(|it| (it.owed.len(), it.all.len())).collect();
-            self.check_count(count, &bounds, || describe(file));
+        for name in BTreeSet::from_iter(self.world.files_with(term).map(|file| file.name.as_str())) {
+            let (count, files) =
+                (counts.remove(name).unwrap_or(0), Vec::from_iter(self.world.files_named(name)));
+            // Every sum of one version from each file of the name.
+            let mut bounds = BTreeSet::from([(0, 0)]);
+            for versions in files.iter().map(|file| self.possibilities(term, file)) {
+                let add = |&(least, most): &(usize, usize)| {
+                    versions.iter().map(move |it| (least + it.owed.len(), most + it.all.len()))
+                };
+                bounds = bounds.iter().flat_map(add).collect();
+            }
+            self.check_count(count, &Vec::from_iter(bounds), || {
+                files.iter().map(|file| describe(file)).collect()
+            });
         }
         if !counts.is_empty() {
             self.accuse(Promise::OnlyRealLines, format!("these files have no match: {counts:?}"));

@@ -63,7 +63,10 @@ impl<'a> Answer<'a> {
         };
         pages.iter().for_each(|page| answer.check_ending(page));
         match question.shape {
-            Shape::Lines => answer.check_lines(),
+            Shape::Lines => {
+                answer.check_lines();
+                pages.iter().for_each(|page| answer.check_marks(page));
+            }
             _ if answer.uncovered.is_none() => {}
             Shape::CountByFile => answer.check_counts_by_file(),
             Shape::Count | Shape::Sightings | Shape::Sweep => answer.check_totals(),
@@ -239,9 +242,19 @@ impl<'a> Answer<'a> {
     fn check_lines(&mut self) {
         let lines = || self.pages.iter().flat_map(|page| &page.lines);
         let rank = |source: &str| SOURCES.iter().position(|&added| added == source);
-        let order = |line: &'a SeenLine| (line.time_ms, rank(&line.source), &line.file, line.record);
-        let mut by_file: HashMap<&str, Vec<&SeenLine>> = HashMap::new();
-        lines().for_each(|line| by_file.entry(&line.file).or_default().push(line));
+        let file_of = |line: &SeenLine| self.world.file_holding(&line.file, line.record, line.digest);
+        let batch_of = |file: &File| file.versions[0].content.batch;
+        // Two files of one name may have lines of one time. Either may come first, but then with all of those.
+        let mut turns = HashMap::new();
+        let order = |line: &'a SeenLine| {
+            let later = std::cmp::Reverse(turns.len());
+            let turn = *turns.entry((line.time_ms, file_of(line).map(batch_of))).or_insert(later);
+            (line.time_ms, rank(&line.source), &line.file, turn, line.record)
+        };
+        let mut by_file: HashMap<_, Vec<&SeenLine>> = HashMap::new();
+        lines().for_each(|line| {
+            by_file.entry((&line.file, file_of(line).map(batch_of))).or_default().push(line)
+        });
         let is_in_order = match self.question.around {
             None => lines().map(order).is_sorted_by(|earlier, later| earlier >= later),
             Some(_) => lines().is_sorted_by_key(|line| line.record),
@@ -252,10 +265,31 @@ impl<'a> Answer<'a> {
         let is_asked =
             |file: &&File| self.question.around.as_ref().is_none_or(|around| around.file == file.name);
         for file in self.world.files_with(self.question.terms[0]).filter(is_asked) {
-            self.check_lines_of(file, &by_file.remove(file.name.as_str()).unwrap_or_default());
+            self.check_lines_of(
+                file,
+                &by_file.remove(&(&file.name, Some(batch_of(file)))).unwrap_or_default(),
+            );
         }
         if let Some(lines) = by_file.values().next() {
             self.accuse(Promise::OnlyRealLines, format!("this file has no match: {:?}", lines[0]));
+        }
+    }
+
+    /// Spoor must know that a file has gone once it has saved a later one of that name.
+    fn check_marks(&mut self, page: &Page) {
+        let is_wrong = |(at, line): &(usize, &SeenLine)| {
+            let Some(file) = self.world.file_holding(&line.file, line.record, line.digest) else {
+                return false;
+            };
+            if page.gone.contains(at) {
+                return file.deleted.or(file.overwritten).is_none_or(|left| left > page.end);
+            }
+            let mut later =
+                self.world.files_named(&line.file).skip_while(|it| !std::ptr::eq(*it, file)).skip(1);
+            later.any(|it| it.versions[0].known_saved < self.span.start)
+        };
+        if let Some((at, line)) = page.lines.iter().enumerate().find(is_wrong) {
+            self.accuse(Promise::GoneIsMarked, format!("`gone` is {} for {line:?}", page.gone.contains(&at)));
         }
     }
 
