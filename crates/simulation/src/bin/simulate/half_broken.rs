@@ -50,7 +50,7 @@ pub async fn check_others_carry_on(
     // Even numbers, so that the counting rule alerts too.
     let first = world.history.lock().landed.keys().map(|name| name.number).max().unwrap_or(0) / 2 * 2 + 2;
     let files = Vec::from_iter(
-        sources.iter().zip((first..).step_by(2)).map(|(&source, number)| FileName { source, number }),
+        sources.iter().zip((first..).step_by(2)).map(|(&source, number)| FileName::first(source, number)),
     );
     for name in &files {
         world.land(*name, Version::FIRST).await;

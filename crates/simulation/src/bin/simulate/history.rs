@@ -6,16 +6,16 @@ use std::sync::Arc;
 use anyhow::{Result, bail, ensure};
 use spoor_alerts::ListedAlert;
 use spoor_catalog::{FileEntry, Snapshot};
-use spoor_model::{BlockInfo, FileId, FileRef, Seq};
+use spoor_model::{BlockInfo, FileId, FileRef, Seq, TimeRange};
 
 use crate::crews;
-use crate::logs::{FileName, Version, describe_alert};
+use crate::logs::{FileName, Version, describe_alert, source_name};
 
 pub type Versions = BTreeMap<FileName, Version>;
 
 #[derive(Default)]
 pub struct History {
-    /// The log files as they are now.
+    /// The last version of each file, also of those that another has succeeded.
     pub landed: Versions,
     /// Every version that has landed.
     pub by_etag: BTreeMap<String, (FileName, Version)>,
@@ -45,6 +45,40 @@ impl History {
         let (name, version) = self.attempts[&id];
         self.acknowledged.insert(id);
         self.saved.entry(name).and_modify(|saved| *saved = version.max(*saved)).or_insert(version);
+    }
+
+    pub fn is_succeeded(&self, name: FileName) -> bool {
+        self.landed.contains_key(&FileName { successor: name.successor + 1, ..name })
+    }
+
+    /// The log files as they are now.
+    pub fn present(&self) -> Versions {
+        self.landed.clone().into_iter().filter(|(name, _)| !self.is_succeeded(*name)).collect()
+    }
+
+    /// A version that was overwritten before it was read is not owed.
+    pub fn owed_in_the_end(&self) -> Versions {
+        self.saved.clone().into_iter().chain(self.present()).collect()
+    }
+
+    /// The index copies a key's versions from the second that it saves. So only the first can be lost with its file.
+    pub fn may_be_lost(&self, name: FileName) -> bool {
+        let saved = self.acknowledged.iter().map(|id| self.attempts[id]);
+        let until_it = saved.filter(|(other, _)| other.has_key_of(name) && *other <= name);
+        self.is_succeeded(name) && BTreeSet::from_iter(until_it).len() <= 1
+    }
+
+    /// A gap for failed files must count no more than may be lost. Gives those that it covers.
+    pub fn lost_under(&self, source: &str, time: TimeRange, reason: &str) -> Result<Vec<FileName>> {
+        let is_covered = |name: &FileName| source_name(name.source) == source && time.contains(name.time());
+        let lost =
+            Vec::from_iter(self.landed.keys().copied().filter(|it| is_covered(it) && self.may_be_lost(*it)));
+        let counted = reason.split(' ').next().and_then(|count| count.parse().ok());
+        ensure!(
+            counted.is_some_and(|count: usize| count <= lost.len()),
+            "nothing excuses `{reason}` in {source}"
+        );
+        Ok(lost)
     }
 
     pub fn newest_seen(&self) -> Seq {
@@ -78,10 +112,14 @@ impl History {
             ensure!(numbers.iter().copied().eq(1..=version.lines.into()), "{name:?} gave lines {numbers:?}");
             ensure!(found.insert(name, version).is_none(), "{name:?} is visible twice");
         }
+        let mut lost = Vec::new();
+        for (state, (time, reason)) in snapshot.sources().filter_map(|state| Some((state, state.gap()?))) {
+            lost.extend(self.lost_under(&state.source.name, time, &reason)?);
+        }
         for (name, version) in saved.iter().filter(|(name, _)| snapshot.source(name.source).is_some()) {
             let visible = found.get(name);
             ensure!(
-                visible >= Some(version),
+                visible >= Some(version) || (visible.is_none() && lost.contains(name)),
                 "{name:?} was saved as {version:?}, but a search found {visible:?}"
             );
         }
@@ -92,6 +130,7 @@ impl History {
     }
 
     pub fn check_ledger(&self, entries: &[FileEntry], visible: &Versions) -> Result<()> {
+        let entries = Vec::from_iter(entries.iter().filter(|entry| !entry.is_unread()));
         let listed = entries.iter().map(|entry| self.attempts[&entry.file.id]).collect::<Versions>();
         ensure!(listed.len() == entries.len() && listed == *visible, "the ledger and the segments disagree");
         Ok(())

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::prefix::PrefixStore;
-use spoor_model::{SourceId, Timestamp};
+use spoor_model::{Overwrites, SourceId, Timestamp};
 use spoor_store::Store;
 
 pub const START: Timestamp = Timestamp::from_seconds(1_780_000_000);
@@ -33,6 +33,8 @@ query: event=probe | count by user | where count >= 3
 pub struct FileName {
     pub source: SourceId,
     pub number: u32,
+    /// Where the old lines stay, a key that is rewritten is another file, and this is its generation. Elsewhere it is 0.
+    pub successor: u32,
 }
 
 /// Later versions compare greater. A file that grows keeps its generation; one that is rewritten does not.
@@ -44,6 +46,10 @@ pub struct Version {
 
 pub fn source_name(source: SourceId) -> String {
     format!("source{}", source.0)
+}
+
+pub fn overwrites(source: SourceId) -> Overwrites {
+    if source.0.is_multiple_of(2) { Overwrites::Keep } else { Overwrites::Replace }
 }
 
 pub fn source_url(source: SourceId) -> String {
@@ -58,6 +64,21 @@ pub fn open(store: &Store, url: &str) -> Store {
 }
 
 impl FileName {
+    pub fn first(source: SourceId, number: u32) -> Self {
+        Self { source, number, successor: 0 }
+    }
+
+    pub fn has_key_of(self, other: Self) -> bool {
+        (self.source, self.number) == (other.source, other.number)
+    }
+
+    /// Other lines under its key.
+    pub fn rewritten(self, old: Version) -> (Self, Version) {
+        let generation = old.generation + 1;
+        let successor = if overwrites(self.source) == Overwrites::Keep { generation } else { 0 };
+        (Self { successor, ..self }, Version { generation, ..Version::FIRST })
+    }
+
     pub fn key_in_bucket(self) -> String {
         format!("{}/{}", source_name(self.source), self.key())
     }

@@ -9,12 +9,12 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::TryStreamExt;
 use spoor_alerts::{NewDestination, RuleFile, SaveOutcome};
 use spoor_catalog::Command;
-use spoor_model::{Environment, ObjectId, ObjectKind, SourceId};
+use spoor_model::{Environment, ObjectId, ObjectKind, SourceId, SourceSettings};
 use spoor_simulation::Status;
 use tokio::time::{sleep, timeout};
 
 use crate::displacing::Heads;
-use crate::logs::{FileName, RULES, START, Version, source_name, source_url};
+use crate::logs::{FileName, RULES, START, Version, overwrites, source_name, source_url};
 use crate::workload::{every_file, every_line};
 use crate::world::{Machine, Node, World};
 use crate::{Plant, crews, half_broken, nemesis, searching};
@@ -104,9 +104,8 @@ async fn started(machine: &Machine) -> Result<Node> {
 async fn set_up(node: &Node) -> Result<()> {
     for number in 1..=SOURCES {
         let (name, url) = (source_name(SourceId(number)), source_url(SourceId(number)));
-        node.catalog
-            .commit(Command::AddSource { name, url, added_at: START, settings: Default::default() })
-            .await?;
+        let settings = SourceSettings { overwrites: overwrites(SourceId(number)), ..Default::default() };
+        node.catalog.commit(Command::AddSource { name, url, added_at: START, settings }).await?;
     }
     let saved = node
         .alerts
@@ -131,17 +130,14 @@ fn remove_last_source(world: &World) {
 async fn land_files(world: &World) {
     for number in 0.. {
         sleep(world.up_to(1.5)).await;
-        let landed = world.history.lock().landed.clone();
+        let landed = world.history.lock().present();
         let known = world.pick(&Vec::from_iter(landed)).filter(|_| world.one_in(3));
         let (name, version) = match known {
-            Some((name, old)) if world.one_in(3) => {
-                (name, Version { generation: old.generation + 1, ..Version::FIRST })
-            }
+            Some((name, old)) if world.one_in(3) => name.rewritten(old),
             Some((name, old)) => (name, Version { lines: old.lines + 1 + world.below(4) as u32, ..old }),
-            None => (
-                FileName { source: SourceId(1 + world.below(SOURCES.into()) as u32), number },
-                Version::FIRST,
-            ),
+            None => {
+                (FileName::first(SourceId(1 + world.below(SOURCES.into()) as u32), number), Version::FIRST)
+            }
         };
         world.land(name, version).await;
     }
@@ -149,7 +145,7 @@ async fn land_files(world: &World) {
 
 /// Everything that landed is indexed, alerted on and delivered, and nothing else is left in the bucket.
 async fn settled(world: &World, node: &Node, windows_have_closed: bool) -> Result<()> {
-    let mut landed = world.history.lock().landed.clone();
+    let mut landed = world.history.lock().owed_in_the_end();
     let ledger = node.catalog.confirmed_ledger().await?;
     let snapshot = ledger.snapshot();
     let _pin = node.catalog.pin(snapshot);

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use spoor_catalog::Catalog;
+use spoor_model::TimeRange;
 use spoor_net::{Services, Transport};
 use spoor_search::{
     Config, Event, Lane, Launched, Launcher, Line, Opener, OwnReads, Process, SearchError, SearchRequest,
@@ -93,15 +94,23 @@ pub async fn search(world: &World, node: &Node) -> Result<()> {
     Ok(())
 }
 
-/// Once all is indexed and nothing fails, no gap is excused.
+fn is_for_lost_files(gap: &Uncovered) -> bool {
+    gap.reason.ends_with("could not be indexed")
+}
+
+/// Once all is indexed and nothing fails, the only gaps are for versions that were overwritten with no copy.
 pub async fn check_finds_exactly(world: &World, node: &Node, landed: &Versions) -> Result<()> {
     let answer =
         ask(world, node, COMMON_WORD.into(), None).await?.context("the last search got no answer")?;
-    ensure!(answer.gaps.is_empty(), "the last search left out {:?}", answer.gaps);
-    ensure!(
-        judge(world, landed, &answer, Instant::now())? == *landed,
-        "the last search found other files than landed"
-    );
+    ensure!(answer.gaps.iter().all(is_for_lost_files), "the last search left out {:?}", answer.gaps);
+    let found = judge(world, landed, &answer, Instant::now())?;
+    let history = world.history.lock();
+    let present =
+        |files: &Versions| Vec::from_iter(files.clone().into_iter().filter(|it| !history.is_succeeded(it.0)));
+    ensure!(present(&found) == present(landed), "the last search found other files than landed");
+    for line in &answer.lines {
+        ensure!(line.gone == history.is_succeeded(origin_of(&history, line)?.0), "wrongly marked: {line:?}");
+    }
     Ok(())
 }
 
@@ -156,17 +165,22 @@ async fn ask(world: &World, node: &Node, query: String, limit: Option<u64>) -> R
     }
 }
 
+/// The file and the generation that wrote it.
+fn origin_of(history: &History, line: &Line) -> Result<(FileName, u32)> {
+    let has_its_key = |name: &FileName| name.key() == *line.file && source_name(name.source) == *line.source;
+    let files = history.landed.iter().filter(|(name, _)| has_its_key(name));
+    let mut generations =
+        files.flat_map(|(&name, last)| (name.successor..=last.generation).map(move |it| (name, it)));
+    let origin =
+        generations.find(|(name, generation)| name.line(*generation, line.record as u32) == line.raw);
+    origin.with_context(|| format!("no such line: {line:?}"))
+}
+
 /// Each file's generation and records, unless a line is false or given twice.
 fn by_file(history: &History, lines: &[Line]) -> Result<BTreeMap<FileName, (u32, BTreeSet<u64>)>> {
     let mut files = BTreeMap::<FileName, (u32, BTreeSet<u64>)>::new();
     for line in lines {
-        let is_its_file =
-            |name: &&FileName| name.key() == *line.file && source_name(name.source) == *line.source;
-        let name =
-            *history.landed.keys().find(is_its_file).with_context(|| format!("no such file: {line:?}"))?;
-        let wrote_it = |&generation: &u32| name.line(generation, line.record as u32) == line.raw;
-        let generation = (0..=history.landed[&name].generation).find(wrote_it);
-        let generation = generation.with_context(|| format!("no such line: {line:?}"))?;
+        let (name, generation) = origin_of(history, line)?;
         let (first, records) = files.entry(name).or_insert((generation, BTreeSet::new()));
         ensure!(*first == generation && records.insert(line.record), "an answer has a line twice: {line:?}");
     }
@@ -183,17 +197,29 @@ fn judge(world: &World, saved: &Versions, answer: &Answer, began: Instant) -> Re
         let is_named = |name: &FileName| {
             source_name(name.source) == gap.source && (gap.from..gap.to).contains(&name.time())
         };
-        let mut named = history.landed.iter().filter(|(name, _)| is_named(name));
-        if world.outages.lock().excuse(&gap.reason, began) {
+        let named = history.landed.iter().filter(|(name, _)| is_named(name));
+        if is_for_lost_files(gap) {
+            let lost =
+                history.lost_under(&gap.source, TimeRange { from: gap.from, to: gap.to }, &gap.reason)?;
+            excused.extend(lost.into_iter().filter(|name| !files.contains_key(name)));
+        } else if world.outages.lock().excuse(&gap.reason, began) {
             excused.extend(named.map(|(name, _)| name));
-            continue;
+        } else {
+            let is_blamed = |(name, now): &(&FileName, &Version)| {
+                let has_changed = **now != Version::FIRST || history.is_succeeded(**name);
+                let is_outdated = has_changed && saved.get(name) != Some(now);
+                gap.reason == format!("log file {}: changed", name.key())
+                    && (is_outdated || history.may_be_lost(**name))
+            };
+            let blamed = Vec::from_iter(named.filter(is_blamed).map(|(name, _)| *name));
+            ensure!(!blamed.is_empty(), "nothing excuses {gap:?}");
+            excused.extend(blamed);
         }
-        match named.find(|(name, _)| gap.reason == format!("log file {}: changed", name.key())) {
-            Some((name, now)) if *now != Version::FIRST && saved.get(name) != Some(now) => {
-                excused.insert(*name)
-            }
-            _ => bail!("nothing excuses {gap:?}"),
-        };
+    }
+    // A store that denies a file makes it seem gone.
+    let may_be_misled = world.outages.lock().has_been(Outage::Lies(Objects::Logs));
+    for line in answer.lines.iter().filter(|line| line.gone && !may_be_misled) {
+        ensure!(history.is_succeeded(origin_of(&history, line)?.0), "marked, but in its file: {line:?}");
     }
 
     let mut found = Versions::new();
