@@ -1,6 +1,6 @@
 # Promises that a fix changed
 
-[The list](../docs/promise-list.md) keeps each row as it stood at 698e884. These now read otherwise.
+[The list](../docs/promise-list.md) once kept each row as it stood at 698e884. These have read otherwise since.
 
 | Row | Now | Why |
 |---|---|---|
@@ -27,3 +27,7 @@
 | P76 | Less available: listing alerts gets 429 while 128 MiB of audit records wait | Such a listing went unrecorded |
 | P102 | Narrower: a request holds at most a million JSON values | [Longer lists exhausted a node](bugs/request_lists_memory.md) |
 | P86 | Stronger: every search warns of guessed times | [guessed_times_unmarked_in_results](bugs/guessed_times_unmarked_in_results.md) |
+| P5, P27 | Stronger: nothing is a correction, so a key shows its present version and, as gone, every line that it has lost. The old promise holds under `--overwrites replace` | A wrong guess dropped saved lines: [line-identity](line-identity.md) |
+| P2 | Narrower: a rewritten file without times, or an export that repeats only its last instant, doubles unless its source has `--overwrites merge` | The same files could be new events, which must not be lost |
+| P21 | No longer for good: a longer retention brings back the lines of files that still exist | A retention that was set by mistake blinded a source for good, although its files were intact |
+| P23 | Stronger: it asks before it drops an only copy | The index now copies what can change |
