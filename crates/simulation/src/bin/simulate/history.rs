@@ -70,14 +70,14 @@ impl History {
 
     /// A gap for failed files must count no more than may be lost. Gives those that it covers.
     pub fn lost_under(&self, source: &str, time: TimeRange, reason: &str) -> Result<Vec<FileName>> {
-        let is_covered = |name: &FileName| source_name(name.source) == source && time.contains(name.time());
-        let lost =
-            Vec::from_iter(self.landed.keys().copied().filter(|it| is_covered(it) && self.may_be_lost(*it)));
+        let names = self.landed.keys().copied().filter(|name| source_name(name.source) == source);
+        let mut lost = Vec::from_iter(names.filter(|name| self.may_be_lost(*name)));
         let counted = reason.split(' ').next().and_then(|count| count.parse().ok());
         ensure!(
             counted.is_some_and(|count: usize| count <= lost.len()),
-            "nothing excuses `{reason}` in {source}"
+            "nothing excuses `{reason}` in {source}, as only {lost:?} may be lost"
         );
+        lost.retain(|name| time.contains(name.time()));
         Ok(lost)
     }
 
