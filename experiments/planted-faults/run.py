@@ -80,8 +80,9 @@ def is_noticed(scratch: pathlib.Path, judge: str, name: str, more: list[str]) ->
             path.write_text(text)
     (scratch / f"{judge}-{name}.txt").write_text(output.stdout + output.stderr)
     shown, notice = (re.findall(pattern, output.stdout, re.MULTILINE) for pattern in REPORTS[judge])
-    print(name, "noticed" if notice else "MISSED", *shown, sep=" | ", flush=True)
-    return bool(notice)
+    noticed = bool(notice) and FAULTS[name].get("symptom", "") in output.stdout + output.stderr
+    print(name, "noticed" if noticed else "MISSED", *shown, sep=" | ", flush=True)
+    return noticed
 
 
 def main() -> None:

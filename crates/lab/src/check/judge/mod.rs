@@ -11,7 +11,7 @@ mod routing;
 mod tests;
 mod world;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt;
 
 use rayon::prelude::*;
@@ -146,8 +146,16 @@ fn check_bookkeeping(world: &World, entry: &Entry, verdict: &mut Verdict) {
                 accuse(Promise::WellFormed, node, format!("{row:?} fits no version of {file:?}"));
             }
             if is_final {
-                let listed: HashMap<_, _> = rows.iter().map(|row| (&row.file, row)).collect();
-                if listed.len() < rows.len() {
+                // The earlier files of a name are listed too, and each has another number of records.
+                let is_earlier = |row: &&FileRow| {
+                    world
+                        .files_named(&row.file)
+                        .any(|it| it.overwritten.is_some() && describes(row, it.last()))
+                };
+                let earlier: HashSet<_> = rows.iter().filter(is_earlier).collect();
+                let present = rows.iter().filter(|row| !earlier.contains(row));
+                let listed: HashMap<_, _> = present.map(|row| (&row.file, row)).collect();
+                if listed.len() + earlier.len() < rows.len() {
                     accuse(Promise::NeverTwice, node, "a file is listed twice".into());
                 }
                 for file in world.files.iter().filter(|file| file.lasts()) {

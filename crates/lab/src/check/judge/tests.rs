@@ -120,6 +120,18 @@ fn a_rewritten_file_keeps_its_saved_lines_and_marks_them_unless_its_source_repla
 }
 
 #[test]
+fn only_expired_times_may_be_called_past_the_retention() {
+    let with = |to_ms| {
+        let mut entry = answer(45.0, lines_of(GROWN), partial(-9_000, to_ms, "past the source's retention"));
+        let Event::Asked { pages, .. } = &mut entry.event else { unreachable!() };
+        pages[0].summary.as_mut().unwrap().uncovered[0].source = EXPIRING.into();
+        broken([at(2.0, Event::RetentionSet { bound_ms: -6_000..-5_000 }), entry])
+    };
+    assert_eq!(with(-5_000), []);
+    assert_eq!(with(-4_999), [Promise::WellFormed]);
+}
+
+#[test]
 fn one_answer_binds_the_next() {
     let answers = [answer(4.0, lines_of(SHORT), |_| {}), answer(5.0, vec![], |_| {})];
     assert_eq!(broken(answers), [Promise::SavedIsVisible]);

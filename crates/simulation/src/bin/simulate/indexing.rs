@@ -5,12 +5,13 @@ use std::sync::Arc;
 use futures::FutureExt;
 use spoor_catalog::{Catalog, Command, CommitError, Committed, FileOutcome, Refusal};
 use spoor_indexer::Config;
+use spoor_model::Overwrites;
 use spoor_store::Store;
 use tokio::time::sleep;
 
 use crate::Plant;
 use crate::lockstep::Lockstep;
-use crate::logs::{INDEX_URL, open};
+use crate::logs::{INDEX_URL, open, overwrites};
 use crate::world::{ORPHAN_AGE, World};
 
 /// Two or three lines.
@@ -40,9 +41,11 @@ async fn publish(
             "a sound file failed: {published:?}"
         );
         world.history.lock().attempt(&published.file);
-        if world.plant == Some(Plant::AlertAgain) {
+        // Where the old version stays, its lines would double before their alerts did.
+        if world.plant == Some(Plant::AlertAgain) && overwrites(published.file.source) == Overwrites::Replace
+        {
             published.alerts.clear();
-            published.facts.stream = None;
+            published.facts.stream.iter_mut().for_each(|stream| stream.mark.hash ^= 1);
         }
     }
     // Leases make races rare, and only races test the ledger. This commit meets that of the file's next lease.

@@ -11,6 +11,8 @@ use super::{Promise, Violation};
 use crate::check::history::{Page, Question, Seconds, SeenLine, Shape, Uncovered};
 use crate::check::logs::{EXPIRING, SOURCES, Term, timestamp};
 
+const PAST_RETENTION: &str = "past the source's retention";
+
 /// Proof that a file's versions from `version` on were not yet indexed when a query began.
 pub struct Unsaved<'a> {
     pub file: &'a File,
@@ -123,7 +125,11 @@ impl<'a> Answer<'a> {
         }
         for gap in summary.uncovered.iter().filter(|gap| gap.reason != "limit") {
             let blames_index = gap.reason.starts_with("part of the index");
-            if blames_index && self.world.index_damaged.is_some_and(|damaged| damaged < page.end) {
+            if gap.reason == PAST_RETENTION {
+                if gap.to.as_millisecond() > self.retention_bound(&gap.source).end {
+                    self.accuse(Promise::WellFormed, format!("these times cannot have expired: {gap:?}"));
+                }
+            } else if blames_index && self.world.index_damaged.is_some_and(|damaged| damaged < page.end) {
                 // What a read of every line needs was given time to be mended. Other damage may be met only now.
                 if is_final
                     && (self.question.shape, self.question.terms[0]) == (Shape::Lines, Term::Everything)
