@@ -95,8 +95,8 @@ pub(super) struct Admitted {
     pub plan: Plan,
     /// This much of its text was there when its source was added.
     pub historical_bytes: u64,
-    /// Reading it has shown that the text which it continues was cut into other records.
-    pub is_recut: bool,
+    /// Once reading it has shown that the text which it continues was cut into other records, how those were cut.
+    pub old_cuts: Option<Vec<u64>>,
 }
 
 impl Admitted {
@@ -199,7 +199,7 @@ pub(super) async fn admit(
             folder,
             plan,
             historical_bytes: 0,
-            is_recut: false,
+            old_cuts: None,
         })
     };
     stream::iter(files.into_iter().enumerate()).map(admit_one).buffered(LOOKUPS_AT_ONCE).collect().await

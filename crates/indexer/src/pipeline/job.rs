@@ -30,7 +30,7 @@ use super::published::{duplicate, failed, indexed};
 use super::stall_detector::StallDetector;
 use super::tools::Tools;
 use super::trial::{Setup, Trial, Verdict};
-use super::{from_copy, old_text, older_files};
+use super::{from_copy, old_text, older_files, recut};
 use crate::exclusions::divisions;
 use crate::failure::{Failure, facts_under};
 use crate::node::Node;
@@ -368,7 +368,7 @@ impl Job {
         assert_eq!(results.files.len(), self.to_read.len(), "each file that was read has a result");
         let mut misjudged = Vec::new();
         for (admitted, result) in self.to_read.iter_mut().zip(&results.files) {
-            if !results.spoiled && note_misjudgement(admitted, result) {
+            if !results.spoiled && note_misjudgement(&self.tools, admitted, result).await {
                 misjudged.push(admitted);
             }
         }
@@ -514,7 +514,8 @@ async fn recall(node: &Node, ledger: &Ledger, mut files: Vec<&mut Admitted>) -> 
             file.replaces.iter().chain(plan.continued()).any(|it| it.outcome == FileOutcome::Expired);
         past.expired_before = state.filter(|_| has_expired).map(|it| it.retained_from);
         past.historical_bytes = file.historical_bytes;
-        if file.is_recut {
+        if let Some(cuts) = &file.old_cuts {
+            past.old_cuts = cuts.clone();
             (past.review, past.cut, lineage.is_reframed) = (Review::Live, None, true);
         }
         lineage.batches.retain(|_| item.runs_rules && past.review != Review::None);
@@ -530,7 +531,11 @@ async fn recall(node: &Node, ledger: &Ledger, mut files: Vec<&mut Admitted>) -> 
 }
 
 /// True if reading the file has shown that it must be read in another way.
-fn note_misjudgement(admitted: &mut Admitted, FileResult { read, mark, findings, .. }: &FileResult) -> bool {
+async fn note_misjudgement(
+    tools: &Tools,
+    admitted: &mut Admitted,
+    FileResult { read, mark, findings, .. }: &FileResult,
+) -> bool {
     let (Ok(summary), past) = (read, admitted.item.past.clone()) else { return false };
     // A line that was saved when half written must stay, though its writer has still not finished it.
     if admitted.item.is_open
@@ -542,7 +547,9 @@ fn note_misjudgement(admitted: &mut Admitted, FileResult { read, mark, findings,
         return true;
     }
     let is_recut = admitted.item.runs_rules && past.cut.is_some_and(|cut| !findings.was_cut_as(cut));
-    admitted.is_recut |= is_recut;
+    if is_recut {
+        admitted.old_cuts = Some(recut::old_cuts(tools, admitted).await);
+    }
     is_recut
 }
 

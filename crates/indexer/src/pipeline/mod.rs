@@ -29,6 +29,7 @@ mod past;
 mod pending_blocks;
 mod pool;
 mod published;
+mod recut;
 mod stall_detector;
 mod strays;
 mod tools;

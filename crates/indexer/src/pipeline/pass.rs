@@ -13,11 +13,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::admit::Item;
 use super::doubts::Doubts;
 use super::identity::has_own_time;
-use super::past::{Line, Review, rule_hash};
+use super::past::{Line, rule_hash};
 use super::strays;
-
-/// Slow rules can take minutes over a block, which is no hang.
-const RECORDS_PER_SIGN_OF_LIFE: usize = 16;
 
 /// Given each block's file key. Tests set it to stand for a record that panics or hangs.
 #[doc(hidden)]
@@ -110,9 +107,8 @@ impl Pass {
         added.clear();
         builder.start_block(block);
         for raw in block.records() {
-            if times.len() % RECORDS_PER_SIGN_OF_LIFE == 0 {
-                is_alive();
-            }
+            // Slow rules can take minutes over a block, which is no hang.
+            is_alive();
             let end = offset + raw.range().end as u64;
             let old_part = past.old_part(raw.number, offset + raw.offset as u64, raw.bytes.len());
             let is_old = old_part == raw.bytes.len();
@@ -147,9 +143,8 @@ impl Pass {
                 builder.add_record(&record);
             }
             times.push(time);
-            let Some(detector) = detector.as_mut().filter(|_| !is_old || past.review != Review::None) else {
-                continue;
-            };
+            let is_judged = !is_old || past.reviews(|| cut_of(record.format(), end, raw.bytes.len()));
+            let Some(detector) = detector.as_mut().filter(|_| is_judged) else { continue };
             let line = Line { number: raw.number, text: raw.bytes, is_old, time: is_dated.then_some(time) };
             detector.detect(&record, |matched| {
                 let rule = &matched.rule.id;
@@ -199,7 +194,7 @@ impl Pass {
     }
 }
 
-fn cut_of(format: &str, end: u64, length: usize) -> u64 {
+pub(super) fn cut_of(format: &str, end: u64, length: usize) -> u64 {
     xxh3_64_with_seed(format.as_bytes(), end.rotate_left(32) ^ length as u64)
 }
 
@@ -236,7 +231,7 @@ mod tests {
     use crate::pipeline::stall_detector::StallDetector;
 
     #[tokio::test(start_paused = true)]
-    async fn a_block_that_takes_many_minutes_is_no_hang_while_its_records_get_done() {
+    async fn slow_records_are_no_hang_while_each_gets_done() {
         let (file, limit) = (loose_file("a.log", Timestamp(0)), Duration::from_secs(60));
         let source = Source {
             id: SourceId(1),
@@ -251,41 +246,7 @@ mod tests {
             Pass::new(RuleSet::default()).index(&item, block, 0, &|| signs.update(|signs| signs + 1));
             ControlFlow::Continue(())
         };
-        let text = "a line\n".repeat(1_000);
-        read_file(text.as_bytes(), file, &Default::default(), Default::default(), index).unwrap();
-
-        let detector = StallDetector::default();
-        detector.beat();
-        let stalled = tokio::spawn({
-            let detector = detector.clone();
-            async move { detector.stalled(limit).await }
-        });
-        for _ in 0..signs.get().max(1) {
-            detector.progress();
-            tokio::time::sleep(limit * 10 / signs.get().max(1)).await;
-        }
-        assert!(!stalled.is_finished());
-        stalled.await.unwrap();
-    }
-
-    #[tokio::test(start_paused = true)]
-    #[ignore = "known issue: a sound file fails as hanging if the rules take over a minute for 16 of its records, and is not tried again when they change"]
-    async fn known_issue_sixteen_slow_records_pass_for_a_hang() {
-        let (file, limit) = (loose_file("a.log", Timestamp(0)), Duration::from_secs(60));
-        let source = Source {
-            id: SourceId(1),
-            name: "logs".into(),
-            url: "/logs".into(),
-            added_at: Timestamp(0),
-            settings: Default::default(),
-        };
-        let item = Item::alone(file.clone(), source.into());
-        let signs = std::cell::Cell::new(0);
-        let index = |block: &Block<'_>| {
-            Pass::new(RuleSet::default()).index(&item, block, 0, &|| signs.update(|signs| signs + 1));
-            ControlFlow::Continue(())
-        };
-        let (records, each) = (32, Duration::from_secs(5));
+        let (records, each) = (32, Duration::from_secs(50));
         let text = "a line\n".repeat(records as usize);
         read_file(text.as_bytes(), file, &Default::default(), Default::default(), index).unwrap();
 
@@ -298,5 +259,6 @@ mod tests {
             }
         };
         tokio::select! { () = work => {}, _ = detector.stalled(limit) => panic!("it is taken to hang") }
+        detector.stalled(limit).await;
     }
 }

@@ -33,6 +33,8 @@ pub(super) struct Past {
     /// How the old bytes were cut, unless they are judged again anyway.
     pub cut: Option<u64>,
     pub review: Review,
+    /// For a live review, the hashes of how the old bytes' records were cut, sorted.
+    pub old_cuts: Vec<u64>,
     /// This much was there when the source was added.
     pub historical_bytes: u64,
     /// Lines that state an earlier time had expired in an earlier version.
@@ -66,6 +68,16 @@ impl Past {
             Some(aside) if aside < self.old_asides => length,
             Some(_) => 0,
             None => self.old_bytes.saturating_sub(offset).min(length as u64) as usize,
+        }
+    }
+
+    /// Whether a record that has been judged is judged again.
+    #[inline]
+    pub fn reviews(&self, cut: impl FnOnce() -> u64) -> bool {
+        match self.review {
+            Review::None => false,
+            Review::Historical => true,
+            Review::Live => self.old_cuts.binary_search(&cut()).is_err(),
         }
     }
 

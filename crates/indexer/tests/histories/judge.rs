@@ -154,12 +154,11 @@ impl Judge {
 fn found_by_grep(look: &Look) -> Bag {
     let files = Vec::from_iter(look.keys.iter().filter_map(|key| Some((key, look.files.get(key)?))));
     let text_of = |file: &File| Vec::from_iter(file.written().map(Line::text));
-    // A download of a log that shows no two times cannot be told from its next generation until it is still.
+    // A download of a log without times cannot be told from its next generation until it is still.
     let may_be_download = |key: &str, file: &File| {
         files.iter().any(|(log, start)| {
-            let times = BTreeSet::from_iter(start.written().filter_map(Line::time));
             let is_its_start = start.written().next().is_some() && text_of(file).starts_with(&text_of(start));
-            is_its_start && follows(key, log) && times.len() < 2
+            is_its_start && follows(key, log) && file.written().all(|line| line.time().is_none())
         })
     };
     let is_due = |(key, file): &&(&String, &File)| {

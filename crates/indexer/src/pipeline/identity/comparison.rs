@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use spoor_alerts::Lineage;
 use spoor_catalog::{FileOutcome, Mark, Original, Share};
-use spoor_model::rotation::uncompressed;
+use spoor_model::rotation::{earlier_keys, uncompressed};
 use spoor_model::{BlockInfo, FIRST_ASIDE, Overwrites, Reading, TimeRange, Timestamp};
 use spoor_store::{ReadError, has_grown, inode_of};
 
@@ -344,10 +344,14 @@ impl Comparison<'_> {
                 match pair.copying(earlier.entry.stated(), is_younger) {
                     Copying::Sure => shorter.push((at, bytes)),
                     _ if has_own_lines || self.subject.is_old || !shorter.is_empty() => {}
+                    // The other is looked at again, and shows its lines if it stays.
                     Copying::Likely if !is_younger => shorter.push((at, bytes)),
-                    // It may be a download that is about to take the other's place.
-                    Copying::Likely if relation.follows && self.may_wait() && self.is_young() => {
-                        return Ok(Outcome::Wait);
+                    Copying::Likely if relation.follows && !was_written_after(&other, &self.file) => {
+                        if !self.may_be_undated_download(&other).await? {
+                            shorter.push((at, bytes));
+                        } else if self.may_wait_with(TimeRange::EMPTY) {
+                            return Ok(Outcome::Wait);
+                        }
                     }
                     Copying::Likely | Copying::No => {}
                 }
@@ -365,12 +369,22 @@ impl Comparison<'_> {
                 Copying::Sure => {
                     return Ok(Outcome::Copy(Original { key: other.key, etag: other.version.etag }));
                 }
+                Copying::Likely if relation.is_followed && was_written_after(&self.file, &other) => {}
                 Copying::Likely if self.may_wait_with(times) => return Ok(Outcome::Wait),
                 Copying::Likely | Copying::No => {}
             }
         }
         shorter.into_iter().rev().for_each(|(at, bytes)| self.give(at, Gift::Whole(bytes)));
         Ok(Outcome::Index)
+    }
+
+    /// Were it given up half way, nothing would show that the next attempt has its lines.
+    async fn may_be_undated_download(&self, log: &Seen) -> Result<bool, ReadError> {
+        if self.file.stat.is_none() || earlier_keys(&self.file.key).contains(&log.key) {
+            return Ok(false);
+        }
+        let survey = self.survey(Surveyor { only_times: true, ..self.surveyor() }).await?;
+        Ok(times_of(&survey.lines).is_empty())
     }
 
     fn pair(&self, earlier: &Earlier) -> Pair {
@@ -417,7 +431,7 @@ impl Comparison<'_> {
         }
         let is_all = |it: &Earlier| it.whole.is_some() && it.whole == self.text.map(|text| text.bytes);
         let is_plain_move = |it: &Earlier| {
-            let start = SharedStart { times: it.entry.stated(), is_whole: true, is_equal: true };
+            let start = SharedStart { times: it.entry.stated(), is_whole: true };
             is_all(it)
                 && self.log.is_none()
                 && !it.is_rest()
@@ -476,9 +490,10 @@ impl Comparison<'_> {
             return Ok(Lines { survey: open, whole, tail: Vec::new() });
         }
         drop(open);
-        let limit = spoor_records::limits::RECORD_BYTES as u64;
+        let survey = self.survey(surveyor).await?;
+        let limit = if survey.is_cut_short { 0 } else { spoor_records::limits::RECORD_BYTES as u64 };
         let tail = self.read_text(move |text| bytes_of(text, whole.1.bytes, limit)).await?;
-        Ok(Lines { survey: self.survey(surveyor).await?, whole, tail: tail.trim_ascii().to_vec() })
+        Ok(Lines { survey, whole, tail: tail.trim_ascii().to_vec() })
     }
 
     async fn find_by_time(&mut self, times: TimeRange) -> Result<(), ReadError> {
@@ -503,11 +518,7 @@ impl Comparison<'_> {
     ) -> Result<Outcome, ReadError> {
         let earlier = &self.found.entries[at];
         let (entry, pair, may_start) = (&earlier.entry, self.pair(earlier), self.may_share_start(earlier));
-        let whole = earlier.whole.map(|bytes| SharedStart {
-            times: stated_in_all(earlier),
-            is_whole: true,
-            is_equal: self.text.is_some_and(|text| text.bytes == bytes),
-        });
+        let whole = earlier.whole.map(|_| SharedStart { times: stated_in_all(earlier), is_whole: true });
         // Lines of a copy that the subject has already are further events, so they are taken one by one.
         let is_all_free = !earlier.is_rest() && (!earlier.is_copied || self.log.is_none());
         if let Some(bytes) =
@@ -554,10 +565,12 @@ impl Comparison<'_> {
             && self.plan.continued().is_some_and(|it| {
                 it.facts.unfinished && it.seq == entry.seq && self.log == Some(earlier.log())
             });
+        // A compressed text that breaks off is no finished log, but a transfer that has failed.
+        let is_broken_off = lines.survey.is_cut_short && pair.relation.is_same_key && start.is_some();
         let has_evidence = is_resumed
+            || is_broken_off
             || start.is_some_and(|start| pair.is_shown_by_start(start))
-            || pair
-                .is_shown_by_line(shared.given.iter().filter_map(Line::time).min(), stated_in_all(earlier));
+            || pair.is_shown_by_line(&shared, stated_in_all(earlier));
         self.plan.has_saved_tail |= has_evidence && saved.completes_tail;
         let is_taken = has_evidence && shared.records() > 0;
         if is_taken {
@@ -613,7 +626,7 @@ impl Comparison<'_> {
         let last = last.or((!lines.tail.is_empty()).then_some(records))?;
         let before = self.plan.continued().map_or(TimeRange::EMPTY, |entry| entry.stated());
         let times = times_of(survey.lines.iter().filter(|it| it.number <= last));
-        Some(SharedStart { times: before.hull(times), is_whole: false, is_equal: false })
+        Some(SharedStart { times: before.hull(times), is_whole: false })
     }
 
     async fn dismiss_earlier_versions(&mut self) -> Result<(), ReadError> {
@@ -683,6 +696,11 @@ impl Comparison<'_> {
 /// The times of the text that the entry holds some or all of.
 fn stated_in_all(earlier: &Earlier) -> TimeRange {
     earlier.stream().map_or_else(|| earlier.entry.stated(), |it| it.stated)
+}
+
+/// A copy has nothing that its log was given later. An object's date is only that of its upload.
+fn was_written_after(log: &Seen, copy: &Seen) -> bool {
+    log.stat.is_some() && log.version.modified > copy.version.modified
 }
 
 fn birth(file: &Seen) -> Timestamp {

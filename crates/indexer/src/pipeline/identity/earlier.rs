@@ -266,13 +266,17 @@ impl<'a> Search<'a> {
         clues.extend(Clue::of_inode(&version.etag).map(|hash| (hash, Guard::Any as _)));
         let of_inode = clues.len();
         if let Some((line, has_digits)) = opening(head) {
-            let names = links.iter().chain([key]).map(|name| split(name).1);
+            let names = links.iter().chain([key]).map(|name| split(name).1.trim_start_matches('.'));
             for first_word in BTreeSet::from_iter(names.filter_map(|name| name.split(['.', '_', '-']).next()))
             {
                 clues.push((xxh3_64_with_seed(line, xxh3_64(first_word.as_bytes())), Guard::Namesakes));
             }
             if has_digits && self.subject.folder.is_some() {
-                clues.push((xxh3_64_with_seed(line, 1), |_| Guard::None));
+                // Any number of files may open alike, so only the first two are kept from passing each other.
+                clues.push((
+                    xxh3_64_with_seed(line, 1),
+                    |it| if it == 0 { Guard::Any(0) } else { Guard::None },
+                ));
             }
         }
         for (at, (hash, guard)) in clues.into_iter().enumerate() {

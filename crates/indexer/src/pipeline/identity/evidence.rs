@@ -4,10 +4,11 @@
 //! that cannot have been written again because the older text had gone on to later times.
 
 use spoor_model::rotation::{are_namesakes, follows, split, uncompressed};
-use spoor_model::{Overwrites, TimeRange, Timestamp};
+use spoor_model::{Overwrites, TimeRange};
+use spoor_store::without_draft_suffix;
 
 use super::earlier::Earlier;
-use super::lines::has_two_times;
+use super::lines::{Shared, has_two_times, times_of};
 
 /// How a version's file stands to an earlier text's.
 #[derive(Clone, Copy, Default)]
@@ -19,6 +20,8 @@ pub(super) struct Relation {
     /// It is the other's with the ending of a compression.
     pub compresses: bool,
     pub is_followed: bool,
+    /// One of the two names is a draft of the other.
+    pub has_draft: bool,
     pub is_namesake: bool,
     pub is_same_folder: bool,
 }
@@ -27,13 +30,16 @@ impl Relation {
     /// `name` is the one that the text has now, or had last.
     pub fn of(key: &str, name: &str, earlier: &Earlier) -> Self {
         let names = || earlier.links().iter().map(String::as_str).chain([name]);
+        let has_draft = is_draft_of(name, key) || is_draft_of(key, name);
         Self {
+            has_draft,
             is_same_key: key == name,
             is_same_inode: false,
-            follows: names().any(|name| follows(key, name)),
+            follows: is_draft_of(name, key) || names().any(|name| follows(key, name)),
             compresses: key != name && uncompressed(key) == name,
             is_followed: follows(name, key),
-            is_namesake: names().chain([earlier.first_name()]).any(|name| are_namesakes(key, name)),
+            is_namesake: has_draft
+                || names().chain([earlier.first_name()]).any(|name| are_namesakes(key, name)),
             is_same_folder: split(key).0 == split(name).0,
         }
     }
@@ -44,14 +50,18 @@ impl Relation {
     }
 }
 
+fn is_draft_of(draft: &str, key: &str) -> bool {
+    let ((folder, draft), key) = (split(draft), split(key));
+    let shown = draft.trim_start_matches('.');
+    draft != key.1 && (folder, without_draft_suffix(shown).unwrap_or(shown)) == key
+}
+
 /// One of two texts starts with the other.
 #[derive(Clone, Copy)]
 pub(super) struct SharedStart {
     pub times: TimeRange,
     /// It is all of the earlier text.
     pub is_whole: bool,
-    /// And all of the version's.
-    pub is_equal: bool,
 }
 
 /// What a shared start makes of a namesake that is still there.
@@ -79,11 +89,15 @@ pub(super) struct Pair {
 impl Pair {
     /// `is_younger` says whether the version's file was made after the other.
     pub fn copying(self, shared: TimeRange, is_younger: bool) -> Copying {
-        let Relation { follows, is_followed, compresses, is_namesake, .. } = self.relation;
+        let Relation { follows, is_followed, compresses, has_draft, is_namesake, .. } = self.relation;
         let is_being_compressed = compresses && is_younger && !(self.is_old && shared.is_empty());
         if !is_namesake {
             Copying::No
-        } else if has_two_times(shared) || is_being_compressed || self.overwrites != Overwrites::Keep {
+        } else if has_two_times(shared)
+            || is_being_compressed
+            || has_draft
+            || self.overwrites != Overwrites::Keep
+        {
             Copying::Sure
         } else if !shared.is_empty() || (if is_younger { follows } else { is_followed }) {
             Copying::Likely
@@ -105,14 +119,16 @@ impl Pair {
         let Relation { is_same_key, is_namesake, .. } = self.relation;
         // A file in a directory can be moved anywhere. Two objects under unrelated keys are two deliveries.
         let may_be_it = is_same_key || is_namesake || (start.is_whole && self.is_local);
-        let is_telling = has_two_times(start.times) || (start.is_equal && !start.times.is_empty());
+        let is_telling = has_two_times(start.times) || self.overwrites != Overwrites::Keep;
         self.needs_no_evidence() || self.is_next_part() || (may_be_it && is_telling)
     }
 
-    /// `earliest` is the time of the first line that both have, and `stated` are the times of the whole earlier text. The
-    /// next log may repeat a line of its last instant, but no earlier one.
-    pub fn is_shown_by_line(self, earliest: Option<Timestamp>, stated: TimeRange) -> bool {
-        let is_before_the_end = |time| TimeRange::at(time).to < stated.to;
-        self.needs_no_evidence() || (self.relation.is_near() && earliest.is_some_and(is_before_the_end))
+    /// `stated` are the times of the whole earlier text. The next log may repeat a line of its last instant, or the late
+    /// lines of one other instant if it has said them more than once, but no others.
+    pub fn is_shown_by_line(self, shared: &Shared, stated: TimeRange) -> bool {
+        let times = times_of(&shared.given);
+        let is_before_the_end = !times.is_empty() && TimeRange::at(times.from).to < stated.to;
+        let is_telling = is_before_the_end && (has_two_times(times) || shared.has_unique_line);
+        self.needs_no_evidence() || (self.relation.is_near() && is_telling)
     }
 }

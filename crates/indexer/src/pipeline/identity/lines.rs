@@ -92,6 +92,7 @@ pub(super) struct Survey {
     pub records: u64,
     pub mark: Mark,
     pub is_unfinished: bool,
+    pub is_cut_short: bool,
 }
 
 #[derive(Clone)]
@@ -144,6 +145,7 @@ impl Surveyor {
         survey.lines.extend(asides);
         survey.is_taken = vec![false; survey.lines.len()];
         (survey.records, survey.is_unfinished) = (summary.records, summary.is_unfinished);
+        survey.is_cut_short = summary.unreadable.is_some();
         Survey { mark: marker.into_inner().mark_before_fill(), ..survey }
     }
 }
@@ -155,6 +157,15 @@ pub(super) struct Shared {
     taken: Vec<usize>,
     /// The earlier text's.
     pub given: Vec<Line>,
+    /// The earlier text has one of the dated ones only once.
+    pub has_unique_line: bool,
+}
+
+/// Of the lines of an earlier text that are equal to one another.
+#[derive(Default)]
+struct Count {
+    all: u32,
+    paired: u32,
 }
 
 impl Shared {
@@ -177,19 +188,22 @@ impl Survey {
     /// Pairs the lines that nothing has taken yet with equal ones of an earlier text.
     pub fn share(&self, earlier: &[Line]) -> Shared {
         let hash_of = |line: &Line| self.respelt.get(&line.hash).copied().unwrap_or(line.hash);
-        let mut counts = HashMap::<(u64, bool), (u32, u32)>::new();
-        earlier.iter().for_each(|line| counts.entry((hash_of(line), line.is_aside())).or_default().0 += 1);
+        let mut counts = HashMap::<(u64, bool), Count>::new();
+        earlier.iter().for_each(|line| counts.entry((hash_of(line), line.is_aside())).or_default().all += 1);
         let mut shared = Shared::default();
         for (at, line) in self.lines.iter().enumerate().filter(|(at, _)| !self.is_taken[*at]) {
-            if let Some((left @ 1.., paired)) = counts.get_mut(&(line.hash, line.is_aside())) {
-                (*left, *paired) = (*left - 1, *paired + 1);
+            if let Some(count) = counts.get_mut(&(line.hash, line.is_aside())).filter(|it| it.paired < it.all)
+            {
+                count.paired += 1;
                 shared.taken.push(at);
             }
         }
         for line in earlier {
-            if let Some((_, paired @ 1..)) = counts.get_mut(&(hash_of(line), line.is_aside())) {
-                *paired -= 1;
+            if let Some(count) = counts.get_mut(&(hash_of(line), line.is_aside())).filter(|it| it.paired > 0)
+            {
+                count.paired -= 1;
                 shared.given.push(*line);
+                shared.has_unique_line |= count.all == 1 && line.time().is_some();
             }
         }
         shared
