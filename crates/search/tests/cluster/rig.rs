@@ -255,7 +255,8 @@ impl Rig {
 
     pub async fn add_source(&self, name: &str) {
         let (name, url) = (name.into(), name.into());
-        self.commit(Command::AddSource { added_at: at(0), name, url, settings: Default::default() }).await;
+        let settings = SourceSettings { overwrites: Overwrites::Replace, ..Default::default() };
+        self.commit(Command::AddSource { added_at: at(0), name, url, settings }).await;
     }
 
     pub async fn merge(&self, inputs: &[SegmentMeta]) {
