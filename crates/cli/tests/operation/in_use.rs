@@ -20,7 +20,7 @@ use crate::stored::Site;
 use crate::{add_rules, request};
 
 /// The index names its folder and its receiver, so these are the same wherever the test runs.
-const LOCAL: &str = "/tmp/spoor-in-use";
+pub const LOCAL: &str = "/tmp/spoor-in-use";
 const RECEIVER: &str = "127.83.80.1:17878";
 const RULES: &str = "id: intruder\nquery: intruder\n---\n\
     id: burst\nquery: 'denied | count by ip | where count >= 3'\nwindow: 5m\n";
@@ -28,21 +28,21 @@ const RULES: &str = "id: intruder\nquery: intruder\n---\n\
 const UNMERGED: &[&str] = &["--segment-bytes=1"];
 const PATIENCE: Duration = Duration::from_secs(180);
 
-fn line(second: u32, text: &str) -> String {
+pub fn line(second: u32, text: &str) -> String {
     format!("2026-03-01T00:{:02}:{:02}Z {text}\n", second / 60, second % 60)
 }
 
-fn append(name: &str, text: &str) {
+pub fn append(name: &str, text: &str) {
     let file = std::fs::File::options().append(true).create(true).open(Path::new(LOCAL).join(name));
     file.unwrap().write_all(text.as_bytes()).unwrap();
 }
 
-fn rename(from: &str, to: &str) {
+pub fn rename(from: &str, to: &str) {
     std::fs::rename(Path::new(LOCAL).join(from), Path::new(LOCAL).join(to)).unwrap();
 }
 
 /// Empties the folder, and keeps other runs out of it while the result lives.
-fn claim_folder() -> std::fs::File {
+pub fn claim_folder() -> std::fs::File {
     let lock = std::fs::File::create(format!("{LOCAL}.lock")).unwrap();
     lock.lock().unwrap();
     let _ = std::fs::remove_dir_all(LOCAL);
@@ -50,7 +50,7 @@ fn claim_folder() -> std::fs::File {
     lock
 }
 
-fn copy_files(from: &Path, to: &Path) {
+pub fn copy_files(from: &Path, to: &Path) {
     std::fs::create_dir_all(to).unwrap();
     for entry in std::fs::read_dir(from).unwrap().map(Result::unwrap) {
         std::fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
@@ -121,11 +121,11 @@ async fn write_fixture(folder: &Path, program: PathBuf) {
 }
 
 /// What must not change in an alert.
-fn essence(alert: &Value) -> String {
+pub fn essence(alert: &Value) -> String {
     format!("{} {} {} {}", alert["id"], alert["rule"], alert["raw"], alert["historical"])
 }
 
-async fn texts(client: &Client, query: &str) -> Vec<String> {
+pub async fn texts(client: &Client, query: &str) -> Vec<String> {
     let answer = client.search(query).await.unwrap();
     assert_eq!(answer.summary.status, "complete", "{query}: {:?}", answer.summary.uncovered);
     answer.lines.iter().rev().map(|line| line.raw.split_once(' ').unwrap().1.to_owned()).collect()

@@ -4,6 +4,7 @@ mod access;
 mod accounts;
 mod audit;
 mod bodies;
+mod changed;
 mod credentials;
 mod feeds;
 mod in_use;

@@ -2,6 +2,7 @@
 //!
 //! Each folder under `fixtures/` is an index with its logs, as a release wrote them. Never change one.
 //! After a change of format, add another: `SPOOR_WRITE_FIXTURE=VERSION cargo test -p spoor --test operation stored`.
+//! `SPOOR_WRITE_WITH=PROGRAM` has another program write it.
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -100,7 +101,8 @@ fn event(second: u32, user: &str, action: &str, ip: &str) -> String {
 
 async fn write_fixture(folder: &Path) {
     let site = Site::new().await;
-    let cluster = site.start().await;
+    let program = std::env::var_os("SPOOR_WRITE_WITH").unwrap_or(env!("CARGO_BIN_EXE_spoor").into());
+    let cluster = site.start_program(program.into()).await;
     add_rules(&cluster, RULES).await;
     let mut gzip = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::default());
     for second in 0..1500 {
