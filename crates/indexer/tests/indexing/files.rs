@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use object_store::ObjectStoreExt;
 use spoor_catalog::Command;
-use spoor_model::{ObjectKind, SourceSettings};
+use spoor_model::{ObjectKind, Overwrites, SourceSettings};
 use spoor_store::object_path;
 
-use crate::cluster::{Cluster, eventually, gzip, lines};
+use crate::cluster::{Cluster, LOGS, eventually, gzip, lines};
 
 fn alert(file: &str, record: u64, historical: bool) -> (String, u64, bool) {
     (file.into(), record, historical)
@@ -124,21 +124,32 @@ async fn a_file_that_is_cut_short_gives_its_start_and_no_line_alerts_again_once_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_line_alerts_once_though_its_file_fails_vanishes_and_comes_back() {
-    let cluster = Cluster::of(1).await;
-    cluster.add_rule("evil").await;
-    cluster.add_source().await;
-    for bytes in [gzip("evil\n"), gzip("evil\n")[..12].to_vec()] {
-        cluster.put("a.gz", bytes).await;
+    let run = async |overwrites: Overwrites, start: &str| {
+        let (cluster, settings) = (Cluster::of(1).await, SourceSettings { overwrites, ..Default::default() });
+        cluster.add_rule("evil").await;
+        cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
+        for bytes in [gzip(start), gzip(start)[..12].to_vec()] {
+            cluster.put("a.gz", bytes).await;
+            cluster.settle().await;
+        }
+        cluster.bucket.delete(&object_path("logs/a.gz")).await.unwrap();
         cluster.settle().await;
-    }
-    cluster.bucket.delete(&object_path("logs/a.gz")).await.unwrap();
-    cluster.settle().await;
-    assert!(cluster.ledger().await.is_empty());
-    assert!(cluster.node().catalog.latest().sources().all(|state| state.totals.files_failed == 0));
-    cluster.put("a.gz", gzip("evil\nevil\n")).await;
-    cluster.settle().await;
-    assert_eq!(cluster.ledger().await["a.gz"], Ok(2));
-    assert_eq!(cluster.alerts().await, [alert("a.gz", 1, false), alert("a.gz", 2, false)]);
+        // The failure goes with its file. The saved lines stay, since no version has replaced them.
+        let saved = start.lines().count() as u64;
+        assert_eq!(Vec::from_iter(cluster.ledger().await.into_values()), [Ok(saved)], "{overwrites:?}");
+        assert!(cluster.node().catalog.latest().sources().all(|state| state.totals.files_failed == 0));
+        cluster.put("a.gz", gzip(&format!("{start}evil\n"))).await;
+        cluster.settle().await;
+        let ledger = cluster.ledger().await;
+        assert_eq!(ledger["a.gz"], Ok(saved + 1));
+        (ledger.len(), cluster.alerts().await)
+    };
+    let alerts = |records: &[u64]| Vec::from_iter(records.iter().map(|it| alert("a.gz", *it, false)));
+    assert_eq!(run(Overwrites::Replace, "evil\n").await, (1, alerts(&[1, 2])));
+    let dated = "2026-03-01T10:00:00Z evil\n2026-03-01T10:00:01Z evil\n";
+    assert_eq!(run(Overwrites::Keep, dated).await, (1, alerts(&[1, 2, 3])));
+    // With no times, a file that comes back looks like a next one that says the same.
+    assert_eq!(run(Overwrites::Keep, "evil\n").await, (2, alerts(&[1, 1, 2])));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,11 +1,13 @@
 //! A source has the lines within its present retention, whatever that was before.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use object_store::ObjectStoreExt;
-use spoor_catalog::{Command, FileFacts, FileOutcome, Original, PublishedFile};
-use spoor_model::{CopyPolicy, Environment, FileId, FileRef, SourceId, SourceSettings, TimeRange, Timestamp};
+use spoor_catalog::{Command, FileFacts, FileOutcome, Original};
+use spoor_model::{CopyPolicy, Environment, SourceId, SourceSettings, TimeRange, Timestamp};
 
 use crate::cluster::{Cluster, LOGS, eventually};
 use crate::streams::{Site, dated, totals};
@@ -135,23 +137,32 @@ async fn a_log_is_rewritten_in_place_after_its_rest_has_expired() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_log_that_an_earlier_release_took_for_its_own_duplicate_is_indexed() {
-    let site = Site::new().await;
+    let is_old = Arc::new(AtomicBool::new(true));
+    let own = is_old.clone();
+    let site = Site::without_source(|config| {
+        config.publish = Arc::new(move |catalog, mut command| {
+            if let Command::Publish { files, segments, .. } = &mut command
+                && own.swap(false, SeqCst)
+            {
+                segments.clear();
+                let (new, time) = (&mut files[0], TimeRange::EMPTY);
+                let itself = Original { key: "a.log".into(), etag: new.file.version.etag.clone() };
+                new.outcome = FileOutcome::Indexed { records: 0, log_bytes: 0, time, warning: None };
+                new.facts = FileFacts {
+                    reading: new.facts.reading,
+                    duplicate_of: Some(itself),
+                    ..FileFacts::default()
+                };
+                new.log = None;
+            }
+            async move { catalog.commit(command).await }.boxed()
+        })
+    })
+    .await;
     std::fs::write(site.path("a.log"), dated(0, "fine")).unwrap();
+    site.add_source(Default::default()).await;
+    eventually(async || !is_old.load(SeqCst)).await;
     site.cluster.settle().await;
-    let ledger = site.cluster.node().catalog.confirmed_ledger().await.unwrap();
-    let source = ledger.snapshot().source_named("logs").unwrap().source.id;
-    let entry = ledger.file(source, "a.log").await.unwrap().unwrap();
-    let itself = Original { key: "a.log".into(), etag: entry.file.version.etag.clone() };
-    let files = vec![PublishedFile {
-        replaces: Some(entry.file.id),
-        file: FileRef { id: FileId(1), ..entry.file },
-        outcome: FileOutcome::Indexed { records: 0, log_bytes: 0, time: TimeRange::EMPTY, warning: None },
-        facts: FileFacts { reading: entry.facts.reading, duplicate_of: Some(itself), ..FileFacts::default() },
-        alerts: Vec::new(),
-        log: None,
-    }];
-    let publish = Command::Publish { files, segments: Vec::new(), alerts: Vec::new() };
-    site.cluster.node().catalog.commit(publish).await.unwrap();
     let totals = totals(&site.cluster).await;
     assert_eq!((totals.records, totals.files_duplicate), (1, 0));
 }

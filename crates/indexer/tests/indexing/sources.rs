@@ -4,7 +4,7 @@ use std::io::Write;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use spoor_model::{SourceSettings, TimeRange};
+use spoor_model::{Overwrites, SourceSettings, TimeRange};
 use tokio::sync::watch;
 
 use crate::cluster::{Cluster, LOGS, eventually};
@@ -192,6 +192,10 @@ async fn a_log_that_has_grown_on_its_way_to_another_source_alerts_for_its_new_li
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_files_of_a_removed_source_alert_only_for_new_lines_in_the_source_around_it() {
+    tokio::join!(take_over_a_removed_source(Overwrites::Merge), take_over_a_removed_source(Overwrites::Keep));
+}
+
+async fn take_over_a_removed_source(overwrites: Overwrites) {
     let cluster = Cluster::of(1).await;
     let indexer = &cluster.node().indexer;
     cluster.add_rule("evil").await;
@@ -206,14 +210,17 @@ async fn the_files_of_a_removed_source_alert_only_for_new_lines_in_the_source_ar
     cluster.put("web/grows", "evil\nodd\nevil\n").await;
     cluster.put("web/rewritten", "fine\nevil\n").await;
     cluster.put("web/unseen", "evil\n").await;
-    let outer = indexer.update_source("logs", Default::default()).await.unwrap();
+    let outer =
+        indexer.update_source("logs", SourceSettings { overwrites, ..Default::default() }).await.unwrap();
     let paged = [("grows", 1), ("rewritten", 1), ("same", 1), ("web/grows", 3), ("web/unseen", 1)];
     let mut expected = Vec::from(paged.map(|(file, record)| (file.to_owned(), record, false)));
     expected.extend(["web/grows", "web/same"].map(|file| (file.to_owned(), 2, true)));
+    // With no times, nothing shows that the rewritten file's line is the old one.
+    expected.extend((overwrites == Overwrites::Keep).then(|| ("web/rewritten".to_owned(), 2, false)));
     expected.sort();
     for _ in 0..2 {
         cluster.settle().await;
-        assert_eq!(cluster.alerts().await, expected);
+        assert_eq!(cluster.alerts().await, expected, "{overwrites:?}");
         indexer.reindex(outer.id, TimeRange::ALL).await.unwrap();
     }
 }

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use futures::{FutureExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use spoor_catalog::{Amend, Command, FileFacts, FileOutcome, Kept, Segment};
-use spoor_model::{CopyPolicy, Environment, Reading, Source, SourceSettings, TimeRange};
+use spoor_model::{CopyPolicy, Environment, Overwrites, Reading, Source, SourceSettings, TimeRange};
 use spoor_segment::{MergeInput, MergePlan};
 
 use crate::cluster::{Cluster, LOGS, eventually, gzip};
@@ -77,6 +77,12 @@ impl Site {
         let url = if is_local { folder.path().to_str().unwrap() } else { LOGS };
         let source = cluster.node().indexer.add_source("logs", url, settings).await.unwrap();
         Self { cluster, folder, source }
+    }
+
+    async fn set(&self, overwrites: Overwrites, timezone: Option<&str>) {
+        let mut settings = SourceSettings { overwrites, ..self.source.settings.clone() };
+        settings.read.timezone = timezone.map(Into::into);
+        self.cluster.node().indexer.update_source("logs", settings).await.unwrap();
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -275,26 +281,26 @@ async fn an_order_that_found_its_file_changed_is_carried_out_on_the_text_whereve
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_copy_that_is_dated_otherwise_now_gives_way_to_its_correction_and_to_nothing_else() {
+async fn a_copy_that_is_dated_otherwise_now_gives_up_only_its_equal_lines_unless_it_is_replaced() {
     let zoneless =
         |user: &str| format!("2026-03-01T10:00:00 a\n2026-03-01T10:00:01 {user}\n2026-03-01T10:00:02 z\n");
-    let run = async |is_old: bool, new: String, expected: u64| {
+    let run = async |is_old: bool, overwrites: Overwrites, new: String, expected: u64| {
         let mut site = Site::new(is_old, false, CopyPolicy::Always).await;
         site.cluster.put("app.log", zoneless("bob")).await;
         site.cluster.settle().await;
         site.cluster.kill(0);
         site.start().await;
-        let mut settings = site.source.settings.clone();
-        settings.read.timezone = Some("America/New_York".into());
-        site.cluster.node().indexer.update_source("logs", settings).await.unwrap();
+        site.set(overwrites, Some("America/New_York")).await;
         site.cluster.put("app.log", new).await;
-        assert_eq!(site.outcome().await.0, expected, "old: {is_old}");
+        assert_eq!(site.outcome().await.0, expected, "old: {is_old}, {overwrites:?}");
     };
-    join_all(
-        [false, true]
-            .into_iter()
-            .flat_map(|is_old| [run(is_old, zoneless("redacted"), 3), run(is_old, day(9, "b"), 5)]),
-    )
+    join_all([false, true].into_iter().flat_map(|is_old| {
+        [
+            run(is_old, Overwrites::Replace, zoneless("redacted"), 3),
+            run(is_old, Overwrites::Keep, zoneless("redacted"), 4),
+            run(is_old, Overwrites::Keep, day(9, "b"), 5),
+        ]
+    }))
     .await;
 }
 
@@ -346,10 +352,11 @@ async fn a_deleted_table_with_carriage_returns_is_read_again_from_its_copy() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_file_with_a_line_of_no_time_gives_way_to_its_correction_and_not_to_the_next_day() {
+async fn a_file_with_a_line_of_no_time_stays_or_is_a_gap_unless_it_is_replaced() {
     let log = |number, word| format!("starting\n{}", day(number, word));
-    let run = async |(is_local, copy): (bool, CopyPolicy), new: String, expected: u64| {
+    let run = async |(is_local, copy): (bool, CopyPolicy), overwrites: Overwrites, new: String| {
         let mut site = Site::new(true, is_local, copy).await;
+        site.set(overwrites, None).await;
         let write = async |site: &Site, text: String| {
             crate::finding::land(&site.path("last.log"), &text);
             site.cluster.put("last.log", text).await;
@@ -358,10 +365,24 @@ async fn a_file_with_a_line_of_no_time_gives_way_to_its_correction_and_not_to_th
         site.stop().await;
         write(&site, new).await;
         site.start().await;
-        assert_eq!(site.outcome().await.0, expected, "local: {is_local}, {copy:?}");
+        let expected = match overwrites {
+            Overwrites::Replace => (3, 0),
+            _ if is_local || copy == CopyPolicy::Always => (6, 0),
+            // The earlier release dated its first line by the upload, so its times meet those of any next version.
+            _ => (3, 1),
+        };
+        let found = (site.outcome().await.0, totals(&site.cluster).await.files_failed);
+        assert_eq!(found, expected, "local: {is_local}, {copy:?}, {overwrites:?}");
     };
     let kinds = [false, true].into_iter().flat_map(|is_local| POLICIES.map(|copy| (is_local, copy)));
-    join_all(kinds.flat_map(|kind| [run(kind, log(2, "next"), 6), run(kind, log(1, "mended"), 3)])).await;
+    join_all(kinds.flat_map(|kind| {
+        [
+            run(kind, Overwrites::Keep, log(2, "next")),
+            run(kind, Overwrites::Keep, log(1, "mended")),
+            run(kind, Overwrites::Replace, log(1, "mended")),
+        ]
+    }))
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -437,8 +458,7 @@ async fn known_issue_log_that_0_2_0_failed_pages_if_it_grows() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: the first overwrite of a log that an earlier release dated only in part raises no alert for lines without a time that both have"]
-async fn known_issue_first_overwrite_after_upgrade_swallows_stack_traces() {
+async fn the_first_overwrite_after_an_upgrade_alerts_for_stack_traces_that_both_versions_have() {
     let log = |number| format!("starting\n{}", day(number, "failed\njava.lang.Error: evil"));
     let mut site = Site::new(true, false, CopyPolicy::Auto).await;
     site.cluster.put("app.log", log(1)).await;
@@ -449,26 +469,26 @@ async fn known_issue_first_overwrite_after_upgrade_swallows_stack_traces() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_copy_that_is_dated_otherwise_now_is_replaced_by_a_correction_of_both_ends() {
+async fn a_copy_that_is_dated_otherwise_now_keeps_both_corrected_ends_unless_it_is_replaced() {
     let log = |user: &str| {
         let between = String::from_iter((1..9).map(|at| format!("2026-03-01T10:00:0{at} step {at}\n")));
         format!("2026-03-01T10:00:00 {user} came\n{between}2026-03-01T10:00:09 {user} left\n")
     };
-    // Without the new setting, the correction replaces the copy.
-    let run = async |is_old: bool, timezone: Option<&str>| {
+    let run = async |is_old: bool, overwrites: Overwrites, timezone: Option<&str>| {
         let mut site = Site::new(is_old, false, CopyPolicy::Always).await;
         site.cluster.put("app.log", log("bob")).await;
         site.cluster.settle().await;
         site.cluster.kill(0);
         site.start().await;
-        let mut settings = site.source.settings.clone();
-        settings.read.timezone = timezone.map(Into::into);
-        site.cluster.node().indexer.update_source("logs", settings).await.unwrap();
+        site.set(overwrites, timezone).await;
         site.cluster.put("app.log", log("redacted")).await;
         site.outcome().await.0
     };
-    let cases = [None, Some("America/New_York")].map(|zone| [run(false, zone), run(true, zone)]);
-    assert_eq!(join_all(cases.into_iter().flatten()).await, [10; 4]);
+    for (overwrites, expected) in [(Overwrites::Replace, 10), (Overwrites::Keep, 12)] {
+        let zones = [None, Some("America/New_York")];
+        let cases = zones.map(|zone| [run(false, overwrites, zone), run(true, overwrites, zone)]);
+        assert_eq!(join_all(cases.into_iter().flatten()).await, [expected; 4], "{overwrites:?}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -542,7 +562,12 @@ async fn a_late_line_of_its_first_instant_does_not_erase_a_log_that_an_earlier_r
     site.cluster.kill(0);
     site.start().await;
     site.cluster.put("latest", log([0].into_iter().chain(25..50).collect(), "next")).await;
-    assert_eq!(totals(&site.cluster).await.files_gone, 1);
+    // It has no copy, and may share any line with the next, so it is a gap and is not counted.
+    let totals = totals(&site.cluster).await;
+    assert_eq!((totals.records, totals.files_failed), (26, 1));
+    let gap = site.cluster.node().catalog.confirmed().await.unwrap().source(site.source.id).unwrap().gap();
+    let time = |minute| dated(minute, "").trim().parse().unwrap();
+    assert!(gap.is_some_and(|(times, ..)| times.contains(time(0)) && times.contains(time(24))));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -613,8 +638,7 @@ async fn a_truncation_that_loses_a_line_doubles_none_after_an_upgrade_or_a_new_z
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a file that an earlier release indexed without a copy pages again, and leaves a gap, if it is corrected after a new time zone was set"]
-async fn known_issue_correction_under_a_new_zone_pages_across_an_upgrade() {
+async fn a_correction_under_a_new_zone_pages_only_for_its_new_line_across_an_upgrade() {
     let log = String::from_iter((0..4).map(|it| format!("2026-03-01T0{it}:00:00 evil {it}\n")));
     let mut site = Site::new(true, false, CopyPolicy::Auto).await;
     site.cluster.put("a.log", log.clone()).await;
@@ -625,5 +649,7 @@ async fn known_issue_correction_under_a_new_zone_pages_across_an_upgrade() {
     site.cluster.kill(0);
     site.cluster.put("a.log", log.replace("evil 1", "evil mended")).await;
     site.start().await;
-    assert_eq!((totals(&site.cluster).await.files_gone, site.outcome().await.1), (0, 5));
+    let totals = totals(&site.cluster).await;
+    assert_eq!((totals.records, totals.files_gone, totals.files_failed), (4, 0, 1));
+    assert_eq!(site.outcome().await.1, 5);
 }

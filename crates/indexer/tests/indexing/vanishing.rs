@@ -351,12 +351,13 @@ async fn a_file_that_has_waited_and_is_deleted_while_every_node_is_down_is_a_gap
 async fn a_slow_dismissal_spares_a_file_that_was_put_back_meanwhile() {
     let dismiss = async |is_named: bool| {
         let (mut cluster, folder) = (Cluster::of(0).await, tempfile::tempdir().unwrap());
-        let (log, away) = (folder.path().join("logs/a.log"), folder.path().join("away"));
+        let (log, away) = (folder.path().join("logs/a.log.gz"), folder.path().join("away"));
         fs::create_dir(folder.path().join("logs")).unwrap();
         let index = Arc::new(LimitStore::new(cluster.index.clone(), 1));
         cluster.add_node(|config| config.index = index.clone()).await;
         add_folder(&cluster, &folder.path().join("logs")).await;
-        land(&log, "a line\n");
+        // A plain file would be copied, and so never lost.
+        land(&log, crate::cluster::gzip("a line\n"));
         cluster.settle().await;
         fs::rename(&log, &away).unwrap();
         cluster.settle().await;
@@ -366,7 +367,7 @@ async fn a_slow_dismissal_spares_a_file_that_was_put_back_meanwhile() {
         let only_request = index.get(&"catalog/head".into()).await.unwrap();
         let mut dismissal = std::pin::pin!(async {
             match is_named {
-                true => indexer.dismiss_files(&source, &["a.log".into()]).await.map(drop).ok(),
+                true => indexer.dismiss_files(&source, &["a.log.gz".into()]).await.map(drop).ok(),
                 false => indexer.dismiss_lost_files(&source).await.map(drop).ok(),
             }
         });

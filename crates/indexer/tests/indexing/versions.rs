@@ -1,4 +1,4 @@
-//! Seeded series of versions under one name: no saved line vanishes or doubles, and a correction ends complete.
+//! Seeded series of versions under one name: no saved line vanishes, and none doubles that the rules can know again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -7,12 +7,12 @@ use futures::{StreamExt, stream};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use spoor_model::{CopyPolicy, SourceSettings, Timestamp};
+use spoor_model::{CopyPolicy, Overwrites, SourceSettings, Timestamp};
 
 use crate::cluster::{Cluster, LOGS};
 use crate::finding::land;
 use crate::shown::shown;
-use crate::streams::{alerts, totals};
+use crate::streams::{alerts, dated, totals};
 use crate::upgrades::add_node;
 
 const SEEDS_IN_CI: Range<u64> = 0..48;
@@ -25,6 +25,12 @@ const START: i64 = 1_772_323_200;
 struct Line {
     second: i64,
     serial: u32,
+}
+
+impl Line {
+    fn is_evil(self) -> bool {
+        self.serial.is_multiple_of(3)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -109,8 +115,8 @@ impl Series {
         new
     }
 
-    fn text_of(&self, Line { second, serial }: Line) -> String {
-        let (time, word) = (Timestamp::from_seconds(second), if serial % 3 == 0 { "evil" } else { "fine" });
+    fn text_of(&self, line @ Line { second, serial }: Line) -> String {
+        let (time, word) = (Timestamp::from_seconds(second), if line.is_evil() { "evil" } else { "fine" });
         match self.format {
             Format::Text => format!("{time} {word} n{serial}"),
             Format::Json => format!(r#"{{"ts":"{time}","msg":"{word} n{serial}"}}"#),
@@ -129,7 +135,22 @@ impl Series {
     }
 }
 
-async fn run(seed: u64) {
+/// The lines of `new` that are further events: all but those of `known`, the lines of `old` that can be compared, if there
+/// is evidence for them.
+fn added(new: &[Line], old: &[Line], known: &[Line], is_undated: bool, overwrites: Overwrites) -> Vec<Line> {
+    let (known, last) = (BTreeSet::from_iter(known), old.iter().map(|it| it.second).max());
+    let has_evidence = overwrites != Overwrites::Keep
+        || (!is_undated && new.iter().any(|it| known.contains(it) && Some(it.second) < last));
+    new.iter().filter(|it| !(has_evidence && known.contains(it))).copied().collect()
+}
+
+fn tally(texts: impl IntoIterator<Item = String>) -> BTreeMap<String, usize> {
+    let mut counts = BTreeMap::new();
+    texts.into_iter().for_each(|text| *counts.entry(text).or_default() += 1);
+    counts
+}
+
+async fn run(seed: u64, overwrites: Overwrites) {
     use Change::*;
     let mut random = SmallRng::seed_from_u64(seed);
     let format = [Format::Text, Format::Text, Format::Json, Format::Csv, Format::Undated][seed as usize % 5];
@@ -141,8 +162,11 @@ async fn run(seed: u64) {
     let is_upgraded = seed % 4 == 3 && !is_undated;
     let mut series = Series { random, format, is_uneven, is_shuffled, serials: 0, now: START };
 
-    let (mut cluster, folder, mut settings) =
-        (Cluster::of(0).await, tempfile::tempdir().unwrap(), SourceSettings::default());
+    let (mut cluster, folder, mut settings) = (
+        Cluster::of(0).await,
+        tempfile::tempdir().unwrap(),
+        SourceSettings { overwrites, ..Default::default() },
+    );
     add_node(&mut cluster, is_upgraded, block_bytes).await;
     cluster.add_rule("evil").await;
     if is_copied {
@@ -151,35 +175,36 @@ async fn run(seed: u64) {
     let url = if is_local { folder.path().to_str().unwrap() } else { LOGS };
     cluster.node().indexer.add_source("logs", url, settings.clone()).await.unwrap();
 
-    let mut story = format!("seed {seed}: {count} of {format:?}, copied: {is_copied}, local: {is_local}");
+    let mut story =
+        format!("seed {seed}: {overwrites:?}, {count} of {format:?}, copied: {is_copied}, local: {is_local}");
     let (mut lines, mut is_only_corrected) = (series.later(count), true);
-    let (mut saved, mut written) = (BTreeSet::new(), BTreeSet::new());
+    // What a search must show, what has alerted, and the lines of a first version that left without a copy.
+    let (mut saved, mut judged, mut lost) = (lines.clone(), lines.clone(), Vec::new());
     for step in 0..4 {
         land(&folder.path().join(NAME), series.file_of(&lines));
         if !is_local {
             cluster.put(NAME, series.file_of(&lines)).await;
         }
-        saved.extend(lines.clone());
-        written.extend(lines.iter().map(|it| series.text_of(*it)).filter(|it| it.contains("evil")));
         let (counted, shown) = (totals(&cluster).await.records, shown(&cluster, folder.path()).await);
         let snapshot = cluster.node().catalog.confirmed().await.unwrap();
         let gap = snapshot.source_named("logs").unwrap().gap().map(|it| it.0);
 
-        let mut found = BTreeMap::<_, usize>::new();
-        shown.lines.iter().for_each(|(_, text)| *found.entry(text.clone()).or_default() += 1);
-        let expected = if is_copied { Vec::from_iter(saved.clone()) } else { lines.clone() };
-        let expected = BTreeMap::from_iter(expected.iter().map(|it| (series.text_of(*it), 1)));
+        let found = tally(shown.lines.iter().map(|(_, text)| text.clone()));
+        let expected = tally(saved.iter().map(|it| series.text_of(*it)));
         let wrong = Vec::from_iter(found.iter().filter(|it| expected.get(it.0) != Some(it.1)).take(3));
         assert_eq!((found.len(), wrong), (expected.len(), Vec::new()), "{story}");
         assert_eq!(counted as usize, shown.lines.len() + shown.unreadable, "{story}");
-        assert!(counted as usize <= saved.len(), "lines are counted twice; {story}");
-        let is_in_gap = |it: &&Line| gap.is_some_and(|gap| gap.contains(Timestamp::from_seconds(it.second)));
-        let missed = saved.iter().filter(|it| !is_in_gap(it) && !found.contains_key(&series.text_of(**it)));
+        let is_missing = |it: &&Line| !found.contains_key(&series.text_of(**it));
+        let missing = Vec::from_iter(lost.iter().filter(is_missing));
+        assert!(shown.unreadable <= missing.len(), "lines are counted twice; {story}");
+        let is_in_gap = |it: &Line| gap.is_some_and(|gap| gap.contains(Timestamp::from_seconds(it.second)));
+        let missed = missing.iter().filter(|it| !is_in_gap(it));
         assert!(missed.count() <= shown.unreadable, "lines have vanished; {story}");
-        if is_copied || is_only_corrected {
+        if lost.is_empty() {
             assert_eq!((gap, shown.unreadable), (None, 0), "{story}");
         }
-        assert!(alerts(&cluster).await.iter().eq(&written), "each match alerts once; {story}");
+        let matches = judged.iter().map(|it| series.text_of(*it)).filter(|it| it.contains("evil"));
+        assert!(tally(alerts(&cluster).await) == tally(matches), "each match alerts once; {story}");
 
         if is_upgraded && step == 0 {
             cluster.kill(0);
@@ -187,7 +212,6 @@ async fn run(seed: u64) {
             story += ", an upgrade";
         }
 
-        // A correction of a part of an earlier version's period, or late lines over a few, could be anything.
         let is_whole = lines.len() >= count
             && !story.ends_with("NextLog")
             && !story.ends_with("Resending")
@@ -216,9 +240,15 @@ async fn run(seed: u64) {
         }
         let change = changes[series.random.random_range(0..changes.len())];
         let new = series.change(change, &lines);
-        match change {
-            AllCorrected | SomeCorrected | Redacted => lines.iter().for_each(|it| _ = saved.remove(it)),
-            _ => is_only_corrected = false,
+        is_only_corrected &= matches!(change, AllCorrected | SomeCorrected | Redacted);
+        let has_copy = is_copied || is_local || step > 0;
+        let known = Vec::from_iter(lines.iter().filter(|it| has_copy || it.is_evil()).copied());
+        let further = added(&new, &lines, &known, is_undated, overwrites);
+        judged.extend(&further);
+        match overwrites {
+            Overwrites::Replace => saved = new.clone(),
+            _ if has_copy => saved.extend(further),
+            _ => lost = std::mem::replace(&mut saved, new.clone()),
         }
         story += &format!(", {} lines by {change:?}", new.len());
         lines = new;
@@ -226,19 +256,54 @@ async fn run(seed: u64) {
     cluster.kill(cluster.nodes.len() - 1);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn saved_lines_stay_once_unless_they_are_corrected() {
+async fn run_all(overwrites: Overwrites) {
     let seeds = std::env::var("SPOOR_VERSION_SEEDS").map_or(SEEDS_IN_CI, |range| {
         let (from, to) = range.split_once("..").expect("a range such as 1000..2000");
         from.parse().unwrap()..to.parse().unwrap()
     });
-    let runs = stream::iter(seeds).map(async |seed| tokio::spawn(run(seed)).await.is_err().then_some(seed));
+    let runs = stream::iter(seeds)
+        .map(async |seed| tokio::spawn(run(seed, overwrites)).await.is_err().then_some(seed));
     let failed: Vec<_> = runs.buffer_unordered(SEEDS_AT_ONCE).filter_map(std::future::ready).collect().await;
     assert_eq!(failed, [0u64; 0], "these seeds failed");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a next log that repeats only the latest line of the last shows it twice"]
-async fn known_issue_series_repeats_one_last_line() {
-    run(3135).await;
+async fn saved_lines_stay_and_double_only_without_evidence() {
+    run_all(Overwrites::Keep).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn saved_lines_stay_once_if_versions_are_merged() {
+    run_all(Overwrites::Merge).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_newest_version_shows_if_versions_are_replaced() {
+    run_all(Overwrites::Replace).await;
+}
+
+/// The two histories write the same bytes.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_last_line_is_another_event_unless_versions_are_merged() {
+    let outcome = async |versions: [&[(u32, &str)]; 2], overwrites: Overwrites| {
+        let (cluster, mut settings) =
+            (Cluster::of(1).await, SourceSettings { overwrites, ..Default::default() });
+        settings.read.copy = CopyPolicy::Always;
+        cluster.add_rule("evil").await;
+        cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
+        for events in versions {
+            cluster
+                .put(NAME, String::from_iter(events.iter().map(|(minute, _)| dated(*minute, "evil"))))
+                .await;
+            cluster.settle().await;
+        }
+        let events = BTreeSet::from_iter(versions.concat()).len();
+        assert_eq!((totals(&cluster).await.records as usize, alerts(&cluster).await.len()), (events, events));
+    };
+    let first = [(0, "a"), (1, "b")];
+    outcome([&first, &[(1, "another event"), (2, "c")]], Overwrites::Keep).await;
+    outcome([&first, &[(1, "b"), (2, "c")]], Overwrites::Merge).await;
+    for overwrites in [Overwrites::Keep, Overwrites::Merge] {
+        run(3135, overwrites).await;
+    }
 }
