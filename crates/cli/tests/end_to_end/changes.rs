@@ -3,24 +3,35 @@
 use std::fs;
 use std::io::Write;
 
+use crate::reading::gzip;
 use crate::user::{User, eventually};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_file_grows_changes_and_is_deleted() {
-    let user = User::new().await;
-    user.add_rules("id: evil\nquery: evil").await;
-    user.land("a.log", "evil one\n").await;
-    user.land("a.log", "evil one\nevil two\n").await;
-    assert_eq!(user.search(&["evil"]).await, ["evil two", "evil one"]);
-    assert_eq!(user.alerts("evil", 0).await.len(), 2);
-    user.land("a.log", "evil three\n").await;
-    assert_eq!(user.search(&["evil"]).await, ["evil three"]);
-    assert_eq!(user.search(&["* | count"]).await, ["1"]);
-    assert_eq!(user.alerts("evil", 0).await.len(), 3);
+    let all = ["evil three", "evil two", "evil one"];
+    for (user, saved) in [(User::replacing().await, &all[..1]), (User::new().await, &all[..])] {
+        user.add_rules("id: evil\nquery: evil").await;
+        user.land("a.log", "evil one\n").await;
+        user.land("a.log", "evil one\nevil two\n").await;
+        assert_eq!(user.search(&["evil"]).await, ["evil two", "evil one"]);
+        assert_eq!(user.alerts("evil", 0).await.len(), 2);
+        user.land("a.log", "evil three\n").await;
+        assert_eq!(user.search(&["evil"]).await, saved);
+        assert_eq!(user.search(&["* | count"]).await, [saved.len().to_string()]);
+        assert_eq!(user.alerts("evil", 0).await.len(), 3);
 
-    fs::remove_file(user.path("logs/a.log")).unwrap();
+        fs::remove_file(user.path("logs/a.log")).unwrap();
+        assert_eq!(user.search(&["evil"]).await, saved);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deleted_file_with_no_copy_is_named() {
+    let user = User::new().await;
+    user.land("a.log.gz", gzip("evil\n")).await;
+    fs::remove_file(user.path("logs/a.log.gz")).unwrap();
     let ran = user.run(&["search", "evil"]).await;
-    assert!(ran.code == 3 && ran.out.is_empty() && ran.err.contains("a.log: deleted"), "{}", ran.err);
+    assert!(ran.code == 3 && ran.out.is_empty() && ran.err.contains("a.log.gz: deleted"), "{}", ran.err);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -33,10 +44,12 @@ async fn hunts_are_complete_while_a_log_is_appended_to() {
         let ran = user.run(&["search", "needle"]).await;
         assert_eq!((ran.code, &*ran.out), (0, "needle\n"), "{}", ran.err);
     }
-    // Longer still, but the old bytes are gone.
+    // Longer still, but the old bytes are gone, and only the index has them.
     fs::write(user.path("logs/syslog"), "thread\n".repeat(99)).unwrap();
     let ran = user.run(&["search", "needle"]).await;
-    assert!(matches!(ran.code, 1 | 3) && ran.out.is_empty(), "{}", ran.out);
+    assert_eq!((ran.code, &*ran.out), (0, "needle\n"), "{}", ran.err);
+    user.cluster.wait_until_indexed().await.unwrap();
+    assert_eq!(user.search(&["needle"]).await, ["needle"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -113,10 +126,16 @@ async fn a_removed_source_takes_its_lines_and_leaves_its_alerts() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_repeated_hunt_reads_only_what_is_new_and_follows_every_change() {
-    let user = User::new().await;
+    repeat_a_hunt(User::replacing().await, "b, c, d, replaced").await;
+    repeat_a_hunt(User::new().await, "a, b, c, d, replaced").await;
+}
+
+async fn repeat_a_hunt(user: User, saved: &str) {
     let hunt = async || {
         let answer = user.cluster.client(0).search("10.1.2.3").await.unwrap();
-        answer.complete_lines().unwrap();
+        // A gone line can have the name and number of a present one, so the texts show that none came twice.
+        assert_eq!((&*answer.summary.status, answer.summary.lines), ("complete", answer.lines.len() as u64));
+        assert!(answer.lines.is_sorted_by(|a, b| a.time >= b.time));
         let mut lines: Vec<_> = answer.lines.into_iter().map(|line| line.raw).collect();
         lines.sort();
         (lines.join(", ").replace("10.1.2.3 ", ""), answer.summary.stats.workers)
@@ -127,20 +146,22 @@ async fn a_repeated_hunt_reads_only_what_is_new_and_follows_every_change() {
     user.land("b.log", "10.1.2.3 b\n").await;
     assert_eq!(hunt().await.0, "a, b");
     user.land("a.log", "10.1.2.3 replaced\n").await;
-    user.land("c.log", "10.1.2.3 c\n").await;
+    user.land("c.log.gz", gzip("10.1.2.3 c\n")).await;
     user.land("d.log", "10.1.2.3 d\n").await;
     eventually("the merge", async || {
-        assert_eq!(hunt().await.0, "b, c, d, replaced");
+        assert_eq!(hunt().await.0, saved);
         user.cluster.client(0).status().await.unwrap()["segments"].as_u64() < Some(3)
     })
     .await;
-    assert_eq!(hunt().await.0, "b, c, d, replaced");
+    assert_eq!(hunt().await.0, saved);
 
-    fs::remove_file(user.path("logs/c.log")).unwrap();
+    fs::remove_file(user.path("logs/c.log.gz")).unwrap();
     for _ in 0..2 {
         let ran = user.run(&["search", "10.1.2.3"]).await;
         assert!(
-            ran.code == 3 && ran.out.lines().count() == 3 && ran.err.contains("c.log: deleted"),
+            ran.code == 3
+                && ran.out.lines().count() == saved.split(", ").count() - 1
+                && ran.err.contains("c.log.gz: deleted"),
             "{}",
             ran.err
         );
@@ -183,7 +204,11 @@ async fn the_retention_of_alerts_is_set_and_shown() {
 
 #[tokio::test]
 async fn surrounding_lines_follow_a_rotated_log() {
-    let user = User::new().await;
+    follow_a_rotated_log(User::replacing().await, false).await;
+    follow_a_rotated_log(User::new().await, true).await;
+}
+
+async fn follow_a_rotated_log(user: User, keeps_lines: bool) {
     let log = |day| -> String {
         (1..=5).map(|n| format!("2026-03-0{day}T00:00:0{n}Z day {day} line {n}\n")).collect()
     };
@@ -194,7 +219,11 @@ async fn surrounding_lines_follow_a_rotated_log() {
 
     user.land("app.log", log(2)).await;
     let gone = user.run(&context).await;
-    assert!(gone.code == 2 && gone.out.is_empty() && gone.err.contains("replaced"), "{}", gone.err);
+    if keeps_lines {
+        assert!(gone.code == 0 && gone.out == before && gone.err.contains("gone: 3"), "{}", gone.err);
+    } else {
+        assert!(gone.code == 2 && gone.out.is_empty() && gone.err.contains("replaced"), "{}", gone.err);
+    }
     user.land("app.log.1", log(1)).await;
     assert_eq!(user.ok(&context).await, before);
 }

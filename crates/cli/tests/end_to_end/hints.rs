@@ -147,7 +147,11 @@ async fn a_rule_whose_id_no_url_can_name_is_refused() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_line_with_a_guessed_time_is_not_taken_for_the_one_that_replaced_it() {
-    let user = User::new().await;
+    assert_eq!(context_of_a_rewritten_line(User::replacing().await).await, (2, String::new()));
+    assert_eq!(context_of_a_rewritten_line(User::new().await).await, (0, "wanted two\n".to_owned()));
+}
+
+async fn context_of_a_rewritten_line(user: User) -> (i32, String) {
     let old = user.write("old.log", "wanted one\nwanted two\n");
     let hour_ago = std::time::SystemTime::now() - std::time::Duration::from_secs(3600);
     std::fs::File::open(&old).unwrap().set_modified(hour_ago).unwrap();
@@ -158,5 +162,5 @@ async fn a_line_with_a_guessed_time_is_not_taken_for_the_one_that_replaced_it() 
     assert_eq!(user.ok(&context).await, "wanted two\n");
     user.land("app.log", "another one\nanother two\n").await;
     let ran = user.run(&context).await;
-    assert!(ran.code == 2 && ran.out.is_empty(), "{}", ran.out);
+    (ran.code, ran.out)
 }

@@ -10,6 +10,7 @@ use spoor_lab::store::{Args, Faults, Refusal, Server};
 use spoor_model::{Clock, SystemClock, Timestamp};
 use spoor_store::Store;
 
+use crate::reading::gzip;
 use crate::start_cluster;
 use crate::user::{User, eventually};
 
@@ -106,7 +107,11 @@ async fn one_restored_file_is_noticed_among_many_that_stay_archived() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_same_bytes_delivered_again_are_no_change_but_others_of_their_size_are() {
-    let user = User::new().await;
+    deliver_again(User::replacing().await, &["10.1.2.3 evil two"]).await;
+    deliver_again(User::new().await, &["10.1.2.3 evil two", "10.1.2.3 evil one"]).await;
+}
+
+async fn deliver_again(user: User, saved: &[&str]) {
     user.land("a.log", "10.1.2.3 evil one\n").await;
     user.add_rules("id: evil\nquery: evil").await;
     let time = user.json(&["search", "evil"]).await[0]["time"].take();
@@ -118,7 +123,7 @@ async fn the_same_bytes_delivered_again_are_no_change_but_others_of_their_size_a
     assert_eq!(user.json(&["search", "evil"]).await[0]["time"], time, "its guessed time stays");
     assert!(user.alerts("evil", 0).await.is_empty());
     user.land("a.log", "10.1.2.3 evil two\n").await;
-    assert_eq!(user.search(&["10.1.2.3"]).await, ["10.1.2.3 evil two"]);
+    assert_eq!(user.search(&["10.1.2.3"]).await, saved);
     assert_eq!(user.alerts("evil", 1).await.len(), 1);
 }
 
@@ -253,10 +258,12 @@ async fn reindexing_applies_new_settings_and_rules_to_a_range_and_nothing_alerts
     let table = |day| {
         format!("time,user,what\n{day} 10:00:00,ann,evil\n{day} 10:00:00,ann,evil\n{day} 10:00:02,bob,fine\n")
     };
-    for day in ["2026-03-01", "2026-04-01", "2026-05-01"] {
+    for day in ["2026-03-01", "2026-04-01"] {
         user.land(&format!("{day}.csv"), table(day)).await;
     }
-    std::fs::remove_file(user.path("logs/2026-05-01.csv")).unwrap();
+    // The index would have a copy of a plain file.
+    user.land("2026-05-01.csv.gz", gzip(&table("2026-05-01"))).await;
+    std::fs::remove_file(user.path("logs/2026-05-01.csv.gz")).unwrap();
     user.add_rules("id: bob\nquery: user=bob").await;
     user.ok(&["source", "set", "logs", "--format="]).await;
     let alerted = user.alerts("evil", 6).await;

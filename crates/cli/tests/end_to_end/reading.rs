@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use crate::user::{User, eventually};
 use crate::{assert_answers, scan, start_cluster};
 
-fn gzip(text: &str) -> Vec<u8> {
+pub fn gzip(text: &str) -> Vec<u8> {
     let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::default());
     encoder.write_all(text.as_bytes()).unwrap();
     encoder.finish().unwrap()
@@ -56,7 +56,8 @@ async fn records_asides_and_times_equal_the_oracles() {
     std::fs::create_dir_all(logs.join("all")).unwrap();
     for (name, text) in files {
         std::fs::write(logs.join("all").join(name), &text).unwrap();
-        std::fs::write(logs.join("all").join(format!("{name}.gz")), gzip(&text)).unwrap();
+        // Under the same name it would be a copy, and show no lines.
+        std::fs::write(logs.join("all").join(format!("packed-{name}.gz")), gzip(&text)).unwrap();
     }
     let cluster = start_cluster(scratch.path(), None, 1, 2000).await;
     cluster.add_source("all", logs.join("all").to_str().unwrap()).await.unwrap();

@@ -30,6 +30,13 @@ impl User {
         user
     }
 
+    /// Whose source shows only the newest version of each file.
+    pub async fn replacing() -> Self {
+        let user = Self::new().await;
+        user.ok(&["source", "set", "logs", "--overwrites=replace"]).await;
+        user
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.scratch.path().join(name)
     }
