@@ -7,25 +7,19 @@ use spoor_alerts::{BatchWriter, MatchedLine};
 use spoor_model::{SourceId, TimeRange, Timestamp};
 use spoor_records::{Block, Parser, RawRecord};
 use spoor_rules::{Detector, Match, RuleSet, Tally};
-use spoor_segment::{Builder, IndexedBlocks};
+use spoor_segment::Builder;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::admit::Item;
 use super::doubts::Doubts;
 use super::identity::has_own_time;
 use super::past::{Line, rule_hash};
+use super::pending_blocks::Row;
 use super::strays;
 
 /// Given each block's file key. Tests set it to stand for a record that panics or hangs.
 #[doc(hidden)]
 pub static BEFORE_EACH_BLOCK: OnceLock<fn(&str)> = OnceLock::new();
-
-/// A block, or those of its records whose times lie together.
-pub(super) struct Row {
-    pub blocks: IndexedBlocks,
-    pub time: TimeRange,
-    pub is_stray: bool,
-}
 
 /// What a block has shown about its file.
 pub(super) struct Findings {

@@ -5,10 +5,15 @@
 
 use std::time::Duration;
 
-use spoor_model::{SegmentMeta, Source, Timestamp};
+use spoor_model::{SegmentMeta, Source, TimeRange, Timestamp};
 use spoor_segment::IndexedBlocks;
 
-use super::pass::Row;
+/// A block, or those of its records whose times lie together.
+pub(super) struct Row {
+    pub blocks: IndexedBlocks,
+    pub time: TimeRange,
+    pub is_stray: bool,
+}
 
 /// Where each age ends, for searches of the last day, week and month or two. Few, as each may add a segment to a batch.
 const AGES: [Duration; 3] =

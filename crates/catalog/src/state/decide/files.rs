@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use spoor_model::{AlertBatchMeta, FileId, ObjectId, SegmentId, SegmentMeta, Seq, SourceId, Timestamp};
 
-use super::succession::DROPS_A_LINE;
-use super::{Draft, Stop, distinct, require};
+use super::{DROPS_A_LINE, Draft, Stop, distinct, require};
 use crate::codec;
 use crate::state::change::Change;
 use crate::state::rows::Table;

@@ -24,6 +24,8 @@ use super::{
 };
 use crate::{CatalogError, codec};
 
+const DROPS_A_LINE: &str = "the commit would drop a saved line";
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
     pub id: RequestId,

@@ -6,11 +6,10 @@ use spoor_model::{FileId, FileRef, Overwrites, SegmentId, SourceId, TimeRange};
 use spoor_store::inode_of;
 
 use super::files::{Replacement, memory};
-use super::{Draft, Stop, require};
+use super::{DROPS_A_LINE, Draft, Stop, require};
 use crate::state::succession::{Original, Rest, Share, Take, displaced_key};
 use crate::state::{FileEntry, FileFacts, FileOutcome, PublishedFile, Refusal, SourceState};
 
-pub(super) const DROPS_A_LINE: &str = "the commit would drop a saved line";
 const LINES_ARE_LOST: &str = "it was overwritten, and the index has no copy of it";
 /// A rest never grows, and the version that took from it lists all the batches. If each rest of a sliding export did too,
 /// their size would grow with the square of its age.

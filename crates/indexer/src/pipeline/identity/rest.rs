@@ -13,8 +13,7 @@ use super::plan::{Gift, Giver, Plan};
 use super::saved::fold;
 use super::subject::{blocking, unavailable};
 use crate::node::Node;
-use crate::pipeline::pass::Row;
-use crate::pipeline::pending_blocks::PendingBlocks;
+use crate::pipeline::pending_blocks::{PendingBlocks, Row};
 
 /// Gives the plan's takes of lines, and adds the segments of their rests.
 pub async fn write_rests(
