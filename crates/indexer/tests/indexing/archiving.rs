@@ -7,11 +7,12 @@ use std::time::Duration;
 use object_store::ObjectStoreExt;
 use spoor_catalog::Command;
 use spoor_indexer::Config;
+use spoor_model::Overwrites::{Keep, Merge};
 use spoor_model::{CopyPolicy, SourceSettings};
 use spoor_store::object_path;
 
 use crate::cluster::{Cluster, LOGS, eventually, gzip};
-use crate::streams::{Site, dated, totals};
+use crate::streams::{ONE_LINE_OR_TWO, Site, dated, filler, set_to, totals};
 
 /// Puts a file in place at once.
 fn land(site: &Site, name: &str, bytes: impl AsRef<[u8]>) {
@@ -42,37 +43,42 @@ async fn a_log_without_times_alerts_once_under_other_date_formats_and_an_added_e
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_log_that_zeek_archives_alerts_once_though_both_files_are_seen() {
-    let archive = async |text: String| {
-        let (site, closed) = (Site::new().await, "current/conn.2026-03-01-10-00-00.log");
+    let archive = async |overwrites, text: String, expected| {
+        let (site, closed) = (Site::set_to(overwrites).await, "current/conn.2026-03-01-10-00-00.log");
         land(&site, "current/conn.log", &text);
         site.cluster.settle().await;
         fs::rename(site.path("current/conn.log"), site.path(closed)).unwrap();
         land(&site, "2026-03-01/conn.10:00:00-11:00:00.log.gz", gzip(&text));
-        assert_eq!(outcome(&site.cluster).await, (1, 0, 1), "{text}");
+        assert_eq!(outcome(&site.cluster).await, expected, "{text}");
         fs::remove_file(site.path(closed)).unwrap();
-        assert_eq!(outcome(&site.cluster).await, (1, 0, 1), "{text}");
+        assert_eq!(outcome(&site.cluster).await, expected, "{text}");
     };
-    tokio::join!(archive(dated(1, "evil")), archive("evil\n".into()));
+    tokio::join!(
+        archive(Keep, dated(1, "evil") + &filler(1, 1), (2, 0, 1)),
+        archive(Merge, dated(1, "evil"), (1, 0, 1)),
+        archive(Merge, "evil\n".into(), (1, 0, 1))
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_compressed_object_that_is_rotated_is_counted_and_alerts_once() {
-    let rotate = async |(rotated, is_overwritten): (&str, bool)| {
+    let rotate = async |(rotated, is_overwritten): (&str, bool), (overwrites, more)| {
         let cluster = Cluster::of(1).await;
         cluster.add_rule("evil").await;
-        cluster.add_source().await;
+        cluster.node().indexer.add_source("logs", LOGS, set_to(overwrites, CopyPolicy::Auto)).await.unwrap();
         for key in ["app.log.gz", rotated] {
-            cluster.put(key, gzip(&dated(1, "evil"))).await;
+            cluster.put(key, gzip(&(dated(1, "evil") + &filler(1, more)))).await;
             cluster.settle().await;
         }
         match is_overwritten {
             true => cluster.put("app.log.gz", gzip(&dated(30, "fine"))).await,
             false => cluster.bucket.delete(&object_path("logs/app.log.gz")).await.unwrap(),
         }
-        assert_eq!(outcome(&cluster).await, (1 + u64::from(is_overwritten), 0, 1), "{rotated}");
+        assert_eq!(outcome(&cluster).await, (1 + more + u64::from(is_overwritten), 0, 1), "{rotated}");
     };
     let cases = ["app.log.1.gz", "app.1.log.gz"].map(|key| [(key, false), (key, true)]);
-    futures::future::join_all(cases.into_iter().flatten().map(rotate)).await;
+    let cases = cases.into_iter().flatten();
+    futures::future::join_all(cases.flat_map(|it| ONE_LINE_OR_TWO.map(|way| rotate(it, way)))).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -310,8 +316,7 @@ async fn a_mirrors_live_log_that_is_sent_again_before_its_rotation_arrives_is_sh
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a mirrored log doubles if its rotated file comes first and is in a far folder, as Zeek's is"]
-async fn known_issue_mirror_of_zeek_doubles() {
+async fn a_mirror_of_zeek_that_brings_the_archived_log_first_shows_each_line_once() {
     let site = Site::new().await;
     let archived = "2026-03-01/conn.10:00:00-11:00:00.log";
     for (name, minutes) in [("current/conn.log", 0..5), (archived, 0..7), ("current/conn.log", 7..9)] {
@@ -323,19 +328,21 @@ async fn known_issue_mirror_of_zeek_doubles() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a corrected log pages again for the lines that it keeps if its old file is moved to a visible backup in the source"]
-async fn known_issue_correction_with_a_visible_backup_pages_again() {
-    let site = Site::new().await;
-    land(&site, "web/app.log", evil(0..9));
-    site.cluster.settle().await;
-    fs::rename(site.path("web/app.log"), site.path("bak/app.log")).unwrap();
-    land(&site, "web/app.log", evil(0..4) + &evil(5..9));
-    assert_eq!(outcome(&site.cluster).await.2, 9);
+async fn a_correction_beside_its_backup_pages_again_unless_backups_are_excluded() {
+    // Both files hold the lines, as in `equal_lines_on_both_sides_of_a_rotation_to_a_far_folder_all_alert`.
+    for (exclude, alerts) in [(vec![], 17), (vec!["bak/**".to_owned()], 9)] {
+        let site = Site::without_source(|_| {}).await;
+        site.add_source(SourceSettings { exclude, ..Default::default() }).await;
+        land(&site, "web/app.log", evil(0..9));
+        site.cluster.settle().await;
+        fs::rename(site.path("web/app.log"), site.path("bak/app.log")).unwrap();
+        land(&site, "web/app.log", evil(0..4) + &evil(5..9));
+        assert_eq!(outcome(&site.cluster).await.2, alerts);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: excluding a local log that stands for its compressed twin shows its lines twice"]
-async fn known_issue_excluded_log_stays_beside_its_twin() {
+async fn an_excluded_log_gives_way_to_its_compressed_twin() {
     let site = Site::without_source(|_| {}).await;
     land(&site, "app.log.1", evil(0..3));
     land(&site, "app.log.1.gz", gzip(&evil(0..3)));
@@ -393,10 +400,11 @@ async fn an_expired_log_that_is_compressed_or_moved_pages_nobody() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn expired_generations_that_are_synchronised_to_a_bucket_alert_once() {
-    let synchronise = async |is_oldest_first: bool| {
+    let synchronise = async |is_oldest_first: bool, (overwrites, more)| {
+        let settings = SourceSettings { overwrites, ..keeping_a_while() };
         let cluster = Cluster::of(1).await;
         cluster.add_rule("evil").await;
-        cluster.node().indexer.add_source("logs", LOGS, keeping_a_while()).await.unwrap();
+        cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
         for night in 1..5 {
             let mut numbers = Vec::from_iter(0..=night);
             if is_oldest_first {
@@ -404,19 +412,21 @@ async fn expired_generations_that_are_synchronised_to_a_bucket_alert_once() {
             }
             for number in numbers {
                 let key = if number == 0 { "app.log".into() } else { format!("app.log.{number}") };
-                cluster.put(&key, dated((night - number) * 10, "evil")).await;
+                let minute = (night - number) * 10;
+                cluster.put(&key, dated(minute, "evil") + &filler(minute, more)).await;
                 cluster.settle().await;
             }
             expire_all(&cluster).await;
             assert_eq!(cluster.alerts().await.len(), night as usize + 1, "{is_oldest_first}");
         }
     };
-    tokio::join!(synchronise(true), synchronise(false));
+    for way in ONE_LINE_OR_TWO {
+        tokio::join!(synchronise(true, way), synchronise(false, way));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log without times alerts again if it is copied or compressed to a name whose date has letters"]
-async fn known_issue_undated_log_under_a_months_name_alerts_again() {
+async fn an_undated_log_alerts_once_under_a_months_name() {
     let site = Site::new().await;
     land(&site, "app.log", "evil one\n");
     site.cluster.settle().await;
@@ -426,8 +436,7 @@ async fn known_issue_undated_log_under_a_months_name_alerts_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log that is unpacked beside its archive is counted and alerts again"]
-async fn known_issue_unpacked_twin_doubles() {
+async fn a_log_that_is_unpacked_beside_its_archive_is_shown_once() {
     let site = Site::new().await;
     land(&site, "app.log.2.gz", gzip(&evil(0..3)));
     site.cluster.settle().await;
@@ -436,8 +445,7 @@ async fn known_issue_unpacked_twin_doubles() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log is counted and alerts again if its compression from a temporary name stalls for over 30 s"]
-async fn known_issue_stalled_compression_doubles() {
+async fn a_compression_that_stalls_doubles_nothing() {
     let (site, closed) = (Site::new().await, "app.log.2026-03-01.081726354918.tmp");
     land(&site, "app.log", evil(0..6));
     site.cluster.settle().await;
@@ -454,8 +462,7 @@ async fn known_issue_stalled_compression_doubles() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log alerts again, and leaves a gap, if a new download of it into a directory stalls for over 30 s"]
-async fn known_issue_stalled_download_alerts_again() {
+async fn a_download_that_stalls_doubles_nothing() {
     let site = Site::new().await;
     land(&site, "app.log", evil(0..6));
     site.cluster.settle().await;
@@ -469,8 +476,7 @@ async fn known_issue_stalled_download_alerts_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a parallel download into a directory is counted and alerts twice if it is read while it has a hole"]
-async fn known_issue_download_with_a_hole_doubles() {
+async fn a_download_that_is_read_with_a_hole_doubles_nothing() {
     use std::os::unix::fs::FileExt;
 
     let (site, hole) = (Site::new().await, evil(3..6));

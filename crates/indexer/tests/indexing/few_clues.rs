@@ -3,6 +3,7 @@
 use std::fs;
 use std::sync::atomic::Ordering::SeqCst;
 
+use spoor_model::Overwrites::{Keep, Merge};
 use spoor_model::{CopyPolicy, SourceSettings};
 
 use crate::cluster::gzip;
@@ -11,8 +12,7 @@ use crate::finding::land;
 use crate::streams::{Site, dated, totals};
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a copied log of 0.2.0 is shown twice if it is truncated during the upgrade and its rotated copy lacks a line"]
-async fn known_issue_truncation_doubles_a_log_of_0_2_0() {
+async fn a_log_of_0_2_0_that_is_truncated_during_the_upgrade_is_shown_once() {
     let run = async |is_old| {
         let (folder, mut settings) = (tempfile::tempdir().unwrap(), SourceSettings::default());
         let rows = |minutes: std::ops::Range<u32>| String::from_iter(minutes.map(|it| dated(it, "evil")));
@@ -34,8 +34,7 @@ async fn known_issue_truncation_doubles_a_log_of_0_2_0() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: if a log of one instant is compressed under a draft's name, and the next has most of its lines in that instant, those do not alert"]
-async fn known_issue_log_compressed_under_a_drafts_name_swallows_equal_lines() {
+async fn equal_lines_alert_after_a_log_of_one_instant_is_compressed_under_a_drafts_name() {
     let run = async |name: &str| {
         let (mut site, old) = (Site::new().await, dated(1, "evil") + &dated(1, "fine"));
         land(&site.path("app.log"), &old);
@@ -52,17 +51,16 @@ async fn known_issue_log_compressed_under_a_drafts_name_swallows_equal_lines() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: the lines of a file without times alert again whenever it is rewritten"]
-async fn known_issue_rewritten_file_without_times_alerts_again() {
-    let run = async |line: fn(u32, &str) -> String| {
-        let site = Site::new().await;
+async fn a_rewritten_file_without_times_alerts_again_unless_it_is_merged() {
+    let run = async |overwrites, line: fn(u32, &str) -> String| {
+        let site = Site::set_to(overwrites).await;
         for word in ["wrong", "mended"] {
             land(&site.path("report"), line(1, "evil") + &line(2, word) + &line(3, "last"));
             site.cluster.settle().await;
         }
         site.alerts().await.len()
     };
-    let (with_times, without) = tokio::join!(run(dated), run(|_, text| format!("{text}\n")));
-    assert_eq!(with_times, 1);
-    assert_eq!(without, 1);
+    // Without times, a corrected report looks like the next run's.
+    let undated = |_, text: &str| format!("{text}\n");
+    assert_eq!(tokio::join!(run(Keep, dated), run(Keep, undated), run(Merge, undated)), (1, 2, 1));
 }

@@ -75,8 +75,7 @@ async fn a_half_written_line_counts_once_although_another_rules_value_was_cut() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log that was indexed with half an indented document pages for its old lines that a newer rule matches"]
-async fn known_issue_half_document_pages_for_old_lines() {
+async fn finishing_half_a_document_pages_no_newer_rule_for_the_documents_before_it() {
     let run = async |missing: usize| {
         let (site, text) = (Site::new().await, document(1, "worse") + &document(2, "fine"));
         fs::write(site.path("app.log"), &text[..text.len() - missing]).unwrap();
@@ -91,8 +90,7 @@ async fn known_issue_half_document_pages_for_old_lines() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: if the copy of a truncated log ends inside a saved record, that half is counted beside the whole"]
-async fn known_issue_copy_that_ends_inside_a_record_counts_its_half() {
+async fn half_a_saved_record_at_the_end_of_a_copy_is_not_counted() {
     let run = async |record: fn(u32, &str) -> String, missing: usize| {
         let site = copying_site().await;
         let text = |count| String::from_iter((0..count).map(|it| record(it, "a long deed")));
@@ -109,8 +107,7 @@ async fn known_issue_copy_that_ends_inside_a_record_counts_its_half() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: if the start of a log of records of several lines is moved to a rotated name, the kept ones are shown and alert twice"]
-async fn known_issue_archived_start_doubles_records_of_several_lines() {
+async fn an_archived_start_doubles_no_record_of_several_lines() {
     let run = async |record: fn(u32, &str) -> String| {
         let text = |minutes: std::ops::Range<u32>| String::from_iter(minutes.map(|it| record(it, "evil")));
         let mut site = copying_site().await;

@@ -1,14 +1,18 @@
 //! Logs that are indexed between two steps of their rotation.
+//!
+//! Without times, a copy that outlasts the wait for writers looks like another generation that says the same. Both then
+//! count, unless their source merges them.
 
 use std::fs;
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
+use spoor_model::Overwrites::{Keep, Merge};
 use spoor_model::{CopyPolicy, SourceSettings};
 
 use crate::cluster::{eventually, gzip};
 use crate::finding::{add_folder, failed_files, land, with_idle_discoverer};
-use crate::streams::{Site, dated, totals};
+use crate::streams::{Site, dated, set_to, totals};
 
 /// Indexes each of these before the next lands.
 async fn land_in_turn(site: &Site, files: &[(&str, &[u8])]) {
@@ -19,12 +23,15 @@ async fn land_in_turn(site: &Site, files: &[(&str, &[u8])]) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a copy that is ahead of its undated log alerts again if it is indexed before that is emptied"]
-async fn known_issue_undated_copy_ahead_of_its_log_alerts_again() {
-    let (site, copy) = (Site::new().await, gzip("evil one\nevil two\n"));
-    land_in_turn(&site, &[("app.log", b"evil one\n"), ("app.log-06012027.gz", &copy)]).await;
-    fs::write(site.path("app.log"), "").unwrap();
-    assert_eq!((site.alerts().await.len(), totals(&site.cluster).await.records), (2, 2));
+async fn an_undated_copy_that_stays_ahead_of_its_log_alerts_again_unless_it_is_merged() {
+    for (overwrites, expected) in [(Keep, (3, 3)), (Merge, (2, 2))] {
+        let (site, copy) = (Site::set_to(overwrites).await, gzip("evil one\nevil two\n"));
+        land_in_turn(&site, &[("app.log", b"evil one\n"), ("app.log-06012027.gz", &copy)]).await;
+        // The log is looked at again once its lines have been taken.
+        site.cluster.settle().await;
+        fs::write(site.path("app.log"), "").unwrap();
+        assert_eq!((site.alerts().await.len(), totals(&site.cluster).await.records), expected);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -41,21 +48,21 @@ async fn a_copy_that_is_ahead_of_a_log_without_line_feeds_alerts_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: an undated generation from before its source alerts again if it is indexed beside its compressed form"]
-async fn known_issue_old_undated_generation_beside_its_compressed_form_alerts_again() {
-    let site = Site::without_source(|_| {}).await;
-    land(&site.path("app.log"), "evil a\n");
-    land(&site.path("app.log.1"), "fine\nevil b\n");
-    site.add_source(Default::default()).await;
-    site.cluster.settle().await;
-    land_in_turn(&site, &[("app.log.2.gz", &gzip("fine\nevil b\n"))]).await;
-    fs::remove_file(site.path("app.log.1")).unwrap();
-    assert_eq!(site.alerts().await.len(), 2);
+async fn an_undated_generation_that_stays_beside_its_next_name_alerts_again_unless_it_is_merged() {
+    for (overwrites, alerts) in [(Keep, 3), (Merge, 2)] {
+        let site = Site::without_source(|_| {}).await;
+        land(&site.path("app.log"), "evil a\n");
+        land(&site.path("app.log.1"), "fine\nevil b\n");
+        site.add_source(set_to(overwrites, CopyPolicy::Auto)).await;
+        site.cluster.settle().await;
+        land_in_turn(&site, &[("app.log.2.gz", &gzip("fine\nevil b\n"))]).await;
+        fs::remove_file(site.path("app.log.1")).unwrap();
+        assert_eq!(site.alerts().await.len(), alerts);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: the saved end of a log that was cut short is shown twice if its whole copy is indexed before the next log"]
-async fn known_issue_saved_end_doubles_if_its_copy_comes_before_the_next_log() {
+async fn a_saved_end_is_shown_once_if_its_copy_comes_before_the_next_log() {
     let (site, mut settings) = (Site::without_source(|_| {}).await, SourceSettings::default());
     settings.read.copy = CopyPolicy::Always;
     site.add_source(settings).await;
@@ -75,14 +82,20 @@ async fn land_old_draft(site: &Site, name: &str, text: &str, date: SystemTime) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: an undated hidden log stays as a gone file if its longer compressed form is indexed before it is deleted"]
-async fn known_issue_hidden_log_stays_beside_its_longer_copy() {
-    let site = Site::new().await;
-    land_old_draft(&site, ".audit.log", "one\n", SystemTime::now() - Duration::from_hours(1_000)).await;
-    land_in_turn(&site, &[(".audit.log.1.gz", &gzip("one\ntwo\n"))]).await;
-    fs::remove_file(site.path(".audit.log")).unwrap();
-    site.cluster.settle().await;
-    assert_eq!(Vec::from_iter(site.cluster.ledger().await), [(".audit.log.1.gz".into(), Ok(2))]);
+async fn an_undated_hidden_log_stays_beside_its_longer_copy_unless_it_is_merged() {
+    let packed = (".audit.log.1.gz".to_owned(), Ok(2));
+    for (overwrites, kept) in [(Keep, Some((".audit.log".to_owned(), Ok(1)))), (Merge, None)] {
+        let site = Site::set_to(overwrites).await;
+        land_old_draft(&site, ".audit.log", "one\n", SystemTime::now() - Duration::from_hours(1_000)).await;
+        land_in_turn(&site, &[(".audit.log.1.gz", &gzip("one\ntwo\n"))]).await;
+        site.cluster.settle().await;
+        fs::remove_file(site.path(".audit.log")).unwrap();
+        site.cluster.settle().await;
+        assert_eq!(
+            Vec::from_iter(site.cluster.ledger().await),
+            Vec::from_iter(kept.into_iter().chain([packed.clone()]))
+        );
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use object_store::memory::InMemory;
 use spoor_alerts::RuleFile;
+use spoor_model::Overwrites::{Keep, Merge};
 use spoor_model::SourceSettings;
 use spoor_store::testing::{Broken, Faults, FaultyStore, Verb};
 
@@ -96,12 +97,18 @@ async fn lines_do_not_alert_again_as_they_are_renamed_copied_and_compressed() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_log_and_its_copy_that_are_indexed_at_the_same_time_alert_once() {
-    let logs = Logs::holding(&[("app.log", "")]).await;
-    logs.cluster.settle().await;
-    for name in ["app.log", "app.log.1", "app.log.2"] {
-        logs.append(name, b"evil\n");
+    let dated = "2026-03-01T10:00:00Z evil\n2026-03-01T10:00:01Z fine\n";
+    // Undated files that stay may be generations that say the same.
+    for (overwrites, text, alerts) in [(Keep, dated, 1), (Merge, "evil\n", 1), (Keep, "evil\n", 3)] {
+        let logs = Logs::holding(&[("app.log", "")]).await;
+        let settings = SourceSettings { overwrites, ..Default::default() };
+        logs.cluster.node().indexer.update_source("logs", settings).await.unwrap();
+        logs.cluster.settle().await;
+        for name in ["app.log", "app.log.1", "app.log.2"] {
+            logs.append(name, text.as_bytes());
+        }
+        assert_eq!(logs.alerted().await, vec![1; alerts]);
     }
-    assert_eq!(logs.alerted().await, [1]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

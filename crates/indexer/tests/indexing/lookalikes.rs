@@ -19,8 +19,7 @@ async fn a_log_that_shares_only_a_banner_with_its_namesake_does_not_wait_like_a_
     land(&site.path("app.log"), banner);
     site.cluster.settle().await;
     land(&site.path("app.log.5f3a9c21"), banner.to_owned() + &dated(1, "evil"));
-    site.cluster.settle().await;
-    assert_eq!(site.cluster.alerts().await.len(), 1);
+    eventually(async || site.cluster.alerts().await.len() == 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -51,13 +50,12 @@ async fn known_issue_abandoned_download_is_a_gap() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log that is named like a download of a finished one, and starts with the same dated text, waits for up to 15 minutes while it is written"]
-async fn known_issue_log_that_looks_like_a_download_waits() {
+async fn a_dated_log_that_looks_like_a_download_alerts_at_once() {
     let site = patient_site().await;
     land(&site.path("app.log"), dated(0, "built"));
     site.cluster.settle().await;
     land(&site.path("app.log.5f3a9c21"), dated(0, "built") + &dated(1, "evil"));
-    assert!(tokio::time::timeout(Duration::from_secs(10), site.cluster.settle()).await.is_ok());
+    eventually(async || site.cluster.alerts().await.len() == 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -75,8 +73,7 @@ async fn a_file_is_no_copy_of_one_that_is_never_read() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log whose first 4 KiB state no time alerts again if a new download of it is seen under its temporary name"]
-async fn known_issue_download_of_an_undated_log_alerts_again() {
+async fn a_download_of_an_undated_log_alerts_once() {
     let site = patient_site().await;
     land(&site.path("app.log"), "evil\n");
     site.cluster.settle().await;
@@ -92,8 +89,7 @@ async fn known_issue_download_of_an_undated_log_alerts_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log and its equal copy that are there when the source is added are both shown if the log was touched after the copy was made"]
-async fn known_issue_old_copy_of_a_touched_log_doubles() {
+async fn an_old_copy_of_a_log_that_was_touched_since_is_shown_once() {
     let (site, text) = (Site::without_source(|_| {}).await, dated(1, "a") + &dated(2, "b"));
     for name in ["app.log", "app.log.1"] {
         fs::write(site.path(name), &text).unwrap();

@@ -1,12 +1,15 @@
-//! Overwrites in which a correction is easily taken for another file, or another file for a correction.
+//! Files that are overwritten. A correction looks like a log that has lost lines and gone on, so by default every saved
+//! line stays. Where a test has two answers, the first is that default's, and the second that of the setting it names.
 
 use std::fs;
 
+use futures::future::join_all;
+use spoor_model::Overwrites::{self, Keep, Merge, Replace};
 use spoor_model::{CopyPolicy, SourceSettings};
 
 use crate::cluster::{Cluster, LOGS, eventually, gzip};
 use crate::finding::land;
-use crate::streams::{Site, after_overwrites, dated, log_of_hour, totals};
+use crate::streams::{Site, after_uploads, dated, log_of_hour, set_to, totals};
 use crate::upgrades::add_node;
 
 fn rows(minutes: impl IntoIterator<Item = u32>) -> String {
@@ -19,8 +22,17 @@ async fn saved_records(key: &str, old: &[u8], new: &[u8]) -> u64 {
 }
 
 async fn saved_after(key: &str, contents: &[&[u8]]) -> u64 {
-    let (cluster, mut settings) = (Cluster::of(1).await, SourceSettings::default());
-    settings.read.copy = CopyPolicy::Always;
+    saved_under(Keep, key, contents).await
+}
+
+/// Likewise for these texts, by default and under the other setting.
+async fn saved_or(other: Overwrites, texts: &[String]) -> Vec<u64> {
+    let contents = Vec::from_iter(texts.iter().map(String::as_bytes));
+    join_all([Keep, other].map(|it| saved_under(it, "a", &contents))).await
+}
+
+async fn saved_under(overwrites: Overwrites, key: &str, contents: &[&[u8]]) -> u64 {
+    let (cluster, settings) = (Cluster::of(1).await, set_to(overwrites, CopyPolicy::Always));
     cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
     for &bytes in contents {
         cluster.put(key, bytes).await;
@@ -54,12 +66,11 @@ async fn a_plain_upload_that_is_cut_short_drops_no_copied_line() {
     let text = rows(0..60).into_bytes();
     assert_eq!(saved_records("a.log", &text, &text[..text.len() / 2]).await, 60);
     let with_half_a_line = saved_records("a.log", &text, &text[..text.len() / 2 - 3]).await;
-    assert_eq!(with_half_a_line, 61);
+    assert_eq!(with_half_a_line, 60);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: if a plain upload is cut in the middle of a saved line, that half is counted and alerts beside the whole line"]
-async fn known_issue_half_of_a_saved_line_is_another_event() {
+async fn half_of_a_saved_line_is_no_other_event() {
     let (cluster, mut settings) = (Cluster::of(1).await, SourceSettings::default());
     settings.read.copy = CopyPolicy::Always;
     cluster.add_rule("evil").await;
@@ -79,10 +90,12 @@ async fn an_undated_upload_that_is_cut_short_drops_no_copied_line() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_correction_that_keeps_half_the_lines_and_neither_end_replaces_its_log() {
+async fn both_ends_that_an_object_loses_stay_or_are_a_gap_unless_it_replaces_them() {
     for end in [16, 15] {
-        let (records, gone, _) = after_overwrites(vec![rows(0..20), rows(5..end)]).await;
-        assert_eq!((records, gone), (u64::from(end - 5), 0));
+        let (texts, kept) = ([rows(0..20), rows(5..end)], u64::from(end - 5));
+        assert_eq!(after_uploads(set_to(Replace, CopyPolicy::Auto), &texts).await, (kept, 0, 0, 20));
+        assert_eq!(after_uploads(set_to(Keep, CopyPolicy::Auto), &texts).await, (kept, 0, 1, 20));
+        assert_eq!(after_uploads(set_to(Keep, CopyPolicy::Always), &texts).await, (20, 1, 0, 20));
     }
 }
 
@@ -90,7 +103,7 @@ async fn a_correction_that_keeps_half_the_lines_and_neither_end_replaces_its_log
 async fn a_half_seen_export_counts_no_row_twice() {
     let start = [33, 32, 31, 30, 12, 11];
     assert_eq!(saved_records("report", rows((0..=20).rev()).as_bytes(), rows(start).as_bytes()).await, 25);
-    assert_eq!(after_half_an_export(&start).await, (6, 1, 25));
+    assert_eq!(after_half_an_export(&start).await, (25, 0, 25));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -108,11 +121,12 @@ async fn lines_that_slide_out_of_an_export_without_a_copy_are_a_gap_until_they_a
         let snapshot = cluster.node().catalog.confirmed().await.unwrap();
         snapshot.source(source.id).unwrap().gap().map(|(time, _)| time.to.seconds() / 60 % 60)
     };
-    for (start, expected) in [(0, None), (2, Some(2)), (17, Some(17))] {
+    // Only the first version has no copy.
+    for (start, end, records) in [(0, None, 20), (2, Some(19), 20), (17, Some(19), 35)] {
         cluster.put("latest", rows(start..start + 20)).await;
-        assert_eq!((gap_end().await, totals(&cluster).await.records), (expected, 20));
+        assert_eq!((gap_end().await, totals(&cluster).await.records), (end, records));
     }
-    assert_eq!(cluster.node().indexer.dismiss_lost_files(&source).await.unwrap(), 2);
+    assert_eq!(cluster.node().indexer.dismiss_lost_files(&source).await.unwrap(), 1);
     assert_eq!(gap_end().await, None);
 }
 
@@ -136,10 +150,10 @@ async fn two_logs_that_are_joined_page_for_neither_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_rewrite_with_uneven_times_replaces_its_log() {
+async fn a_rewrite_with_uneven_times_stays_beside_its_log_or_replaces_it() {
     let new = String::from_iter((0..5).chain(20..28).map(|it| dated(it, "corrected")));
     let old = rows((20..26).chain(50..56));
-    assert_eq!(saved_records("latest", old.as_bytes(), new.as_bytes()).await, 13);
+    assert_eq!(saved_or(Replace, &[old, new]).await, [25, 13]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -158,10 +172,13 @@ async fn an_export_that_slides_back_shows_each_saved_line_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_undated_upload_that_is_cut_short_and_then_mended_shows_each_line_once() {
+async fn an_undated_upload_that_is_cut_short_and_then_mended_shows_each_line_once_only_if_its_source_says_so()
+{
     let text = |lines: u32| String::from_iter((0..lines).map(|n| format!("line {n}\n")));
     let versions = [text(50), text(20), text(30), text(50).replace("line 7\n", "mended\n")];
-    assert_eq!(saved_after("a.log", &versions.each_ref().map(String::as_bytes)).await, 50);
+    // Each start of a text without times may be the next log's, which says the same.
+    assert_eq!(saved_or(Replace, &versions).await, [50 + 30 + 50, 50]);
+    assert_eq!(saved_or(Merge, &versions).await[1], 51);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -171,10 +188,12 @@ async fn a_correction_that_is_first_seen_cut_short_ends_complete() {
         fs::write(site.path("report"), text).unwrap();
         site.cluster.settle().await;
     }
-    assert_eq!(totals(&site.cluster).await.files_failed, 1);
+    assert_eq!(totals(&site.cluster).await.records, 50);
     fs::write(site.path("report"), rows(0..30) + &dated(30, "mended") + &rows(31..50)).unwrap();
     let totals = totals(&site.cluster).await;
-    assert_eq!((totals.records, totals.files_failed, totals.files_gone), (50, 0, 0));
+    assert_eq!((totals.records, totals.files_failed, totals.files_gone), (51, 0, 1));
+    let texts = [rows(0..50), rows(0..20), rows(0..30) + &dated(30, "mended") + &rows(31..50)];
+    assert_eq!(after_texts_or(Replace, &texts).await, [(51, 0, 50), (50, 0, 50)]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -186,23 +205,30 @@ async fn the_saved_lines_that_an_unsorted_export_lost_stay_when_it_slides_on() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a sliding export pages once for old entries that a newer rule matches"]
-async fn known_issue_sliding_export_pages_for_old_lines() {
-    assert_eq!(pages_of_a_newer_rule(rows(10..22)).await, 2);
+async fn a_sliding_export_pages_a_newer_rule_for_old_lines_only_if_the_index_has_no_copy_of_them() {
+    assert_eq!(pages_of_a_newer_rule(CopyPolicy::Always, rows(0..20), rows(10..22)).await, 2);
+    // With no copy of the first version, nothing tells its lines from late ones that it lacked.
+    let lacking = rows(0..10) + &rows(10..20).replace("evil", "fine");
+    for first in [rows(0..20), lacking.clone()] {
+        assert_eq!(pages_of_a_newer_rule(CopyPolicy::Auto, first, rows(10..22)).await, 12);
+    }
+    assert_eq!(pages_of_a_newer_rule(CopyPolicy::Always, lacking, rows(10..22)).await, 12);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_late_line_in_a_regenerated_export_pages_for_a_newer_rule() {
-    let late = dated(5, "evil and late");
-    assert_eq!(pages_of_a_newer_rule(rows(20..22) + &rows(0..20)).await, 2);
-    assert!(pages_of_a_newer_rule(late + &rows(0..20)).await > 0);
+    let pages = |copy, text| pages_of_a_newer_rule(copy, rows(0..20), text);
+    let late = dated(5, "evil and late") + &rows(0..20);
+    assert_eq!(pages(CopyPolicy::Always, rows(20..22) + &rows(0..20)).await, 2);
+    assert_eq!(pages(CopyPolicy::Always, late.clone()).await, 1);
+    assert_eq!(pages(CopyPolicy::Auto, late).await, 21);
 }
 
-/// The live alerts of a rule that is saved between an export of minutes 0 to 19 and this one.
-async fn pages_of_a_newer_rule(text: String) -> usize {
+/// The live alerts of a rule that is saved between two versions of an export.
+async fn pages_of_a_newer_rule(copy: CopyPolicy, first: String, text: String) -> usize {
     let cluster = Cluster::of(1).await;
-    cluster.add_source().await;
-    cluster.put("latest", rows(0..20)).await;
+    cluster.node().indexer.add_source("logs", LOGS, set_to(Keep, copy)).await.unwrap();
+    cluster.put("latest", first).await;
     cluster.settle().await;
     cluster.add_rule("evil").await;
     cluster.put("latest", text).await;
@@ -212,8 +238,22 @@ async fn pages_of_a_newer_rule(text: String) -> usize {
 
 /// The records, failed files and alerts of a directory once each step's files have been written.
 async fn after_steps(copy: CopyPolicy, steps: &[&[(&str, String)]]) -> (u64, u64, usize) {
-    let (site, mut settings) = (Site::without_source(|_| {}).await, SourceSettings::default());
-    settings.read.copy = copy;
+    after_steps_under(set_to(Keep, copy), steps).await
+}
+
+/// Likewise for one local file, by default and under the other setting.
+async fn after_texts_or(other: Overwrites, texts: &[String]) -> Vec<(u64, u64, usize)> {
+    let steps = Vec::from_iter(texts.iter().map(|text| [("a.log", text.clone())]));
+    let steps = Vec::from_iter(steps.iter().map(|it| &it[..]));
+    join_all([Keep, other].map(|it| after_steps_under(set_to(it, CopyPolicy::Auto), &steps))).await
+}
+
+async fn saved_locally_or(other: Overwrites, texts: &[String]) -> Vec<u64> {
+    after_texts_or(other, texts).await.into_iter().map(|(records, ..)| records).collect()
+}
+
+async fn after_steps_under(settings: SourceSettings, steps: &[&[(&str, String)]]) -> (u64, u64, usize) {
+    let site = Site::without_source(|_| {}).await;
     site.add_source(settings).await;
     for step in steps {
         step.iter().for_each(|(name, text)| land(&site.path(name), text.clone()));
@@ -254,9 +294,11 @@ async fn a_rest_goes_when_its_lines_turn_up_under_a_rotated_name() {
 
 /// The records and alerts of a log of minutes 0 to 40, once `change` has been made while no node was indexing.
 async fn after_unseen(change: impl FnOnce(&Site)) -> (u64, usize) {
-    let (mut site, mut settings) = (Site::without_source(|_| {}).await, SourceSettings::default());
-    settings.read.copy = CopyPolicy::Always;
-    site.add_source(settings).await;
+    after_unseen_under(Keep, change).await
+}
+
+async fn after_unseen_under(overwrites: Overwrites, change: impl FnOnce(&Site)) -> (u64, usize) {
+    let mut site = Site::set_to(overwrites).await;
     land(&site.path("a.log"), rows(0..40));
     site.cluster.settle().await;
     site.cluster.kill(0);
@@ -279,21 +321,22 @@ async fn a_log_whose_start_is_moved_to_a_rotated_name_shows_and_alerts_each_line
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_shorter_file_without_times_replaces_one_whose_start_it_is_not() {
+async fn a_shorter_file_without_times_stays_beside_one_whose_start_it_is_not_or_replaces_it() {
     let text = |word: &str, lines: u32| String::from_iter((0..lines).map(|n| format!("{word} {n}\n")));
     let (old, new) = ("title\n".to_owned() + &text("old", 99), "title\n".to_owned() + &text("new", 50));
-    assert_eq!(saved_records("a", old.as_bytes(), new.as_bytes()).await, 51);
+    assert_eq!(saved_or(Replace, &[old, new]).await, [151, 51]);
     let mended = text("line", 100).replace("line 70\n", "mended\n");
     let versions = [text("line", 100), text("line", 50), mended];
-    assert_eq!(saved_after("a", &versions.each_ref().map(String::as_bytes)).await, 100);
+    // The last starts with the second, and so goes on with it.
+    assert_eq!(saved_or(Replace, &versions).await, [200, 100]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_correction_that_drops_no_end_replaces_its_log() {
+async fn lines_that_are_edited_or_removed_stay_unless_they_are_replaced() {
     let redacted = rows((0..39).filter(|it| *it != 20)) + &dated(39, "redacted");
-    assert_eq!(saved_records("a", rows(0..40).as_bytes(), redacted.as_bytes()).await, 39);
+    assert_eq!(saved_or(Replace, &[rows(0..40), redacted]).await, [41, 39]);
     let misdated = rows(0..20) + "2020-03-01T10:20:00Z evil\n" + &rows(21..40);
-    assert_eq!(saved_records("a", misdated.as_bytes(), rows(0..50).as_bytes()).await, 50);
+    assert_eq!(saved_or(Replace, &[misdated, rows(0..50)]).await, [51, 50]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -353,61 +396,61 @@ async fn a_busy_log_that_is_cut_back_and_goes_on_keeps_its_saved_end() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_busy_log_keeps_its_saved_lines_though_new_ones_of_its_last_instant_make_up_for_them() {
     let (regrown, slid) = (Vec::from_iter((0..102).chain(106..120)), |by| Vec::from_iter(by..120));
-    for (old, new) in
-        [(0..106, regrown), (0..106, slid(2)), (0..109, slid(1)), (90..107, slid(93)), (113..118, slid(115))]
-    {
+    // Lines of the last instant alone may be new events.
+    let last_instant = [busy(113..118, "line"), busy(slid(115), "line")];
+    assert_eq!(saved_locally_or(Merge, &last_instant).await, [10, 7]);
+    for (old, new) in [(0..106, regrown), (0..106, slid(2)), (0..109, slid(1)), (90..107, slid(93))] {
         let saved = 120 - u64::from(old.start);
         assert_eq!(saved_locally(&[busy(old.clone(), "line"), busy(new, "line")]).await, saved, "{old:?}");
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_correction_of_the_first_line_replaces_a_busy_log_that_has_grown() {
+async fn an_edited_first_line_of_a_busy_log_that_has_grown_stays_unless_it_is_replaced() {
     let mended = busy([0], "mended") + &busy(1..120, "line");
-    assert_eq!(saved_locally(&[busy(0..106, "line"), mended]).await, 120);
+    assert_eq!(saved_locally_or(Replace, &[busy(0..106, "line"), mended]).await, [121, 120]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_correction_that_keeps_the_old_times_replaces_its_log_though_it_has_fewer_lines() {
+async fn lines_that_are_edited_and_keep_their_times_stay_unless_they_are_replaced() {
     let end_edited = busy(0..60, "line") + &busy((60..106).filter(|it| *it != 82), "mended");
-    assert_eq!(saved_locally(&[busy(0..106, "line"), end_edited]).await, 105);
+    assert_eq!(saved_locally_or(Replace, &[busy(0..106, "line"), end_edited]).await, [106 + 45, 105]);
     let all_edited = rows((1..59).filter(|it| it % 4 != 0)).replace("evil", "mended");
-    assert_eq!(saved_locally(&[rows(0..60), all_edited]).await, 44);
+    assert_eq!(saved_locally_or(Replace, &[rows(0..60), all_edited]).await, [60 + 44, 44]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_correction_that_dates_the_last_line_earlier_replaces_its_log() {
-    assert_eq!(saved_locally(&[rows((0..39).chain([55])), rows(0..40)]).await, 40);
+async fn a_misdated_last_line_stays_unless_it_is_replaced() {
+    assert_eq!(saved_locally_or(Replace, &[rows((0..39).chain([55])), rows(0..40)]).await, [41, 40]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a correction that dates the last two lines earlier passes for a restored log, so both old lines stay"]
-async fn known_issue_misdated_last_lines_stay() {
-    assert_eq!(saved_locally(&[rows((0..38).chain([55, 56])), rows(0..40)]).await, 40);
+async fn two_misdated_last_lines_stay_unless_they_are_replaced() {
+    assert_eq!(saved_locally_or(Replace, &[rows((0..38).chain([55, 56])), rows(0..40)]).await, [42, 40]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_export_that_repeats_the_lines_of_its_last_instant_shows_and_alerts_them_once() {
+async fn repeated_lines_of_a_last_instant_are_new_events_unless_they_are_merged() {
     let last = dated(20, "evil a") + &dated(20, "evil b");
-    let steps: [&[_]; 2] = [&[("a", rows(0..20) + &last)], &[("a", last.clone() + &rows(21..40))]];
-    assert_eq!(after_steps(CopyPolicy::Always, &steps).await, (41, 0, 41));
+    // The next log of a writer that says both again in that instant has the same text.
+    let texts = [rows(0..20) + &last, last.clone() + &rows(21..40)];
+    assert_eq!(after_texts_or(Merge, &texts).await, [(43, 0, 43), (41, 0, 41)]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a rewrite whose lines and times are all new, and which meets under half of the old times, stays beside the old version"]
-async fn known_issue_rewrite_with_scattered_times_stays_beside_the_old() {
+async fn a_rewrite_with_scattered_times_stays_beside_its_log_or_replaces_it() {
     let log = |days: [u32; 6], word: &str| {
         String::from_iter(days.map(|day| format!("2026-03-0{day}T10:00:00Z {word}\n")))
     };
     let (old, new) = (log([5, 3, 3, 1, 1, 2], "old"), log([8, 7, 7, 6, 5, 4], "new"));
-    assert_eq!(saved_records("a", old.as_bytes(), new.as_bytes()).await, 6);
+    assert_eq!(saved_or(Replace, &[old, new]).await, [12, 6]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_log_that_slides_or_is_trimmed_within_one_instant_keeps_its_saved_lines() {
     let log = |lines: std::ops::Range<u32>| String::from_iter(lines.map(|n| dated(1, &format!("line {n}"))));
-    for (new, records) in [(20..120, 120), (20..100, 100)] {
-        assert_eq!(saved_records("a", log(0..100).as_bytes(), log(new).as_bytes()).await, records);
+    for (new, records) in [(20..120, [200, 120]), (20..100, [180, 100])] {
+        assert_eq!(saved_or(Merge, &[log(0..100), log(new)]).await, records);
     }
 }
 
@@ -420,23 +463,20 @@ async fn a_log_that_is_trimmed_by_one_line_or_inside_a_line_of_its_first_instant
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: an export that repeats only the one line of its last instant shows it twice, and pages for it again"]
-async fn known_issue_one_repeated_last_line_is_another_event() {
-    let steps: [&[_]; 2] = [&[("a", rows(0..21))], &[("a", rows(20..40))]];
-    assert_eq!(after_steps(CopyPolicy::Always, &steps).await, (40, 0, 40));
+async fn one_repeated_last_line_is_another_event_unless_it_is_merged() {
+    // An export that repeats its last line, or a next log whose first event is equal to that.
+    assert_eq!(after_texts_or(Merge, &[rows(0..21), rows(20..40)]).await, [(41, 0, 41), (40, 0, 40)]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: without a copy, the gap of a trimmed log stays although its start is then archived under a rotated name"]
-async fn known_issue_archived_start_leaves_a_gap() {
+async fn the_start_of_a_trimmed_log_that_is_archived_afterwards_is_shown_once() {
     let steps: [&[_]; 3] =
         [&[("a.log", rows(0..40))], &[("a.log", rows(30..40))], &[("a.log.1", rows(0..30))]];
     assert_eq!(after_steps(CopyPolicy::Auto, &steps).await, (40, 0, 40));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: an earlier release's file without a copy leaves a gap if its next version is first seen half written"]
-async fn known_issue_half_seen_rewrite_leaves_a_gap_across_an_upgrade() {
+async fn a_half_seen_rewrite_leaves_no_gap_across_an_upgrade() {
     let mut cluster = Cluster::of(0).await;
     add_node(&mut cluster, true, 1 << 20).await;
     cluster.add_source().await;
@@ -459,8 +499,7 @@ async fn late_lines_all_over_the_period_of_a_log_do_not_replace_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a mirror's rotated logs are counted and alert again if each is seen half copied over the generation before it"]
-async fn known_issue_mirrored_generations_that_are_seen_half_copied_double() {
+async fn mirrored_generations_that_are_seen_half_copied_are_shown_once() {
     let mut steps = Vec::new();
     for newest in 0..4 {
         for (age, name) in (0..=newest).zip(["a.log", "a.log.1", "a.log.2", "a.log.3"]) {
@@ -473,8 +512,7 @@ async fn known_issue_mirrored_generations_that_are_seen_half_copied_double() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: an export without offsets that slides by over half just after a new time zone was set shows the shared lines twice"]
-async fn known_issue_slide_after_a_new_zone_doubles_shared_lines() {
+async fn a_slide_after_a_new_zone_shows_the_shared_lines_once() {
     let (cluster, mut settings) = (Cluster::of(1).await, SourceSettings::default());
     settings.read.copy = CopyPolicy::Always;
     cluster.node().indexer.add_source("logs", LOGS, settings.clone()).await.unwrap();
@@ -499,8 +537,7 @@ async fn after_archiving(uploads: [(&str, String); 2]) -> u64 {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: the saved start of a trimmed object is shown twice if it is also uploaded under a rotated name"]
-async fn known_issue_archived_start_of_an_object_doubles() {
+async fn the_archived_start_of_an_object_is_shown_once() {
     let (start, end) = (("a.log.1", rows(0..30)), ("a.log", rows(30..50)));
     assert_eq!(
         (after_archiving([start.clone(), end.clone()]).await, after_archiving([end, start]).await),
@@ -509,14 +546,13 @@ async fn known_issue_archived_start_of_an_object_doubles() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_correction_that_edits_the_first_line_and_removes_another_replaces_its_saved_log() {
+async fn an_edited_first_line_and_a_removed_one_stay_unless_they_are_replaced() {
     let redacted = dated(0, "redacted") + &rows((1..40).filter(|it| *it != 20));
-    assert_eq!(saved_records("a", rows(0..40).as_bytes(), redacted.as_bytes()).await, 39);
+    assert_eq!(saved_or(Replace, &[rows(0..40), redacted]).await, [41, 39]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: if a log moves to another source while a rewrite of it is half done, the end of its old version stays and is shown twice"]
-async fn known_issue_rest_stays_behind_when_its_log_moves() {
+async fn a_rest_goes_with_its_log_to_another_source() {
     let (cluster, mut settings) = (Cluster::of(1).await, SourceSettings::default());
     settings.read.copy = CopyPolicy::Always;
     let indexer = &cluster.node().indexer;
@@ -535,8 +571,7 @@ async fn known_issue_rest_stays_behind_when_its_log_moves() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log that is restored to its first text after rotations and slides can show saved lines twice"]
-async fn known_issue_log_restored_after_rotations_doubles() {
+async fn a_log_that_is_restored_after_rotations_shows_each_line_once() {
     let (site, mut settings) = (Site::without_source(|_| {}).await, SourceSettings::default());
     settings.read.copy = CopyPolicy::Always;
     site.add_source(settings).await;
@@ -565,49 +600,46 @@ async fn a_table_that_is_redacted_beside_a_shorter_generation_shows_and_alerts_e
     let [earlier, whole] = [0..10, 10..30].map(|minutes| table(&Vec::from_iter(minutes)));
     let removed = table(&Vec::from_iter((10..30).filter(|it| *it != 20)));
     let last_edited = table(&Vec::from_iter(10..29)) + &dated(29, "redacted").replace(' ', ",");
-    for (redacted, records) in [(removed, 29), (last_edited, 30)] {
+    for (redacted, records) in [(removed, [30, 29]), (last_edited, [31, 30])] {
         let steps = [[("a.csv", whole.clone())], [("a.csv.1", earlier.clone())], [("a.csv", redacted)]];
-        assert_eq!(
-            after_steps(CopyPolicy::Always, &steps.each_ref().map(|it| &it[..])).await,
-            (records, 0, 30)
-        );
+        for (overwrites, records) in [Keep, Replace].into_iter().zip(records) {
+            let (settings, steps) =
+                (set_to(overwrites, CopyPolicy::Always), steps.each_ref().map(|it| &it[..]));
+            assert_eq!(after_steps_under(settings, &steps).await, (records, 0, 30));
+        }
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: late lines that cover a log's period and are as many as its own, or have its times, pass for its correction, so its saved lines go"]
-async fn known_issue_as_many_late_lines_pass_for_a_correction() {
+async fn as_many_late_lines_as_a_log_had_leave_its_own() {
     let late = String::from_iter((0..60).map(|it| format!("2026-03-01T10:{it:02}:30Z late\n")));
     assert_eq!(saved_records("a", rows(0..60).as_bytes(), late.as_bytes()).await, 120);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a last line that is cut off and followed by another of the same time passes for an edited one, so it goes"]
-async fn known_issue_cut_last_line_passes_for_an_edited_one() {
+async fn a_last_line_that_is_cut_off_stays_beside_another_of_its_time() {
     assert_eq!(saved_locally(&[rows(0..40), rows(0..39) + &dated(39, "next") + &rows(40..50)]).await, 51);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: without a copy, a correction that edits the first line and removes another passes for a trim, and leaves a gap"]
-async fn known_issue_redacted_first_line_leaves_a_gap() {
+async fn a_redacted_first_line_of_a_local_log_leaves_no_gap() {
     let redacted = dated(0, "redacted") + &rows((1..40).filter(|it| *it != 20));
-    assert_eq!(
-        after_steps(CopyPolicy::Auto, &[&[("a", rows(0..40))], &[("a", redacted)]]).await,
-        (39, 0, 40)
-    );
+    assert_eq!(after_texts_or(Replace, &[rows(0..40), redacted]).await, [(41, 0, 40), (39, 0, 40)]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log that is restored while its rotated generation is still there is counted and alerts beside that"]
-async fn known_issue_log_restored_beside_its_rotated_generation() {
+async fn a_log_that_is_restored_beside_its_rotated_generation_is_a_copy_of_that() {
     let steps: [&[_]; 2] = [&[("a.log.1", rows(0..20)), ("a.log", rows(20..40))], &[("a.log", rows(0..20))]];
     assert_eq!(after_steps(CopyPolicy::Always, &steps).await, (40, 0, 40));
 }
 
 /// The records and failed files of an object whose first text an earlier release has indexed.
 async fn after_upgrade(copy: CopyPolicy, first: String, later: &[String]) -> (u64, u64) {
-    let (mut cluster, mut settings) = (Cluster::of(0).await, SourceSettings::default());
-    settings.read.copy = copy;
+    after_upgrade_under(set_to(Keep, copy), first, later).await
+}
+
+async fn after_upgrade_under(settings: SourceSettings, first: String, later: &[String]) -> (u64, u64) {
+    let mut cluster = Cluster::of(0).await;
     add_node(&mut cluster, true, 1 << 20).await;
     cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
     cluster.put("a", first).await;
@@ -629,8 +661,7 @@ async fn the_saved_start_of_an_export_that_slid_across_an_upgrade_stays_when_it_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: an earlier release's file without a copy leaves no gap if it slides by less than its first instant"]
-async fn known_issue_short_slide_leaves_no_gap_across_an_upgrade() {
+async fn a_short_slide_without_a_copy_leaves_a_gap_across_an_upgrade() {
     assert_eq!(after_upgrade(CopyPolicy::Auto, busy(0..36, "line"), &[busy(2..40, "line")]).await, (38, 1));
 }
 
@@ -654,14 +685,12 @@ async fn the_gap_of_an_overwritten_object_ends_when_its_whole_text_comes_under_a
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: in a bucket, the first lines of a next log do not alert if they equal lines of two last instants of the one before"]
-async fn known_issue_equal_lines_around_an_uploaded_rotation_do_not_alert() {
+async fn equal_lines_around_an_uploaded_rotation_all_alert() {
     assert_eq!(after_equal_lines_around_a_rotation().await, (29, 0, 29));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log that is both rewritten and rotated before it is next read shows the lines that it keeps twice, and alerts again"]
-async fn known_issue_log_rewritten_and_rotated_unseen_doubles() {
+async fn a_log_that_is_rewritten_and_rotated_unseen_shows_each_line_once() {
     let slid_and_rotated = |site: &Site| {
         land(&site.path("a.log.1"), rows(10..50));
         land(&site.path("a.log"), rows(50..55));
@@ -670,9 +699,12 @@ async fn known_issue_log_rewritten_and_rotated_unseen_doubles() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_correction_that_is_seen_half_written_across_an_upgrade_replaces_its_saved_log() {
+async fn a_correction_that_is_seen_half_written_across_an_upgrade_doubles_no_line() {
     let later = [rows(0..20), rows(0..30) + &dated(30, "mended") + &rows(31..40)];
-    assert_eq!(after_upgrade(CopyPolicy::Always, rows(0..40), &later).await, (40, 0));
+    for (overwrites, records) in [(Keep, 41), (Replace, 40)] {
+        let settings = set_to(overwrites, CopyPolicy::Always);
+        assert_eq!(after_upgrade_under(settings, rows(0..40), &later).await, (records, 0));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -687,8 +719,7 @@ async fn a_log_that_is_restored_to_a_middle_part_keeps_its_saved_ends() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log that is trimmed at both ends at once and keeps half its lines passes for a correction, so its saved ends go"]
-async fn known_issue_log_trimmed_at_both_ends_passes_for_a_correction() {
+async fn a_log_that_is_trimmed_at_both_ends_keeps_them() {
     assert_eq!(saved_locally(&[busy(50..88, "line"), busy(53..86, "line")]).await, 38);
 }
 
@@ -730,51 +761,49 @@ async fn a_first_line_that_was_trimmed_stays_when_its_log_grows_or_is_out_of_ord
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_redaction_at_an_end_replaces_a_log_whose_number_of_lines_has_changed() {
+async fn lines_that_are_redacted_at_an_end_stay_unless_they_are_replaced() {
     let end_edited = rows((0..38).filter(|it| *it != 20)) + &rows(38..40).replace("evil", "mended");
-    assert_eq!(saved_locally(&[rows(0..40), end_edited]).await, 39);
+    assert_eq!(saved_locally_or(Replace, &[rows(0..40), end_edited]).await, [42, 39]);
     let first_edited = busy([0], "mended") + &busy(1..109, "line");
-    assert_eq!(saved_locally(&[busy(0..106, "line"), first_edited]).await, 109);
+    assert_eq!(saved_locally_or(Replace, &[busy(0..106, "line"), first_edited]).await, [110, 109]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: rows that are deleted from a busy export stay if its last two are among them and it has also grown"]
-async fn known_issue_deleted_rows_of_a_busy_export_stay() {
+async fn deleted_rows_of_a_busy_export_stay_unless_they_are_replaced() {
     let row = |n: u32| format!("2026-03-01T10:{:02}:{:02}Z row {n}\n", n / 180, n / 3 % 60);
     let kept = Vec::from_iter((0..405).filter(|n| *n >= 400 || (n % 4 != 1 && *n < 398)));
     let versions = [(0..400).map(row).collect(), kept.iter().copied().map(row).collect()];
-    assert_eq!(saved_locally(&versions).await, kept.len() as u64);
+    assert_eq!(saved_locally_or(Replace, &versions).await, [405, kept.len() as u64]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a redaction of the last lines of a busy log that has grown passes for a cut, so the old lines stay"]
-async fn known_issue_redacted_end_of_a_busy_log_stays() {
+async fn the_redacted_end_of_a_busy_log_stays_unless_it_is_replaced() {
     let redacted = busy(0..104, "line") + &busy(104..106, "mended") + &busy(106..120, "line");
-    assert_eq!(saved_locally(&[busy(0..106, "line"), redacted]).await, 120);
+    assert_eq!(saved_locally_or(Replace, &[busy(0..106, "line"), redacted]).await, [122, 120]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log that is cut back and goes on with late lines of the times that it lost passes for a correction, so its saved end goes"]
-async fn known_issue_late_lines_after_a_cut_pass_for_a_correction() {
+async fn late_lines_after_a_cut_leave_the_saved_end() {
     let regrown = busy(0..85, "line") + &busy([90, 95, 100], "next");
     assert_eq!(saved_locally(&[busy(0..100, "line"), regrown]).await, 103);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log that is replaced by renaming beside a shorter rotated copy, and keeps at most its last instant, is shown twice and alerts again"]
-async fn known_issue_replaced_log_doubles_beside_a_shorter_copy() {
-    let replaced_by = |text: String| {
-        after_unseen(|site| {
+async fn a_log_that_is_replaced_beside_a_shorter_copy_doubles_at_most_its_last_instant() {
+    let replaced_by = |overwrites, text: String| {
+        after_unseen_under(overwrites, |site| {
             land(&site.path("a.log.1"), rows(0..39));
             land(&site.path("a.log"), text);
         })
     };
-    assert_eq!((replaced_by(rows(39..45)).await, replaced_by(rows(40..45)).await), ((45, 45), (45, 45)));
+    assert_eq!(replaced_by(Keep, rows(40..45)).await, (45, 45));
+    // The line of its last instant was kept, or else has been written again.
+    assert_eq!(replaced_by(Keep, rows(39..45)).await, (46, 46));
+    assert_eq!(replaced_by(Merge, rows(39..45)).await, (45, 45));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: lines that are appended to a rotated file and then trimmed from its log are shown twice"]
-async fn known_issue_start_appended_to_an_archive_doubles() {
+async fn lines_that_are_appended_to_an_archive_and_then_trimmed_stay_in_both_unless_they_are_replaced() {
     let steps = [
         [("a.log", rows(0..40))],
         [("a.log", rows(10..40))],
@@ -782,7 +811,10 @@ async fn known_issue_start_appended_to_an_archive_doubles() {
         [("a.log.1", rows(0..20))],
         [("a.log", rows(20..40))],
     ];
-    assert_eq!(after_steps(CopyPolicy::Always, &steps.each_ref().map(|it| &it[..])).await.0, 40);
+    // Two files hold ten lines at once and neither starts the other, as when a writer repeats them after a rotation.
+    let steps = steps.each_ref().map(|it| &it[..]);
+    assert_eq!(after_steps(CopyPolicy::Always, &steps).await.0, 50);
+    assert_eq!(after_steps_under(set_to(Replace, CopyPolicy::Always), &steps).await.0, 40);
 }
 
 /// Each line is given by its number and its minute.
@@ -794,7 +826,7 @@ fn numbered(lines: &[(u32, u32)]) -> String {
 async fn a_correction_leaves_the_saved_end_that_its_log_had_lost_before() {
     let versions = [busy(0..204, "line"), busy((0..152).chain(204..210), "line")];
     let corrected = busy((0..152).chain(204..210), "mended");
-    assert_eq!(saved_locally(&[&versions[..], &[corrected]].concat()).await, 210);
+    assert_eq!(saved_locally_or(Replace, &[&versions[..], &[corrected]].concat()).await, [210 + 158, 158]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -825,7 +857,7 @@ async fn a_log_that_is_cut_to_two_lines_with_its_old_last_times_keeps_its_saved_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_corrected_array_that_is_first_seen_up_to_its_last_instant_replaces_the_old_one() {
+async fn a_corrected_array_that_is_first_seen_up_to_its_last_instant_doubles_no_entry() {
     let array = |count, edited| {
         let entry = |n: u32| {
             let word = if n == edited { "mended" } else { "line" };
@@ -833,27 +865,30 @@ async fn a_corrected_array_that_is_first_seen_up_to_its_last_instant_replaces_th
         };
         format!("[{}]\n", Vec::from_iter((0..count).map(entry)).join(",\n")).into_bytes()
     };
-    assert_eq!(saved_after("a.json", &[&array(20, 20), &array(17, 16), &array(20, 16)]).await, 20);
+    let versions = [&array(20, 20)[..], &array(17, 16), &array(20, 16)];
+    assert_eq!(saved_under(Replace, "a.json", &versions).await, 20);
+    assert_eq!(saved_after("a.json", &versions).await, 21);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log that is cut back by two or more lines and goes on with as many in their last instants passes for a correction, so its saved end goes"]
-async fn known_issue_as_many_lines_after_a_cut_pass_for_a_correction() {
+async fn as_many_lines_after_a_cut_leave_the_saved_end() {
     let kept = rows(0..20) + &numbered(&[(0, 20)]);
     let old = kept.clone() + &numbered(&[(1, 20), (2, 21)]);
     assert_eq!(saved_locally(&[old, kept + &numbered(&[(3, 21), (4, 21)])]).await, 25);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a few saved lines that were cut from a busy log go if a correction of it is later seen half written"]
-async fn known_issue_half_seen_correction_erases_an_end_that_was_cut_before() {
+async fn a_half_seen_correction_leaves_an_end_that_was_cut_before() {
     let mut corrected = Vec::from_iter((0..26).chain(31..39).map(|n| busy([n], "line")));
     let regrown = corrected.concat();
     for n in [10, 12, 14] {
         corrected[n as usize] = busy([n], "mendedline");
     }
     let [whole, cut] = [31, 26].map(|count| busy(0..count, "line"));
-    assert_eq!(saved_locally(&[whole, cut, regrown, corrected[..20].concat(), corrected.concat()]).await, 39);
+    assert_eq!(
+        saved_locally(&[whole, cut, regrown, corrected[..20].concat(), corrected.concat()]).await,
+        39 + 3
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

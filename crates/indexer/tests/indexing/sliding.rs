@@ -8,8 +8,7 @@ use crate::cluster::Cluster;
 use crate::streams::dated;
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: each upload of a sliding export reads more of the index the older the export is"]
-async fn known_issue_sliding_export_reads_more_with_age() {
+async fn an_upload_of_a_sliding_export_reads_no_more_as_the_export_ages() {
     let mut cluster = Cluster::of(0).await;
     let index = FaultyStore::new(cluster.index.clone(), 0, Faults::default());
     cluster.index = Arc::new(index.clone());

@@ -13,6 +13,7 @@ use object_store::ObjectStoreExt;
 use spoor_alerts::RuleFile;
 use spoor_catalog::{Command, ExpiredBatch, RegisterChange, RegisterUpdate};
 use spoor_indexer::Config;
+use spoor_model::Overwrites::{self, Keep, Merge, Replace};
 use spoor_model::{CopyPolicy, ObjectKind, Source, SourceSettings, TimeRange};
 use spoor_store::object_path;
 use spoor_store::testing::Faults;
@@ -29,6 +30,21 @@ pub(crate) struct Site {
 
 pub(crate) fn dated(minute: u32, text: &str) -> String {
     format!("2026-03-01T10:{minute:02}:00Z {text}\n")
+}
+
+pub(crate) fn set_to(overwrites: Overwrites, copy: CopyPolicy) -> SourceSettings {
+    let mut settings = SourceSettings { overwrites, ..Default::default() };
+    settings.read.copy = copy;
+    settings
+}
+
+/// Files that stand side by side are a log and its copy by default only if their shared start has two times. So a log of
+/// one line is tested under `merge`, and by default with a line before it.
+pub(crate) const ONE_LINE_OR_TWO: [(Overwrites, u64); 2] = [(Merge, 0), (Keep, 1)];
+
+/// So many lines that match no rule, a second after this minute.
+pub(crate) fn filler(minute: u32, lines: u64) -> String {
+    dated(minute, "filler").replace(":00Z", ":01Z").repeat(lines as usize)
 }
 
 async fn save_rule(cluster: &Cluster, text: &str) {
@@ -78,6 +94,12 @@ impl Site {
 
     pub async fn new() -> Self {
         Self::with(|_| {}).await
+    }
+
+    pub async fn set_to(overwrites: Overwrites) -> Self {
+        let site = Self::without_source(|_| {}).await;
+        site.add_source(set_to(overwrites, CopyPolicy::Auto)).await;
+        site
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -168,7 +190,7 @@ async fn a_rotated_log_is_counted_meanwhile_and_is_not_refused_for_the_new_ones_
     site.append("app.log", "evil new\n");
     eventually(async || alerts(&site.cluster).await.contains(&"evil new".into())).await;
     let (lines, unreadable) = site.shown().await;
-    assert!(lines == ["app.log"] && unreadable >= 1, "the old lines are a gap, not nothing");
+    assert!(lines == ["app.log"; 2] && unreadable == 0, "the old line stays meanwhile");
     is_held.store(false, SeqCst);
     assert_eq!(site.alerts().await, ["evil last", "evil new"]);
     site.assert_shown(&["app.log", "app.log.1", "app.log.1"], 0).await;
@@ -257,7 +279,7 @@ async fn a_log_that_never_stands_still_is_indexed_whatever_its_kind() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_file_that_is_emptied_or_gets_other_times_stays_as_a_deleted_one_and_a_corrected_one_does_not() {
+async fn lines_that_leave_an_object_stay_until_they_are_dismissed() {
     let cluster = Cluster::of(1).await;
     cluster.add_rule("evil").await;
     let source = cluster.add_source().await;
@@ -271,16 +293,16 @@ async fn a_file_that_is_emptied_or_gets_other_times_stays_as_a_deleted_one_and_a
         (String::new(), (2, 1, 1)),
         (saved, (2, 0, 1)),
         (String::new(), (2, 1, 1)),
-        (dated(0, "first") + &dated(1, "evil") + &dated(2, "mended"), (3, 0, 1)),
-        (dated(9, "later"), (4, 1, 1)),
-        ("nothing to see\n".into(), (5, 2, 1)),
+        (dated(0, "first") + &dated(1, "evil") + &dated(2, "mended"), (4, 1, 1)),
+        (dated(9, "later"), (5, 2, 1)),
+        ("nothing to see\n".into(), (6, 3, 1)),
     ] {
         cluster.put("a.log", text.clone()).await;
         assert_eq!(counts().await, expected, "{text}");
     }
     cluster.node().indexer.reindex(source.id, TimeRange::ALL).await.unwrap();
-    assert_eq!(counts().await, (5, 2, 1));
-    assert_eq!(cluster.node().indexer.dismiss_files(&source, &["a.log".into()]).await.unwrap(), 2);
+    assert_eq!(counts().await, (6, 3, 1));
+    assert_eq!(cluster.node().indexer.dismiss_files(&source, &["a.log".into()]).await.unwrap(), 3);
     assert_eq!((counts().await, cluster.ledger().await.len()), ((1, 0, 1), 1));
 }
 
@@ -389,20 +411,19 @@ async fn the_names_of_one_file_show_its_lines_once_and_any_of_them_may_go() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn lines_that_move_in_a_rewritten_file_do_not_alert_again_but_one_more_of_them_does() {
-    let cluster = Cluster::of(1).await;
-    cluster.add_rule("evil").await;
-    cluster.add_source().await;
-    for (text, count) in [
-        ("evil\nevil\n", 2),
-        ("new\nevil\nevil\n", 2),
-        ("evil\n", 2),
-        ("evil\nevil\n", 2),
-        ("evil\nevil\nevil\n", 3),
-    ] {
-        cluster.put("a.log", text).await;
-        cluster.settle().await;
-        assert_eq!(alerts(&cluster).await.len(), count, "{text}");
+async fn undated_lines_that_move_in_a_rewritten_file_alert_again_unless_they_are_merged() {
+    let texts = ["evil\nevil\n", "new\nevil\nevil\n", "evil\n", "evil\nevil\n", "evil\nevil\nevil\n"];
+    for (overwrites, counts) in
+        [(Keep, [2, 4, 5, 6, 7]), (Merge, [2, 2, 2, 2, 3]), (Replace, [2, 2, 2, 2, 3])]
+    {
+        let cluster = Cluster::of(1).await;
+        cluster.add_rule("evil").await;
+        cluster.node().indexer.add_source("logs", LOGS, set_to(overwrites, CopyPolicy::Auto)).await.unwrap();
+        for (text, count) in texts.into_iter().zip(counts) {
+            cluster.put("a.log", text).await;
+            cluster.settle().await;
+            assert_eq!(alerts(&cluster).await.len(), count, "{overwrites:?} {text}");
+        }
     }
 }
 
@@ -478,18 +499,15 @@ async fn indexing_again_feeds_a_new_correlation_with_matches_that_have_alerted()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_copy_that_lacks_the_end_of_a_truncated_log_doubles_nothing_and_leaves_a_gap() {
+async fn a_copy_that_lacks_the_end_of_a_truncated_log_doubles_nothing_and_leaves_that_end() {
     let site = Site::new().await;
     let copied = dated(1, "evil 1") + &dated(2, "evil 2");
     site.append("app.log", copied.clone() + &dated(3, "evil 3"));
     site.cluster.settle().await;
     site.append("app.log.1", copied);
     fs::write(site.path("app.log"), "").unwrap();
-    site.assert_shown(&["app.log.1", "app.log.1"], 0).await;
-    assert_eq!((site.alerts().await.len(), totals(&site.cluster).await.files_failed), (3, 1));
-    let source = site.cluster.node().catalog.latest().source_named("logs").unwrap().source.clone();
-    site.cluster.node().indexer.dismiss_lost_files(&source).await.unwrap();
-    assert_eq!(totals(&site.cluster).await.files_failed, 0);
+    site.assert_shown(&["app.log", "app.log.1", "app.log.1"], 0).await;
+    assert_eq!((site.alerts().await.len(), totals(&site.cluster).await.files_failed), (3, 0));
 }
 
 /// While the flag is set, entries are stored as by a release without marks.
@@ -555,14 +573,14 @@ async fn a_busy_log_that_always_ends_in_half_a_line_holds_up_no_waiter() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_log_without_times_that_is_emptied_and_says_the_same_again_alerts_again_and_is_shown_once() {
+async fn a_log_without_times_that_is_emptied_and_says_the_same_again_shows_and_alerts_each_run() {
     let site = Site::new().await;
     for run in 1..=2 {
         site.append("job.log", "evil\n");
-        site.assert_shown(&["job.log"], 0).await;
+        site.assert_shown(&vec!["job.log"; run], 0).await;
         assert_eq!(site.alerts().await.len(), run);
         fs::write(site.path("job.log"), "").unwrap();
-        site.assert_shown(&[], 1).await;
+        site.assert_shown(&vec!["job.log"; run], 0).await;
     }
 }
 
@@ -624,28 +642,26 @@ async fn keep_many_generations(table: fn(usize) -> String) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_object_that_is_corrected_down_to_its_last_instant_is_replaced() {
-    let cluster = Cluster::of(1).await;
-    cluster.add_source().await;
-    for (text, expected) in [
-        (dated(1, "misdated") + &dated(2, "fine"), (2, 0)),
-        (dated(2, "mended") + &dated(2, "fine"), (2, 0)),
-        (dated(1, "misdated") + &dated(2, "fine"), (2, 0)),
-        (dated(2, "the next part") + &dated(3, "of a log"), (4, 1)),
-    ] {
-        cluster.put("a.log", text.clone()).await;
-        let totals = totals_without_failures(&cluster).await;
-        assert_eq!((totals.records, totals.files_gone), expected, "{text}");
+async fn an_object_that_is_corrected_down_to_its_last_instant_stays_unless_it_is_replaced() {
+    let texts = [
+        dated(1, "misdated") + &dated(2, "fine"),
+        dated(2, "mended") + &dated(2, "fine"),
+        dated(1, "misdated") + &dated(2, "fine"),
+        dated(2, "the next part") + &dated(3, "of a log"),
+    ];
+    for (versions, kept) in [(2, (4, 1, 0, 0)), (3, (4, 1, 0, 0)), (4, (6, 2, 0, 0))] {
+        assert_eq!(after_uploads(set_to(Keep, CopyPolicy::Always), &texts[..versions]).await, kept);
+        assert_eq!(after_uploads(set_to(Replace, CopyPolicy::Auto), &texts[..versions]).await, (2, 0, 0, 0));
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_log_whose_lines_come_a_little_out_of_order_is_not_hidden_by_the_next_and_a_trimmed_one_is_a_gap() {
+async fn a_log_whose_lines_come_a_little_out_of_order_is_hidden_neither_by_the_next_nor_by_trimming() {
     let site = Site::new().await;
     for (text, expected) in [
         (dated(0, "fine") + &dated(19, "evil") + &dated(20, "last"), (3, 0, 0, 1)),
-        (dated(19, "evil") + &dated(20, "last") + &dated(40, "after the trimming"), (3, 0, 1, 1)),
-        (dated(39, "evil and slow") + &dated(41, "in the next log"), (5, 1, 1, 2)),
+        (dated(19, "evil") + &dated(20, "last") + &dated(40, "after the trimming"), (4, 1, 0, 1)),
+        (dated(39, "evil and slow") + &dated(41, "in the next log"), (6, 2, 0, 2)),
     ] {
         site.append("next.tmp", &text);
         site.rename("next.tmp", "access.log");
@@ -656,15 +672,18 @@ async fn a_log_whose_lines_come_a_little_out_of_order_is_not_hidden_by_the_next_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn logs_that_are_rotated_and_then_uploaded_over_their_keys_are_counted_once_in_any_order() {
-    tokio::join!(upload_rotations_to(""), upload_rotations_to("old/"));
+    for way in ONE_LINE_OR_TWO {
+        tokio::join!(upload_rotations_to("", way), upload_rotations_to("old/", way));
+    }
 }
 
-async fn upload_rotations_to(folder: &str) {
+async fn upload_rotations_to(folder: &str, (overwrites, more): (Overwrites, u64)) {
     let cluster = Cluster::of(1).await;
-    cluster.add_source().await;
-    let whole = |day: u32| dated(day * 2, "early") + &dated(day * 2 + 1, "late");
+    cluster.node().indexer.add_source("logs", LOGS, set_to(overwrites, CopyPolicy::Auto)).await.unwrap();
+    let start = |day: u32| dated(day * 2, "early") + &filler(day * 2, more);
+    let whole = |day: u32| start(day) + &dated(day * 2 + 1, "late");
     for day in 0..4 {
-        let mut uploads = vec![("app.log".to_owned(), dated(day * 2, "early").into_bytes())];
+        let mut uploads = vec![("app.log".to_owned(), start(day).into_bytes())];
         uploads.extend((1..=day).map(|age| match age {
             1 => (format!("{folder}app.log.1"), whole(day - age).into_bytes()),
             _ => (format!("{folder}app.log.{age}.gz"), gzip(&whole(day - age))),
@@ -679,7 +698,11 @@ async fn upload_rotations_to(folder: &str) {
             }
         }
         let totals = totals_without_failures(&cluster).await;
-        assert_eq!((totals.records, totals.files_gone), (u64::from(day) * 2 + 1, 0), "day {day}");
+        assert_eq!(
+            (totals.records, totals.files_gone),
+            (u64::from(day) * (2 + more) + 1 + more, 0),
+            "day {day}"
+        );
     }
     cluster.put("app.log.9", dated(6, "another log") + &dated(7, "of the same time")).await;
     cluster.put("app.log", "").await;
@@ -735,15 +758,22 @@ async fn generations_within_one_second_each_alert_wherever_in_the_source_the_fir
     assert_eq!(site.alerts().await.len(), 2);
     site.assert_shown(&["app.log", "app.log", "elsewhere", "elsewhere"], 0).await;
 
-    site.append("next.tmp", dated(1, "a correction") + &dated(1, "evil"));
-    site.rename("next.tmp", "app.log");
-    assert_eq!(site.alerts().await.len(), 2);
-    site.assert_shown(&["app.log", "app.log", "elsewhere", "elsewhere"], 0).await;
+    for (overwrites, word, lines) in [(Keep, "a third log", 4), (Replace, "a correction", 2)] {
+        site.cluster
+            .node()
+            .indexer
+            .update_source("logs", set_to(overwrites, CopyPolicy::Auto))
+            .await
+            .unwrap();
+        site.append("next.tmp", dated(1, word) + &dated(1, "evil"));
+        site.rename("next.tmp", "app.log");
+        assert_eq!(site.alerts().await.len(), 3);
+        site.assert_shown(&[vec!["app.log"; lines], vec!["elsewhere"; 2]].concat(), 0).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log whose lines all have one time passes for a rewrite of one that had the same and has left the source"]
-async fn known_issue_generation_of_one_second_leaves_its_source() {
+async fn a_generation_of_one_second_alerts_though_the_one_before_has_left_its_source() {
     let (site, outside) = (Site::new().await, tempfile::tempdir().unwrap());
     site.append("app.log", dated(1, "fine") + &dated(1, "evil"));
     site.cluster.settle().await;
@@ -770,23 +800,25 @@ async fn a_copy_continues_its_log_and_not_the_shorter_generation_whose_name_it_t
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_mirrored_generation_that_arrives_before_its_old_name_is_overwritten_is_not_doubled() {
-    let mirror = async |old: &str, new: &str| {
-        let (site, now) = (Site::new().await, SystemTime::now());
+    let mirror = async |old: &str, new: &str, (overwrites, more)| {
+        let (site, now) = (Site::set_to(overwrites).await, SystemTime::now());
         site.append("app.log", "");
         for (name, minute, expected) in [(old, 1, 1), (new, 1, 1), (old, 2, 2), (new, 2, 2), (old, 3, 3)] {
-            let text = dated(minute, "evil");
+            let text = dated(minute, "evil") + &filler(minute, more);
             site.append("next.part", if name.ends_with(".gz") { gzip(&text) } else { text.into() });
             set_date(site.path("next.part"), now - Duration::from_hours(9 - u64::from(minute)));
             site.rename("next.part", name);
             let seen = (site.alerts().await.len(), totals(&site.cluster).await.records as usize);
-            assert_eq!(seen, (expected, expected), "{name} {minute}");
+            assert_eq!(seen, (expected, expected * (1 + more as usize)), "{name} {minute}");
         }
     };
-    tokio::join!(
-        mirror("app.log.9", "app.log.10"),
-        mirror("app.log.9.gz", "app.log.10.gz"),
-        mirror("app.log.1", "app.log.2.gz")
-    );
+    for way in ONE_LINE_OR_TWO {
+        tokio::join!(
+            mirror("app.log.9", "app.log.10", way),
+            mirror("app.log.9.gz", "app.log.10.gz", way),
+            mirror("app.log.1", "app.log.2.gz", way)
+        );
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -838,14 +870,15 @@ fn stop_after(config: &mut Config, name: &'static str, commits: Arc<AtomicUsize>
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_commit_that_completes_an_uploaded_rotation_shows_no_line_twice() {
-    let rotate = async |keys: [&'static str; 2]| {
+    let rotate = async |keys: [&'static str; 2], (overwrites, more)| {
+        let start = dated(1, "early") + &filler(1, more);
         let (mut cluster, commits) = (Cluster::of(1).await, Arc::new(AtomicUsize::new(0)));
         let upload = async |cluster: &Cluster, key| match key {
             "app.log" => cluster.put(key, dated(9, "next")).await,
-            _ => cluster.put(key, dated(1, "early") + &dated(2, "late")).await,
+            _ => cluster.put(key, start.clone() + &dated(2, "late")).await,
         };
-        cluster.add_source().await;
-        cluster.put("app.log", dated(1, "early")).await;
+        cluster.node().indexer.add_source("logs", LOGS, set_to(overwrites, CopyPolicy::Auto)).await.unwrap();
+        cluster.put("app.log", start.clone()).await;
         cluster.settle().await;
         upload(&cluster, keys[0]).await;
         cluster.settle().await;
@@ -854,28 +887,29 @@ async fn the_commit_that_completes_an_uploaded_rotation_shows_no_line_twice() {
         upload(&cluster, keys[1]).await;
         eventually(async || commits.load(SeqCst) > 0).await;
         let totals = cluster.node().catalog.confirmed().await.unwrap().source_named("logs").unwrap().totals;
-        assert_eq!((totals.records, totals.files_gone), (3, 0), "{keys:?}");
+        assert_eq!((totals.records, totals.files_gone), (3 + more, 0), "{keys:?}");
     };
     let orders = ["app.log.1", "old/app.log.1"].map(|key| [["app.log", key], [key, "app.log"]]);
-    futures::future::join_all(orders.into_iter().flatten().map(rotate)).await;
+    join_all(orders.into_iter().flatten().flat_map(|keys| ONE_LINE_OR_TWO.map(|way| rotate(keys, way))))
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_two_halves_of_an_uploaded_rotation_do_not_pass_each_other() {
     let halves = [("app.log.1", "app.log"), ("app.log", "app.log.1")];
-    for ((slow, quick), next) in [0, 1].into_iter().flat_map(|next| halves.map(|it| (it, next))) {
+    let cases = [0, 1].into_iter().flat_map(|next| halves.map(|it| (it, next)));
+    for (((slow, quick), next), (overwrites, more)) in
+        cases.flat_map(|it| ONE_LINE_OR_TWO.map(|way| (it, way)))
+    {
+        let start = dated(1, "early") + &filler(1, more);
         let (mut cluster, is_held, held) =
             (Cluster::of(0).await, Arc::new(AtomicBool::new(false)), Arc::new(AtomicUsize::new(0)));
         cluster.add_node(|config| hold_back(config, slow, is_held.clone(), held.clone())).await;
-        cluster.add_source().await;
-        cluster.put("app.log", dated(1, "early")).await;
+        cluster.node().indexer.add_source("logs", LOGS, set_to(overwrites, CopyPolicy::Auto)).await.unwrap();
+        cluster.put("app.log", start.clone()).await;
         cluster.settle().await;
         let text = |key| {
-            if key == "app.log" {
-                dated(9, "next").repeat(next)
-            } else {
-                dated(1, "early") + &dated(2, "late")
-            }
+            if key == "app.log" { dated(9, "next").repeat(next) } else { start.clone() + &dated(2, "late") }
         };
         let (before, indexed) = (held.load(SeqCst), cluster.node().indexer.totals().files);
         is_held.store(true, SeqCst);
@@ -885,7 +919,7 @@ async fn the_two_halves_of_an_uploaded_rotation_do_not_pass_each_other() {
         eventually(async || cluster.node().indexer.totals().files > indexed).await;
         is_held.store(false, SeqCst);
         let totals = totals_without_failures(&cluster).await;
-        assert_eq!((totals.records, totals.files_gone), (2 + next as u64, 0), "{slow}");
+        assert_eq!((totals.records, totals.files_gone), (2 + more + next as u64, 0), "{slow}");
     }
 }
 
@@ -899,7 +933,7 @@ async fn a_log_that_is_trimmed_to_its_last_lines_less_the_very_last_does_not_rep
         site.append("next.tmp", String::from_iter(kept.clone().chain(400..402).map(line)));
         site.rename("next.tmp", "app.log");
         assert_eq!(site.alerts().await.len(), 402, "{kept:?}");
-        site.assert_shown(&vec!["app.log"; kept.len() + 2], 0).await;
+        site.assert_shown(&["app.log"; 402], 0).await;
     };
     futures::future::join_all([397..399, 380..397, 300..380].map(trim)).await;
 }
@@ -1218,19 +1252,19 @@ async fn an_old_last_line_with_no_line_end_pages_nobody_after_a_rotation() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_log_that_is_rotated_and_uploaded_alerts_once_for_each_line() {
-    let synchronise = async |is_oldest_first: bool| {
-        let cluster = Cluster::of(1).await;
+    let synchronise = async |is_oldest_first: bool, (overwrites, more)| {
+        let (cluster, settings) = (Cluster::of(1).await, set_to(overwrites, CopyPolicy::Auto));
         cluster.add_rule("evil").await;
-        let source = cluster.add_source().await;
-        let (mut texts, mut written) = (Vec::new(), Vec::new());
+        let source = cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
+        let (mut texts, mut written) = (Vec::<String>::new(), Vec::new());
         for minute in 0..4 {
             // The last gets a line before it is rotated, which is equal to the one that has alerted.
             if let Some(last) = texts.first_mut() {
-                written.push(String::clone(last));
-                *last = last.repeat(2);
+                written.push(dated(minute - 1, "evil"));
+                *last += &dated(minute - 1, "evil");
             }
-            texts.insert(0, dated(minute, "evil"));
-            written.push(texts[0].clone());
+            texts.insert(0, dated(minute, "evil") + &filler(minute, more));
+            written.push(dated(minute, "evil"));
             let mut uploads =
                 Vec::from_iter(["app.log", "app.log.1", "app.log.2.gz", "app.log.3.gz"].iter().zip(&texts));
             if is_oldest_first {
@@ -1242,11 +1276,12 @@ async fn a_log_that_is_rotated_and_uploaded_alerts_once_for_each_line() {
             }
         }
         cluster.node().indexer.reindex(source.id, TimeRange::ALL).await.unwrap();
-        assert_eq!(totals(&cluster).await.records, 7);
+        assert_eq!(totals(&cluster).await.records, 7 + 4 * more);
         written.sort();
         assert_eq!(alerts(&cluster).await, Vec::from_iter(written.iter().map(|it| it.trim_end())));
     };
-    tokio::join!(synchronise(true), synchronise(false));
+    join_all(ONE_LINE_OR_TWO.into_iter().flat_map(|way| [synchronise(true, way), synchronise(false, way)]))
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -1301,8 +1336,8 @@ async fn a_file_that_is_read_in_another_zone_and_then_corrected_is_replaced() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_log_that_is_copied_in_again_shows_each_line_once_whatever_is_seen_on_the_way() {
-    let copy_in = async |is_dated: bool, states: &[u32]| {
-        let site = Site::new().await;
+    let copy_in = async |overwrites, is_dated: bool, states: &[u32], lines: usize| {
+        let site = Site::set_to(overwrites).await;
         let line = |n| if is_dated { dated(n, "evil") } else { format!("evil {n}\n") };
         let mut before = 0;
         for &lines in states {
@@ -1313,12 +1348,16 @@ async fn a_log_that_is_copied_in_again_shows_each_line_once_whatever_is_seen_on_
             site.cluster.settle().await;
             before = lines;
         }
-        assert_eq!(site.shown().await, (vec!["a.log".to_owned(); 11], 0), "{is_dated} {states:?}");
-        assert!(!is_dated || site.alerts().await.len() == 11, "{states:?}");
+        assert_eq!(site.shown().await, (vec!["a.log".to_owned(); lines], 0), "{is_dated} {states:?}");
+        assert_eq!(site.alerts().await.len(), lines, "{states:?}");
     };
     let sequences: [&[u32]; 4] =
         [&[10, 0, 5, 11], &[10, 5, 0, 11], &[8, 0, 1, 5, 9, 0, 5, 11], &[10, 0, 3, 0, 2, 11]];
-    join_all(sequences.iter().flat_map(|states| [copy_in(false, states), copy_in(true, states)])).await;
+    // Without times each attempt may be a run of its own.
+    let all_ways = |(it, runs)| {
+        [copy_in(Keep, true, it, 11), copy_in(Merge, false, it, 11), copy_in(Keep, false, it, runs)]
+    };
+    join_all(sequences.into_iter().zip([21, 26, 28, 26]).flat_map(all_ways)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -1355,7 +1394,7 @@ async fn a_stray_time_in_a_growing_log_does_not_hide_the_one_before_it() {
         site.cluster.settle().await;
     }
     site.append("app.log", dated(2, "late"));
-    site.assert_shown(&["app.log"; 2], 2).await;
+    site.assert_shown(&["app.log"; 4], 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -1397,23 +1436,30 @@ pub(crate) fn log_of_hour(hour: u32) -> String {
     String::from_iter((0..10).map(|n| format!("2026-03-01T{hour:02}:{:02}:00Z evil {hour} {n}\n", n * 6)))
 }
 
-/// The records, gone files and alerts of a key that has had these texts.
-pub(crate) async fn after_overwrites(texts: Vec<String>) -> (u64, u64, usize) {
-    after_overwrites_that_lose(0, texts).await
-}
-
-/// So many of the versions lose lines to the next, and are left as failed files.
-async fn after_overwrites_that_lose(failed: u64, texts: Vec<String>) -> (u64, u64, usize) {
+/// The records, gone files, failed files and alerts of a key that has had these texts.
+pub(crate) async fn after_uploads(settings: SourceSettings, texts: &[String]) -> (u64, u64, u64, usize) {
     let cluster = Cluster::of(1).await;
     cluster.add_rule("evil").await;
-    cluster.add_source().await;
+    cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
     for text in texts {
-        cluster.put("latest", text).await;
+        cluster.put("latest", text.clone()).await;
         cluster.settle().await;
     }
     let it = totals(&cluster).await;
-    assert_eq!(it.files_failed, failed, "failed files");
-    (it.records, it.files_gone, alerts(&cluster).await.len())
+    (it.records, it.files_gone, it.files_failed, alerts(&cluster).await.len())
+}
+
+/// The records, gone files and alerts with a copy of every version, and whether the first is a gap by default. Then only
+/// the lines that no later version has may be missing.
+async fn after_overwrites(texts: Vec<String>) -> (u64, u64, usize, bool) {
+    let ((records, gone, failed, alerts), (counted, _, gaps, alerted)) = tokio::join!(
+        after_uploads(set_to(Keep, CopyPolicy::Always), &texts),
+        after_uploads(SourceSettings::default(), &texts)
+    );
+    let is_lost = |line: &&str| texts[1..].iter().all(|text| !text.lines().any(|it| it == *line));
+    let lost = gaps * texts[0].lines().filter(is_lost).count() as u64;
+    assert_eq!((failed, counted + lost, alerted), (0, records, alerts));
+    (records, gone, alerts, gaps > 0)
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -1425,7 +1471,7 @@ async fn a_late_or_misdated_line_hides_no_earlier_log_of_its_key() {
             |hour| log_of_hour(hour) + &format!("{stray} stray\n").repeat(usize::from(hour == hour_with_it));
         assert_eq!(
             after_overwrites((1..=3).map(log).collect()).await,
-            (31, 2, 30),
+            (31, 2, 30, stray.contains("T01:") || stray.starts_with("2000")),
             "{stray} in {hour_with_it}"
         );
     };
@@ -1438,7 +1484,7 @@ async fn a_log_that_comes_back_after_many_overwrites_is_counted_and_alerts_once(
         async |text: String| after_overwrites((1..=7).map(log_of_hour).chain([text]).collect()).await;
     let (same, mended) =
         tokio::join!(restore(log_of_hour(1)), restore(log_of_hour(1).replace("evil 1 4", "fine")));
-    assert_eq!([same, mended], [(70, 6, 70); 2]);
+    assert_eq!([same, mended], [(70, 6, 70, false), (71, 7, 70, true)]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -1446,42 +1492,44 @@ async fn an_uploaded_export_that_once_has_only_its_start_counts_and_alerts_each_
     let export = |rows: std::ops::Range<usize>| {
         "ts,msg\n".to_owned() + &String::from_iter(rows.map(|it| table(it).replace("ts,msg\n", "")))
     };
-    let upload = async |failed, versions: &[std::ops::Range<usize>]| {
-        after_overwrites_that_lose(failed, versions.iter().cloned().map(export).collect()).await
+    let upload = async |versions: &[std::ops::Range<usize>]| {
+        after_overwrites(versions.iter().cloned().map(export).collect()).await
     };
     let found = tokio::join!(
-        upload(1, &[0..20, 0..0, 5..25]),
-        upload(0, &[0..20, 0..0, 0..10, 0..20]),
-        upload(1, &[0..20, 10..40, 0..10, 0..20])
+        upload(&[0..20, 0..0, 5..25]),
+        upload(&[0..20, 0..0, 0..10, 0..20]),
+        upload(&[0..20, 10..40, 0..10, 0..20])
     );
-    assert_eq!(found, ((20, 0, 25), (20, 0, 20), (20, 0, 40)));
+    assert_eq!(found, ((25, 1, 25, true), (20, 0, 20, false), (40, 1, 40, false)));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_log_that_takes_in_the_one_before_it_counts_and_alerts_each_line_once() {
     let texts = vec![log_of_hour(1), log_of_hour(2), log_of_hour(2) + &log_of_hour(1)];
-    assert_eq!(after_overwrites(texts).await, (20, 0, 20));
+    // With no copy, nothing shows that it has all of the first.
+    assert_eq!(after_overwrites(texts).await, (20, 0, 20, true));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_first_version_whose_commit_is_overtaken_by_a_moved_copy_doubles_nothing() {
     let (is_held, held) = (Arc::new(AtomicBool::new(true)), Arc::new(AtomicUsize::new(0)));
     let site = Site::with(|config| hold_back(config, "app.log", is_held.clone(), held.clone())).await;
-    site.append("app.log", dated(1, "evil"));
+    let text = dated(1, "evil") + &filler(1, 1);
+    site.append("app.log", &text);
     eventually(async || held.load(SeqCst) > 0).await;
-    site.append("next.tmp", dated(1, "evil"));
+    site.append("next.tmp", text);
     fs::remove_file(site.path("app.log")).unwrap();
     site.rename("next.tmp", "done/file");
     eventually(async || site.cluster.node().indexer.totals().records > 0).await;
     is_held.store(false, SeqCst);
-    site.assert_shown(&["done/file"], 0).await;
+    site.assert_shown(&["done/file"; 2], 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_file_of_only_late_lines_hides_no_earlier_log_of_its_key() {
     let late = |hour, minute| format!("2026-03-01T{hour:02}:{minute}:30Z late\n");
     let overwrite = async |text: String| {
-        let expected = (20 + text.lines().count() as u64, 2, 20);
+        let expected = (20 + text.lines().count() as u64, 2, 20, text.contains("T01:"));
         assert_eq!(
             after_overwrites(vec![log_of_hour(1), log_of_hour(2), text.clone()]).await,
             expected,
@@ -1495,16 +1543,18 @@ async fn a_file_of_only_late_lines_hides_no_earlier_log_of_its_key() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_correction_of_every_line_replaces_its_log_though_it_is_first_seen_with_one() {
-    let site = Site::new().await;
-    let mended = log_of_hour(1).replace(":00Z evil", ":01Z fine");
-    let (start, rest) = mended.split_at(mended.find('\n').unwrap() + 1);
-    for text in [&log_of_hour(1), start] {
-        fs::write(site.path("a.log"), text).unwrap();
-        site.cluster.settle().await;
+async fn a_correction_of_every_line_that_is_first_seen_with_one_stays_beside_its_log_or_replaces_it() {
+    for (overwrites, lines) in [(Keep, 20), (Replace, 10)] {
+        let site = Site::set_to(overwrites).await;
+        let mended = log_of_hour(1).replace(":00Z evil", ":01Z fine");
+        let (start, rest) = mended.split_at(mended.find('\n').unwrap() + 1);
+        for text in [&log_of_hour(1), start] {
+            fs::write(site.path("a.log"), text).unwrap();
+            site.cluster.settle().await;
+        }
+        site.append("a.log", rest);
+        site.assert_shown(&vec!["a.log"; lines], 0).await;
     }
-    site.append("a.log", rest);
-    site.assert_shown(&["a.log"; 10], 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -1521,35 +1571,40 @@ async fn an_export_with_its_new_rows_first_pages_for_no_old_one_however_much_of_
     }
     site.append("report", rows(&[0]));
     assert_eq!(site.alerts().await.len(), 13);
-    site.assert_shown(&["report"; 12], 0).await;
+    site.assert_shown(&["report"; 13], 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn generations_within_one_second_each_alert_if_the_first_is_compressed_and_moved_far() {
-    let site = Site::new().await;
-    let first = dated(1, "fine") + &dated(1, "evil");
-    site.append("app.log", &first);
-    site.cluster.settle().await;
-    site.append("far/away/moving.tmp", gzip(&first));
-    site.append("next.tmp", dated(1, "evil"));
-    site.rename("next.tmp", "app.log");
-    site.cluster.settle().await;
-    site.rename("far/away/moving.tmp", "elsewhere");
-    assert_eq!(site.alerts().await.len(), 2);
-    site.assert_shown(&["app.log", "elsewhere", "elsewhere"], 0).await;
+    // A file of one instant under an unrelated name may be another log that says the same.
+    for (overwrites, alerts, lines) in [(Keep, 3, 3), (Merge, 2, 1)] {
+        let site = Site::set_to(overwrites).await;
+        let first = dated(1, "fine") + &dated(1, "evil");
+        site.append("app.log", &first);
+        site.cluster.settle().await;
+        site.append("far/away/moving.tmp", gzip(&first));
+        site.append("next.tmp", dated(1, "evil"));
+        site.rename("next.tmp", "app.log");
+        site.cluster.settle().await;
+        site.rename("far/away/moving.tmp", "elsewhere");
+        assert_eq!(site.alerts().await.len(), alerts);
+        site.assert_shown(&[vec!["app.log"; lines], vec!["elsewhere"; 2]].concat(), 0).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_log_of_one_second_that_has_an_indexed_backup_is_replaced_by_its_correction() {
-    let site = Site::new().await;
-    for name in ["app.log", "far/away/backup"] {
-        site.append(name, dated(1, "fine") + &dated(1, "evil"));
-        site.cluster.settle().await;
+async fn a_log_of_one_second_that_has_an_indexed_backup_stays_beside_its_correction_unless_it_is_replaced() {
+    for (overwrites, expected) in [(Keep, (3, 1)), (Replace, (2, 0))] {
+        let site = Site::set_to(overwrites).await;
+        for name in ["app.log", "far/away/backup"] {
+            site.append(name, dated(1, "fine") + &dated(1, "evil"));
+            site.cluster.settle().await;
+        }
+        site.append("next.tmp", dated(1, "a correction") + &dated(1, "evil"));
+        site.rename("next.tmp", "app.log");
+        let gone = totals_without_failures(&site.cluster).await.files_gone;
+        assert_eq!((site.alerts().await.len(), gone), expected);
     }
-    let alerts = site.alerts().await;
-    site.append("next.tmp", dated(1, "a correction") + &dated(1, "evil"));
-    site.rename("next.tmp", "app.log");
-    assert_eq!((site.alerts().await, totals_without_failures(&site.cluster).await.files_gone), (alerts, 0));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -1605,7 +1660,7 @@ async fn an_uploaded_sliding_export_counts_and_alerts_its_overlap_once() {
         let rows = (0..20).map(|n| start + (n * 7 + 3) % 20).map(|it| dated(it, "evil"));
         String::from_iter(rows) + &dated(start + 20, "export done")
     };
-    assert_eq!(after_overwrites_that_lose(2, [0, 16, 32].map(export).into()).await, (21, 0, 52));
+    assert_eq!(after_overwrites([0, 16, 32].map(export).into()).await, (55, 2, 52, true));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -1623,11 +1678,7 @@ async fn a_rotated_log_that_arrives_slowly_after_the_next_shows_each_line_once_a
         for minutes in [0..15, 15..25, 25..30, 30..40] {
             site.append("app.log.1", text(minutes.clone()));
             let totals = totals(&site.cluster).await;
-            let expected = match copy == CopyPolicy::Always || minutes.end == 40 {
-                true => (41, 0),
-                false => (u64::from(minutes.end) + 1, 1),
-            };
-            assert_eq!((totals.records, totals.files_failed), expected, "{copy:?} {minutes:?}");
+            assert_eq!((totals.records, totals.files_failed), (41, 0), "{copy:?} {minutes:?}");
         }
         let shown = shown(&site.cluster, site.folder.path()).await;
         assert_eq!((shown.lines.len(), shown.has_gap, site.alerts().await.len()), (41, false, 41));
@@ -1685,7 +1736,7 @@ async fn a_line_of_a_stack_trace_alerts_again_in_the_next_file_of_its_name_and_n
         String::from_iter((0..events).map(event))
     };
     let texts = [log(1, "a", 3), log(2, "a", 3), log(3, "a", 3), log(3, "mended", 4)];
-    assert_eq!(after_overwrites(texts.to_vec()).await.2, 10);
+    assert_eq!(after_uploads(SourceSettings::default(), &texts).await.3, 10);
     let site = Site::new().await;
     for text in texts {
         crate::finding::land(&site.path("app.log"), text);
@@ -1727,39 +1778,29 @@ async fn a_small_log_without_line_feeds_that_grows_and_is_copied_away_alerts_onc
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_regenerated_export_does_not_page_a_newer_rule_for_old_lines() {
-    let cluster = Cluster::of(1).await;
-    cluster.add_source().await;
+async fn a_regenerated_export_pages_a_newer_rule_for_old_lines_only_if_the_index_has_no_copy_of_them() {
     let row = |minute| format!(r#"{{"ts":"2026-03-01T10:0{minute}:00Z","m":"evil"}}"#);
     let array = |rows: u32| format!("[{}]", Vec::from_iter((0..rows).map(row)).join(","));
-    cluster.put("export.json", array(3)).await;
-    cluster.settle().await;
-    cluster.add_rule("evil").await;
-    cluster.put("export.json", array(4)).await;
-    cluster.settle().await;
-    assert_eq!(
-        Vec::from_iter(alerts(&cluster).await.into_iter().filter(|it| !it.starts_with("old"))),
-        [row(3)]
-    );
+    for (copy, paged) in [(CopyPolicy::Always, 3..4), (CopyPolicy::Auto, 0..4)] {
+        let cluster = Cluster::of(1).await;
+        cluster.node().indexer.add_source("logs", LOGS, set_to(Keep, copy)).await.unwrap();
+        cluster.put("export.json", array(3)).await;
+        cluster.settle().await;
+        cluster.add_rule("evil").await;
+        cluster.put("export.json", array(4)).await;
+        cluster.settle().await;
+        assert_eq!(alerts(&cluster).await, Vec::from_iter(paged.map(row)));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_line_that_is_sent_again_in_the_next_object_hides_no_earlier_one() {
+async fn a_line_that_is_sent_again_in_the_next_object_counts_once_and_hides_no_earlier_one() {
     let text = |minutes: std::ops::Range<u32>| String::from_iter(minutes.map(|it| dated(it, "fine")));
     let resend = async |minute| {
-        let (records, gone, _) =
-            after_overwrites(vec![text(0..25), dated(minute, "fine") + &text(25..50)]).await;
-        assert_eq!((records, gone), (51, 1), "{minute}");
+        let found = after_overwrites(vec![text(0..25), dated(minute, "fine") + &text(25..50)]).await;
+        assert_eq!(found, (50, 1, 0, true), "{minute}");
     };
     join_all([23, 22, 20, 8].map(resend)).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: without a copy, counts have a middle line twice if the next file of that name repeats it"]
-async fn known_issue_resent_middle_line_counts_twice() {
-    let text = |minutes: std::ops::Range<u32>| String::from_iter(minutes.map(|it| dated(it, "fine")));
-    let (records, ..) = after_overwrites(vec![text(0..25), dated(8, "fine") + &text(25..50)]).await;
-    assert!(records <= 50, "{records}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -1784,8 +1825,8 @@ async fn another_line_in_a_rotated_log_leaves_its_saved_end() {
 }
 
 /// The alerts and gone files once a table of one instant has been backed up under a draft's name and replaced.
-async fn after_unread_backup(backup: &str, new: &[&str]) -> (usize, u64) {
-    let site = Site::new().await;
+async fn after_unread_backup(overwrites: Overwrites, backup: &str, new: &[&str]) -> (usize, u64) {
+    let site = Site::set_to(overwrites).await;
     let rows = |rows: &[&str]| String::from_iter(rows.iter().map(|it| dated(1, it)));
     let old = rows(&["evil a", "fine", "evil b"]);
     site.append("table", &old);
@@ -1797,17 +1838,17 @@ async fn after_unread_backup(backup: &str, new: &[&str]) -> (usize, u64) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_table_with_an_unread_backup_pages_only_for_its_new_row() {
+async fn a_table_of_one_instant_with_an_unread_backup_pages_only_for_its_new_row_if_it_is_merged() {
     for backup in [".table.bak", "table.tmp"] {
-        assert_eq!(
-            after_unread_backup(backup, &["evil c", "evil a", "fine", "evil b"]).await,
-            (3, 0),
-            "{backup}"
-        );
+        let new = ["evil c", "evil a", "fine", "evil b"];
+        assert_eq!(after_unread_backup(Merge, backup, &new).await, (3, 0), "{backup}");
+        assert_eq!(after_unread_backup(Keep, backup, &new).await, (5, 1), "{backup}");
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_corrected_table_with_an_unread_backup_does_not_page_again() {
-    assert_eq!(after_unread_backup(".table.bak", &["evil a", "mended", "evil b"]).await, (2, 0));
+async fn a_corrected_table_of_one_instant_with_an_unread_backup_pages_again_unless_it_is_replaced() {
+    let new = ["evil a", "mended", "evil b"];
+    assert_eq!(after_unread_backup(Replace, ".table.bak", &new).await, (2, 0));
+    assert_eq!(after_unread_backup(Keep, ".table.bak", &new).await, (4, 1));
 }
