@@ -1,9 +1,23 @@
 //! Finds how much of a local file's text was there when its source was added, so that those lines do not page.
 
-use spoor_catalog::{CatalogError, Clue, FileEntry, Guard, Ledger};
+use spoor_catalog::{CatalogError, Clue, FileEntry, FileOutcome, Guard, Ledger};
+use spoor_model::rotation::uncompressed;
+use spoor_model::{Overwrites, Reading};
+use spoor_store::has_grown;
 
-use super::admit::Admitted;
+use super::admit::{Admitted, Item};
 use super::old_logs::OldLogs;
+
+/// Of a file that they failed, 0.1.0 and 0.2.0 kept only the size. If it is longer now, it may have grown, or have been
+/// emptied and filled anew. So its start pages, unless the source asks for no evidence under one key.
+fn unread_start(own: &FileEntry, item: &Item) -> Option<u64> {
+    let (old, new) = (&own.file.version, &item.file.version);
+    let is_unknown = matches!(own.outcome, FileOutcome::Failed { .. })
+        && own.facts.reading == Reading::default()
+        && own.facts.digest.is_none();
+    let may_have_grown = has_grown(&old.etag, &new.etag) && uncompressed(&item.file.key) == item.file.key;
+    (is_unknown && may_have_grown && item.source.settings.overwrites != Overwrites::Keep).then_some(old.size)
+}
 
 /// Only one stream may have each such text, since a log without times can say the same again.
 pub(super) async fn note(
@@ -14,6 +28,9 @@ pub(super) async fn note(
     let Admitted { item, plan, replaces, folder: Some(folder), historical_bytes, .. } = file else {
         return Ok(());
     };
+    if let Some(bytes) = replaces.as_ref().and_then(|own| unread_start(own, item)) {
+        *historical_bytes = bytes;
+    }
     if item.is_redone || old_logs.is_empty() {
         return Ok(());
     }

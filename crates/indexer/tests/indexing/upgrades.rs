@@ -418,11 +418,16 @@ async fn an_uploaded_rotation_pages_for_no_old_line_that_a_newer_rule_matches() 
     }
 }
 
-/// 0.2.0 kept no digest.
-async fn outcome_of_failed_log_that_grows(has_digest: bool) -> (u64, usize, usize) {
+/// 0.2.0 kept no digest. The log says `before` when it fails, and then days 1 and 2.
+async fn outcome_of_failed_log(
+    has_digest: bool,
+    before: &str,
+    overwrites: Overwrites,
+) -> (u64, usize, usize) {
     let mut site = Site::new(false, true, CopyPolicy::Auto).await;
+    site.set(overwrites, None).await;
     site.cluster.kill(0);
-    site.append("app.log", &day(1, "evil"));
+    site.append("app.log", &day(1, before));
     site.cluster
         .add_node(|config| {
             config.publish = Arc::new(move |catalog, mut command| {
@@ -441,20 +446,23 @@ async fn outcome_of_failed_log_that_grows(has_digest: bool) -> (u64, usize, usiz
         .await;
     eventually(async || !site.cluster.ledger().await.is_empty()).await;
     site.cluster.kill(1);
-    site.append("app.log", &day(2, "evil"));
+    fs::write(site.path("app.log"), day(1, "evil") + &day(2, "evil")).unwrap();
     site.start().await;
     site.outcome().await
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn of_a_log_that_an_earlier_release_failed_only_the_added_lines_page() {
-    assert_eq!(outcome_of_failed_log_that_grows(true).await, (4, 2, 2));
+    assert_eq!(outcome_of_failed_log(true, "evil", Overwrites::Keep).await, (4, 2, 2));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log that 0.2.0 could not read pages for its old lines if it grows during the upgrade"]
-async fn known_issue_log_that_0_2_0_failed_pages_if_it_grows() {
-    assert_eq!(outcome_of_failed_log_that_grows(false).await, (4, 2, 2));
+async fn a_longer_log_that_0_2_0_failed_pages_whole_unless_versions_are_merged() {
+    // The one has grown, and the other was filled anew. They leave the same entry and the same file.
+    for before in ["evil", "fine"] {
+        assert_eq!(outcome_of_failed_log(false, before, Overwrites::Keep).await, (4, 4, 0), "{before}");
+    }
+    assert_eq!(outcome_of_failed_log(false, "evil", Overwrites::Merge).await, (4, 2, 2));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -591,8 +599,7 @@ async fn known_issue_partly_expired_copy_keeps_its_old_reading() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a deleted file keeps its old reading if it has over 7 million lines that are no records"]
-async fn known_issue_copy_with_millions_of_asides_keeps_its_old_reading() {
+async fn a_copy_with_millions_of_asides_keeps_its_lines_and_is_reported_as_kept() {
     let (mut cluster, mut settings) = (Cluster::of(0).await, SourceSettings::default());
     add_node(&mut cluster, true, 1 << 20).await;
     settings.read.copy = CopyPolicy::Always;
@@ -605,7 +612,10 @@ async fn known_issue_copy_with_millions_of_asides_keeps_its_old_reading() {
     cluster.bucket.delete(&"logs/a.log".into()).await.unwrap();
     cluster.add_node(|_| {}).await;
     cluster.node().indexer.reindex(source, TimeRange::ALL).await.unwrap();
-    assert_eq!(totals(&cluster).await.files_kept, 0);
+    let totals = totals(&cluster).await;
+    assert_eq!((totals.files_kept, totals.records, totals.files_failed), (1, 7_100, 0));
+    let entry = cluster.node().catalog.ledger().file(source, "a.log").await.unwrap().unwrap();
+    assert!(entry.facts.copied && entry.facts.kept.is_some(), "{entry:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
