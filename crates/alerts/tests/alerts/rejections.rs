@@ -89,7 +89,14 @@ async fn a_receiver_that_rejects_all_for_an_hour_then_gets_every_line() {
     }
     assert_eq!(pending(&node, "soc").await.len(), 300);
     assert!(cluster.receiver.requests("soc").len() < 800);
-    cluster.receiver.fail_if(|_| false);
+    // One that recovered just between a message and its form without text would look like a firewall.
+    let has_recovered = std::sync::OnceLock::new();
+    cluster.receiver.answer(move |request| {
+        if request.body["data"]["alerts"][0]["raw"] != "" {
+            has_recovered.get_or_init(|| ());
+        }
+        has_recovered.get().map_or(Outcome::Rejected { reason: "500".into() }, |()| Outcome::Accepted)
+    });
     assert_eq!(node.drained("soc").await.delivered, 300);
     assert_eq!(node.all_ids().await, cluster.receiver.ids("soc").into_iter().collect());
     let accepted = cluster.receiver.requests("soc").into_iter().filter(|it| it.accepted);
