@@ -30,4 +30,4 @@ A rest keeps the whole text's sketch, so a correction that is first seen half wr
 **What times cannot tell.** All-new text whose times only partly meet the old ones may be either. The old version then stays. Of the promise check's rewrites with
 times scattered at random over ten days, a model of the rule keeps about 3% beside the new version, most of under 15 lines; of its other rewrites, none in 3,000.
 
-**Test.** `saved_lines_stay_once_unless_they_are_corrected` in `indexer/tests/indexing/versions.rs` draws series of corrections, next logs, late lines, short uploads, slides and trims, some across an upgrade.
+**Test.** `saved_lines_stay_and_double_only_without_evidence` in `indexer/tests/indexing/versions.rs` draws series of corrections, next logs, late lines, short uploads, slides and trims, some across an upgrade.

@@ -8,8 +8,8 @@
 
 **Fix.** If the readings differ, old lines that have other times now show a correction. An entry that has no hashes of its lines gets them from its copy.
 
-**Test.** `a_copy_that_is_dated_otherwise_now_gives_way_to_its_correction_and_to_nothing_else` in `crates/indexer/tests/indexing/upgrades.rs`.
+**Test.** `a_copy_that_is_dated_otherwise_now_gives_up_only_its_equal_lines_unless_it_is_replaced` in `crates/indexer/tests/indexing/upgrades.rs`.
 
 **Cost.** The copy is read once.
 
-**A correction of both ends** stayed beside the copy. A sketch is now drawn from the whole copy (`a_copy_that_is_dated_otherwise_now_is_replaced_by_a_correction_of_both_ends`).
+**A correction of both ends** stayed beside the copy. A sketch is now drawn from the whole copy (`a_copy_that_is_dated_otherwise_now_keeps_both_corrected_ends_unless_it_is_replaced`).

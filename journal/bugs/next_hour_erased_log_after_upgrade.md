@@ -8,6 +8,6 @@
 
 **Wrong guess.** The middle of either range tells nothing, since a late upload stretches the old one.
 
-**Test.** `a_file_with_a_line_of_no_time_gives_way_to_its_correction_and_not_to_the_next_day` in `indexer/tests/indexing/upgrades.rs`.
+**Test.** `a_file_with_a_line_of_no_time_stays_or_is_a_gap_unless_it_is_replaced` in `indexer/tests/indexing/upgrades.rs`.
 
 **Cost.** If it loses its first lines and changes at its end before it is indexed again, the old version stays beside the new until it is dismissed.

@@ -54,7 +54,7 @@ async fn assert_each_once(cluster: &Cluster, logs: &[(&str, Range<u32>)], lost: 
         if lost == Some(word) {
             assert_eq!(client.search(word).await.unwrap().summary.status, "partial");
         } else {
-            assert_eq!(texts(&client, word).await, Vec::from_iter(seconds.clone().map(|it| text(word, it))));
+            assert_eq!(texts(client, word).await, Vec::from_iter(seconds.clone().map(|it| text(word, it))));
         }
     }
     let alerts = client.get("alerts").await.unwrap();
