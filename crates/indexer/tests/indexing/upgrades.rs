@@ -206,6 +206,19 @@ async fn a_log_that_gets_any_name_around_an_upgrade_is_shown_and_alerts_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_was_read_again_from_its_copy_is_still_known_by_its_inode() {
+    let (mut site, away) = (Site::new(true, true, CopyPolicy::Always).await, tempfile::tempdir().unwrap());
+    site.append("app.log", &day(1, "evil"));
+    site.stop().await;
+    site.append("app.log", &day(2, "evil"));
+    fs::rename(site.path("app.log"), away.path().join("log")).unwrap();
+    site.start().await;
+    assert_eq!(site.outcome().await, (2, 2, 0));
+    fs::rename(away.path().join("log"), site.path("case/7/evidence")).unwrap();
+    assert_eq!(site.outcome().await, (4, 4, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_rotation_that_is_uploaded_around_an_upgrade_is_counted_once() {
     let run = async |copy: CopyPolicy| {
         let mut site = Site::new(true, false, copy).await;

@@ -33,6 +33,13 @@ impl Draft<'_> {
         for new in files {
             let stream = new.facts.stream.as_ref().map_or(new.file.id.0, |it| it.id);
             clues.extend(new.log.iter().flat_map(|it| &it.clues).map(|clue| (&new.file, stream, *clue)));
+            // An entry with no stream is known by its ID, which changes when it is read again from its copy. One that is
+            // displaced has its first ID in its key.
+            let is_reread = new.replaces.is_some() && new.log.is_none() && new.facts.copied;
+            if is_reread && new.facts.stream.is_none() && name_in(&new.file.key) == new.file.key {
+                let inode = Clue::of_inode(&new.file.version.etag);
+                clues.extend(inode.map(|hash| (&new.file, stream, Clue::unguarded(hash))));
+            }
         }
         self.leave(clues)
     }
