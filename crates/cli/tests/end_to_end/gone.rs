@@ -46,6 +46,19 @@ async fn a_line_is_marked_while_it_is_not_in_its_file() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_later_page_marks_a_gone_line_that_was_indexed_again_meanwhile() {
+    let user = user_with_copies().await;
+    fs::remove_file(user.path("logs/old.log")).unwrap();
+    user.cluster.wait_until_indexed().await.unwrap();
+    let first = user.json(&["search", "evil", "--limit=1"]).await;
+    user.ok(&["source", "reindex", "logs"]).await;
+    user.cluster.wait_until_indexed().await.unwrap();
+    let cursor = first.last().unwrap()["cursor"].as_str().unwrap();
+    let second = user.json(&["search", "evil", "--limit=1", &format!("--cursor={cursor}")]).await;
+    assert_eq!((&second[0]["raw"], &second[0]["gone"]), (&json!(OLD), &json!(true)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn removing_a_source_asks_before_it_drops_an_only_copy() {
     for deleted in ["logs/old.log", "logs"] {
         let user = user_with_copies().await;

@@ -114,8 +114,7 @@ async fn lines(session: &mut Session<'_>, goal: &LineGoal) -> Result<Option<Stri
         match session.next(demand, merge.memory_bytes() > most_memory / 2).await? {
             Some(outcome) => {
                 if matches!(goal.fields, Fields::None | Fields::All) {
-                    let (catalog, snapshot) = (&session.local.catalog, &session.gather.selection.snapshot);
-                    session.gone.look_up(catalog, snapshot, &outcome.lines).await;
+                    session.gone.look_up(&session.gather.selection.snapshot, &outcome.lines).await;
                 }
                 outcome.lines.into_iter().for_each(|block| merge.push(block.into_hits()));
             }

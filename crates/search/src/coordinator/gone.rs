@@ -7,22 +7,27 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use spoor_catalog::{Catalog, CatalogError, Snapshot};
+use spoor_catalog::{CatalogError, FileEntry, Ledger, Snapshot};
 use spoor_model::{FileId, FileRef};
 
 use crate::lines::BlockLines;
 
 const LOOKUPS_AT_ONCE: usize = 32;
 
-#[derive(Default)]
 pub struct GoneFiles {
+    /// As of the query's start, so at most a moment later than a first page's snapshot.
+    ledger: Ledger,
     known: HashMap<FileId, bool>,
     /// The lines are worth more than their marks, so the answer goes on without those.
     error: Option<CatalogError>,
 }
 
 impl GoneFiles {
-    pub async fn look_up(&mut self, catalog: &Catalog, snapshot: &Snapshot, blocks: &[BlockLines]) {
+    pub fn new(ledger: Ledger) -> Self {
+        Self { ledger, known: HashMap::new(), error: None }
+    }
+
+    pub async fn look_up(&mut self, snapshot: &Snapshot, blocks: &[BlockLines]) {
         let may_be_gone = |block: &&BlockLines| {
             block.is_copy
                 && !self.known.contains_key(&block.file.id)
@@ -33,10 +38,9 @@ impl GoneFiles {
         if files.is_empty() || self.error.is_some() {
             return;
         }
-        let ledger = &catalog.ledger();
-        // A version with no entry has been taken by a later one since the snapshot, so its lines are in a file.
+        let ledger = &self.ledger;
         let is_gone = |(id, file): (FileId, Arc<FileRef>)| async move {
-            ledger.entry_of(&file).await.map(|entry| (id, entry.is_some_and(|entry| entry.facts.gone)))
+            is_gone(ledger, &file).await.map(|it| (id, it))
         };
         match stream::iter(files).map(is_gone).buffer_unordered(LOOKUPS_AT_ONCE).try_collect::<Vec<_>>().await
         {
@@ -54,4 +58,17 @@ impl GoneFiles {
             format!("Lines that are no longer in their files may not be marked as gone: {error}.")
         })
     }
+}
+
+/// A version that has been indexed again since the snapshot has another ID. One with no entry at all has passed its lines
+/// to a later file.
+async fn is_gone(ledger: &Ledger, file: &FileRef) -> Result<bool, CatalogError> {
+    if let Some(entry) = ledger.entry_of(file).await? {
+        return Ok(entry.facts.gone);
+    }
+    let mut entries = ledger.displaced(file.source, &file.key).await?;
+    entries.extend(ledger.file(file.source, &file.key).await?);
+    // A rest has only some of its version's lines, and the others are in a file.
+    let is_whole = |entry: &FileEntry| entry.facts.stream.as_ref().is_none_or(|stream| !stream.is_rest);
+    Ok(entries.iter().any(|it| it.file.version == file.version && it.facts.gone && is_whole(it)))
 }

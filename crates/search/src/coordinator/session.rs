@@ -81,7 +81,7 @@ impl<'a> Session<'a> {
             local,
             question,
             coverage: Coverage::new(&gather.selection),
-            gone: GoneFiles::default(),
+            gone: GoneFiles::new(local.catalog.ledger()),
             gather,
             outlet,
             sent: 0,
