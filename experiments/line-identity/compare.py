@@ -21,6 +21,7 @@ Json = dict[str, Any]
 
 
 def load(path: Path) -> ModuleType:
+    sys.dont_write_bytecode = True  # The model's folder is not ours to write to.
     spec = importlib.util.spec_from_file_location("model", path)
     assert spec and spec.loader
     module = sys.modules["model"] = importlib.util.module_from_spec(spec)
