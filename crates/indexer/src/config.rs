@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use spoor_catalog::{Catalog, Command, CommitError, Committed};
-use spoor_model::Access;
+use spoor_model::{Access, Source};
 use spoor_net::NodeAddress;
 use spoor_records::ReadOptions;
 use spoor_store::{Cloud, OpenError, Store};
@@ -44,7 +44,8 @@ pub struct Config {
     pub trial_command: Option<Vec<OsString>>,
     /// A thread that works for this long without asking for more of its file is taken to hang.
     pub stall_limit: Duration,
-    /// A local file's last line counts without a line end once the file has been still for this long.
+    /// A local file's last line counts without a line end once the file has been still for this long, unless its source
+    /// says otherwise.
     pub writer_patience: Duration,
     /// A local file with a name like `app.log.part` is taken for a log once it has been there for this long.
     pub draft_patience: Duration,
@@ -62,6 +63,13 @@ pub struct Config {
 }
 
 impl Config {
+    pub(crate) fn writer_patience_for(&self, source: &Source) -> Duration {
+        source
+            .settings
+            .writer_patience_seconds
+            .map_or(self.writer_patience, |it| Duration::from_secs(it.into()))
+    }
+
     pub fn new(me: NodeAddress, index: Store, index_url: String) -> Self {
         Self {
             me,

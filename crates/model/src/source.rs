@@ -55,6 +55,12 @@ pub struct SourceSettings {
     pub access: Access,
     #[serde(skip_serializing_if = "Overwrites::is_default")]
     pub overwrites: Overwrites,
+    // Unset by default, because a last line with no line end is found, and alerts, only after this long. A longer time keeps
+    // half a record from raising a false alert, and a stalled copy from doubling. Set it if a writer pauses inside
+    // records, as one that flushes whole buffers does. See journal/line-identity.md.
+    /// How long a local file must stand still before half a record in it, or a possible copy, is taken as it is.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub writer_patience_seconds: Option<u32>,
 }
 
 /// What becomes of a key's lines when it gets a text that does not start with the last one.

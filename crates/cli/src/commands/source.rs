@@ -6,7 +6,7 @@ use spoor_model::Timestamp;
 use spoor_store::Location;
 
 use super::ListArgs;
-use super::scope::whole_days;
+use super::scope::{parse_span, whole_days};
 use crate::client::Client;
 use crate::output::{Format, cell, note, print_list, say};
 
@@ -100,6 +100,9 @@ pub struct Settings {
     /// Keep lines searchable this long, in whole days: 365d [default: for ever]
     #[arg(long, value_name = "SPAN")]
     retention: Option<String>,
+    /// Wait this long for the rest of a half-written record in a local file: 10m [default: 30s]
+    #[arg(long, value_name = "SPAN")]
+    writer_patience: Option<String>,
     /// Route rules as this Sigma log source: product=windows,category=process_creation
     #[arg(long, value_name = "PAIRS")]
     logsource: Option<String>,
@@ -180,6 +183,11 @@ impl Settings {
         }
         if let Some(span) = &self.retention {
             settings["retention_days"] = json!((!span.is_empty()).then(|| whole_days(span)).transpose()?);
+        }
+        if let Some(span) = &self.writer_patience {
+            let span =
+                (!span.is_empty()).then(|| parse_span(span)).transpose().map_err(anyhow::Error::msg)?;
+            settings["writer_patience_seconds"] = json!(span.map(|span| span.as_secs()));
         }
         if let Some(logsource) = &self.logsource {
             settings["logsource"] = if logsource.is_empty() { Value::Null } else { log_source(logsource)? };

@@ -227,3 +227,14 @@ async fn follow_a_rotated_log(user: User, keeps_lines: bool) {
     user.land("app.log.1", log(1)).await;
     assert_eq!(user.ok(&context).await, before);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_patience_with_a_writer_is_set_within_its_bounds() {
+    let user = User::new().await;
+    for span in ["0s", "25h", "soon"] {
+        assert_eq!(user.run(&["source", "set", "logs", "--writer-patience", span]).await.code, 2, "{span}");
+    }
+    let set = async |span| user.ok(&["source", "set", "logs", "--writer-patience", span]).await;
+    assert!(set("10m").await.contains(r#""writer_patience_seconds": 600"#));
+    assert!(!set("").await.contains("writer_patience"));
+}

@@ -335,7 +335,8 @@ async fn check_version(
         return Err(Outcome::Done);
     }
     let has_waited = is_held(item) && entry.is_some_and(|it| it.seq <= leased.watched_after);
-    item.is_open = !is_still(leased, &now, has_waited, folder_time, node.config.writer_patience);
+    item.is_open =
+        !is_still(leased, &now, has_waited, folder_time, node.config.writer_patience_for(&item.source));
     if item.is_open && is_held(item) { Err(Outcome::Unfinished) } else { Ok(()) }
 }
 

@@ -174,8 +174,11 @@ impl Job {
         let context =
             &Context { node: &node, ledger, tools: &tools, divisions: divisions(&node, ledger.snapshot()) };
         let compare = |file: Admitted| async move {
-            let verdict =
-                identity::compare(context, &file.subject(context.node.config.writer_patience)).await;
+            let verdict = identity::compare(
+                context,
+                &file.subject(context.node.config.writer_patience_for(&file.item.source)),
+            )
+            .await;
             (file, verdict)
         };
         let verdicts: Vec<_> = stream::iter(files).map(compare).buffered(COMPARISONS_AT_ONCE).collect().await;

@@ -35,17 +35,44 @@ fn document(minute: u32, word: &str) -> String {
     )
 }
 
+/// A line and a document, each with where its writer stops: just before the word that would keep it from matching.
+fn records_with_a_stop() -> [(String, usize); 2] {
+    [dated(1, "mimikatz by ann"), document(1, "mimikatz")]
+        .map(|text| (text.clone(), text.find("ann").unwrap()))
+}
+
+/// Nothing tells a writer that has ended in the middle of a record from one that will go on.
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: half a line or document is judged as it is once its file has been still for 30 s, so it can raise a false alert"]
-async fn known_issue_half_a_record_alerts_after_a_long_pause() {
-    let run = async |text: String| {
-        let site = Site::new().await;
+async fn half_a_record_that_stands_still_alerts_whether_or_not_its_writer_goes_on() {
+    for (text, stop) in records_with_a_stop() {
+        for last_version in [&text[..stop], &text] {
+            let site = Site::new().await;
+            save_rules(&site, "id: r\nquery: mimikatz NOT ann").await;
+            write_with_a_pause(&site, last_version, stop).await;
+            assert_eq!(site.alerts().await.len(), 1, "{last_version}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_source_with_more_patience_waits_for_the_rest_of_a_record() {
+    for (text, stop) in records_with_a_stop() {
+        let (site, hasty) = (Site::without_source(|_| {}).await, tempfile::tempdir().unwrap());
+        site.add_source(SourceSettings { writer_patience_seconds: Some(3_600), ..Default::default() }).await;
+        let indexer = &site.cluster.node().indexer;
+        indexer.add_source("hasty", hasty.path().to_str().unwrap(), Default::default()).await.unwrap();
         save_rules(&site, "id: r\nquery: mimikatz NOT ann").await;
-        write_with_a_pause(&site, &text, text.find("ann").unwrap()).await;
-        site.alerts().await
-    };
-    let raised = tokio::join!(run(dated(1, "mimikatz by ann")), run(document(1, "mimikatz")));
-    assert_eq!(raised, (vec![], vec![]));
+        land(&site.path("patient.log"), &text[..stop]);
+        // Two in a row outlast the node's own patience with the first file.
+        for (count, name) in [(1, "first.log"), (2, "second.log")] {
+            land(&hasty.path().join(name), &text[..stop]);
+            eventually(async || site.cluster.alerts().await.len() >= count).await;
+        }
+        fs::write(site.path("patient.log"), &text).unwrap();
+        assert_eq!(totals(&site.cluster).await.records, 1);
+        let files = Vec::from_iter(site.cluster.alerts().await.into_iter().map(|(file, ..)| file));
+        assert_eq!(files, ["first.log", "second.log"]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

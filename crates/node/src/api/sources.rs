@@ -261,5 +261,8 @@ fn check_settings(settings: &SourceSettings) -> Reply<()> {
             "a retention of 0 days would keep nothing; leave it unset to keep everything",
         ));
     }
+    if settings.writer_patience_seconds.is_some_and(|seconds| !(1..=86_400).contains(&seconds)) {
+        return Err(ApiError::invalid("the patience with a writer must be from 1 second to 24 hours"));
+    }
     spoor_records::check_settings(&settings.read).map_err(ApiError::invalid)
 }

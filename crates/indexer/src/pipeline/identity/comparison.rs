@@ -279,7 +279,8 @@ impl Comparison<'_> {
     }
 
     fn is_young(&self) -> bool {
-        let age_max = self.context.node.config.writer_patience * PATIENCES_OF_A_BUSY_FILE;
+        let age_max =
+            self.context.node.config.writer_patience_for(&self.subject.source) * PATIENCES_OF_A_BUSY_FILE;
         self.file.stat.as_ref().is_none_or(|it| it.born.is_some_and(|born| it.changed.since(born) < age_max))
     }
 
