@@ -1,8 +1,8 @@
 //! The gap that a key's first overwrite leaves in a bucket, beside the copies of its later versions.
 
-use spoor_model::{TimeRange, Timestamp};
+use spoor_model::{CopyPolicy, Overwrites, SourceSettings, TimeRange, Timestamp};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, LOGS};
 use crate::finding::land;
 use crate::shown::shown;
 use crate::streams::{alerts, dated, totals};
@@ -21,10 +21,13 @@ fn texts(lines: &[Line]) -> Vec<String> {
 }
 
 /// After all the versions of one key, each indexed in turn: the lines that are shown, the alerts, and the gap.
-async fn after(versions: &[&[Line]]) -> (Vec<String>, Vec<String>, Option<TimeRange>) {
+async fn after(
+    versions: &[&[Line]],
+    settings: SourceSettings,
+) -> (Vec<String>, Vec<String>, Option<TimeRange>) {
     let (cluster, mirror) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
     cluster.add_rule("evil").await;
-    let source = cluster.add_source().await.id;
+    let source = cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap().id;
     for version in versions {
         let text = texts(version).join("\n") + "\n";
         land(&mirror.path().join("export.log"), &text);
@@ -42,20 +45,35 @@ async fn after(versions: &[&[Line]]) -> (Vec<String>, Vec<String>, Option<TimeRa
 async fn the_gap_is_no_wider_than_the_version_that_was_lost() {
     let at =
         |minute: u32| TimeRange::at(format!("2026-03-01T10:{minute:02}:00Z").parse::<Timestamp>().unwrap());
-    let (lines, _, gap) = after(&[&[A, B, C], &[B, C, D, E]]).await;
+    let (lines, _, gap) = after(&[&[A, B, C], &[B, C, D, E]], Default::default()).await;
     assert_eq!((lines, gap), (texts(&[B, C, D, E]), Some(at(A.0).hull(at(C.0)))));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_line_that_alerted_in_the_lost_version_is_still_taken_from_a_later_copy() {
     let (before, mended) = ((0, "fine before"), (E.0, "fine mended"));
-    let (lines, alerts, _) = after(&[&[before, A, B, C], &[A, B], &[A, B, D, E], &[A, B, D, mended]]).await;
+    let (lines, alerts, _) =
+        after(&[&[before, A, B, C], &[A, B], &[A, B, D, E], &[A, B, D, mended]], Default::default()).await;
     assert_eq!((lines, alerts), (texts(&[A, B, D, E, mended]), texts(&[A])));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_lost_version_ends_its_gap_when_it_comes_back_and_takes_its_lines_from_later_copies() {
     let mended = (C.0, "fine mended");
-    let ended = after(&[&[A, B, C, D], &[B, C, D, E], &[B, mended, D, E], &[A, B, C, D]]).await;
+    let ended =
+        after(&[&[A, B, C, D], &[B, C, D, E], &[B, mended, D, E], &[A, B, C, D]], Default::default()).await;
     assert_eq!(ended, (texts(&[A, B, C, mended, D, E]), texts(&[A]), None));
+}
+
+/// Without a copy, only the old version's matches are compared, and a next log may repeat one of the last instant.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_match_of_the_lost_versions_last_instant_alerts_again_unless_the_source_merges_or_copies() {
+    let (first, last) = ((A.0, "fine a"), (D.0, "evil d"));
+    let (merging, mut copying) =
+        (SourceSettings { overwrites: Overwrites::Merge, ..Default::default() }, SourceSettings::default());
+    copying.read.copy = CopyPolicy::Always;
+    for (settings, times) in [(Default::default(), 2), (merging, 1), (copying, 1)] {
+        let (_, alerts, _) = after(&[&[first, B, C, last], &[B, C, last, E]], settings).await;
+        assert_eq!(alerts, texts(&vec![last; times]));
+    }
 }
