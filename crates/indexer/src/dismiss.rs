@@ -60,12 +60,15 @@ impl Indexer {
     /// Listings do not see what becomes of a file that was excluded after it was indexed. A bucket's ledger can be too
     /// long to walk, so its objects must be named.
     async fn note_excluded_losses(&self, source: &Source) -> Result<(), Error> {
-        if source.settings.exclude.is_empty() || source.url.starts_with("s3:") {
+        if (source.settings.exclude.is_empty() && source.settings.include.is_empty())
+            || source.url.starts_with("s3:")
+        {
             return Ok(());
         }
         let ledger = self.node.catalog.confirmed_ledger().await?;
         let exclusions = Exclusions::of(&self.node, ledger.snapshot(), source).map_err(Error::Invalid)?;
-        let lister = &Lister::new(&self.node, Place::of(source), &[]).map_err(Error::Unavailable)?;
+        let lister = &Lister::unfiltered(&self.node, Place::of(source), &source.settings)
+            .map_err(Error::Unavailable)?;
         let if_lost = |entry: FileEntry| async move {
             let old = &entry.file.version;
             let now = lister.file(&entry.file.key).await;
@@ -102,7 +105,8 @@ impl Indexer {
     pub async fn dismiss_files(&self, source: &Source, keys: &[String]) -> Result<usize, Error> {
         let ledger = &self.node.catalog.confirmed_ledger().await?;
         // Without the source's exclusions, which would make a file that is there look gone.
-        let lister = &Lister::new(&self.node, Place::of(source), &[]).map_err(Error::Unavailable)?;
+        let lister = &Lister::unfiltered(&self.node, Place::of(source), &source.settings)
+            .map_err(Error::Unavailable)?;
         let exclusions = &Exclusions::of(&self.node, ledger.snapshot(), source).map_err(Error::Invalid)?;
         let judge = |key: String| async move {
             let mut gone = ledger.displaced(source.id, &key).await?;

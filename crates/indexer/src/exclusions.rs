@@ -1,15 +1,10 @@
-//! The keys that are not a source's own: those that it excludes, and those that belong to a source within it.
+//! The keys that are not a source's own: those that its globs leave out, and those that belong to a source within it.
 
-use globset::{Glob, GlobSet};
 use spoor_catalog::{Overlap, Snapshot, SourceState};
 use spoor_model::Source;
 
+use crate::key_filter::KeyFilter;
 use crate::node::Node;
-
-pub(crate) fn compile_globs(globs: &[String]) -> Result<GlobSet, String> {
-    let globs: Result<Vec<_>, _> = globs.iter().map(|glob| Glob::new(glob)).collect();
-    globs.and_then(GlobSet::new).map_err(|error| error.to_string())
-}
 
 /// The pairs of sources between which files move. Only a node knows which server a profile leads to.
 pub(crate) fn divisions<'a>(node: &Node, snapshot: &'a Snapshot) -> Vec<Overlap<'a>> {
@@ -20,14 +15,14 @@ pub(crate) fn divisions<'a>(node: &Node, snapshot: &'a Snapshot) -> Vec<Overlap<
 }
 
 pub(crate) struct Exclusions {
-    own: GlobSet,
+    own: KeyFilter,
     /// Of each source that comes first: its prefix here, and what it excludes.
-    preferred: Vec<(String, GlobSet)>,
+    preferred: Vec<(String, KeyFilter)>,
 }
 
 impl Exclusions {
-    pub fn of_globs(globs: &[String]) -> Result<Self, String> {
-        Ok(Self { own: compile_globs(globs)?, preferred: Vec::new() })
+    pub fn by(own: KeyFilter) -> Self {
+        Self { own, preferred: Vec::new() }
     }
 
     /// A file that neither of two sources excludes is the deeper one's, or in one place the older one's.
@@ -36,22 +31,22 @@ impl Exclusions {
     }
 
     pub fn among(divisions: &[Overlap<'_>], source: &Source) -> Result<Self, String> {
-        let mut exclusions = Self::of_globs(&source.settings.exclude)?;
+        let mut exclusions = Self::by(KeyFilter::of(&source.settings)?);
         for pair in divisions {
             let prefix = pair.prefix();
             let (first, second) =
                 if prefix.is_empty() { (pair.outer, pair.inner) } else { (pair.inner, pair.outer) };
             if second.source.id == source.id {
-                exclusions.preferred.push((prefix, compile_globs(&first.source.settings.exclude)?));
+                exclusions.preferred.push((prefix, KeyFilter::of(&first.source.settings)?));
             }
         }
         Ok(exclusions)
     }
 
     pub fn contain(&self, key: &str) -> bool {
-        let takes = |(prefix, excluded): &(String, GlobSet)| {
-            key.strip_prefix(prefix).is_some_and(|key| !excluded.is_match(key))
+        let takes = |(prefix, excluded): &(String, KeyFilter)| {
+            key.strip_prefix(prefix).is_some_and(|key| !excluded.leaves_out(key))
         };
-        self.own.is_match(key) || self.preferred.iter().any(takes)
+        self.own.leaves_out(key) || self.preferred.iter().any(takes)
     }
 }

@@ -115,8 +115,8 @@ async fn exclude_indexes(
 ) -> Result<(), Error> {
     folders.retain(|folder| !settings.exclude.contains(&glob_of(folder)));
     for folder in folders {
-        let lister =
-            Lister::new(node, Place { url, access: &settings.access }, &[]).map_err(Error::Invalid)?;
+        let lister = Lister::unfiltered(node, Place { url, access: &settings.access }, settings)
+            .map_err(Error::Invalid)?;
         match lister.file(&format!("{folder}/{INDEX_HEAD}")).await {
             Ok(Some(_)) => settings.exclude.push(glob_of(&folder)),
             Ok(None) | Err(ReadError::Denied(_)) => {}

@@ -21,6 +21,7 @@ mod expiry;
 mod failure;
 mod former_index;
 mod indexer;
+mod key_filter;
 mod lag;
 mod lag_relay;
 mod migration;

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::Error;
 use crate::discovery::{Lister, check_queue_url};
-use crate::exclusions::compile_globs;
+use crate::key_filter::KeyFilter;
 use crate::node::{Node, Place};
 
 /// A bucket lists any prefix without complaint, so only what lies around an empty one shows that it is mistyped.
@@ -56,7 +56,7 @@ pub(crate) async fn check_is_folder(
 pub(crate) async fn check_is_apart(
     node: &Node,
     place @ Place { url, .. }: Place<'_>,
-    exclude: &[String],
+    settings: &SourceSettings,
     others: Vec<&Source>,
 ) -> Result<(), Error> {
     let others: Vec<_> = others.into_iter().filter(|other| !other.is_internal()).collect();
@@ -68,7 +68,7 @@ pub(crate) async fn check_is_apart(
         )))
     };
     for other in &others {
-        let (ours, theirs) = ((place, exclude), (Place::of(other), &other.settings.exclude[..]));
+        let (ours, theirs) = ((place, settings), (Place::of(other), &other.settings));
         if share_files(node, theirs, ours).await? || share_files(node, ours, theirs).await? {
             return refuse(other, "has files that are also in");
         }
@@ -84,28 +84,30 @@ pub(crate) async fn check_is_apart(
     Ok(())
 }
 
-/// With what is excluded there.
-type Files<'a> = (Place<'a>, &'a [String]);
+/// With the settings that say what is left out there.
+type Files<'a> = (Place<'a>, &'a SourceSettings);
 
 /// Goes by the first files of the inner place. If it has none, by whether one of any name would be excluded.
 async fn share_files(node: &Node, outer: Files<'_>, inner: Files<'_>) -> Result<bool, Error> {
     let Some(prefix) = prefix_within(outer.0.url, inner.0.url) else { return Ok(false) };
-    let excluded = compile_globs(outer.1).map_err(Error::Invalid)?;
+    let filter = KeyFilter::of(outer.1).map_err(Error::Invalid)?;
     let lister = Lister::new(node, inner.0, inner.1).map_err(Error::Invalid)?;
     let files = lister.page("", None, Instant::now()).await.map(|page| page.files).unwrap_or_default();
     // Two servers may each have a bucket of this name, or be two ways to one.
     if node.config.cloud.server_of(outer.0.access) != node.config.cloud.server_of(inner.0.access) {
         let Some(first) = files.first() else { return Ok(false) };
         let key = Path::new(&prefix).join(&first.key);
-        let there =
-            Lister::new(node, outer.0, &[]).map_err(Error::Invalid)?.file(&key.to_string_lossy()).await;
+        let there = Lister::unfiltered(node, outer.0, outer.1)
+            .map_err(Error::Invalid)?
+            .file(&key.to_string_lossy())
+            .await;
         if !there.is_ok_and(|file| file.is_some_and(|file| file.version.etag == first.version.etag)) {
             return Ok(false);
         }
     }
     let mut keys: Vec<_> = files.iter().map(|file| file.key.as_str()).collect();
     keys.extend(keys.is_empty().then_some("any/file"));
-    Ok(keys.into_iter().any(|key| !excluded.is_match(Path::new(&prefix).join(key))))
+    Ok(keys.into_iter().any(|key| !filter.leaves_out(&Path::new(&prefix).join(key).to_string_lossy())))
 }
 
 /// The key prefix under which a listing of `outer` comes to `inner`, by whatever paths they are named.
@@ -123,7 +125,7 @@ fn prefix_within(outer: &str, inner: &str) -> Option<String> {
 
 /// A link in `source` that leads into `root`, or to a folder above it.
 fn link_to(source: &Source, root: &Path) -> Option<PathBuf> {
-    let (top, excluded) = (Path::new(&source.url), compile_globs(&source.settings.exclude).ok()?);
+    let (top, filter) = (Path::new(&source.url), KeyFilter::of(&source.settings).ok()?);
     let (mut folders, mut followed) = (vec![top.to_owned()], HashSet::new());
     while let Some(folder) = folders.pop() {
         for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
@@ -132,8 +134,8 @@ fn link_to(source: &Source, root: &Path) -> Option<PathBuf> {
                 continue;
             }
             let path = entry.path();
-            let key = path.strip_prefix(top).ok()?;
-            if excluded.is_match(key) || excluded.is_match(key.join("any/file")) {
+            let key = path.strip_prefix(top).ok()?.to_string_lossy();
+            if filter.excludes(&key) || filter.excludes(&format!("{key}/any/file")) {
                 continue;
             }
             if kind.is_symlink() {
@@ -154,21 +156,20 @@ fn link_to(source: &Source, root: &Path) -> Option<PathBuf> {
 /// For the status of each source that shares files with another.
 pub(crate) fn overlap_notes(snapshot: &Snapshot) -> impl Iterator<Item = (SourceId, String)> {
     snapshot.overlaps().into_iter().filter_map(|overlap| {
-        let (outer, inner) = (&overlap.outer.source, &overlap.inner.source);
         let note = match overlap.is_repeat() {
             true => "another source has all its files too: lines count once, but are indexed twice until this one is removed",
-            false if outer.settings.exclude.is_empty() => {
+            false if !overlap.is_division() => {
                 "another source reads its files too, with other settings: lines count twice until one of the two is removed"
             }
             false => return None,
         };
-        Some((inner.id, note.to_owned()))
+        Some((overlap.inner.source.id, note.to_owned()))
     })
 }
 
 pub(crate) async fn check_settings(node: &Node, url: &str, settings: &SourceSettings) -> Result<(), Error> {
     spoor_records::check_settings(&settings.read).map_err(Error::invalid)?;
-    compile_globs(&settings.exclude).map_err(Error::Invalid)?;
+    KeyFilter::of(settings).map_err(Error::Invalid)?;
     let (cloud, access) = (&node.config.cloud, &settings.access);
     if !url.starts_with("s3:") && (settings.sqs_queue_url.is_some() || !access.is_default()) {
         return Err(Error::invalid(

@@ -34,7 +34,7 @@ pub(crate) async fn preview(
     settings: &SourceSettings,
 ) -> Result<Vec<FilePreview>, Error> {
     let place = Place { url, access: &settings.access };
-    let lister = Lister::new(node, place, &settings.exclude).map_err(Error::Invalid)?;
+    let lister = Lister::new(node, place, settings).map_err(Error::Invalid)?;
     let page =
         lister.page("", None, Instant::now()).await.map_err(|cause| Error::cannot_list(url, &cause))?;
     let origin = Origin::of(node, place).map_err(Error::invalid)?;

@@ -25,7 +25,6 @@ const GROUPS_SEARCHED: usize = 20;
 pub struct CheckedSource {
     name: String,
     commands: Vec<Command>,
-    exclude: Vec<String>,
     /// What it was checked against.
     snapshot: Arc<Snapshot>,
 }
@@ -51,9 +50,8 @@ impl Indexer {
         check_is_folder(node, Place { url: typed, access: &settings.access }).await?;
         former_index::exclude_noted(node, &snapshot, &url, &mut settings).await?;
         let place = Place { url: &url, access: &settings.access };
-        let exclude = settings.exclude.clone();
-        check_is_apart(node, place, &exclude, sources(&snapshot).collect()).await?;
-        let (baseline, indexes) = note_baseline(node, &snapshot, name, place).await?;
+        check_is_apart(node, place, &settings, sources(&snapshot).collect()).await?;
+        let (baseline, indexes) = note_baseline(node, &snapshot, name, place, &settings).await?;
         let added_at = node.time_at(place).from;
         former_index::exclude_found(node, &url, indexes, &mut settings).await?;
         // Kept, or each new worker would first try the wrong one.
@@ -61,18 +59,20 @@ impl Indexer {
             settings.access.region = node.config.cloud.region_found(&bucket, &settings.access);
         }
         let add = Command::AddSource { name: name.into(), url, added_at, settings };
-        Ok(CheckedSource { name: name.into(), commands: vec![add, baseline], exclude, snapshot })
+        Ok(CheckedSource { name: name.into(), commands: vec![add, baseline], snapshot })
     }
 
     pub async fn add_checked_source(&self, source: CheckedSource) -> Result<Source, Error> {
-        let (node, CheckedSource { ref name, commands, exclude, snapshot }) = (&self.node, source);
+        let (node, CheckedSource { ref name, commands, snapshot }) = (&self.node, source);
         node.catalog.commit(Command::Together(commands)).await?;
         let after = node.catalog.latest();
         let added = named(&after, name)?;
         // Of two that were added at the same moment, the later one gives way.
         let meanwhile =
             sources(&after).filter(|other| other.id < added.id && snapshot.source(other.id).is_none());
-        if let Err(refusal) = check_is_apart(node, Place::of(&added), &exclude, meanwhile.collect()).await {
+        if let Err(refusal) =
+            check_is_apart(node, Place::of(&added), &added.settings, meanwhile.collect()).await
+        {
             self.remove_source(name).await?;
             return Err(refusal);
         }
@@ -120,23 +120,28 @@ impl Indexer {
         let place = Place { url: &source.url, access: &settings.access };
         let has_moved = settings.access != source.settings.access;
         if has_moved {
-            let lister = Lister::new(&self.node, place, &[]).map_err(Error::Invalid)?;
+            let lister = Lister::unfiltered(&self.node, place, settings).map_err(Error::Invalid)?;
             lister
                 .page("", None, Instant::now())
                 .await
                 .map_err(|cause| Error::cannot_list(place.url, &cause))?;
         }
-        if has_moved || source.settings.exclude.iter().any(|glob| !settings.exclude.contains(glob)) {
+        let may_gain_files = source.settings.include != settings.include
+            || source.settings.exclude.iter().any(|glob| !settings.exclude.contains(glob));
+        if has_moved || may_gain_files {
             let others = sources(snapshot).filter(|other| other.id != source.id);
-            check_is_apart(&self.node, place, &settings.exclude, others.collect()).await?;
+            check_is_apart(&self.node, place, settings, others.collect()).await?;
         }
         Ok(())
     }
 
     /// A file of which the index may hold the only copy. Where the source cannot be listed, that is any that is copied.
     pub async fn find_only_copy(&self, source: &Source) -> Result<Option<String>, Error> {
-        let first_page =
-            async { Lister::new(&self.node, Place::of(source), &[])?.page("", None, Instant::now()).await };
+        let first_page = async {
+            Lister::unfiltered(&self.node, Place::of(source), &source.settings)?
+                .page("", None, Instant::now())
+                .await
+        };
         let can_be_listed = matches!(timeout(LISTING_PATIENCE, first_page).await, Ok(Ok(_)));
         if can_be_listed {
             let _ = timeout(LISTING_PATIENCE, self.catch_up(source)).await;

@@ -42,6 +42,9 @@ pub struct SourceSettings {
     // listings from $13 a month to $0.14, and the median wait for an alert from 0.9 s to 0.3 s. Set it for large or
     // quiet sources, whose late or rare files listings find slowly. See journal/listing-cost.md.
     pub sqs_queue_url: Option<String>,
+    /// If there are any, only the keys that match one of these globs are logs, whatever their names look like.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub include: Vec<String>,
     /// Globs of keys that are not logs. `*` also matches `/`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub exclude: Vec<String>,

@@ -48,16 +48,22 @@ impl Overlap<'_> {
         let (outer, inner) = (&self.outer.source, &self.inner.source);
         match inner.url.strip_prefix(outer.url.trim_end_matches('/')) {
             Some("") => outer.id < inner.id,
-            Some(rest) => {
-                rest.starts_with('/') && (outer.url.starts_with("s3:") || !rest.split('/').any(is_draft))
-            }
+            Some(rest) => rest.starts_with('/'),
             None => false,
         }
     }
 
     /// Whether each file that lies in both belongs to one of them alone.
     pub fn is_division(&self) -> bool {
-        !self.outer.source.settings.exclude.is_empty() && !self.is_repeat()
+        let settings = &self.outer.source.settings;
+        let leaves_some_out =
+            !settings.exclude.is_empty() || !settings.include.is_empty() || self.is_hidden();
+        leaves_some_out && !self.is_repeat()
+    }
+
+    /// Whether the inner one lies in a folder with a draft's name, of which the outer one would read only some files.
+    fn is_hidden(&self) -> bool {
+        !self.outer.source.url.starts_with("s3:") && self.prefix().split('/').any(is_draft)
     }
 
     /// What the outer source's keys have before those of the inner one: nothing, or folders with their slash.
@@ -83,6 +89,8 @@ impl Overlap<'_> {
         let (outside, inside) = (&outer.settings, &inner.settings);
         let is_alike = outer.url == inner.url && !self.inner.has_divided;
         outside.exclude.iter().all(|glob| is_alike && inside.exclude.contains(glob))
+            && (outside.include.is_empty() || (is_alike && outside.include == inside.include))
+            && !self.is_hidden()
             && (&outside.read, &outside.logsource, &outside.field_map) == (&inside.read, &inside.logsource, &inside.field_map)
             // The older one may have copies of files that were gone before the other came.
             && (inside.read.copy != CopyPolicy::Always || outer.id < inner.id)

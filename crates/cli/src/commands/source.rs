@@ -112,9 +112,18 @@ pub struct Settings {
     /// An SQS queue that carries the bucket's notifications
     #[arg(long, value_name = "URL")]
     sqs_queue_url: Option<String>,
+    /// Read only keys that match, such as '*.log', even hidden ones; may be repeated, and replaces the earlier list
+    #[arg(long, value_name = "GLOB")]
+    include: Vec<String>,
     /// Pass over keys that match, such as 'journal/*'; may be repeated, and replaces the earlier list
     #[arg(long, value_name = "GLOB")]
     exclude: Vec<String>,
+    /// What a file's new version does to the old one's lines: keep them, merge equal ones, or replace them [default: keep]
+    #[arg(long, value_name = "HOW")]
+    overwrites: Option<String>,
+    /// In a source too large to list at once, let every file page that is dated from this time on
+    #[arg(long, value_name = "TIME")]
+    live_from: Option<String>,
     /// The bucket's region [default: found by asking]
     #[arg(long)]
     region: Option<String>,
@@ -175,11 +184,20 @@ impl Settings {
         if let Some(agreed) = self.requester_pays {
             settings["access"]["requester_pays"] = agreed.into();
         }
-        if let Some(url) = &self.sqs_queue_url {
-            settings["sqs_queue_url"] = text_or_null(url);
+        let texts = [
+            ("sqs_queue_url", &self.sqs_queue_url),
+            ("overwrites", &self.overwrites),
+            ("live_from", &self.live_from),
+        ];
+        for (name, value) in texts {
+            if let Some(value) = value {
+                settings[name] = text_or_null(value);
+            }
         }
-        if !self.exclude.is_empty() {
-            settings["exclude"] = self.exclude.iter().filter(|glob| !glob.is_empty()).cloned().collect();
+        for (name, globs) in [("include", &self.include), ("exclude", &self.exclude)] {
+            if !globs.is_empty() {
+                settings[name] = globs.iter().filter(|glob| !glob.is_empty()).cloned().collect();
+            }
         }
         if let Some(span) = &self.retention {
             settings["retention_days"] = json!((!span.is_empty()).then(|| whole_days(span)).transpose()?);

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{Command, CommitError, RegisterChange, RegisterUpdate, Snapshot};
-use spoor_model::{ObjectId, ObjectKind, Source, Timestamp};
+use spoor_model::{ObjectId, ObjectKind, Source, SourceSettings, Timestamp};
 use spoor_store::{Location, ReadError, Reader, object_path, put_immutable};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
@@ -138,8 +138,9 @@ pub(crate) async fn note_baseline(
     snapshot: &Snapshot,
     name: &str,
     place @ Place { url, .. }: Place<'_>,
+    settings: &SourceSettings,
 ) -> Result<(Command, Vec<String>), Error> {
-    let lister = Lister::new(node, place, &[]).map_err(Error::Invalid)?;
+    let lister = Lister::unfiltered(node, place, settings).map_err(Error::Invalid)?;
     let mut newest = Newest::default();
     let (stored, blobs) = match list_all(&lister, node.config.baseline_listing_limit, &mut newest)
         .await

@@ -10,12 +10,14 @@ use std::{fs, io};
 
 use parking_lot::Mutex;
 use spoor_model::{FileVersion, Timestamp};
-use spoor_store::{directory_e_tag, is_draft, object_path};
+use spoor_store::{directory_e_tag, object_path};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::drafts::Drafts;
 use super::page::{ListedFile, Page};
+use crate::key_filter::KeyFilter;
+use crate::pipeline::has_drafts_name;
 
 /// Whether a listing finds the file or folder at this path, which has no link in it, under its own name, or it is the index's.
 pub(super) type IsListed = Box<dyn Fn(&Path) -> bool + Send + Sync>;
@@ -42,6 +44,7 @@ pub(super) struct Walker {
     root: PathBuf,
     index_area: Option<String>,
     is_listed: IsListed,
+    filter: KeyFilter,
     drafts: Drafts,
     /// Folders that span several pages, so that one round of listings reads each only once.
     large_folders: Mutex<HashMap<PathBuf, Remembered>>,
@@ -64,6 +67,7 @@ impl Walker {
         root: PathBuf,
         index_area: Option<String>,
         is_listed: IsListed,
+        filter: KeyFilter,
         draft_patience: Duration,
     ) -> Self {
         Self {
@@ -71,21 +75,26 @@ impl Walker {
             root,
             index_area,
             is_listed,
+            filter,
             large_folders: Mutex::default(),
         }
     }
 
     /// Whether a listing passes over the key for its name.
     pub fn skips(&self, key: &str) -> bool {
-        let (folders, name) = key.rsplit_once('/').unwrap_or(("", key));
-        let names = |folder: &Path, start: &str| read_names(folder).unwrap_or_default().starting_with(start);
-        folders.split('/').any(is_draft) || (is_draft(name) && !self.drafts.is_log(key, &names))
+        self.is_skipped(key, &|folder, start| read_names(folder).unwrap_or_default().starting_with(start))
     }
 
-    /// `names` are those of its folder.
-    fn is_skipped(&self, key: &str, name: &str, names: &Names) -> bool {
-        is_draft(name.trim_end_matches('/'))
-            && !self.drafts.is_log(key, &|_, start| names.starting_with(start))
+    /// The key may be a folder's. `names` gives those in a folder that start with some text.
+    fn is_skipped(&self, key: &str, names: &dyn Fn(&Path, &str) -> Vec<String>) -> bool {
+        if !has_drafts_name(key) {
+            return false;
+        }
+        // One like `.snapshot` may be far larger than the source.
+        if key.ends_with('/') {
+            return self.filter.excludes_folder(key);
+        }
+        !self.filter.asks_for(key) && !self.drafts.is_log(key, names)
     }
 
     /// Whether the key leads through a link to what is indexed anyway.
@@ -123,8 +132,8 @@ impl Walker {
             ancestors.push((metadata.dev(), metadata.ino()));
             folders.fingerprints.push(folder_fingerprint(&prefix, &metadata));
             let inner = names.sorted.iter().rev().filter_map(|name| name.strip_suffix('/'));
-            for key in inner.filter(|name| !is_draft(name)).map(|name| format!("{prefix}{name}/")) {
-                if Some(&key) != self.index_area.as_ref() && !self.is_alias(&key) {
+            for key in inner.map(|name| format!("{prefix}{name}/")) {
+                if Some(&key) != self.index_area.as_ref() && !self.skips(&key) && !self.is_alias(&key) {
                     stack.push((key, ancestors.clone()));
                 }
             }
@@ -169,7 +178,9 @@ impl Walker {
             let moved = link.and_then(Result::ok).map_or(moved, |link| moved.max(changed(&link)));
             let visited = if Some(&key) == self.index_area.as_ref() {
                 Ok(())
-            } else if self.is_skipped(&key, name, &names) || (is_linked && self.is_alias(&key)) {
+            } else if self.is_skipped(&key, &|_, start| names.starting_with(start))
+                || (is_linked && self.is_alias(&key))
+            {
                 walk.skip(&key);
                 Ok(())
             } else if names.unusable.contains(name) {
@@ -183,6 +194,14 @@ impl Walker {
                 // Gone since its folder was read, or a link that leads nowhere.
                 Err(error)
                     if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ENOTDIR | libc::ELOOP)) => {}
+                // A home folder has many that are private, and no logs.
+                Err(error)
+                    if matches!(error.kind(), PermissionDenied | InvalidFilename)
+                        && has_drafts_name(&key)
+                        && !self.filter.asks_for(&key) =>
+                {
+                    walk.skip(&key)
+                }
                 Err(error) if matches!(error.kind(), PermissionDenied | InvalidFilename) => {
                     walk.push(ListedFile::unreadable(key, format!("cannot be listed: {error}")));
                 }
@@ -318,8 +337,13 @@ mod tests {
         }
         std::os::unix::fs::symlink(root.path(), root.path().join("a/loop")).unwrap();
         std::os::unix::fs::symlink("nowhere", root.path().join("dangling")).unwrap();
-        let walker =
-            Walker::new(root.path().into(), Some("index/".into()), Box::new(|_| false), Duration::MAX);
+        let walker = Walker::new(
+            root.path().into(),
+            Some("index/".into()),
+            Box::new(|_| false),
+            KeyFilter::default(),
+            Duration::MAX,
+        );
         let bounds = || keys.into_iter().chain(["", "a", "a/", "a/b", "a/c", "c"]);
         for (after, through) in bounds().flat_map(|after| bounds().map(move |through| (after, through))) {
             let page = walker.page(after, Some(through), Instant::now(), 3).unwrap();
@@ -333,7 +357,7 @@ mod tests {
             assert_eq!(page.rest_after.as_deref(), expected.get(2).copied());
         }
         let skipped = walker.page("", None, Instant::now(), 100).unwrap().skipped;
-        assert_eq!(skipped, [".git/", "a/.hidden", "b/x#1", "b/x.tmp"]);
+        assert_eq!(skipped, [".git/x", "a/.hidden", "b/x#1", "b/x.tmp"]);
         let store = spoor_store::open(root.path().to_str().unwrap()).unwrap();
         for file in walker.page("", None, Instant::now(), 100).unwrap().files {
             let head = ListedFile::from(store.head(&object_path(&file.key)).await.unwrap());
@@ -359,7 +383,7 @@ mod tests {
         let list = || {
             // SAFETY: it takes no pointers. Root could read anything, so this one thread becomes nobody.
             unsafe { libc::setfsuid(65_534) };
-            Walker::new(root.path().into(), None, Box::new(|_| false), Duration::MAX)
+            Walker::new(root.path().into(), None, Box::new(|_| false), KeyFilter::default(), Duration::MAX)
                 .page("", None, Instant::now(), 9)
                 .unwrap()
                 .files

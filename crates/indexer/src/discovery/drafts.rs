@@ -35,7 +35,7 @@ impl Drafts {
         Self { root, patience, logs: Mutex::default() }
     }
 
-    /// For a key whose last name is a draft's. `names` gives those in a folder that start with some text.
+    /// For a key with a draft's name in it. `names` gives those in a folder that start with some text.
     pub fn is_log(&self, key: &str, names: &dyn Fn(&Path, &str) -> Vec<String>) -> bool {
         let path = self.root.join(key);
         let is_rotated_from = |log: &String| self.logs.lock().contains(log) || self.is_log(log, names);
@@ -44,7 +44,12 @@ impl Drafts {
             Some(_) => is_as_old(metadata.created().or_else(|_| metadata.modified()), self.patience),
             None => has_lasted(&metadata) || earlier_keys(key).iter().any(is_rotated_from),
         };
-        let is_log = fs::metadata(&path).is_ok_and(is_due) && may_be_log(&path, names);
+        let was_log = self.logs.lock().contains(key);
+        let is_log = match key.rsplit_once('/').filter(|(_, name)| !is_draft(name)) {
+            // Only its folder is named like a draft, and a file that is moved out of that is followed.
+            Some(_) => was_log || is_hidden_log(key, &path),
+            None => fs::metadata(&path).is_ok_and(is_due) && may_be_log(&path, names),
+        };
         let mut logs = self.logs.lock();
         if logs.len() > LOGS_REMEMBERED {
             logs.clear();
@@ -62,21 +67,24 @@ pub(super) fn may_be_log(path: &Path, names: &dyn Fn(&Path, &str) -> Vec<String>
     let (final_name, is_log) = match (name.strip_prefix('.'), without_draft_suffix(name)) {
         // `._app.log` is macOS's metadata, and `.#app.log` a lock of Emacs.
         (Some(shown), _) if shown.starts_with(['_', '#']) => return false,
-        (Some(shown), _) => {
-            let is_named_so = ends_like_log(shown) || earlier_keys(shown).iter().any(|it| ends_like_log(it));
-            (shown, is_named_so && !is_binary(path))
-        }
+        (Some(shown), _) => (shown, is_hidden_log(shown, path)),
         (None, Some(stem)) => (stem, starts_with_text(path)),
         (None, None) => return false,
     };
     let is_version_of = |other: &String| {
-        let other = path.with_file_name(other);
-        starts_alike(path, &other) && outlives(path, &other) != Some(true)
+        let (is_final, other) = (other == final_name, path.with_file_name(other));
+        starts_alike(path, &other, is_final) && outlives(path, &other) != Some(true)
     };
     // The file that it was to become may have been rotated or compressed since.
     let stem = final_name.split('.').next().unwrap_or_default();
     let others = || names(path.parent().unwrap_or(path), stem);
     is_log && !others().iter().filter(|other| !is_draft(other)).any(is_version_of)
+}
+
+/// For a dot file, or a file under a dot folder.
+pub(super) fn is_hidden_log(name: &str, path: &Path) -> bool {
+    let is_named_so = ends_like_log(name) || earlier_keys(name).iter().any(|it| ends_like_log(it));
+    is_named_so && path.is_file() && !is_binary(path)
 }
 
 fn ends_like_log(name: &str) -> bool {
@@ -96,9 +104,7 @@ fn is_as_old(time: io::Result<SystemTime>, age: Duration) -> bool {
 fn text(path: &Path) -> Option<Vec<u8>> {
     // Opening a pipe might never end, and a decoder that panics must not stop the listing.
     let file = path.is_file().then(|| File::open(path))?.ok()?;
-    let mut text = catch_unwind(|| head(&mut &file)).ok()?;
-    text.truncate(HEAD_BYTES as usize);
-    Some(text).filter(|text| !text.is_empty())
+    catch_unwind(|| head(&mut &file)).ok().filter(|text| !text.is_empty())
 }
 
 /// It would fail, and make every answer partial.
@@ -115,11 +121,14 @@ fn starts_with_text(path: &Path) -> bool {
     matches!(read, Ok(1..)) && !head.contains(&0) && !is_invalid(&head)
 }
 
-/// Whether the draft may be another version of that file.
-fn starts_alike(draft: &Path, other: &Path) -> bool {
-    text(other).is_some_and(|other| {
-        text(draft).is_some_and(|own| own.starts_with(&other) || other.starts_with(&own))
-    })
+/// Whether the draft may be another version of that file. It may have gone further only than the one that it is to replace.
+fn starts_alike(draft: &Path, other: &Path, is_final: bool) -> bool {
+    let Some((other, own)) = text(other).zip(text(draft)) else { return false };
+    if !is_final {
+        return other.starts_with(&own);
+    }
+    let compared = own.len().min(other.len()).min(HEAD_BYTES as usize);
+    own[..compared] == other[..compared]
 }
 
 /// Whether it was there before the other file and has gone on, which makes that one its copy.

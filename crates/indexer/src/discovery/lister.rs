@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
-use spoor_model::Source;
+use spoor_model::{Source, SourceSettings};
 use spoor_store::{
     Hedger, Location, ReadError, Refusal, Store, is_addressable, is_draft, list_folder_by_folder,
     object_path, pages_stop, while_pages_come,
@@ -15,8 +15,10 @@ use spoor_store::{
 use tokio::time::Instant;
 
 use super::directory::{Folders, IsListed, Walker};
+use super::drafts::is_hidden_log;
 use super::page::{DRAFTS_NAMED, ListedFile, Page};
-use crate::exclusions::{Exclusions, compile_globs};
+use crate::exclusions::Exclusions;
+use crate::key_filter::KeyFilter;
 use crate::node::{Node, Place};
 
 /// What S3 gives for one request.
@@ -42,29 +44,33 @@ pub(crate) struct Lister {
 }
 
 /// By the folder at `root`, which may not be a source yet, or by any source.
-fn is_listed(node: &Node, root: &Path, exclude: &[String]) -> IsListed {
-    let (snapshots, root, exclude) = (node.catalog.changes(), root.to_owned(), exclude.to_vec());
+fn is_listed(node: &Node, root: &Path, filter: KeyFilter) -> IsListed {
+    let (snapshots, root) = (node.catalog.changes(), root.to_owned());
     let index = Location::parse(&node.config.index_url).ok();
     Box::new(move |target| {
         if matches!(&index, Some(Location::Directory(index)) if target.starts_with(index)) {
             return true;
         }
-        let lists = |root: &Path, exclude: &[String]| {
+        let lists = |root: &Path, filter: &dyn Fn() -> Option<KeyFilter>| {
             let Some(key) = target.strip_prefix(root).ok().and_then(Path::to_str) else { return false };
-            // What is excluded from a folder is decided file by file.
-            !key.split('/').any(is_draft)
-                && (exclude.is_empty()
-                    || (target.is_file() && compile_globs(exclude).is_ok_and(|globs| !globs.is_match(key))))
+            let Some(filter) = filter() else { return false };
+            // What is left out of a folder is decided file by file.
+            let is_kept = filter.leaves_all() || (target.is_file() && !filter.leaves_out(key));
+            is_kept
+                && (filter.asks_for(key)
+                    || !key.split('/').any(is_draft)
+                    || (target.is_file() && is_hidden_log(key, target)))
         };
         let snapshot = snapshots.borrow().clone();
         let mut sources = snapshot.sources().map(|state| &state.source).filter(|it| !it.is_internal());
-        lists(&root, &exclude)
-            || sources.any(|source| lists(Path::new(&source.url), &source.settings.exclude))
+        lists(&root, &|| Some(filter.clone()))
+            || sources.any(|source| lists(Path::new(&source.url), &|| KeyFilter::of(&source.settings).ok()))
     })
 }
 
 impl Lister {
-    pub fn new(node: &Node, Place { url, access }: Place, exclude: &[String]) -> Result<Self, String> {
+    pub fn new(node: &Node, Place { url, access }: Place, settings: &SourceSettings) -> Result<Self, String> {
+        let filter = KeyFilter::of(settings)?;
         let locate = |url| Location::parse(url).map_err(|error| error.to_string());
         let location = locate(url)?;
         let (cloud, own) = (&node.config.cloud, Default::default());
@@ -76,12 +82,19 @@ impl Lister {
         let store = (node.config.open)(url, access).map_err(|error| error.to_string())?;
         let walker = match &location {
             Location::Directory(root) => {
-                let (is_listed, patience) = (is_listed(node, root, exclude), node.config.draft_patience);
-                Some(Arc::new(Walker::new(root.clone(), index_area.clone(), is_listed, patience)))
+                let (is_listed, patience) =
+                    (is_listed(node, root, filter.clone()), node.config.draft_patience);
+                Some(Arc::new(Walker::new(
+                    root.clone(),
+                    index_area.clone(),
+                    is_listed,
+                    filter.clone(),
+                    patience,
+                )))
             }
             Location::S3 { .. } => None,
         };
-        let excluded = Exclusions::of_globs(exclude)?;
+        let excluded = Exclusions::by(filter);
         let is_at_aws = cloud.server_of(access).is_none();
         Ok(Self {
             store,
@@ -97,7 +110,13 @@ impl Lister {
     /// It also leaves out the files that belong to other sources now.
     pub fn of(node: &Node, source: &Source) -> Result<Self, String> {
         let excluded = Exclusions::of(node, &node.catalog.latest(), source)?;
-        Ok(Self { excluded, ..Self::new(node, Place::of(source), &source.settings.exclude)? })
+        Ok(Self { excluded, ..Self::new(node, Place::of(source), &source.settings)? })
+    }
+
+    /// It also finds the files that the source's globs leave out.
+    pub fn unfiltered(node: &Node, place: Place, settings: &SourceSettings) -> Result<Self, String> {
+        let settings = SourceSettings { include: settings.include.clone(), ..Default::default() };
+        Ok(Self { excluded: Exclusions::by(KeyFilter::default()), ..Self::new(node, place, &settings)? })
     }
 
     pub fn page_files(&self) -> usize {

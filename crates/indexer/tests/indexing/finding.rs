@@ -232,12 +232,12 @@ async fn a_file_is_as_old_as_its_landing_though_its_writer_dated_it_later() {
 async fn status_names_what_is_skipped_as_a_draft() {
     let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
     fs::create_dir(folder.path().join(".pm2")).unwrap();
-    for name in [".pm2/out.log", "plain.log", "switch#2"] {
+    for name in [".pm2/out.log", ".pm2/pid", "plain.log", "switch#2"] {
         fs::write(folder.path().join(name), "x\n").unwrap();
     }
     add_folder(&cluster, folder.path()).await;
     cluster.settle().await;
-    assert_eq!(cluster.node().indexer.status().await.sources[0].skipped_names, [".pm2/", "switch#2"]);
+    assert_eq!(cluster.node().indexer.status().await.sources[0].skipped_names, [".pm2/pid", "switch#2"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -403,14 +403,69 @@ async fn an_old_log_that_an_earlier_release_skipped_for_its_name_pages_nobody() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a folder whose name starts with a dot is named in status, but never entered"]
-async fn known_issue_hidden_folder_is_not_read() {
+async fn the_logs_of_a_hidden_folder_are_read_and_may_be_left_to_a_source_of_their_own() {
     let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
     fs::create_dir(folder.path().join(".pm2")).unwrap();
-    write_long_ago(&folder.path().join(".pm2/out.log"), "x\n");
+    fs::write(folder.path().join(".pm2/out.log"), "evil\n").unwrap();
+    fs::write(folder.path().join(".pm2/settings"), "x\n").unwrap();
+    cluster.add_rule("evil").await;
     add_folder(&cluster, folder.path()).await;
     cluster.settle().await;
-    assert_eq!(cluster.files_indexed().await, 1);
+    assert_eq!(Vec::from_iter(cluster.ledger().await.into_keys()), [".pm2/out.log"]);
+
+    let inner = folder.path().join(".pm2").display().to_string();
+    cluster.node().indexer.add_source("pm2", &inner, Default::default()).await.unwrap();
+    cluster.settle().await;
+    assert_eq!(Vec::from_iter(cluster.ledger().await.into_keys()), ["out.log", "settings"]);
+    assert_eq!(cluster.alerts().await.len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn include_reads_exactly_the_keys_that_match_whatever_they_look_like_and_exclude_has_the_last_word() {
+    let keys = [".cache/data", ".snapshot/a.log", "a.csv", "a.log", "a.log.part"];
+    let cases: [(&[&str], &[&str], &[&str]); 4] = [
+        (&["*.log"], &[], &[".snapshot/a.log", "a.log"]),
+        (&[".cache/*", "*.part"], &[], &[".cache/data", "a.log.part"]),
+        (&["*"], &[".snapshot/*", "*.csv"], &[".cache/data", "a.log", "a.log.part"]),
+        (&[], &[".snapshot/*", "*.part"], &["a.csv", "a.log"]),
+    ];
+    for (is_local, (include, exclude, expected)) in
+        [true, false].into_iter().flat_map(|it| cases.map(|case| (it, case)))
+    {
+        let (cluster, folder) = (as_if_drafts_had_lasted().await, tempfile::tempdir().unwrap());
+        // A bucket has no drafts.
+        for key in keys.into_iter().filter(|key| is_local || !include.is_empty() || *key != ".cache/data") {
+            fs::create_dir_all(folder.path().join(key).parent().unwrap()).unwrap();
+            fs::write(folder.path().join(key), format!("in {key}\n")).unwrap();
+            cluster.put(key, format!("in {key}\n")).await;
+        }
+        let globs = |globs: &[&str]| globs.iter().map(ToString::to_string).collect();
+        let settings = spoor_model::SourceSettings {
+            include: globs(include),
+            exclude: globs(exclude),
+            ..Default::default()
+        };
+        let url = if is_local { folder.path().to_str().unwrap() } else { LOGS };
+        cluster.node().indexer.add_source("logs", url, settings).await.unwrap();
+        cluster.settle().await;
+        assert_eq!(Vec::from_iter(cluster.ledger().await.into_keys()), expected, "{url} {include:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_sources_may_divide_a_folder_by_what_they_include() {
+    let cluster = Cluster::of(1).await;
+    cluster.put("a.csv", "a,b\n1,2\n").await;
+    cluster.put("a.log", "x\n").await;
+    let add = async |name, glob: &str| {
+        let settings = spoor_model::SourceSettings { include: vec![glob.into()], ..Default::default() };
+        cluster.node().indexer.add_source(name, LOGS, settings).await
+    };
+    add("logs", "*.log").await.unwrap();
+    assert!(add("all", "a.*").await.is_err());
+    add("tables", "*.csv").await.unwrap();
+    cluster.settle().await;
+    assert_eq!(cluster.files_indexed().await, 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]
