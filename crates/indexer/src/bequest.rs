@@ -9,6 +9,7 @@ use spoor_catalog::{
     Succession,
 };
 use spoor_model::{FileId, FileRef, Reading, Seq, Source};
+use spoor_store::has_grown;
 
 use crate::Error;
 use crate::exclusions::divisions;
@@ -22,7 +23,10 @@ const LOOKUPS_AT_ONCE: usize = 64;
 pub(crate) async fn leave(node: &Node, source: &Source, after: Seq) -> Result<Seq, Error> {
     let ledger = node.catalog.confirmed_ledger().await?;
     let shares = |pair: &Overlap| [pair.outer, pair.inner].iter().any(|state| state.source.id == source.id);
-    for pair in divisions(node, ledger.snapshot()).into_iter().filter(shares) {
+    // The inner source of an earlier release's pair leaves its alerts to the outer one, and may be behind it.
+    let mut pairs = ledger.snapshot().overlaps();
+    pairs.retain(|pair| pair.is_repeat() && pair.outer.source.id == source.id);
+    for pair in divisions(node, ledger.snapshot()).into_iter().filter(shares).chain(pairs) {
         let mut groups = ledger.entries(source.id, (Unbounded, Unbounded)).try_chunks(FILES_PER_COMMIT);
         while let Some(mut entries) = groups.try_next().await.map_err(|failed| failed.1)? {
             entries.retain(|entry| entry.is_listed() || entry.outcome == FileOutcome::Expired);
@@ -56,7 +60,7 @@ async fn commit(
     }
 }
 
-/// `None` if the other source does not have the file's place, or has indexed it itself.
+/// `None` if the other source does not have the file's place, or has indexed as much of it itself.
 async fn memory(
     node: &Node,
     ledger: &Ledger,
@@ -64,10 +68,17 @@ async fn memory(
     pair: Overlap<'_>,
     entry: FileEntry,
 ) -> Result<Option<PublishedFile>, Error> {
-    let Some((heir, key)) = pair.counterpart(source.id, &entry.file.key) else { return Ok(None) };
-    let held = ledger.file(heir, &key).await?;
-    if held.as_ref().is_some_and(FileEntry::is_listed) {
-        return Ok(None);
+    let Some((heir, mut key)) = pair.counterpart(source.id, &entry.file.key) else { return Ok(None) };
+    let mut held = ledger.file(heir, &key).await?;
+    if let Some(own) = held.as_ref().filter(|it| it.is_listed()) {
+        if !has_grown(&own.file.version.etag, &entry.file.version.etag) {
+            return Ok(None);
+        }
+        key = FileEntry { file: FileRef { key, ..entry.file.clone() }, ..entry.clone() }.displaced_key();
+        held = ledger.file(heir, &key).await?;
+        if held.as_ref().is_some_and(FileEntry::is_listed) {
+            return Ok(None);
+        }
     }
     let Some(stream) = entry.facts.stream.clone().filter(|it| !it.is_rest) else { return Ok(None) };
     let file = FileRef {

@@ -1,11 +1,14 @@
 //! When a file that the ledger holds must be read again.
 
 use spoor_catalog::{FileEntry, FileFacts, FileOutcome, Kept};
-use spoor_model::{FileVersion, ReadSettings, Reading};
+use spoor_model::{FileVersion, ReadSettings, Reading, Seq};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The tag of a file that was archived or denied. It may become readable with no change of version.
 const UNREADABLE: u64 = 0;
+
+/// How the cause begins if a file aborts or hangs the process that reads it.
+pub(crate) const CRASHES: &str = "it crashes the indexer";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Failure {
@@ -68,6 +71,15 @@ pub(crate) fn need(entry: Option<&FileEntry>, version: &FileVersion, settings: &
 pub(crate) fn was_unreadable(entry: &FileEntry) -> bool {
     matches!(entry.outcome, FileOutcome::Failed { tag: UNREADABLE, .. })
         || entry.facts.kept.as_ref().is_some_and(|kept| kept.may_pass)
+}
+
+pub(crate) fn has_crashed(entry: &FileEntry) -> bool {
+    matches!(&entry.outcome, FileOutcome::Failed { cause, .. } if cause.starts_with(CRASHES))
+}
+
+/// Whether a rule may be what made it fail, and the rules have changed since, in commit `rules_saved`.
+pub(crate) fn crashed_under_other_rules(entry: &FileEntry, rules_saved: Option<Seq>) -> bool {
+    has_crashed(entry) && !entry.facts.dismissed && entry.facts.read_as_of < rules_saved
 }
 
 /// Whether an earlier release could make nothing of these bytes, so that any match is only now found.

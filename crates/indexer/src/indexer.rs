@@ -26,7 +26,7 @@ use crate::protocol::{ListPending, ShowOverview};
 use crate::status::largest_lag;
 use crate::{
     Config, Error, FilePreview, Lag, Notified, PendingFile, SourceStatus, Status, Totals, dispatch,
-    lag_relay, notification, preview, rebuild, recheck, reindex, restore,
+    lag_relay, notification, preview, rebuild, recheck, reindex, transitions,
 };
 
 const STATUS_PATIENCE: Duration = Duration::from_secs(1);
@@ -98,7 +98,7 @@ impl Indexer {
         tokio::spawn(loops.supervised("rebuild", |node, _| rebuild::run(node)));
         tokio::spawn(loops.supervised("recheck", |node, _| recheck::run(node)));
         tokio::spawn(loops.supervised("reindex", |node, _| reindex::run(node)));
-        tokio::spawn(loops.supervised("restore", |node, _| restore::run(node)));
+        tokio::spawn(loops.supervised("restore", |node, _| transitions::run(node)));
         tokio::spawn(loops.supervised("lag", |node, _| lag_relay::follow_leaders(node)));
         let (beating, indexing, until) = (worker.clone(), worker.clone(), draining.clone());
         tokio::spawn(loops.supervised("leases", move |_, _| beating.clone().beat()));
@@ -165,7 +165,7 @@ impl Indexer {
         let _ = recheck::retry_unreadable(&self.node, source).await;
         discovery::order(&self.node, source.id, Order::Settle).await?;
         self.node.catalog.confirmed().await?;
-        restore::restore(&self.node, source.id).await
+        transitions::finish(&self.node, source.id).await
     }
 
     /// Takes an S3 event message in any known shape, and returns once its files are queued.

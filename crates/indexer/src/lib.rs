@@ -35,12 +35,12 @@ mod readable;
 mod rebuild;
 mod recheck;
 mod reindex;
-mod restore;
 mod scheduler;
 mod sources;
 mod status;
 mod stepper;
 mod task;
+mod transitions;
 
 pub use config::{Config, OpenSource, Publish};
 pub use error::Error;

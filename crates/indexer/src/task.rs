@@ -22,7 +22,7 @@ pub(crate) struct Task {
     /// It takes the place of other bytes, which may be put back while it is being indexed.
     pub overwrites: bool,
     /// This entry has its version, yet is out of date: it is a duplicate whose original has changed, was filled
-    /// further, or expired under a bound that has moved back.
+    /// further, expired under a bound that has moved back, or crashed under other rules.
     pub rechecks: Option<FileId>,
     /// How a local file began when it was found. Should it vanish, this shows whether another has its lines.
     pub start: Option<Mark>,

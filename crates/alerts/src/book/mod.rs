@@ -152,6 +152,11 @@ impl RuleBook {
         Self::over(Backend::new(catalog, store, environment))
     }
 
+    /// The commit that last changed the rules.
+    pub fn version_in(snapshot: &Snapshot) -> Option<Seq> {
+        snapshot.register(REGISTER).map(|it| it.version)
+    }
+
     pub(crate) fn over(backend: Backend) -> Self {
         let (newest, changing, loading) = Default::default();
         Self(Arc::new(Shared { backend, newest, changing, loading }), None)

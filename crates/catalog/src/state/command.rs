@@ -109,6 +109,11 @@ pub enum Command {
         source: SourceId,
         is_migrated: bool,
     },
+    /// The source has let go of the files that it gave up `since`.
+    EndDividing {
+        source: SourceId,
+        since: Seq,
+    },
     /// From now on, refuses commits that bring objects born before this. The fence never moves back.
     FenceUploads {
         born_before: Seq,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{FileRef, ObjectId, Reading, SegmentId, Seq, TimeRange, Timestamp};
 
 use super::format3;
-use super::succession::{DISPLACED, Original, Share, Stream, Take, displaced_key, name_in};
+use super::succession::{DISPLACED, Mark, Original, Share, Stream, Take, displaced_key, name_in};
 
 /// A line in a local time that names no zone can seem this much later than its file.
 const ZONES_AHEAD: Duration = Duration::from_hours(26);
@@ -55,6 +55,8 @@ pub struct FileFacts {
     pub checksums: Vec<u8>,
     /// For a gap, the numbers of the alerted lines that other files have taken, sorted.
     pub given: Vec<u64>,
+    /// For a local file that was deleted before it was read, how its text began.
+    pub start: Option<Mark>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -28,6 +28,8 @@ pub struct SourceState {
     pub allows_for_guesses: bool,
     /// It has divided its folder with an older source, so each has files that the other lacks, whatever they exclude now.
     pub has_divided: bool,
+    /// It had all the files of a source within it until this commit, and may still show some that it has given up.
+    pub dividing_since: Option<Seq>,
     /// Its ledger has the rows that releases before 0.4.0 did not write.
     pub is_migrated: bool,
 }
@@ -233,6 +235,7 @@ struct Described {
     allows_for_guesses: bool,
     #[serde(default)]
     has_divided: bool,
+    dividing_since: Option<Seq>,
     #[serde(default)]
     is_migrated: bool,
 }
@@ -250,6 +253,7 @@ impl From<StoredSource> for SourceState {
             once_retained_from,
             allows_for_guesses,
             has_divided,
+            dividing_since,
             is_migrated,
         } = described;
         // 0.3.0 moved a bound back without reading anything again.
@@ -269,6 +273,7 @@ impl From<StoredSource> for SourceState {
             once_retained_from,
             allows_for_guesses,
             has_divided,
+            dividing_since,
             is_migrated,
         }
     }
@@ -288,6 +293,7 @@ impl From<SourceState> for StoredSource {
             once_retained_from,
             allows_for_guesses,
             has_divided,
+            dividing_since,
             is_migrated,
         } = state;
         Self(
@@ -302,6 +308,7 @@ impl From<SourceState> for StoredSource {
                 once_retained_from,
                 allows_for_guesses,
                 has_divided,
+                dividing_since,
                 is_migrated,
             },
             FirstTotals::default(),

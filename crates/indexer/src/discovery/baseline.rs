@@ -25,7 +25,7 @@ use super::page::ListedFile;
 use super::stalls::Stalls;
 use crate::Error;
 use crate::node::{Node, Place};
-use crate::pipeline::{OldLogs, has_drafts_name, older_file_fingerprint};
+use crate::pipeline::{OldLogs, has_drafts_name, older_file_fingerprint, text_prints_of};
 use crate::task::Reason;
 
 const FINGERPRINTS_MAX: usize = 1_000_000;
@@ -188,7 +188,7 @@ pub(super) async fn note_skipped_logs(
     let mut found = Newest::default();
     list_all(lister, node.config.baseline_listing_limit, &mut found).await?;
     found.files.retain(|(_, key, ..)| has_drafts_name(key));
-    found.older.clear();
+    (found.older, found.older_keys) = Default::default();
     let noted = note_old_logs(node, &snapshot, &source.name, &source.url, found).await;
     let registers = Vec::from_iter(noted.map_err(|error| error.to_string())?);
     match stalls.watch(node.catalog.commit(Command::Transact { registers, alerts: Vec::new() })).await {
@@ -203,6 +203,8 @@ struct Newest {
     files: BTreeSet<(Timestamp, String, u64, Option<u64>)>,
     /// Fingerprints of the other local files, by which they are known once they are compressed.
     older: Vec<u64>,
+    /// Their keys, with when they were written.
+    older_keys: Vec<(Timestamp, String)>,
     /// Some may be logs that have not lasted long enough to show it.
     skipped: Vec<String>,
     indexes: Vec<String>,
@@ -214,17 +216,23 @@ async fn note_old_logs(
     snapshot: &Snapshot,
     name: &str,
     url: &str,
-    Newest { files, mut older, skipped, .. }: Newest,
+    Newest { files, mut older, mut older_keys, skipped, .. }: Newest,
 ) -> Result<Option<RegisterUpdate>, Error> {
     let Ok(Location::Directory(root)) = Location::parse(url) else { return Ok(None) };
+    let deadline = Instant::now() + node.config.baseline_listing_limit;
     let note = move || {
+        // The newest are the next to be compressed.
+        older_keys.sort_unstable();
+        let in_time = older_keys.iter().rev().take_while(|_| Instant::now() < deadline);
+        let prints = Vec::from_iter(in_time.filter_map(|(_, key)| text_prints_of(&root, key)).flatten());
         let skipped = skipped
             .into_iter()
             .filter(|key| may_be_log(&root.join(key), &|_, _| Vec::new()))
             .take(SKIPPED_LOGS_MAX);
-        OldLogs::note(&root, files.into_iter().map(|(_, key, ..)| key).chain(skipped))
+        (OldLogs::note(&root, files.into_iter().map(|(_, key, ..)| key).chain(skipped)), prints)
     };
-    let logs = tokio::task::spawn_blocking(note).await.map_err(Error::unavailable)?;
+    let (logs, prints) = tokio::task::spawn_blocking(note).await.map_err(Error::unavailable)?;
+    older.extend(prints);
     let (name, value) =
         (OldLogs::register_name(name), postcard::to_stdvec(&logs).map_err(Error::unavailable)?);
     let expected = snapshot.register(&name).map(|register| register.version);
@@ -255,6 +263,7 @@ async fn list_all(lister: &Lister, limit: Duration, newest: &mut Newest) -> Resu
             {
                 older.push(print);
                 newest.older.push(older_file_fingerprint(&key, modified, size));
+                newest.older_keys.push((modified, key));
             }
         }
         newest.skipped.extend(page.skipped.into_iter().filter(|key| has_drafts_name(key)));

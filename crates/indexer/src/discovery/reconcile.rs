@@ -9,9 +9,11 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use spoor_alerts::RuleBook;
 use spoor_catalog::{
     Amend, Amendment, Command, CommitError, FileEntry, FileOutcome, Ledger, PublishedFile, Succession,
 };
+use spoor_model::rotation::follows;
 use spoor_model::{FileId, FileRef, FileVersion, Source, SourceId, Timestamp};
 use spoor_store::{ReadError, Reader, has_grown, is_addressable};
 use tokio::time::{Instant, timeout};
@@ -31,10 +33,12 @@ use super::stalls::Stalls;
 use super::waiting;
 use crate::divisions::Takers;
 use crate::exclusions::Exclusions;
-use crate::failure::{Failure, Need, facts_under, failed_in_earlier_release, need, was_unreadable};
+use crate::failure::{
+    Failure, Need, crashed_under_other_rules, facts_under, failed_in_earlier_release, need, was_unreadable,
+};
 use crate::migration::migrate;
 use crate::node::{Node, Place};
-use crate::pipeline::{COMPRESSIONS, has_drafts_name, may_be_mapped, start_of, without_heirs};
+use crate::pipeline::{COMPRESSIONS, begins_with, has_drafts_name, may_be_mapped, start_of, without_heirs};
 use crate::readable::can_be_read;
 use crate::task::{Reason, Task};
 
@@ -311,7 +315,7 @@ impl Reconciler {
         let ledger = self.ledger().await?;
         let takers = Takers::of(&self.node, ledger.snapshot(), &self.source)?;
         let mut entries = ledger.entries(self.source.id, keys);
-        let mut given_up = Vec::new();
+        let (mut given_up, mut lost) = (Vec::new(), Vec::new());
         let mut pairs: Vec<Pair> = files.into_iter().map(|file| (file, None)).collect();
         let (mut at, mut amendments) = (0, Vec::new());
         while let Some(entry) = self.stalls.watch(entries.try_next()).await.map_err(text)? {
@@ -339,6 +343,9 @@ impl Reconciler {
                 && is_addressable(key)
                 && !self.lister.excludes(key);
             let change = change.filter(|change| !(*change == Amend::Forget && is_lost));
+            if is_lost && pair.is_none() && entry.facts.start.is_some() {
+                lost.push(entry.clone());
+            }
             // Excluding a cut file accepts the loss of its end, as it does that of a failed one.
             let is_excused = entry.facts.cut_short.is_some() && self.lister.excludes(key);
             let change =
@@ -371,9 +378,37 @@ impl Reconciler {
                 self.amend(std::mem::take(&mut amendments)).await?;
             }
         }
+        amendments
+            .extend(self.turned_up(lost, &pairs).await.iter().map(|it| (it.amend(Amend::Forget), true)));
         self.amend(amendments).await?;
         self.let_go(&ledger, given_up).await?;
         Ok(pairs)
+    }
+
+    /// Those of the logs that were deleted unread whose text has since been indexed under a rotated name.
+    async fn turned_up(&self, mut lost: Vec<FileEntry>, pairs: &[Pair]) -> Vec<FileEntry> {
+        let Some(earliest) = lost.iter().map(|it| it.seq).min() else { return lost };
+        let later = pairs
+            .iter()
+            .filter_map(|(_, entry)| entry.as_ref())
+            .filter(|it| it.seq > earliest && it.records() > 0);
+        let later = Vec::from_iter(
+            later.filter_map(|it| Some((it.file.key.clone(), it.facts.stream.as_ref()?.mark.bytes))),
+        );
+        let source = self.source.clone();
+        let sift = move || {
+            lost.retain(|FileEntry { file, facts, .. }| {
+                let mut heirs = later
+                    .iter()
+                    .filter(|(key, bytes)| *bytes >= file.version.size && follows(key, &file.key));
+                facts.start.is_some_and(|start| {
+                    heirs.any(|(key, _)| begins_with(Path::new(&source.url), key, start))
+                })
+            });
+            lost
+        };
+        // If decoding panics, the gap stays.
+        self.stalls.watch(tokio::task::spawn_blocking(sift)).await.unwrap_or_default()
     }
 
     /// Takes entries with the places of their files in other sources. Those that an earlier release let both sources
@@ -571,13 +606,14 @@ impl Reconciler {
         Ok(Some((task, entry)))
     }
 
-    fn as_lost(&self, entry: Option<FileEntry>, Task { key, version, .. }: Task) -> PublishedFile {
+    fn as_lost(&self, entry: Option<FileEntry>, Task { key, version, start, .. }: Task) -> PublishedFile {
         let generation = entry.as_ref().map_or(0, |entry| entry.facts.generation + 1);
         let mut file =
             self.unread(key.to_string(), version, "it was deleted before it was read".into(), entry);
         // What was indexed of an earlier version stays, as a deleted file's lines do.
         file.log = Some(Succession::default());
         file.facts.generation = generation;
+        file.facts.start = start;
         file
     }
 
@@ -595,6 +631,7 @@ impl Reconciler {
         let under = |retained_from| Review { retained_from, ..self.review() };
         let (review, former_review) = (under(state.retained_from), state.once_retained_from.map(under));
         let store_time = self.node.time_at(Place::of(&self.source)).from;
+        let rules_saved = RuleBook::version_in(&snapshot);
         for (file, entry) in pairs {
             let held = entry.as_ref().filter(|entry| entry.is_listed()).map(|entry| &entry.file.version);
             let grown = held.filter(|held| self.is_local() && has_grown(&held.etag, &file.version.etag));
@@ -603,8 +640,11 @@ impl Reconciler {
             let overwrites = grown.is_none() && held.is_some_and(|held| !held.same_content(&file.version));
             let entry_now = entry.as_ref().filter(|entry| entry.file.version.same_content(&file.version));
             let has_expired = entry_now.is_some_and(|entry| entry.outcome == FileOutcome::Expired);
-            let restores = entry_now.filter(|entry| state.must_restore(entry)).map(|entry| entry.file.id);
-            let need = match restores {
+            let is_due = |entry: &&FileEntry| {
+                state.must_restore(entry) || crashed_under_other_rules(entry, rules_saved)
+            };
+            let rechecks = entry_now.filter(is_due).map(|entry| entry.file.id);
+            let need = match rechecks {
                 Some(_) => Need::Indexing,
                 None => need(entry.as_ref(), &file.version, &self.source.settings.read),
             };
@@ -639,7 +679,7 @@ impl Reconciler {
                 reason,
                 waits_from,
                 overwrites,
-                rechecks: restores,
+                rechecks,
                 start: None,
                 found_by: snapshot.seq(),
             });

@@ -20,7 +20,7 @@ use super::origin::Origin;
 use super::past::Past;
 use crate::divisions::Takers;
 use crate::exclusions::Exclusions;
-use crate::failure::{Need, facts_under, need};
+use crate::failure::{Need, facts_under, has_crashed, need};
 use crate::node::{Node, Place};
 use crate::protocol::LeasedFile;
 use crate::readable::can_be_read;
@@ -189,6 +189,9 @@ pub(super) async fn admit(
             wait_for_outer(node, ledger, pair, &task.version, replaces.as_ref(), &mut item).await?;
         }
         let (item, plan) = (Arc::new(item), Plan::default());
+        // One that is tried again must not cost another node.
+        let leased =
+            LeasedFile { suspect: leased.suspect || replaces.as_ref().is_some_and(has_crashed), ..leased };
         Ok(Admitted {
             position,
             leased,

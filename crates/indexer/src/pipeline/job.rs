@@ -32,7 +32,7 @@ use super::tools::Tools;
 use super::trial::{Setup, Trial, Verdict};
 use super::{from_copy, old_text, older_files, recut};
 use crate::exclusions::divisions;
-use crate::failure::{Failure, facts_under};
+use crate::failure::{CRASHES, Failure, facts_under};
 use crate::node::Node;
 use crate::protocol::LeasedFile;
 use crate::task::{Outcome, Reason};
@@ -133,7 +133,7 @@ impl Job {
         let originals = self.compare(&ledger).await?;
         // A log without times may say the same in its next generation, which only the comparison tells.
         self.pass_over_repeats(|file| file.folder.is_some() && file.plan.only_continues_own()).await?;
-        older_files::recognise(&self.node, ledger.snapshot(), &self.tools, &mut self.to_read).await?;
+        older_files::recognise(&self.node, &ledger, &self.tools, &mut self.to_read).await?;
         recall(&self.node, &ledger, self.to_read.iter_mut().collect()).await?;
         drop(ledger);
         let mut tried_all = false;
@@ -312,10 +312,7 @@ impl Job {
                     let deaths = deaths.entry(suspects[0].position).or_default();
                     *deaths += 1;
                     if *deaths == DEATHS_UNTIL_GUILTY {
-                        self.give_up(
-                            suspects.remove(0),
-                            Fault::Content(format!("it crashes the indexer: {how}")),
-                        );
+                        self.give_up(suspects.remove(0), Fault::Content(format!("{CRASHES}: {how}")));
                     }
                 }
                 Some((_, Verdict::Unread(error))) => self.give_up(suspects.remove(0), Fault::Store(error)),

@@ -15,7 +15,7 @@ use super::local::open;
 use super::marks::{Marker, head};
 use crate::exclusions::Exclusions;
 use crate::task::Task;
-use spoor_model::rotation::{earlier_keys, generation, uncompressed};
+use spoor_model::rotation::{earlier_keys, follows, generation, uncompressed};
 
 /// A file that is renamed while the folders are read can be missed.
 const LOOKS: usize = 3;
@@ -37,6 +37,14 @@ pub(crate) fn start_of(root: &Path, Task { key, version, .. }: &Task) -> Option<
         Err(_) => return None,
     }
     Some(marker.mark_before_fill())
+}
+
+pub(crate) fn begins_with(root: &Path, key: &str, start: Mark) -> bool {
+    open(&root.join(key)).is_ok_and(|mut file| {
+        let mut marker = Marker::stopping_at([start.bytes]);
+        marker.add(&head(&mut file));
+        marker.has_passed(start)
+    })
 }
 
 /// Those whose lines are in no file that listings find.
@@ -99,7 +107,7 @@ fn is_rotated(folder: &Folder, task: &Task) -> bool {
 
 /// A file that has their lines, compressed or not, may have any name. It starts with the same text, and is no older, is
 /// the same on disk, or has their name in compressed form: logrotate dates that one before the copy that it was made of.
-/// False if a file left its name before it could be compared.
+/// Or it is the longer original of a download that was given up. False if a file left its name before it could be compared.
 fn leave_out_copied(folder: &Folder, is_skipped: impl Fn(&str) -> bool, tasks: &mut Vec<Task>) -> bool {
     let traceable = || tasks.iter().filter(|it| it.start.is_some());
     let Some(oldest) = traceable().min_by_key(|it| it.version.modified).cloned() else { return true };
@@ -110,10 +118,13 @@ fn leave_out_copied(folder: &Folder, is_skipped: impl Fn(&str) -> bool, tasks: &
     let may_have_any =
         |it: Stat| is_as_new(&it, &oldest) || inodes.contains(&inode_of(&it.version.etag).map(str::to_owned));
     let names = BTreeSet::from_iter(traceable().map(|it| it.key.clone()));
+    let originals =
+        BTreeSet::from_iter(traceable().filter_map(|it| Some(it.key.rsplit_once('.')?.0.to_owned())));
     let mut were_still = true;
     for key in keys.iter().filter(|key| !folder.excludes(key)) {
         let unpacked = Some(uncompressed(key)).filter(|name| name != key && names.contains(*name));
-        if folder.stat(key).is_ok_and(|it| (unpacked.is_none() && !may_have_any(it)) || is_skipped(key)) {
+        let is_related = unpacked.is_some() || originals.contains(key);
+        if folder.stat(key).is_ok_and(|it| (!is_related && !may_have_any(it)) || is_skipped(key)) {
             continue;
         }
         let Ok((mut file, stat)) = folder.stat(key).and_then(|_| folder.open(key)) else {
@@ -131,6 +142,7 @@ fn leave_out_copied(folder: &Folder, is_skipped: impl Fn(&str) -> bool, tasks: &
         tasks.retain(|task| {
             let may_be_it = is_as_new(&stat, task)
                 || unpacked == Some(&*task.key)
+                || (stat.version.size > task.version.size && follows(&task.key, key))
                 || inode_of(&stat.version.etag) == inode_of(&task.version.etag);
             !(may_be_it && task.start.is_some_and(|start| starts.iter().any(|it| it.has_passed(start))))
         });

@@ -171,6 +171,17 @@ async fn a_file_that_panics_or_hangs_the_only_thread_fails_alone() {
         let ledger = cluster.ledger().await;
         assert!(ledger[key].as_ref().is_err_and(|error| error.contains(cause)), "{ledger:?}");
         assert_eq!(cluster.alerts().await, [("a".to_owned(), 1, true), ("c".to_owned(), 1, true)]);
+
+        // A rule may have been the cause.
+        let catalog = &cluster.node().catalog;
+        let source = catalog.latest().source_named("logs").unwrap().source.id;
+        let attempt = async || catalog.ledger().file(source, key).await.unwrap().unwrap().file.id;
+        let first = attempt().await;
+        cluster.settle().await;
+        assert_eq!(attempt().await, first);
+        cluster.add_rule("other").await;
+        cluster.settle().await;
+        assert_ne!(attempt().await, first);
     }
 }
 

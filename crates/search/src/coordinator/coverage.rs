@@ -26,6 +26,9 @@ impl Coverage {
             if let Some((time, reason)) = state.gap() {
                 coverage.add_gap(id, time.intersect(source.time), reason);
             }
+            if state.dividing_since.is_some() && selection.sources.len() > 1 {
+                coverage.add_gap(id, source.time, Uncovered::DIVIDING.into());
+            }
             let unrestored = state.unrestored(selection.snapshot.seq());
             coverage.add_gap(id, unrestored.intersect(selection.time), Uncovered::RESTORING.into());
             // Any other range that reaches past the retention gets a warning: every search of all time does.

@@ -200,6 +200,7 @@ impl<'a> Draft<'a> {
             Command::UpdateSource { id, replaces, settings } => {
                 self.require_settings(*id, replaces)?;
                 self.note_divisions(*id)?;
+                self.begin_dividing(*id, settings)?;
                 let now = self.now;
                 return self.change_source(*id, |state, seq| state.set(settings.clone(), seq, now));
             }
@@ -249,6 +250,10 @@ impl<'a> Draft<'a> {
             }
             &Command::SetMigrated { source, is_migrated } => {
                 return self.change_source(source, |state, _| state.is_migrated = is_migrated);
+            }
+            &Command::EndDividing { source, since } => {
+                return self
+                    .change_source(source, |state, _| _ = state.dividing_since.take_if(|it| *it == since));
             }
             &Command::FenceUploads { born_before } => {
                 // Uploads that begin after this commit must stay possible.
@@ -320,6 +325,7 @@ impl<'a> Draft<'a> {
             once_retained_from: None,
             allows_for_guesses: false,
             has_divided: false,
+            dividing_since: None,
             is_migrated: true,
         };
         let retained_from = state.bound_at(added_at.min(self.now));

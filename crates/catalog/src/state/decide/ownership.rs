@@ -1,6 +1,8 @@
 //! Sees to it that each published file was read as its source is set now.
 
-use spoor_model::{FileRef, SourceId};
+use std::sync::Arc;
+
+use spoor_model::{FileRef, SourceId, SourceSettings};
 
 use super::{Draft, Stop};
 use crate::state::{Overlap, PublishedFile, Refusal};
@@ -19,6 +21,22 @@ impl Draft<'_> {
         let outdated: Vec<_> = files.iter().filter(is_outdated).map(|new| new.file.id).collect();
         if !outdated.is_empty() {
             return Err(Refusal::FilesChanged(outdated).into());
+        }
+        Ok(())
+    }
+
+    /// Searches take the files of an earlier release's pair from the outer source alone, but no longer once that is to have
+    /// these settings and leave some out.
+    pub(super) fn begin_dividing(&mut self, id: SourceId, settings: &SourceSettings) -> Result<(), Stop> {
+        let mut changed = self.source(id)?.clone();
+        Arc::make_mut(&mut changed.source).settings = settings.clone();
+        let is_divided = |pair: &Overlap| {
+            pair.outer.source.id == id
+                && pair.is_repeat()
+                && Overlap { outer: &changed, inner: pair.inner }.is_division()
+        };
+        if self.snapshot.overlaps().iter().any(is_divided) {
+            self.change_source(id, |state, seq| state.dividing_since = Some(seq))?;
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use spoor_alerts::Lineage;
 use spoor_catalog::{FileOutcome, Mark, Original, Share};
 use spoor_model::rotation::{earlier_keys, uncompressed};
-use spoor_model::{BlockInfo, FIRST_ASIDE, Overwrites, Reading, TimeRange, Timestamp};
+use spoor_model::{BlockInfo, FIRST_ASIDE, Overwrites, Reading, SourceId, TimeRange, Timestamp};
 use spoor_store::{ReadError, has_grown, inode_of};
 
 use super::earlier::{Earlier, Found, Search, has_text, next_generation};
@@ -102,6 +102,7 @@ impl Comparison<'_> {
         if let Some(original) = self.take_own_text().await? {
             return Ok(Outcome::Copy(original));
         }
+        self.take_second_reading().await?;
         if subject.is_redone {
             return Ok(Outcome::Index);
         }
@@ -236,8 +237,12 @@ impl Comparison<'_> {
                 (Some(link), _) if !has_own_inode => {
                     return Ok(Some(Original { key: earlier.name.clone(), etag: link.version.etag }));
                 }
+                // A forgotten one may be the memory of a removed source, which had read further.
                 (_, Some(bytes))
-                    if self.plan.givers.is_empty() || is_shown || entry.file.source != source =>
+                    if !self.has_giver_in(entry.file.source)
+                        || is_shown
+                        || entry.file.source != source
+                        || entry.outcome == FileOutcome::Forgotten =>
                 {
                     self.give(at, Gift::Whole(bytes))
                 }
@@ -267,6 +272,29 @@ impl Comparison<'_> {
             }
         }
         Ok(None)
+    }
+
+    fn has_giver_in(&self, source: SourceId) -> bool {
+        self.plan.sources().any(|entry| entry.file.source == source)
+    }
+
+    /// Nested sources of an earlier release both indexed a log. Once it is rotated they know its text by different names, and
+    /// a version that goes on with one's entry must take the other's too.
+    async fn take_second_reading(&mut self) -> Result<(), ReadError> {
+        let mut at = 0;
+        while let Some(earlier) = self.found.entries.get(at).filter(|_| self.plan.continued().is_some()) {
+            let (entry, pair) = (&earlier.entry, Pair { is_same_log: Some(false), ..self.pair(earlier) });
+            let start = SharedStart { times: entry.stated(), is_whole: true };
+            let is_twin = !self.has_giver_in(entry.file.source)
+                && entry.records() > 0
+                && !earlier.is_rest()
+                && pair.is_shown_by_start(start);
+            match earlier.whole.filter(|_| is_twin) {
+                Some(bytes) if self.holder_of(at).await?.is_none() => self.give(at, Gift::Whole(bytes)),
+                _ => at += 1,
+            }
+        }
+        Ok(())
     }
 
     fn may_wait(&self) -> bool {

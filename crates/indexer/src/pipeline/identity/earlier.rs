@@ -176,7 +176,7 @@ impl<'a> Search<'a> {
                     self.add_displaced(&mut found, scope, &scope.key).await?;
                 }
             }
-            if !subject.is_redone {
+            if !subject.is_redone || scope.other.is_some() {
                 self.add_namesakes(&mut found, scope).await?;
             }
         }
@@ -325,7 +325,7 @@ impl<'a> Search<'a> {
 }
 
 /// It leads to the objects that were rotated from a key.
-fn clue_of_name(key: &str) -> u64 {
+pub fn clue_of_name(key: &str) -> u64 {
     xxh3_64_with_seed(key.as_bytes(), 2)
 }
 

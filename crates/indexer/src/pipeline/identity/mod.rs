@@ -26,8 +26,8 @@ mod subject;
 mod unmarked;
 
 pub(super) use comparison::compare;
-pub(crate) use earlier::clues_of_removed;
 pub(crate) use earlier::next_generation;
+pub(crate) use earlier::{clue_of_name, clues_of_removed};
 pub(super) use lines::has_own_time;
 pub(crate) use plan::names_from_outside;
 pub(super) use plan::{Plan, Text, Verdict, leave_out_rivals};

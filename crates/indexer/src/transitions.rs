@@ -1,5 +1,5 @@
-//! Brings a source's expired lines back once its retention is longer. The catalog's `RestorationStep` says why that takes
-//! two steps.
+//! Carries out the changes of settings that take a full listing, and ends the gap that answers have meanwhile: a longer
+//! retention, whose two steps the catalog's `RestorationStep` explains, and the division of an earlier release's nested pair.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use crate::readable::is_damage;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const LOOKUPS_AT_ONCE: usize = 64;
 
-/// Sees to the restorations of the sources whose duty this node has. One may take days, so they run side by side.
+/// Sees to the sources whose duty this node has. One may take days, so they run side by side.
 pub(crate) async fn run(node: Arc<Node>) {
     let (mut running, mut busy) = (JoinSet::new(), HashSet::new());
     loop {
@@ -29,12 +29,12 @@ pub(crate) async fn run(node: Arc<Node>) {
         while let Some(ended) = running.try_join_next() {
             busy.remove(&ended.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())));
         }
-        for state in node.catalog.latest().sources().filter(|state| is_restoring(state)) {
+        for state in node.catalog.latest().sources().filter(|state| is_changing(state)) {
             let (node, source) = (node.clone(), state.source.clone());
             if node.catalog.owns(&format!("restore/{}", source.id.0)) && busy.insert(source.id) {
                 running.spawn(async move {
-                    if let Err(error) = restore(&node, source.id).await {
-                        tracing::warn!(source = source.name, %error, "cannot bring back expired lines yet");
+                    if let Err(error) = finish(&node, source.id).await {
+                        tracing::warn!(source = source.name, %error, "cannot carry out a change of settings yet");
                     }
                     source.id
                 });
@@ -43,12 +43,33 @@ pub(crate) async fn run(node: Arc<Node>) {
     }
 }
 
-fn is_restoring(state: &SourceState) -> bool {
-    matches!(state.restoration_step(), Some(RestorationStep::Hiding | RestorationStep::Reading))
+fn is_changing(state: &SourceState) -> bool {
+    state.dividing_since.is_some()
+        || matches!(state.restoration_step(), Some(RestorationStep::Hiding | RestorationStep::Reading))
 }
 
-/// Returns once the source has all the lines within its retention that can be read. Any number may run at once.
-pub(crate) async fn restore(node: &Node, source: SourceId) -> Result<(), Error> {
+/// Any number may run at once.
+pub(crate) async fn finish(node: &Node, source: SourceId) -> Result<(), Error> {
+    restore(node, source).await?;
+    divide(node, source).await
+}
+
+/// Returns once the source no longer shows the files that it had in common with one within it.
+async fn divide(node: &Node, source: SourceId) -> Result<(), Error> {
+    let snapshot = node.catalog.latest();
+    let Some(since) = snapshot.source(source).and_then(|state| state.dividing_since) else { return Ok(()) };
+    // Its listing has the inner sources read their twins again, which takes its entries.
+    order(node, source, Order::Settle).await?;
+    let pairs = snapshot.overlaps().into_iter().filter(|pair| pair.outer.source.id == source);
+    for inner in Vec::from_iter(pairs.map(|pair| pair.inner.source.id)) {
+        order(node, inner, Order::Settle).await?;
+    }
+    node.catalog.commit(Command::EndDividing { source, since }).await?;
+    Ok(())
+}
+
+/// Returns once the source has all the lines within its retention that can be read.
+async fn restore(node: &Node, source: SourceId) -> Result<(), Error> {
     loop {
         let ledger = node.catalog.ledger();
         let Some(state) = ledger.snapshot().source(source).cloned() else { return Ok(()) };
