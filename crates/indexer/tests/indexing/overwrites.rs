@@ -857,7 +857,7 @@ async fn a_log_that_is_cut_to_two_lines_with_its_old_last_times_keeps_its_saved_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_corrected_array_that_is_first_seen_up_to_its_last_instant_doubles_no_entry() {
+async fn a_corrected_array_that_is_first_seen_up_to_its_last_instant_doubles_at_most_that() {
     let array = |count, edited| {
         let entry = |n: u32| {
             let word = if n == edited { "mended" } else { "line" };
@@ -867,7 +867,9 @@ async fn a_corrected_array_that_is_first_seen_up_to_its_last_instant_doubles_no_
     };
     let versions = [&array(20, 20)[..], &array(17, 16), &array(20, 16)];
     assert_eq!(saved_under(Replace, "a.json", &versions).await, 20);
-    assert_eq!(saved_after("a.json", &versions).await, 21);
+    // The three that come back are of the last instant, and so may be new.
+    assert_eq!(saved_after("a.json", &versions).await, 24);
+    assert_eq!(saved_under(Merge, "a.json", &versions).await, 21);
 }
 
 #[tokio::test(flavor = "multi_thread")]

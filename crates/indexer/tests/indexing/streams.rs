@@ -1357,7 +1357,7 @@ async fn a_log_that_is_copied_in_again_shows_each_line_once_whatever_is_seen_on_
     let all_ways = |(it, runs)| {
         [copy_in(Keep, true, it, 11), copy_in(Merge, false, it, 11), copy_in(Keep, false, it, runs)]
     };
-    join_all(sequences.into_iter().zip([21, 26, 28, 26]).flat_map(all_ways)).await;
+    join_all(sequences.into_iter().zip([21, 26, 28, 24]).flat_map(all_ways)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -1633,10 +1633,10 @@ async fn an_upload_that_is_cut_short_drops_no_copied_line() {
     settings.read.copy = CopyPolicy::Always;
     cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
     let packed = gzip(&String::from_iter((0..6_000).map(|n| dated(n / 100, &format!("line {n}")))));
-    for (part, failed) in [(1, 0), (2, 1), (3, 1), (1, 0)] {
+    for (part, cut_short) in [(1, 0), (2, 1), (3, 1), (1, 0)] {
         cluster.put("a.log.gz", &packed[..packed.len() / part]).await;
         let totals = totals(&cluster).await;
-        assert_eq!((totals.records, totals.files_failed), (6_000, failed), "1/{part}");
+        assert_eq!((totals.records, totals.files_cut_short), (6_000, cut_short), "1/{part}");
     }
 }
 

@@ -131,8 +131,6 @@ impl Comparison<'_> {
             self.plan.old_bytes = self.plan.old_bytes.max(bytes);
             self.plan.marks.extend(earlier.stream().map(|it| it.mark).filter(|_| bytes < u64::MAX));
             self.plan.continues_own |= is_own;
-            self.plan.renewed.extend(&earlier.entry.facts.given);
-            self.plan.renewed.sort_unstable();
         }
         if !matches!(gift, Gift::None(_)) {
             // A file that is indexed again keeps its copy only if it needs one.
@@ -376,7 +374,7 @@ impl Comparison<'_> {
                     // The other is looked at again, and shows its lines if it stays.
                     Copying::Likely if !is_younger => shorter.push((at, bytes)),
                     Copying::Likely if relation.follows && !was_written_after(&other, &self.file) => {
-                        if !self.may_be_undated_download(&other).await? {
+                        if !self.must_leave_lines_to(&other).await? {
                             shorter.push((at, bytes));
                         } else if self.may_wait_with(TimeRange::EMPTY) {
                             return Ok(Outcome::Wait);
@@ -407,8 +405,12 @@ impl Comparison<'_> {
         Ok(Outcome::Index)
     }
 
-    /// Were it given up half way, nothing would show that the next attempt has its lines.
-    async fn may_be_undated_download(&self, log: &Seen) -> Result<bool, ReadError> {
+    /// Whether lines that it took from this likely original could not be given back rightly. Those from before the source
+    /// would be history again. If a download without times is given up, nothing shows that the next attempt has its lines.
+    async fn must_leave_lines_to(&self, log: &Seen) -> Result<bool, ReadError> {
+        if log.stat.is_some() && log.version.modified < self.subject.source.added_at {
+            return Ok(true);
+        }
         if self.file.stat.is_none() || earlier_keys(&self.file.key).contains(&log.key) {
             return Ok(false);
         }
@@ -504,6 +506,7 @@ impl Comparison<'_> {
         }
         let (survey, (records, mark)) = (&lines.survey, lines.whole);
         self.plan.taken.sort_unstable();
+        self.plan.renewed.sort_unstable();
         self.plan.has_saved_tail &= self.plan.taken.binary_search(&(records + 1)).is_err();
         self.plan.marks.extend(
             Some(if self.plan.has_saved_tail { mark } else { survey.mark }).filter(|it| it.bytes > 0),
@@ -554,7 +557,7 @@ impl Comparison<'_> {
             earlier.whole.filter(|_| is_all_free && whole.is_some_and(|it| pair.is_shown_by_start(it)))
         {
             if self.holder_of(at).await?.is_none() {
-                lines.survey.take_start(bytes, &entry.facts.given);
+                self.plan.renewed.extend(lines.survey.take_start(bytes, &entry.facts.given));
                 self.give(at, Gift::Whole(bytes));
             }
             return Ok(Outcome::Index);
@@ -562,7 +565,7 @@ impl Comparison<'_> {
         let meets = self.reach(earlier, entry.stated()).overlaps(times);
         let is_in_reach = pair.needs_no_evidence()
             || (meets && (pair.relation.is_near() || may_start))
-            || (may_start && (pair.is_next_part() || !lines.tail.is_empty()));
+            || (may_start && (pair.is_next_part() || !lines.tail.is_empty() || lines.survey.is_cut_short));
         if !is_in_reach
             || (earlier.is_copied && !lines.survey.has_free_records())
             || self.holder_of(at).await?.is_some()
@@ -597,6 +600,7 @@ impl Comparison<'_> {
         // A compressed text that breaks off is no finished log, but a transfer that has failed.
         let is_broken_off = lines.survey.is_cut_short && pair.relation.is_same_key && start.is_some();
         let has_evidence = is_resumed
+            || (!earlier.is_copied && pair.is_shown_by_overlap(&lines.survey.lines, entry.stated()))
             || is_broken_off
             || start.is_some_and(|start| pair.is_shown_by_start(start))
             || pair.is_shown_by_line(&shared, stated_in_all(earlier));

@@ -24,6 +24,9 @@ const DIGITS_OF_A_TIME: usize = 6;
 /// Of a key's earlier versions, so many are compared whatever their times, if its source merges or replaces them.
 pub(super) const VERSIONS_COMPARED: usize = 16;
 
+/// From the newest stream that a clue leads to.
+type GuardOf = fn(u64) -> Guard;
+
 /// An entry, and what has been found out about its text.
 pub(super) struct Earlier {
     pub entry: FileEntry,
@@ -262,7 +265,7 @@ impl<'a> Search<'a> {
     ) -> Result<(), CatalogError> {
         let FileRef { key, version, .. } = &*self.subject.file;
         let newest = |leads: &[Lead]| leads.first().map_or(0, |lead| lead.stream);
-        let mut clues: Vec<(u64, fn(u64) -> Guard)> = Vec::new();
+        let mut clues: Vec<(u64, GuardOf)> = Vec::new();
         clues.extend(Clue::of_inode(&version.etag).map(|hash| (hash, Guard::Any as _)));
         let of_inode = clues.len();
         if let Some((line, has_digits)) = opening(head) {

@@ -8,7 +8,7 @@ use spoor_model::{Overwrites, TimeRange};
 use spoor_store::without_draft_suffix;
 
 use super::earlier::Earlier;
-use super::lines::{Shared, has_two_times, times_of};
+use super::lines::{Line, Shared, has_two_times, times_of};
 
 /// How a version's file stands to an earlier text's.
 #[derive(Clone, Copy, Default)]
@@ -121,6 +121,13 @@ impl Pair {
         let may_be_it = is_same_key || is_namesake || (start.is_whole && self.is_local);
         let is_telling = has_two_times(start.times) || self.overwrites != Overwrites::Keep;
         self.needs_no_evidence() || self.is_next_part() || (may_be_it && is_telling)
+    }
+
+    /// For a text of which only the alerted lines are known. A version with two of its earlier times is no next log.
+    pub fn is_shown_by_overlap(self, lines: &[Line], stated: TimeRange) -> bool {
+        let is_earlier = |time| stated.contains(time) && TimeRange::at(time).to < stated.to;
+        let earlier = lines.iter().filter(|line| line.time().is_some_and(is_earlier));
+        self.relation.is_near() && has_two_times(times_of(earlier))
     }
 
     /// `stated` are the times of the whole earlier text. The next log may repeat a line of its last instant, or the late

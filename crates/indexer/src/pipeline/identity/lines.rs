@@ -215,11 +215,14 @@ impl Survey {
         shared.taken.iter().map(|&at| self.lines[at].number).collect()
     }
 
-    /// Takes the records in so much of the text, but for those with these sorted numbers.
-    pub fn take_start(&mut self, bytes: u64, except: &[u64]) {
+    /// Takes the records in so much of the text, but for those with these sorted numbers. Gives those that it leaves.
+    pub fn take_start(&mut self, bytes: u64, except: &[u64]) -> Vec<u64> {
+        let mut left = Vec::new();
         for at in 0..self.ends.partition_point(|end| *end <= bytes) {
             self.is_taken[at] |= except.binary_search(&self.lines[at].number).is_err();
+            left.extend((!self.is_taken[at]).then_some(self.lines[at].number));
         }
+        left
     }
 
     /// How many records lie in so much of the text.
