@@ -72,8 +72,16 @@ async fn a_match_of_the_lost_versions_last_instant_alerts_again_unless_the_sourc
     let (merging, mut copying) =
         (SourceSettings { overwrites: Overwrites::Merge, ..Default::default() }, SourceSettings::default());
     copying.read.copy = CopyPolicy::Always;
-    for (settings, times) in [(Default::default(), 2), (merging, 1), (copying, 1)] {
-        let (_, alerts, _) = after(&[&[first, B, C, last], &[B, C, last, E]], settings).await;
+    // With two earlier times it is a rewrite. With one it may be a next log that starts with a late line.
+    let late = (C.0, "fine late");
+    for (second, settings, times) in [
+        (&[B, C, last, E][..], Default::default(), 1),
+        (&[C, last, E], Default::default(), 2),
+        (&[late, last, E], Default::default(), 2),
+        (&[C, last, E], merging, 1),
+        (&[C, last, E], copying, 1),
+    ] {
+        let (_, alerts, _) = after(&[&[first, B, C, last], second], settings).await;
         assert_eq!(alerts, texts(&vec![last; times]));
     }
 }

@@ -113,8 +113,7 @@ async fn a_mirrored_generation_that_is_seen_as_a_draft_with_an_old_date_counts_o
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: the gap of a log that was deleted unread stays although its compressed form lands later"]
-async fn known_issue_gap_stays_when_its_log_turns_up_compressed() {
+async fn a_gap_ends_when_its_log_turns_up_compressed() {
     let (mut cluster, folder) = (with_idle_discoverer(|_| {}).await, tempfile::tempdir().unwrap());
     let (path, text) = (|name: &str| folder.path().join(name), dated(0, "evil") + &dated(1, "evil"));
     add_folder(&cluster, folder.path()).await;

@@ -35,8 +35,7 @@ async fn an_old_generation_is_no_copy_of_a_log_that_has_since_said_the_same_agai
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a download or archive of an indexed log that is given up half way is a gap until it is dismissed"]
-async fn known_issue_abandoned_download_is_a_gap() {
+async fn an_abandoned_download_is_no_gap() {
     let site = patient_site().await;
     land(&site.path("app.log"), dated(1, "a") + &dated(2, "b"));
     let log = fs::File::open(site.path("app.log")).unwrap();

@@ -1097,8 +1097,7 @@ async fn an_uploaded_log_that_is_excluded_gives_way_to_the_rotated_object_with_i
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a file that is not among the 1,000 newest pages if it is compressed and loses its date before its backfill reads it"]
-async fn known_issue_old_file_of_many_pages_when_compressed() {
+async fn an_old_file_of_many_that_is_compressed_and_loses_its_date_pages_nobody() {
     assert_eq!(alerts_of_an_old_file_of_many(|site| site.compress("app.log.1")).await, ["old: evil"]);
 }
 
