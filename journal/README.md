@@ -13,8 +13,12 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [parsing](parsing.md) | A JSON parser of our own, and recognising formats line by line |
 | [event-times](event-times.md) | The time of any record: unknown fields, zones, stack traces, and blocks of earlier releases |
 | [third-edition](third-edition.md) | Mending times and fields while old blocks read as before |
-| [streams](streams.md) | Knowing a log by its text, through growth and rotation |
-| [overwrites](overwrites.md) | Telling a correction from another file, by the lines that it has |
+| [layouts](layouts.md) | Deciding a file's layout once, and the settings that overrule it |
+| [nested-text](nested-text.md) | One parser for a line, whatever wraps it |
+| [line-identity](line-identity.md) | Which line is which when files change, with no guess at corrections |
+| [streams](streams.md), [overwrites](overwrites.md) | The designs before that: marks, and telling a correction from another file |
+| [which-files](which-files.md) | Hidden files, drafts, and which files are historical |
+| [retention](retention.md) | A bound that follows its setting both ways |
 | [asides](asides.md) | Searching titles and headers without counting them; pages, depth, and files cut short |
 | [strays](strays.md) | Keeping a line from 2099 out of every search |
 | [decoding](decoding.md) | Finding text behind any encoding, and what negation means then |
@@ -56,6 +60,8 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | Search | |
 |---|---|
 | [query-meaning](query-meaning.md) | Wildcards, word edges, IPv6, case and numbers |
+| [ambiguous-queries](ambiguous-queries.md) | Refusing a query that plainly means something else |
+| [page-answers](page-answers.md) | Keeping the page from misleading, or losing work |
 | [hints](hints.md) | Saying why a query found nothing, without field names in the index |
 | [speed](speed.md) | Old against new, end to end, and what the profiles showed |
 | [scanning](scanning.md) | A prefilter that scans near the speed of decompression |
@@ -82,7 +88,11 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [counting-rules](counting-rules.md) | Windows when files come in any order, and with no clock to trust |
 | [counting-keeps-its-inputs](counting-keeps-its-inputs.md) | Late matches, memory, and rebuilding lost windows |
 | [counting-spills](counting-spills.md) | Keeping idle groups in the store when memory runs out |
+| [counting-never-forgets](counting-never-forgets.md) | Keeping every match, half-read windows, and sources that are added again |
 | [alert-delivery](alert-delivery.md) | Delivery when one rule matches a million lines |
+| [throttled-delivery](throttled-delivery.md) | Learning a receiver's limit |
+| [unreadable-alerts](unreadable-alerts.md) | Giving up no batch of alerts |
+| [alert-ids](alert-ids.md) | Finding an alert by its ID |
 
 | Checking and measuring | |
 |---|---|
@@ -91,6 +101,8 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [stand-in-store](stand-in-store.md) | A stand-in for S3, and where it is kinder |
 | [simulation](simulation.md) | The deterministic simulation, and the planted faults that it catches |
 | [promise-checks](promise-checks.md) | Checking the promises from outside, on ten machines |
+| [stalls-in-the-check](stalls-in-the-check.md) | Which waits were the product's, and which the check's |
+| [ci-time](ci-time.md) | All tests in one pool |
 | [racy-tests](racy-tests.md) | Tests that failed now and then, and why |
 | [drills](drills.md) | A check in CI for each kind of fault behind the known bugs |
 | [second-readings](second-readings.md), [of rules](second-readings-of-rules.md) | Whether the tests that fixes changed are as strict as before |

@@ -1,5 +1,7 @@
 # Telling a correction from another file
 
+This is the design up to 0.3.0. [line-identity](line-identity.md) has replaced it.
+
 A new version under a name either replaces the old lines or leaves them. That was guessed from two end lines and the middles of two time ranges, and an
 entry was hidden whole or not at all. Each change of the guess erased lines in one case or doubled them in another, since a sliding export and a next log
 that resends its last batch look alike. Neither whole answer is right for them.

@@ -1,5 +1,7 @@
 # Following a log's text
 
+This is the design up to 0.3.0. [line-identity](line-identity.md) has replaced all but its marks.
+
 The rule: each byte of a log is judged once, and is visible under one name.
 
 A *stream* is the versions of a log that extend one another. Its *mark* is the length and hash of the decompressed text that has been
