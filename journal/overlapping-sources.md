@@ -28,3 +28,12 @@ Two calls at once both pass the check, so each looks again after its commit and 
 
 A listing leaves out a link to a file that some source has under its own name. That alone would not do for a folder that is added after
 a link to it was indexed, so adding a folder also searches the other sources for links, for up to 2 s.
+
+## Old pairs under the rules for changed files
+
+Both sources of a pair from 0.2.0 have an entry for one text. A version took one of the two, so a log that was rotated, copied or compressed during the division left the other
+behind as gone lines: 5 or 6 shown for 3 or 4. A version now takes one whole text from each source, if that has left its file and states two times. Refusing to start on such a pair
+would have been simpler, but an index must open.
+
+Between the exclusion and the end of those commits, searches can take the shared files from neither source alone: the outer one may be ahead by a line, and the inner one has the newer files. So the catalog marks
+the outer source, and answers over both are partial until a listing of each has ended. Removing the outer source leaves the inner one a memory of what it had read further, which a rule that reads only the inner source then records as historical.
