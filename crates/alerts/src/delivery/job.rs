@@ -131,8 +131,8 @@ impl Job {
         Report::Delivered(turn, form)
     }
 
-    /// Also says whether the logs' text was left out. That follows a rejection of the whole message at once, so a
-    /// receiver that was only down for a while gets the text.
+    /// Also says whether the logs' text was left out. That follows a rejection of the whole message at once, and
+    /// the whole is offered once more if it succeeds, so a receiver that was only down for a while gets the text.
     async fn send(&self, alerts: &[ListedAlert], turn: Stretch, secrets: &Secrets) -> (Outcome, bool) {
         let outcome = self.sender.send(self.request(alerts, true, turn, secrets)).await;
         let is_rejected =
@@ -141,7 +141,11 @@ impl Job {
             return (outcome, false);
         }
         let bare = Vec::from_iter(alerts.iter().map(without_log_text));
-        (self.sender.send(self.request(&bare, false, turn, secrets)).await, true)
+        let outcome = self.sender.send(self.request(&bare, false, turn, secrets)).await;
+        let is_accepted = |outcome: &Outcome| matches!(outcome, Outcome::Accepted);
+        let has_text = is_accepted(&outcome)
+            && is_accepted(&self.sender.send(self.request(alerts, true, turn, secrets)).await);
+        (outcome, !has_text)
     }
 
     fn request(&self, alerts: &[ListedAlert], has_text: bool, turn: Stretch, secrets: &Secrets) -> Request {

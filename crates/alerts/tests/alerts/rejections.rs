@@ -89,10 +89,10 @@ async fn a_receiver_that_rejects_all_for_an_hour_then_gets_every_line() {
     }
     assert_eq!(pending(&node, "soc").await.len(), 300);
     assert!(cluster.receiver.requests("soc").len() < 800);
-    // One that recovered just between a message and its form without text would look like a firewall.
+    // It recovers at the worst moment, between a message and its form without text.
     let has_recovered = std::sync::OnceLock::new();
     cluster.receiver.answer(move |request| {
-        if request.body["data"]["alerts"][0]["raw"] != "" {
+        if request.body["data"]["alerts"][0]["raw"] == "" {
             has_recovered.get_or_init(|| ());
         }
         has_recovered.get().map_or(Outcome::Rejected { reason: "500".into() }, |()| Outcome::Accepted)
@@ -100,7 +100,9 @@ async fn a_receiver_that_rejects_all_for_an_hour_then_gets_every_line() {
     assert_eq!(node.drained("soc").await.delivered, 300);
     assert_eq!(node.all_ids().await, cluster.receiver.ids("soc").into_iter().collect());
     let accepted = cluster.receiver.requests("soc").into_iter().filter(|it| it.accepted);
-    assert!(accepted.into_iter().all(|it| it.body["data"]["alerts"][0]["raw"] != ""));
+    let alerts = accepted.flat_map(|it| it.body["data"]["alerts"].as_array().unwrap().clone());
+    let with_line = alerts.filter(|it| it["raw"] != "").map(|it| it["id"].as_str().unwrap().to_owned());
+    assert_eq!(node.all_ids().await, with_line.collect());
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,7 +12,7 @@ use spoor_model::{CopyPolicy, SourceSettings};
 
 use crate::cluster::{eventually, gzip};
 use crate::finding::{add_folder, failed_files, land, with_idle_discoverer};
-use crate::streams::{Site, dated, set_to, totals};
+use crate::streams::{ONE_LINE_OR_TWO, Site, dated, filler, set_to, totals};
 
 /// Indexes each of these before the next lands.
 async fn land_in_turn(site: &Site, files: &[(&str, &[u8])]) {
@@ -100,16 +100,18 @@ async fn an_undated_hidden_log_stays_beside_its_longer_copy_unless_it_is_merged(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_mirrored_generation_that_is_seen_as_a_draft_with_an_old_date_counts_once() {
-    let (site, now) = (Site::new().await, SystemTime::now());
-    land(&site.path("app.log"), "");
-    let (old, new) = ("app.log.9", "app.log.10");
-    for (name, minute) in [(old, 1), (new, 1), (old, 2), (new, 2), (old, 3)] {
-        let date = now - Duration::from_hours(9 - u64::from(minute));
-        land_old_draft(&site, "next.tmp", &dated(minute, "evil"), date).await;
-        fs::rename(site.path("next.tmp"), site.path(name)).unwrap();
-        site.cluster.settle().await;
+    for (overwrites, more) in ONE_LINE_OR_TWO {
+        let (site, now) = (Site::set_to(overwrites).await, SystemTime::now());
+        land(&site.path("app.log"), "");
+        let (old, new) = ("app.log.9", "app.log.10");
+        for (name, minute) in [(old, 1), (new, 1), (old, 2), (new, 2), (old, 3)] {
+            let date = now - Duration::from_hours(9 - u64::from(minute));
+            land_old_draft(&site, "next.tmp", &(dated(minute, "evil") + &filler(minute, more)), date).await;
+            fs::rename(site.path("next.tmp"), site.path(name)).unwrap();
+            site.cluster.settle().await;
+        }
+        assert_eq!((site.alerts().await.len(), totals(&site.cluster).await.records), (3, 3 + 3 * more));
     }
-    assert_eq!((site.alerts().await.len(), totals(&site.cluster).await.records), (3, 3));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1632,7 +1632,7 @@ async fn an_upload_that_is_cut_short_drops_no_copied_line() {
     settings.read.copy = CopyPolicy::Always;
     cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
     let packed = gzip(&String::from_iter((0..6_000).map(|n| dated(n / 100, &format!("line {n}")))));
-    for (part, cut_short) in [(1, 0), (2, 1), (3, 1), (1, 0)] {
+    for (part, cut_short) in [(1, 0), (2, 1), (3, 2), (1, 0)] {
         cluster.put("a.log.gz", &packed[..packed.len() / part]).await;
         let totals = totals(&cluster).await;
         assert_eq!((totals.records, totals.files_cut_short), (6_000, cut_short), "1/{part}");

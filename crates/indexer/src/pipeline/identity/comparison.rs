@@ -480,6 +480,7 @@ impl Comparison<'_> {
             return Ok(Outcome::Index);
         }
         let mut lines = self.lines().await?;
+        lines.survey.take_start(self.plan.old_bytes, &[]);
         let times = times_of(&lines.survey.lines);
         if !times.is_empty() && self.search.may_have_gone_texts() {
             self.find_by_time(times).await?;
@@ -515,7 +516,10 @@ impl Comparison<'_> {
     }
 
     async fn lines(&self) -> Result<Lines, ReadError> {
-        let surveyor = Surveyor { from: self.plan.old_bytes, ..self.surveyor() };
+        // Replaced versions are compared with all of it.
+        let is_replacing = self.subject.source.settings.overwrites == Overwrites::Replace;
+        let surveyor =
+            Surveyor { from: if is_replacing { 0 } else { self.plan.old_bytes }, ..self.surveyor() };
         let open = self.survey(Surveyor { is_open: true, ..surveyor.clone() }).await?;
         let whole = (open.records, open.mark);
         if surveyor.is_open || !open.is_unfinished {
@@ -591,7 +595,9 @@ impl Comparison<'_> {
         let Some(saved) = saved else { return Ok(Outcome::Index) };
         let start = whole
             .or_else(|| self.shared_start(lines, &saved.lines).filter(|_| may_start && earlier.is_copied));
-        let shared = lines.survey.share(&saved.lines);
+        // A replaced version is remembered with all its alerts, also of the lines that the later ones have carried on.
+        let is_memory = pair.overwrites == Overwrites::Replace && !entry.is_listed();
+        let shared = lines.survey.share(&saved.lines, is_memory);
         // The version that left this rest was waiting for the end of its last line.
         let is_resumed = earlier.is_rest()
             && self.plan.continued().is_some_and(|it| {

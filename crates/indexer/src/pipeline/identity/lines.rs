@@ -185,11 +185,14 @@ impl Survey {
         records.get(number.checked_sub(records.first()?.number)? as usize)
     }
 
-    /// Pairs the lines that nothing has taken yet with equal ones of an earlier text.
-    pub fn share(&self, earlier: &[Line]) -> Shared {
+    /// Pairs the lines that nothing has taken yet with equal ones of an earlier text, which has those too if `has_taken`.
+    pub fn share(&self, earlier: &[Line], has_taken: bool) -> Shared {
         let hash_of = |line: &Line| self.respelt.get(&line.hash).copied().unwrap_or(line.hash);
         let mut counts = HashMap::<(u64, bool), Count>::new();
         earlier.iter().for_each(|line| counts.entry((hash_of(line), line.is_aside())).or_default().all += 1);
+        for (_, line) in self.lines.iter().enumerate().filter(|(at, _)| has_taken && self.is_taken[*at]) {
+            counts.entry((line.hash, line.is_aside())).and_modify(|it| it.all = it.all.saturating_sub(1));
+        }
         let mut shared = Shared::default();
         for (at, line) in self.lines.iter().enumerate().filter(|(at, _)| !self.is_taken[*at]) {
             if let Some(count) = counts.get_mut(&(line.hash, line.is_aside())).filter(|it| it.paired < it.all)

@@ -146,11 +146,13 @@ fn check_bookkeeping(world: &World, entry: &Entry, verdict: &mut Verdict) {
                 accuse(Promise::WellFormed, node, format!("{row:?} fits no version of {file:?}"));
             }
             if is_final {
-                // The earlier files of a name are listed too, and each has another number of records.
+                // The earlier files of a name are listed too, and each has another number of records. So is an upload
+                // that was deleted unread, beside the one before it.
                 let is_earlier = |row: &&FileRow| {
-                    world
-                        .files_named(&row.file)
-                        .any(|it| it.overwritten.is_some() && describes(row, it.last()))
+                    world.files_named(&row.file).any(|it| {
+                        (it.overwritten.is_some() && describes(row, it.last()))
+                            || (row.state == "failed" && it.may_be_lost_unread(entry.end))
+                    })
                 };
                 let earlier: HashSet<_> = rows.iter().filter(is_earlier).collect();
                 let present = rows.iter().filter(|row| !earlier.contains(row));

@@ -116,7 +116,7 @@ fn a_rewritten_file_keeps_its_saved_lines_and_marks_them_unless_its_source_repla
     assert_eq!(with(KEPT, &[rewritten, SHORT], 321..620), [Promise::GoneIsMarked]);
     assert_eq!(with(KEPT, &[rewritten, SHORT], 319..620), [Promise::GoneIsMarked]);
     assert_eq!(with(REWRITTEN, &[rewritten], 0..0), []);
-    assert_eq!(with(REWRITTEN, &[rewritten, SHORT], 0..0), [Promise::OnlyRealLines]);
+    assert_eq!(with(REWRITTEN, &[rewritten, SHORT], 0..0), [Promise::NeverTwice, Promise::OnlyRealLines]);
 }
 
 #[test]
