@@ -100,9 +100,10 @@ async fn a_receiver_that_rejects_all_for_an_hour_then_gets_every_line() {
     assert_eq!(node.drained("soc").await.delivered, 300);
     assert_eq!(node.all_ids().await, cluster.receiver.ids("soc").into_iter().collect());
     let accepted = cluster.receiver.requests("soc").into_iter().filter(|it| it.accepted);
-    let alerts = accepted.flat_map(|it| it.body["data"]["alerts"].as_array().unwrap().clone());
-    let with_line = alerts.filter(|it| it["raw"] != "").map(|it| it["id"].as_str().unwrap().to_owned());
-    assert_eq!(node.all_ids().await, with_line.collect());
+    let whole = accepted.filter(|it| it.body["data"]["alerts"][0]["raw"] != "");
+    let ids =
+        whole.flat_map(|it| serde_json::from_value::<Vec<String>>(it.body["data"]["ids"].clone()).unwrap());
+    assert_eq!(node.all_ids().await, ids.collect());
 }
 
 #[tokio::test(start_paused = true)]

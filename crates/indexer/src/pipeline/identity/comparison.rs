@@ -397,6 +397,7 @@ impl Comparison<'_> {
                     return Ok(Outcome::Copy(Original { key: other.key, etag: other.version.etag }));
                 }
                 Copying::Likely if relation.is_followed && was_written_after(&self.file, &other) => {}
+                Copying::Likely if self.found.entries.iter().any(|it| self.has_all_of_gone(it)) => {}
                 Copying::Likely if self.may_wait_with(times) => return Ok(Outcome::Wait),
                 Copying::Likely | Copying::No => {}
             }
@@ -416,6 +417,13 @@ impl Comparison<'_> {
         }
         let survey = self.survey(Surveyor { only_times: true, ..self.surveyor() }).await?;
         Ok(times_of(&survey.lines).is_empty())
+    }
+
+    /// Whether the subject is exactly a gone text whose name it follows, and so no copy that is still being written.
+    fn has_all_of_gone(&self, earlier: &Earlier) -> bool {
+        let is_gone = earlier.entry.facts.gone || earlier.entry.is_displaced();
+        let is_all = earlier.whole.is_some() && earlier.whole == self.text.map(|text| text.bytes);
+        is_gone && is_all && self.pair(earlier).is_next_part()
     }
 
     fn pair(&self, earlier: &Earlier) -> Pair {
