@@ -104,6 +104,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [stalls-in-the-check](stalls-in-the-check.md) | Which waits were the product's, and which the check's |
 | [ci-time](ci-time.md) | All tests in one pool |
 | [racy-tests](racy-tests.md) | Tests that failed now and then, and why |
+| [judging-changed-files](judging-changed-files.md) | Judges that keep saved lines, real tools, and the model test |
 | [drills](drills.md) | A check in CI for each kind of fault behind the known bugs |
 | [second-readings](second-readings.md), [of rules](second-readings-of-rules.md) | Whether the tests that fixes changed are as strict as before |
 | [changed-promises](changed-promises.md) | The promises whose wording a fix changed, and why |

@@ -85,6 +85,12 @@ fn is_as_new(file: &Stat, task: &Task) -> bool {
     file.version.modified.seconds() >= task.version.modified.seconds()
 }
 
+/// Whether it may be the task's file, compressed and rotated on. Its date may be that of the log, so its birth must tell.
+fn is_packed_since(key: &str, file: &Stat, task: &Task) -> bool {
+    let is_born_since = file.born.is_some_and(|born| born >= task.version.modified);
+    uncompressed(key) != key && follows(key, &task.key) && is_born_since
+}
+
 fn is_renamed(folder: &Folder, Task { key, version, .. }: &Task) -> bool {
     // A file that is shorter, or was born later, has only been given a deleted one's inode.
     let is_itself = |it: &Stat| {
@@ -123,8 +129,12 @@ fn leave_out_copied(folder: &Folder, is_skipped: impl Fn(&str) -> bool, tasks: &
     let mut were_still = true;
     for key in keys.iter().filter(|key| !folder.excludes(key)) {
         let unpacked = Some(uncompressed(key)).filter(|name| name != key && names.contains(*name));
-        let is_related = unpacked.is_some() || originals.contains(key);
-        if folder.stat(key).is_ok_and(|it| (!is_related && !may_have_any(it)) || is_skipped(key)) {
+        let is_related = |it: &Stat| {
+            unpacked.is_some()
+                || originals.contains(key)
+                || tasks.iter().any(|task| is_packed_since(key, it, task))
+        };
+        if folder.stat(key).is_ok_and(|it| (!is_related(&it) && !may_have_any(it)) || is_skipped(key)) {
             continue;
         }
         let Ok((mut file, stat)) = folder.stat(key).and_then(|_| folder.open(key)) else {
@@ -142,6 +152,7 @@ fn leave_out_copied(folder: &Folder, is_skipped: impl Fn(&str) -> bool, tasks: &
         tasks.retain(|task| {
             let may_be_it = is_as_new(&stat, task)
                 || unpacked == Some(&*task.key)
+                || is_packed_since(key, &stat, task)
                 || (stat.version.size > task.version.size && follows(&task.key, key))
                 || inode_of(&stat.version.etag) == inode_of(&task.version.etag);
             !(may_be_it && task.start.is_some_and(|start| starts.iter().any(|it| it.has_passed(start))))
@@ -151,4 +162,30 @@ fn leave_out_copied(folder: &Folder, is_skipped: impl Fn(&str) -> bool, tasks: &
         }
     }
     were_still
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::io::Write;
+    use std::time::{Duration, SystemTime};
+
+    use super::*;
+    use crate::task::{Reason, example};
+
+    /// With `copytruncate` and `compress`, the compressed file gets the date of the log, which is before its copy's.
+    #[test]
+    fn a_copy_that_was_compressed_and_rotated_on_before_it_was_read_is_not_lost() {
+        let (folder, text) = (tempfile::tempdir().unwrap(), "2026-03-01T10:00:00Z one line\n");
+        let (root, mut task) = (folder.path(), example(1, "app.log.1", 0, Reason::Fresh));
+        fs::write(root.join("app.log.1"), text).unwrap();
+        task.version = Stat::of(&fs::metadata(root.join("app.log.1")).unwrap()).unwrap().version;
+        task.start = start_of(root, &task);
+        let packed = fs::File::create(root.join("app.log.2.gz")).unwrap();
+        let mut gzip = flate2::write::GzEncoder::new(packed, Default::default());
+        gzip.write_all(text.as_bytes()).unwrap();
+        gzip.finish().unwrap().set_modified(SystemTime::now() - Duration::from_secs(60)).unwrap();
+        fs::remove_file(root.join("app.log.1")).unwrap();
+        assert_eq!(without_heirs(root, Exclusions::by(Default::default()), |_| false, vec![task]), []);
+    }
 }

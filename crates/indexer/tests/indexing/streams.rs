@@ -1575,8 +1575,7 @@ async fn an_export_with_its_new_rows_first_pages_for_no_old_one_however_much_of_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn generations_within_one_second_each_alert_if_the_first_is_compressed_and_moved_far() {
-    // A file of one instant under an unrelated name may be another log that says the same.
-    for (overwrites, alerts, lines) in [(Keep, 3, 3), (Merge, 2, 1)] {
+    for overwrites in [Keep, Merge] {
         let site = Site::set_to(overwrites).await;
         let first = dated(1, "fine") + &dated(1, "evil");
         site.append("app.log", &first);
@@ -1586,8 +1585,8 @@ async fn generations_within_one_second_each_alert_if_the_first_is_compressed_and
         site.rename("next.tmp", "app.log");
         site.cluster.settle().await;
         site.rename("far/away/moving.tmp", "elsewhere");
-        assert_eq!(site.alerts().await.len(), alerts);
-        site.assert_shown(&[vec!["app.log"; lines], vec!["elsewhere"; 2]].concat(), 0).await;
+        assert_eq!(site.alerts().await.len(), 2);
+        site.assert_shown(&["app.log", "elsewhere", "elsewhere"], 0).await;
     }
 }
 

@@ -372,8 +372,12 @@ impl Comparison<'_> {
                     Copying::Sure => shorter.push((at, bytes)),
                     _ if has_own_lines || self.subject.is_old || !shorter.is_empty() => {}
                     // The other is looked at again, and shows its lines if it stays.
-                    Copying::Likely if !is_younger => shorter.push((at, bytes)),
-                    Copying::Likely if relation.follows && !was_written_after(&other, &self.file) => {
+                    Copying::Likely if !is_younger && earlier.first_name() == earlier.name => {
+                        shorter.push((at, bytes))
+                    }
+                    Copying::Likely
+                        if is_younger && relation.follows && !was_written_after(&other, &self.file) =>
+                    {
                         if !self.must_leave_lines_to(&other).await? {
                             shorter.push((at, bytes));
                         } else if self.may_wait_with(TimeRange::EMPTY) {
@@ -432,6 +436,9 @@ impl Comparison<'_> {
             is_same_log: self.log.map(|log| log == earlier.log()),
             is_local: self.file.stat.is_some(),
             is_old: self.subject.is_old,
+            may_be_archive: earlier.is_overwritten
+                || earlier.entry.facts.overwritten
+                || self.text.is_some_and(|text| text.bytes != self.file.version.size),
             overwrites: self.subject.source.settings.overwrites,
         }
     }

@@ -83,6 +83,8 @@ pub(super) struct Pair {
     pub is_local: bool,
     /// The version was there when its source was added.
     pub is_old: bool,
+    /// The version is compressed, or the text's file was truncated, as it is after a copy has been made.
+    pub may_be_archive: bool,
     pub overwrites: Overwrites,
 }
 
@@ -119,7 +121,8 @@ impl Pair {
         let Relation { is_same_key, is_namesake, .. } = self.relation;
         // A file in a directory can be moved anywhere. Two objects under unrelated keys are two deliveries.
         let may_be_it = is_same_key || is_namesake || (start.is_whole && self.is_local);
-        let is_telling = has_two_times(start.times) || self.overwrites != Overwrites::Keep;
+        let is_archived = self.may_be_archive && start.is_whole && !is_same_key && !start.times.is_empty();
+        let is_telling = has_two_times(start.times) || is_archived || self.overwrites != Overwrites::Keep;
         self.needs_no_evidence() || self.is_next_part() || (may_be_it && is_telling)
     }
 
