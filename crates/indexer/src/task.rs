@@ -26,6 +26,9 @@ pub(crate) struct Task {
     pub rechecks: Option<FileId>,
     /// How a local file began when it was found. Should it vanish, this shows whether another has its lines.
     pub start: Option<Mark>,
+    /// When that file was made, if its file system says.
+    #[serde(default)]
+    pub born: Option<spoor_model::Timestamp>,
     /// Every later commit came after this version was found.
     pub found_by: Seq,
 }
@@ -91,6 +94,7 @@ impl Task {
             overwrites: false,
             rechecks: None,
             start: None,
+            born: None,
             found_by: Seq::MAX,
         }
     }

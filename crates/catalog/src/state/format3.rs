@@ -21,7 +21,7 @@ struct ThirdStream {
     asides: u64,
     stated: TimeRange,
     _ends: Option<(u64, u64)>,
-    _sketch: (u64, u64, [u8; 8], i64, u64, [SketchedLine; 3], Vec<SketchedLine>, Vec<SketchedLine>),
+    _sketch: Sketch,
     rest: Option<TimeRange>,
     matched: Vec<u32>,
     alerted_as: Vec<String>,
@@ -33,6 +33,7 @@ struct ThirdStream {
 }
 
 type SketchedLine = (u64, [u8; 4]);
+type Sketch = (u64, u64, [u8; 8], i64, u64, [SketchedLine; 3], Vec<SketchedLine>, Vec<SketchedLine>);
 
 impl From<ThirdStream> for Stream {
     fn from(old: ThirdStream) -> Self {

@@ -681,6 +681,7 @@ impl Reconciler {
                 overwrites,
                 rechecks,
                 start: None,
+                born: None,
                 found_by: snapshot.seq(),
             });
         }
@@ -719,7 +720,10 @@ impl Reconciler {
         let read = move || Vec::from_iter(files.iter().map(|task| start_of(Path::new(&source.url), task)));
         // If decoding panics, it will again when the file is indexed, which blames the file.
         let starts = self.stalls.watch(tokio::task::spawn_blocking(read)).await.unwrap_or_default();
-        chosen.into_iter().zip(starts).for_each(|(at, start)| tasks[at].start = start);
+        chosen.into_iter().zip(starts).for_each(|(at, found)| {
+            (tasks[at].start, tasks[at].born) =
+                found.map_or((None, None), |(start, born)| (Some(start), born))
+        });
         tasks
     }
 

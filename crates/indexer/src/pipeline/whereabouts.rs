@@ -8,6 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use spoor_catalog::Mark;
+use spoor_model::Timestamp;
 use spoor_store::inode_of;
 
 use super::folder::{Folder, Stat};
@@ -23,20 +24,22 @@ const LOOKS_WHILE_FILES_MOVE: usize = 10;
 /// Enough to tell any compression by.
 const MAGIC_BYTES: usize = 16;
 
-/// Of the first few kilobytes of its text. Empty if it has left its name already, and `None` if it cannot be opened.
-pub(crate) fn start_of(root: &Path, Task { key, version, .. }: &Task) -> Option<Mark> {
-    let mut marker = Marker::stopping_at([]);
+/// The mark of its first few kilobytes, and its birth. The mark is empty if it has left its name already. `None` if it cannot
+/// be opened.
+pub(crate) fn start_of(root: &Path, Task { key, version, .. }: &Task) -> Option<(Mark, Option<Timestamp>)> {
+    let (mut marker, mut born) = (Marker::stopping_at([]), None);
     match open(&root.join(&**key)) {
         Ok(mut file) => {
             let now = Stat::of(&file.metadata().ok()?).ok()?;
             if inode_of(&now.version.etag) == inode_of(&version.etag) {
                 marker.add(&head(&mut file));
+                born = now.born;
             }
         }
         Err(error) if error.kind() == ErrorKind::NotFound => {}
         Err(_) => return None,
     }
-    Some(marker.mark_before_fill())
+    Some((marker.mark_before_fill(), born))
 }
 
 pub(crate) fn begins_with(root: &Path, key: &str, start: Mark) -> bool {
@@ -87,7 +90,7 @@ fn is_as_new(file: &Stat, task: &Task) -> bool {
 
 /// Whether it may be the task's file, compressed and rotated on. Its date may be that of the log, so its birth must tell.
 fn is_packed_since(key: &str, file: &Stat, task: &Task) -> bool {
-    let is_born_since = file.born.is_some_and(|born| born >= task.version.modified);
+    let is_born_since = file.born.zip(task.born).is_some_and(|(packed, plain)| packed >= plain);
     uncompressed(key) != key && follows(key, &task.key) && is_born_since
 }
 
@@ -180,7 +183,8 @@ mod tests {
         let (root, mut task) = (folder.path(), example(1, "app.log.1", 0, Reason::Fresh));
         fs::write(root.join("app.log.1"), text).unwrap();
         task.version = Stat::of(&fs::metadata(root.join("app.log.1")).unwrap()).unwrap().version;
-        task.start = start_of(root, &task);
+        let (start, born) = start_of(root, &task).unwrap();
+        (task.start, task.born) = (Some(start), born);
         let packed = fs::File::create(root.join("app.log.2.gz")).unwrap();
         let mut gzip = flate2::write::GzEncoder::new(packed, Default::default());
         gzip.write_all(text.as_bytes()).unwrap();

@@ -101,7 +101,7 @@ impl Pair {
             || self.overwrites != Overwrites::Keep
         {
             Copying::Sure
-        } else if !shared.is_empty() || (if is_younger { follows } else { is_followed }) {
+        } else if (is_younger && (follows || !shared.is_empty())) || (!is_younger && is_followed) {
             Copying::Likely
         } else {
             Copying::No
