@@ -114,6 +114,14 @@ impl Ledger {
         self.entries_in(Table::TroubledFiles, source, (Bound::Unbounded, Bound::Unbounded))
     }
 
+    /// The files with text that could not be decoded, unless that was dismissed. It reads no others.
+    pub fn undecoded_files(&self, source: SourceId) -> Entries {
+        if self.snapshot().source(source).is_none_or(|state| state.totals.files_undecoded == 0) {
+            return stream::empty().boxed();
+        }
+        self.entries_in(Table::UndecodedFiles, source, (Bound::Unbounded, Bound::Unbounded))
+    }
+
     /// The indexed files that have been deleted. It reads no others.
     pub fn gone_files(&self, source: SourceId) -> Entries {
         self.entries_in(Table::GoneFiles, source, (Bound::Unbounded, Bound::Unbounded))

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use spoor_catalog::{Amend, Amendment, Command, FileEntry, FileOutcome, Ledger};
+use spoor_catalog::{Amend, Amendment, Command, FileEntry, FileOutcome, Ledger, Undecoded};
 use spoor_model::{FileVersion, Source};
 use spoor_store::{Reader, has_grown, inode_of};
 use tokio::time::timeout;
@@ -37,7 +37,7 @@ async fn has_indexed_bytes(source: &Source, entry: &FileEntry) -> Option<bool> {
 }
 
 impl Indexer {
-    /// All that failed, were cut short, or are gone and have no copy. Gives how many there were.
+    /// All that failed, were cut short, are gone and have no copy, or have undecoded text. Gives how many there were.
     pub async fn dismiss_lost_files(&self, source: &Source) -> Result<usize, Error> {
         let _ = timeout(CATCH_UP_PATIENCE, self.catch_up(source)).await;
         self.note_excluded_losses(source).await?;
@@ -54,7 +54,10 @@ impl Indexer {
             amendments.extend(lost.iter().map(|entry| entry.amend(Amend::ForgetIfGone)));
             count += self.amend(source, stream::iter(amendments).map(Ok)).await?;
         }
-        Ok(count)
+        // Those that were dismissed above are no longer among them.
+        let undecoded = self.node.catalog.confirmed_ledger().await?.undecoded_files(source.id);
+        let undecoded = undecoded.err_into().map_ok(|entry| entry.amend(Amend::Dismiss));
+        Ok(count + self.amend(source, undecoded).await?)
     }
 
     /// Listings do not see what becomes of a file that was excluded after it was indexed. A bucket's ledger can be too
@@ -100,8 +103,9 @@ impl Indexer {
         Ok(entries.into_iter().partition(|entry| held.may_have_copy(entry)))
     }
 
-    /// Each must have failed, be cut short, or be indexed and gone from the source, as are the earlier files of its name.
-    /// Otherwise none is dismissed. Copies go only if nothing else is wrong under the name, since that is what was meant.
+    /// Each must have failed, be cut short, have undecoded text, or be indexed and gone from the source, as are the earlier
+    /// files of its name. Otherwise none is dismissed. Copies go only if nothing else is wrong under the name, since that is
+    /// what was meant.
     pub async fn dismiss_files(&self, source: &Source, keys: &[String]) -> Result<usize, Error> {
         let ledger = &self.node.catalog.confirmed_ledger().await?;
         // Without the source's exclusions, which would make a file that is there look gone.
@@ -130,7 +134,7 @@ impl Indexer {
                         && has_indexed_bytes(source, &entry).await != Some(true)
                     {
                         gone.push(entry);
-                    } else if entry.facts.cut_short.is_some() {
+                    } else if entry.facts.cut_short.is_some() || entry.facts.undecoded != Undecoded::Nothing {
                         amendments.push(entry.amend(Amend::Dismiss));
                     }
                     format!("`{key}` is indexed, and still there")
@@ -150,6 +154,8 @@ impl Indexer {
         self.amend(source, stream::iter(unnoted)).await?;
         let choose = |(mut amendments, gone): (Vec<Amendment>, Vec<FileEntry>)| async move {
             let (copied, lost) = self.split_by_copy(ledger, gone).await?;
+            let undecoded = copied.iter().filter(|entry| entry.is_undecoded());
+            amendments.extend(undecoded.map(|entry| entry.amend(Amend::Dismiss)));
             let forgotten = if lost.is_empty() && amendments.is_empty() { copied } else { lost };
             amendments.extend(forgotten.iter().map(|entry| entry.amend(Amend::ForgetIfGone)));
             Ok::<_, Error>(amendments)

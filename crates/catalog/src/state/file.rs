@@ -57,6 +57,22 @@ pub struct FileFacts {
     pub given: Vec<u64>,
     /// For a local file that was deleted before it was read, how its text began.
     pub start: Option<Mark>,
+    pub undecoded: Undecoded,
+    /// Its owner has accepted that.
+    pub undecoded_is_dismissed: bool,
+}
+
+/// What a search may miss in a file of which every record is indexed, from the least to the most.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Undecoded {
+    #[default]
+    Nothing,
+    /// Its code page is unknown, or it has stray bytes.
+    BeyondAscii,
+    /// Records met a limit of decoding.
+    Values,
+    /// A part of it is compressed or in UTF-16, so not even the times of its lines are known.
+    Lines,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,6 +155,28 @@ impl FileEntry {
     pub fn is_unread(&self) -> bool {
         let failed = matches!(self.outcome, FileOutcome::Failed { .. });
         (failed || (self.facts.cut_short.is_some() && !self.facts.excused)) && !self.facts.dismissed
+    }
+
+    /// What an answer that finds nothing must say that it may have missed.
+    pub fn undecoded(&self) -> Undecoded {
+        if self.records() == 0 || self.facts.undecoded_is_dismissed {
+            Undecoded::Nothing
+        } else {
+            self.facts.undecoded
+        }
+    }
+
+    pub fn is_undecoded(&self) -> bool {
+        self.undecoded() != Undecoded::Nothing
+    }
+
+    /// The times that this may have.
+    pub fn undecoded_time(&self) -> TimeRange {
+        if self.facts.undecoded == Undecoded::Lines {
+            self.time().hull(self.until_landed())
+        } else {
+            self.time()
+        }
     }
 
     /// Whether it is an indexed or a failed file, and not only the memory of one.

@@ -26,7 +26,7 @@ pub use command::{
 pub use decide::{Decision, Facts, Request, Verdict, decide};
 pub use file::FileEntry;
 pub use file::FileOutcome;
-pub use file::{FileFacts, Kept};
+pub use file::{FileFacts, Kept, Undecoded};
 pub use holder::Holder;
 pub use overlap::Overlap;
 pub use proviso::Proviso;

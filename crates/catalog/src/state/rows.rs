@@ -49,6 +49,8 @@ pub enum Table {
     /// The rows of `Files` again, for the dated texts that have left their files. They are sorted by family of names and
     /// last time, so that a sliding export need not read its whole past.
     GoneByTime = 20,
+    /// The rows of `Files` again, for the files with text that could not be decoded, unless that was dismissed.
+    UndecodedFiles = 21,
 }
 
 const FILE_PREFIX_BYTES: usize = 5;
@@ -56,7 +58,7 @@ const FILE_PREFIX_BYTES: usize = 5;
 const TIME_PREFIX_BYTES: usize = 16;
 
 impl Table {
-    const OF_SOURCES: [Self; 7] = [
+    const OF_SOURCES: [Self; 8] = [
         Self::Files,
         Self::TroubledFiles,
         Self::LogAlerts,
@@ -64,6 +66,7 @@ impl Table {
         Self::Clues,
         Self::DuplicateFiles,
         Self::GoneByTime,
+        Self::UndecodedFiles,
     ];
 
     fn key(self, first: &[u8], second: &[u8]) -> Key {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use spoor_model::{Seq, Source, SourceSettings, TimeRange, Timestamp};
 
-use super::{FileEntry, FileOutcome, Reindexing, as_json};
+use super::{FileEntry, FileOutcome, Reindexing, Undecoded, as_json};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredSource", into = "StoredSource")]
@@ -108,6 +108,10 @@ pub struct SourceTotals {
     /// Indexed files whose lines are visible under another name.
     pub files_duplicate: u64,
     pub records_read_in_part: u64,
+    /// Indexed files with text that could not be decoded, unless that was dismissed.
+    pub files_undecoded: u64,
+    /// Those of them in which even ASCII may be missed.
+    pub files_hiding_ascii: u64,
 }
 
 impl SourceState {
@@ -178,6 +182,8 @@ impl SourceTotals {
                 (&mut self.records_without_fields, facts.records_without_fields),
                 (&mut self.records_read_in_part, facts.records_read_in_part),
                 (&mut self.files_cut_short, entry.is_unread().into()),
+                (&mut self.files_undecoded, entry.is_undecoded().into()),
+                (&mut self.files_hiding_ascii, (entry.undecoded() > Undecoded::BeyondAscii).into()),
                 (&mut self.files_gone, facts.gone.into()),
                 (&mut self.files_kept, facts.kept.is_some().into()),
                 (&mut self.files_duplicate, facts.duplicate_of.is_some().into()),

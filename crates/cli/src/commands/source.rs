@@ -52,7 +52,7 @@ pub enum Command {
     /// Accept that files are lost, so that answers stop being partial for them
     Dismiss {
         name: String,
-        /// Files that failed, were cut short or were deleted [default: all such files]
+        /// Files that failed, were cut short, were deleted or have undecoded text [default: all such files]
         files: Vec<String>,
     },
     /// Forget a source. Its log files are not touched

@@ -28,7 +28,7 @@ pub struct Args {
 #[derive(clap::Args)]
 pub struct FilesArgs {
     /// cut: the end is unreadable; gone: deleted since; kept: could not be indexed again
-    #[arg(long, value_parser = ["indexed", "pending", "failed", "cut", "gone", "kept"])]
+    #[arg(long, value_parser = ["indexed", "pending", "failed", "cut", "gone", "kept", "undecoded"])]
     state: Option<String>,
     #[arg(long, value_name = "NAME")]
     source: Option<String>,

@@ -203,6 +203,9 @@ fn conclude(summary: &Summary, stats: bool, nothing_counted: bool) -> ExitCode {
             "  `spoor files --state failed`, `cut` or `gone` lists such files; `spoor source dismiss` accepts a file's loss",
         );
     }
+    if missing.iter().any(|gap| gap.reason.contains("could not be decoded")) {
+        note("  `spoor files --state undecoded` lists such files; `spoor source dismiss` accepts them");
+    }
     summary.warnings.iter().for_each(|warning| note(&format!("  warning: {warning}")));
     summary.hints.iter().for_each(|hint| note(&format!("  hint: {hint}")));
     if missing.iter().any(|gap| gap.reason == Uncovered::SCAN_LIMIT) {

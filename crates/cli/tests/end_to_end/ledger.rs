@@ -278,6 +278,8 @@ async fn reindexing_applies_new_settings_and_rules_to_a_range_and_nothing_alerts
     assert_eq!([&totals["files_indexed"], &totals["files_kept"], &totals["files_to_reindex"]], [3, 1, 0]);
     assert!(user.ok(&["files", "--state=kept"]).await.contains("2026-05-01.csv"));
     assert_eq!(user.search(&["user=ann", "--to=2026-05-01"]).await.len(), 4);
+    let said = user.run(&["search", "user=eve"]).await.err;
+    assert!(said.contains("warning: 1 of the files of logs could not be indexed again"), "{said}");
     assert_eq!(user.gaps(&["evil"]).await.len(), 1, "the deleted file's lines are still missed");
 
     // Its rows have new numbers, which its next version must know them by.

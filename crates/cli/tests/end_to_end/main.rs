@@ -20,6 +20,7 @@ mod rule_limits;
 mod rule_plans;
 mod rule_trials;
 mod sweeps;
+mod undecoded;
 mod user;
 
 use std::collections::BTreeSet;

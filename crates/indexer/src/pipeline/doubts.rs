@@ -1,5 +1,6 @@
 //! What was guessed or given up on in reading a file's records, which the user must be told.
 
+use spoor_catalog::Undecoded;
 use spoor_records::{FileSummary, Record, TimeDoubt};
 
 #[derive(Clone, Copy, Default)]
@@ -36,6 +37,19 @@ impl Doubts {
     /// The records that may say more than can be found.
     pub fn read_in_part(&self, summary: &FileSummary) -> u64 {
         (self.past_limits + summary.garbled_records + u64::from(summary.ends_in_list)).min(summary.records)
+    }
+
+    /// A list that breaks off hides nothing: all that the file holds was read.
+    pub fn undecoded(&self, summary: &FileSummary) -> Undecoded {
+        if summary.may_hide_lines {
+            Undecoded::Lines
+        } else if self.past_limits > 0 {
+            Undecoded::Values
+        } else if summary.garbled_records > 0 {
+            Undecoded::BeyondAscii
+        } else {
+            Undecoded::Nothing
+        }
     }
 
     /// Goes on from what reading the file had to say.

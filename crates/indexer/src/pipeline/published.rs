@@ -48,6 +48,7 @@ pub(super) fn indexed(
         guessed_times: doubts.guessed_times,
         records_without_fields: doubts.without_fields,
         records_read_in_part: doubts.read_in_part(&summary),
+        undecoded: doubts.undecoded(&summary),
         unfinished: summary.is_unfinished && summary.unreadable.is_none() && !plan.has_saved_tail,
         digest: result.digest.filter(|_| !summary.is_unfinished || summary.has_fill),
         cut_short: summary.unreadable,
@@ -55,6 +56,13 @@ pub(super) fn indexed(
         stream: Some(stream.clone()),
         ..file.facts
     };
+    // Or a live log would have to be dismissed again each time that it grows.
+    file.facts.undecoded_is_dismissed = replaces.as_ref().is_some_and(|old| {
+        old.facts.undecoded_is_dismissed
+            && old.stream_id() == stream.id
+            && old.facts.undecoded >= file.facts.undecoded
+            && old.facts.records_read_in_part >= file.facts.records_read_in_part
+    });
     // The bytes of a copy are not its file's, so the file is still known as it was.
     if let (Origin::Copy(_), Some(old)) = (origin, replaces) {
         let Stream { stated, matched, alerted_as, .. } = stream;

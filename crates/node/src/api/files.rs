@@ -25,10 +25,11 @@ enum FileState {
     Indexed,
     Pending,
     Failed,
-    /// These three are indexed too.
+    /// These four are indexed too.
     Cut,
     Gone,
     Kept,
+    Undecoded,
 }
 
 impl FileState {
@@ -41,6 +42,7 @@ impl FileState {
             Self::Cut => entry.is_unread() && !failed,
             Self::Gone => entry.facts.gone,
             Self::Kept => entry.facts.kept.is_some(),
+            Self::Undecoded => entry.is_undecoded(),
         }
     }
 }
@@ -100,6 +102,7 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
                 let present = ledger.troubled_files(id).try_filter(|entry| ready(!entry.facts.gone));
                 present.chain(ledger.gone_files(id)).boxed()
             }
+            Some(FileState::Undecoded) => ledger.undecoded_files(id),
             Some(FileState::Gone) => ledger.gone_files(id),
         };
         let waiting = waiting.clone();
@@ -133,6 +136,8 @@ fn describe(source: &str, entry: FileEntry) -> Value {
     let gone = if facts.copied { format!("{lost}, but the index has a copy") } else { lost.to_owned() };
     let duplicate = facts.duplicate_of.map(|it| format!("its lines are shown under {}", it.key));
     let kept = facts.kept.filter(|_| !facts.gone).map(|kept| format!("not indexed again: {}", kept.cause));
+    let warning =
+        warning.map(|it| if facts.undecoded_is_dismissed { format!("{it} (dismissed)") } else { it });
     let warnings: Vec<_> =
         [dismissed, facts.gone.then_some(gone), duplicate, kept, warning].into_iter().flatten().collect();
     if let Some(error) = error.filter(|_| !facts.dismissed) {

@@ -71,9 +71,7 @@ impl Coverage {
         let is_secret = selection.confined && sources.iter().any(|id| !selection.sources.contains_key(id));
         let time = if is_secret { TimeRange::ALL } else { unread.time };
         for id in sources {
-            if let Some(source) = selection.sources.get(id) {
-                self.add_gap(*id, time.intersect(source.time), unread.cause.to_string());
-            }
+            self.note(selection, *id, time, &unread.cause.to_string());
         }
     }
 
@@ -97,6 +95,12 @@ impl Coverage {
             let held = if selection.confined { Some(&TimeRange::ALL) } else { held.get(id) };
             let time = held.map_or(TimeRange::EMPTY, |time| time.intersect(source.time).intersect(rest));
             self.0.insert((*id, Uncovered::LIMIT.into()), if time.is_empty() { vec![] } else { vec![time] });
+        }
+    }
+
+    pub fn note(&mut self, selection: &Selection, id: SourceId, time: TimeRange, reason: &str) {
+        if let Some(source) = selection.sources.get(&id) {
+            self.add_gap(id, time.intersect(source.time), reason.into());
         }
     }
 

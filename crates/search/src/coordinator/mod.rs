@@ -14,6 +14,7 @@ mod recall;
 mod repeats;
 mod routes;
 mod session;
+mod undecoded;
 
 pub use answer::answer;
 pub use cover::Cover;

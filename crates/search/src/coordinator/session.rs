@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use spoor_catalog::Command;
+use spoor_catalog::Ledger;
 use spoor_model::SegmentId;
 use tokio::time::{Instant, timeout_at};
 
@@ -12,6 +13,7 @@ use super::coverage::Coverage;
 use super::gather::Outgrown;
 use super::gone::GoneFiles;
 use super::outlet::NotRead;
+use super::undecoded;
 use super::{Gather, Outlet, Question};
 use crate::job::Goal;
 use crate::local_node::LocalNode;
@@ -56,6 +58,8 @@ pub struct Session<'a> {
     pub outlet: &'a mut Outlet,
     pub coverage: Coverage,
     pub gone: GoneFiles,
+    /// As of the start, when it is nearest to the snapshot.
+    ledger: Ledger,
     /// Lines or rows.
     pub sent: u64,
     pub last_line: Option<Position>,
@@ -82,6 +86,7 @@ impl<'a> Session<'a> {
             question,
             coverage: Coverage::new(&gather.selection),
             gone: GoneFiles::new(local.catalog.ledger()),
+            ledger: local.catalog.ledger(),
             gather,
             outlet,
             sent: 0,
@@ -225,6 +230,14 @@ impl<'a> Session<'a> {
         self.next_progress = Instant::now() + PROGRESS_EVERY;
     }
 
+    /// For an answer that has found nothing.
+    pub async fn note_undecoded(&mut self) {
+        let selection = &self.gather.selection;
+        for (source, time, reason) in undecoded::gaps(&self.ledger, selection, self.question).await {
+            self.coverage.note(selection, source, time, reason);
+        }
+    }
+
     fn stats(&self) -> Stats {
         let mut stats = self.gather.stats();
         stats += self.spent_before;
@@ -238,6 +251,13 @@ impl<'a> Session<'a> {
         let status = if uncovered.is_empty() { Status::Complete } else { Status::Partial };
         let selection = &self.gather.selection;
         let states = selection.sources.keys().filter_map(|id| selection.snapshot.source(*id));
+        let kept = states.clone().filter(|state| state.totals.files_kept > 0).map(|state| {
+            format!(
+                "{} of the files of {} could not be indexed again, and were searched as they were first read; \
+                 `spoor files --state kept` says why.",
+                state.totals.files_kept, state.source.name
+            )
+        });
         let due: Vec<_> = states
             .map(|state| (&state.source.name, state.files_to_reindex()))
             .filter(|(_, files)| *files > 0)
@@ -262,6 +282,7 @@ impl<'a> Session<'a> {
             warnings: due
                 .iter()
                 .map(warn)
+                .chain(kept)
                 .chain(self.gone.warning())
                 .chain(Coverage::retention_warnings(selection, has_shown_lines))
                 .collect(),

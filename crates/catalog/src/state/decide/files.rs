@@ -15,9 +15,10 @@ use crate::state::{Amend, Amendment, FileEntry, FileFacts, FileOutcome, Publishe
 pub(super) type Replacement = (Option<FileEntry>, Option<FileEntry>);
 type Holds = fn(&FileEntry) -> bool;
 
-const TABLES: [(Table, Holds); 4] = [
+const TABLES: [(Table, Holds); 5] = [
     (Table::Files, |_| true),
     (Table::TroubledFiles, FileEntry::is_troubled),
+    (Table::UndecodedFiles, FileEntry::is_undecoded),
     (Table::GoneFiles, |entry| entry.facts.gone),
     (Table::DuplicateFiles, |entry| entry.facts.duplicate_of.is_some()),
 ];
@@ -209,7 +210,10 @@ fn amended(mut entry: FileEntry, change: &Amend, retained_from: Timestamp, seq: 
         Amend::Keep { kept, gone } if is_indexed => {
             (entry.facts.kept, entry.facts.gone, entry.seq) = (Some(kept.clone()), *gone, seq);
         }
-        Amend::Dismiss => entry.facts.dismissed |= entry.is_unread() || entry.facts.excused,
+        Amend::Dismiss => {
+            entry.facts.dismissed |= entry.is_unread() || entry.facts.excused;
+            entry.facts.undecoded_is_dismissed |= entry.is_undecoded();
+        }
         Amend::Excuse(excused) => entry.facts.excused = *excused,
         // No search or merge looks at blocks that old, so they need not be hidden.
         Amend::Expire if entry.is_listed() && entry.time().to <= retained_from => {
