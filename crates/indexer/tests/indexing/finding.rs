@@ -633,3 +633,17 @@ async fn in_a_large_bucket_a_slow_upload_passes_for_an_old_file_unless_it_is_dat
         assert_eq!(cluster.alerts().await, [("a".to_owned(), 1, live_from.is_none())]);
     }
 }
+
+/// What is left of a copy of a log that has been rotated since, or another log that says the same as `app.log.1`.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_transfer_that_starts_like_no_namesake_is_a_log_unless_it_is_excluded() {
+    for (exclude, records) in [(vec![], 151), (vec!["*.tmp".to_owned()], 101)] {
+        let (cluster, folder) = (as_if_drafts_had_lasted().await, tempfile::tempdir().unwrap());
+        write_long_ago(&folder.path().join("app.log.1"), crate::cluster::lines(100));
+        write_long_ago(&folder.path().join("messages"), "rotated since\n");
+        write_long_ago(&folder.path().join("messages.tmp"), crate::cluster::lines(50));
+        let settings = spoor_model::SourceSettings { exclude, ..Default::default() };
+        cluster.node().indexer.add_source("logs", folder.path().to_str().unwrap(), settings).await.unwrap();
+        assert_eq!(crate::streams::totals(&cluster).await.records, records);
+    }
+}

@@ -187,3 +187,25 @@ async fn an_expired_object_that_is_copied_in_place_pages_nobody() {
     cluster.settle().await;
     assert_eq!(cluster.alerts().await, [("old".into(), 1, true)]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lines_that_had_expired_leave_no_gap_when_they_slide_out_of_an_export_that_grew() {
+    let lines = Vec::from_iter((1..=20).rev().map(|day| format!("{} line\n", days_ago(2 * day))));
+    // The first seven lines expire, and come back with the longer retention.
+    for slide in [4, 9] {
+        let cluster = Cluster::of(1).await;
+        let (indexer, catalog) = (&cluster.node().indexer, &cluster.node().catalog);
+        let source = indexer.add_source("logs", LOGS, keeping(27)).await.unwrap().id;
+        cluster.put("export", lines[..16].concat()).await;
+        cluster.settle().await;
+        catalog.commit(Command::Retain { source, from: days_ago(27) }).await.unwrap();
+        indexer.update_source("logs", keeping(90)).await.unwrap();
+        cluster.settle().await;
+        eventually(async || catalog.latest().source(source).unwrap().unrestored(u64::MAX).is_empty()).await;
+        cluster.put("export", lines[..18].concat()).await;
+        cluster.settle().await;
+        cluster.put("export", lines[slide..].concat()).await;
+        let totals = totals(&cluster).await;
+        assert_eq!((totals.records, totals.files_failed), (20, 0), "{slide}");
+    }
+}
