@@ -14,7 +14,6 @@ These have passing tests, but are neither fixed, nor pairs, nor such limits.
 
 | Known issue | Why |
 |---|---|
-| `encoding_changes_in_line`, `decoding_limits_are_silent`, `encoding_changes_in_file` | A search for undecoded text has a warning, but is complete with no result |
 | `sliding_export_pages_for_old_lines` | Its two inputs differ in bytes that Spoor has read, and `--copy always` answers both rightly. It is the price of not copying an object's first version |
 | `slow_upload_is_historical` | The default is the side that pages nobody. S3 also lists the uploads in parts that are under way, which was not tried |
 | `copy_with_millions_of_asides_keeps_its_old_reading` | `status` counts the file as kept, but answers from its old reading are complete |
@@ -23,6 +22,8 @@ These have passing tests, but are neither fixed, nor pairs, nor such limits.
 Some pairs have no safe side. With `banner_over_undated_lines_is_no_record`, `early_line_feed_joins_text_that_ends_in_returns` and
 `one_character_line_in_utf16` either reading can miss an alert, and the default is that of 0.3.0. In the last it gives no warning.
 Of two possible clients of a request, both meet a rule, but a counting rule groups by one.
+
+Three limits of decoding at first gave only a warning on an empty, complete answer. Such an answer is now partial. One with hits still has only the warning.
 
 ## Worse than 0.3.0, and mended
 
@@ -63,7 +64,7 @@ Each had been covered by changing a test.
 
 ## How each ended
 
-102 are fixed, 37 are pairs and 8 are limits. 6 stand behind passing tests, and 3 are still expected to fail. None is without a test.
+102 are fixed, 38 are pairs and 10 are limits. 3 stand behind passing tests, and 3 are still expected to fail. None is without a test.
 "By a new promise" means that [a longer retention now brings lines back](retention.md), which those two tests forbade.
 
 | Known issue | How it ended | Test |
@@ -183,11 +184,11 @@ Each had been covered by changing a test.
 | `long_cut_message_swallows_others_beyond_ascii` | fixed | `a_long_cut_message_swallows_no_others_beyond_ascii` |
 | `tomcats_inner_quotes_stay_doubled` | fixed | `a_quote_that_tomcat_has_doubled_is_one` |
 | `request_redates_a_modsecurity_entry` | fixed | `nothing_in_a_request_parts_or_redates_its_entry` |
-| `encoding_changes_in_line` | **stands**, with a warning | `a_change_of_encoding_inside_a_line_is_reported` |
-| `decoding_limits_are_silent` | **stands**, with a warning | `a_record_that_is_encoded_past_the_limit_says_so` |
+| `encoding_changes_in_line` | limit, partial answer | `lines_that_could_not_be_decoded_give_no_all_clear_until_they_are_dismissed` |
+| `decoding_limits_are_silent` | limit, partial answer | `values_past_the_limits_of_decoding_cost_only_the_times_of_their_files` |
 | `cut_message_joins_the_one_before` | fixed | `a_message_that_is_cut_in_its_count_or_after_another_joins_none` |
 | `one_character_line_in_utf16` | pair, `encoding` | `a_letter_of_gurmukhi_is_a_line_of_one_character_if_the_source_says_utf8` |
-| `encoding_changes_in_file` | **stands**, with a warning | `zstd_after_text_is_reported` |
+| `encoding_changes_in_file` | pair, `encoding`; zstd after text is a limit | `an_unnamed_code_page_hides_only_what_is_not_ascii` |
 | `early_line_feed_joins_text_that_ends_in_returns` | pair, `line_end` | `returns_before_a_line_feed_are_a_clients_unless_they_are_the_line_end` |
 | `banner_over_undated_lines_is_no_record` | pair, `format` | `a_banner_with_commas_is_a_header_unless_the_format_says_text` |
 | `only_time_yields_to_the_files` | pair, `time_field` | `an_old_time_of_another_moment_yields_to_the_files_unless_a_setting_names_it` |
