@@ -32,7 +32,7 @@ setUp(() => {
   const ticks = Array.from({ length: 300 }, (_, at) => ({ time: hour(at), kind: "tick" }));
   addSource("paged", {
     "old.json": jsonLines(ticks),
-    "new.json": jsonLines([{ time: hour(400), kind: "tick" }]),
+    "new.json.gz": jsonLines([{ time: hour(400), kind: "tick" }]),
   });
   addSource("many", { "a.json": jsonLines(ticks) });
   addSource("ahead", {
@@ -109,7 +109,7 @@ test("Back shows the sweep that was there", async () => {
 });
 
 test("a partial answer stays partial when it is paged or linked to", async () => {
-  rmSync(join(folder, "paged", "new.json"));
+  rmSync(join(folder, "paged", "new.json.gz"));
   await open("search", { q: "tick", sources: "paged" });
   await outcome("Partial");
   await press("Older lines");

@@ -13,11 +13,11 @@ const readsLines = (/** @type {import("playwright-core").Route} */ route) =>
   route.request().postData().includes("@raw");
 
 setUp(() => {
-  addSource("large", { "early.json": log(1, -3000), "a.json": log(100_001, 0) });
-  addSource("small", { "early.json": log(1, -3000), "a.json": log(300, 0) });
+  addSource("large", { "early.json.gz": log(1, -3000), "a.json": log(100_001, 0) });
+  addSource("small", { "early.json.gz": log(1, -3000), "a.json": log(300, 0) });
   spoor("status", "--wait");
-  rmSync(join(folder, "large", "early.json"));
-  rmSync(join(folder, "small", "early.json"));
+  rmSync(join(folder, "large", "early.json.gz"));
+  rmSync(join(folder, "small", "early.json.gz"));
   spoor("status", "--wait");
 });
 

@@ -41,19 +41,19 @@ test("health names files that were deleted, cut short or skipped", async () => {
   const whole = gzipSync(Array.from({ length: 5000 }, (_, n) => `2026-03-01T00:00:00Z n=${n}\n`).join(""));
   land("app", {
     "half.gz": whole.subarray(0, whole.length / 2),
-    "b.log": "short-lived\n",
+    "b.log.gz": "short-lived\n",
     "c.tmp": "skipped\n",
   });
-  rmSync(join(folder, "app", "b.log"));
+  rmSync(join(folder, "app", "b.log.gz"));
   spoor("status", "--wait");
   await open("health");
   await fault("can no longer be found").waitFor();
-  await cell("b.log").waitFor();
+  await cell("b.log.gz").waitFor();
   await fault("only in part").waitFor();
   await cell("half.gz").waitFor();
   assert.equal(await page.locator('td[data-column="Skipped"]').innerText(), "1");
   spoor("source", "dismiss", "app");
-  await cell("b.log").waitFor({ state: "detached" });
+  await cell("b.log.gz").waitFor({ state: "detached" });
 });
 
 test("a hung node is shown as hung, and one that was stopped is not", async () => {

@@ -25,14 +25,14 @@ setUp(() => {
   addSource("whole", { "old.json": old });
   addSource("app", {
     "old.json": old,
-    "new.json": jsonLines([{ time: hour(400), ip: "203.0.113.9", peer: "192.0.2.1" }]),
+    "new.json.gz": jsonLines([{ time: hour(400), ip: "203.0.113.9", peer: "192.0.2.1" }]),
   });
   const early = jsonLines([{ time: hour(-50), ip: "203.0.113.9" }]);
-  addSource("early", { "old.json": old, "early.json": early });
+  addSource("early", { "old.json": old, "early.json.gz": early });
   spoor("status", "--wait");
-  rmSync(join(folder, "early", "early.json"));
+  rmSync(join(folder, "early", "early.json.gz"));
   spoor("status", "--wait");
-  rmSync(join(folder, "app", "new.json"));
+  rmSync(join(folder, "app", "new.json.gz"));
 });
 
 async function exported() {

@@ -39,12 +39,12 @@ setUp(() => {
       { time: new Date().toISOString(), site: "evil.example" },
     ]),
   });
-  addSource("lossy", { "old.json": ticks(530, 0), "new.json": ticks(300, 1000) });
+  addSource("lossy", { "old.json.gz": ticks(530, 0), "new.json": ticks(300, 1000) });
   // From 11:54 to 12:28.
   const burst = Array.from({ length: 700 }, (_, at) => ({ time: minute(714 + (at % 35)), word: "burst" }));
   addSource("burst", { "a.json": jsonLines(burst) });
   spoor("status", "--wait");
-  rmSync(join(folder, "lossy", "old.json"));
+  rmSync(join(folder, "lossy", "old.json.gz"));
 });
 
 async function exported() {

@@ -9,6 +9,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, afterEach, before } from "node:test";
+import { gzipSync } from "node:zlib";
 import { chromium } from "playwright-core";
 
 const PROGRAM =
@@ -57,10 +58,17 @@ export function paste(text, replacesAll = true) {
   );
 }
 
+/**
+ * Text under a name that ends in `.gz` is compressed. The index keeps no copy of such a file, so deleting it loses its lines.
+ * @param {string} name @param {string | Buffer} content
+ */
+const stored = (name, content) =>
+  name.endsWith(".gz") && typeof content === "string" ? gzipSync(content) : content;
+
 /** Returns once the files are indexed. @param {string} source @param {Record<string, string | Buffer>} files */
 export function land(source, files) {
   for (const [name, content] of Object.entries(files)) {
-    writeFileSync(join(folder, "draft"), content);
+    writeFileSync(join(folder, "draft"), stored(name, content));
     renameSync(join(folder, "draft"), join(folder, source, name));
   }
   spoor("status", "--wait");
@@ -69,7 +77,8 @@ export function land(source, files) {
 /** @param {string} source @param {Record<string, string | Buffer>} files @param {string[]} options */
 export function addSource(source, files, ...options) {
   mkdirSync(join(folder, source));
-  for (const [name, content] of Object.entries(files)) writeFileSync(join(folder, source, name), content);
+  for (const [name, content] of Object.entries(files))
+    writeFileSync(join(folder, source, name), stored(name, content));
   spoor("source", "add", source, join(folder, source), ...options);
 }
 

@@ -396,7 +396,10 @@ impl Comparison<'_> {
                 times = Some((survey.records > 0).then(|| times_of(&survey.lines)));
             }
             let Some(times) = times.flatten() else { break };
-            match pair.copying(times, is_younger) {
+            // A mirror writes over old files, whose births then say nothing.
+            let is_rewritten =
+                !times.is_empty() && relation.follows && self.file.version.modified >= birth(&other);
+            match pair.copying(times, is_younger || is_rewritten) {
                 Copying::Sure => {
                     return Ok(Outcome::Copy(Original { key: other.key, etag: other.version.etag }));
                 }
