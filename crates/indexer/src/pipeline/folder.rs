@@ -118,10 +118,9 @@ impl Folder {
             let (root, path) = (self.root.canonicalize().ok()?, self.root.join(key).canonicalize().ok()?);
             Some(path.strip_prefix(root).ok()?.to_str()?.to_owned())
         };
-        let inode = inode_of(&file.version.etag).filter(|_| file.links > 1);
-        let hard = inode.into_iter().flat_map(|inode| self.keys_of(inode)).cloned();
-        let others = BTreeSet::from_iter(hard.chain(target()).filter(|name| name != key));
-        others.into_iter().take(LINKS_MAX).collect()
+        let inode = inode_of(&file.version.etag).filter(|_| file.links > 1 && file.version.size > 0);
+        let hard = inode.into_iter().flat_map(|inode| self.keys_of(inode)).take(LINKS_MAX).cloned();
+        Vec::from_iter(BTreeSet::from_iter(hard.chain(target()).filter(|name| name != key)))
     }
 
     pub fn neighbours(&self, key: &str) -> Arc<Neighbours> {

@@ -8,6 +8,7 @@ use spoor_model::Reading;
 use spoor_store::{ReadError, Reader};
 
 use super::admit::{Admitted, trouble};
+use super::crew::FileResult;
 use super::held_blocks::HeldBlocks;
 use super::origin::Origin;
 use super::whole_copy;
@@ -27,16 +28,29 @@ pub(super) async fn use_copies(node: &Node, ledger: &Ledger, files: &mut [Admitt
     let mut held = HeldBlocks::of(ledger, index, entries).await.map_err(trouble)?;
     for Admitted { replaces, item, origin, .. } in &mut files {
         let Some(entry) = replaces else { continue };
-        let Some(copy) = whole_copy::assemble(index, entry, held.take_rows(entry)).await.map_err(trouble)?
-        else {
-            continue;
-        };
+        // A damaged segment's rows may yet be read, and must not be given up.
+        let Some(rows) = held.take_undamaged(entry) else { continue };
+        let may_have_expired = ledger.snapshot().source(item.source.id).is_some_and(|state| {
+            Some(entry.time().from) < state.once_retained_from.max(Some(state.retained_from))
+        });
+        let assembled = whole_copy::assemble(index, entry, rows, may_have_expired).await;
+        let Some(copy) = assembled.map_err(trouble)? else { continue };
         // 0.1.0 and 0.2.0 cut many a record into its lines.
-        let fewest_records = if entry.facts.reading == Reading::default() { 0 } else { entry.records() };
+        let fewest_records = if entry.facts.reading == Reading::default() { 0 } else { copy.records() };
         Arc::make_mut(item).fewest_records = Some(fewest_records);
         *origin = Origin::Copy(Arc::new(copy));
     }
     Ok(())
+}
+
+/// Records that are read without the text around them may lose their fields or times, which could never be undone.
+pub(super) fn reads_worse(Admitted { origin, replaces, .. }: &Admitted, result: &FileResult) -> bool {
+    let (Origin::Copy(copy), Some(old), doubts) = (origin, replaces, result.findings.doubts) else {
+        return false;
+    };
+    copy.own_bytes.is_some()
+        && (doubts.without_fields > old.facts.records_without_fields
+            || doubts.guessed_times > old.facts.guessed_times)
 }
 
 async fn needs_its_copy(

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use spoor_records::BlockReader;
+use spoor_records::{Block, BlockReader, line_end_of, own_records};
 use spoor_segment::{Candidate, SegmentError};
 use spoor_store::{ReadError, Reader};
 
@@ -11,8 +11,8 @@ use spoor_store::{ReadError, Reader};
 pub(crate) struct IndexCopy {
     pub index: Reader,
     pub preamble: String,
-    /// This much of the first block is left out.
-    pub skipped: usize,
+    /// If some records have expired or were taken, only the others are read, one to a line. These are so long.
+    pub own_bytes: Option<u64>,
     /// In order.
     pub blocks: Vec<Candidate>,
     /// Likewise. Some of their text lies in no block of records.
@@ -22,7 +22,14 @@ pub(crate) struct IndexCopy {
 impl IndexCopy {
     pub fn bytes(&self) -> u64 {
         let in_blocks: u64 = self.blocks.iter().map(|block| u64::from(block.info.bytes)).sum();
-        in_blocks + self.preamble.len() as u64 - self.skipped as u64
+        self.own_bytes.unwrap_or(in_blocks) + self.preamble.len() as u64
+    }
+
+    pub fn records(&self) -> u64 {
+        let records = |info: &spoor_model::BlockInfo| {
+            if self.own_bytes.is_some() { own_records(info).unwrap_or(0) } else { u64::from(info.records) }
+        };
+        self.blocks.iter().map(|row| records(&row.info)).sum()
     }
 
     /// Its asides as a file of their own, if it has any.
@@ -31,7 +38,7 @@ impl IndexCopy {
         (!blocks.is_empty()).then(|| Self {
             index,
             preamble: String::new(),
-            skipped: 0,
+            own_bytes: None,
             blocks,
             asides: Vec::new(),
         })
@@ -39,25 +46,38 @@ impl IndexCopy {
 
     /// The text of one block, with what goes before it.
     pub async fn read(self: Arc<Self>, at: usize) -> Result<Bytes, ReadError> {
-        let text = open(&self.index, &self.blocks[at], Bytes::new()).await?.ok_or(ReadError::Missing)?;
-        Ok(if at == 0 {
-            [self.preamble.as_bytes(), &text[self.skipped..]].concat().into()
-        } else {
-            text.into()
-        })
+        let text = match self.own_bytes {
+            Some(_) => own_text(&self.index, &self.blocks[at]).await?,
+            None => open(&self.index, &self.blocks[at]).await?,
+        };
+        let text = text.ok_or(ReadError::Missing)?;
+        Ok(if at == 0 { [self.preamble.as_bytes(), &text].concat().into() } else { text.into() })
     }
 }
 
 /// `None` if it is not as it was indexed.
-pub(super) async fn open(
+pub(super) async fn open(index: &Reader, block: &Candidate) -> Result<Option<Vec<u8>>, ReadError> {
+    text_from(index, block, |block| Some(block.bytes().to_vec())).await
+}
+
+/// The row's own records, one to a line. `None` too if they share values, which that would lose.
+pub(super) async fn own_text(index: &Reader, row: &Candidate) -> Result<Option<Vec<u8>>, ReadError> {
+    let line_end = line_end_of(&row.info);
+    let join = move |block: &Block<'_>| {
+        let lines = block.records().flat_map(|record| record.bytes.iter().copied().chain([line_end]));
+        block.shared_values().next().is_none().then(|| lines.collect())
+    };
+    text_from(index, row, join).await
+}
+
+async fn text_from(
     index: &Reader,
     block: &Candidate,
-    raw: Bytes,
+    text: impl FnOnce(&Block<'_>) -> Option<Vec<u8>> + Send + 'static,
 ) -> Result<Option<Vec<u8>>, ReadError> {
     let Some(sidecar) = unless_damaged(block.sidecar.read(index).await)? else { return Ok(None) };
     let info = block.info.clone();
-    let decode =
-        move || BlockReader::default().open(&info, &raw, &sidecar).ok().map(|block| block.bytes().to_vec());
+    let decode = move || text(&BlockReader::default().open(&info, &[], &sidecar).ok()?);
     Ok(tokio::task::spawn_blocking(decode).await.ok().flatten())
 }
 

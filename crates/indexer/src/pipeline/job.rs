@@ -366,6 +366,15 @@ impl Job {
     /// Publishes what was read, unless a file that failed midway has spoilt it.
     async fn conclude(&mut self, results: ReadResults, mut uploaded: Uploaded) -> Result<(), Outcome> {
         assert_eq!(results.files.len(), self.to_read.len(), "each file that was read has a result");
+        let mut pairs = self.to_read.iter().zip(&results.files);
+        if let Some(at) = pairs.position(|(admitted, result)| from_copy::reads_worse(admitted, result)) {
+            let admitted = self.to_read.remove(at);
+            self.give_up(
+                admitted,
+                Fault::Content("what is left of its copy lacks what its records are read by".into()),
+            );
+            return Ok(());
+        }
         let mut misjudged = Vec::new();
         for (admitted, result) in self.to_read.iter_mut().zip(&results.files) {
             if !results.spoiled && note_misjudgement(&self.tools, admitted, result).await {

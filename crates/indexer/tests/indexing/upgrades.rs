@@ -592,8 +592,7 @@ async fn a_late_line_of_its_first_instant_does_not_erase_a_log_that_an_earlier_r
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a deleted file keeps its old reading if a merge has dropped an expired part of its copy"]
-async fn known_issue_partly_expired_copy_keeps_its_old_reading() {
+async fn what_has_not_expired_of_a_copy_is_read_again() {
     let mut site = Site::new(true, false, CopyPolicy::Always).await;
     site.cluster.put("a.log", day(1, "expired") + &day(9, "kept")).await;
     site.cluster.settle().await;
@@ -601,6 +600,9 @@ async fn known_issue_partly_expired_copy_keeps_its_old_reading() {
     let (meta, born) = (catalog.latest().segments().next().unwrap().meta.clone(), catalog.latest().seq());
     let whole = vec![MergeInput { meta: (*meta).clone(), hidden: Vec::new() }];
     let bound = [(site.source.id, "2026-03-05".parse().unwrap())];
+    let keeping = SourceSettings { retention_days: Some(30_000), ..site.source.settings.clone() };
+    site.cluster.node().indexer.update_source("logs", keeping).await.unwrap();
+    catalog.commit(Command::Retain { source: site.source.id, from: bound[0].1 }).await.unwrap();
     let plan = MergePlan::new(&index, whole, &bound, u64::MAX, born).await.unwrap();
     let output = plan.finish(vec![plan.run(0, &index, &Environment::system()).await.unwrap()]);
     catalog.commit(Command::Merge { inputs: vec![meta.id], output, dropped: Vec::new() }).await.unwrap();
@@ -608,7 +610,45 @@ async fn known_issue_partly_expired_copy_keeps_its_old_reading() {
     site.cluster.bucket.delete(&"logs/a.log".into()).await.unwrap();
     site.start().await;
     site.cluster.node().indexer.reindex(site.source.id, TimeRange::ALL).await.unwrap();
-    assert_eq!(totals(&site.cluster).await.files_kept, 0);
+    let totals = totals(&site.cluster).await;
+    assert_eq!((totals.files_kept, totals.records), (0, 2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rest_is_read_again_and_meets_a_newer_rule_without_the_lines_that_were_taken() {
+    type Text = fn(std::ops::Range<u32>) -> String;
+    fn rows(minutes: std::ops::Range<u32>) -> String {
+        minutes.map(|it| dated(it, "worse")).collect()
+    }
+    let table: Text = |minutes| "time,what\n".to_owned() + &rows(minutes).replace(' ', ",");
+    let w3c: Text = |minutes| {
+        "#Fields: date time cs-method\n".to_owned() + &rows(minutes).replace('T', " ").replace('Z', "")
+    };
+    let array: Text = |minutes| {
+        let entries = minutes.map(|it| format!(r#"{{"ts":"2026-03-01T10:{it:02}:00Z","m":"worse"}}"#));
+        format!("[{}]", Vec::from_iter(entries).join(","))
+    };
+    let run = async |text: Text| {
+        let site = Site::new(false, false, CopyPolicy::Always).await;
+        for minutes in [0..20, 5..15] {
+            site.cluster.put("export", text(minutes)).await;
+            site.cluster.settle().await;
+        }
+        site.cluster.add_rule("worse").await;
+        site.cluster.node().indexer.reindex(site.source.id, TimeRange::ALL).await.unwrap();
+        let after = totals(&site.cluster).await;
+        assert_eq!((after.records_without_fields, after.guessed_times), (0, 0), "{}", text(0..1));
+        let read_again = (site.outcome().await, after.files_kept);
+        site.cluster.put("export", text(0..20)).await;
+        assert_eq!(
+            (site.outcome().await.0, totals(&site.cluster).await.files_gone),
+            (20, 0),
+            "{}",
+            text(0..1)
+        );
+        read_again
+    };
+    assert_eq!(join_all([rows, table, w3c, array].map(run)).await, [((20, 0, 20), 0); 4]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
