@@ -63,6 +63,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [ambiguous-queries](ambiguous-queries.md) | Refusing a query that plainly means something else |
 | [page-answers](page-answers.md) | Keeping the page from misleading, or losing work |
 | [hints](hints.md) | Saying why a query found nothing, without field names in the index |
+| [undecoded-zeros](undecoded-zeros.md) | No all clear over text that could not be decoded |
 | [speed](speed.md) | Old against new, end to end, and what the profiles showed |
 | [scanning](scanning.md) | A prefilter that scans near the speed of decompression |
 | [sweep-matching](sweep-matching.md) | Matching 100,000 indicators in short-lived workers |
@@ -106,7 +107,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [racy-tests](racy-tests.md) | Tests that failed now and then, and why |
 | [judging-changed-files](judging-changed-files.md) | Judges that keep saved lines, real tools, and the model test |
 | [drills](drills.md) | A check in CI for each kind of fault behind the known bugs |
-| [second-readings](second-readings.md), [of rules](second-readings-of-rules.md), [of the known issues](second-readings-of-known-issues.md) | Whether the tests that fixes changed are as strict as before |
+| [second-readings](second-readings.md), [of rules](second-readings-of-rules.md), [of the known issues](second-readings-of-known-issues.md), [of the known issues](second-readings-of-known-issues.md) | Whether the tests that fixes changed are as strict as before |
 | [changed-promises](changed-promises.md) | The promises whose wording a fix changed, and why |
 | [twelve-machines](twelve-machines.md) | The peak with routers, beside 0.2.0, and why its targets are missed |
 | [scale](scale.md) | 5 TB and a year's load on up to 1,000 machines, and where it broke |

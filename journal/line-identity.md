@@ -46,6 +46,17 @@ what a model leaves out: links, half records, other readings, several sources, e
 "Lost" here is a new event that was taken for an equal line which had just left. No saved line is dropped in any history. The rows change more than one
 thing each. By itself, waiting for undated downloads took their doubles from 274 to 0 where nothing stalls, and the rule on equal texts of one instant lost 5 lines.
 
+Seeds that the code was not developed on:
+
+| 2,000 from | Code | Lost | Missed alerts | Doubled | Doubled alerts |
+|---|---|--:|--:|--:|--:|
+| 1,000,000 | The above | 53 / 59 | 41 / 42 | 4,458 / 4,536 | 3,169 / 3,199 |
+| 1,100,000 | With a fix for one of those | 70 / 76 | 51 / 52 | 4,554 / 4,563 | 3,273 / 3,199 |
+| 1,200,000 | An undated download takes its log's lines once it has waited | 44 / 56 | 39 / 39 | 4,480 / 4,678 | 3,166 / 3,259 |
+
+Each cell is the indexer's figure and the model's. In the first set one dated mirror doubled: its files were overwritten in place, so their births misled. On the
+second the last code still doubles 3,235 alerts, 1% more than the model, mostly in downloads that stall. Not all of those were traced.
+
 ## What went wrong
 
 - Waiting for every possible copy held up live logs, and their lines were overwritten while they waited.

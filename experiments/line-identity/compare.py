@@ -49,7 +49,8 @@ def replay(model: ModuleType, history: Json) -> Counter[str]:
                 truth.update(store.text(key))
         score["faults"] += bool(saved - rules.shown() - rules.in_gaps())
         if look["reads_all"]:
-            score["faults"] += bool(model.grep_floor([store.look(it) for it in store.keys()]) - rules.shown())
+            keys = store.keys()
+            score["faults"] += bool(model.grep_floor([store.look(it) for it in keys]) - rules.shown())
     lines = Counter(it.record for it in truth)
     alerts = Counter(it.record for it in truth if model.matches(it.record))
     score["lines"] = lines.total()

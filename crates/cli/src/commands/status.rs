@@ -12,7 +12,7 @@ use crate::output::{Format, Printer, ProgressLine, bytes, cell, duration, lag, p
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 const FILE_TROUBLES: [(&str, &str, &str); 3] = [
     ("files_cut_short", "cut", "could be read only in part"),
-    ("files_gone", "gone", "were deleted after they were indexed"),
+    ("files_gone", "gone", "were deleted or overwritten after they were indexed"),
     ("files_kept", "kept", "could not be indexed again"),
 ];
 

@@ -553,3 +553,15 @@ async fn a_log_of_one_instant_and_its_equal_generation_both_count_unless_they_ar
         assert_eq!(outcome(&cluster).await, expected, "{overwrites:?}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_of_one_instant_gets_its_lines_back_from_a_download_that_is_given_up() {
+    let site = site_with(CopyPolicy::Auto, |it| it.writer_patience = Duration::from_hours(1)).await;
+    land(&site, "app.log", evil(0..1));
+    site.cluster.settle().await;
+    land(&site, "app.log.6E9cA1bF", evil(0..3));
+    eventually(async || site.cluster.alerts().await.len() == 3).await;
+    fs::remove_file(site.path("app.log.6E9cA1bF")).unwrap();
+    eventually(async || site.cluster.ledger().await.get("app.log") == Some(&Ok(1))).await;
+    assert_eq!(outcome(&site.cluster).await, (3, 1, 3));
+}

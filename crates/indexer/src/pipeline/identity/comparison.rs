@@ -378,11 +378,15 @@ impl Comparison<'_> {
                     Copying::Likely
                         if is_younger && relation.follows && !was_written_after(&other, &self.file) =>
                     {
-                        if !self.must_leave_lines_to(&other).await? {
-                            shorter.push((at, bytes));
-                        } else if self.may_wait_with(TimeRange::EMPTY) {
+                        // Lines from before the source would be history again, were they given back.
+                        let is_history =
+                            other.stat.is_some() && other.version.modified < self.subject.source.added_at;
+                        if self.may_wait_with(TimeRange::EMPTY)
+                            && (is_history || self.may_be_undated_download(&other).await?)
+                        {
                             return Ok(Outcome::Wait);
                         }
+                        shorter.extend((!is_history).then_some((at, bytes)));
                     }
                     Copying::Likely | Copying::No => {}
                 }
@@ -413,12 +417,8 @@ impl Comparison<'_> {
         Ok(Outcome::Index)
     }
 
-    /// Whether lines that it took from this likely original could not be given back rightly. Those from before the source
-    /// would be history again. If a download without times is given up, nothing shows that the next attempt has its lines.
-    async fn must_leave_lines_to(&self, log: &Seen) -> Result<bool, ReadError> {
-        if log.stat.is_some() && log.version.modified < self.subject.source.added_at {
-            return Ok(true);
-        }
+    /// Were it given up half way, nothing would show that the next attempt has its lines.
+    async fn may_be_undated_download(&self, log: &Seen) -> Result<bool, ReadError> {
         if self.file.stat.is_none() || earlier_keys(&self.file.key).contains(&log.key) {
             return Ok(false);
         }
