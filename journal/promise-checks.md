@@ -500,3 +500,20 @@ The same 13 runs, by models that had written none of the product. None found a l
 
 Slow answers need no failing node: [scans fall to one slice](bugs/scans_fall_to_one_slice.md) when the store or the processor is slow. For the last run that cause is inferred.
 Rows P80 to P102 got about 790 scripted checks at b54f81d, which held. P96's renewal of roles and P98's overflow were not among them.
+
+## With lines that stay, at c5106c4
+
+Run by a model that had written none of the product, three at once on an otherwise idle machine, in 12 minutes. None found a lost, doubled or wrong line or alert.
+
+| Run | Seed | Checks | Violations |
+|---|--:|--:|--:|
+| `storm --scale-down 500`, 300 s of its 1,340 | 1500000 | 226,548 | 0 |
+| `kills` | 1500001 | 118,924 | 0 |
+| `stops` | 1500002 | 259,486 | 0 |
+| `void` | 1500003 | 134,750 | 1,127 |
+| `store`, 2 of its 7 faults | 1500004 | 74,469 | 0 |
+| `kills --directories`, 46 s | 1500005 | 62,952 | 0 |
+
+All the violations follow from one answer. A limit had cut it just after a retention was made longer, and the range that it named as left out began at the old
+bound. Gaps older than the last line shown were dropped, while that range came from the segments alone. It now includes them
+(`the_range_that_a_limit_leaves_out_includes_the_gaps_in_it`). Its other plans were not run.

@@ -126,7 +126,7 @@ Each had been covered by changing a test.
 | `pending_file_vanishes_during_restart` | still ignored | `known_issue_pending_file_vanishes_during_restart` |
 | `hidden_folder_is_not_read` | fixed | `the_logs_of_a_hidden_folder_are_read_and_may_be_left_to_a_source_of_their_own` |
 | `log_named_like_a_transfer_is_not_read` | fixed | `a_log_that_is_named_like_a_transfer_is_read_once_it_has_lasted` |
-| `partly_expired_copy_keeps_its_old_reading` | still ignored | `known_issue_partly_expired_copy_keeps_its_old_reading` |
+| `partly_expired_copy_keeps_its_old_reading` | still ignored when this was read; fixed since | `what_has_not_expired_of_a_copy_is_read_again` |
 | `copy_with_millions_of_asides_keeps_its_old_reading` | **stands**, shown in `status` | `a_copy_with_millions_of_asides_keeps_its_lines_and_is_reported_as_kept` |
 | `old_export_loses_merged_copies` | limit, partial answer | `copies_that_were_merged_away_after_an_export_are_a_gap_until_they_are_dismissed` |
 | `ring_of_fixed_date_is_not_followed` | fixed | `a_line_that_is_written_over_an_old_one_with_no_new_date_is_read` |

@@ -75,10 +75,17 @@ impl Coverage {
         }
     }
 
-    /// A limit stopped the answer at a line of this time. Gaps in what comes after it no longer matter.
+    /// A limit stopped the answer at a line of this time. Gaps in what comes after it become part of what it left out.
     pub fn cut_at(&mut self, selection: &Selection, last: Timestamp) {
-        self.0.values_mut().for_each(|ranges| ranges.retain(|range| range.to > last));
+        let mut older = Vec::new();
+        for ((id, _), ranges) in &mut self.0 {
+            older.extend(ranges.extract_if(.., |range| range.to <= last).map(|range| (*id, range)));
+        }
         self.note_limit(selection, last);
+        for (id, range) in older {
+            let left_out = self.0.entry((id, Uncovered::LIMIT.into())).or_default();
+            *left_out = vec![left_out.iter().copied().fold(range, TimeRange::hull)];
+        }
     }
 
     /// A limit left out lines or rows that may be as new as `last`.

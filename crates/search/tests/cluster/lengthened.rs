@@ -63,6 +63,15 @@ async fn answers_are_partial_until_expired_lines_are_back_and_so_are_the_pages_o
     assert_eq!(gaps(&rig.search(SearchRequest { cursor, ..of_auth(BUSY) }).await.summary), lacking);
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_range_that_a_limit_leaves_out_includes_the_gaps_in_it() {
+    let rig = with_a_bound().await;
+    rig.commit(Command::Restore { source: rig.source("auth"), from: at(100) }).await;
+    let summary = rig.search(SearchRequest { limit: Some(1), ..of_auth(BUSY) }).await.summary;
+    let starts = Vec::from_iter(gaps(&summary).into_iter().map(|(from, _, reason)| (from, reason)));
+    assert_eq!(starts, [(at(100), Uncovered::LIMIT)]);
+}
+
 async fn expire(rig: &mut Rig, second: i64) {
     rig.commit(Command::Retain { source: rig.source("auth"), from: at(second) }).await;
     rig.entries.retain(|entry| entry.source != "auth" || entry.second >= second);
