@@ -25,14 +25,15 @@ QUIET_BROWSER = [
     "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
 ]
 # Runs in the page, since the driver's own polling would add up to 100 ms.
-WATCH = """([outcome, total]) => {
+WATCH = """(signs) => {
   window.timed = new Promise((resolve) => addEventListener("keydown", () => {
     const started = performance.now();
-    let shown;
+    const times = [];
     const look = () => {
       const waited = performance.now() - started;
-      if (new RegExp(outcome).test(document.querySelector(".outcome")?.textContent)) shown ??= waited;
-      if (shown && document.body.textContent.includes(total)) resolve([shown, waited]);
+      const text = [".outcome", ".peak"].map((it) => document.querySelector(it)?.textContent).join();
+      while (times.length < signs.length && text.match(signs[times.length])) times.push(waited);
+      if (times.length === signs.length) resolve(times);
       else if (waited > 60000) resolve(document.body.innerText);
       else requestAnimationFrame(look);
     };
@@ -69,14 +70,17 @@ def by_command(query: str, hits: int) -> float:
 
 
 def by_page(page: Page, query: str, hits: int) -> list[float]:
-    """From the Enter key until the lines are shown, and until their total is too."""
+    """From the Enter key until the lines are shown, until their total is too, and until that is checked."""
     page.goto(f"{server}/#/search")
     page.reload()
     page.get_by_label("Query").fill(query)
     if hits > PAGE_LINES:
-        page.evaluate(WATCH, [f"the newest {PAGE_LINES} lines", f"{hits:,} in all"])
+        page.evaluate(
+            WATCH,
+            [f"the newest {PAGE_LINES} lines", f"count of {hits:,},|{hits:,} in all", f"{hits:,} in all"],
+        )
     else:
-        page.evaluate(WATCH, [f"Complete · ({hits}|no) " if hits == 0 else f"Complete · {hits} lines", ""])
+        page.evaluate(WATCH, [f"Complete · {hits} lines"] * 3)
     page.keyboard.press("Enter")
     timed = page.evaluate("window.timed")
     assert isinstance(timed, list), timed
@@ -85,7 +89,7 @@ def by_page(page: Page, query: str, hits: int) -> list[float]:
 
 with sync_playwright() as playwright:
     page = playwright.chromium.launch(executable_path=chromium, args=QUIET_BROWSER).new_page()
-    print("| Median ms | API | Command line | Page: lines | Page: total |")
+    print("| Median ms | API | Command line | Page: lines | Page: total | Page: total checked |")
     for hits, repeats in REPEATS.items():
         asked = queries(hits)
         rounds = [

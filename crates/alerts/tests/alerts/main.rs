@@ -13,3 +13,5 @@ mod listing;
 mod lookup;
 mod rate_limits;
 mod rejections;
+mod routing;
+mod triage;

@@ -296,3 +296,50 @@ async fn in_a_long_outage_reads_are_refused_within_a_second_and_work_as_soon_as_
         node.confirmed().await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_duty_whose_rounds_fail_on_one_node_gets_done_by_another_however_rare_they_are() {
+    for interval in [5.0, 600.0] {
+        let nodes = Cluster::new().start_all(2).await;
+        seconds(2.0).await;
+        let unable = nodes.iter().position(|node| node.owns("expiry")).unwrap();
+        let mut failures = 0;
+        while !nodes[1 - unable].owns("expiry") {
+            seconds(interval * 0.1).await;
+            nodes[unable].do_round("expiry", async { Err::<(), _>("denied") }).await;
+            failures += 1;
+            assert!(failures <= 5);
+            seconds(interval * 0.9).await;
+        }
+        assert!(failures > 1, "one failure is no reason to move it");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_a_slow_link_gives_up_the_lead_and_its_duties_unless_it_is_the_last() {
+    let cluster = Cluster::new();
+    let nodes = cluster.start_all(3).await;
+    let stay_slow_for = async |tenths| {
+        for _ in 0..tenths {
+            nodes[0].observe_link(true);
+            seconds(0.1).await;
+        }
+    };
+    let duties = || (0..30).filter(|duty| nodes[0].owns(&duty.to_string())).count();
+    assert!(nodes[0].is_leader());
+    stay_slow_for(30).await;
+    assert!(nodes[1].is_leader() && duties() == 0);
+    nodes[1..].iter().for_each(|node| cluster.kill(node));
+    stay_slow_for(120).await;
+    assert!(nodes[0].is_leader() && duties() == 30);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_look_slow_one_after_another_leave_two_thirds_at_work() {
+    let nodes = Cluster::new().start_all(6).await;
+    for tenths in 0..150 {
+        nodes[1..=1 + tenths / 30].iter().for_each(|node| node.observe_link(true));
+        seconds(0.1).await;
+    }
+    assert_eq!(nodes[0].members().len(), 4);
+}

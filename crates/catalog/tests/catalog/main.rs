@@ -8,6 +8,6 @@ mod format;
 mod half_broken;
 mod histories;
 mod large;
-mod proviso;
+mod precondition;
 mod storage;
 mod succession;

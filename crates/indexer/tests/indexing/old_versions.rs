@@ -160,3 +160,62 @@ async fn dismissing_a_sources_losses_spares_a_deleted_object_until_its_version_e
     assert_eq!(dismiss().await, 1);
     export.assert_shows(0..0, false).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removing_a_source_asks_while_an_old_version_may_have_lines_of_its_own() {
+    for is_deleted in [false, true] {
+        let export = Export::new().await;
+        let at_stake = async || export.cluster.node().indexer.find_only_copy(&export.source).await.unwrap();
+        export.write(0..40).await;
+        assert_eq!(at_stake().await, None);
+        if is_deleted {
+            export.delete().await
+        } else {
+            export.write(60..90).await
+        }
+        for is_denied in [true, false] {
+            export.bucket.denies_versions.store(is_denied, Relaxed);
+            assert_eq!(at_stake().await.as_deref(), Some(KEY));
+        }
+        export.bucket.expire_old_versions().await;
+        assert_eq!(at_stake().await, None);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_gap_of_a_denied_version_ends_when_it_is_allowed_and_shows_each_line_once() {
+    let one_history = async |later: &[(u32, u32)]| {
+        let export = Export::new().await;
+        export.cluster.add_rule("event").await;
+        export.bucket.denies_versions.store(true, Relaxed);
+        export.write(100..1_000).await;
+        for &(from, to) in later {
+            export.write(from..to).await;
+        }
+        let all = later.iter().fold(100..1_000, |all, it| all.start.min(it.0)..all.end.max(it.1));
+        assert_eq!(totals(&export.cluster).await.files_failed, 1, "{later:?}");
+
+        export.bucket.denies_versions.store(false, Relaxed);
+        let catalog = &export.cluster.node().catalog;
+        let has_ended = async || catalog.latest().source(export.source.id).unwrap().gap().is_none();
+        crate::cluster::eventually(has_ended).await;
+        export.assert_shows(all.clone(), false).await;
+        assert_eq!(export.alerts().await, (all.len(), 0), "{later:?}");
+
+        // It is a rest like any other: a copy, whose lines pass to a version that has them.
+        export.bucket.expire_old_versions().await;
+        export.reindex().await;
+        export.assert_shows(all.clone(), false).await;
+        export.write(150..800).await;
+        export.assert_shows(all.clone(), false).await;
+        assert_eq!(export.alerts().await, (all.len(), 0), "{later:?}");
+    };
+    let histories: [&[_]; 5] = [
+        &[(600, 1_010)],
+        &[(300, 1_010), (700, 1_020), (1_015, 1_030)],
+        &[(800, 1_010), (200, 400)],
+        &[(100, 500)],
+        &[(0, 1_010)],
+    ];
+    futures::future::join_all(histories.map(one_history)).await;
+}

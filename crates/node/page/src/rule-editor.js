@@ -95,7 +95,12 @@ export function editor(params, signal, onChange) {
         baseline = text.value;
         const matched = params.get("matched") ?? rule.version;
         const other = `The alert was raised by version ${matched}, whose text is not kept. This is version ${rule.version}.`;
-        fill(output, Number(matched) !== rule.version && h("div", "said warn", other));
+        const synced = `This rule comes from ${rule.origin}. The next sync undoes what you change here.`;
+        fill(
+          output,
+          Number(matched) !== rule.version && h("div", "said warn", other),
+          rule.origin && h("div", "said warn", synced),
+        );
       }, showFailure(output))
       .finally(() => (text.disabled = false));
   text.oninput = () => {

@@ -13,11 +13,11 @@ use crate::access::AUDIT_SOURCE;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub(super) struct OwnSource {
-    place: Arc<Place>,
+    registration: Arc<Registration>,
     _keeping: AbortOnDropHandle<()>,
 }
 
-struct Place {
+struct Registration {
     catalog: Catalog,
     url: String,
     /// Only once, or nodes that spell the index's URL differently would move the source back and forth.
@@ -27,8 +27,9 @@ struct Place {
 
 impl OwnSource {
     pub fn start(catalog: Catalog, url: String) -> Arc<Self> {
-        let place = Arc::new(Place { catalog, url, is_set: Mutex::default(), first_file: Notify::new() });
-        let kept = place.clone();
+        let registration =
+            Arc::new(Registration { catalog, url, is_set: Mutex::default(), first_file: Notify::new() });
+        let kept = registration.clone();
         let keeping = tokio::spawn(async move {
             // A folder that is not there yet could not be listed.
             kept.first_file.notified().await;
@@ -36,19 +37,19 @@ impl OwnSource {
                 tokio::time::sleep(RETRY_PAUSE).await;
             }
         });
-        Arc::new(Self { place, _keeping: AbortOnDropHandle::new(keeping) })
+        Arc::new(Self { registration, _keeping: AbortOnDropHandle::new(keeping) })
     }
 
     pub fn has_files(&self) {
-        self.place.first_file.notify_one();
+        self.registration.first_file.notify_one();
     }
 
     pub async fn put_in_place(&self) {
-        self.place.set().await;
+        self.registration.set().await;
     }
 }
 
-impl Place {
+impl Registration {
     async fn set(&self) -> bool {
         let mut is_set = self.is_set.lock().await;
         if !*is_set {

@@ -1,7 +1,6 @@
 //! Lines gathered into groups by their keys.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
@@ -9,10 +8,12 @@ use spoor_model::{TimeRange, Timestamp};
 use spoor_records::Record;
 
 use super::cell::{Cell, Scalar};
+use super::counted::{FieldCounts, LineCount, ValueCount};
 use super::measures::Column;
 use super::memory::{SLACK, allocation, fits};
-use super::{Origin, Table, TooLarge};
-use crate::{Aggregate, Function, Input, Key};
+use super::{Table, TooLarge};
+use crate::pipeline::bucket;
+use crate::{Aggregate, Function, Input, Key, LineContext, Origin};
 
 /// Grouping by several arrays multiplies, and one line must not be able to stall a worker.
 const MAX_GROUPS_PER_LINE: usize = 1 << 20;
@@ -72,17 +73,22 @@ impl Groups {
     }
 
     /// The line counts once under each combination of its keys' values.
-    pub fn add(&mut self, record: &Record<'_>, origin: Origin<'_>, limit: usize) -> Result<(), TooLarge> {
+    pub fn add(
+        &mut self,
+        record: &Record<'_>,
+        context: LineContext<'_>,
+        limit: usize,
+    ) -> Result<(), TooLarge> {
         // Not only a short cut: comparing an empty key's dangling pointer is very slow with AVX-512.
         if self.aggregate.by.is_empty() {
-            return self.measure(0, record, origin, limit);
+            return self.measure(0, record, context, limit);
         }
         let mut scratch = self.scratch.take().unwrap_or_default();
-        if let Some(group) = self.only_group(&mut scratch, record, origin) {
+        if let Some(group) = self.only_group(&mut scratch, record, context) {
             self.scratch = Some(scratch);
-            return self.measure(group, record, origin, limit);
+            return self.measure(group, record, context, limit);
         }
-        scratch.read(&self.aggregate.by, record, origin, limit)?;
+        scratch.read(&self.aggregate.by, record, context, limit)?;
         let combinations =
             scratch.choices.iter().fold(1usize, |product, it| product.saturating_mul(it.len()));
         if combinations > MAX_GROUPS_PER_LINE {
@@ -92,7 +98,7 @@ impl Groups {
             fits(self.bytes, limit)?;
             let quoted = scratch.build_key(combination);
             let group = self.group(&scratch.key, quoted);
-            self.measure(group, record, origin, limit)?;
+            self.measure(group, record, context, limit)?;
         }
         self.scratch = Some(scratch);
         Ok(())
@@ -104,13 +110,13 @@ impl Groups {
         &mut self,
         scratch: &mut Scratch,
         record: &Record<'_>,
-        origin: Origin<'_>,
+        context: LineContext<'_>,
     ) -> Option<usize> {
         let [key] = &self.aggregate.by[..] else { return None };
         let last = self.index.get_index(scratch.last_group).map_or(&[][..], |(key, _)| key);
         let (mut values, mut is_last, mut quoted) = (0usize, last == [NULL], 0);
         scratch.key.clear();
-        key.for_each(record, origin, |value| {
+        key.for_each(record, context, |value| {
             (values, is_last) = (values + 1, is_encoding_of(last, value));
             quoted = u64::from(matches!(value, Scalar::Text { bare: false, .. }));
             if !is_last {
@@ -131,11 +137,11 @@ impl Groups {
         &mut self,
         group: usize,
         record: &Record<'_>,
-        origin: Origin<'_>,
+        context: LineContext<'_>,
         limit: usize,
     ) -> Result<(), TooLarge> {
         for (column, measure) in self.columns.iter_mut().zip(&self.aggregate.measures) {
-            column.add(group, &measure.function, (record, origin), &mut self.bytes);
+            column.add(group, &measure.function, (record, context), &mut self.bytes);
             // Each may keep a copy of a long line.
             fits(self.bytes, limit)?;
         }
@@ -178,6 +184,56 @@ impl Groups {
         true
     }
 
+    pub fn add_counts(&mut self, source: &str, &FieldCounts { all, lacking, ref values }: &FieldCounts<'_>) {
+        fn scalar<'a>(value: &ValueCount<'a>) -> Scalar<'a> {
+            Scalar::Text { bytes: value.text, bare: !value.is_quoted }
+        }
+        let key = &mut Vec::new();
+        if self.aggregate.by.iter().any(|key| matches!(key, Key::Value(Input::Field(_)))) {
+            let valued = values.iter().map(|value| (Some(scalar(value)), value.count));
+            for (value, count) in valued.chain([(None, lacking)]).filter(|(_, count)| count.lines > 0) {
+                let group = self.group_of_counted(source, value, count, key);
+                for column in &mut self.columns {
+                    column.add_unread(group, count.lines, count.time, &mut self.bytes);
+                }
+            }
+        } else if all.lines > 0 {
+            let group = self.group_of_counted(source, None, all, key);
+            for (column, measure) in self.columns.iter_mut().zip(&self.aggregate.measures) {
+                let of_field = matches!(measure.function.input(), Some(Input::Field(_)));
+                let (lines, values) =
+                    if of_field { (all.lines - lacking.lines, &values[..]) } else { (all.lines, &[][..]) };
+                column.add_unread(group, lines, all.time, &mut self.bytes);
+                values.iter().for_each(|value| column.add_value(group, scalar(value), &mut self.bytes));
+            }
+        }
+    }
+
+    /// That of some lines whose field has this value, or none. `key` is scratch space.
+    fn group_of_counted(
+        &mut self,
+        source: &str,
+        value: Option<Scalar<'_>>,
+        count: LineCount,
+        key: &mut Vec<u8>,
+    ) -> usize {
+        key.clear();
+        let mut quoted = 0;
+        for (position, by) in self.aggregate.by.iter().enumerate() {
+            let value = match *by {
+                Key::Bucket(span) => Some(Scalar::Time(bucket(count.time.from, span))),
+                Key::Value(Input::Source) => Some(Scalar::string(source.as_bytes())),
+                Key::Value(_) => value,
+            };
+            match value {
+                Some(value) => encode(value, key),
+                None => key.push(NULL),
+            }
+            quoted |= u64::from(matches!(value, Some(Scalar::Text { bare: false, .. }))) << position;
+        }
+        self.group(key, quoted)
+    }
+
     pub fn merge(&mut self, other: Self) {
         let groups: Vec<usize> =
             other.index.into_iter().map(|(key, quoted)| self.group(&key, quoted)).collect();
@@ -204,9 +260,9 @@ impl Groups {
 
 impl Key {
     #[inline(always)]
-    fn for_each(&self, record: &Record<'_>, origin: Origin<'_>, mut visit: impl FnMut(Scalar<'_>)) {
+    fn for_each(&self, record: &Record<'_>, context: LineContext<'_>, mut visit: impl FnMut(Scalar<'_>)) {
         match self {
-            Self::Value(input) => input.for_each(record, origin, visit),
+            Self::Value(input) => input.for_each(record, context, visit),
             Self::Bucket(span) => visit(Scalar::Time(bucket(record.time(), *span))),
         }
     }
@@ -218,7 +274,7 @@ impl Scratch {
         &mut self,
         keys: &[Key],
         record: &Record<'_>,
-        origin: Origin<'_>,
+        context: LineContext<'_>,
         limit: usize,
     ) -> Result<(), TooLarge> {
         let Self { encoded, values, choices, .. } = self;
@@ -232,7 +288,7 @@ impl Scratch {
                 encode(value, encoded);
                 values.push((start..encoded.len(), matches!(value, Scalar::Text { bare: false, .. })));
             };
-            key.for_each(record, origin, push);
+            key.for_each(record, context, push);
             if values.len() == first {
                 values.push((encoded.len()..encoded.len() + 1, false));
                 encoded.push(NULL);
@@ -261,11 +317,6 @@ impl Scratch {
         }
         quoted
     }
-}
-
-fn bucket(time: Timestamp, span: Duration) -> Timestamp {
-    let span = i64::try_from(span.as_nanos()).unwrap_or(i64::MAX).max(1);
-    Timestamp(time.0.saturating_sub(time.0.rem_euclid(span)))
 }
 
 #[inline(always)]

@@ -4,11 +4,13 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use spoor_model::Timestamp;
 
+use crate::edition::Change;
 use crate::formats::Context;
 use crate::formats::{Layout, starts_json};
-use crate::nodes::Span;
+use crate::text::Span;
 use crate::time::found::Guess;
 use crate::time::{Civil, DAY, FoundTime, InForce, TimeRules};
 use crate::{Parser, Record};
@@ -58,7 +60,7 @@ impl Stated {
 /// A row of a table or a JSON document is an event of its own.
 #[inline]
 pub(super) fn may_continue(context: &Context, record: &[u8]) -> bool {
-    !context.edition.is_first()
+    context.edition.has(Change::InheritedTimes)
         && match context.layout {
             Layout::Lines { .. } | Layout::Rows(_) => true,
             Layout::Json | Layout::Batch(_) => !starts_json(record),
@@ -120,7 +122,7 @@ impl Lines<'_> {
 }
 
 /// Carries the time from section to section while a file is indexed.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Carry {
     /// Of the last record of the block before.
     last: InForce,

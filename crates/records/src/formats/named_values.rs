@@ -1,11 +1,12 @@
 //! Lists of objects that each hold a name and its value. Without a field for each name, a query could not tell one
 //! element's value from another's.
 
-use crate::decode::move_under;
-use crate::edition::Edition;
-use crate::fields::Table;
-use crate::nodes::{Kind, Node, Span};
-use crate::view::View;
+use crate::edition::Change;
+use crate::table::Table;
+use crate::table::move_under;
+use crate::table::nodes::{Kind, Node, signature_of};
+use crate::table::view::View;
+use crate::text::Span;
 
 struct List {
     path: &'static [u8],
@@ -13,7 +14,7 @@ struct List {
     value_key: &'static [u8],
     /// Whether the new fields stand beside the list, and not under it.
     is_beside: bool,
-    since: Edition,
+    since: Change,
 }
 
 const LISTS: [List; 3] = [
@@ -23,7 +24,7 @@ const LISTS: [List; 3] = [
         name_keys: &[b"@Name", b"Name"],
         value_key: b"#text",
         is_beside: true,
-        since: Edition::Third,
+        since: Change::NamedEventData,
     },
     // AWS WAF, as `httpRequest.headers.User-Agent`.
     List {
@@ -31,7 +32,7 @@ const LISTS: [List; 3] = [
         name_keys: &[b"name"],
         value_key: b"value",
         is_beside: false,
-        since: Edition::Fourth,
+        since: Change::NamedHttpHeaders,
     },
     // The same in OCSF.
     List {
@@ -39,21 +40,22 @@ const LISTS: [List; 3] = [
         name_keys: &[b"name"],
         value_key: b"value",
         is_beside: false,
-        since: Edition::Fourth,
+        since: Change::NamedHttpHeaders,
     },
 ];
 
 #[inline]
 pub(crate) fn name_values(raw: &[u8], table: &mut Table) {
     for list in &LISTS {
-        if table.edition >= list.since {
+        let may_be_there = table.nodes.has(signature_of(list.path)) || !table.wrappers.is_empty();
+        if may_be_there && table.edition.has(list.since) {
             list.add_fields(raw, table);
         }
     }
 }
 
 impl List {
-    #[inline]
+    #[inline(never)]
     fn add_fields(&self, raw: &[u8], table: &mut Table) {
         let top = table.view(raw, &[]);
         let in_view = |view| View::find(view, self.path);

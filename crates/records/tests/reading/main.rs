@@ -1,6 +1,7 @@
 mod appended;
 mod asides;
 mod azure_flows;
+mod bookmarks;
 mod client_text;
 mod delivered;
 mod first_edition;

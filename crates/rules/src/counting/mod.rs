@@ -10,13 +10,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bigdecimal::BigDecimal;
-pub use parse::{from_pipeline, from_sigma};
+pub use parse::{from_pipeline, from_sigma, span};
 use serde::Serialize;
 use spoor_query::Comparison;
 use spoor_query::text::{Number, nearest_double};
 
 pub(crate) use self::measured::{Exact, Measured};
-pub(crate) use self::reading::{READING, Reading, SomeReadings};
+pub use self::reading::SomeReadings;
+pub(crate) use self::reading::{READING, Reading};
 use self::tally::LONGEST_VALUE;
 pub use self::tally::Tally;
 pub(crate) use self::tally::{EMPTY_VALUE, Feed, value_in_key};
@@ -88,8 +89,7 @@ impl Direction {
 }
 
 pub fn decimal(number: Number) -> BigDecimal {
-    let (units, exponent) = number.parts();
-    BigDecimal::new(units.into(), -i64::from(exponent))
+    number.to_decimal()
 }
 
 /// The shortest number that rounds to it.
@@ -111,8 +111,8 @@ pub fn stable_hash(of: &impl Serialize) -> u64 {
 }
 
 /// Of a group's values. It orders stored pages and divides stored windows, so it must never change.
-pub fn key_hash<'a>(values: impl IntoIterator<Item = &'a String>) -> u64 {
-    values.into_iter().fold(0, |hash, value| xxhash_rust::xxh3::xxh3_64_with_seed(value.as_bytes(), hash))
+pub fn key_hash(values: impl IntoIterator<Item: AsRef<[u8]>>) -> u64 {
+    values.into_iter().fold(0, |hash, value| xxhash_rust::xxh3::xxh3_64_with_seed(value.as_ref(), hash))
 }
 
 impl Counting {

@@ -91,7 +91,7 @@ impl Sequencer<'_> {
         let (commits, waiting) = self.decide_waiting(&view, first);
         let resigning = self.leader.resign.is_cancelled();
         let leadership = self.leadership(&view.head.leadership, support, resigning);
-        let layout = self.housekeeping.finished_work(&view.head.layout);
+        let layout = self.housekeeping.finished_work(&view.head);
         let overdue = self.last_exchange.elapsed() >= RENEWAL_INTERVAL;
         let renewal = overdue && self.node.has_peers();
         let format =
@@ -100,7 +100,9 @@ impl Sequencer<'_> {
 
         if !commits.is_empty() || layout.is_some() || renewal || has_news {
             let mut head = Head { leadership, format, ..view.head.successor(&self.node.environment) };
-            head.layout = layout.unwrap_or(head.layout);
+            if let Some(layout) = layout {
+                (head.layout, head.compactions) = layout;
+            }
             head.seq += commits.len() as u64;
             head.tail.extend(Group::of(&commits));
             self.housekeeping.trim_tail(&mut head, purge_through(&view.state.snapshot));

@@ -15,7 +15,8 @@ struct Sort {
     kind: Kind,
     origin: Origin,
     progress: Progress,
-    source: Option<SourceId>,
+    /// The only one, which needs no allocation, or else all.
+    sources: Result<SourceId, Vec<SourceId>>,
     is_time_guessed: bool,
     is_doubted: bool,
     is_refund: bool,
@@ -47,7 +48,7 @@ impl Witnesses {
             kind,
             origin,
             progress,
-            source,
+            sources: source.ok_or_else(|| event.sources().to_vec()),
             is_time_guessed,
             is_doubted,
             is_refund: event.is_refund(rule),

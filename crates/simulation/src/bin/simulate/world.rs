@@ -44,6 +44,9 @@ pub struct World {
     pub is_restored: AtomicBool,
     pub network: Network,
     pub plant: Option<Plant>,
+    /// Set if the run has a watched list.
+    pub hunts: Option<spoor_alerts::HuntLimits>,
+    pub has_cold_storage: bool,
     pub history: Mutex<History>,
     /// By address. A crashed one stays until another takes its address.
     pub machines: Mutex<BTreeMap<String, Arc<Machine>>>,
@@ -92,7 +95,13 @@ impl Clock for SkewedClock {
 }
 
 impl World {
-    pub fn new(seed: u64, plant: Option<Plant>, trace: bool) -> Arc<Self> {
+    pub fn new(
+        seed: u64,
+        plant: Option<Plant>,
+        hunts: Option<spoor_alerts::HuntLimits>,
+        has_cold_storage: bool,
+        trace: bool,
+    ) -> Arc<Self> {
         let began = Instant::now();
         Arc::new(Self {
             bucket: Arc::new(InMemory::new()),
@@ -100,6 +109,8 @@ impl World {
             is_restored: false.into(),
             network: Network::default(),
             plant,
+            hunts,
+            has_cold_storage,
             history: Mutex::default(),
             machines: Mutex::default(),
             pins_excused_until: Mutex::default(),
@@ -205,7 +216,7 @@ impl World {
         let (world, network) = (self.clone(), self.network.join(&machine.address, services.clone()));
         let find = move |address: &String| Some(world.machines.lock().get(address)?.process.clone());
         let transport = machine.process.transport(network, find, environment.clone());
-        let me = Member { address: machine.address.clone(), cores: 2 };
+        let me = Member { zone: Some(machine.zone()), ..Member::new(&machine.address, 2) };
         let latest_format = machine.latest_format;
         let starting = Catalog::start(
             store.clone(),
@@ -228,7 +239,10 @@ impl World {
             transport.clone(),
             &services,
             environment.clone(),
-            upkeep_config(),
+            match self.has_cold_storage {
+                true => crate::cold::configure(upkeep_config(), Arc::new(machine.link.clone())),
+                false => upkeep_config(),
+            },
         );
         let sender = Arc::new(Receiver { world: self.clone(), process: machine.process.clone() });
         let config = spoor_alerts::Config { sender, ..crate::crews::config(self.seed) };
@@ -241,6 +255,9 @@ impl World {
             Indexer::start(catalog.clone(), rules, transport.clone(), &services, environment.clone(), config);
         let searcher =
             searching::start(self, catalog.clone(), transport, &services, Arc::new(machine.link.clone()));
+        if let Some(limits) = self.hunts {
+            alerts.start_hunting(searcher.clone(), limits);
+        }
         let node = Node { catalog, alerts, indexer, searcher, store, environment };
         machine.node.send_replace(Some(node.clone()));
         if is_restored {
@@ -312,6 +329,7 @@ fn catalog_config() -> spoor_catalog::Config {
         chunks_per_checkpoint: 3,
         ledger_block_bytes: 200,
         ledger_cache_bytes: 20_000,
+        rows_per_compaction_step: 100,
         before_step: panics::before_step,
         ..Default::default()
     }
@@ -355,5 +373,12 @@ impl Sender for Receiver {
             }
         };
         exchange.boxed()
+    }
+}
+
+impl Machine {
+    /// There are two, so that even a small cluster loses several nodes with one.
+    pub fn zone(&self) -> String {
+        format!("zone{}", self.address.bytes().last().unwrap_or_default() % 2)
     }
 }

@@ -1,0 +1,247 @@
+//! Takes leases while this node has room for them, and keeps them alive.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use spoor_net::{NodeAddress, Services, serve_stream};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_util::sync::CancellationToken;
+
+use super::breadcrumbs::Breadcrumbs;
+use crate::lag_relay;
+use crate::node::{Node, RETRY_PAUSE};
+use crate::pipeline::fetch::fetcher::Fetcher;
+use crate::pipeline::fetch::tools::Tools;
+use crate::pipeline::index::stripes;
+use crate::pipeline::job::Job;
+use crate::pipeline::threads::pool::Pool;
+use crate::pipeline::threads::turns::{Taken, Turn, Turns};
+use crate::protocol::{Claim, Finish, Heartbeat, Lags, Lane, LeaseId, LeasedFile, Want};
+use crate::task::Outcome;
+
+const HEARTBEAT: Duration = Duration::from_secs(1);
+const LEASE_PATIENCE: Duration = Want::WAIT.saturating_add(Duration::from_secs(3));
+const FINISH_PATIENCE: Duration = Duration::from_secs(5);
+const CLAIM_ATTEMPTS: u32 = 4;
+const DRAIN_PATIENCE: Duration = Duration::from_secs(10);
+/// Tiny files are bound by the store's latency, so each thread needs many of them on their way.
+const REQUESTS_PER_THREAD: usize = 128;
+const REQUESTS_MAX: usize = 768;
+
+pub(crate) struct Worker {
+    node: Arc<Node>,
+    breadcrumbs: Breadcrumbs,
+    held: Mutex<BTreeSet<LeaseId>>,
+    /// While the fresh lane takes work.
+    for_stripes: Mutex<Option<(Tools, Turns)>>,
+}
+
+/// A lease is renewed for as long as this lives.
+struct Holding(Arc<Worker>, LeaseId);
+
+impl Drop for Holding {
+    fn drop(&mut self) {
+        self.0.held.lock().remove(&self.1);
+    }
+}
+
+struct CloseOnDrop(Arc<Pool>);
+
+impl Drop for CloseOnDrop {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
+
+impl Worker {
+    pub fn new(node: Arc<Node>) -> Arc<Self> {
+        Arc::new(Self {
+            breadcrumbs: Breadcrumbs::open(node.config.breadcrumbs.clone()),
+            node,
+            held: Mutex::default(),
+            for_stripes: Mutex::default(),
+        })
+    }
+
+    /// Lets other nodes share their large files with this one.
+    pub fn offer_stripes(self: &Arc<Self>, services: &Services) {
+        let worker = Arc::downgrade(self);
+        let index = move |request: stripes::Request| {
+            let worker = worker.upgrade();
+            async move {
+                let worker = worker?;
+                let (tools, turns) = worker.for_stripes.lock().clone()?;
+                let turn = turns.take(request.work());
+                tokio::select! {
+                    biased;
+                    () = worker.until_link_is_slow() => None,
+                    indexed = request.serve(&worker.node, &tools, turn) => indexed,
+                }
+            }
+        };
+        services.register(stripes::SERVICE, serve_stream(move |request| stripes::replies(index(request))));
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.held.lock().is_empty()
+    }
+
+    /// Renews this node's leases, and brings back the lag.
+    pub async fn beat(self: Arc<Self>) {
+        let mut had_work = false;
+        loop {
+            let (asked, leases) = (Instant::now(), Vec::from_iter(self.held.lock().iter().copied()));
+            let has_work = !leases.is_empty();
+            // A `Finish` may be lost, so the leader must hear once that nothing is held.
+            had_work |= has_work;
+            match self.renew_and_ask(leases, had_work).await {
+                Some(lags) => {
+                    had_work = has_work;
+                    self.node.lag.hear_lags(lags, asked);
+                    sleep_until(asked + HEARTBEAT).await;
+                }
+                None => sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    /// Most nodes of a large cluster hold no lease, and need not trouble the leader.
+    async fn renew_and_ask(&self, leases: Vec<LeaseId>, had_work: bool) -> Option<Lags> {
+        if !had_work && let Some(lags) = lag_relay::ask_relay(&self.node, HEARTBEAT / 2).await {
+            return Some(lags);
+        }
+        self.node
+            .ask_dispatcher(&Heartbeat { node: self.node.config.me.clone(), leases }, HEARTBEAT * 2)
+            .await
+    }
+
+    /// Once `draining` is cancelled, ends as soon as the jobs under way have.
+    pub async fn work(self: Arc<Self>, draining: CancellationToken) {
+        if self.node.config.threads > 0 {
+            tokio::join!(self.work_in(Lane::Fresh, &draining), self.work_in(Lane::Bulk, &draining));
+        }
+        self.breadcrumbs.tidy();
+    }
+
+    async fn work_in(self: &Arc<Self>, lane: Lane, draining: &CancellationToken) {
+        let (threads, scheduler) = (self.node.config.threads, &self.node.config.scheduler);
+        let pool = CloseOnDrop(match lane {
+            Lane::Fresh => Pool::new(scheduler.clone(), "index-fresh", threads, 5),
+            Lane::Bulk => Pool::new(scheduler.clone(), "index-bulk", threads, 10),
+        });
+        let tools = Tools {
+            pool: pool.0.clone(),
+            fetcher: Fetcher::new((threads * REQUESTS_PER_THREAD).min(REQUESTS_MAX), scheduler.clone()),
+        };
+        // Jobs that fetch while every thread is busy, so that no thread waits for the store.
+        let ahead = threads.div_ceil(4);
+        let work_max = self.node.config.file_work_per_thread.saturating_mul(threads as u64);
+        // A second job covers the first one's waits and its last step, which has one thread.
+        let has_room = |it: &Taken| it.jobs < 2 || (it.jobs < threads + ahead && it.work < work_max);
+        let turns = Turns::default();
+        if lane == Lane::Fresh {
+            *self.for_stripes.lock() = Some((tools.clone(), turns.clone()));
+        }
+        // Jobs that upload and commit hold memory too.
+        let jobs_max = 2 * (threads + ahead);
+        let mut jobs = JoinSet::new();
+        let take_leases = async {
+            loop {
+                let taken = turns.wait_for(has_room).await;
+                while jobs.try_join_next().is_some() {}
+                if jobs.len() >= jobs_max {
+                    jobs.join_next().await;
+                }
+                while self.node.catalog.only_leads() || self.node.catalog.has_slow_link() {
+                    sleep(HEARTBEAT).await;
+                }
+                let want = Want {
+                    node: self.node.config.me.clone(),
+                    threads: threads as u64,
+                    lane,
+                    idle: taken.jobs < threads && taken.work < work_max,
+                };
+                let leader = self.node.catalog.leader();
+                match self.node.ask_dispatcher(&want, LEASE_PATIENCE).await {
+                    Some(Some(lease)) => {
+                        let fresh = lease.files.iter().filter(|_| lane == Lane::Fresh);
+                        let turn = turns.take(fresh.map(|file| file.task.work()).sum());
+                        let claim = Claim { node: self.node.config.me.clone(), lane, lease };
+                        jobs.spawn(self.clone().run(claim, leader, tools.clone(), turn));
+                    }
+                    Some(None) => {}
+                    None => sleep(RETRY_PAUSE).await,
+                }
+            }
+        };
+        draining.run_until_cancelled(take_leases).await;
+        self.for_stripes.lock().take();
+        let _ = timeout(DRAIN_PATIENCE, jobs.join_all()).await;
+    }
+
+    async fn run(self: Arc<Self>, claim: Claim, leader: Option<NodeAddress>, tools: Tools, turn: Turn) {
+        let mut lease = claim.lease.clone();
+        self.held.lock().insert(lease.id);
+        let _holding = Holding(self.clone(), lease.id);
+        lease.files.iter_mut().for_each(|file| file.suspect |= self.breadcrumbs.suspects(&file.task));
+        let crumb = self.breadcrumbs.leave(&lease);
+        let outcomes = tokio::select! {
+            biased;
+            // Another node is done with all of it sooner than this one with the rest.
+            () = self.until_link_is_slow() => Vec::new(),
+            outcomes = Job::run(self.node.clone(), tools, lease.files, lease.partners, Some(turn)) => outcomes,
+            () = self.tell_new_leaders(&claim, leader) => unreachable!(),
+        };
+        drop(crumb);
+        self.node.insist(&Finish { lease: lease.id, outcomes }, FINISH_PATIENCE).await;
+    }
+
+    /// Or they would have its files indexed a second time, just when the cluster is behind.
+    async fn tell_new_leaders(&self, claim: &Claim, mut leader: Option<NodeAddress>) {
+        loop {
+            self.node.leader_replaced(leader.as_ref()).await;
+            leader = self.node.catalog.leader();
+            // A node is known to lead a moment before it dispatches.
+            for _ in (0..CLAIM_ATTEMPTS).filter(|_| leader.is_some()) {
+                if self.node.ask_dispatcher(claim, HEARTBEAT).await.is_some() {
+                    break;
+                }
+                sleep(Claim::WAIT / CLAIM_ATTEMPTS).await;
+            }
+        }
+    }
+
+    async fn until_link_is_slow(&self) {
+        while !self.node.catalog.has_slow_link() {
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+/// Runs jobs of one file that no dispatcher has leased, one at a time.
+pub(crate) struct LoneJobs {
+    node: Arc<Node>,
+    pool: CloseOnDrop,
+}
+
+impl LoneJobs {
+    pub fn new(node: Arc<Node>) -> Self {
+        Self { pool: CloseOnDrop(Pool::new(node.config.scheduler.clone(), "index-lone", 1, 0)), node }
+    }
+
+    pub async fn run(&self, file: LeasedFile) -> Outcome {
+        let fetcher = Fetcher::new(REQUESTS_PER_THREAD, self.node.config.scheduler.clone());
+        Job::run(
+            self.node.clone(),
+            Tools { pool: self.pool.0.clone(), fetcher },
+            vec![file],
+            Vec::new(),
+            None,
+        )
+        .await
+        .remove(0)
+    }
+}

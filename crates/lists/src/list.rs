@@ -1,0 +1,148 @@
+//! A list as the catalog has it: one register, which names the blobs of its parts.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use spoor_catalog::{Register, RegisterChange, RegisterUpdate, Snapshot};
+use spoor_model::{Level, RuleInfo, Seq, Timestamp};
+
+use crate::blobs::{decode, encode, sound_body};
+use crate::entry::{Added, EntryId, Rank, Second};
+use crate::error::{ListsError, Result};
+use crate::part::{Digest, Part};
+
+const PREFIX: &str = "list/";
+/// Set by every commit that changes what indexing does with a list.
+const VERSION: &str = "lists";
+
+/// The version of all lists together: the commit that last changed one, or zero.
+pub fn version_in(snapshot: &Snapshot) -> Seq {
+    snapshot.register(VERSION).map_or(0, |register| register.version)
+}
+
+/// For a backup. False for the blobs of other registers.
+pub fn blob_is_corrupt(register: &str, bytes: &[u8]) -> bool {
+    register.starts_with(PREFIX) && sound_body(bytes).is_none()
+}
+
+/// Its commit is refused if the lists have changed since the snapshot.
+pub fn next_version(snapshot: &Snapshot) -> RegisterUpdate {
+    RegisterUpdate::set(VERSION, snapshot.register(VERSION).map(|register| register.version), "")
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// Every line that is indexed is matched against it.
+    pub watch: bool,
+    /// How far back each new entry of a watched list is hunted.
+    pub retro: Option<Duration>,
+    /// How long after it was last listed an entry leaves.
+    pub expires: Option<Duration>,
+    pub level: Level,
+    /// The most uncompressed logs that one search of a hunt reads, in place of the node's limit.
+    pub max_scan_bytes: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct List {
+    pub name: String,
+    /// Of its register. None until it is stored.
+    #[serde(skip)]
+    pub version: Option<Seq>,
+    pub settings: Settings,
+    pub updated_at: Timestamp,
+    /// The newest that any of its entries has had.
+    pub(crate) revision: Seq,
+    /// When it began to be watched, or to be hunted this far back. To those, all its entries were new then.
+    pub(crate) watched_from: Added,
+    /// When all its entries were last listed.
+    pub(crate) replaced: Second,
+    pub(crate) parts: Vec<Part>,
+}
+
+impl List {
+    fn read(register: &Register) -> Result<Self> {
+        Ok(Self { version: Some(register.version), ..decode(&register.value)? })
+    }
+
+    pub fn find(snapshot: &Snapshot, name: &str) -> Result<Option<Self>> {
+        snapshot.register(&format!("{PREFIX}{name}")).map(Self::read).transpose()
+    }
+
+    pub fn named(snapshot: &Snapshot, name: &str) -> Result<Self> {
+        Self::find(snapshot, name)?.ok_or_else(|| ListsError::NotFound(name.to_owned()))
+    }
+
+    /// In order of name.
+    pub fn all(snapshot: &Snapshot) -> Result<Vec<Self>> {
+        snapshot.registers(PREFIX).map(|(_, register)| Self::read(register)).collect()
+    }
+
+    pub(crate) fn update(&self, change: RegisterChange) -> RegisterUpdate {
+        RegisterUpdate { name: format!("{PREFIX}{}", self.name), expected: self.version, change }
+    }
+
+    pub(crate) fn store(&self) -> RegisterUpdate {
+        let blobs = self.parts.iter().flat_map(Part::blobs).collect();
+        self.update(RegisterChange::Set { value: encode(self).into(), blobs })
+    }
+
+    pub fn entries(&self) -> u64 {
+        self.parts.iter().map(|part| u64::from(part.live)).sum()
+    }
+
+    /// Its entries, and about what they take once they are unpacked.
+    pub(crate) fn size(&self) -> (u64, u64) {
+        let bytes = |part: &Part| part.unpacked_bytes * u64::from(part.live) / u64::from(part.entries);
+        (self.entries(), self.parts.iter().map(bytes).sum())
+    }
+
+    /// What each node holds of it, if it is watched.
+    pub fn bytes(&self) -> u64 {
+        self.parts.iter().map(|part| part.bytes).sum()
+    }
+
+    /// What its alerts name as their rule.
+    pub fn rule(&self) -> RuleInfo {
+        RuleInfo {
+            id: format!("list/{}", self.name),
+            title: format!("An indicator of the list {}", self.name),
+            level: self.settings.level,
+            tags: Vec::new(),
+            author: None,
+            version: 1,
+        }
+    }
+
+    pub fn is_hunted(&self) -> bool {
+        self.settings.watch && self.settings.retro.is_some()
+    }
+
+    /// No entry ranks later.
+    pub fn last_rank(&self) -> Rank {
+        Rank { revision: self.revision, id: EntryId::LAST }
+    }
+
+    /// The earliest time of the old lines that alert for an entry.
+    pub fn since(&self, added: Added) -> Timestamp {
+        added.at.start().minus(self.settings.retro.unwrap_or_default())
+    }
+
+    /// When an entry began to be watched.
+    pub(crate) fn watched(&self, added: Added) -> Added {
+        added.max(self.watched_from)
+    }
+
+    pub(crate) fn rank_of(&self, digest: &Digest) -> Rank {
+        Rank { revision: self.watched(digest.added).revision, id: digest.id }
+    }
+
+    pub(crate) fn expiry_of(&self, written: Second) -> Option<Timestamp> {
+        Some(written.max(self.replaced).end().plus(self.settings.expires?))
+    }
+
+    /// No entry expires earlier.
+    pub fn next_expiry(&self) -> Option<Timestamp> {
+        self.expiry_of(self.parts.iter().map(|part| part.oldest).min()?)
+    }
+}

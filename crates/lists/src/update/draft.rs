@@ -1,0 +1,149 @@
+//! The next version of a list while it is written, and its commit.
+
+use spoor_catalog::{Command, CommitError, Refusal};
+use spoor_model::size_text;
+
+use crate::blobs::{Blobs, encode};
+use crate::entry::{Added, Entry, Second};
+use crate::error::{ListsError, Result};
+use crate::in_rules::{self, Usage};
+use crate::limits::Limits;
+use crate::list::{List, next_version};
+use crate::members;
+use crate::part::{Marks, Part};
+use crate::progress::Progress;
+
+/// Each part costs a lookup for every trigger that a block may have, so small ones are joined when they are this many.
+const MOST_SMALL_PARTS: usize = 8;
+
+pub(super) struct Draft<'a> {
+    blobs: &'a Blobs,
+    limits: Limits,
+    pub list: List,
+    written: Vec<Part>,
+    unwritten: Vec<Entry>,
+    unwritten_bytes: usize,
+}
+
+/// Which entries a commit brings to those who watch the list.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Brings {
+    Nothing,
+    /// Nothing either. Rows leave when their time has come, even the last that has some column.
+    Expiry,
+    NewEntries,
+    AllEntries(Second),
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(blobs: &'a Blobs, limits: Limits, list: List) -> Self {
+        Self { blobs, limits, list, written: Vec::new(), unwritten: Vec::new(), unwritten_bytes: 0 }
+    }
+
+    pub async fn add(&mut self, entries: Vec<Entry>) -> Result<()> {
+        for entry in entries {
+            self.unwritten_bytes += entry.memory_bytes();
+            self.unwritten.push(entry);
+            if self.unwritten_bytes >= self.limits.part_bytes {
+                self.flush().await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn flush(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.unwritten_bytes) > 0 {
+            self.written.push(Part::write(self.blobs, std::mem::take(&mut self.unwritten)).await?);
+        }
+        Ok(())
+    }
+
+    /// Takes all the removed entries of each old part. Parts that are mostly removed, or small and many, are rewritten.
+    pub async fn finish(&mut self, removed: Vec<Marks>) -> Result<()> {
+        let small_bytes = self.limits.part_bytes as u64 / 4;
+        let are_many = self.list.parts.iter().filter(|part| part.unpacked_bytes < small_bytes).count()
+            >= MOST_SMALL_PARTS;
+        for (part, removed) in std::mem::take(&mut self.list.parts).into_iter().zip(removed) {
+            let live = part.entries - removed.count();
+            if live == 0 {
+                continue;
+            }
+            if 3 * live < 2 * part.entries || (are_many && part.unpacked_bytes < small_bytes) {
+                self.add(part.read_all_but(self.blobs, &removed).await?).await?;
+            } else if live < part.live {
+                let removed = Some(self.blobs.write(encode(&removed)).await?);
+                self.list.parts.push(Part { removed, live, ..part });
+            } else {
+                self.list.parts.push(part);
+            }
+        }
+        self.flush().await
+    }
+
+    /// None if someone else has changed the list meanwhile, and the update must start again.
+    pub async fn commit(self, brings: Brings) -> Result<Option<List>> {
+        let catalog = &self.blobs.catalog;
+        loop {
+            let (snapshot, mut list) = (catalog.latest(), self.list.clone());
+            let (old, others): (Vec<_>, Vec<_>) =
+                List::all(&snapshot)?.into_iter().partition(|it| it.name == list.name);
+            if old.first().and_then(|old| old.version) != list.version {
+                return Ok(None);
+            }
+            // Later than the present version of the lists, and no later than the next, which is this commit's.
+            let revision = snapshot.seq() + 1;
+            list.parts.extend(self.written.iter().map(|part| Part { revision, ..part.clone() }));
+            if matches!(brings, Brings::NewEntries | Brings::AllEntries(_)) {
+                list.revision = revision;
+            }
+            if let Brings::AllEntries(at) = brings {
+                list.watched_from = Added { revision, at };
+            }
+            check_limits(&self.limits, &list, old.first(), &others)?;
+            let (usage, same_rules) = in_rules::usage_of(&snapshot, &list.name)?;
+            if let Some(Usage { rule, columns }) = usage {
+                let fits = self.limits.check_for_a_query(&list.name, list.size());
+                fits.map_err(|error| {
+                    ListsError::TooLarge(format!("the rule {rule} names the list, but {error}"))
+                })?;
+                if brings != Brings::Expiry && !columns.is_empty() {
+                    let members = members::read(self.blobs, &self.limits, &list).await?;
+                    for (title, rule) in columns {
+                        members.table.check_column(&list.name, &title).map_err(|reason| {
+                            ListsError::Invalid(format!(
+                                "the rule {rule} looks up `{title}`, but with this change {reason}"
+                            ))
+                        })?;
+                    }
+                }
+            }
+            let mut registers = vec![list.store(), next_version(&snapshot), same_rules];
+            if list.version.is_none() {
+                registers.push(Progress::of(&snapshot, &list.name)?.store());
+            }
+            match catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await {
+                Ok(committed) => return Ok(Some(List { version: Some(committed.seq), ..list })),
+                Err(CommitError::Refused(Refusal::RegisterChanged(_))) => {}
+                Err(CommitError::Refused(Refusal::Fenced(_))) => return Ok(None),
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+}
+
+fn check_limits(limits: &Limits, list: &List, old: Option<&List>, others: &[List]) -> Result<()> {
+    limits.check_entries(list.entries())?;
+    if old.is_none() && others.len() >= limits.lists {
+        return Err(ListsError::TooLarge(format!("there may be {} lists; remove one first", limits.lists)));
+    }
+    let watched_bytes = |list: &List| if list.settings.watch { list.bytes() } else { 0 };
+    let total: u64 = others.iter().chain([list]).map(watched_bytes).sum();
+    if total > limits.watched_bytes && watched_bytes(list) > old.map_or(0, watched_bytes) {
+        return Err(ListsError::TooLarge(format!(
+            "the watched lists would take {} on every node, and the limit is {}; leave out some entries or columns",
+            size_text(total),
+            size_text(limits.watched_bytes)
+        )));
+    }
+    Ok(())
+}

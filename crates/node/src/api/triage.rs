@@ -1,0 +1,115 @@
+//! Assigning, commenting on and closing alerts, and what that says of each rule.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use spoor_alerts::{Status, TriageChange};
+use spoor_model::Timestamp;
+
+use super::alerts::{AlertParams, matching, with_id};
+use super::body::{self, Input, Params};
+use super::change::Change;
+use super::{Reply, Shared};
+use crate::access::{Caller, Role};
+use crate::error::ApiError;
+use crate::state::Node;
+
+/// Each takes a lookup.
+const IDS_MAX: usize = 1_000;
+const LOOKUPS_AT_ONCE: usize = 16;
+const ALERTS_MAX: usize = 100_000;
+const USUAL_NOISE_SPAN: Duration = Duration::from_secs(7 * 86_400);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Asked {
+    ids: Option<Vec<String>>,
+    filter: Option<AlertParams>,
+    change: TriageChange,
+}
+
+pub(super) async fn change(
+    State(node): Shared,
+    caller: Caller,
+    Input(asked): Input<Asked>,
+) -> Reply<Json<Value>> {
+    caller.require(Role::Analyst)?;
+    let Asked { ids, filter, mut change } = asked;
+    change.assignee = change.assignee.map(|name| caller.resolve_me(name));
+    change.check().map_err(ApiError::invalid)?;
+    if ids.is_some() == filter.is_some() || ids.as_ref().is_some_and(|ids| ids.len() > IDS_MAX) {
+        return Err(ApiError::invalid(format!("give either a filter, or up to {IDS_MAX} IDs")));
+    }
+    let details =
+        json!({ "ids": ids, "filter": filter.as_ref().map(AlertParams::as_audited), "change": change });
+    let recorded = Change::record(&node, &caller, "alerts.triage", details).await?;
+    let make = async {
+        let cursors = match filter {
+            Some(filter) => cursors_by_filter(&node, &caller, filter, &change).await?,
+            None => {
+                let lookups = Vec::from_iter(ids.iter().flatten().map(|id| with_id(&node, &caller, id)));
+                stream::iter(lookups)
+                    .buffered(LOOKUPS_AT_ONCE)
+                    .boxed()
+                    .map_ok(|it| it.cursor)
+                    .try_collect()
+                    .await?
+            }
+        };
+        Reply::Ok(json!({ "changed": node.alerts.triage(&cursors, caller.shown_name(), change).await? }))
+    };
+    recorded.make(make, Value::clone).await.map(Json)
+}
+
+async fn cursors_by_filter(
+    node: &Node,
+    caller: &Caller,
+    mut filter: AlertParams,
+    change: &TriageChange,
+) -> Reply<Vec<String>> {
+    if filter.follow {
+        return Err(ApiError::invalid("a change cannot follow the alerts"));
+    }
+    // Clearing away noise must not overwrite the verdict that someone gave one of them.
+    if change.status == Some(Status::Closed) {
+        filter.status.get_or_insert(Status::Open);
+    }
+    let cursors =
+        matching(node, caller, filter).await?.map_ok(|alert| (!alert.is_copy).then_some(alert.cursor));
+    let cursors: Vec<_> = cursors.take(ALERTS_MAX + 1).try_collect().await?;
+    let Some(cursors) = cursors.into_iter().collect::<Option<Vec<_>>>() else {
+        return Err(ApiError::invalid("this range has alerts that were delivered late; give their IDs"));
+    };
+    if cursors.len() > ALERTS_MAX {
+        return Err(ApiError::invalid(format!(
+            "at most {ALERTS_MAX} alerts can be changed at once; narrow the filter, or give it a limit"
+        )));
+    }
+    Ok(cursors)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct NoiseParams {
+    since: Option<Timestamp>,
+}
+
+pub(super) async fn noise(State(node): Shared, caller: Caller, Params(params): Params<NoiseParams>) -> Reply {
+    if caller.sources.is_some() {
+        return Err(ApiError::new(
+            StatusCode::FORBIDDEN,
+            "a rule's noise is of every source, so a token limited to some cannot see it",
+        ));
+    }
+    let since = params.since.unwrap_or(node.environment.now().minus(USUAL_NOISE_SPAN));
+    let mut noise = node.alerts.noise(since).await?;
+    let rules = node.alerts.rules().for_snapshot(&node.catalog.latest()).await?;
+    let may_read = |source: &str| caller.may_read(source);
+    noise.retain(|it| rules.get(&it.rule).is_none_or(|rule| !rules.names_other_source(rule, &may_read)));
+    Ok(body::list(noise))
+}

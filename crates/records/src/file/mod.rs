@@ -1,0 +1,25 @@
+//! Whole files: streaming one as blocks when it is indexed, and the way back into any block when it is searched.
+
+mod asides;
+mod bookmark;
+mod comparison;
+mod garbled;
+mod own_text;
+mod part;
+mod preamble;
+mod preview;
+mod read;
+mod reopen;
+mod resume;
+mod spilling_set;
+
+pub use asides::split_asides;
+pub use bookmark::Bookmark;
+pub use comparison::ReadingComparison;
+pub use preamble::{line_end_of, preamble_of};
+pub use preview::{Preview, PreviewRecord, preview};
+pub use read::{
+    FileSummary, Following, ReadOptions, check_settings, follow_file, follow_from, loose_file, read_file,
+};
+pub use reopen::BlockReader;
+pub use resume::{SectionSum, is_asides, narrow, needs_sidecar, own_records, section_sums};

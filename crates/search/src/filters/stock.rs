@@ -1,0 +1,202 @@
+//! Which filters a keeper builds and holds, as policy with no I/O.
+//!
+//! Hunts pay for filters: each segment asked about earns the cost of one probe, and building spends it. So filters never
+//! cost more than probing would have, and a backfill that nobody searches builds none. Every filter saves a hunt the same
+//! one request, so the smallest come first.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use spoor_model::{SegmentId, SegmentMeta};
+use spoor_segment::FilterSize;
+use tokio::time::Instant;
+
+/// Reading and adding this much of keys takes about a millisecond.
+const READ_BYTES_PER_PROBE: u64 = 256 << 10;
+/// This bounds a keeper at 64 MB a second, or a quarter of a core, however many hunts there are.
+const EARNINGS_PER_SECOND_MAX: f64 = 256.0;
+/// Enough for the largest filter, and all that is spent in vain once hunts stop.
+const CREDIT_MAX: f64 = 1024.0;
+/// Hunts that began just before a merge still ask about its inputs.
+const LINGER: Duration = Duration::from_secs(1);
+
+enum State<F> {
+    Wanted,
+    Building,
+    Built(F),
+    /// It could not be read, or had to make room. Either would happen again.
+    GivenUp,
+}
+
+struct Entry<F> {
+    meta: Arc<SegmentMeta>,
+    size: FilterSize,
+    state: State<F>,
+    /// Set once it is no longer this keeper's.
+    expires: Option<Instant>,
+}
+
+pub struct Stock<F> {
+    entries: BTreeMap<SegmentId, Entry<F>>,
+    budget: u64,
+    /// In probes.
+    credit: f64,
+    asked_at: Instant,
+}
+
+impl<F> Stock<F> {
+    pub fn new(budget: u64, now: Instant) -> Self {
+        Self { entries: BTreeMap::new(), budget, credit: 0.0, asked_at: now }
+    }
+
+    pub fn asked_at(&self) -> Instant {
+        self.asked_at
+    }
+
+    pub fn asked_about(&mut self, segments: usize, now: Instant) {
+        let most = (now - std::mem::replace(&mut self.asked_at, now)).as_secs_f64() * EARNINGS_PER_SECOND_MAX;
+        self.credit = (self.credit + most.min(segments as f64)).min(CREDIT_MAX);
+    }
+
+    pub fn filter(&self, id: SegmentId) -> Option<&F> {
+        if let State::Built(filter) = &self.entries.get(&id)?.state { Some(filter) } else { None }
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        self.entries.values().filter(|it| it.takes_memory()).map(|it| it.size.memory_bytes).sum()
+    }
+
+    /// `segments` are all that this keeper should have a filter of.
+    pub fn follow<'a>(
+        &mut self,
+        segments: impl IntoIterator<Item = &'a Arc<SegmentMeta>>,
+        size_of: impl Fn(&SegmentMeta) -> Option<FilterSize>,
+        now: Instant,
+    ) {
+        self.entries.values_mut().for_each(|entry| _ = entry.expires.get_or_insert(now + LINGER));
+        for meta in segments {
+            if let Some(entry) = self.entries.get_mut(&meta.id) {
+                entry.expires = None;
+            } else if let Some(size) = size_of(meta) {
+                self.entries
+                    .insert(meta.id, Entry { meta: meta.clone(), size, state: State::Wanted, expires: None });
+            }
+        }
+        self.entries.retain(|_, entry| entry.expires.is_none_or(|at| now < at && entry.takes_memory()));
+    }
+
+    /// Up to `most` filters to build now. Larger ones are dropped to make room for them.
+    pub fn take_due(&mut self, most: usize) -> Vec<Arc<SegmentMeta>> {
+        let mut by_size =
+            Vec::from_iter(self.entries.values_mut().filter(|it| !matches!(it.state, State::GivenUp)));
+        by_size.sort_by_key(|entry| (entry.expires.is_some(), entry.size));
+        let (mut due, mut bytes) = (Vec::new(), 0);
+        for entry in by_size {
+            let fits = bytes + entry.size.memory_bytes <= self.budget;
+            let cost = 1.0 + entry.size.read_bytes as f64 / READ_BYTES_PER_PROBE as f64;
+            if matches!(entry.state, State::Wanted) && fits && cost <= self.credit && due.len() < most {
+                (entry.state, self.credit) = (State::Building, self.credit - cost);
+                due.push(entry.meta.clone());
+            } else if entry.takes_memory() && !fits {
+                entry.state = State::GivenUp;
+            }
+            if entry.takes_memory() {
+                bytes += entry.size.memory_bytes;
+            }
+        }
+        due
+    }
+
+    /// None if it could not be built.
+    pub fn finish(&mut self, id: SegmentId, filter: Option<F>) {
+        if let Some(entry) = self.entries.get_mut(&id).filter(|it| matches!(it.state, State::Building)) {
+            entry.state = filter.map_or(State::GivenUp, State::Built);
+        }
+    }
+}
+
+impl<F> Entry<F> {
+    fn takes_memory(&self) -> bool {
+        matches!(self.state, State::Building | State::Built(_))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+    use spoor_model::{ObjectId, TimeRange};
+
+    use super::*;
+
+    const BUDGET: u64 = 16 << 20;
+
+    fn segment(born: u64, index_bytes: u64) -> Arc<SegmentMeta> {
+        let (objects, sources, layout, files, blocks, records, log_bytes, compressed_bytes) =
+            Default::default();
+        let (id, time, level) = (ObjectId { born, random: 0 }, TimeRange::EMPTY, 0);
+        Arc::new(SegmentMeta {
+            id,
+            objects,
+            time,
+            sources,
+            files,
+            blocks,
+            records,
+            log_bytes,
+            compressed_bytes,
+            index_bytes,
+            level,
+            layout,
+        })
+    }
+
+    fn size(meta: &SegmentMeta) -> Option<FilterSize> {
+        Some(FilterSize { memory_bytes: meta.index_bytes / 3, read_bytes: meta.index_bytes })
+    }
+
+    #[test]
+    fn filters_take_no_more_than_their_memory_their_rate_or_what_hunts_have_paid() {
+        for seed in 0..20 {
+            let (mut random, start) = (StdRng::seed_from_u64(seed), Instant::now());
+            let (mut stock, mut live, mut building) = (Stock::new(BUDGET, start), Vec::new(), Vec::new());
+            let (mut asked, mut built, mut read) = (0, 0, 0);
+            for step in 1..=1000 {
+                let now = start + Duration::from_millis(10 * step);
+                live.retain(|_| !random.random_ratio(1, 100));
+                live.push(segment(step, 1 << random.random_range(10..25)));
+                stock.follow(&live, size, now);
+                if random.random_ratio(1, 1 << (seed % 10)) {
+                    stock.asked_about(live.len(), now);
+                    asked += live.len() as u64;
+                }
+                for meta in stock.take_due(4) {
+                    (built, read) = (built + 1, read + meta.index_bytes);
+                    building.push(meta.id);
+                }
+                building.extract_if(.., |_| random.random()).for_each(|id| stock.finish(id, Some(())));
+                assert!(stock.memory_bytes() <= BUDGET);
+            }
+            assert!(built + read / READ_BYTES_PER_PROBE <= asked.min(10 * 256));
+            assert!(built >= asked.min(1000) / 10, "{built} for {asked}");
+        }
+    }
+
+    #[test]
+    fn a_large_filter_makes_room_for_small_ones_and_is_not_built_again() {
+        let start = Instant::now();
+        let (mut stock, now) = (Stock::new(BUDGET, start), start + Duration::from_secs(9));
+        let segments = [segment(0, 2 * BUDGET), segment(1, BUDGET), segment(2, BUDGET)];
+        stock.asked_about(1000, now);
+        let mut held_after = |count: usize, seconds: u64| {
+            stock.follow(&segments[..count], size, now + Duration::from_secs(seconds));
+            stock.take_due(9).iter().for_each(|meta| stock.finish(meta.id, Some(())));
+            segments.each_ref().map(|meta| stock.filter(meta.id).is_some())
+        };
+        assert_eq!(held_after(1, 0), [true, false, false]);
+        assert_eq!(held_after(3, 0), [false, true, true]);
+        assert_eq!(held_after(1, 5), [false, true, true]);
+        assert_eq!(held_after(1, 7), [false, false, false]);
+    }
+}
