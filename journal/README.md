@@ -14,15 +14,10 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [parquet](parquet.md) | A copy against reading in place, its bill, and why indexing stays slower than gzip |
 | [event-times](event-times.md) | The time of any record: unknown fields, zones, stack traces, and blocks of earlier releases |
 | [third-edition](third-edition.md) | Mending times and fields while old blocks read as before |
-| [editions](editions.md) | The layers of `records`, and one list of what old releases read otherwise |
-| [indexing-under-rules](indexing-under-rules.md) | A tenth fewer instructions, and no quicker node |
-| [csv-and-syslog](csv-and-syslog.md) | Our parsers against csv-core and syslog_loose |
 | [layouts](layouts.md) | Deciding a file's layout once, and the settings that overrule it |
 | [nested-text](nested-text.md) | One parser for a line, whatever wraps it |
 | [line-identity](line-identity.md) | Which line is which when files change, with no guess at corrections |
 | [streams](streams.md), [overwrites](overwrites.md) | The designs before that: marks, and telling a correction from another file |
-| [other-clouds](other-clouds.md) | Azure and Google Cloud through the same layer as S3, and what is refused |
-| [append-blobs](append-blobs.md) | What proves that a blob has only grown, and how its tail is indexed alone |
 | [object-versions](object-versions.md) | Reading an object by its version: where the ID comes from, and when it is used |
 | [which-files](which-files.md) | Hidden files, drafts, and which files are historical |
 | [retention](retention.md) | A bound that follows its setting both ways |
@@ -44,17 +39,14 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 |---|---|
 | [index-terms](index-terms.md) | Which tokens are worth their bytes |
 | [everyday-terms](everyday-terms.md) | Terms for MACs, host names, paths and the rest; what they cost |
-| [summaries](summaries.md) | Counting by a field without a scan; what it costs indexing |
 | [substrings](substrings.md) | Finding substrings with a hashed dictionary |
 | [tokenising](tokenising.md) | What made the tokeniser faster, and what did not |
 | [index-layout](index-layout.md) | One request for each segment, whatever its size |
-| [line-bytes](line-bytes.md) | Inflating in four lanes, sixteen sections, and what a byte of index buys |
-| [line-cpu](line-cpu.md) | Where a hunted line's CPU goes, its floor, and sections for names |
+| [line-cpu](line-cpu.md) | Where a hunted line's CPU goes, its floor, and designs that are not built |
 | [shared-reads](shared-reads.md) | A ledger read that hung held up every later reader |
 | [sections](sections.md) | Making one hit cheap, within 3% |
 | [index-at-size](index-at-size.md) | What had to change at three million blocks |
 | [router](router.md) | A year in forty requests, against merging on |
-| [fresh-segments](fresh-segments.md) | Filters on four nodes for segments that are seconds old, against merging sooner |
 | [damage](damage.md) | Telling a damaged index from a bad read, confining it, and rebuilding it newest first |
 | [merge-policy](merge-policy.md) | Which segments to merge, and deleting without trusting a clock |
 
@@ -72,19 +64,14 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [ledger-growth](ledger-growth.md) | How the ledger and the snapshot grow, and where the ledger stops holding up |
 | [directory-store](directory-store.md) | Compare-and-swap on a directory |
 | [throttling](throttling.md) | A bucket's limit, shared by thousands of processes that do not talk |
-| [store-cpu](store-cpu.md) | Our own connection to the store and a lean ranged GET, and what each saves |
-| [store-waits](store-waits.md) | When small hunts and audit records hedge, ready connections, and trust in a bucket |
 | [connections](connections.md) | Connections that S3 closes, and the CPU of one small read |
 | [accounts](accounts.md) | Roles, regions and endpoints for each source |
 
 | Search | |
 |---|---|
 | [query-meaning](query-meaning.md) | Wildcards, word edges, IPv6, case and numbers |
-| [computed-fields](computed-fields.md) | Why `parse` and `eval` travel in the filter, and what they cost |
-| [programs](programs.md) | One JSON document, detached searches and MCP |
 | [ambiguous-queries](ambiguous-queries.md) | Refusing a query that plainly means something else |
 | [page-answers](page-answers.md) | Keeping the page from misleading, or losing work |
-| [clients](clients.md) | What the command line and the page add to a hunt |
 | [hints](hints.md) | Saying why a query found nothing, without field names in the index |
 | [undecoded-zeros](undecoded-zeros.md) | No all clear over text that could not be decoded |
 | [context-of-a-gone-line](context-of-a-gone-line.md) | Which version of a file a line's context comes from |
@@ -99,17 +86,11 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [search-mechanisms](search-mechanisms.md) | Each of search's mechanisms switched off, and which went |
 | [search-limits](search-limits.md) | One budget of memory, the scan limit, and what a limited token may learn |
 | [search-hedging](search-hedging.md) | Slices, stragglers and relays |
-| [hunt-rounds](hunt-rounds.md) | Taking the waiting out of a hunt: the audit record, routers, large hunts and first pages |
-| [twelve-machines](twelve-machines.md) | The peak on twelve machines, and what their network does to it |
-| [giving-way](giving-way.md) | Large hunts on a link with a short queue: holding scans back, and hedging a burst |
-| [cold-storage](cold-storage.md) | Moving old segments to a colder class, and the bill |
-| [slow-nodes](slow-nodes.md) | A node that is slow, silent or gone |
 | [search-load](search-load.md) | The rounds of a hunt over a year, and bursts of hunts |
 | [search-overload](search-overload.md) | Admitting hunts, and pacing scans beside them |
 | [repeated-hunts](repeated-hunts.md) | Remembering hunts without giving a stale answer |
 | [access](access.md) | One port, the audit log, and what is safe by default |
 | [audit-order](audit-order.md) | Storing an audit record before its search or change |
-| [pivots](pivots.md) | Subsearches, lists in queries, and `lookup` |
 | [sweep-lists](sweep-lists.md) | Finding every indicator in a list of any shape |
 | [sealing](sealing.md) | Sealing the nodes' key and the destinations' secrets |
 
@@ -124,18 +105,10 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [counting-never-forgets](counting-never-forgets.md) | Keeping every match, half-read windows, and sources that are added again |
 | [counting-every-window](counting-every-window.md) | Windows larger than the memory, lines from before a rule, and equal lines of a removed source |
 | [counting-in-shards](counting-in-shards.md) | Dividing counting, storing changes, and not reading pages |
-| [finding-spilled-groups](finding-spilled-groups.md) | Tables, blocks and lots for the groups that do not fit in memory |
 | [alert-delivery](alert-delivery.md) | Delivery when one rule matches a million lines |
 | [throttled-delivery](throttled-delivery.md) | Learning a receiver's limit |
 | [unreadable-alerts](unreadable-alerts.md) | Giving up no batch of alerts |
-| [sign-on](sign-on.md) | What a session is, and how groups join |
-| [rules-from-git](rules-from-git.md) | Whose a rule is, and why a sync is whole or nothing |
-| [routing-alerts](routing-alerts.md) | Routing by tag and source, and one page for like alerts |
-| [watched-lists](watched-lists.md) | One alert for each line and indicator, and matching 5 million |
-| [triage](triage.md) | Where an alert's state and history are kept |
-| [listing-alerts](listing-alerts.md) | A rule's newest alerts among 100 million |
 | [alert-ids](alert-ids.md) | Finding an alert by its ID |
-| [alerts-at-the-peak](alerts-at-the-peak.md) | Large files in stripes, slow links, zones, and catching up after a failover |
 | [landing-under-faults](landing-under-faults.md) | Where an alert's time goes under each fault, and after an outage |
 
 | Checking and measuring | |
@@ -153,6 +126,5 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [second-readings](second-readings.md), [of rules](second-readings-of-rules.md), [of the known issues](second-readings-of-known-issues.md) | Whether the tests that fixes changed are as strict as before |
 | [changed-promises](changed-promises.md) | The promises whose wording a fix changed, and why |
 | [twelve-machines](twelve-machines.md) | The peak with routers, beside 0.2.0, and why its targets are missed |
-| [large-estate](large-estate.md) | Ten times that peak on 36 machines, with and without a zone |
 | [scale](scale.md) | 5 TB and a year's load on up to 1,000 machines, and where it broke |
 | [peers](peers.md) | Comparing fairly with Quickwit, ClickHouse, VictoriaLogs and DuckDB |

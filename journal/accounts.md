@@ -7,7 +7,7 @@ process also fetched its own credentials, so one query on 5,000 workers would as
 
 | Option | Verdict |
 |---|---|
-| AWS's SDK (`aws-config`) | Knows SSO too, but brings a second HTTP stack and dozens of crates, and still fetches in each process. [Tried later](#aws-config-tried) |
+| AWS's SDK (`aws-config`) | Knows SSO too, but brings a second HTTP stack and dozens of crates, and still fetches in each process. Not built |
 | Keys in each worker's environment | They expire while the worker runs, a worker serves many sources, and others can read `/proc` |
 | Keys in each job | They would cross the network and sit in job caches |
 | **A worker asks its node, over a socket pair that is its stdout** | Chosen. It costs a descriptor and one local round trip, and search's protocol does not know of it |
@@ -17,24 +17,6 @@ change between two tries, and one place turns a refusal into a message.
 
 A session was first kept for each distinct set of settings. Saving the region that had been found then assumed the role a second
 time, which the end-to-end test counted. A session now serves all regions.
-
-## aws-config, tried
-
-That verdict had no numbers, so [a small program](../experiments/aws-config/README.md) was built with the store's crate, and then with `aws-config` 1.15.1 beside it, with its default features.
-
-| | Ours | With `aws-config` |
-|---|--:|--:|
-| Crates | 161 | 208 |
-| Release build, CPU-seconds on a busy machine | 367 | 381 more, some of it for shared crates that gain features |
-| Stripped program | 9.1 MB | 16.0 MB |
-| Lines of ours that it would replace | about 400 | |
-| Of 17 environments, as expected | 14, and now 17 | 15 |
-
-With a misspelt `AWS_PROFILE`, or a profile that is its own source and has no keys, the crate's usual chain goes on to the instance's role without a word. That role may read far more,
-so we would have had to write the chain ourselves anyway. Lending to workers and renewing early would stay ours too. We kept ours, and so still have no SSO.
-
-The trial found a fault of ours: a profile's `credential_source` was taken to mean "the node's own identity", whatever it named. It now means what it says.
-FIPS and dual-stack hosts and a task's relative URI were not compared, since they lead to no mock.
 
 ## An endpoint is a way out
 

@@ -18,8 +18,8 @@ the act: a change's at once, a search's within five seconds.
 |---|---|---|
 | Upload every five seconds | up to five seconds | nothing |
 | Hold back the summary | the records of searches whose lines were read | as the next |
-| **Upload while the search runs, and hold back its first byte** | nothing | first-time hunts took 103 ms for 71 at the median. At first [aggregates were ended](bugs/audit_wait_ends_aggregates.md), so it [came back later](hunt-rounds.md) |
-| Upload, then search | nothing | every answer takes one upload longer: 161 ms for 74 |
+| Upload while the search begins, and hold back its first byte | nothing | first-time hunts took 103 ms for 71 at the median, but [aggregates were ended](bugs/audit_wait_ends_aggregates.md) |
+| **Upload, then search** | nothing | every answer takes one upload longer: 161 ms for 74 |
 
 Only the rows in bold and the one with figures were built. A node has four uploads under way at most, and further records share the next file. With one, a record
 would wait for the upload before its own as well.

@@ -45,13 +45,7 @@ of all replaced files ([damage.md](damage.md)).
 ## Tokens
 
 A revocation after the backup is lost with the index, and so is its audit record. Suspending every token until an admin confirms it would also stop the notifications and programs that detection depends on,
-at the worst time. So the restore lists the tokens before it writes, and revokes the named ones in the first snapshot. At first a script that named none brought all back. Now nothing is restored until
-the operator has chosen, so no node runs with tokens in doubt.
-
-## Trials
-
-A trial's catalog has no destinations. A switch that mutes delivery would have to be obeyed by every later way of sending, and would keep the operator from adding a test receiver. A trial also has no queues, whose
-messages it would take from the original, and may not back up to the original's place, after which the original would be refused there.
+at the worst time. So the restore lists the tokens before it writes, asks on a terminal, and revokes the named ones in the first snapshot. A script that names none brings all back.
 
 ## Copies
 
@@ -80,23 +74,6 @@ six such files after the last backup, and the restore lost their 39 rows.
 
 A file's first block decides whether it goes to the segments of copies. Deciding for each block would spread a file that is copied in part over both kinds, while its entry names only one.
 
-### Copies that the ledger does not know
-
-A file that is copied in part, and any copy by 0.1.0 or 0.2.0, had no mark in the ledger, and was left out.
-
-| Option | |
-|---|---|
-| Mark files that have some copy | Says nothing of the rows that exist |
-| Back up every segment of an earlier release | The backup is as large as the index |
-| Read every new segment's block table | Exact, but each backup reads a row for every MiB of new logs, and again after each merge |
-| **Mark files that have no copy, and read the block tables for all others** | As exact. Old rows are looked at once, and ordinary new files cost nothing |
-
-## Corrupt objects
-
-A segment or blob is checked in the index, just before its first copy. Checking the copies afterwards would also catch a bad read of a segment, but a backup that was cut short would have to check everything again.
-A corrupt object is copied all the same, since one bad byte leaves the other lines, which may be nowhere else. Its key is saved in the manifest first, or after a cut it would pass for checked.
-Blobs have no common checksum, so the node gives the backup a function from each crate that writes them.
-
 ## Measured
 
 A release build, two nodes of two cores, and the stand-in store at S3's latency. Files hold one line. One run each, on 32 cores at a load of about 30.
@@ -116,6 +93,6 @@ In the simulation, backups ran through all its faults, two at once and often cut
 ## Left
 
 - One node copies everything. A first backup of 1.3 TB is about an hour at 400 MB/s (calculated), and segments are not collected meanwhile.
-- Alert batches and routers are copied unchecked.
-- A file whose start is read in place and whose rest is copied brings its whole segment into the backup, through all merges.
+- A segment or blob that was corrupt before it was first copied is copied so. Only the catalog's objects are checked.
+- Of a zstd file whose large frames were copied for speed, the ledger knows no copy. Its segment is not backed up for it.
 - The backup uses the nodes' own credentials, so whoever can delete the index with them can delete the backup. Versioning on the backup's bucket guards against that.

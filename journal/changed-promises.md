@@ -38,5 +38,3 @@
 | P64 | Stronger: a stopping node answers until its balancer has noticed | [stopping-and-outages](stopping-and-outages.md) |
 | P77 | Stronger: only the step from 0.3.0 or earlier stops every node | [upgrades](upgrades.md) |
 | P94 | Stronger: a FIFO queue's message is deleted once its files are noted in the catalog, not once they are queued in memory | [waiting-files](waiting-files.md) |
-| P43, P46 | For a rule that is given `dedup`, one message to Slack or PagerDuty stands for its group's later alerts too. Webhooks get every alert | [routing-alerts](routing-alerts.md) |
-| P153 | Narrower: a source that is removed and added again gives each line a second, historical alert | The product always did so, and the row was false. It is not fixed |

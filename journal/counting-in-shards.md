@@ -54,37 +54,9 @@ The example `counting` of the alerts crate measures counting alone, on lines of 
 
 ## What is not level
 
-- Past the cache of keys, about 50 million groups a span for each 512 MiB, pages were read again and again. Two causes were guessed and mended:
-  a full sketch was never made anew, and a busy group under an alert looked unused and was spilled. Neither moved the limit.
-  [Finding spilled groups](finding-spilled-groups.md) replaced the keys and the sketch, and has the figures for windows that wait.
+- **Past the cache of keys**, about 50 million groups a span for each 512 MiB, pages are read again and again. So 100 million need 1 GiB over
+  the nodes that count them, which is extrapolated. Two causes were guessed and mended: a full sketch was never made anew, and a busy group
+  under an alert looked unused and was spilled. Neither moved the limit, and what still asks for those pages was not found.
+- **Windows that wait** need all their matches. Spilled groups with several are read from pages all over the span, a few pages' worth at a time.
 - **Each shard decodes all its rule's matches**, so 16 cost three times the CPU of one, and more with long lines. Shards are never joined.
 - A shard's list of pages is one register, which grows with its history unless alerts have a retention.
-
-## Memory that the allocator keeps
-
-With ten busy rules, a node of 2 cores grew by hundreds of megabytes, though the same windows took 70 MB after a restart. With
-`MIMALLOC_PURGE_DELAY=0` it stayed small, so the memory was free and not given back. The node had about 100 blocking threads, since each shard
-read 16 sections ahead from a directory. The likely cause is that each thread's own pages lie on memory that a round has touched.
-
-Each row is one run of a debug build, at a load of 20 to 100, and includes the rows above it that were kept.
-
-| Change | MB after 0.4 and 2 million lines |
-|---|---|
-| None | 386, 592 |
-| Sections are opened one at a time, and rounds are computed on as few threads as are busy at once | 263, 453 |
-| A forced collection when a shard falls idle. Not kept | 277, 482 |
-| Shards divide the reading ahead between them | 216, 362 |
-| For comparison, a release build of 0.3.0 | 237, 377 |
-
-It is not level yet: a longer run reached 550 MB at 6 million lines, with 78 of the runtime's threads. What purging at once would cost indexing
-and searches was not measured, so that is not set. Judging after every few megabytes of matches was not built, since a sum would be tried before
-a refund in a later section of the same file.
-
-## Readings in a rebuild, and lines that are all new
-
-- An alert records which readings gave it, and a rebuild mutes just those. Its group names only one, and muting that alone would repeat the others.
-- A threshold that reads a rule with several readings keeps them apart. Dropping findings that overlap was rejected: one long window may overlap two of another reading.
-- A recalled alert mutes its window, so a rebuild never found it again for the rules that read it, and they missed alerts. The alert itself is now passed on.
-- A new log that repeats a removed source's names, numbers, times and texts cannot be told from a second reading. Neither side is safe for every
-  rule: counting once can miss a threshold, and counting twice can miss a ceiling. The common case stays the default, and `--all-new` chooses the
-  other. `--overwrites` does not fit, since it also decides what the index keeps of a file that changes.

@@ -19,9 +19,3 @@ Each node with peers also makes one conditional write in 30 s, which is refused 
 about 38 writes and 67 reads a second.
 
 Loops that panic are started again, the catalog's too: its state is a series of immutable views, so a restart finds nothing half done.
-
-Jobs are not declined. A node whose jobs fail at once is always free, and free nodes were given files first, so while the others were busy it got the same files again and again.
-It now goes to the end of the line after each failed job. Giving it none would stop a cluster in which one file fails everywhere.
-
-Duties that work in rounds, such as collection or the expiry of alerts, all go through one call, which declines them after 20 s of failed rounds. Some have a round only every ten minutes.
-So their failures count however far apart they are, and the decline lasts two rounds, or the next node would never have its turn. A round that hangs is not declined, since a sound one may take days.

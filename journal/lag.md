@@ -65,13 +65,6 @@ would have had a lag of two years until it caught up. The check's sources are to
 
 The note of waiting files turned an unknown age back into the source's age at the next restart. It now keeps it unknown.
 
-A backfill that such a release left unfinished still counted from `added_at`. Nothing says which release added a source, so that lag is not known either.
-
-## A test that asked for more than is known
-
-After an outage, a test once read 8.1 s for a file that had waited 4.8 s, at a load of 300. It allowed 3 s over the file's age. But what lands while no node runs counts from
-the watermark, here `source add`, and the test did not allow for the time from there until the node had stopped. It now measures its upper bound from there, with the 2 s that the promise check allows. This is from the code; it was not reproduced.
-
 ## A lag above the source's age
 
 One run showed 419 s at 366 s, under pauses of up to 55 s. It was not reproduced. Reading found two ways in which a whole pause is added: the

@@ -1,6 +1,6 @@
 # The ledger and the snapshot at ten times Harborline
 
-The snapshot holds at 38,000 segments. The ledger did not hold at 10 billion files. [Its compactions now grow](#what-was-built), which has been tried only on the policy.
+The snapshot holds at 38,000 segments. **The ledger does not hold at 10 billion files**, and is not changed yet.
 All runs were single ones, of a development build on a busy machine.
 
 ## The snapshot
@@ -17,7 +17,7 @@ Segments that each name 2,000 sources would add 300 MB, by calculation.
 
 ## The ledger
 
-No compaction took over 128 million rows, since it starts again when the leader changes. So beyond that the runs grow in proportion to the files, and each look-up asks every run.
+No compaction takes over 128 million rows, since it starts again when the leader changes. So beyond that the runs grow in proportion to the files, and each look-up asks every run.
 These counts are from a copy of the policy in Python, at one row a file:
 
 | | 1 billion | 10 billion |
@@ -38,28 +38,10 @@ A new file needs its source's partition of each large run, about 28 kB in memory
 The 0 is probably the best moment, just after everything was merged. Extrapolated from the large runs, 10 billion files take about 100 reads for each look-up, or 35,000 a second
 on the leader at 350 files a second. With no limit it would be about 7. The model of 10 billion did not finish loading in either form, in 13 and 17 minutes.
 
-## Options
+## Options, none built
 
 | Option | For | Against |
 |---|---|---|
 | Let the limit grow with the time that the leader has led | A few lines, and no new format | The largest merges take hours, and an outage of the store restarts them |
 | Merge old runs by range of keys, so that a key lies in one of them | Short jobs, and one large run for each look-up | The head must name each run's bounds |
 | Keep each source's last key in a run's index | No read for a new file that sorts last | Nothing for a source of many accounts |
-
-## What was built
-
-The first. Beyond 128 million rows, a compaction may take 100,000 for each second since the leader began or a compaction failed, and so about a tenth of that time.
-With a new leader every day, 10 billion files then leave at most 12 runs of over 20 million rows, not 105. With a new one every hour they leave 93, so the second option is still the whole cure.
-The 12 are from a test of the real policy, which writes each row 7.9 times, and the 93 from the copy in Python.
-
-The first try wrote each row 17 times, because the rule that merges any 24 runs now took in the largest ones too. That rule keeps the old limit.
-
-A look-up still reads from most of those large runs. A backup copies a merged run again.
-
-## Compactions in steps
-
-The second option has since replaced the first. A compaction goes through its keys in steps of 128 million rows, and each step's run enters the head just after the inputs, whose rows it only repeats.
-So readers and backups need not know of it, and the next leader goes on from the next key. The runs of one compaction are read as one, by a binary search of their first keys, so the head needs no bounds.
-
-The policy no longer depends on how long a leader lasts, and its test holds 10 billion rows to at most 14 large series. With steps of 150 rows and a leader killed every three commits, the real catalog took 3 to 11 reads
-for a new file, with no cache, from the tenth leader to the hundredth. A ledger of true size has not been run.

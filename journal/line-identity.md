@@ -53,55 +53,9 @@ Seeds that the code was not developed on:
 | 1,000,000 | The above | 53 / 59 | 41 / 42 | 4,458 / 4,536 | 3,169 / 3,199 |
 | 1,100,000 | With a fix for one of those | 70 / 76 | 51 / 52 | 4,554 / 4,563 | 3,273 / 3,199 |
 | 1,200,000 | An undated download takes its log's lines once it has waited | 44 / 56 | 39 / 39 | 4,480 / 4,678 | 3,166 / 3,259 |
-| 1,300,000 | With old versions of objects | 29 / 31 | 17 / 17 | 4,497 / 4,502 | 3,054 / 3,043 |
-| 1,400,000 | Filling a hole is told from emptying a log | 52 / 53 | 34 / 32 | 4,386 / 4,597 | 3,119 / 3,243 |
-| 1,700,000 | Sibling downloads, and logs that are cut back | 39 / 46 | 20 / 24 | 4,774 / 5,038 | 3,388 / 3,542 |
-| 1,800,000 | A start stands for one text | 32 / 39 | 28 / 29 | 4,291 / 4,476 | 2,978 / 3,108 |
 
 Each cell is the indexer's figure and the model's. In the first set one dated mirror doubled: its files were overwritten in place, so their births misled. On the
-second the third row's code still doubles 3,235 alerts, 1% more than the model, mostly in downloads that stall.
-
-The fourth set showed why. A download that stalls with a hole is indexed as it is. Its next part changes that text in place, so it passed for a log that
-was emptied under its writer, whose zeros are not waited for, and every later part was indexed beside the log. The model waits for every hole, which would
-hold up such a log. But only emptying takes away the last byte that was read, so that byte now decides. By itself that took the fourth set's doubled alerts
-from 3,054 to 2,887 (in stalled downloads from 624 to 457, against the model's 496) and its doubled lines from 4,497 to 4,254. Losses and misses stayed.
-
-The fifth set was run once. It drops no saved line and doubles less than the model, but `compare.py` failed on it, for two histories in which no hole is read.
-Both are mended:
-
-- 1,400,627 misses two alerts more than the model. A log is put back to its first instant, and then says again two lines of the last instant that it had. The
-  indexer waits at the short text, sees both changes as one, and takes them for an edit: the look-alike at the end of this page.
-- 1,400,048 doubles four distinct dated lines, as the model does, and the test counts that as a fault. A download is read before its log, which becomes its
-  copy, and is given up. The start of a later download is read before the log is again, so no namesake has a text to compare it with.
-
-Two downloads are now namesakes if the log that both are named after starts as they do. The store is asked, so the order of reads does not matter.
-
-The restored log cannot be told from an edited one, so it takes the side that alerts. A version that has a text's start in place, lacks some of the rest, and
-says nothing more from before that text's last instant takes only the start. On the fifth set, which the code was now developed on:
-
-| | Lost | Missed alerts | Doubled | Doubled alerts |
-|---|--:|--:|--:|--:|
-| The model | 53 | 32 | 4,597 | 3,243 |
-| Before | 52 | 34 | 4,386 | 3,119 |
-| Both rules, but a shared line that the cut part had only once shows an edit | 52 | 34 | 4,383 | 3,117 |
-| **Both rules** | 43 | 29 | 4,436 | 3,156 |
-
-The rule on downloads changes only its one history. The other costs 54 doubled lines and 40 doubled alerts in 27 histories that edit a log just before or
-within its last instant, which is the other half of the pair. Its first form compared times that were read in two zones, and a test of upgrades caught that.
-
-The sixth set beat the model on all four figures, but 1,701,789 dropped two saved lines. A mirror replaces `app.log.1`, two lines of one instant, by a longer
-`app.log` that opens with two equal lines. The new version took both its key's last text and that namesake whole, so its first two lines stood for four. The
-catalog's sums accounted for each giver, and even their total would have fitted.
-
-Every whole text lies at the version's start, so any two overlap. Now only the longest gives, wherever in the comparison it is found, and the others keep their
-lines. A gone text with no copy whose lines another has given is not taken whole either. The catalog refuses two whole takes that both show records, unless
-they are two readings of one file by an earlier release, or the source merges. It has no line numbers, so it cannot see a take of single lines overlap another.
-On the sixth set this ends the drop, and doubles 38 more lines (4,812) in four histories that stall, where doubles used to be merged away. Doubled alerts fall by 2.
-
-The seventh set was run once. It drops no saved line, has 641 lines in gaps against the model's 637, and `compare.py` passes. But the test with a watched list
-failed on 1,800,597, as it does without that change: a rule missed one alert. A text with no copy is known by its alerts, and two that dated one record
-differently passed for two lines. There the test's search gave the second date, but a change of zone could. Each record now counts once, and that history passes.
-The sixth set's figures are the same with it.
+second the last code still doubles 3,235 alerts, 1% more than the model, mostly in downloads that stall. Not all of those were traced.
 
 ## What went wrong
 

@@ -84,24 +84,3 @@ narrowly: 40 ranges shared the 13 polls that were left beside the three standing
 
 The usual way to confirm is to fetch the message's `SubscribeURL`, after checking its signature with a certificate from a second URL in the message. Both
 are the sender's to choose. Making up the call from the topic's name needs neither: a forged token is simply refused by SNS.
-
-## Many idle sources
-
-Three idle nodes took 1.24 cores with 2,000 sources, and the cost grew with the square. Five places walked all sources on behalf of one:
-
-| Who | For | Now |
-|---|---|---|
-| Each discoverer, each second | Its share of the sweep | Summed up once a second for the node |
-| The same | The number of sources | Known to the snapshot |
-| The leader, for each report | Those with a backlog | A set |
-| Each listing, job and search | Which are nested | Shared by snapshots until a source comes, goes or moves |
-| Each search, for each source | Its age | One lookup |
-
-That would still have left 20,000 reports a second. Sending each node's together was the first plan. But the leader already ages what it has heard, so a source that only waits for its next poll now reports nothing.
-
-The changes were measured only together, on a machine with a load of 100 to 200. 2,000 sources take 0.26 to 0.30 cores in all. 20,000 took 0.79 half a minute after the last was added, and 0.74 a minute later, with 470 MB a node at most.
-
-Adding a source still walks all the others, on every node. The rate fell from 100 a second to 20. Nodes of four cores took 96 requests at once. Nodes of two, given 128, twice left one unanswered for a minute.
-
-A third reading, 100 s later, found that cluster in trouble: one member of three, a lag of 147 s, and up to 1.3 GB a node. The cause was not traced. The likely one is that a starved node missed its heartbeats, and its 6,600 sources moved.
-Each then lists at once, and every second for ten, which would overload the others in turn. Starting discoverers at a bounded rate is the next thing to try.

@@ -63,30 +63,6 @@ We guessed that writing from columns would be enough to match gzip. It cannot be
 `--copy always`, so compressing the copy costs as much as inflating does. Parquet, at 439, would have to be decoded for nothing. The larger segments
 must be built and uploaded too.
 
-## Where the rest goes
-
-We profiled one node on a million events, 750 MB as JSON, with the public Sigma rules and its logs and index in directories. The build was optimised, with no LTO.
-Parquet took 10.7 CPU-seconds, and gzip 7.5.
-
-| What Parquet adds | Seconds |
-|---|--:|
-| Writing the rows | 1.1 |
-| Compressing the copy | 0.9 |
-| The kernel, mostly for fresh pages | 0.8 |
-| Decompressing pages, and making a zstd context for each column | 0.6 |
-| More copying in memory | 0.2 |
-| Less gzip's inflating and seek points | -0.5 |
-
-Decompressing the pages alone costs what inflating does. So the target needs rows and their copy for nothing, or terms and rules that work on a dictionary's values and not on each row. That is not built.
-
-| [Tried](../experiments/parquet/README.md), six runs each at a load of 30 to 140 | Seconds to make the text |
-|---|--:|
-| As it is | 1.00–1.38 |
-| One zstd context for all columns | 0.82–1.13 |
-| And loading a batch's dictionary values together, since 60% of writing a row was waiting for them | 0.71–1.15 |
-
-That is under 3% of indexing, and four runs of a whole node did not show it: Parquet took 1.39 to 1.61 times gzip's CPU before, and 1.42 to 1.58 after. So it was not kept.
-
 ## A stream that must be read from its end
 
 Fetching ranges would have needed a second kind of input for each caller: the download that is hashed as it passes, the trial process's pipe, an upload,

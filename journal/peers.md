@@ -1,6 +1,6 @@
 # Comparing with peers fairly
 
-The current table is [the last on this page](#newest-first-with-the-audit-on), and 0.2.0's wider one is [before it](#020-beside-all-the-peers). This is how they were made, and what it taught.
+The current table is in [docs/performance.md](../docs/performance.md#peers), and 0.2.0's wider one is [below](#020-beside-all-the-peers). This is how they were made, and what it taught.
 
 ## The problem
 
@@ -169,66 +169,3 @@ Spoor's first-time traffic met a load of 65 and Quickwit's cached one 42. Every 
 The aim was twice the first-time hunts of a peer with a local copy. We got 0.86× by wall time and 1.15× by CPU, from 0.93×. At 16 GB there are four
 segments, so a router saves nothing here: it removes requests that grow with the year. What remains is 11 requests a hunt through HTTP, and
 inflating the blocks that hold the lines, against a peer that makes none. A local copy of the index was not built.
-
-## Newest first, with the audit on
-
-Spoor `2cb20665` beside Quickwit 0.9.0 and ClickHouse 26.12 (chdb), on 16 GB with 30 ms a request. Every answer was checked. **The wait for 20 lines meets its target in a new process.
-The wait for 1,000 lines and the hunts a second miss theirs.**
-
-```
-spoor-lab compare --size 16GB --seed 20270109 --variety 2000 --keep kept --quickwit ./quickwit --only hunts --repeats 3     # then --clickhouse
-spoor-lab compare --size 16GB --seed 20270109 --variety 2000 --keep kept --quickwit ./quickwit --only first-time-traffic --traffic-seconds 6
-```
-
-Waits are the median of three hunts in turn, with the worst in brackets, and a peer's cell has its better configuration. Traffic has three runs in turn on four cores.
-The contender, the store and the clients shared eight of 32 vCPUs, at the highest priority, while the machine's load was 10 to 34.
-
-| | Spoor | Quickwit | ClickHouse | Spoor against each | Target |
-|---|--:|--:|--:|--:|--:|
-| A new process's first hunt, ms: 20 lines | 106 (108) | 234 (238) | 238 (274) | 0.45, 0.45 | 0.5 |
-| 1,000 lines | 386 (435) | 533 (550) | 669 (700) | **0.72, 0.58** | 0.5 |
-| Nothing found | 66 (67) | 80 (86) | 78 (78) | 0.83, 0.85 | |
-| Its second hunt, for another address: 20 lines | 104 | 107 | 226 | **0.97**, 0.46 | |
-| 1,000 lines | 296 | 374 | 623 | **0.79**, 0.48 | |
-| Nothing found | 65 | 39 | 44 | **1.6, 1.5** | |
-| First-time hunts a second and core; Quickwit has a local copy | 396, 308, 303 | 263, 221, 209 | not measured | **1.51, 1.39, 1.45** | 2 |
-| The same per CPU-second used | 399, 322, 308 | 279, 244, 245 | | 1.43, 1.32, 1.26 | |
-| A second and core; Quickwit reads the store | 396, 308, 303 | 208, 149, 154 | | 1.90, 2.07, 1.97 | |
-
-- **The lead over Quickwit's wait is mostly its first sort**, which loads 170 MB of times. Once it has them, or unsorted in a new process (155 ms), half is not reached.
-- **Half of a warm Quickwit is under the floor.** A hunt with lines is three reads in a row, or 90 ms.
-- **With nothing found, warm peers win.** Spoor's 65 ms are two round trips, where its probes need one. We did not trace the second.
-- Neither Spoor nor Quickwit had link-time optimisation, which both releases have. Quickwit had jemalloc, and its crates for ingesting, Parquet and tracing were not optimised. None of them showed in 1,436 samples under traffic, but its indexing speed here means nothing.
-- About 7% of Quickwit's CPU under traffic goes on compiling regular expressions, presumably our tokeniser's for each search. Without that the ratios would be that much lower.
-
-### We had weakened Quickwit again
-
-An earlier build, `b96fa1be`, did 222, 276 and 252 hunts a second and core against the local copy's 159, 165 and 172. That looked like 1.4 to 1.7 times, but per CPU-second it was 1.03 to 1.23.
-Quickwit's main runtime takes a third of the cores by default, and those two threads were full while a quarter of the cores' time went unused. It now gets a thread for each core.
-Its first hunt for 20 lines also fell, from 296 to 234 ms, though the load fell too. **All the earlier rates per core on this page had the default**, so they flatter Spoor.
-
-### Where a small hunt's CPU goes
-
-| First-time hunts a second and core, one run each | That build | 0.3.0 beside it |
-|---|--:|--:|
-| `b96fa1be`, seven segments each, load 115 | 274 | 191 |
-| `2cb20665`, with [cheaper lines](line-cpu.md); four segments against seven, load 31 | 339 | 209 |
-
-At `b96fa1be` a hunt took 1.3 to 1.5 ms with no line, 2.1 to 2.6 with one and 9.9 to 11.8 with twenty. So the fixed cost is under a third of the mix's 4.8 ms.
-In a profile of the mix, unpacking and checksums were 37%, vector loops 7%, the coordinator with HTTP and the audit 18%, and most of the rest was store requests.
-
-| Share of the CPU of hunts for 0 or 1 lines, 1.9 ms each under the profiler | % |
-|---|--:|
-| Reading the index and the logs from the store | 13 |
-| Threads going to sleep and waking | 12 |
-| Unpacking and matching | 11 |
-| The client's connection, with parsing the query | 10 |
-| Confirming the snapshot | 3 |
-| Uploading the audit record | 3 |
-| Waking the keeper of filters, which mostly has nothing to build | 2 to 3 |
-| Decoding segments' layouts | 2 |
-| Finding or decoding the job | 2 |
-
-We had expected the audit and the snapshot to stand out. They do not, since hunts under traffic share both. **None of this was cut.** Twice Quickwit needs 0.8 ms less of 3, which is over half of the fixed cost.
-The cheap changes are a slower tick of the coordinator than 10 ms, waking the keeper only if a filter is wanted, keeping decoded layouts, and not reading the thread's clock at each poll.
-From the profile we put them together at a twentieth of the mix. A trial was begun and not run. The rest is ten requests a hunt and inflating gzip, against a peer that makes no request.

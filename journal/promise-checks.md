@@ -517,34 +517,3 @@ Run by a model that had written none of the product, three at once on an otherwi
 All the violations follow from one answer. A limit had cut it just after a retention was made longer, and the range that it named as left out began at the old
 bound. Gaps older than the last line shown were dropped, while that range came from the segments alone. It now includes them
 (`the_range_that_a_limit_leaves_out_includes_the_gaps_in_it`). Its other plans were not run.
-
-## Where the lab's check had become looser than at 0.3.0
-
-| Looser | Now |
-|---|---|
-| Rewrites and the backlog were drained before an upgrade, and a failing wait or setting was silent | Nothing pauses. The store withholds the one source that must be set to `replace` until it is, and a failure to set it ends the run |
-| Parquet took a fifth of the files, and the source that keeps old lines a thirteenth | Each lands at its own rate, on top. Parquet begins when the old nodes have stopped |
-| Any gap for expired times passed | It must be the whole range that was asked |
-| Any lost upload could be listed beside an earlier one | Only if it had another ETag |
-
-The third found a fault in its first run. A cursor narrows the range, so a later page of a search of all time was partial once it had passed one source's retention
-(`a_later_page_is_not_partial_for_having_passed_one_sources_retention`).
-
-The last still accepts two rows where 0.3.0 had one. The earlier row stands for saved lines, and the failed one for bytes that nobody can show to be the same, so neither may go.
-With `--upgrading` the check cannot hold files back, so rewrites under `replace` begin only after the upgrade.
-
-## The gap after a longer retention
-
-The independent check's `stops` plan failed 23 checks on seed 1600100. Its load made a retention longer while a follower was paused, and for 6 s answers
-named the gap that P21 promises. One part of the judge allowed that gap, and another blamed it on the pause. So the judge was wrong.
-
-Adding the reason to its list of harmless ones would have let the gap last for ever. It is allowed only for that source, between the two bounds, and for the 25 s
-in which any file must be indexed. The same history now passes. With another source or reason, a wider range, or an earlier or later moment, the gap is still refused.
-
-## Lists, subsearches, jobs, triage and routing, at 3eb9014
-
-[A run of its own](../experiments/promise-check/README.md) lands lines that name the entries being added at that moment. Seeds 1700011 and 1700012 made 61,000 checks
-through 25 faults, with a debug build. Only `rule noise` was wrong: it counted historical alerts too. The judge caught each of six changes to a history.
-
-The judge had one fault of its own. It looked for a Slack group among a message's IDs, of which there are at most 50. It now goes by the message's range.
-A second reader saw that one range that is too wide would then pass every group, so the range must also agree with the message's count and IDs.

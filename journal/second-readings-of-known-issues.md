@@ -230,7 +230,7 @@ Each had been covered by changing a test.
 | `clock_that_is_wrong_at_the_first_retention_is_believed` | fixed | `a_bound_that_wrong_clocks_set_moves_back_once_both_are_right` |
 | `half_document_pages_for_old_lines` | fixed | `finishing_half_a_document_pages_no_newer_rule_for_the_documents_before_it` |
 | `stopped_nodes_poll_hides_a_message` | fixed | `the_last_poll_of_a_node_that_has_stopped_gives_its_messages_back` |
-| `recovered_node_leaves_its_duty_to_a_broken_one` | fixed | `duties_go_to_a_node_whose_loop_has_recovered_before_one_where_it_still_panics` |
+| `recovered_node_leaves_its_duty_to_a_broken_one` | fixed | `a_recovered_node_takes_its_duty_back_from_a_broken_one` |
 | `late_file_misses_two_minutes` | limit, delay | `a_late_file_that_the_sweep_of_a_large_source_takes_over_two_minutes_to_find_shows_in_the_late_lag` |
 | `slow_upload_is_historical` | **stands**, unless `--live-from` | `in_a_large_bucket_a_slow_upload_passes_for_an_old_file_unless_it_is_dated_after_live_from` |
 | `half_a_record_alerts_after_a_long_pause` | pair, `writer_patience_seconds` | `half_a_record_that_stands_still_alerts_whether_or_not_its_writer_goes_on` |

@@ -175,34 +175,3 @@ Each `known_issue_` test of b54f81d is still there, or is an ordinary test with 
 | indexer, `archiving.rs`: the expired log of an earlier release | Open | A new known issue. Its log now changes before any node reads it, and it asks that no expired line be indexed, where it counted records |
 | cli, `access.rs`; rules, `routing.rs` | Stricter | The old inputs and assertions, and more |
 | indexer, `cluster.rs`, `copies.rs`, `local.rs`, `rotated_lag.rs`; rules, `allocation.rs`; lab, `gateway.rs`; `.ci/run` | Adapted | No limit, fault or judge changed. The gateway keeps fewer idle connections, and moto's version is pinned |
-
-## From 51c1bb4 to 3eb9014
-
-Read from the diffs by a model that had written none of them.
-
-| File | Verdict | The change |
-|---|---|---|
-| simulation, `a_recovered_node_takes_its_duty_back_from_a_broken_one` | In doubt | Three more kinds of fault deal its two pinned seeds anew, and it does not assert that they reach its case |
-| cli, `hints.rs` | Looser | `2001:db8::1` gets no hint any more that `2001:db8::1:7` is in the logs. That hint cost a second search |
-| search, `faults.rs`: stopped workers | Looser in its ratio, stricter in seconds | Replacing them had to be twice as quick as hedging. It must now be quicker, and take under 1 s. Hedging alone has taken 0.99 s and 1.43 s at two commits |
-| cli, `lag.rs` | Looser, and right | Its upper bound counts from when the source was added, as the promise does |
-| cli, `audit.rs` | As strict on answers | A search now runs while its record waits. The test has no large answer, but one of 60,000 lines outlasted a wait of 6 s on a real cluster |
-| lab, the judges | Stricter | The new gap for an upgrade excuses no line |
-| alerts, `older_lines.rs`; `backup.rs` | Stricter | They asserted a loss or a withheld verdict, and now the right answer |
-| The rest | As strict | |
-
-## From 96ac8f7 to 0.4.0
-
-Read from the diffs by a model that had written none of them, but for the first row, which is its own change.
-
-| File | Verdict | The change |
-|---|---|---|
-| simulation, `peak.rs`: the silent zone | As strict as what ran at 96ac8f7 | The test with a limit of 30 s is back, and no test holds the target of 10 s. The one that did passed 30 runs of 30, but runs of its one seed differ. The p99 was 9.48 s for the leader's zone, 9.36 to 9.60 s for the deliverer's and 8.35 s for the busiest node's |
-| cli, `stored.rs` | Looser in one place, else stricter | An index of 0.3.0 may now answer partial until it is read again, which a new test demands. Counts of lines stay exact. It follows the guide, and checks the format and that no file waits. A fixture that is not listed no longer runs |
-| cli, `audit.rs` | Looser on time, and right | After an outage it waits out 429 and 503, where the next request had to succeed. The same records must appear |
-| cli, `upgrade.rs`; lab, the check | As strict | The gap for an upgrade has new words, and still excuses no line |
-| cli, `generated_client.py` | Stricter | A count from summaries must not scan, and a negation must |
-| lab, the drills | Stricter | A gap excuses only its own source's lines. The shared verdict keeps every promise and the 2 s of slack |
-| simulation, `simulate` | Stricter | Counts are judged as lines are, and cold objects are checked. The added queries change what each seed does |
-
-The groups of segments, a small hunt's helper and the index of sources were read for a segment that is skipped, doubled or shown without the right. None was found. They have no tests of their own.

@@ -1,44 +1,42 @@
-# The hunt on twelve machines
+# The peak on twelve machines
 
-## The questions
+The figures are in [earlier-figures.md](earlier-figures.md#the-peak-on-twelve-machines). Hunts are three to six times quicker than 0.2.0's on the same machines at the
+median, and two to four times at the p99. The targets are missed. This is what stands in the way, as far as we know; none of it was profiled on those machines.
 
-One machine holds five nodes, which take all of Harborline's hunts on 20 cores and five twelfths of its files. It leaves these open:
+## Making a year that can take real traffic
 
-1. Does a hunt of 10,000 lines spread over 48 cores? It takes 1.4 s on 20, and it sets the p99.
-2. Do twelve nodes' fresh segments, at 1 GB a second, keep the p99 under 1 s?
-3. What do a real partition and a real slow link cost? On one machine a proxy imitates them.
+`--scale-down 55000` cuts a segment for every block, so 1 GB a second would make a thousand segments a second where a real year makes fifty. We therefore built the year with the option
+and started the nodes again without it. That is kinder than a real year in three ways. The year's routers were joined further under the true sizes, from 16 to 6 or 7, in the first run. The middle tiers of
+the tail had minutes to fill, not hours. And the cache of 128 MB faced 2 GB of routers, not 40 TB.
 
-Twelve nodes of 4 vCPUs are the size that the targets name. Each gets a store machine of its own, so that the store is not what is measured, and three more machines make the load.
+It is harsher in two. A scaled-down segment of 55 MB shares few rows between a large hunt's lines, and the tunnels take CPU from Spoor's machines for every byte.
 
-The first run left a fourth, for two machines: where are its packets lost, in the machines or between them?
-And a fifth: do the [remedies](giving-way.md) that work against one short queue on one machine work against twelve real ones?
-The last is the first three again, for the release and beside 0.3.0, with the logs kept off those links.
+0.2.0 cannot cut segments that small. A copy with two lines changed built its index of 3,805 segments, and the released program was measured on that.
 
-## With the store on other machines
+## The runs
 
-64 GB stand for the year. The machines are virtual, and reach each other through tunnels that run on their own cores. One lost nearly as much time to its host as it computed.
-
-| p50; p99, in seconds | Hunts | All | Nothing found | 1,000 lines | 10,000 lines | Alerts: p99 |
+| p50 in ms, by lines found | Segments | 0 | 20 | 1,000 | 10,000 | Requests for 0 |
 |---|--:|--:|--:|--:|--:|--:|
-| 96ac8f7f, only large hunts | 18 | | | | 1.14; 1.3 | |
-| The peak | 1,280 | 0.26; 1.8 | 0.18; 0.50 | 0.94; 2.1 | 2.5; 2.8 | 6.7 |
-| No scans or sweep, and twice the largest hunts | 380 | 0.23; 2.6 | 0.17; 0.49 | 0.80; 1.1 | 2.5; 3.2 | 5.8 |
-| Other machines: only large hunts, with the remedies | 12 | | | | 0.91; 1.3 | |
-| The peak with twice the largest hunts, with them | 400 | 0.28; 2.1 | 0.20; 0.82 | 1.0; 1.8 | 2.1; 2.6 | 7.2 |
-| The same without them | 400 | 0.30; 2.6 | 0.21; 0.61 | 1.3; 2.3 | 2.5; 4.8 | 9.0 |
+| The first router, nothing else running | 463, by mistake | 103 | 310 | 649 | 2,611 | 17 |
+| The same at the full peak | 570 | 263 | 489 | 1,014 | 3,919 | 112 |
+| Hunts in the node and hits read at once; nothing else running | 3,690 | 187 | 294 | 643 | 1,919 | 53 |
+| The same at the full peak, with a sweep of 1.26 million requests | 3,800 | 298 | 506 | 1,495 | 4,909 | 128 |
+| With our own connection pool, files landing | 3,750 | 188 | 327 | 651 | 2,004 | 105 |
+| The same at the full peak, three times | 3,770 | 259–301 | 446–476 | 1,278–1,463 | 3,115–5,345 | 126–164 |
 
-A large hunt does spread: a profile of all machines shows each node busy for 0.3 to 0.6 s, on two to three cores. The rest of the wait is for a few reads. With no latency at the store it still took 1 s.
+The 1.26 million were our patch's fault: it also took fresh segments of 20 MB, which really are read whole, for large ones.
 
-Two machines showed why. A tunnel carries 240 MB/s. Of 1.5 GB that went into it in bursts, 1.2 came out, while the kernels dropped 48 packets. `curl` alone needed 0.55 to 1.14 s for one node's
-part of the hunt, 1,320 reads of 45 KB at 30 ms, with no step waiting for another. At the peak, 3 of 40 connections lost their SYN. So these figures are those of a narrow link that loses packets.
+## What stands in the way
 
-Two further variants were lost to our script, which stopped the nodes before the load had ended.
+- **A round trip costs 80 to 95 ms, not 27.** A step ends with the slowest of some hundred requests, and after 5 s of quiet a connection must be made again. Nothing found takes two steps, and a line four.
+  That alone puts the median at the target with no scans running.
+- **Fresh segments are now most of a hunt**, about 100 lookups against the year's 10 to 40. Twelve nodes commit some fifty a second, and a merge takes seconds to plan, run and commit.
+  Routing them would take as long. Fewer, larger commits would cost alerts their time. Untried: each node keeping its last seconds of keys in memory and answering for them.
+- **The p99 is the hunt for 10,000 lines**, since it is one in a hundred. It reads 500 MB and takes 5 CPU-seconds, and ran on only about ten workers. Alone it took 2 s.
+- **Scans do not give way enough.** They raise the median by 0.14 s and alerts' p99 from 5.7 s to 10 or 20, with the machines under 85% busy. Their workers were made nicer afterwards, which was not measured here.
+  Some of the alerts' delay may be that of sources that had gone quiet between runs.
+- **Under faults** hunts that find 1,000 lines or more took up to 14 s, and the sweep did not end in a minute. We did not find out why.
 
-## With the logs beside the nodes
+## Not run
 
-Each node had four of eight vCPUs, and the store's gateway the other four, so only the index and fresh files crossed a tunnel. This flatters a real link, as the first layout slanders it. The build is 1e8caae8.
-
-With nothing else running, 15 hunts of 10,000 lines took 0.49 s at the median and 0.80 at most, with 14,800 requests and 432 MB. Four hunts with `bucket_limit` at 5,500 were not throttled, so they say nothing of a new bucket.
-
-**The run with faults had no latency or errors at the store, by our mistake**, and the scans then overloaded its shards. It shows only that 1,280 hunts and 10,400 alerts were right while a node was paused, slowed or killed,
-or the leader cut off. Hunts had a p99 of 0.7 to 1.6 s under those faults, and alerts of 2.9 to 6.0.
+Indexing and scans from 16 machines to 1,000, one query on 5,000 workers, alerts on machines of one vCPU, and a store near saturation.

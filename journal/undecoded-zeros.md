@@ -23,23 +23,4 @@ instead would have needed no walk of the ledger, but would have made searches of
 
 **Files of 0.1.0 and 0.2.0.** Their entries are the same with or without such text, and only reading the file tells. The upgrade does that by itself. Until then the
 choice is between a reported delay, and a gap over every old file. The gap would make each text search of a sound old index exit 3, so stored data would not open whole.
-At first we kept the delay, which every answer reports in `files_to_reindex`. That was wrong: a script saw exit 1 for a word that was in the logs. It is now a gap.
-
-| How to know where | Verdict |
-|---|---|
-| Mark each old entry in the migration | Rewrites the whole ledger before discovery starts, and each query then reads 10,000 entries |
-| The source's whole range while the upgrade runs | Searches of new lines stay partial for weeks |
-| The whole range until the upgrade's own count, which then narrows it to the old files' times | Chosen: no further read, and one commit a source |
-
-**Kept files** had the same fault for good, whether they were archived, denied, or had a copy that would read worse. They join the table of undecoded files, and so get its
-gaps and its dismissal. Exempt are those whose reading is today's, and those of 0.3.0 or later whose text is nowhere, of which a fresh index would show nothing either.
-
-**Files that wait for their turn.** One of 0.3.0, or under earlier settings, had the same fault: a warning, and exit 1. Now one rule covers all: a file that is due, and whose
-reading is not today's, is a gap. The catalog notes when a source's reading last changed, so an order for a new rule alone makes none, even before the count. Hunts of lists report it too, since a flood's count could be short.
-
-| How the gap shrinks | Verdict |
-|---|---|
-| At each round's count | A round covers all sources, so a small one would wait weeks for the largest |
-| Counts by day in the catalog, lowered by each commit | A file that is replaced during the count leaves its day above zero to the end |
-| By what the queue has handed out | A file that has been tried need not be done |
-| Read again the ledgers of sources whose count has moved, for a tenth of the time | Chosen. Each bound is proved by a ledger. It trails the work by a second, or by ten such readings. Their cost was not measured |
+We kept the delay, which every answer reports in `files_to_reindex`.

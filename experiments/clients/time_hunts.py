@@ -25,15 +25,14 @@ QUIET_BROWSER = [
     "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
 ]
 # Runs in the page, since the driver's own polling would add up to 100 ms.
-WATCH = """(signs) => {
+WATCH = """([outcome, total]) => {
   window.timed = new Promise((resolve) => addEventListener("keydown", () => {
     const started = performance.now();
-    const times = [];
+    let shown;
     const look = () => {
       const waited = performance.now() - started;
-      const text = [".outcome", ".peak"].map((it) => document.querySelector(it)?.textContent).join();
-      while (times.length < signs.length && text.match(signs[times.length])) times.push(waited);
-      if (times.length === signs.length) resolve(times);
+      if (new RegExp(outcome).test(document.querySelector(".outcome")?.textContent)) shown ??= waited;
+      if (shown && document.body.textContent.includes(total)) resolve([shown, waited]);
       else if (waited > 60000) resolve(document.body.innerText);
       else requestAnimationFrame(look);
     };
@@ -70,17 +69,14 @@ def by_command(query: str, hits: int) -> float:
 
 
 def by_page(page: Page, query: str, hits: int) -> list[float]:
-    """From the Enter key until the lines are shown, until their total is too, and until that is checked."""
+    """From the Enter key until the lines are shown, and until their total is too."""
     page.goto(f"{server}/#/search")
     page.reload()
     page.get_by_label("Query").fill(query)
     if hits > PAGE_LINES:
-        page.evaluate(
-            WATCH,
-            [f"the newest {PAGE_LINES} lines", f"count of {hits:,},|{hits:,} in all", f"{hits:,} in all"],
-        )
+        page.evaluate(WATCH, [f"the newest {PAGE_LINES} lines", f"{hits:,} in all"])
     else:
-        page.evaluate(WATCH, [f"Complete · {hits} lines"] * 3)
+        page.evaluate(WATCH, [f"Complete · ({hits}|no) " if hits == 0 else f"Complete · {hits} lines", ""])
     page.keyboard.press("Enter")
     timed = page.evaluate("window.timed")
     assert isinstance(timed, list), timed
@@ -89,7 +85,7 @@ def by_page(page: Page, query: str, hits: int) -> list[float]:
 
 with sync_playwright() as playwright:
     page = playwright.chromium.launch(executable_path=chromium, args=QUIET_BROWSER).new_page()
-    print("| Median ms | API | Command line | Page: lines | Page: total | Page: total checked |")
+    print("| Median ms | API | Command line | Page: lines | Page: total |")
     for hits, repeats in REPEATS.items():
         asked = queries(hits)
         rounds = [

@@ -39,14 +39,3 @@ restart_nodes node
 landing=$!
 "${machine[@]}" peak 101 10
 wait $landing
-
-export ESTATE_ACCOUNTS=3 ESTATE_INDICATORS=10000
-restart_nodes estate-node
-"${machine[@]}" await "$build"
-"${machine[@]}" estate-feed >"$scratch/feed"
-"${machine[@]}" estate-prepare "$build" "$(at 20)" "$scratch/feed"
-"${machine[@]}" estate-land "$build" 112 10 2 "$(at 20)" --json "$scratch/files.json" &
-landing=$!
-"${machine[@]}" estate-hunt 111 10 5 20 --json "$scratch/hunts.json"
-wait $landing
-python3 "$(dirname "$0")/summarise.py" "$scratch"/*.json

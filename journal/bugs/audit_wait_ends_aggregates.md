@@ -11,6 +11,3 @@ raced by a look at the catalog.
 
 **Test.** `crates/cli/tests/operation/audit.rs`, `a_search_does_not_run_while_its_record_waits`. It shows the cause. Two tests of the symptom, with
 many aggregates behind a slow upload, passed without the fix: the outlet fills only if the search is slow too.
-
-**Later** the search ran during the upload [again](../hunt-rounds.md), now told that the node is holding its answer. The test became `a_search_runs_while_its_record_waits_but_gives_nothing`,
-and `an_answer_that_the_node_holds_back_is_not_taken_for_unread_and_shows_no_progress` in `search` covers the symptom.

@@ -9,7 +9,4 @@ The copies of 0.1.0 and 0.2.0 are not held to the count, as those releases cut m
 
 **Tests.** `a_deleted_table_with_carriage_returns_is_read_again_from_its_copy` and `the_only_copy_of_a_file_is_not_replaced_by_a_reading_with_fewer_records` in `indexer/tests/indexing/upgrades.rs`.
 
-**Cost.** A deleted file whose lines today's reading would rightly join keeps its old reading, and is [a gap](../undecoded-zeros.md) until that is accepted.
-
-**Newer rules.** Such a copy at first met none. Now its stored blocks go through the pass instead of its text, so rules see the records that searches show.
-Judging the refused reading would have raised alerts for records that no search can open. A commit of alerts alone would have needed its own guard against repeats.
+**Cost.** A deleted file whose lines today's reading would rightly join keeps its old reading.

@@ -22,8 +22,8 @@ each full listing reads as much of it as the copy has. A shorter rewrite without
 an entry that is read from its copy gets no mark, and `unmarked::Search` compares copies only within one source.
 
 If a source is removed before it has found a rotated log again, that alerts anew in the source around it (`known_issue_source_removed_in_mid_rotation_repeats_alerts`).
-`handover::hand_over` passes over gone and displaced entries, and a memory needs a key of its own, which a displaced one lacks. No fix was tried.
-By the code, lines that it indexes between its last handover and its removal alert again too. An exclusion first, and the removal after `status --wait`, leaves it nothing to bequeath.
+`bequest::leave` passes over gone and displaced entries, and a memory needs a key of its own, which a displaced one lacks. No fix was tried.
+By the code, lines that it indexes between its last bequest and its removal alert again too. An exclusion first, and the removal after `status --wait`, leaves it nothing to bequeath.
 
 These stand too, and no fix was tried. None loses a line.
 

@@ -25,6 +25,3 @@ hidden lines of 200 segments took 19 s. They count now, and it takes 2.8 s.
 
 **Test.** `the_time_of_an_answer_does_not_tell_what_other_sources_hold` in `search/tests/cluster/confined.rs`; open: `known_issue_common_name_outlasts_its_cover`.
 The earlier test counted requests as a stand-in for time. They still differ, but no caller sees them.
-
-**Why no rule in the search ends it.** A term's list is shared, so the reads and bytes that show it to have no visible block grow with the hidden lines. Waiting hides that only if every hunt takes as long
-as the worst, and cutting it short tells the same by a partial answer. It takes terms or segments that are apart by source. No line is lost or shown, and the answer is the same.

@@ -23,5 +23,4 @@ A decline now says whether the loop has since run for 10 s, its longest pause, a
 | No five minutes: decline only while the loop is down | A loop that panics only on the leader would move the lead for ever |
 | The duty goes to the node that failed longest ago | Each panic would then be news for every node |
 
-**Tests of that.** `duties_go_to_a_node_whose_loop_has_recovered_before_one_where_it_still_panics` in `catalog/tests/catalog/half_broken.rs`.
-It fails if `Node::owner` takes a recovered node for a failing one. Two seeds of the simulation were pinned too, and dropped, as each change of timing dealt them anew.
+**Tests of that.** `duties_go_to_a_node_whose_loop_has_recovered_before_one_where_it_still_panics` in `catalog/tests/catalog/half_broken.rs`, and the seed in `simulation/tests/simulation.rs`.

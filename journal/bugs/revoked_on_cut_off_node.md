@@ -5,10 +5,10 @@ request's own token had been revoked.
 
 **Cause.** The token was checked against the node's stale snapshot, and never again.
 
-**Fix.** Each commit of a change carries a *precondition*, the version of its token's register, which the leader checks as it decides. Reads are checked
+**Fix.** Each commit of a change carries a *proviso*, the version of its token's register, which the leader checks as it decides. Reads are checked
 after they have confirmed their snapshot.
 
-**Test.** `crates/catalog/tests/catalog/precondition.rs`.
+**Test.** `crates/catalog/tests/catalog/proviso.rs`.
 
 **Also.** Confirming the catalog just before the commit was the first idea. It leaves the time that the commit spends waiting for a leader, which is
 up to 60 s, and that is this very case. `whoami`, status and metrics still answer from what a cut-off node last heard, since they are needed most

@@ -6,7 +6,7 @@
 wrapped record, and so was `{"user":"backup"} ran truncate {}`, so an intruder could excuse either.
 
 **Fix.** The text before must be a logger's header: times, levels and names with marks, and a bare word only between a time and
-a tag (`records/src/shape/wrapping.rs`). The JSON must reach the end.
+a tag (`records/src/wrapping.rs`). The JSON must reach the end.
 
 **Test.** `an_exclusion_holds_for_a_wrapped_record_but_not_for_json_that_a_message_quotes` in `rules/tests/rules/misses.rs`.
 

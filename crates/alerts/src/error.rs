@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{CatalogError, CommitError};
-use spoor_lists::ListsError;
 use spoor_model::Timestamp;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -39,17 +38,6 @@ impl From<CatalogError> for AlertsError {
 impl From<CommitError> for AlertsError {
     fn from(error: CommitError) -> Self {
         Self::Unavailable(error.to_string())
-    }
-}
-
-impl From<ListsError> for AlertsError {
-    fn from(error: ListsError) -> Self {
-        match error {
-            ListsError::Invalid(_) | ListsError::TooLarge(_) => Self::Invalid(error.to_string()),
-            ListsError::NotFound(_) => Self::NotFound(error.to_string()),
-            // Damage here is not passed over, as that of alerts is.
-            ListsError::Unavailable(_) | ListsError::Damaged(_) => Self::Unavailable(error.to_string()),
-        }
     }
 }
 

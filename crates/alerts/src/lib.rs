@@ -4,7 +4,6 @@
 //! follows those batches in commit order from a cursor in the catalog, so any node can take over at any time.
 
 mod batch;
-mod blobs;
 mod book;
 mod counting;
 mod delivery;
@@ -13,58 +12,43 @@ mod duties;
 mod error;
 mod expiry;
 mod held;
-mod hunting;
-mod list_fence;
 mod listing;
 mod lookup;
-mod noise;
 mod patience;
 mod retention;
-mod slow_upload_notes;
-mod slow_uploads;
-mod spans;
 mod stand_in;
 mod stopwatch;
 mod stored;
-mod triage;
 
 use std::time::Duration;
 
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::Catalog;
-use spoor_model::{AlertId, Environment, Timestamp};
+use spoor_model::{AlertId, Environment};
 use spoor_store::Store;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 pub use crate::batch::{Batch, BatchWriter, FormerNames, Lineage, MatchedLine, MatchedText, Recorded};
-pub use crate::batch::{Flood, ListMatch, Listing, Unrecorded, rule_hash};
-pub use crate::blobs::blob_is_corrupt;
-pub use crate::book::{Folder, ListedRule, RuleBook, RuleFile, SaveOutcome, SavedRule, Saving, SyncPlan};
+pub use crate::book::{ListedRule, RuleBook, RuleFile, SaveOutcome, SavedRule, Saving};
 pub use crate::counting::{CountingStatus, IndexingLag, LineSearch, Searched};
 pub use crate::delivery::{HttpSender, Outcome, Request, Sender};
 pub use crate::destination::cursor::DeliveryState;
 pub use crate::destination::{
-    AddedDestination, DestinationKind, DestinationStatus, NewDestination, RetryAfterScope, Route,
-    destination_names, destination_registers, seal_destinations,
+    AddedDestination, DestinationKind, DestinationStatus, NewDestination, RetryAfterScope, destination_names,
+    seal_destinations,
 };
 use crate::error::Result;
 pub use crate::error::{AlertsError, Failure};
-pub use crate::hunting::HuntLimits;
-use crate::hunting::Hunter;
 pub use crate::listing::{AlertFilter, ListedAlert};
-pub use crate::noise::Noise;
 use crate::stored::Backend;
-pub use crate::triage::{Reason, Status, TriageChange, TriageEvent};
 
 /// Timings, none of which bears on safety, and the way out to destinations.
 #[derive(Clone)]
 pub struct Config {
     pub sender: std::sync::Arc<dyn Sender>,
     pub cluster_key: spoor_seal::ClusterKey,
-    /// Where people reach the page, for the links in messages.
-    pub page_url: Option<String>,
     /// The wait after a first failure. It doubles with each further one.
     pub first_retry: Duration,
     pub longest_retry: Duration,
@@ -94,7 +78,6 @@ impl Default for Config {
         Self {
             sender: std::sync::Arc::new(HttpSender::default()),
             cluster_key: Default::default(),
-            page_url: None,
             first_retry: Duration::from_millis(500),
             longest_retry: Duration::from_secs(15),
             save_interval: Duration::from_secs(1),
@@ -113,9 +96,6 @@ impl Default for Config {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AlertsStatus {
     pub alerts_recorded: u64,
-    /// Changes whenever an alert is assigned, commented on, closed or reopened.
-    #[serde(default)]
-    pub triage_version: u64,
     pub destinations: Vec<DestinationStatus>,
     pub counting: CountingStatus,
 }
@@ -125,7 +105,6 @@ pub struct AlertsStatus {
 pub struct Alerts {
     backend: Backend,
     rules: RuleBook,
-    triage_turns: std::sync::Arc<tokio::sync::Mutex<()>>,
     stopping: CancellationToken,
     aborting: CancellationToken,
     tasks: TaskTracker,
@@ -139,7 +118,6 @@ impl Alerts {
         let alerts = Self {
             rules: RuleBook::over(backend.clone()),
             backend,
-            triage_turns: Default::default(),
             stopping: CancellationToken::new(),
             aborting: CancellationToken::new(),
             tasks: TaskTracker::new(),
@@ -153,30 +131,11 @@ impl Alerts {
             let rules = catalog.keep_running(book::REGISTER, || this.rules.keep_sound());
             let expiry = catalog.keep_running(retention::REGISTER, || expiry::run(&this.backend));
             let ids = catalog.keep_running(lookup::REGISTER, || lookup::keep_index(&this.backend));
-            let spans = catalog.keep_running(spans::DUTY, || spans::keep_up(&this.backend));
-            let slow =
-                catalog.keep_running(slow_uploads::DUTY, || slow_uploads::run(&this.backend, &this.rules));
-            this.stopping.run_until_cancelled(async { tokio::join!(rules, expiry, ids, spans, slow) }).await
+            this.stopping.run_until_cancelled(async { tokio::join!(rules, expiry, ids) }).await
         };
         alerts.tasks.spawn(alerts.aborting.clone().run_until_cancelled_owned(chores));
         alerts.tasks.close();
         alerts
-    }
-
-    /// From now on this node also hunts and expires the entries of lists. Searching starts after alerting does.
-    pub fn start_hunting(&self, old_lines: impl spoor_lists::OldLines + 'static, limits: HuntLimits) {
-        let this = self.clone();
-        let hunt = async move {
-            let hunter =
-                Hunter { backend: &this.backend, lists: this.rules.lists(), old_lines: &old_lines, limits };
-            this.stopping.run_until_cancelled(hunter.run()).await
-        };
-        self.tasks.spawn(self.aborting.clone().run_until_cancelled_owned(hunt));
-    }
-
-    /// One round of each list's hunt, for a test that chooses when that is.
-    pub async fn hunt_once(&self, old_lines: &dyn spoor_lists::OldLines, limits: HuntLimits) -> Result<()> {
-        Hunter { backend: &self.backend, lists: self.rules.lists(), old_lines, limits }.hunt_each_list().await
     }
 
     /// Saves how far delivery has come, so that the next node repeats little, and stops. Call it while the
@@ -220,25 +179,11 @@ impl Alerts {
         }
     }
 
-    /// Changes all the alerts with these `cursor`s, or none, and says how many they are.
-    pub async fn triage(&self, cursors: &[String], by: &str, change: TriageChange) -> Result<usize> {
-        let alerts: std::collections::BTreeSet<_> =
-            cursors.iter().map(|it| listing::parse_mark(it, 0)).collect::<Result<_>>()?;
-        let (count, event) =
-            (alerts.len(), TriageEvent { at: self.backend.environment.now(), by: by.to_owned(), change });
-        triage::record(&self.backend, &self.triage_turns, alerts, event).await.map(|()| count)
-    }
-
-    pub async fn noise(&self, since: Timestamp) -> Result<Vec<Noise>> {
-        noise::since(&self.backend, &self.rules, since).await
-    }
-
     /// As this node last heard it, so it works while the catalog has no leader.
     pub async fn status(&self) -> Result<AlertsStatus> {
         let ledger = self.backend.catalog.ledger();
         Ok(AlertsStatus {
             alerts_recorded: ledger.snapshot().alert_count(),
-            triage_version: triage::version_in(ledger.snapshot()),
             destinations: destination::statuses(&self.backend, &ledger).await?,
             counting: counting::status(&ledger, self.backend.environment.now()).await?,
         })

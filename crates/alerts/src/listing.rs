@@ -3,23 +3,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::stream::{BoxStream, Stream, TryReadyChunksError};
+use futures::stream::{BoxStream, TryReadyChunksError};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{AlertPosition, Catalog, RecordedBatch, Snapshot};
+use spoor_catalog::{AlertPosition, Catalog, Ledger, RecordedBatch, Snapshot};
 use spoor_model::{Level, SourceId, Timestamp};
 use spoor_rules::Window;
 
-use crate::batch::{Counted, Entry, Flood, RuleKey, Section, SectionPosition, SectionRef, sections_of};
+use crate::batch::{Counted, Entry, Place, RuleKey, Section, SectionRef, sections_of};
 use crate::destination::Stored;
-use crate::destination::lane_key::LaneKey;
 use crate::error::{AlertsError, Result};
 use crate::held::Account;
-use crate::spans::{self, Sought};
 use crate::stored::Backend;
-use crate::triage::{Page, PageReader, Reason, State, Status, TriageEvent};
 use crate::{DeliveryState, RuleBook};
 
+/// Going backwards, the ledger is read this many batches at a time.
+const PAGE_OF_BATCHES: u64 = 512;
 /// A group is one large section, or several small ones: steady indexing leaves only a few alerts in each.
 const GROUPS_AHEAD: usize = 8;
 const SMALL_SECTIONS_IN_GROUP: usize = 8;
@@ -29,22 +28,13 @@ const SMALL_SECTIONS_IN_GROUP: usize = 8;
 #[serde(default, deny_unknown_fields)]
 pub struct AlertFilter {
     pub rule: Option<String>,
-    /// By name or pattern, removed sources included. An empty list allows none.
-    pub sources: Option<BTreeSet<String>>,
+    /// By name, removed sources included. An empty list allows none.
+    pub sources: Option<Vec<String>>,
     /// Leaves out the alerts of a removed source whose name another has had since, and those that counted its matches.
     /// Rights to the name are to that other.
     pub without_namesakes: bool,
     pub min_level: Option<Level>,
     pub historical: Option<bool>,
-    /// Only those of this group of like alerts.
-    pub group: Option<String>,
-    /// Only those that this destination takes.
-    pub destination: Option<String>,
-    /// Only those that no destination takes.
-    pub unrouted: bool,
-    pub status: Option<Status>,
-    /// Empty for nobody.
-    pub assignee: Option<String>,
     /// Recorded at this time or later.
     pub since: Option<Timestamp>,
     /// `FIRST..LAST`, two `cursor`s or places, both included. A notification names its alerts so.
@@ -62,13 +52,8 @@ pub struct AlertFilter {
 }
 
 impl AlertFilter {
-    fn allows_state(&self, state: &State) -> bool {
-        self.status.is_none_or(|status| status == state.status())
-            && self.assignee.as_ref().is_none_or(|name| name == state.assignee.unwrap_or_default())
-    }
-
     fn allows_source(&self, name: &str) -> bool {
-        self.sources.as_ref().is_none_or(|rights| spoor_model::rights_cover(rights, name))
+        self.sources.as_ref().is_none_or(|names| names.iter().any(|allowed| allowed == name))
     }
 }
 
@@ -93,52 +78,21 @@ pub struct ListedAlert {
     pub recorded_at: Timestamp,
     pub historical: bool,
     pub raw: String,
-    /// The entry of a watched list that the line holds, as it was listed.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub indicator: Option<String>,
-    /// That entry's row of its feed: an object, or the text of a line.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub row: Option<serde_json::Value>,
-    /// The alert stands for all the entry's old lines.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub flood: Option<Flood>,
     /// What a counting rule found. The line is one of the window's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub window: Option<Window>,
-    /// The sources of the matches in `window` or `flood`. Empty if they are not known.
+    /// The sources of the matches in `window`. Empty if they are not known.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub counted_sources: Vec<String>,
     /// The time of a match in `window` is a guess.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub times_guessed: bool,
-    /// The alerts that its rule's `dedup` finds alike share it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub group: Option<String>,
-    /// For how long one message stands for the group.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub group_seconds: Option<u32>,
     /// This stands in for an alert that cannot be read now. `raw` says why.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unreadable: bool,
     /// By destination, as last saved. One that this alert is not for is left out.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub delivery: BTreeMap<String, DeliveryState>,
-    /// None of the present destinations takes it.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub unrouted: bool,
-    /// None if its history is lost.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub status: Option<Status>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub reason: Option<Reason>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub assignee: Option<String>,
-    /// Only of one that was found by its ID.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub history: Vec<TriageEvent>,
-    /// It only shows what a message named. Its triage is that of the alert with its ID.
-    #[serde(skip)]
-    pub is_copy: bool,
     pub cursor: String,
 }
 
@@ -148,22 +102,20 @@ impl Section {
         at: SectionRef,
     ) -> impl DoubleEndedIterator<Item = ListedAlert> + ExactSizeIterator {
         let unreadable = self.is_stand_in();
-        let Self { rule, source, entries, groups } = self;
+        let Self { rule, source, entries } = self;
         let (title, tags) = (Arc::<str>::from(&*rule.title), Arc::<[String]>::from(&*rule.tags));
         let author = rule.author.as_deref().map(Arc::<str>::from);
         entries.into_iter().enumerate().map(
             move |(index, Entry { id, file, record, time, raw, counted, .. })| {
-                let listing = if let Counted::Listed(listing) = &counted { Some(listing) } else { None };
-                let time_guessed = matches!(counted, Counted::NothingAtAGuessedTime)
-                    || listing.is_some_and(|it| it.time_guessed);
-                let row = listing
-                    .map(|it| serde_json::from_str(&it.row).unwrap_or_else(|_| it.indicator.as_str().into()));
-                let indicator = listing.map(|it| it.indicator.clone());
-                let (flood, flooded_sources) = listing.and_then(|it| it.flood.clone()).unzip();
-                let (counted_sources, window, times_guessed) = (counted.into_window())
-                    .map(|it| (it.sources, Some(it.window), it.times_guessed))
-                    .unwrap_or((flooded_sources.unwrap_or_default(), None, false));
-                let group = groups.get(index).copied().flatten();
+                let time_guessed = matches!(counted, Counted::NothingAtAGuessedTime);
+                let times_guessed = matches!(counted, Counted::AtGuessedTimes(..));
+                let (counted_sources, window) = match counted {
+                    Counted::Nothing | Counted::NothingAtAGuessedTime => (Vec::new(), None),
+                    Counted::InUnknownSources(window) => (Vec::new(), Some(window)),
+                    Counted::In(sources, window) | Counted::AtGuessedTimes(sources, window) => {
+                        (sources, Some(window))
+                    }
+                };
                 ListedAlert {
                     id: id.to_string(),
                     rule: rule.id.clone(),
@@ -180,21 +132,10 @@ impl Section {
                     recorded_at: at.recorded_at,
                     historical: at.label.historical,
                     raw,
-                    indicator,
-                    row,
-                    flood,
                     window: window.map(Window::shown),
                     counted_sources,
                     times_guessed,
-                    group: group.map(|it| format!("{:016x}", it.key)),
-                    group_seconds: group.map(|it| it.seconds),
                     unreadable,
-                    unrouted: false,
-                    is_copy: at.is_copy,
-                    status: None,
-                    reason: None,
-                    assignee: None,
-                    history: Vec::new(),
                     delivery: BTreeMap::new(),
                     cursor: format!("{}.{index}", at.place),
                 }
@@ -204,13 +145,13 @@ impl Section {
 }
 
 /// An alert's place in the one order of all alerts.
-type Mark = (SectionPosition, usize);
+type Mark = (Place, usize);
 
 /// Reads `BATCH.SECTION.ENTRY`, or `BATCH.SECTION` for the entry `otherwise`.
-pub(crate) fn parse_mark(text: &str, otherwise: usize) -> Result<Mark> {
+fn parse_mark(text: &str, otherwise: usize) -> Result<Mark> {
     let parse = || match text.split('.').collect::<Vec<_>>()[..] {
         [batch, section, ref entry @ ..] if entry.len() < 2 => Some((
-            SectionPosition { batch: batch.parse().ok()?, section: section.parse().ok()? },
+            Place { batch: batch.parse().ok()?, section: section.parse().ok()? },
             entry.first().map_or(Some(otherwise), |entry| entry.parse().ok())?,
         )),
         _ => None,
@@ -225,7 +166,6 @@ pub(crate) struct Selection {
     other_sources: BTreeSet<SourceId>,
     /// It tells who holds each name, if namesakes are left out. A source that is added while alerts are followed passes.
     names: Option<Snapshot>,
-    destinations: Vec<Stored>,
     /// Both included, but for `skipped`.
     first: Mark,
     last: Mark,
@@ -237,8 +177,7 @@ impl Selection {
         if filter.follow && filter.newest_first {
             return Err(AlertsError::Invalid("alerts cannot be followed newest first".to_owned()));
         }
-        let (mut first, mut last) =
-            ((SectionPosition::default(), 0), (SectionPosition { batch: u64::MAX, section: 0 }, 0));
+        let (mut first, mut last) = ((Place::default(), 0), (Place { batch: u64::MAX, section: 0 }, 0));
         if let Some(range) = &filter.range {
             let (from, to) = range.split_once("..").unwrap_or((range, range));
             (first, last) = (parse_mark(from, 0)?, parse_mark(to, usize::MAX)?);
@@ -251,14 +190,7 @@ impl Selection {
         }
         let others = snapshot.sources().filter(|state| !filter.allows_source(&state.source.name));
         let other_sources = others.map(|state| state.source.id).collect();
-        let destinations = Stored::all(snapshot)?;
-        if let Some(name) = &filter.destination
-            && destinations.iter().all(|it| it.destination.name != *name)
-        {
-            return Err(AlertsError::NotFound(format!("there is no destination `{name}`")));
-        }
         Ok(Self {
-            destinations,
             rule: filter.rule.as_deref().map(RuleKey::of),
             other_sources,
             names: filter.without_namesakes.then(|| snapshot.clone()),
@@ -269,34 +201,23 @@ impl Selection {
         })
     }
 
-    pub fn sought(&self) -> Sought {
-        let positions = self.first.0.batch..self.last.0.batch.saturating_add(1);
-        Sought {
-            rule: self.rule,
-            since: self.filter.since,
-            positions,
-            newest_first: self.filter.newest_first,
-            // A message names its alerts so. That leaves out the originals of copies, which are historical.
-            with_copies: self.filter.range.is_some() && self.filter.historical == Some(false),
-        }
-    }
-
-    pub fn wants(&self, section: &SectionRef) -> bool {
-        let SectionRef { label, place, recorded_at, .. } = section;
-        (label.alerts || (section.is_copy && self.sought().with_copies))
+    pub fn wants(&self, SectionRef { label, place, recorded_at, .. }: &SectionRef) -> bool {
+        label.alerts
             && (self.first.0..=self.last.0).contains(place)
             && self.rule.is_none_or(|rule| rule == label.rule)
             && !self.other_sources.contains(&label.source)
             && self.filter.min_level.is_none_or(|level| label.level >= level)
             && self.filter.historical.is_none_or(|historical| historical == label.historical)
             && self.filter.since.is_none_or(|since| *recorded_at >= since)
-            && self.filter.destination.as_ref().is_none_or(|name| self.takers(section).any(|it| it == name))
-            && !(self.filter.unrouted && self.takers(section).next().is_some())
     }
 
-    fn takers(&self, section: &SectionRef) -> impl Iterator<Item = &String> {
-        let destinations = self.destinations.iter().map(|it| &it.destination);
-        destinations.filter(|it| LaneKey::of(section, it).is_some()).map(|it| &it.name)
+    pub fn sections(&self, batch: &RecordedBatch) -> Result<Vec<SectionRef>> {
+        let mut sections = sections_of(batch)?;
+        sections.retain(|section| self.wants(section));
+        if self.filter.newest_first {
+            sections.reverse();
+        }
+        Ok(sections)
     }
 
     /// What only the section itself can tell, beyond [`Self::wants`].
@@ -305,8 +226,7 @@ impl Selection {
         holder.is_none_or(|it| at.label.source >= it.source) && self.filter.allows_source(&section.source)
     }
 
-    /// `page` is None if the section's triage is lost.
-    pub fn alerts(&self, at: SectionRef, section: Section, page: Option<&Page>) -> Vec<ListedAlert> {
+    pub fn alerts(&self, at: SectionRef, section: Section, destinations: &[Stored]) -> Vec<ListedAlert> {
         let holder = |name: &str| self.names.as_ref()?.holder_of(name);
         if !self.allows(&at, &section) {
             return Vec::new();
@@ -315,26 +235,14 @@ impl Selection {
             let state = |Stored { destination, cursor, .. }: &Stored| {
                 Some((destination.name.clone(), cursor.state_of_entries(&at, entry, entry, destination)?))
             };
-            self.destinations.iter().filter_map(state).collect()
+            destinations.iter().filter_map(state).collect()
         };
         let is_wanted = |mark| (self.first..=self.last).contains(&mark) && Some(mark) != self.skipped;
         let alerts =
             section.into_alerts(at.clone()).enumerate().filter(|(index, _)| is_wanted((at.place, *index)));
         let was_anothers = |name: &String| holder(name).is_some_and(|it| at.place.batch <= it.added_after);
         let alerts = alerts.filter(|(_, alert)| !alert.counted_sources.iter().any(was_anothers));
-        let alerts =
-            alerts.filter(|(_, alert)| self.filter.group.is_none() || alert.group == self.filter.group);
-        let (unrouted, untouched) = (self.takers(&at).next().is_none(), Page::default());
-        let states = page.unwrap_or(&untouched).states(&at);
-        let alerts = alerts.filter(|(index, _)| self.filter.allows_state(&states[*index]));
-        let alerts = alerts.map(|(index, alert)| ListedAlert {
-            delivery: delivery(index as u64),
-            unrouted,
-            status: page.map(|_| states[index].status()),
-            reason: states[index].reason,
-            assignee: states[index].assignee.map(str::to_owned),
-            ..alert
-        });
+        let alerts = alerts.map(|(index, alert)| ListedAlert { delivery: delivery(index as u64), ..alert });
         if self.filter.newest_first { alerts.rev().collect() } else { alerts.collect() }
     }
 }
@@ -347,7 +255,7 @@ pub(crate) async fn list(
 ) -> Result<BoxStream<'static, Result<ListedAlert>>> {
     let ledger = backend.catalog.confirmed_ledger().await?;
     let selection = Arc::new(Selection::new(filter, ledger.snapshot())?);
-    let pages = PageReader::new(&backend, ledger.snapshot())?;
+    let destinations = Stored::all(ledger.snapshot())?;
     let limit = selection.filter.limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX);
     let (after, through) = (selection.first.0.batch.saturating_sub(1), selection.last.0.batch);
     let (newest, no_wait) = (ledger.snapshot().alert_position(), selection.filter.no_wait);
@@ -362,36 +270,36 @@ pub(crate) async fn list(
             of_listing.clone()
         }
     };
-    let mut sections = spans::sections(backend.clone(), ledger, selection.sought());
-    if selection.filter.follow && newest < through {
-        let later = following(backend.catalog.clone(), after.max(newest))
-            .try_take_while(move |batch| future::ok(batch.position <= through))
-            .and_then(|batch| future::ready(sections_of(&batch)))
-            .map_ok(|sections| stream::iter(sections).map(Result::Ok));
-        sections = sections.chain(later.try_flatten()).boxed();
-    }
+    let batches = match selection.filter {
+        AlertFilter { newest_first: true, .. } => backwards(ledger, after, through),
+        AlertFilter { follow: true, .. } => following(backend.catalog.clone(), after),
+        _ => ledger.alert_batches(after).err_into().boxed(),
+    };
     let picker = selection.clone();
-    let sections = sections.try_filter(move |section| future::ready(picker.wants(section)));
-    Ok(with_triage(sections.boxed(), pages, selection.clone())
+    Ok(batches
+        .try_take_while(move |batch| future::ok(batch.position <= through))
+        .and_then(move |batch| future::ready(picker.sections(&batch)))
+        .map_ok(|sections| stream::iter(sections).map(Result::Ok))
+        .try_flatten()
         .try_ready_chunks(SMALL_SECTIONS_IN_GROUP)
         .map_err(|TryReadyChunksError(_, error)| error)
-        .map_ok(|sections: Vec<Triaged>| stream::iter(into_groups(&sections)).map(Result::Ok))
+        .map_ok(|sections: Vec<SectionRef>| stream::iter(into_groups(&sections)).map(Result::Ok))
         .try_flatten()
-        .map_ok(move |group: Vec<Triaged>| {
-            future::try_join_all(group.into_iter().map(|(it, page)| {
+        .map_ok(move |group: Vec<SectionRef>| {
+            future::try_join_all(group.into_iter().map(|it| {
                 let (backend, account) = (backend_for(it.place.batch), account.clone());
                 let reading = it.read_or_stand_in(backend, book.clone());
                 async move {
                     let (at, section) = reading.await?;
-                    Result::Ok((account.hold(&section)?, at, section, page))
+                    Result::Ok((account.hold(&section)?, at, section))
                 }
             }))
         })
         .try_buffered(GROUPS_AHEAD)
         .map_ok(|group| stream::iter(group).map(Result::Ok))
         .try_flatten()
-        .map_ok(move |(held, at, section, page)| {
-            stream::iter(selection.alerts(at, section, page.as_deref())).map(move |alert| {
+        .map_ok(move |(held, at, section)| {
+            stream::iter(selection.alerts(at, section, &destinations)).map(move |alert| {
                 let _until_the_last = &held;
                 Ok(alert)
             })
@@ -401,42 +309,26 @@ pub(crate) async fn list(
         .boxed())
 }
 
-/// A section, and its page of triage unless that is lost.
-type Triaged = (SectionRef, Option<Arc<Page>>);
-
-/// Leaves out the sections in which no alert has the state that is wanted, so that they are never read.
-fn with_triage(
-    sections: BoxStream<'static, Result<SectionRef>>,
-    pages: PageReader,
-    selection: Arc<Selection>,
-) -> impl Stream<Item = Result<Triaged>> {
-    stream::try_unfold((sections, pages, selection), async |(mut sections, mut pages, selection)| {
-        let filter = &selection.filter;
-        // An alert whose state is lost may need work, so it is listed with the open ones.
-        let needs_state = filter.status == Some(Status::Closed) || filter.assignee.is_some();
-        while let Some(section) = sections.try_next().await? {
-            let page = if section.is_copy {
-                if filter.status.is_some() || filter.assignee.is_some() {
-                    let advice = "this range has alerts that were delivered late; give their IDs to see or change their state";
-                    return Err(AlertsError::Invalid(advice.to_owned()));
-                }
-                None
-            } else if needs_state {
-                Some(pages.page_of(section.place).await?)
-            } else {
-                pages.page_unless_lost(section.place).await?
-            };
-            if page.as_ref().is_none_or(|page| page.states(&section).iter().any(|it| filter.allows_state(it)))
-            {
-                return Ok(Some(((section, page), (sections, pages, selection))));
-            }
-        }
-        Ok(None)
-    })
+fn into_groups(sections: &[SectionRef]) -> Vec<Vec<SectionRef>> {
+    sections.chunk_by(|a, b| a.is_small() && b.is_small()).map(<[_]>::to_vec).collect()
 }
 
-fn into_groups(sections: &[Triaged]) -> Vec<Vec<Triaged>> {
-    sections.chunk_by(|a, b| a.0.is_small() && b.0.is_small()).map(<[_]>::to_vec).collect()
+pub(crate) fn backwards(
+    ledger: Ledger,
+    after: AlertPosition,
+    through: AlertPosition,
+) -> BoxStream<'static, Result<RecordedBatch>> {
+    let newest = through.min(ledger.snapshot().alert_position());
+    let page = move |end: AlertPosition| {
+        let start = end.saturating_sub(PAGE_OF_BATCHES).max(after);
+        let batches = (start < end).then(|| ledger.alert_batches(start).take((end - start) as usize));
+        async move {
+            let Some(batches) = batches else { return Result::Ok(None) };
+            let batches: Vec<RecordedBatch> = batches.try_collect().await?;
+            Ok(Some((stream::iter(batches.into_iter().rev().map(Ok)), start)))
+        }
+    };
+    stream::try_unfold(newest, page).try_flatten().boxed()
 }
 
 fn following(catalog: Catalog, after: AlertPosition) -> BoxStream<'static, Result<RecordedBatch>> {

@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use spoor_lists::List;
 use spoor_model::{AlertId, RuleInfo};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -36,13 +35,8 @@ impl SectionRef {
             Err(AlertsError::RulesLost(_)) => Default::default(),
             rules => rules?,
         };
-        let of_lists = Vec::from_iter(List::all(&snapshot)?.iter().map(|list| Arc::new(list.rule())));
-        let rule = rules
-            .rules()
-            .iter()
-            .map(|rule| rule.info())
-            .chain(&of_lists)
-            .find(|it| RuleKey::of(&it.id) == self.label.rule);
+        let rule =
+            rules.rules().iter().map(|rule| rule.info()).find(|it| RuleKey::of(&it.id) == self.label.rule);
         let rule = RuleInfo {
             id: rule.map_or(REMOVED, |rule| &rule.id).to_owned(),
             title: format!("Evidence lost: {}", rule.map_or(REMOVED, |rule| &rule.title)),
@@ -62,12 +56,8 @@ impl SectionRef {
         };
         let source =
             snapshot.source(self.label.source).map_or(REMOVED, |state| &state.source.name).to_owned();
-        let section = Section {
-            rule: Arc::new(rule),
-            source,
-            entries: (0..self.matches).map(entry).collect(),
-            groups: Vec::new(),
-        };
+        let section =
+            Section { rule: Arc::new(rule), source, entries: (0..self.matches).map(entry).collect() };
         Ok((self, section))
     }
 

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer, Serialize};
 use spoor_catalog::{Catalog, Command, CommitError, Refusal, RegisterUpdate};
 use spoor_model::{AlertBatchMeta, Environment, ObjectId, ObjectKind, Seq};
 use spoor_seal::ClusterKey;
@@ -36,13 +36,6 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     }
 }
 
-/// For the last field of a value, which earlier releases did not store. Checksums have ruled out any other fault.
-pub(crate) fn if_present<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(
-    rest: D,
-) -> std::result::Result<T, D::Error> {
-    Ok(T::deserialize(rest).unwrap_or_default())
-}
-
 /// For objects: one zstd frame, with a checksum.
 pub(crate) fn pack(value: &impl Serialize) -> Vec<u8> {
     let compress = || {
@@ -60,14 +53,6 @@ pub(crate) fn unpack<T: DeserializeOwned>(frame: &[u8]) -> Result<T> {
 /// Keeps long computations off the threads that serve requests.
 pub(crate) async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
     tokio::task::spawn_blocking(work).await.map_err(|error| AlertsError::Unavailable(error.to_string()))
-}
-
-/// Starts at once, goes on whether or not it is polled, and ends when it is dropped.
-pub(crate) fn as_task<T: Send + 'static>(
-    work: impl Future<Output = Result<T>> + Send + 'static,
-) -> impl Future<Output = Result<T>> {
-    let task = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(work));
-    async move { task.await.map_err(|error| AlertsError::Unavailable(error.to_string()))? }
 }
 
 #[derive(Clone)]

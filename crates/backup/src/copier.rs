@@ -4,18 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use bytes::Bytes;
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use serde::Serialize;
 use spoor_store::{Path, Priority, ReadError, Reader, Retry, Store, put_immutable};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 
 use crate::Error;
 use crate::listing::{children, keys_in};
 
-pub(crate) const OBJECTS_AT_ONCE: usize = 128;
+const OBJECTS_AT_ONCE: usize = 128;
 /// Most objects are smaller, and take one read. Of a larger one the size is asked, and room is waited for.
 const SMALL_BYTES: u64 = 256 << 10;
 const LARGE_MIB_AT_ONCE: u64 = 256;
@@ -41,16 +40,9 @@ impl Counter {
     }
 }
 
-/// It takes its share of the copier's memory until it is dropped.
-pub(crate) struct Object<'a> {
-    pub bytes: Bytes,
-    _permits: [Option<SemaphorePermit<'a>>; 2],
-}
-
 pub(crate) struct Copier {
     from: Reader,
     to: Store,
-    turns: Semaphore,
     room: Semaphore,
     counter: Counter,
 }
@@ -58,28 +50,11 @@ pub(crate) struct Copier {
 impl Copier {
     pub fn new(from: Store, to: Store, counter: Counter) -> Self {
         let from = Reader::from(from).with_priority(Priority::Background);
-        Self {
-            from,
-            to,
-            turns: Semaphore::new(OBJECTS_AT_ONCE),
-            room: Semaphore::new(LARGE_MIB_AT_ONCE as usize),
-            counter,
-        }
-    }
-
-    pub fn origin(&self) -> &Reader {
-        &self.from
+        Self { from, to, room: Semaphore::new(LARGE_MIB_AT_ONCE as usize), counter }
     }
 
     /// False if the origin lacks it.
     pub async fn copy(&self, key: &Path, new_key: &Path) -> Result<bool, Error> {
-        let Some(object) = self.read(key).await? else { return Ok(false) };
-        self.write(new_key, object).await.map(|()| true)
-    }
-
-    /// `None` if the origin lacks it.
-    pub async fn read(&self, key: &Path) -> Result<Option<Object<'_>>, Error> {
-        let turn = self.turns.acquire().await.ok();
         let read = async {
             let start = self.from.range(key, 0..SMALL_BYTES, None).await?;
             if (start.len() as u64) < SMALL_BYTES {
@@ -91,18 +66,15 @@ impl Copier {
                 self.room.acquire_many(meta.size.div_ceil(1 << 20).min(LARGE_MIB_AT_ONCE) as u32).await;
             Ok((self.from.range(key, 0..meta.size, None).await?, room.ok()))
         };
-        match read.await {
-            Ok((bytes, room)) => Ok(Some(Object { bytes, _permits: [turn, room] })),
-            Err(ReadError::Missing) => Ok(None),
-            Err(error) => Err(Error::cannot("read", key, error)),
-        }
-    }
-
-    pub async fn write(&self, new_key: &Path, object: Object<'_>) -> Result<(), Error> {
-        let written = put_immutable(&self.to, new_key, object.bytes.clone()).await;
+        let (bytes, _room) = match read.await {
+            Err(ReadError::Missing) => return Ok(false),
+            read => read.map_err(|error| Error::cannot("read", key, error))?,
+        };
+        let size = bytes.len() as u64;
+        let written = put_immutable(&self.to, new_key, bytes).await;
         written.map_err(|error| Error::cannot("write", new_key, ReadError::from(error)))?;
-        self.counter.add(object.bytes.len() as u64);
-        Ok(())
+        self.counter.add(size);
+        Ok(true)
     }
 
     /// Begins with the first. Gives those that the origin lacks.

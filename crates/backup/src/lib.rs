@@ -8,7 +8,6 @@
 //! be rebuilt from log files, so whatever a feature stores is backed up without its doing anything.
 
 mod changes;
-mod checker;
 mod copier;
 mod error;
 mod listing;
@@ -19,7 +18,6 @@ mod restore;
 mod restoring;
 mod save;
 
-pub use checker::BlobIsCorrupt;
 pub use copier::{Copied, Counter};
 pub use error::Error;
 pub use manifest::Segments;

@@ -40,9 +40,6 @@ pub(crate) struct Manifest {
     pub backups: Vec<Backup>,
     /// How far a backup had come that did not finish, so that the next goes on from there.
     pub unfinished: Option<Alerts>,
-    /// The keys of what was corrupt when it was copied. Each is saved here first, so any other object has passed its check.
-    #[serde(default)]
-    pub corrupt: BTreeSet<String>,
     #[serde(skip)]
     version: Option<UpdateVersion>,
 }
@@ -63,9 +60,6 @@ pub(crate) struct Backup {
     pub taken_at: Timestamp,
     /// The keys that the catalog named, and the index lacked.
     pub missing: BTreeSet<String>,
-    /// The keys of its segments and blobs that fail their checksums.
-    #[serde(default)]
-    pub corrupt: BTreeSet<String>,
     pub alerts_through: AlertPosition,
     /// The folder of the audit record that had been indexed last.
     pub audit_folder: String,
@@ -74,12 +68,6 @@ pub(crate) struct Backup {
     pub loose_objects: BTreeMap<String, LooseObject>,
     #[serde(with = "as_base64")]
     pub catalog: Image,
-}
-
-impl Backup {
-    pub fn is_whole(&self) -> bool {
-        self.missing.is_empty() && self.corrupt.is_empty()
-    }
 }
 
 /// Each version has a key of its own in the backup, so that copying it overwrites no other.
@@ -91,10 +79,9 @@ pub(crate) struct LooseObject {
 
 impl Manifest {
     pub fn empty() -> Self {
-        let (nonce, segments, alerts_pruned_through, backups, unfinished, corrupt, version) =
-            Default::default();
+        let (nonce, segments, alerts_pruned_through, backups, unfinished, version) = Default::default();
         let (format, keep) = (FORMAT, KEPT_BY_DEFAULT);
-        Self { format, nonce, keep, segments, alerts_pruned_through, backups, unfinished, corrupt, version }
+        Self { format, nonce, keep, segments, alerts_pruned_through, backups, unfinished, version }
     }
 
     pub async fn load(store: &Store) -> Result<Option<Self>, Error> {
@@ -137,11 +124,11 @@ impl Manifest {
         Ok(())
     }
 
-    /// Adds one, and lets go of the oldest. Backups that are not whole never push out the last whole one.
+    /// Adds one, and lets go of the oldest. Backups that lack objects never push out the last whole one.
     pub fn add(&mut self, backup: Backup) {
         let first_kept = (backup.number + 1).saturating_sub(self.keep as u64);
         self.backups.push(backup);
-        let last_whole = self.backups.iter().rfind(|it| it.is_whole()).map(|it| it.number);
+        let last_whole = self.backups.iter().rfind(|it| it.missing.is_empty()).map(|it| it.number);
         self.backups.retain(|it| it.number >= first_kept || Some(it.number) == last_whole);
         self.unfinished = None;
     }

@@ -19,9 +19,6 @@ pub struct Restored {
     pub url: String,
     pub number: u64,
     pub taken_at: Timestamp,
-    /// It runs beside the original, and must take nothing from it.
-    #[serde(default)]
-    pub is_trial: bool,
     pub(crate) image: u64,
 }
 

@@ -42,7 +42,6 @@ pub struct Gap {
 
 /// An index that has its catalog, and still reads from the backup.
 pub struct Filling {
-    pub is_trial: bool,
     index: Store,
     counter: Counter,
     copier: Copier,
@@ -81,8 +80,7 @@ impl Restore {
         let ledger = backup.catalog.open(source.clone(), latest_format).await?;
         let (objects, counter) = (&ledger.named_objects() & &held, Counter::default());
         let copier = Copier::new(source, index.clone(), counter.clone());
-        let is_trial = begun.as_ref().is_some_and(|it| it.is_trial);
-        let filling = Filling { is_trial, index: index.clone(), counter, copier, objects };
+        let filling = Filling { index: index.clone(), counter, copier, objects };
         if begun.is_some() {
             return Ok(Self::Begun(filling.into()));
         }
@@ -92,7 +90,7 @@ impl Restore {
         missing.extend(blobs.filter(|key| !held.contains(&key.as_str().into())));
         let revival = Revival::plan(ledger, index, &filling.objects).await?;
         let Backup { number, taken_at, .. } = backup;
-        let restored = Restored { url, number, taken_at, is_trial: false, image: backup.catalog.id() };
+        let restored = Restored { url, number, taken_at, image: backup.catalog.id() };
         Ok(Self::New(Plan { restored, others, missing, backup, revival, filling }.into()))
     }
 }
@@ -116,11 +114,6 @@ impl Plan {
         self.revival.snapshot()
     }
 
-    /// The keys of what was corrupt when it was backed up.
-    pub fn corrupt(&self) -> &BTreeSet<String> {
-        &self.backup.corrupt
-    }
-
     pub fn index(&self) -> &Store {
         &self.filling.index
     }
@@ -128,13 +121,6 @@ impl Plan {
     /// Changes a register before any node can read it.
     pub fn set_register(&mut self, name: &str, value: Bytes) {
         self.revival.set_register(name, value);
-    }
-
-    /// The new index will lack these registers, read no queue, and be refused the place of the original's backups.
-    pub fn make_trial(&mut self, without_registers: &[String]) {
-        (self.restored.is_trial, self.filling.is_trial) = (true, true);
-        self.revival.forget_queues();
-        without_registers.iter().for_each(|name| self.revival.remove_register(name));
     }
 
     pub fn gaps(&self) -> Vec<Gap> {
@@ -166,7 +152,7 @@ impl Plan {
             }
         }
         self.revival.set_register(Restored::REGISTER, restored);
-        if self.missing.is_empty() && self.backup.is_whole() {
+        if self.missing.is_empty() {
             let Restored { url, taken_at, .. } = self.restored;
             self.revival.set_register(LastBackup::REGISTER, encode(&LastBackup { url, taken_at }));
         }

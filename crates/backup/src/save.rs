@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{Catalog, CatalogError, Command, Image, Ledger, RecordedBatch, RegisterUpdate, Snapshot};
 use spoor_model::{Environment, ObjectId, ObjectKind, SegmentId, Seq, Timestamp};
@@ -16,8 +16,7 @@ use tokio::time::Instant;
 
 use crate::Error;
 use crate::changes::Changes;
-use crate::checker::{BlobIsCorrupt, Checked, Checker, Item};
-use crate::copier::{Copied, Copier, Counter, OBJECTS_AT_ONCE};
+use crate::copier::{Copied, Copier, Counter};
 use crate::listing::{AUDIT, LOOSE, children, loose_objects, replaced_objects};
 use crate::manifest::{Alerts, Backup, LooseObject, Manifest, Segments};
 use crate::prune::prune;
@@ -46,8 +45,6 @@ pub struct Report {
     pub copied: Copied,
     /// What the index itself lacked.
     pub missing: BTreeSet<String>,
-    /// What fails its checksums in the index. It is copied as it is, since the rest of it may be nowhere else.
-    pub corrupt: BTreeSet<String>,
     /// Why what only older backups needed is still there.
     pub cleanup_error: Option<String>,
 }
@@ -63,7 +60,6 @@ pub struct Session {
     alerts: Alerts,
     counter: Counter,
     copier: Copier,
-    blob_is_corrupt: BlobIsCorrupt,
     /// Of the target's [`replaced_objects`].
     held: BTreeSet<Path>,
 }
@@ -109,29 +105,11 @@ impl Session {
         })?;
         let (counter, held) = (Counter::default(), BTreeSet::new());
         let copier = Copier::new(index.clone(), target.clone(), counter.clone());
-        let blob_is_corrupt: BlobIsCorrupt = |_, _, _, _| false;
-        Ok(Self {
-            catalog,
-            index,
-            url,
-            target,
-            environment,
-            manifest,
-            alerts,
-            counter,
-            copier,
-            blob_is_corrupt,
-            held,
-        })
+        Ok(Self { catalog, index, url, target, environment, manifest, alerts, counter, copier, held })
     }
 
     pub fn counter(&self) -> Counter {
         self.counter.clone()
-    }
-
-    /// Without this, no blob is checked.
-    pub fn checking_blobs(self, blob_is_corrupt: BlobIsCorrupt) -> Self {
-        Self { blob_is_corrupt, ..self }
     }
 
     /// It may be dropped at any point.
@@ -144,17 +122,16 @@ impl Session {
         let backup = self.attempt_until_current().await?;
         let Backup { number, taken_at, .. } = backup;
         let (commit, missing) = (backup.catalog.seq(), backup.missing.clone());
-        let (corrupt, is_whole) = (backup.corrupt.clone(), backup.is_whole());
         self.manifest.add(backup);
         self.manifest.save(&self.target, &self.environment).await?;
-        if is_whole {
+        if missing.is_empty() {
             self.record(taken_at).await;
         }
         let pruned =
             prune(&self.target, &mut self.manifest, listed, self.catalog.latest_format(), &self.environment)
                 .await;
         let cleanup_error = pruned.err().map(|error| error.to_string());
-        Ok(Report { number, taken_at, commit, copied: self.counter.read(), missing, corrupt, cleanup_error })
+        Ok(Report { number, taken_at, commit, copied: self.counter.read(), missing, cleanup_error })
     }
 
     async fn attempt_until_current(&mut self) -> Result<Backup, Error> {
@@ -187,13 +164,10 @@ impl Session {
             catalog.open(self.target.clone(), self.catalog.latest_format()).await?,
             self.manifest.backups.last().cloned(),
         );
-        let changes = Changes::since(last.as_ref(), &ledger, self.copier.origin()).await?;
-        let needed = self.needed(ledger.snapshot(), &changes.segments_with_copies);
-        let keys = Vec::from_iter(needed.iter().flat_map(Item::keys));
-        self.copy_sound(needed).await?;
-        let corrupt =
-            keys.iter().map(Path::to_string).filter(|key| self.manifest.corrupt.contains(key)).collect();
-        let mut missing = self.copy_named(keys).await?;
+        let changes = Changes::since(last.as_ref(), &ledger).await?;
+        let named =
+            ObjectKind::ALL.map(|kind| self.needed(ledger.snapshot(), kind, &changes.segments_with_copies));
+        let mut missing = self.copy_named(named.concat()).await?;
         drop(pin);
 
         self.copy_alerts(&ledger).await?;
@@ -203,7 +177,6 @@ impl Session {
             number: last.as_ref().map_or(1, |last| last.number + 1),
             taken_at,
             missing,
-            corrupt,
             alerts_through: self.alerts.through,
             audit_folder: self.copy_audit(last.as_ref(), &changes).await?,
             loose_objects: self.copy_loose_objects(last.as_ref()).await?,
@@ -213,41 +186,18 @@ impl Session {
     }
 
     /// What the snapshot names, but for what can be derived again.
-    fn needed(&self, snapshot: &Snapshot, with_copies: &BTreeSet<SegmentId>) -> Vec<Item> {
-        let takes_all = self.manifest.segments == Segments::All;
-        let segments = snapshot.segments().filter(|it| takes_all || with_copies.contains(&it.meta.id));
-        let mut items = Vec::from_iter(segments.map(|it| Item::Segment(it.meta.clone())));
-        let mut blobs =
-            if takes_all { snapshot.live_objects(ObjectKind::Blob) } else { snapshot.vital_blobs() };
-        for (name, register) in snapshot.registers("") {
-            let item = |&id| Item::Blob { register: name.to_owned(), value: register.value.clone(), id };
-            items.extend(register.blobs.iter().filter(|id| blobs.remove(id)).map(item));
-        }
-        items
-    }
-
-    /// Copies the new items that pass their checks, and notes the corrupt ones in the manifest. Those are checked each
-    /// time, since someone may put the right bytes back.
-    async fn copy_sound(&mut self, items: Vec<Item>) -> Result<(), Error> {
-        let (held, corrupt) = (&mut self.held, &mut self.manifest.corrupt);
-        corrupt.retain(|key| held.contains(&key.as_str().into()));
-        let due = Vec::from_iter(items.into_iter().filter_map(|item| {
-            let mut keys = item.keys();
-            keys.retain(|key| !held.contains(key) || corrupt.contains(key.as_ref()));
-            (!keys.is_empty()).then_some((item, keys))
-        }));
-        let checker = Checker::new(&self.copier, self.blob_is_corrupt);
-        let checks = stream::iter(due).map(|(item, keys)| checker.copy_if_sound(item, keys));
-        for checked in checks.buffer_unordered(OBJECTS_AT_ONCE).try_collect::<Vec<_>>().await? {
-            match checked {
-                Checked::Copied(keys) => {
-                    keys.iter().for_each(|key| _ = corrupt.remove(key.as_ref()));
-                    held.extend(keys);
-                }
-                Checked::Corrupt(keys) => corrupt.extend(keys.iter().map(Path::to_string)),
-            }
-        }
-        if corrupt.is_empty() { Ok(()) } else { self.save_progress().await }
+    fn needed(&self, snapshot: &Snapshot, kind: ObjectKind, with_copies: &BTreeSet<SegmentId>) -> Vec<Path> {
+        let objects = match kind {
+            ObjectKind::Segment => (snapshot.segments())
+                .filter(|it| self.manifest.segments == Segments::All || with_copies.contains(&it.meta.id))
+                .flat_map(|it| it.meta.objects.iter().copied())
+                .collect(),
+            ObjectKind::Blob if self.manifest.segments == Segments::All => snapshot.live_objects(kind),
+            ObjectKind::Blob => snapshot.vital_blobs(),
+            // The ledger names those.
+            ObjectKind::Alerts => BTreeSet::new(),
+        };
+        objects.iter().map(|id| id.key(kind).into()).collect()
     }
 
     /// Gives those that the index lacks although its catalog still names them.
@@ -365,8 +315,7 @@ fn alerts_copied(manifest: &Manifest, ledger: &Ledger) -> Option<Alerts> {
             catalog: now,
         });
     };
-    let is_own = now.descends_from(&last.catalog)
-        || restored.is_some_and(|it| !it.is_trial && it.image == last.catalog.id());
+    let is_own = now.descends_from(&last.catalog) || restored.is_some_and(|it| it.image == last.catalog.id());
     let missing = last.missing.iter().filter(|key| key.starts_with(ObjectKind::Alerts.folder()));
     is_own.then(|| Alerts { through: last.alerts_through, missing: missing.cloned().collect(), catalog: now })
 }

@@ -13,23 +13,21 @@ use spoor_backup::{
     Error, Filling, LastBackup, Options, Plan, Report, Restore, Restoring, Segments, Session,
 };
 use spoor_catalog::{
-    Catalog, Command, Config, ExpiredBatch, FileFacts, FileOutcome, Member, PublishedFile, RegisterChange,
-    RegisterUpdate,
+    Amend, Catalog, Command, Config, ExpiredBatch, FileFacts, FileOutcome, Member, PublishedFile,
+    RegisterChange, RegisterUpdate,
 };
 use spoor_model::{
-    AlertBatchMeta, BlockInfo, Environment, FileId, FileRef, FileVersion, ObjectId, ObjectKind, Reading,
-    SegmentMeta, SourceId, SourceSettings, TimeRange, Timestamp,
+    AlertBatchMeta, Environment, FileId, FileRef, FileVersion, ObjectId, ObjectKind, Reading, SegmentMeta,
+    SourceId, TimeRange, Timestamp,
 };
 use spoor_net::Services;
 use spoor_net::memory::Network;
-use spoor_segment::{Builder, build_segment};
 use spoor_store::Store;
 use spoor_store::testing::{Faults, FaultyStore};
 use tokio::time::{Instant, sleep, timeout};
 
 const SOURCE: SourceId = SourceId(1);
 const AUDIT: SourceId = SourceId(2);
-const COPY: &[u8] = b"a copied line";
 
 #[derive(Clone)]
 struct Bucket {
@@ -52,10 +50,6 @@ impl Bucket {
 
     async fn put(&self, key: &str) {
         self.direct.put(&key.into(), key.to_owned().into()).await.unwrap();
-    }
-
-    async fn get(&self, key: &str) -> Vec<u8> {
-        self.direct.get(&key.into()).await.unwrap().bytes().await.unwrap().into()
     }
 
     async fn delete(&self, key: &str) {
@@ -149,7 +143,6 @@ fn file(source: SourceId, key: String, copied: bool) -> PublishedFile {
         facts: FileFacts {
             copied,
             copy_is_apart: copied,
-            has_no_copy: !copied,
             reading: Reading { version: Reading::VERSION, settings: 1 },
             ..Default::default()
         },
@@ -160,7 +153,7 @@ fn file(source: SourceId, key: String, copied: bool) -> PublishedFile {
 
 impl Index {
     async fn start(bucket: Bucket, store: Store, config: Config) -> Self {
-        let (services, me) = (Services::default(), Member::new("node", 1));
+        let (services, me) = (Services::default(), Member { address: "node".into(), cores: 1 });
         let transport = Network::default().join("node", services.clone());
         let catalog = Catalog::start(store, transport, &services, me, Environment::system(), config).await;
         Self { bucket, catalog: catalog.unwrap() }
@@ -193,32 +186,6 @@ impl Index {
         let alerts = vec![AlertBatchMeta { object, alerts: 1, summary: vec![1] }];
         self.commit(Command::Publish { files, segments: vec![segment(id)], alerts }).await;
         id
-    }
-
-    /// A real segment of one file, as 0.2.0 noted it. Each block is a copy or not. Gives its keys.
-    async fn publish_blocks(&self, key: &str, copies: &[bool]) -> BTreeSet<String> {
-        let published = PublishedFile { facts: FileFacts::default(), ..file(SOURCE, key.into(), false) };
-        let mut builder = Builder::default();
-        for (&is_copy, first_record) in copies.iter().zip(1..) {
-            let (file, time, raw) =
-                (published.file.clone().into(), TimeRange::at(Timestamp(5)), 0..u64::from(!is_copy));
-            let info = BlockInfo { file, first_record, records: 1, bytes: 1, time, raw, resume: Vec::new() };
-            builder.end_block(info, if is_copy { COPY } else { b"" });
-        }
-        let built =
-            build_segment(vec![builder.take()], &Environment::system(), self.catalog.latest().seq()).unwrap();
-        let mut keys = BTreeSet::new();
-        for (id, bytes) in built.objects {
-            self.bucket.direct.put(&id.key(ObjectKind::Segment).into(), bytes.into()).await.unwrap();
-            keys.insert(id.key(ObjectKind::Segment));
-        }
-        self.commit(Command::Publish {
-            files: vec![published],
-            segments: vec![built.meta],
-            alerts: Vec::new(),
-        })
-        .await;
-        keys
     }
 
     /// The inputs are deleted at once, as if every pin had lapsed.
@@ -320,45 +287,17 @@ async fn copies_are_followed_through_merges_and_what_no_kept_backup_needs_is_del
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_copies_of_early_releases_are_backed_up_while_their_files_exist() {
+async fn a_segment_of_an_early_release_is_copied_once_one_of_its_files_has_gone() {
     let (index, backup) = (Index::new(restless()).await, Bucket::new());
-    index.publish_blocks("in place", &[false, false]).await;
-    let mut copies = index.publish_blocks("copied", &[true]).await;
+    let files = vec![PublishedFile { facts: FileFacts::default(), ..file(SOURCE, "a".into(), false) }];
+    let segments = vec![segment(index.upload(ObjectKind::Segment).await)];
+    index.commit(Command::Publish { files, segments, alerts: Vec::new() }).await;
     index.back_up(&backup).await;
-    assert_eq!(backup.keys("segments").await, copies);
-    copies.extend(
-        index.publish_blocks("only its end", &Vec::from_iter((0..=3_000).map(|at| at == 3_000))).await,
-    );
-    for _ in 0..3 {
-        assert!(index.back_up(&backup).await.corrupt.is_empty());
-        assert_eq!(backup.keys("segments").await, copies);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_corrupt_segment_is_copied_and_named_until_it_is_mended_though_backups_are_cut_short() {
-    let (index, backup) = (Index::new(restless()).await, Bucket::new());
+    assert_eq!(backup.keys("segments").await.len(), 0);
+    let entry = index.catalog.ledger().file(SOURCE, "a").await.unwrap().unwrap();
+    index.commit(Command::Amend { source: SOURCE, files: vec![entry.amend(Amend::Gone(true))] }).await;
     index.back_up(&backup).await;
-    let keys = index.publish_blocks("copied", &[true]).await;
-    let key = keys.first().unwrap().as_str();
-    let sound = index.bucket.get(key).await;
-    let mut corrupt = sound.clone();
-    corrupt[sound.windows(COPY.len()).position(|it| it == COPY).unwrap()] ^= 1;
-    index.bucket.direct.put(&key.into(), corrupt.clone().into()).await.unwrap();
-    let until_copied = async {
-        while backup.keys("segments").await.is_empty() {
-            sleep(Duration::from_millis(1)).await;
-        }
-    };
-    tokio::select! { _ = index.back_up(&backup) => panic!("it was not cut short"), () = until_copied => {} }
-    for _ in 0..3 {
-        assert_eq!(index.back_up(&backup).await.corrupt, keys);
-    }
-    let plan = backup.plan(&Bucket::new()).await;
-    assert!(*plan.corrupt() == keys && plan.others.contains_key(&1) && backup.get(key).await == corrupt);
-
-    index.bucket.direct.put(&key.into(), sound.clone().into()).await.unwrap();
-    assert!(index.back_up(&backup).await.corrupt.is_empty() && backup.get(key).await == sound);
+    assert_eq!(backup.keys("segments").await.len(), 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -542,27 +481,4 @@ async fn thousands_of_blobs_and_a_large_one_are_copied_once_and_whole() {
     index.back_up(&backup).await;
     assert!(index.back_up(&backup).await.copied.objects < 5);
     assert!(backup.restore().await.bucket.direct.get(&key).await.unwrap().bytes().await.unwrap() == large);
-}
-
-#[tokio::test(start_paused = true)]
-async fn only_a_trial_leaves_the_queues_to_the_original_and_it_is_known_as_one_when_it_goes_on() {
-    let (index, backup) = (Index::new(restless()).await, Bucket::new());
-    let settings =
-        SourceSettings { sqs_queue_url: Some("http://localhost/1/queue".into()), ..Default::default() };
-    let (name, url) = ("queued".into(), "s3://queued".into());
-    index.commit(Command::AddSource { name, url, added_at: Timestamp(0), settings }).await;
-    index.back_up(&backup).await;
-    for is_trial in [false, true] {
-        let bucket = Bucket::new();
-        let mut plan = backup.plan(&bucket).await;
-        if is_trial {
-            plan.make_trial(&[]);
-        }
-        plan.begin(&Environment::system()).await.unwrap();
-        assert!(
-            matches!(backup.restore_to(&bucket, None).await, Ok(Restore::Begun(it)) if it.is_trial == is_trial)
-        );
-        let snapshot = Index::start(bucket.clone(), bucket.store(), restless()).await.catalog.latest();
-        assert_eq!(snapshot.sources().all(|it| it.source.settings.sqs_queue_url.is_none()), is_trial);
-    }
 }

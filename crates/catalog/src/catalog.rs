@@ -192,28 +192,6 @@ impl Catalog {
         self.node.cores_for_work() == 0
     }
 
-    /// To be called several times a second. While its link stays far slower than those of the others, a node gives up
-    /// its duties and the lead.
-    pub fn observe_link(&self, looks_slow: bool) {
-        self.node.observe_link(looks_slow);
-    }
-
-    /// Whether this node should leave its work to others for that reason.
-    pub fn has_slow_link(&self) -> bool {
-        self.node.has_slow_link()
-    }
-
-    /// The other nodes that have missed so many heartbeats. Only the leader knows of any.
-    pub fn unheard_nodes(&self, heartbeats: u32) -> std::collections::BTreeSet<NodeAddress> {
-        let Some(leader) = self.node.leader() else { return Default::default() };
-        let roster = leader.roster.lock();
-        roster
-            .unheard(heartbeats, tokio::time::Instant::now())
-            .filter(|node| **node != self.me().address)
-            .cloned()
-            .collect()
-    }
-
     /// In a large cluster, the node that this one should ask for what the leader tells everyone.
     pub fn relay(&self) -> Option<NodeAddress> {
         self.node.relay()
@@ -234,20 +212,6 @@ impl Catalog {
     /// Once a duty has failed for 20 s, this node declines it for five minutes, and another tries.
     pub fn duty_failed(&self, duty: &str, cause: &str) {
         self.node.duty_failed(duty, cause);
-    }
-
-    /// Does one round of a duty, and logs its failure. Once rounds have failed for 20 s, this node declines the duty.
-    pub async fn do_round<T, E: std::fmt::Display>(
-        &self,
-        duty: &str,
-        round: impl Future<Output = Result<T, E>>,
-    ) -> Option<T> {
-        let outcome = round.await.map_err(|error| format!("{error:#}"));
-        if let Err(error) = &outcome {
-            tracing::warn!(duty, error, "a duty failed, and will be tried again");
-        }
-        self.node.round_ended(duty, outcome.as_ref().err().cloned());
-        outcome.ok()
     }
 
     /// For a duty that has already been stuck for that long.

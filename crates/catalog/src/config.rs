@@ -19,8 +19,6 @@ pub struct Config {
     /// Uncompressed size of a ledger block.
     pub ledger_block_bytes: usize,
     pub ledger_cache_bytes: usize,
-    /// The most of a compaction that a change of leader or an outage can waste. The default takes minutes.
-    pub rows_per_compaction_step: u64,
     /// The simulation sets it to mix releases.
     pub latest_format: u16,
     /// Given the node's address and a loop's name whenever the loop wakes. Tests set it to make one panic.
@@ -38,7 +36,6 @@ impl Default for Config {
             chunks_per_checkpoint: 64,
             ledger_block_bytes: 32 << 10,
             ledger_cache_bytes: 256 << 20,
-            rows_per_compaction_step: 128_000_000,
             latest_format: crate::latest_format(),
             before_step: |_, _| {},
         }

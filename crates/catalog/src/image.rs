@@ -134,15 +134,6 @@ impl Revival {
         self.snapshot.set_register(name, value);
     }
 
-    pub fn remove_register(&mut self, name: &str) {
-        self.snapshot.remove_register(name);
-    }
-
-    /// Its sources will find their files by listing alone.
-    pub fn forget_queues(&mut self) {
-        self.snapshot.forget_queues();
-    }
-
     /// Writes the snapshot and the head, whose runs must be readable through the index's store before a node starts.
     /// It is another catalog than the image's, so nodes that are left of that one do nothing here.
     pub async fn create(self, environment: &Environment) -> Result<(), CatalogError> {

@@ -12,8 +12,8 @@ use spoor_store::Path;
 
 use crate::log::{Bucket, RunRef};
 use crate::replica::{Replica, View};
+use crate::runs::filter;
 use crate::runs::scan::{self, Blocks};
-use crate::runs::{Series, filter};
 use crate::state::rows::{self, Key, Table};
 use crate::state::succession::displaced_key;
 use crate::{AlertPosition, CatalogError, FileEntry, Lead, RecordedBatch, Snapshot, SourceTotals, codec};
@@ -59,15 +59,13 @@ impl Ledger {
         self.get(&key).await?.map(|value| FileEntry::decode(source, &key, &value)).transpose()
     }
 
-    /// The entry that has the blocks of this file, under its key or displaced from it.
+    /// The entry of this very version, under its key or displaced from it.
     pub async fn entry_of(&self, file: &FileRef) -> Result<Option<FileEntry>, CatalogError> {
         match self.file(file.source, &file.key).await? {
-            Some(entry) if entry.id_of_blocks() == file.id => Ok(Some(entry)),
-            _ => Ok(self
-                .displaced(file.source, &file.key)
-                .await?
-                .into_iter()
-                .find(|it| it.id_of_blocks() == file.id)),
+            Some(entry) if entry.file.id == file.id => Ok(Some(entry)),
+            _ => {
+                Ok(self.displaced(file.source, &file.key).await?.into_iter().find(|it| it.file.id == file.id))
+            }
         }
     }
 
@@ -85,16 +83,7 @@ impl Ledger {
     /// The dated texts that have left their files, whose lines reach to `from` or later, and whose names are in this one's
     /// folder and have its first word.
     pub fn gone_since(&self, source: SourceId, name: &str, from: Timestamp) -> Entries {
-        self.since(Table::GoneByTime, source, name, from)
-    }
-
-    /// Likewise, the texts that were dismissed. Each is a gap over its times.
-    pub fn dismissed_since(&self, source: SourceId, name: &str, from: Timestamp) -> Entries {
-        self.since(Table::DismissedByTime, source, name, from)
-    }
-
-    fn since(&self, table: Table, source: SourceId, name: &str, from: Timestamp) -> Entries {
-        let [start, end] = [from, Timestamp::MAX].map(|time| table.time_key(source, name, time));
+        let [start, end] = [from, Timestamp::MAX].map(|time| rows::gone_by_time_key(source, name, time));
         self.values(start..end, move |key, value| FileEntry::decode(source, key, value))
     }
 
@@ -164,16 +153,7 @@ impl Ledger {
         &self,
         after: AlertPosition,
     ) -> BoxStream<'static, Result<RecordedBatch, CatalogError>> {
-        self.alert_batches_through(after, AlertPosition::MAX)
-    }
-
-    /// The same, with nothing read ahead past `last`.
-    pub fn alert_batches_through(
-        &self,
-        after: AlertPosition,
-        last: AlertPosition,
-    ) -> BoxStream<'static, Result<RecordedBatch, CatalogError>> {
-        let last = last.min(self.snapshot().alert_position());
+        let last = self.snapshot().alert_position();
         let keys = rows::alert_batch_key(after.min(last) + 1)..rows::alert_batch_key(last + 1);
         // Positions only rise, so a reader that keeps up never needs the runs. But expiry rewrites old rows.
         let first = self.view.state.recent_rows.get(&keys.start).and_then(|(_, value)| value.as_ref());
@@ -249,12 +229,8 @@ impl Ledger {
 
     /// The rows in memory and in all runs but these.
     pub(crate) fn rows_outside(&self, runs: &[RunRef]) -> Blocks {
-        let others = self.view.series().into_iter().filter_map(|series| {
-            let others =
-                Vec::from_iter(series.0.iter().filter(|run| !runs.contains(&run.reference)).cloned());
-            (!others.is_empty()).then(|| Series(&others).scan(rows::all_keys()))
-        });
-        scan::merge(others.chain([stream::iter([Ok(recent_rows(&self.view, rows::all_keys()))]).boxed()]))
+        let others = self.view.runs.iter().filter(|run| !runs.contains(&run.reference)).cloned().collect();
+        scan(&View { runs: others, ..View::clone(&self.view) }, rows::all_keys())
     }
 
     fn values<T: Send + 'static>(
@@ -305,8 +281,8 @@ async fn get(view: &View, key: &Key) -> Result<Option<Bytes>, CatalogError> {
     }
     // Most keys are in no run, so all must be asked; asking together costs one wait.
     let hash = filter::hash(key);
-    let lookups = view.series().into_iter().enumerate().map(|(age, series)| async move {
-        series.get(key, hash).await.map(|row| row.map(|(_, value)| (age, value)))
+    let lookups = view.runs.iter().enumerate().map(|(age, run)| async move {
+        run.get(key, hash).await.map(|row| row.map(|(_, value)| (age, value)))
     });
     let found: Vec<_> = lookups.collect::<FuturesUnordered<_>>().try_collect().await?;
     Ok(found.into_iter().flatten().max_by_key(|(age, _)| *age).and_then(|(_, value)| value))
@@ -321,5 +297,5 @@ fn scan(view: &View, keys: Range<Key>) -> Blocks {
         return stream::empty().boxed();
     }
     let recent = stream::iter([Ok(recent_rows(view, keys.clone()))]).boxed();
-    scan::merge(view.series().into_iter().map(|series| series.scan(keys.clone())).chain([recent]))
+    scan::merge(view.runs.iter().map(|run| run.clone().scan(keys.clone())).chain([recent]))
 }

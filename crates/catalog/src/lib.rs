@@ -27,10 +27,9 @@ pub use format::{Release, latest_format};
 pub use image::{BACKUP_MANIFEST, Image, Revival};
 pub use ledger::Ledger;
 pub use state::succession::{Clue, Guard, Lead, Mark, Original, Rest, Share, Stream, Succession, Take};
-pub use state::watched::HuntedFile;
 pub use state::{
     AlertPosition, Amend, Amendment, Command, CommitError, Committed, ExpiredBatch, FileEntry, FileFacts,
-    FileOutcome, Holder, Kept, Overlap, Precondition, PublishedFile, RecordedBatch, Refusal, Register,
+    FileOutcome, Holder, Kept, Overlap, Proviso, PublishedFile, RecordedBatch, Refusal, Register,
     RegisterChange, RegisterUpdate, Reindexing, Restoration, RestorationStep, Retired, Segment, Snapshot,
     SourceState, SourceTotals, Undecoded, Unread, Unrebuilt,
 };

@@ -14,14 +14,12 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 
 use crate::log::{Bucket, Group, Head, StoredHead, Swap};
-use crate::runs::{Cache, Run, Series};
+use crate::runs::{Cache, Run};
 use crate::state::State;
 use crate::{CatalogError, Snapshot, codec};
 
 /// Further callers share the next read, so a busy node's requests stay bounded.
 const CONFIRMATIONS_IN_FLIGHT: usize = 8;
-/// Or those that hang since an outage would hold up all others after it.
-const CONFIRMATION_COUNTS_FOR: std::time::Duration = std::time::Duration::from_secs(1);
 const CHUNK_READS_IN_FLIGHT: usize = 64;
 
 /// The catalog as of one version of the head.
@@ -32,13 +30,6 @@ pub struct View {
     pub state: State,
     /// Oldest first.
     pub runs: Vec<Arc<Run>>,
-}
-
-impl View {
-    /// Oldest first.
-    pub fn series(&self) -> Vec<Series<'_>> {
-        Series::among(&self.runs, &self.head.compactions)
-    }
 }
 
 type Confirmation = Shared<BoxFuture<'static, Result<(), CatalogError>>>;
@@ -127,7 +118,7 @@ impl Replica {
     }
 
     pub fn added_after(&self, source: SourceId) -> Option<Instant> {
-        self.without_later_sources.lock().range(..source.0).next_back().map(|(_, asked)| *asked)
+        self.without_later_sources.lock().range(..source.0).map(|(_, asked)| *asked).max()
     }
 
     pub fn confirm_in_background(self: &Arc<Self>) {
@@ -140,21 +131,13 @@ impl Replica {
 
     fn schedule_confirmation(self: Arc<Self>) -> Confirmation {
         let task = tokio::spawn(async move {
-            let permit = self.confirmations.acquire().await;
+            let _permit = self.confirmations.acquire().await;
             self.unsent.lock().take();
             let asked = Instant::now();
             // One stale reply from a gateway must not cost the node its duties.
-            let mut read = std::pin::pin!(async {
-                match self.catch_up().await {
-                    Err(CatalogError::Displaced) => self.catch_up().await,
-                    outcome => outcome,
-                }
-            });
-            let in_time = tokio::time::timeout(CONFIRMATION_COUNTS_FOR, &mut read).await;
-            drop(permit);
-            let outcome = match in_time {
-                Ok(outcome) => outcome,
-                Err(_) => read.await,
+            let outcome = match self.catch_up().await {
+                Err(CatalogError::Displaced) => self.catch_up().await,
+                outcome => outcome,
             };
             self.is_unreachable.store(matches!(outcome, Err(CatalogError::Unavailable(_))), Relaxed);
             if outcome.is_ok() {
@@ -226,11 +209,7 @@ impl Replica {
                     return Ok(());
                 }
                 Err(missing @ CatalogError::Missing(_)) => {
-                    let next = self.bucket.head_unless(&stored.etag).await?.ok_or(missing)?;
-                    if !next.head.descends_from(&stored.head) {
-                        return Err(CatalogError::Displaced);
-                    }
-                    stored = next;
+                    stored = self.bucket.head_unless(&stored.etag).await?.ok_or(missing)?;
                 }
                 Err(error) => return Err(error),
             }
@@ -312,26 +291,4 @@ fn apply(state: &mut State, groups: &[Group]) -> Result<(), CatalogError> {
         }
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use object_store::memory::InMemory;
-
-    use super::*;
-    use crate::log::{ChunkRef, Name};
-
-    #[tokio::test(start_paused = true)]
-    async fn a_head_that_goes_back_while_the_replica_catches_up_does_not_end_the_catching_up() {
-        let (store, environment) = (Arc::new(InMemory::new()), Environment::system());
-        let bucket = Bucket::new(store, Duration::from_secs(1));
-        let replica = Replica::open_or_create(bucket, 1 << 20, &environment).await.unwrap();
-        // Its chunk has been collected since, and the store shows the first head again.
-        let mut head = Head { seq: 5, tail_after: 5, ..replica.view().head.successor(&environment) };
-        head.layout.chunks.push(ChunkRef { name: Name::new(&environment, 1), last: 5, bytes: 100 });
-        let absorbed = replica.absorb(StoredHead { head, etag: "later".into() }).await;
-        assert!(matches!(absorbed, Err(CatalogError::Displaced)), "{absorbed:?}");
-    }
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures::TryStreamExt;
-use reqwest::header::{ACCEPT, RETRY_AFTER};
+use reqwest::header::RETRY_AFTER;
 use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
 use serde_json::Value;
 use tokio_util::io::StreamReader;
@@ -36,21 +36,9 @@ pub struct Connection {
 }
 
 impl Connection {
-    fn url(&self) -> Result<Url> {
-        node_url(&self.server).with_context(|| format!("`{}` is not a node's URL", self.server))
-    }
-
-    /// Each server has its own, so that a session is sent only to the one that gave it.
-    pub fn session_file(&self) -> Result<PathBuf> {
-        let folder = crate::state::folder().context("there is no home folder to keep a session in")?;
-        let url = self.url()?;
-        let server = format!("{}{}", url.origin().ascii_serialization(), url.path().trim_end_matches('/'));
-        Ok(folder.join("sessions").join(server.replace('/', "%2F")))
-    }
-
     pub fn client(&self) -> Result<Client> {
-        let server = self.url()?;
-        let session = || Some(std::fs::read_to_string(self.session_file().ok()?).ok()?.trim().to_owned());
+        let server =
+            node_url(&self.server).with_context(|| format!("`{}` is not a node's URL", self.server))?;
         let mut http = reqwest::Client::builder().connect_timeout(Duration::from_secs(10));
         if let Some(file) = &self.ca_file {
             let pem = std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
@@ -62,7 +50,7 @@ impl Connection {
         if is_loopback(&server) {
             http = http.no_proxy();
         }
-        Ok(Client { http: http.build()?, server, token: self.token.clone().or_else(session) })
+        Ok(Client { http: http.build()?, server, token: self.token.clone() })
     }
 }
 
@@ -101,27 +89,17 @@ impl Client {
         Call(self.call(Method::PATCH, path).0.json(body))
     }
 
-    pub fn put(&self, path: &[&str], text: String) -> Call {
-        Call(self.call(Method::PUT, path).0.body(text))
-    }
-
     pub fn delete(&self, path: &[&str]) -> Call {
         self.call(Method::DELETE, path)
     }
 
-    /// Sends one message of the Model Context Protocol.
-    pub fn mcp(&self, message: &Value) -> Call {
-        let Call(request) = self.call_from_root(Method::POST, &["mcp"]);
-        Call(request.header(ACCEPT, "application/json, text/event-stream").json(message))
-    }
-
     fn call(&self, method: Method, path: &[&str]) -> Call {
-        self.call_from_root(method, &[&["api", "v1"], path].concat())
-    }
-
-    fn call_from_root(&self, method: Method, path: &[&str]) -> Call {
         let mut url = self.server.clone();
-        url.path_segments_mut().expect("checked when connecting").pop_if_empty().extend(path);
+        url.path_segments_mut()
+            .expect("checked when connecting")
+            .pop_if_empty()
+            .extend(["api", "v1"])
+            .extend(path);
         let request = self.http.request(method, url);
         Call(match &self.token {
             Some(token) => request.bearer_auth(token),

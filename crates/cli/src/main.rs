@@ -4,7 +4,6 @@ mod client;
 mod commands;
 mod json_lines;
 mod output;
-mod state;
 
 use std::io::ErrorKind;
 use std::process::ExitCode;
@@ -12,8 +11,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 use commands::{
-    alerts, backup, catalog, cold_storage, demo, destination, group, list, node, query, restore, rule, saved,
-    search, session, source, status, sweep, token, up,
+    alerts, backup, catalog, demo, destination, node, query, restore, rule, search, source, status, sweep,
+    token, up,
 };
 
 use crate::client::Connection;
@@ -52,17 +51,9 @@ enum Command {
     Context(search::ContextArgs),
     /// Count, first seen, last seen and sources for each indicator in a file
     Sweep(sweep::Args),
-    /// Store lists of indicators, watch new lines for them, and hunt them back
-    #[command(subcommand)]
-    List(list::Command),
-    /// List or cancel running queries, and get the answers of detached ones
+    /// List or cancel running queries
     #[command(subcommand)]
     Query(query::Command),
-    /// Give a language model read-only tools, by MCP on standard input and output
-    Mcp,
-    /// Save, list, run or remove the searches that the team keeps
-    #[command(subcommand)]
-    Saved(saved::Command),
     /// Show lag, files, nodes and delivery
     Status(status::Args),
     /// List log files and their state
@@ -78,24 +69,10 @@ enum Command {
     /// Create, list or revoke access tokens
     #[command(subcommand)]
     Token(token::Command),
-    /// Sign on through your organisation's identity provider
-    Login,
-    /// End the session that `login` began
-    Logout,
-    /// Show your name, role and sources
-    Whoami(commands::ListArgs),
-    /// Give rights to the groups of the identity provider
-    #[command(subcommand)]
-    Group(group::Command),
-    /// List or end the sessions of people who have signed on
-    #[command(subcommand)]
-    Session(session::Command),
     /// Copy all that the logs cannot give back to another bucket, while the nodes run
     Backup(backup::Args),
     /// Make an index from a backup, with no node
     Restore(restore::Args),
-    /// Move old segments to a cheaper storage class, or show how much is in each
-    ColdStorage(cold_storage::Args),
     /// Work on an index directly, with no node
     #[command(subcommand)]
     Catalog(catalog::Command),
@@ -146,29 +123,17 @@ fn run(Cli { connection, command }: Cli) -> Result<ExitCode> {
         Command::Catalog(command) => block_on(catalog::run(command))?,
         Command::Restore(args) => block_on(restore::run(args))?,
         Command::Source(command) => block_on(source::run(command, client()?))?,
-        Command::Mcp => {
-            let client = client()?;
-            block_on(spoor_node::serve_mcp_on_stdio(move |message| client.mcp(&message).json()))?
-        }
         Command::Explain(args) => block_on(search::explain(args, client()?))?,
         Command::Status(args) => block_on(status::run(args, client()?))?,
         Command::Files(args) => block_on(status::files(args, client()?))?,
         Command::Alerts(args) => block_on(alerts::run(args, client()?))?,
         Command::Destination(command) => block_on(destination::run(command, client()?))?,
         Command::Token(command) => block_on(token::run(command, client()?))?,
-        Command::Login => block_on(session::login(&connection))?,
-        Command::Logout => block_on(session::logout(&connection))?,
-        Command::Whoami(list) => block_on(session::whoami(list, client()?))?,
-        Command::Group(command) => block_on(group::run(command, client()?))?,
-        Command::Session(command) => block_on(session::run(command, client()?))?,
-        Command::ColdStorage(args) => block_on(cold_storage::run(args, client()?))?,
         Command::Backup(args) => return block_on(backup::run(args, client()?)),
         Command::Search(args) => return block_on(search::run(args, client()?)),
         Command::Context(args) => return block_on(search::context(args, client()?)),
         Command::Sweep(args) => return block_on(sweep::run(args, client()?)),
-        Command::List(command) => return block_on(list::run(command, client()?)),
         Command::Query(command) => return block_on(query::run(command, client()?)),
-        Command::Saved(command) => return block_on(saved::run(command, client()?)),
         Command::Rule(command) => return block_on(rule::run(command, client()?)),
     }
     Ok(ExitCode::SUCCESS)

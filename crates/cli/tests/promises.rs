@@ -5,21 +5,10 @@ use spoor_lab::check::{Args, check};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_promises_hold_under_faults() {
-    assert_promises_hold(&[]).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs SPOOR_TEST_AZURITE"]
-async fn the_promises_hold_under_faults_with_sources_in_azure() {
-    assert_promises_hold(&["--azurite", &std::env::var("SPOOR_TEST_AZURITE").unwrap()]).await;
-}
-
-async fn assert_promises_hold(more: &[&str]) {
     let mut out = tempfile::tempdir().unwrap();
     let (spoor, path) = (env!("CARGO_BIN_EXE_spoor"), out.path().display().to_string());
     let settings = ["--seed=1", "--seconds=45", "--nodes=3", "--retired-grace=3"];
-    let args =
-        Args::parse_from(["check", "--spoor", spoor, "--out", &path].iter().chain(&settings).chain(more));
+    let args = Args::parse_from(["check", "--spoor", spoor, "--out", &path].into_iter().chain(settings));
     let verdict = check(&args).await.unwrap();
     out.disable_cleanup(!verdict.is_clean());
     assert!(verdict.is_clean(), "{verdict}\nThe history and the nodes' logs are in {path}");

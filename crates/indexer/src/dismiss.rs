@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use crate::discovery::Lister;
 use crate::exclusions::Exclusions;
-use crate::node::SourceLocation;
+use crate::node::Place;
 use crate::pipeline::{HeldBlocks, digest_and_end, open};
 use crate::readable::old_version_of;
 use crate::recheck::tighten_gap;
@@ -71,7 +71,7 @@ impl Indexer {
         }
         let ledger = self.node.catalog.confirmed_ledger().await?;
         let exclusions = Exclusions::of(&self.node, ledger.snapshot(), source).map_err(Error::Invalid)?;
-        let lister = &Lister::unfiltered(&self.node, SourceLocation::of(source), &source.settings)
+        let lister = &Lister::unfiltered(&self.node, Place::of(source), &source.settings)
             .map_err(Error::Unavailable)?;
         let if_lost = |entry: FileEntry| async move {
             let old = &entry.file.version;
@@ -104,7 +104,7 @@ impl Indexer {
         let held = HeldBlocks::of(ledger, &Reader::from(self.node.config.index.clone()), unsure).await?;
         let (mut copied, others): (Vec<_>, Vec<_>) =
             entries.into_iter().partition(|it| held.may_have_copy(it));
-        let Ok(logs) = &self.node.reader(SourceLocation::of(source)) else { return Ok((copied, others)) };
+        let Ok(logs) = &self.node.reader(Place::of(source)) else { return Ok((copied, others)) };
         let ask = |entry: FileEntry| async move { (old_version_of(logs, entry.name(), &entry).await, entry) };
         let (mut asked, mut lost) = (stream::iter(others).map(ask).buffered(REQUESTS_AT_ONCE), Vec::new());
         while let Some((old, entry)) = asked.next().await {
@@ -122,7 +122,7 @@ impl Indexer {
     pub async fn dismiss_files(&self, source: &Source, keys: &[String]) -> Result<usize, Error> {
         let ledger = &self.node.catalog.confirmed_ledger().await?;
         // Without the source's exclusions, which would make a file that is there look gone.
-        let lister = &Lister::unfiltered(&self.node, SourceLocation::of(source), &source.settings)
+        let lister = &Lister::unfiltered(&self.node, Place::of(source), &source.settings)
             .map_err(Error::Unavailable)?;
         let exclusions = &Exclusions::of(&self.node, ledger.snapshot(), source).map_err(Error::Invalid)?;
         let judge = |key: String| async move {
@@ -149,10 +149,7 @@ impl Indexer {
                         && has_indexed_bytes(source, &entry).await != Some(true)
                     {
                         gone.push(entry);
-                    } else if entry.facts.cut_short.is_some()
-                        || entry.facts.undecoded != Undecoded::Nothing
-                        || entry.facts.is_outdated
-                    {
+                    } else if entry.facts.cut_short.is_some() || entry.facts.undecoded != Undecoded::Nothing {
                         amendments.push(entry.amend(Amend::Dismiss));
                     }
                     format!("`{key}` is indexed, and still there")

@@ -1,7 +1,7 @@
 //! When a file that the ledger holds must be read again.
 
 use spoor_catalog::{FileEntry, FileFacts, FileOutcome, Kept};
-use spoor_model::{CopyPolicy, FileVersion, ReadSettings, Reading, Seq};
+use spoor_model::{FileVersion, ReadSettings, Reading, Seq};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The tag of a file that was archived or denied. It may become readable with no change of version.
@@ -39,12 +39,6 @@ impl Failure {
 pub(crate) fn facts_under(settings: &ReadSettings) -> FileFacts {
     let reading = Reading { version: Reading::VERSION, settings: settings_tag(settings) };
     FileFacts { reading, ..FileFacts::default() }
-}
-
-/// Whether this release, with these settings, might find other records, fields or times in the file.
-pub(crate) fn may_read_otherwise(entry: &FileEntry, settings: &ReadSettings) -> bool {
-    let reading = |copy| facts_under(&ReadSettings { copy, ..settings.clone() }).reading;
-    ![CopyPolicy::Auto, CopyPolicy::Always].map(reading).contains(&entry.facts.reading)
 }
 
 fn settings_tag(settings: &ReadSettings) -> u64 {

@@ -7,7 +7,7 @@ use spoor_store::{Cloud, Location, ReadError, object_path};
 
 use crate::Error;
 use crate::discovery::{INDEX_HEAD, Lister};
-use crate::node::{Node, SourceLocation};
+use crate::node::{Node, Place};
 
 /// The URLs at which the index has been, or has been backed up.
 const REGISTER: &str = "former-indexes";
@@ -51,8 +51,7 @@ fn folder_in(url: &str, area: &str) -> Option<String> {
 }
 
 fn excluding(source: &Source, cloud: &Cloud, area: &str) -> Option<Command> {
-    let is_at_same_server = cloud.server_of(&source.url, &source.settings.access)
-        == cloud.server_of(&source.url, &Default::default());
+    let is_at_same_server = cloud.server_of(&source.settings.access) == cloud.server_of(&Default::default());
     let glob = glob_of(&folder_in(&source.url, area)?);
     if !is_at_same_server || source.settings.exclude.contains(&glob) {
         return None;
@@ -91,7 +90,7 @@ pub(crate) async fn exclude_found(
     folders: Vec<String>,
     settings: &mut SourceSettings,
 ) -> Result<(), Error> {
-    let reader = node.reader(SourceLocation { url, access: &settings.access }).map_err(Error::invalid)?;
+    let reader = node.reader(Place { url, access: &settings.access }).map_err(Error::invalid)?;
     for folder in folders {
         let is_index = match reader.whole(&object_path(&format!("{folder}/{INDEX_HEAD}"))).await {
             Ok(head) => Catalog::is_own_object(&head),
@@ -116,7 +115,7 @@ async fn exclude_indexes(
 ) -> Result<(), Error> {
     folders.retain(|folder| !settings.exclude.contains(&glob_of(folder)));
     for folder in folders {
-        let lister = Lister::unfiltered(node, SourceLocation { url, access: &settings.access }, settings)
+        let lister = Lister::unfiltered(node, Place { url, access: &settings.access }, settings)
             .map_err(Error::Invalid)?;
         let mark = match lister.file(&format!("{folder}/{INDEX_HEAD}")).await {
             Ok(None) => lister.file(&format!("{folder}/{BACKUP_MANIFEST}")).await,

@@ -19,7 +19,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::discovery::{self, Order};
 use crate::lag::LagView;
-use crate::node::{Node, SourceLocation};
+use crate::node::{Node, Place};
 use crate::pipeline::Worker;
 use crate::placement::{check_is_folder, check_settings, overlap_notes};
 use crate::protocol::{ListPending, Overview, ShowOverview};
@@ -92,7 +92,6 @@ impl Indexer {
         let indexer = Self::idle(catalog, rules, transport, environment, config);
         let Self { node, draining, stopped, worker, working } = &indexer;
         lag_relay::offer(node, services);
-        worker.offer_stripes(services);
         let loops =
             Loops { node: node.clone(), services: services.clone(), stopped: stopped.token().clone() };
         tokio::spawn(loops.supervised("dispatch", dispatch::run));
@@ -130,11 +129,7 @@ impl Indexer {
             let order = discovery::order(&self.node, source, Order::Note(Vec::new()));
             matches!(timeout(STATUS_PATIENCE, order).await, Ok(Ok(()))).then_some(source)
         };
-        let unnoted = first
-            .0
-            .sources
-            .iter()
-            .filter(|(_, health)| health.unnoted.files > 0 || health.has_unnoted_overflow);
+        let unnoted = first.0.sources.iter().filter(|(_, health)| health.unnoted.files > 0);
         let orders = Vec::from_iter(unnoted.map(|(source, _)| note(*source)));
         let noted = BTreeSet::from_iter(join_all(orders).await.into_iter().flatten());
         if noted.is_empty() {
@@ -145,8 +140,7 @@ impl Indexer {
         for (_, health) in overview.sources.iter_mut().filter(|(source, _)| noted.contains(source)) {
             let later = std::mem::take(&mut health.unnoted);
             health.files_pending -= later.files;
-            // The two sums need not agree on the size of a file that has changed.
-            health.bytes_pending = health.bytes_pending.saturating_sub(later.bytes);
+            health.bytes_pending -= later.bytes;
         }
         Some((overview, asked))
     }
@@ -259,7 +253,7 @@ impl Indexer {
     pub async fn preview(&self, url: &str, settings: &SourceSettings) -> Result<Vec<FilePreview>, Error> {
         check_settings(&self.node, &Location::parse(url).map_err(Error::invalid)?.to_string(), settings)
             .await?;
-        check_is_folder(&self.node, SourceLocation { url, access: &settings.access }).await?;
+        check_is_folder(&self.node, Place { url, access: &settings.access }).await?;
         preview::preview(&self.node, url, settings).await
     }
 

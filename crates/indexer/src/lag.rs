@@ -113,9 +113,7 @@ fn source_status(state: &SourceState, mut health: Health) -> SourceStatus {
         source: state.source.id,
         lag: Lag { seconds: lag_since(listing), late_seconds: lag_since(full_listing) },
         files_pending: health.files_pending,
-        files_pending_is_estimate: !health.is_counted
-            || health.unnoted.files > 0
-            || health.has_unnoted_overflow,
+        files_pending_is_estimate: !health.is_counted || health.unnoted.files > 0,
         files_skipped: health.files_skipped,
         skipped_names: health.skipped_names.clone(),
         bytes_pending: health.bytes_pending,
@@ -127,7 +125,6 @@ fn source_status(state: &SourceState, mut health: Health) -> SourceStatus {
         polling_dollars_per_month: health.polling.map_or(0.0, Polling::dollars_per_month),
         notifications_would_save_dollars_per_month: health
             .polling
-            .filter(|_| spoor_store::Provider::of(&state.source.url) == Some(spoor_store::Provider::Aws))
             .map_or(0.0, Polling::saved_by_notifications),
         overlap: None,
         listing_error: health.listing_error,

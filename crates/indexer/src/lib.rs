@@ -9,6 +9,7 @@
 //! die, pause or run twice.
 
 mod age;
+mod bequest;
 mod config;
 mod discovery;
 mod dismiss;
@@ -19,8 +20,6 @@ mod exclusions;
 mod expiry;
 mod failure;
 mod former_index;
-mod gap_retry;
-mod handover;
 mod indexer;
 mod key_filter;
 mod kinds;
@@ -28,7 +27,6 @@ mod lag;
 mod lag_relay;
 mod node;
 mod notification;
-mod old_versions;
 mod pipeline;
 mod placement;
 mod preview;
@@ -45,13 +43,11 @@ mod task;
 mod transitions;
 
 pub use config::{Config, OpenSource, Publish};
-pub use discovery::blob_is_corrupt;
 pub use error::Error;
 pub use expiry::Expiry;
 pub use former_index::exclude_former_index;
 pub use indexer::Indexer;
 pub use kinds::{PlannedSource, SourcesByKind};
-pub use old_versions::{OldVersions, VersionState};
 pub use pipeline::{BEFORE_EACH_BLOCK, trial_main};
 pub use preview::FilePreview;
 pub use scheduler::Scheduler;

@@ -33,19 +33,19 @@ pub(crate) struct Node {
 
 /// Where a source's files are, or would be.
 #[derive(Clone, Copy)]
-pub(crate) struct SourceLocation<'a> {
+pub(crate) struct Place<'a> {
     pub url: &'a str,
     pub access: &'a Access,
 }
 
-impl<'a> SourceLocation<'a> {
+impl<'a> Place<'a> {
     pub fn of(source: &'a Source) -> Self {
         Self { url: &source.url, access: &source.settings.access }
     }
 }
 
 impl Node {
-    pub fn reader(&self, SourceLocation { url, access }: SourceLocation) -> Result<Reader, OpenError> {
+    pub fn reader(&self, Place { url, access }: Place) -> Result<Reader, OpenError> {
         let (mut readers, key) = (self.readers.lock(), (url.to_owned(), access.clone()));
         if let Some(reader) = readers.get(&key) {
             return Ok(reader.clone());
@@ -57,7 +57,7 @@ impl Node {
 
     /// The earliest and latest that it can be by the clock that dates the files there. Only for a store that
     /// never says is this node's own clock the best guess.
-    pub fn time_at(&self, SourceLocation { url, access }: SourceLocation) -> TimeRange {
+    pub fn time_at(&self, Place { url, access }: Place) -> TimeRange {
         let told =
             Location::parse(url).ok().and_then(|location| self.config.cloud.time_at(&location, access));
         told.unwrap_or_else(|| TimeRange::at(self.environment.now()))

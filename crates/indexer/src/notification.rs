@@ -1,14 +1,13 @@
 //! Which objects an event message speaks of.
 //!
 //! A message is only a hint to look at a key. What the store then says decides, so duplicates, disorder
-//! and the kind of event do not matter. Only when an upload ended is taken from it, which the store does not say.
+//! and the kind of event do not matter.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
 use serde_json::Value;
-use spoor_model::Timestamp;
 use tokio::sync::Semaphore;
 use tokio::task::JoinError;
 
@@ -25,10 +24,6 @@ pub(crate) struct Object {
     /// Shared, since a message may name it once for any number of keys.
     pub bucket: Arc<str>,
     pub key: String,
-    /// When its upload ended, if the message says.
-    pub created: Option<Timestamp>,
-    /// Of that upload, without quotes.
-    pub etag: Option<String>,
 }
 
 /// An SNS topic sends nothing until this is confirmed.
@@ -107,18 +102,11 @@ impl Message {
         if let Some(parts) = value.as_array().or(value["Records"].as_array()) {
             parts.iter().for_each(|part| self.read(part, depth, items));
         } else if let (Some(bucket), Some(key)) = (text("/s3/bucket/name"), text("/s3/object/key")) {
-            let is_created = text("/eventName").is_some_and(|name| name.contains("ObjectCreated:"));
-            self.push_created(
-                bucket,
-                form_decode(key),
-                text("/eventTime").filter(|_| is_created),
-                text("/s3/object/eTag"),
-            );
+            self.push(bucket, form_decode(key));
         } else if let (Some(bucket), Some(key)) = (text("/detail/bucket/name"), text("/detail/object/key")) {
             // Senders of this shape differ on encoding, and looking at one key too many is harmless.
-            let created = text("/time").filter(|_| text("/detail-type") == Some("Object Created"));
-            self.push_created(bucket, key.to_owned(), created, text("/detail/object/etag"));
-            self.push_created(bucket, form_decode(key), created, text("/detail/object/etag"));
+            self.push(bucket, key.to_owned());
+            self.push(bucket, form_decode(key));
         } else if let (Some(bucket), Some(key)) =
             (text("/detail/requestParameters/bucketName"), text("/detail/requestParameters/key"))
         {
@@ -147,18 +135,12 @@ impl Message {
     }
 
     fn push(&mut self, bucket: &str, key: String) {
-        self.push_created(bucket, key, None, None);
-    }
-
-    fn push_created(&mut self, bucket: &str, key: String, time: Option<&str>, etag: Option<&str>) {
         if bucket.len() > BUCKET_NAME_MAX {
             self.unknown = true;
             return;
         }
         let last = self.objects.last().map(|last| &last.bucket).filter(|last| ***last == *bucket);
-        let created = time.and_then(|time| time.parse::<jiff::Timestamp>().ok()).map(Timestamp::from);
-        let etag = etag.map(|etag| etag.trim_matches('"').to_owned());
-        let object = Object { bucket: last.cloned().unwrap_or_else(|| bucket.into()), key, created, etag };
+        let object = Object { bucket: last.cloned().unwrap_or_else(|| bucket.into()), key };
         if self.objects.last() != Some(&object) {
             self.objects.push(object);
         }

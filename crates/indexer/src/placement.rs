@@ -9,25 +9,23 @@ use futures::StreamExt;
 use object_store::ObjectStoreExt;
 use spoor_catalog::Snapshot;
 use spoor_model::{Source, SourceId, SourceSettings};
-use spoor_store::{Abilities, Location, Provider, is_draft, object_key, object_path};
+use spoor_store::{Abilities, Location, is_draft, object_key, object_path};
 use tokio::time::Instant;
 
 use crate::Error;
 use crate::discovery::{Lister, check_queue_url};
 use crate::key_filter::KeyFilter;
-use crate::node::{Node, SourceLocation};
+use crate::node::{Node, Place};
 
 /// A bucket lists any prefix without complaint, so only what lies around an empty one shows that it is mistyped.
 /// A URL that ends with a slash is taken at its word.
 pub(crate) async fn check_is_folder(
     node: &Node,
-    SourceLocation { url: typed, access }: SourceLocation<'_>,
+    Place { url: typed, access }: Place<'_>,
 ) -> Result<(), Error> {
-    let Ok(Location::Bucket { provider, bucket, prefix }) = Location::parse(typed) else { return Ok(()) };
-    let open = |prefix: &str| {
-        (node.config.open)(&format!("{}://{bucket}/{prefix}", provider.scheme()), access)
-            .map_err(Error::invalid)
-    };
+    let Ok(Location::S3 { bucket, prefix }) = Location::parse(typed) else { return Ok(()) };
+    let open =
+        |prefix: &str| (node.config.open)(&format!("s3://{bucket}/{prefix}"), access).map_err(Error::invalid);
     if open(&prefix)?.list(None).next().await.is_some() {
         return Ok(());
     }
@@ -54,20 +52,10 @@ pub(crate) async fn check_is_folder(
     )))
 }
 
-/// Those that may share files with a source at this URL, in order of ID. A link can lead from a directory to any other.
-pub(crate) fn sources_near<'a>(snapshot: &'a Snapshot, url: &str) -> Vec<&'a Source> {
-    let mut near = match Abilities::of(url).is_file_system {
-        true => Vec::from_iter(snapshot.sources()),
-        false => snapshot.sources_at_or_above(url).chain(snapshot.sources_below(url)).collect(),
-    };
-    near.sort_by_key(|state| state.source.id);
-    near.into_iter().map(|state| &*state.source).collect()
-}
-
 /// Refuses a place that shares files with one of `others`.
 pub(crate) async fn check_is_apart(
     node: &Node,
-    place @ SourceLocation { url, .. }: SourceLocation<'_>,
+    place @ Place { url, .. }: Place<'_>,
     settings: &SourceSettings,
     others: Vec<&Source>,
 ) -> Result<(), Error> {
@@ -80,7 +68,7 @@ pub(crate) async fn check_is_apart(
         )))
     };
     for other in &others {
-        let (ours, theirs) = ((place, settings), (SourceLocation::of(other), &other.settings));
+        let (ours, theirs) = ((place, settings), (Place::of(other), &other.settings));
         if share_files(node, theirs, ours).await? || share_files(node, ours, theirs).await? {
             return refuse(other, "has files that are also in");
         }
@@ -97,7 +85,7 @@ pub(crate) async fn check_is_apart(
 }
 
 /// With the settings that say what is left out there.
-type Files<'a> = (SourceLocation<'a>, &'a SourceSettings);
+type Files<'a> = (Place<'a>, &'a SourceSettings);
 
 /// Goes by the first files of the inner place. If it has none, by whether one of any name would be excluded.
 async fn share_files(node: &Node, outer: Files<'_>, inner: Files<'_>) -> Result<bool, Error> {
@@ -110,9 +98,7 @@ async fn share_files(node: &Node, outer: Files<'_>, inner: Files<'_>) -> Result<
     let lister = Lister::new(node, inner.0, inner.1).map_err(Error::Invalid)?;
     let files = lister.page("", None, Instant::now()).await.map(|page| page.files).unwrap_or_default();
     // Two servers may each have a bucket of this name, or be two ways to one.
-    if node.config.cloud.server_of(outer.0.url, outer.0.access)
-        != node.config.cloud.server_of(inner.0.url, inner.0.access)
-    {
+    if node.config.cloud.server_of(outer.0.access) != node.config.cloud.server_of(inner.0.access) {
         let Some(first) = files.first() else { return Ok(false) };
         let key = Path::new(&prefix).join(&first.key);
         let there = Lister::unfiltered(node, outer.0, outer.1)
@@ -194,16 +180,12 @@ pub(crate) async fn check_settings(node: &Node, url: &str, settings: &SourceSett
             "only a source in a bucket can have a queue, region, endpoint, role or profile",
         ));
     }
-    let Some(provider) = Provider::of(url) else { return Ok(()) };
     if let Some(queue) = &settings.sqs_queue_url {
-        if provider != Provider::Aws {
-            return Err(Error::invalid("only a source in S3 can have a queue"));
-        }
         check_queue_url(queue).map_err(Error::Invalid)?;
         cloud.check_server(queue, access).map_err(Error::invalid)?;
     }
     if !access.is_default() {
-        cloud.try_access(provider, access).await.map_err(Error::invalid)?;
+        cloud.grant(access).await.map_err(Error::invalid)?;
     }
     Ok(())
 }

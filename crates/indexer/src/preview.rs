@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use crate::Error;
 use crate::discovery::{ListedFile, Lister};
-use crate::node::{Node, SourceLocation};
+use crate::node::{Node, Place};
 use crate::pipeline::{Fetcher, FileInput, Origin};
 use crate::scheduler::SystemScheduler;
 
@@ -33,7 +33,7 @@ pub(crate) async fn preview(
     url: &str,
     settings: &SourceSettings,
 ) -> Result<Vec<FilePreview>, Error> {
-    let place = SourceLocation { url, access: &settings.access };
+    let place = Place { url, access: &settings.access };
     let lister = Lister::new(node, place, settings).map_err(Error::Invalid)?;
     let page =
         lister.page("", None, Instant::now()).await.map_err(|cause| Error::cannot_list(url, &cause))?;

@@ -28,8 +28,6 @@ pub(crate) struct Watch {
 }
 
 pub(crate) const WATCH: &str = "dispatch.watch";
-/// A new file that has waited this long is late for its alert already, and gives way to those that are not.
-pub(crate) const LATE_AFTER: Duration = Duration::from_secs(10);
 /// With how long the file has waited.
 pub(crate) type Offer = (Task, Duration);
 pub(crate) type News = Vec<(Task, Outcome)>;
@@ -124,8 +122,6 @@ pub(crate) struct Health {
     pub files_pending: u64,
     /// Those of them that the catalog has no note of.
     pub unnoted: Found,
-    /// It may also lack some of those that have no room in the queue.
-    pub has_unnoted_overflow: bool,
     pub files_skipped: u64,
     pub skipped_names: Vec<String>,
     pub bytes_pending: u64,
@@ -240,29 +236,6 @@ pub(crate) struct LeaseId(pub u64);
 pub(crate) struct Lease {
     pub id: LeaseId,
     pub files: Vec<LeasedFile>,
-    /// Nodes that have time to index stripes of its only file.
-    pub partners: Vec<NodeAddress>,
-}
-
-/// On one node.
-pub(crate) const THREADS_PER_FILE_MAX: usize = 8;
-
-/// Tells a new dispatcher of an earlier one's lease that is still being worked on.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Claim {
-    pub node: NodeAddress,
-    pub lane: Lane,
-    pub lease: Lease,
-}
-
-impl Claim {
-    /// A new dispatcher waits so long for them before it hands anything out.
-    pub const WAIT: Duration = Duration::from_millis(200);
-}
-
-impl Request for Claim {
-    const SERVICE: &'static str = "dispatch.claim";
-    type Reply = ();
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

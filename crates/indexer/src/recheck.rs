@@ -13,8 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::Error;
 use crate::discovery::{Order, order};
 use crate::failure::was_unreadable;
-use crate::gap_retry::GapRetry;
-use crate::node::{Node, SourceLocation};
+use crate::node::{Node, Place};
 use crate::readable::can_be_read;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -28,22 +27,15 @@ const LONGEST_PAUSE: Duration = Duration::from_hours(12);
 
 pub(crate) async fn run(node: Arc<Node>) {
     let mut next_try: HashMap<SourceId, Instant> = HashMap::new();
-    let mut gaps: HashMap<SourceId, GapRetry> = HashMap::new();
     loop {
         sleep(LOOK_EVERY).await;
         let snapshot = node.catalog.latest();
-        for state in snapshot.sources() {
-            let (source, duty) = (&state.source, format!("recheck/{}", state.source.id.0));
-            if !node.catalog.owns(&duty) {
-                continue;
-            }
+        for state in
+            snapshot.sources().filter(|state| node.catalog.owns(&format!("recheck/{}", state.source.id.0)))
+        {
+            let source = &state.source;
             if next_try.get(&source.id).is_none_or(|at| *at <= Instant::now()) {
-                let round = async {
-                    let files = retry_unreadable(&node, source).await;
-                    let gaps = gaps.entry(source.id).or_default().round(&node, source).await;
-                    Ok::<_, Error>(files?.saturating_add(gaps?))
-                };
-                let files = node.catalog.do_round(&duty, round).await.unwrap_or_default();
+                let files = retry_unreadable(&node, source).await.unwrap_or_default();
                 let pause = PAUSE_PER_FILE.saturating_mul(files).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
                 next_try.insert(source.id, Instant::now() + pause);
             }
@@ -64,7 +56,7 @@ pub(crate) async fn retry_unreadable(node: &Node, source: &Source) -> Result<u32
     let mut tried = 0u32;
     while let Some(group) = groups.try_next().await.map_err(|failed| failed.1)? {
         tried = tried.saturating_add(group.len() as u32);
-        let reader = &node.reader(SourceLocation::of(source)).map_err(Error::unavailable)?;
+        let reader = &node.reader(Place::of(source)).map_err(Error::unavailable)?;
         let probe = |FileEntry { file, .. }| async move {
             can_be_read(reader, &file.key, &file.version).await.map(|readable| readable.then_some(file.key))
         };

@@ -4,26 +4,24 @@ use std::ops::Bound::Unbounded;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use spoor_catalog::{Command, CommitError, FileEntry, FileOutcome, Refusal, RegisterUpdate, Snapshot};
+use futures::TryStreamExt;
+use spoor_catalog::{Command, CommitError, FileOutcome, Refusal, RegisterUpdate, Snapshot};
 use spoor_model::{Source, SourceSettings};
-use spoor_store::{Location, Provider};
+use spoor_store::Location;
 use tokio::time::{Instant, timeout};
 
 use crate::discovery::{
-    Lister, baseline_register, inherit_baseline, note_baseline, overflow_registers, ranges_register,
-    waiting_register, watermark_register,
+    Lister, baseline_register, inherit_baseline, note_baseline, ranges_register, waiting_register,
+    watermark_register,
 };
-use crate::node::SourceLocation;
-use crate::old_versions::OldVersions;
+use crate::node::Place;
 use crate::pipeline::{HeldBlocks, OldLogs};
-use crate::placement::{check_is_apart, check_is_folder, check_settings, sources_near};
-use crate::{Error, Indexer, former_index, handover};
+use crate::placement::{check_is_apart, check_is_folder, check_settings};
+use crate::{Error, Indexer, bequest, former_index};
 
 /// A large source, or one with a backlog, is judged by what its last listings found.
 const LISTING_PATIENCE: Duration = Duration::from_secs(5);
 const FILES_AT_ONCE: usize = 1_000;
-const REQUESTS_AT_ONCE: usize = 64;
 const GROUPS_SEARCHED: usize = 20;
 
 /// A source that has passed its checks, and is not added yet.
@@ -58,14 +56,13 @@ impl Indexer {
         if snapshot.source_named(name).is_some() {
             return Err(Error::invalid(Refusal::SourceExists(name.into())));
         }
-        check_is_folder(node, SourceLocation { url: typed, access: &settings.access }).await?;
+        check_is_folder(node, Place { url: typed, access: &settings.access }).await?;
         former_index::exclude_noted(node, &snapshot, &url, &mut settings).await?;
-        let place = SourceLocation { url: &url, access: &settings.access };
+        let place = Place { url: &url, access: &settings.access };
         let parent = split_from.map(|name| named(&snapshot, name)).transpose()?;
         let (narrowed, handover) = parent.and_then(|parent| narrow(parent, &settings.include)).unzip();
-        let others = sources_near(&snapshot, &url)
-            .into_iter()
-            .map(|it| narrowed.as_ref().filter(|new| new.id == it.id).unwrap_or(it));
+        let others =
+            sources(&snapshot).map(|it| narrowed.as_ref().filter(|new| new.id == it.id).unwrap_or(it));
         check_is_apart(node, place, &settings, others.collect()).await?;
         let (baseline, indexes) = match &narrowed {
             Some(parent) => {
@@ -74,12 +71,10 @@ impl Indexer {
             }
             None => note_baseline(node, &snapshot, name, place, &settings).await?,
         };
-        let added_at = node.time_at(SourceLocation { url: &url, access: &settings.access }).from;
+        let added_at = node.time_at(Place { url: &url, access: &settings.access }).from;
         former_index::exclude_found(node, &url, indexes, &mut settings).await?;
         // Kept, or each new worker would first try the wrong one.
-        if let (None, Ok(Location::Bucket { provider: Provider::Aws, bucket, .. })) =
-            (&settings.access.region, Location::parse(&url))
-        {
+        if let (None, Ok(Location::S3 { bucket, .. })) = (&settings.access.region, Location::parse(&url)) {
             settings.access.region = node.config.cloud.region_found(&bucket, &settings.access);
         }
         let add = Command::AddSource { name: name.into(), url, added_at, settings };
@@ -99,9 +94,9 @@ impl Indexer {
         }
         // Of two that were added at the same moment, the later one gives way.
         let meanwhile =
-            after.sources_added_since(&snapshot).map(|it| &*it.source).filter(|other| other.id < added.id);
+            sources(&after).filter(|other| other.id < added.id && snapshot.source(other.id).is_none());
         if let Err(refusal) =
-            check_is_apart(node, SourceLocation::of(&added), &added.settings, meanwhile.collect()).await
+            check_is_apart(node, Place::of(&added), &added.settings, meanwhile.collect()).await
         {
             self.remove_source(name).await?;
             return Err(refusal);
@@ -147,7 +142,7 @@ impl Indexer {
         settings: &SourceSettings,
     ) -> Result<(), Error> {
         check_settings(&self.node, &source.url, settings).await?;
-        let place = SourceLocation { url: &source.url, access: &settings.access };
+        let place = Place { url: &source.url, access: &settings.access };
         let has_moved = settings.access != source.settings.access;
         if has_moved {
             let lister = Lister::unfiltered(&self.node, place, settings).map_err(Error::Invalid)?;
@@ -159,22 +154,16 @@ impl Indexer {
         let may_gain_files = source.settings.include != settings.include
             || source.settings.exclude.iter().any(|glob| !settings.exclude.contains(glob));
         if has_moved || may_gain_files {
-            let others =
-                sources_near(snapshot, &source.url).into_iter().filter(|other| other.id != source.id);
+            let others = sources(snapshot).filter(|other| other.id != source.id);
             check_is_apart(&self.node, place, settings, others.collect()).await?;
         }
         Ok(())
     }
 
-    pub fn old_versions(&self, source: &Source) -> OldVersions {
-        OldVersions::of(&self.node, source)
-    }
-
-    /// A file whose lines may be only in the index's copy, or in an old version that only the index knows of. Where the
-    /// source cannot be listed, that is any that is copied or has a version ID.
+    /// A file of which the index may hold the only copy. Where the source cannot be listed, that is any that is copied.
     pub async fn find_only_copy(&self, source: &Source) -> Result<Option<String>, Error> {
         let first_page = async {
-            Lister::unfiltered(&self.node, SourceLocation::of(source), &source.settings)?
+            Lister::unfiltered(&self.node, Place::of(source), &source.settings)?
                 .page("", None, Instant::now())
                 .await
         };
@@ -188,7 +177,7 @@ impl Indexer {
             true => ledger.gone_files(source.id),
             false => ledger.files(source.id, (Unbounded, Unbounded)),
         };
-        let (mut groups, versions) = (entries.try_chunks(FILES_AT_ONCE), &self.old_versions(source));
+        let mut groups = entries.try_chunks(FILES_AT_ONCE);
         for _ in 0..GROUPS_SEARCHED {
             let Some(mut entries) = groups.try_next().await.map_err(|failed| failed.1)? else {
                 return Ok(None);
@@ -200,13 +189,6 @@ impl Indexer {
             if let Some(entry) = entries.iter().find(|entry| held.may_have_copy(entry)) {
                 return Ok(Some(entry.name().to_owned()));
             }
-            let ask = |entry: FileEntry| async move { versions.may_have(&entry).await.then_some(entry) };
-            let mut asked = stream::iter(entries).map(ask).buffered(REQUESTS_AT_ONCE);
-            while let Some(kept) = asked.next().await {
-                if let Some(entry) = kept {
-                    return Ok(Some(entry.name().to_owned()));
-                }
-            }
         }
         // Asking is cheaper than looking through them all.
         Ok(groups.try_next().await.map_err(|failed| failed.1)?.map(|entries| entries[0].name().to_owned()))
@@ -217,8 +199,8 @@ impl Indexer {
         let snapshot = catalog.confirmed().await?;
         let source = named(&snapshot, name)?;
         // The first round may be long, and files are indexed meanwhile.
-        let through = handover::hand_over(&self.node, &source, 0).await?;
-        handover::hand_over(&self.node, &source, through).await?;
+        let through = bequest::leave(&self.node, &source, 0).await?;
+        bequest::leave(&self.node, &source, through).await?;
         catalog.commit(Command::RemoveSource { id: source.id }).await?;
         let latest = catalog.latest();
         let delete = |snapshot: &Snapshot, name: String| {
@@ -228,9 +210,7 @@ impl Indexer {
         let by_name = [baseline_register(name), OldLogs::register_name(name)].map(|it| delete(&snapshot, it));
         let by_id = [waiting_register, watermark_register, ranges_register]
             .map(|name| delete(&latest, name(source.id)));
-        let prefix = overflow_registers(source.id);
-        let overflow = latest.registers(&prefix).map(|(name, _)| delete(&latest, name.to_owned()));
-        let registers = Vec::from_iter(by_name.into_iter().chain(by_id).chain(overflow).flatten());
+        let registers = Vec::from_iter(by_name.into_iter().chain(by_id).flatten());
         if !registers.is_empty() {
             // If they are left behind, they only take a little room.
             let _ = catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await;
@@ -245,6 +225,10 @@ fn narrow(mut source: Source, globs: &[String]) -> Option<(Source, Command)> {
     source.settings.exclude.extend(globs.iter().filter(|glob| !before.exclude.contains(glob)).cloned());
     let (id, settings) = (source.id, source.settings.clone());
     (settings != before).then(|| (source, Command::UpdateSource { id, replaces: before.into(), settings }))
+}
+
+fn sources(snapshot: &Snapshot) -> impl Iterator<Item = &Source> {
+    snapshot.sources().map(|state| &*state.source)
 }
 
 fn named(snapshot: &Snapshot, name: &str) -> Result<Source, Error> {

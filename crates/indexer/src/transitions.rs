@@ -31,10 +31,11 @@ pub(crate) async fn run(node: Arc<Node>) {
         }
         for state in node.catalog.latest().sources().filter(|state| is_changing(state)) {
             let (node, source) = (node.clone(), state.source.clone());
-            let duty = format!("restore/{}", source.id.0);
-            if node.catalog.owns(&duty) && busy.insert(source.id) {
+            if node.catalog.owns(&format!("restore/{}", source.id.0)) && busy.insert(source.id) {
                 running.spawn(async move {
-                    node.catalog.do_round(&duty, finish(&node, source.id)).await;
+                    if let Err(error) = finish(&node, source.id).await {
+                        tracing::warn!(source = source.name, %error, "cannot carry out a change of settings yet");
+                    }
                     source.id
                 });
             }

@@ -6,7 +6,6 @@ pub mod compare;
 pub mod drill;
 pub mod generate;
 pub mod harness;
-mod judging;
 pub mod load;
 pub mod oracle;
 pub mod peak;

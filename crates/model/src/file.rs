@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use crate::{FileVersion, SourceId, TimeRange};
 
 /// Names one attempt at indexing one version of a file. Hiding it hides all of that attempt's blocks.
-/// The blocks of what an append blob gains later may have it too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileId(pub u64);
 
@@ -32,23 +31,6 @@ pub struct FileRef {
     /// Relative to the source's URL.
     pub key: String,
     pub version: FileVersion,
-}
-
-impl FileRef {
-    /// For a block that passes to it from `earlier`. A record's time can depend on its block's date, and the blocks of
-    /// an append blob have several.
-    pub fn dated_as(self: &Arc<Self>, earlier: &Self) -> Arc<Self> {
-        let mut file = self.clone();
-        if file.version.modified != earlier.version.modified {
-            Arc::make_mut(&mut file).version.modified = earlier.version.modified;
-        }
-        file
-    }
-
-    /// Whether its blocks may be among those of a later version of its key, as an append blob's are.
-    pub fn may_be_start_of(&self, later: &Self) -> bool {
-        self.version.etag.is_of_append_blob() && self.version.etag.has_grown_to(&later.version.etag)
-    }
 }
 
 /// Text between a file's records (titles, headers, an envelope's other keys) is searched as records of its own,

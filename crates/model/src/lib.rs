@@ -4,7 +4,6 @@ mod alert;
 mod environment;
 mod file;
 mod object;
-mod pattern;
 pub mod rotation;
 mod segment;
 mod size;
@@ -16,7 +15,6 @@ pub use alert::{Alert, AlertBatchMeta, AlertId, Level, RuleInfo};
 pub use environment::{Clock, Environment, SystemClock};
 pub use file::{BlockInfo, FIRST_ASIDE, FileId, FileRef, Reading};
 pub use object::{ObjectId, ObjectKind, Seq};
-pub use pattern::{fits, rights_cover};
 pub use segment::{SegmentId, SegmentMeta};
 pub use size::size_text;
 pub use source::{

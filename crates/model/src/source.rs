@@ -58,12 +58,6 @@ pub struct SourceSettings {
     pub access: Access,
     #[serde(skip_serializing_if = "Overwrites::is_default")]
     pub overwrites: Overwrites,
-    // Off by default, because a source that is added again over the same files then counts their lines twice, and can
-    // page for it. It keeps a new line from being taken for a removed source's. Turn it on if none of that source's
-    // lines are left in the files. See journal/counting-in-shards.md.
-    /// Counting rules take none of its lines for a copy of one that a removed source had.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub all_new: bool,
     // Unset by default, because a last line with no line end is found, and alerts, only after this long. A longer time keeps
     // half a record from raising a false alert, and a stalled copy from doubling. Set it if a writer pauses inside
     // records, as one that flushes whole buffers does. See journal/line-identity.md.

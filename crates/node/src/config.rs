@@ -1,22 +1,16 @@
 //! How one node is set up.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 pub struct Config {
     pub index_url: String,
     pub listen: String,
     /// How other nodes reach this one. By default the listening address, or the host's name if that is a wildcard.
     pub advertise: Option<String>,
-    /// Where people reach the page, for the links in messages. By default this node itself.
-    pub public_url: Option<String>,
-    /// Nodes of one zone may fail together.
-    pub zone: Option<String>,
     /// How much of the machine this node takes for indexing, merging and workers.
     pub cores: usize,
     /// An administrator's token that needs no catalog entry.
     pub bootstrap_token: Option<String>,
-    pub sign_on: Option<SignOn>,
     pub keys: crate::Keys,
     /// The PEM files of a certificate chain and its key.
     pub tls: Option<(PathBuf, PathBuf)>,
@@ -31,16 +25,4 @@ pub struct Config {
     pub polling_budget: Option<u32>,
     pub search: spoor_search::Config,
     pub upkeep: spoor_upkeep::Config,
-}
-
-/// The OpenID Connect provider that people sign on with. Has no `Debug`, so that its secret cannot reach a log.
-pub struct SignOn {
-    pub issuer: String,
-    pub client_id: String,
-    /// None for a public client.
-    pub client_secret: Option<String>,
-    /// Beside `openid`. By default the usual ones that the provider lists.
-    pub scopes: Option<Vec<String>>,
-    pub groups_claim: String,
-    pub session_length: Duration,
 }

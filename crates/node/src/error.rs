@@ -53,15 +53,6 @@ impl ApiError {
         }
     }
 
-    pub fn message(&self) -> &str {
-        self.body["error"].as_str().unwrap_or_default()
-    }
-
-    /// The same request may succeed later.
-    pub fn is_passing(&self) -> bool {
-        matches!(self.status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE)
-    }
-
     pub fn no_such(kind: &str, name: &str) -> Self {
         Self::new(StatusCode::NOT_FOUND, format!("there is no {kind} named `{name}`"))
     }
@@ -71,7 +62,9 @@ impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let hint = match self.status {
             StatusCode::UNAUTHORIZED => Some([(header::WWW_AUTHENTICATE, "Bearer")]),
-            _ if self.is_passing() => Some([(header::RETRY_AFTER, "1")]),
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
+                Some([(header::RETRY_AFTER, "1")])
+            }
             _ => None,
         };
         (self.status, hint, Json(self.body)).into_response()
@@ -117,15 +110,6 @@ impl From<AlertsError> for ApiError {
     }
 }
 
-impl From<spoor_lists::ListsError> for ApiError {
-    fn from(error: spoor_lists::ListsError) -> Self {
-        match SearchError::from(error) {
-            SearchError::TooLarge(message) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, message),
-            other => other.into(),
-        }
-    }
-}
-
 impl From<SearchError> for ApiError {
     fn from(error: SearchError) -> Self {
         if matches!(error, SearchError::Overloaded | SearchError::TooLarge(_) | SearchError::OverLimit(_)) {
@@ -133,11 +117,6 @@ impl From<SearchError> for ApiError {
         }
         let status = match &error {
             SearchError::Parse(_) | SearchError::Invalid(_) => StatusCode::BAD_REQUEST,
-            SearchError::SeveralVersions(choices) | SearchError::UnreadVersion(choices) => {
-                let mut refusal = Self::invalid(&error);
-                refusal.body["choices"] = json!(choices);
-                return refusal;
-            }
             SearchError::NotFound(_) => StatusCode::NOT_FOUND,
             SearchError::CursorExpired | SearchError::LineGone(_) => StatusCode::GONE,
             SearchError::TooLarge(_) => StatusCode::UNPROCESSABLE_ENTITY,

@@ -10,9 +10,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde_json::{Map, Value};
 use spoor_query::text::{Number, fold};
-use spoor_query::{
-    Addition, Comparison, Edge, Expr, Input, Key, Leaf, LineStep, Pattern, Pipeline, Query, Test,
-};
+use spoor_query::{Comparison, Edge, Expr, Input, Key, Leaf, Pattern, Pipeline, Query, Test};
 use spoor_records::FieldPath;
 use spoor_search::{Event, Events, SearchRequest, Searcher, Uncovered};
 use tokio::time::timeout;
@@ -108,9 +106,8 @@ impl Unseen {
     fn of(query: &Query) -> Self {
         let (mut unseen, mut wanted, mut excluded) = (Self::default(), Vec::new(), Vec::new());
         if let Pipeline::Aggregate { aggregate, .. } = &query.pipeline {
-            let field = |key: &Key| {
-                matches!(key, Key::Value(Input::Field(_) | Input::Computed { .. })).then(|| key.name().into())
-            };
+            let field =
+                |key: &Key| if let Key::Value(Input::Field(it)) = key { Some(it.clone()) } else { None };
             unseen.grouped.extend(aggregate.by.iter().filter_map(field).take(MOST_FIELDS));
         }
         wanted_fields(&query.filter, &mut wanted);
@@ -142,7 +139,6 @@ impl FollowUp {
             add_wanted(field, test, &mut tested);
         }
         wanted_fields(&self.query.filter, &mut tested);
-        computed_from(&self.query.filter).for_each(|field| add_wanted(field, &Test::Exists, &mut tested));
         if let Pipeline::Aggregate { aggregate, .. } = &self.query.pipeline {
             for measure in &aggregate.measures {
                 if let Some(Input::Field(field)) = measure.function.input() {
@@ -152,8 +148,25 @@ impl FollowUp {
         }
         let about_fields =
             tested.into_iter().map(|(field, test)| timeout(PATIENCE, self.about_field(field, test)));
-        let about_fields = join_all(about_fields.collect::<Vec<_>>()).await;
-        habits.into_iter().chain(about_fields.into_iter().flatten().flatten()).collect()
+        let mut loosened = Vec::new();
+        with_open_edges(&self.query.filter, &mut loosened);
+        let about_edges =
+            loosened.into_iter().map(|(term, loose)| timeout(PATIENCE, self.about_edge(term, loose)));
+        let (about_fields, about_edges) = tokio::join!(
+            join_all(about_fields.collect::<Vec<_>>()),
+            join_all(about_edges.collect::<Vec<_>>())
+        );
+        habits.into_iter().chain(about_fields.into_iter().chain(about_edges).flatten().flatten()).collect()
+    }
+
+    async fn about_edge(&self, term: &Expr, loose: Expr) -> Option<String> {
+        // With many logs nobody can say, and an address is mostly absent.
+        if self.finds(loose.clone()).await != Some(true) || self.finds(term.clone()).await == Some(true) {
+            return None;
+        }
+        Some(format!(
+            "`{term}` is the start of other addresses, whose last group is not taken for a port; `{loose}` finds such lines."
+        ))
     }
 
     async fn about_unseen(&self) -> Vec<String> {
@@ -168,13 +181,7 @@ impl FollowUp {
                 !sample.iter().any(|line| has_field(line, field))
                     && likely_field(field, &Test::Exists, &sample).is_some()
             };
-            let computed = LineStep::fields(self.query.filter.steps());
-            let (null, mut suspects): (Vec<_>, Vec<_>) =
-                grouped.iter().partition(|field| computed.iter().any(|it| it.name() == field.as_str()));
-            if !null.is_empty() {
-                suspects.extend(BTreeSet::from_iter(computed_from(&self.query.filter).take(MOST_FIELDS)));
-            }
-            suspects.extend(excluded.iter().filter(is_suspect));
+            let suspects = Vec::from_iter(grouped.iter().chain(excluded.iter().filter(is_suspect)));
             let mut hints = Vec::new();
             for field in suspects {
                 hints.extend(self.about_field(field, &Test::Exists).await);
@@ -284,12 +291,6 @@ impl FollowUp {
     }
 }
 
-/// The line's own fields that `eval` and `parse` read.
-fn computed_from(filter: &Expr) -> impl Iterator<Item = &FieldPath> {
-    let inputs = LineStep::additions(filter.steps()).flat_map(Addition::inputs);
-    inputs.filter_map(|input| if let Input::Field(field) = input { Some(field) } else { None })
-}
-
 /// The first test of each field that a line must pass, or may pass, to match.
 fn wanted_fields<'a>(filter: &'a Expr, into: &mut Wanted<'a>) {
     match filter {
@@ -306,6 +307,24 @@ fn wanted_fields<'a>(filter: &'a Expr, into: &mut Wanted<'a>) {
         }
         Expr::Leaf(_) => {}
     }
+}
+
+/// The first addresses that may miss only because another group follows them, each with a term that does not.
+fn with_open_edges<'a>(filter: &'a Expr, into: &mut Vec<(&'a Expr, Expr)>) {
+    let (field, test) = match filter {
+        Expr::And(terms) | Expr::Or(terms) => {
+            return terms.iter().for_each(|term| with_open_edges(term, into));
+        }
+        Expr::Leaf(Leaf { field, test }) if into.len() < MOST_FIELDS => (field, test),
+        _ => return,
+    };
+    let loose = match test {
+        Test::Network { network, whole: false } if network.is_single() && !network.is_ipv4() => {
+            Pattern::literal(Edge::Word, &format!("{network}:"), Edge::Open)
+        }
+        _ => return,
+    };
+    into.push((filter, Expr::leaf(field.clone(), Test::Pattern(loose))));
 }
 
 fn excluded_fields<'a>(filter: &'a Expr, into: &mut Wanted<'a>) {

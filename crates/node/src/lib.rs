@@ -10,7 +10,6 @@ mod guesses;
 mod hints;
 mod identity;
 mod idle;
-mod jobs;
 mod names;
 mod node;
 mod older_lines;
@@ -18,17 +17,13 @@ mod page;
 mod restore;
 mod rule_scope;
 mod rule_trial;
-mod searches;
 mod server;
 mod state;
 
-pub use api::serve_mcp_on_stdio;
 pub use area::open_index;
-pub use config::{Config, SignOn};
+pub use config::Config;
 pub use identity::{Keys, authority_certificate};
 pub use names::names_like;
 pub use node::RunningNode;
-pub use restore::{
-    begin_restore, groups_to_restore, make_restore_a_trial, revoke_before_restore, tokens_to_restore,
-};
+pub use restore::{begin_restore, revoke_before_restore, tokens_to_restore};
 pub use rule_trial::{RuleTrial, load_rules};

@@ -27,6 +27,20 @@ pub fn names_like(text: &str) -> Option<impl Iterator<Item = String>> {
     (!stem.is_empty()).then(|| std::iter::repeat(stem).zip(1..).map(numbered))
 }
 
+/// Whether the name is the pattern, with any text in place of each `*`.
+pub(crate) fn fits(pattern: &str, name: &str) -> bool {
+    let Some((start, rest)) = pattern.split_once('*') else { return pattern == name };
+    let (middle, end) = rest.rsplit_once('*').unwrap_or(("", rest));
+    let Some(between) = name.strip_prefix(start).and_then(|it| it.strip_suffix(end)) else { return false };
+    middle.split('*').try_fold(between, |rest, piece| Some(rest.split_once(piece)?.1)).is_some()
+}
+
+#[test]
+fn a_star_stands_for_any_text() {
+    assert!(["aws-elb", "*", "aws-*", "*elb", "a*-*b", "aws-elb**"].iter().all(|it| fits(it, "aws-elb")));
+    assert!(!["aws", "*aws", "aws-e*elb", "*e*s*"].iter().any(|it| fits(it, "aws-elb")));
+}
+
 #[test]
 fn names_made_from_any_text_are_valid() {
     assert!(names_like("_my logs").unwrap().take(2).eq(["my-logs", "my-logs-2"]));

@@ -20,7 +20,6 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::access::Tokens;
-use crate::access::provider::Provider;
 use crate::area::open_index;
 use crate::audit::{Audit, follow_index, former_index};
 use crate::identity::{self, Identity};
@@ -46,7 +45,6 @@ pub struct RunningNode {
 impl RunningNode {
     pub async fn start(config: Config) -> Result<Self> {
         let environment = Environment::system();
-        let provider = config.sign_on.map(Provider::new).transpose()?;
         let listener = Server::bind(&config.listen).await?;
         let listening = listener.local_addr()?;
         let me = config.advertise.clone().unwrap_or_else(|| default_advertised(listening));
@@ -78,7 +76,7 @@ impl RunningNode {
         let port = Port::new(&authority, client_tls, services.clone())?;
         let server = Server::start(listener, port, config.allow_plain_http)?;
 
-        let member = Member { zone: config.zone, ..Member::new(&me, config.cores as u32) };
+        let member = Member { address: me.clone(), cores: config.cores as u32 };
         let catalog = Catalog::start(
             store.clone(),
             transport.clone(),
@@ -89,12 +87,7 @@ impl RunningNode {
         )
         .await?;
         spoor_alerts::seal_destinations(&catalog, &cluster_key, key_is_new, &environment).await?;
-        let tokens = match Tokens::new(
-            catalog.clone(),
-            environment.clone(),
-            config.bootstrap_token.as_deref(),
-            loopback,
-        ) {
+        let tokens = match Tokens::new(catalog.clone(), config.bootstrap_token.as_deref(), loopback) {
             Ok(tokens) => Arc::new(tokens),
             Err(refusal) => {
                 catalog.shut_down().await;
@@ -109,9 +102,7 @@ impl RunningNode {
 
         let started_indexer = Arc::new(OnceLock::new());
         let started_node = Arc::new(OnceLock::new());
-        let scheme = if loopback && config.tls.is_none() { "http" } else { "https" };
         let alerting = spoor_alerts::Config {
-            page_url: Some(config.public_url.unwrap_or_else(|| format!("{scheme}://{me}"))),
             cluster_key,
             counting_bytes: (config.cores * COUNTING_BYTES_PER_CORE).clamp(512 << 20, 2 << 30),
             indexing_lag: indexing_lag(started_indexer.clone()),
@@ -154,25 +145,19 @@ impl RunningNode {
                 opener: spoor_search::real_stores(Cloud::of_this_process()),
                 threads,
             }),
-            lists: Some(alerts.rules().lists().clone()),
             cursor_key: authority.shared_key("cursors"),
             ..config.search
         };
         let searcher =
             Searcher::start(catalog.clone(), transport.clone(), &services, &index_url, workers, search);
-        alerts.start_hunting(searcher.clone(), Default::default());
         let merge_runtime = SideRuntime::new("merge", config.cores, MERGE_NICENESS)?;
-        let storage_classes = Cloud::of_this_process().storage_classes(&index_url)?;
-        let upkeep_config = spoor_upkeep::Config { storage_classes, ..config.upkeep };
+        let upkeep_config = config.upkeep.clone();
         let directory = match Location::parse(&index_url)? {
             Location::Directory(directory) => Some(directory),
-            Location::Bucket { .. } => None,
+            Location::S3 { .. } => None,
         };
-        let upkeep = spoor_upkeep::Config {
-            merge_runtime: Some(merge_runtime.handle()),
-            directory,
-            ..upkeep_config.clone()
-        };
+        let upkeep =
+            spoor_upkeep::Config { merge_runtime: Some(merge_runtime.handle()), directory, ..config.upkeep };
         let upkeep =
             Upkeep::start(catalog.clone(), store.clone(), transport, &services, environment.clone(), upkeep);
         let audit = Audit::start(catalog.clone(), store.clone(), &index_url, environment.clone());
@@ -184,7 +169,6 @@ impl RunningNode {
             indexer,
             alerts,
             tokens,
-            provider,
             audit,
             upkeep: upkeep_config,
             environment,
@@ -192,12 +176,10 @@ impl RunningNode {
             index_url: index_url.clone(),
             restoring,
             backups: Arc::default(),
-            adding_job: Default::default(),
             draining,
             feeds: Arc::new(Semaphore::new(descriptors() / 4)),
         });
         started_node.get_or_init(|| Arc::downgrade(&node));
-        crate::jobs::start(node.clone());
         server.open(api::router(node.clone()));
         tracing::info!(%listening, advertised = me, index = index_url, "node started");
         Ok(Self { node, server, upkeep, merge_runtime, hunt_threads })

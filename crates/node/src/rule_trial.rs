@@ -5,12 +5,9 @@ use std::io::Read;
 
 use anyhow::{Context, Result, bail};
 use serde_json::{Value, json};
-use spoor_catalog::Snapshot;
-use spoor_lists::Lists;
 use spoor_model::{Source, SourceId, SourceSettings, Timestamp};
 use spoor_rules::{Finding, MayHold, Rule, RuleKind, RuleSet, Trial};
 use spoor_search::Reservation;
-use tokio::runtime::Handle;
 
 /// Fitting rules together takes time that grows faster than their number.
 const DRAFTS_MAX: usize = 10_000;
@@ -33,16 +30,6 @@ pub fn load_rules(yaml: &[u8]) -> Result<Vec<Rule>> {
         bail!("it holds no rule");
     }
     Ok(rules)
-}
-
-/// As [`load_rules`], with what their lists hold in the snapshot. Call it off the threads that serve.
-pub(crate) fn load_drafts(yaml: &str, lists: &Lists, snapshot: &Snapshot) -> Result<Vec<Rule>> {
-    let rules = load_rules(yaml.as_bytes())?;
-    let names = rules.iter().flat_map(Rule::lists).cloned().collect();
-    let bindings = Handle::current().block_on(lists.bindings(snapshot, names))?;
-    rules.iter().try_for_each(|rule| rule.check_columns(&bindings))?;
-    let bindings = bindings.into();
-    Ok(rules.iter().map(|rule| rule.with_lists(&bindings)).collect())
 }
 
 pub(crate) fn check_number(drafts: &[Rule]) -> Result<()> {

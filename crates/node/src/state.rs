@@ -11,7 +11,6 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::access::Tokens;
-use crate::access::provider::Provider;
 use crate::audit::Audit;
 
 /// What request handlers work with.
@@ -21,7 +20,6 @@ pub(crate) struct Node {
     pub indexer: Indexer,
     pub alerts: Alerts,
     pub tokens: Arc<Tokens>,
-    pub provider: Option<Provider>,
     pub audit: Audit,
     pub upkeep: spoor_upkeep::Config,
     pub environment: Environment,
@@ -30,7 +28,6 @@ pub(crate) struct Node {
     pub restoring: spoor_backup::Restoring,
     /// Held while this node makes a backup, which bounds the memory that they take.
     pub backups: Arc<tokio::sync::Mutex<()>>,
-    pub adding_job: tokio::sync::Mutex<()>,
     pub draining: CancellationToken,
     /// For clients that follow the alerts. Each holds a descriptor, and is never idle.
     pub feeds: Arc<Semaphore>,

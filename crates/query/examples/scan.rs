@@ -79,9 +79,9 @@ fn search(query: &str) -> Outcome<Work> {
     let mut buffers = Default::default();
     Ok(Box::new(move |block| {
         let mut hits = 0;
-        let outcome = scan.each_match(block, Origin::default(), &mut buffers, |record, context| {
+        let outcome = scan.each_match(block, &mut buffers, |record| {
             hits += 1;
-            partial.as_mut().map_or(Ok(()), |partial| partial.add(record, context))
+            partial.as_mut().map_or(Ok(()), |partial| partial.add(record, Origin::default()))
         });
         outcome.map(|()| hits).expect("the table fits in memory")
     }))

@@ -26,8 +26,7 @@ impl Test {
             Self::Domain(name) => name.is_ascii() && !name.contains("xn--"),
             Self::Joined { test, .. } | Self::InUrl(_, test) => test.is_ascii(),
             Self::AsWritten(expr) => expr.tests_only_ascii(),
-            Self::Indicators(targets) => targets.iter().all(|it| it.to_index_expr().tests_only_ascii()),
-            Self::Regex(_) | Self::FieldRef { .. } | Self::Among(_) | Self::Steps(_) => false,
+            Self::Regex(_) | Self::FieldRef { .. } => false,
             Self::Network { .. }
             | Self::Mac { .. }
             | Self::Compare(..)

@@ -4,11 +4,10 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use crate::compute::Definition;
 use crate::parse::{DURATION_UNITS, has_star_at_an_end, is_bare_field, quote};
 use crate::{
-    Addition, Aggregate, Edge, Expr, Formula, Input, Key, Leaf, LineStep, Lookup, Measure, Part, Pattern,
-    Pipeline, Query, Reference, Relation, RowOperator, SortKey, Target, Test,
+    Aggregate, Edge, Expr, Input, Key, Leaf, Measure, Part, Pattern, Pipeline, Query, Relation, RowOperator,
+    SortKey, Test,
 };
 
 /// Quoted wherever the bare name could be read as something else.
@@ -21,7 +20,6 @@ fn name(name: &str) -> String {
     let is_plain = is_bare_field(name)
         && !RESERVED.iter().any(|word| word.eq_ignore_ascii_case(name))
         && !is_hex_group
-        && !name.contains('-')
         && !Input::is_built_in(name);
     if is_plain { name.to_owned() } else { quote(name) }
 }
@@ -37,9 +35,6 @@ impl Display for Expr {
             _ => term.to_string(),
         };
         match self {
-            _ if !self.steps().is_empty() => {
-                write!(f, "{} | {}", self.before_steps(), joined(self.steps(), " | ", LineStep::to_string))
-            }
             Self::And(terms) if terms.is_empty() => f.write_str("*"),
             Self::Or(terms) if terms.is_empty() => f.write_str("NOT *"),
             Self::And(terms) => f.write_str(&joined(terms, " AND ", operand)),
@@ -98,12 +93,8 @@ impl Display for Leaf {
             Test::InUrl(part, test) => {
                 write!(f, "{}url({part:?}, {})", head(":"), Self { field: None, test: (**test).clone() })
             }
-            Test::Steps(steps) => write!(f, "* | {}", joined(steps, " | ", LineStep::to_string)),
             Test::AsWritten(inner) => write!(f, "as_written({inner})"),
             Test::Since(time) => write!(f, "since({time})"),
-            Test::Indicators(targets) => write!(f, "({})", Expr::any(targets.iter().map(Target::to_expr))),
-            Test::Among(Reference::List(list)) => write!(f, "{}list({list})", head(" in ")),
-            Test::Among(Reference::Subsearch(query)) => write!(f, "{}(search {query})", head(" in ")),
             Test::Format(format) => write!(f, "format({format})"),
         }
     }
@@ -134,68 +125,8 @@ impl Display for Pattern {
 impl Display for Input {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Field(_) | Self::Computed { .. } => f.write_str(&name(self.name())),
+            Self::Field(path) => f.write_str(&name(path.as_str())),
             built_in => f.write_str(built_in.name()),
-        }
-    }
-}
-
-impl Display for LineStep {
-    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Add(addition) => addition.fmt(f),
-            Self::Where(filter) => write!(f, "where {filter}"),
-        }
-    }
-}
-
-impl Display for Addition {
-    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Eval { name: field, formula } => write!(f, "eval {} = {formula}", name(field)),
-            Self::Parse { input, regex, .. } => write!(f, "parse {input} /{regex}/"),
-            Self::Lookup(Lookup { list, key, outputs, .. }) => {
-                let output = |(title, field): &(String, String)| match title == field {
-                    true => name(title).to_string(),
-                    false => format!("{} as {}", name(title), name(field)),
-                };
-                write!(
-                    f,
-                    "lookup {list} by {key} output {}",
-                    Vec::from_iter(outputs.iter().map(output)).join(", ")
-                )
-            }
-        }
-    }
-}
-
-impl Display for Formula {
-    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let is_function = |name: &str| Definition::named(name).is_some_and(Definition::is_function);
-        let operand = |formula: &Self| match formula {
-            Self::Call(name, _) if !is_function(name) => format!("({formula})"),
-            _ => formula.to_string(),
-        };
-        match self {
-            Self::Null => f.write_str("null"),
-            Self::Bool(truth) => truth.fmt(f),
-            Self::Number(number) => number.fmt(f),
-            Self::Text(text) => f.write_str(&quote(text)),
-            Self::Time(time) => time.fmt(f),
-            Self::Regex(regex) => write!(f, "/{regex}/"),
-            Self::Read(input) => {
-                let is_value =
-                    ["null", "true", "false"].iter().any(|it| it.eq_ignore_ascii_case(input.name()));
-                match is_value || input.to_string() != input.name() {
-                    true => write!(f, "field({})", quote(input.name())),
-                    false => input.fmt(f),
-                }
-            }
-            Self::Call(name, all) if is_function(name) => {
-                write!(f, "{name}({})", joined(all, ", ", Self::to_string))
-            }
-            Self::Call(name, all) if all.len() == 1 => write!(f, "{name} {}", operand(&all[0])),
-            Self::Call(name, all) => f.write_str(&joined(all, &format!(" {name} "), operand)),
         }
     }
 }
@@ -215,7 +146,7 @@ impl Display for Key {
 
 impl Display for Measure {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.function.keyword())?;
+        f.write_str(self.function.keyword())?;
         if let Some(input) = self.function.input() {
             write!(f, "({input})")?;
         }
@@ -248,7 +179,6 @@ impl Display for RowOperator {
             Self::Limit(most) => write!(f, "limit {most}"),
             Self::Fields(columns) => write!(f, "fields {}", joined(columns, ", ", |column| name(column))),
             Self::Aggregate(aggregate) => aggregate.fmt(f),
-            Self::Add(addition) => addition.fmt(f),
         }
     }
 }
@@ -272,10 +202,6 @@ impl Display for Query {
             }
             Pipeline::Aggregate { aggregate, steps } => {
                 write!(f, " | {aggregate}")?;
-                steps.iter().try_for_each(|step| write!(f, " | {step}"))
-            }
-            Pipeline::FieldSummary { steps } => {
-                write!(f, " | fieldsummary")?;
                 steps.iter().try_for_each(|step| write!(f, " | {step}"))
             }
         }

@@ -1,16 +1,13 @@
 //! The expression tree that queries and Sigma rules both compile to.
 
-use std::borrow::Cow;
 use std::cmp::Ordering;
-use std::sync::Arc;
 
-use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use spoor_model::Timestamp;
 use spoor_records::{FieldPath, composed};
 
 use crate::text::{Mac, Network, Number};
-use crate::{Addition, Input, Part, Pattern, Target};
+use crate::{Part, Pattern};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Expr {
@@ -55,9 +52,7 @@ impl Expr {
         match self {
             Self::And(terms) | Self::Or(terms) => terms.iter().any(Self::has_negation),
             Self::Not(_) => true,
-            Self::Leaf(leaf) => {
-                leaf.test == Test::Null || LineStep::conditions(self.steps()).any(Self::has_negation)
-            }
+            Self::Leaf(leaf) => leaf.test == Test::Null,
         }
     }
 
@@ -85,11 +80,6 @@ impl Expr {
         if flat.len() == 1 { flat.remove(0) } else { Self::Or(flat) }
     }
 
-    /// Those that must all hold.
-    pub(crate) fn into_conditions(self) -> Vec<Self> {
-        if let Self::And(terms) = self { terms } else { vec![self] }
-    }
-
     pub fn negated(self) -> Self {
         match self {
             Self::Not(inner) => *inner,
@@ -97,75 +87,11 @@ impl Expr {
         }
     }
 
-    /// If it is a choice among many alternatives and some further condition, the index's forms of the most such
-    /// alternatives, and that condition.
-    pub fn widest_choice(&self) -> Option<(Vec<Self>, Self)> {
-        let conditions = if let Self::And(all) = self { &all[..] } else { std::slice::from_ref(self) };
-        let width = |condition: &Self| match condition {
-            Self::Or(terms) => terms.len(),
-            Self::Leaf(Leaf { test: Test::Indicators(targets), .. }) => targets.len(),
-            _ => 0,
-        };
-        let widest = (0..conditions.len()).max_by_key(|&at| width(&conditions[at]))?;
-        let alternatives = match &conditions[widest] {
-            Self::Or(terms) => terms.clone(),
-            Self::Leaf(Leaf { test: Test::Indicators(all), .. }) => {
-                all.iter().map(Target::to_index_expr).collect()
-            }
-            _ => return None,
-        };
-        let others = conditions[..widest].iter().chain(&conditions[widest + 1..]);
-        Some((alternatives, Self::all(others.cloned())))
-    }
-
-    /// The stages that add fields to the lines that it matches, with the conditions on those fields.
-    pub fn steps(&self) -> &[LineStep] {
-        match self {
-            Self::And(terms) => terms.last().map_or(&[], Self::steps),
-            Self::Leaf(Leaf { test: Test::Steps(steps), .. }) => steps,
-            _ => &[],
-        }
-    }
-
-    /// Its conditions on the record itself.
-    pub fn before_steps(&self) -> Cow<'_, Self> {
-        match self {
-            _ if self.steps().is_empty() => Cow::Borrowed(self),
-            Self::And(terms) => Cow::Owned(Self::all(terms[..terms.len() - 1].iter().cloned())),
-            _ => Cow::Owned(Self::TRUE),
-        }
-    }
-
-    /// It is `*`, though it may add fields.
-    pub fn has_no_condition(&self) -> bool {
-        *self.before_steps() == Self::TRUE && LineStep::conditions(self.steps()).next().is_none()
-    }
-
-    /// Each field that it tests or compares with.
-    pub(crate) fn fields(&self) -> Vec<&FieldPath> {
-        let mut fields = Vec::new();
-        self.for_each_leaf(&mut |leaf| {
-            fields.extend(&leaf.field);
-            if let Test::FieldRef { other, .. } = &leaf.test {
-                fields.push(other);
-            }
-        });
-        fields
-    }
-
-    pub(crate) fn reads_any(&self, computed: &[Input]) -> bool {
-        self.fields().iter().any(|field| computed.iter().any(|it| it.name() == field.as_str()))
-    }
-
-    /// Also those in the conditions of its [steps](Self::steps).
     pub fn for_each_leaf<'a>(&'a self, visit: &mut impl FnMut(&'a Leaf)) {
         match self {
             Self::And(terms) | Self::Or(terms) => terms.iter().for_each(|term| term.for_each_leaf(visit)),
             Self::Not(inner) => inner.for_each_leaf(visit),
-            Self::Leaf(leaf) => {
-                visit(leaf);
-                LineStep::conditions(self.steps()).for_each(|condition| condition.for_each_leaf(visit));
-            }
+            Self::Leaf(leaf) => visit(leaf),
         }
     }
 }
@@ -233,21 +159,6 @@ pub enum Test {
     Time(Comparison, Timestamp),
     /// The record's time is this or later. The field plays no part.
     Since(Timestamp),
-    /// The record holds one of these indicators. The field plays no part.
-    Indicators(Arc<[Target]>),
-    /// The record holds one of the indicators that this names, or the field equals one of its values. No matcher
-    /// takes it until it is [bound](Expr::bound).
-    Among(Reference),
-    /// The record passes every condition among these. It is the last term of a whole filter, and has no field.
-    Steps(Vec<LineStep>),
-}
-
-/// Values that a query names, and does not spell out.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Reference {
-    List(String),
-    /// A query with one column.
-    Subsearch(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -261,38 +172,7 @@ pub enum UrlPart {
     Extension,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum LineStep {
-    Add(Addition),
-    /// Reads some field that an earlier step added. Any other `where` joins the filter, where the index can use it.
-    Where(Expr),
-}
-
-impl LineStep {
-    pub fn additions(steps: &[Self]) -> impl Iterator<Item = &Addition> {
-        steps.iter().filter_map(|step| if let Self::Add(addition) = step { Some(addition) } else { None })
-    }
-
-    fn conditions(steps: &[Self]) -> impl Iterator<Item = &Expr> {
-        steps.iter().filter_map(|step| if let Self::Where(condition) = step { Some(condition) } else { None })
-    }
-
-    /// The fields that the steps add, each name with its last slot.
-    pub fn fields(steps: &[Self]) -> Vec<Input> {
-        let slots = IndexMap::<_, _>::from_iter(Self::additions(steps).flat_map(Addition::names).zip(0..));
-        slots.into_iter().map(|(name, slot)| Input::Computed { name: name.to_owned(), slot }).collect()
-    }
-}
-
 impl Test {
-    pub fn regexes(&self) -> Vec<&str> {
-        match self.of_text() {
-            Self::Regex(regex) => vec![regex],
-            Self::Steps(steps) => LineStep::additions(steps).flat_map(Addition::regexes).collect(),
-            _ => Vec::new(),
-        }
-    }
-
     /// Without what says which text it reads.
     pub(crate) fn of_text(&self) -> &Self {
         match self {
@@ -362,8 +242,6 @@ pub enum Relation {
     EndsWith,
     /// Both are numbers, or both are times in RFC 3339.
     Order(Comparison),
-    /// They are not equal. A null or an object counts as a value here.
-    Differs,
 }
 
 /// A part of a time, as it is written in the record. `Week` is the ISO week; `Day` is the day of the month.

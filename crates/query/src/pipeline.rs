@@ -4,15 +4,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use spoor_model::Timestamp;
 use spoor_records::FieldPath;
 
-use crate::text::Number;
-use crate::{Addition, Expr, Input, Test};
+use crate::{Expr, Test};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Query {
-    /// Includes every `where`, `eval` and `parse` that comes before an aggregate.
+    /// Includes every `where` that comes before an aggregate.
     pub filter: Expr,
     /// Further conditions, on [`Input::SOURCE_PATH`] and [`Input::FILE_PATH`] alone. A rule has none.
     pub origins: Vec<Expr>,
@@ -27,11 +25,18 @@ pub enum Pipeline {
     Sorted { order: Vec<SortKey<Input>>, limit: Option<u64>, fields: Vec<Input> },
     /// One row for each group, which the steps then work on. Gathered by a [`crate::Partial`].
     Aggregate { aggregate: Aggregate, steps: Vec<RowOperator> },
-    /// Likewise, with one row for each field.
-    FieldSummary { steps: Vec<RowOperator> },
 }
 
-pub(crate) const FIELD_SUMMARY_COLUMNS: [&str; 5] = ["field", "lines", "distinct", "top", "top_lines"];
+/// Something that a pipeline reads from a line.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Input {
+    Field(FieldPath),
+    Time,
+    Source,
+    File,
+    Record,
+    Raw,
+}
 
 /// `count by`, `top` and `histogram` are all short for `stats`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,13 +69,6 @@ pub enum Function {
     Max(Input),
     Avg(Input),
     Distinct(Input),
-    /// From 0 to 100.
-    Percentile(Number, Input),
-    Median(Input),
-    Values(Input),
-    /// By the lines' times.
-    First(Input),
-    Last(Input),
 }
 
 /// Works on rows, whose columns it names.
@@ -81,13 +79,42 @@ pub enum RowOperator {
     Limit(u64),
     Fields(Vec<String>),
     Aggregate(Aggregate),
-    Add(Addition),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SortKey<T> {
     pub by: T,
     pub descending: bool,
+}
+
+impl Input {
+    /// What a condition calls `@source` and `@file`, since a line may have fields of those very names.
+    pub const SOURCE_PATH: &str = "@origin.source";
+    pub const FILE_PATH: &str = "@origin.file";
+    pub(crate) const OF_ORIGIN: [(Self, &str); 2] =
+        [(Self::Source, Self::SOURCE_PATH), (Self::File, Self::FILE_PATH)];
+
+    pub(crate) fn of_origin_path(path: &str) -> Option<Self> {
+        Self::OF_ORIGIN.into_iter().find(|(_, own)| *own == path).map(|(input, _)| input)
+    }
+
+    pub(crate) const BUILT_IN: [Self; 5] = [Self::Time, Self::Source, Self::File, Self::Record, Self::Raw];
+
+    pub(crate) fn is_built_in(name: &str) -> bool {
+        Self::BUILT_IN.iter().any(|input| input.name() == name)
+    }
+
+    /// Its column.
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Field(path) => path.as_str(),
+            Self::Time => "@time",
+            Self::Source => "@source",
+            Self::File => "@file",
+            Self::Record => "@record",
+            Self::Raw => "@raw",
+        }
+    }
 }
 
 impl Key {
@@ -100,12 +127,6 @@ impl Key {
     }
 }
 
-/// The start of the [`Key::Bucket`] that holds this time.
-pub(crate) fn bucket(time: Timestamp, span: Duration) -> Timestamp {
-    let span = i64::try_from(span.as_nanos()).unwrap_or(i64::MAX).max(1);
-    Timestamp(time.0.saturating_sub(time.0.rem_euclid(span)))
-}
-
 impl Function {
     pub fn input(&self) -> Option<&Input> {
         match self {
@@ -115,12 +136,7 @@ impl Function {
             | Self::Min(input)
             | Self::Max(input)
             | Self::Avg(input)
-            | Self::Distinct(input)
-            | Self::Percentile(_, input)
-            | Self::Median(input)
-            | Self::Values(input)
-            | Self::First(input)
-            | Self::Last(input) => Some(input),
+            | Self::Distinct(input) => Some(input),
         }
     }
 
@@ -128,35 +144,19 @@ impl Function {
         match self {
             Self::Count => None,
             Self::CountOf(it) | Self::Sum(it) | Self::Min(it) | Self::Max(it) | Self::Avg(it) => Some(it),
-            Self::Distinct(it) | Self::Percentile(_, it) | Self::Median(it) => Some(it),
-            Self::Values(it) | Self::First(it) | Self::Last(it) => Some(it),
+            Self::Distinct(it) => Some(it),
         }
     }
 
-    /// Of a percentile or the median.
-    pub fn percent(&self) -> Option<Number> {
+    pub fn keyword(&self) -> &'static str {
         match self {
-            Self::Percentile(percent, _) => Some(*percent),
-            Self::Median(_) => Some(50u64.into()),
-            _ => None,
-        }
-    }
-
-    pub fn keyword(&self) -> String {
-        let keyword = match self {
             Self::Count | Self::CountOf(_) => "count",
             Self::Sum(_) => "sum",
             Self::Min(_) => "min",
             Self::Max(_) => "max",
             Self::Avg(_) => "avg",
             Self::Distinct(_) => "distinct",
-            Self::Percentile(percent, _) => return format!("p{percent}"),
-            Self::Median(_) => "median",
-            Self::Values(_) => "values",
-            Self::First(_) => "first",
-            Self::Last(_) => "last",
-        };
-        keyword.to_owned()
+        }
     }
 }
 
@@ -164,7 +164,7 @@ impl From<Function> for Measure {
     fn from(function: Function) -> Self {
         let name = match function.input() {
             Some(input) => format!("{}({})", function.keyword(), input.name()),
-            None => function.keyword(),
+            None => function.keyword().to_owned(),
         };
         Self { name, function }
     }
@@ -178,14 +178,6 @@ impl Aggregate {
 }
 
 impl Pipeline {
-    /// What is done to the rows of its first table.
-    pub fn steps(&self) -> &[RowOperator] {
-        match self {
-            Self::Lines { .. } | Self::Sorted { .. } => &[],
-            Self::Aggregate { steps, .. } | Self::FieldSummary { steps } => steps,
-        }
-    }
-
     /// Whether this is the row that an aggregate with no `by` gives when nothing reaches it.
     pub fn counted_nothing(&self, row: &Row) -> bool {
         let Self::Aggregate { aggregate: first, steps } = self else { return false };
@@ -220,9 +212,7 @@ impl Pipeline {
             _ => None,
         });
         let (columns, mut compared) = (Vec::from_iter(keys.chain(extremes)), Vec::new());
-        for step in
-            steps.iter().take_while(|step| !matches!(step, RowOperator::Aggregate(_) | RowOperator::Add(_)))
-        {
+        for step in steps.iter().take_while(|step| !matches!(step, RowOperator::Aggregate(_))) {
             let RowOperator::Where(filter) = step else { continue };
             filter.for_each_leaf(&mut |leaf| {
                 if let (Some(column), Test::Compare(..)) = (&leaf.field, &leaf.test) {
@@ -237,22 +227,19 @@ impl Pipeline {
 
     /// The columns of its rows, in order. Empty when it gives lines.
     pub fn columns(&self) -> Vec<String> {
-        let first = match self {
+        match self {
             Self::Lines { fields, .. } | Self::Sorted { fields, .. } => {
                 fields.iter().map(|input| input.name().to_owned()).collect()
             }
-            Self::Aggregate { aggregate, .. } => aggregate.columns(),
-            Self::FieldSummary { .. } => FIELD_SUMMARY_COLUMNS.map(String::from).into(),
-        };
-        self.steps().iter().fold(first, |mut columns, step| match step {
-            RowOperator::Fields(kept) => kept.clone(),
-            RowOperator::Aggregate(aggregate) => aggregate.columns(),
-            RowOperator::Add(addition) => {
-                addition.place_among(&mut columns);
-                columns
+            Self::Aggregate { aggregate, steps } => {
+                let last = steps.iter().rev().find_map(|step| match step {
+                    RowOperator::Fields(columns) => Some(columns.clone()),
+                    RowOperator::Aggregate(aggregate) => Some(aggregate.columns()),
+                    _ => None,
+                });
+                last.unwrap_or_else(|| aggregate.columns())
             }
-            _ => columns,
-        })
+        }
     }
 }
 

@@ -1,5 +1,3 @@
-//! Why a file or a block could not be read.
-
 use std::io;
 
 #[derive(Debug, thiserror::Error)]

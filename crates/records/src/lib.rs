@@ -5,57 +5,72 @@
 //!                                                                      `--dating--> event time
 //! ```
 //!
-//! Each folder is a layer, and uses only those above it here. `crates/model/tests/imports.rs` holds them to that.
+//! Each of these layers uses only those above it:
 //!
-//! | Layer | Knows |
+//! | Modules | Know |
 //! |---|---|
-//! | `text` | how to find things in bytes |
-//! | `codec` | compression, character sets and Parquet |
+//! | `codec` | compression and encodings |
 //! | `time` | how times are written, and where they lie in UTC |
-//! | `encodings` | how to take percent signs, escapes and the like off a text |
-//! | `shape` | what a source's settings and a file's head say of its records |
-//! | `table` | how one record's fields are kept, whatever its format |
-//! | `formats` | how each format fills a table |
-//! | `decode` | the records and encoded texts inside a record's values |
-//! | `record` | a run of records, and a record that parses itself when asked |
+//! | `formats`, `decode`, `fields`, `view` | one record's fields. They use each other, since decoded text may be a record in turn |
+//! | `block`, `record` | a run of records, and a record that parses itself when asked |
 //! | `dating` | which time is a record's |
 //! | `framing` | where records begin and end. It parses some, to tell a page of records from one event |
-//! | `file` | whole files, and the way back into them |
+//! | `resume`, `read`, `reopen` | whole files, and the way back into them |
 //!
 //! [`read_file`] streams a file as blocks when it is indexed. [`BlockReader`] gives any one of them back
 //! from a range of the file and the block's sidecar, or just some of its sections after [`narrow`].
 //! [`Parser`] turns a raw record into a [`Record`].
 
+mod asides;
+mod block;
+mod brackets;
 mod codec;
+mod comparison;
 mod dating;
 mod decode;
 mod edition;
-mod encodings;
 mod error;
-mod file;
+mod field_set;
+mod fields;
 mod formats;
 mod framing;
+mod garbled;
 pub mod limits;
+mod nodes;
+mod own_text;
+mod part;
+mod path;
+mod preamble;
+mod preview;
+mod read;
 mod record;
+mod reopen;
+mod resume;
+mod sections;
 mod shape;
-mod table;
-mod text;
+mod spilling_set;
 mod time;
+pub mod vector;
+mod view;
+mod wrapping;
 
-pub use codec::{FILL_BYTES_MIN, Sections, text_in, text_of};
+pub use asides::split_asides;
+pub use block::{Block, OwnedBlock, RawRecord};
+pub use codec::{FILL_BYTES_MIN, text_in, text_of};
+pub use comparison::ReadingComparison;
 pub use dating::WallClock;
-pub use encodings::{Hidden, composed, find_hidden};
+pub use decode::{Hidden, composed, find_hidden};
 pub use error::ReadError;
-pub use file::*;
-pub use record::block::{Block, OwnedBlock, RawRecord};
-pub use record::field_names::{FieldName, FieldNames};
-pub use record::field_set::{FieldSet, Sighted};
-pub use record::nodes::{HeadedText, RecordNodes};
-pub use record::schemas::{PerSchema, SchemaId};
+pub use field_set::{FieldSet, Sighted};
+pub use fields::Value;
+pub use nodes::Kind;
+pub use path::FieldPath;
+pub use preamble::{line_end_of, preamble_of};
+pub use preview::{Preview, PreviewRecord, preview};
+pub use read::{FileSummary, Following, ReadOptions, check_settings, follow_file, loose_file, read_file};
 pub use record::{Parser, Record};
-pub use table::Value;
-pub use table::nodes::Kind;
-pub use table::path::FieldPath;
-pub use table::view::Field;
-pub use text::vector;
+pub use reopen::BlockReader;
+pub use resume::{SectionSum, is_asides, narrow, needs_sidecar, own_records, section_sums};
+pub use sections::Sections;
 pub use time::TimeDoubt;
+pub use view::Field;

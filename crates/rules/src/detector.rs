@@ -1,18 +1,17 @@
 //! Runs a rule set over records as they are indexed.
 
-use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 use spoor_model::{LogSource, RuleInfo, Source};
-use spoor_query::{ComputationBuffers, Origin, Readings, Row, exact_field, project_exactly};
-use spoor_records::{FieldPath, Record};
+use spoor_query::{Readings, exact_field};
+use spoor_records::Record;
 
 use crate::engine::Scratch;
 use crate::routing::{Memo, Names, Routing};
 use crate::set::Tables;
 use crate::shared_engines::Engines;
-use crate::{AlertGroup, Rule, RuleSet, Tally};
+use crate::{RuleSet, Tally};
 
 /// One thread's matcher for one source.
 pub struct Detector {
@@ -32,7 +31,6 @@ pub struct Match<'a> {
     /// False for a rule that only feeds counting rules.
     pub alerts: bool,
     pub is_time_guessed: bool,
-    pub group: Option<AlertGroup>,
     /// Record these with the match, and give them to [`crate::Correlator::observe`] once it is committed.
     pub tallies: Vec<Tally>,
 }
@@ -51,18 +49,15 @@ impl Detector {
         }
     }
 
-    /// Once it knows a record's schema, it allocates nothing unless a match feeds a counting rule, or its rule has `dedup`.
+    /// Allocates nothing unless a match feeds a counting rule.
     pub fn detect(&mut self, record: &Record<'_>, mut found: impl FnMut(Match<'_>)) {
         let Self { rules, source, tables, scratch, seen, memo, matched } = self;
         matched.clear();
         let mut report = |index: usize, names: &Names| {
             if !matched.contains(&index) {
                 matched.push(index);
-                let computed = LazyCell::new(|| rules.rules()[index].computed_fields(record));
-                let value = |field: &FieldPath| {
-                    computed.get(field.as_str()).cloned().unwrap_or_else(|| exact_field(field, record))
-                };
-                let read = |name: &str| rules.names_for(index, names).read(name, value);
+                let read =
+                    |name: &str| rules.names_for(index, names).read(name, |it| exact_field(it, record));
                 if let Some(mut matched) = rules.match_of(index, read) {
                     if record.time_is_guessed() {
                         matched.is_time_guessed = true;
@@ -95,17 +90,6 @@ impl Detector {
     }
 }
 
-impl Rule {
-    /// What its `eval` and `parse` add to a record that it matched, as a backtest's search gives them.
-    fn computed_fields(&self, record: &Record<'_>) -> Row {
-        let (Some(computation), mut buffers) = (self.additions(), ComputationBuffers::default()) else {
-            return Row::new();
-        };
-        let context = computation.run(record, Origin::default(), &mut buffers).ok().flatten();
-        context.map(|context| project_exactly(computation.fields(), record, context)).unwrap_or_default()
-    }
-}
-
 impl RuleSet {
     /// A native rule with no log source is a search, so it reads fields as a search does, with no field map.
     pub(crate) fn names_for<'a>(&self, index: usize, names: &'a Names) -> &'a Names {
@@ -122,10 +106,8 @@ impl RuleSet {
     ) -> Option<Match<'_>> {
         let output = &self.linked.links[index].matches;
         let tallies: Vec<_> = output.feeds.iter().flat_map(|feed| feed.tallies(&read)).collect();
-        let rule = &self.rules()[index];
-        let group = if output.alerts { rule.group_of_record(&read) } else { None };
-        let matched =
-            Match { rule: rule.info(), alerts: output.alerts, is_time_guessed: false, group, tallies };
+        let rule = self.rules()[index].info();
+        let matched = Match { rule, alerts: output.alerts, is_time_guessed: false, tallies };
         (matched.alerts || !matched.tallies.is_empty()).then_some(matched)
     }
 }

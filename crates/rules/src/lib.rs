@@ -4,18 +4,15 @@
 //! [`Correlator`] turns the matches of counting rules into alerts.
 
 mod correlator;
-mod counted_lines;
 mod counting;
 mod detector;
 mod engine;
 mod id;
 mod link;
-mod notifying;
 mod overlay;
 mod recorded_tally;
 mod routing;
 mod rule;
-mod samples;
 mod set;
 mod shared_engines;
 mod sigma;
@@ -23,19 +20,15 @@ mod size;
 mod trial;
 mod yaml;
 
-pub use crate::counted_lines::CountedLines;
 pub use correlator::{
-    Changes, Correlator, CountedAlert, DamagedPage, Expired, Family, HashRange, Horizon, Limits, Line,
-    LinePlace, Observed, OlderSearch, PageRead, PassedFinding, PassedOn, RecordedWindow, Recovery,
-    ShardedRule, SourceLag, Unstored, Verdict, Window,
+    Changes, Correlator, CountedAlert, Expired, Family, HashRange, Horizon, Limits, Line, LinePlace,
+    Observed, Recovery, ShardedRule, SourceLag, SpilledPage, Unstored, Verdict, Window,
 };
-pub use counting::{SomeReadings, Tally};
+pub use counting::Tally;
 pub use detector::{Detector, Match};
 pub use id::{alert_id, in_generation};
-pub use notifying::{AlertGroup, Guidance};
 pub use recorded_tally::{RecordedTally, TallyReader};
 pub use rule::{Refusal, Rule, RuleKind, load, load_within, most_results};
-pub use samples::Checked;
 pub use set::RuleSet;
 pub use size::{Allowance, MAX_TOTAL_BYTES};
 pub use trial::{

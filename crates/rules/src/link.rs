@@ -159,7 +159,7 @@ impl Linked {
     }
 
     /// What another rule reads of this one.
-    pub fn output(&mut self, index: usize) -> &mut Output {
+    fn output(&mut self, index: usize) -> &mut Output {
         let links = &mut self.links[index];
         if self.rules[index].body.counting.is_some() { &mut links.findings } else { &mut links.matches }
     }

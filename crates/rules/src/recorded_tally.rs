@@ -9,7 +9,7 @@ use spoor_model::Source;
 use spoor_records::Parser;
 
 use crate::counting::{EMPTY_VALUE, Measure, Measured, value_in_key};
-use crate::{Detector, RuleSet, SomeReadings, Tally, Window};
+use crate::{Detector, RuleSet, Tally, Window};
 
 /// The first version began with its rule's ID, which is never empty. Later ones begin with an empty text and a number.
 #[derive(Clone, Debug, PartialEq)]
@@ -36,12 +36,8 @@ struct First {
 
 impl RecordedTally {
     /// `generation` is how often other text has taken the key of the match's file.
-    pub fn new(tally: Tally, generation: u32, source: &Source) -> Self {
-        Self(Version::Second(Tally { generation, is_all_new: source.settings.all_new, ..tally }))
-    }
-
-    pub fn of_finding(tally: Tally) -> Self {
-        Self(Version::Second(tally))
+    pub fn new(tally: Tally, generation: u32) -> Self {
+        Self(Version::Second(Tally { generation, ..tally }))
     }
 
     /// The counting rule's ID.
@@ -49,28 +45,6 @@ impl RecordedTally {
         match &self.0 {
             Version::First(rule, _) | Version::Second(Tally { rule, .. }) => rule,
         }
-    }
-
-    /// None if an earlier release recorded it.
-    pub(crate) fn current(&self) -> Option<&Tally> {
-        match &self.0 {
-            Version::First(..) => None,
-            Version::Second(tally) => Some(tally),
-        }
-    }
-
-    /// None if it counts under all.
-    pub fn readings(&self) -> Option<&SomeReadings> {
-        self.current()?.readings.as_deref()
-    }
-
-    /// The `group-by` values, if an earlier release recorded it. A value is None if it may be empty or missing.
-    pub(crate) fn earlier_group(&self, rules: &RuleSet) -> Option<Vec<Option<String>>> {
-        let Version::First(rule, first) = &self.0 else { return None };
-        let counting = rules.counting(rule).map(|(_, counting)| counting);
-        let is_before_third_release = counting.is_some_and(|it| it.outline() == first.shape);
-        let known = |value: &String| (!is_before_third_release || !value.is_empty()).then(|| value.clone());
-        Some(first.group.iter().map(known).collect())
     }
 
     /// About what it takes in memory.
@@ -157,7 +131,6 @@ impl<'a> TallyReader<'a> {
             measured: Measured { first: value, spelt },
             is_time_guessed: input >> 15 == 1,
             generation: u32::from(input >> 10 & 0x1f),
-            is_all_new: false,
         };
         let may_be_array = matches!(counting.measure, Measure::Distinct | Measure::Share);
         let may_be_empty = tally.group.iter().any(String::is_empty);

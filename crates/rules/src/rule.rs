@@ -1,15 +1,12 @@
 //! One rule document, read and checked by itself.
 
-use std::borrow::Cow;
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use spoor_model::{Level, LogSource, RuleInfo, Timestamp};
-use spoor_query::{Bindings, Computation, Expr, Readings, Reference, Test};
+use spoor_query::{Expr, Test};
 
 use crate::counting::{self, Counting};
-use crate::notifying::{AlertGroup, Dedup, Guidance};
 use crate::size::{Allowance, MAX_TOTAL_BYTES, Size, check_bytes};
 use crate::yaml::{self, Node};
 use crate::{routing, sigma};
@@ -20,11 +17,9 @@ const LEAST_BYTES: usize = 2 << 10;
 /// A regular expression that was refused for its size took as long as several that fit.
 const REFUSED_REGEX_BYTES: usize = 1 << 20;
 const MAX_ID_BYTES: usize = 200;
-/// The catalog keeps a hash of each beside every batch of the rule's alerts, for routing them.
-const MAX_TAGS: usize = 100;
 /// A misspelt `sources` or `window` would otherwise change a rule in silence.
 const NATIVE_KEYS: &str = "id name title level enabled sources logsource query window description author tags \
-    references falsepositives fields status date modified related license scope taxonomy tests dedup runbook";
+    references falsepositives fields status date modified related license scope taxonomy";
 
 /// One result for each document of a YAML file, in order.
 pub fn load(yaml: &[u8]) -> Vec<Result<Rule, Refusal>> {
@@ -85,10 +80,6 @@ pub struct Rule {
     pub(crate) body: Arc<Body>,
     enabled: bool,
     is_inherited: bool,
-    /// What its lists hold.
-    bindings: Option<Arc<Bindings>>,
-    /// The body's, with those.
-    bound_additions: Option<Arc<Computation>>,
 }
 
 #[derive(Debug)]
@@ -103,27 +94,22 @@ pub(crate) struct Body {
     pub sources: Vec<String>,
     /// What a record must satisfy. For a filter, what it adds to its targets.
     pub expr: Option<Expr>,
-    /// Those that `expr` names.
-    lists: Vec<String>,
     pub counting: Option<Counting>,
-    /// The fields that its query adds, which it may count and dedup by.
-    additions: Option<Computation>,
     /// A filter's rules; empty for all of its log source.
     pub targets: Vec<String>,
     expires: Option<Timestamp>,
-    dedup: Option<Dedup>,
 }
 
 impl Rule {
     /// Takes what `load` has come to refuse, so that a saved rule never stops at an upgrade.
     pub fn restore(text: &str, version: u32) -> Result<Self, Refusal> {
-        Ok(Self::parse(text, 0, |_, _| Ok(()), &Allowance::default())?.with_version(version))
+        Ok(Self::parse(text, 0, |_| Ok(()), &Allowance::default())?.with_version(version))
     }
 
     fn parse(
         text: &str,
         lines_before: usize,
-        check: fn(&Node, &Body) -> Result<(), String>,
+        check: fn(&Node) -> Result<(), String>,
         allowance: &Allowance,
     ) -> Result<Self, Refusal> {
         let nameless = |reason| Refusal { rule: None, reason };
@@ -136,15 +122,8 @@ impl Rule {
         let mut work = Size::default();
         let mut read = || {
             let (info, body) = (Arc::new(info(&id, &document)?), Arc::new(body(text, &document, &mut work)?));
-            check(&document, &body)?;
-            Ok(Self {
-                info,
-                body,
-                enabled: enabled(&document) != Some(false),
-                is_inherited: false,
-                bindings: None,
-                bound_additions: None,
-            })
+            check(&document)?;
+            Ok(Self { info, body, enabled: enabled(&document) != Some(false), is_inherited: false })
         };
         let rule = read().map_err(|reason: String| Refusal { rule: Some(id.clone()), reason });
         let has_bad_regex = rule.as_ref().is_err_and(|it| it.reason.contains("regular expression"));
@@ -160,48 +139,6 @@ impl Rule {
 
     pub(crate) fn expr_bytes(&self) -> usize {
         self.body.expr_bytes
-    }
-
-    /// The names of the stored lists that it uses.
-    pub fn lists(&self) -> &[String] {
-        &self.body.lists
-    }
-
-    /// Each list that it looks values up in, with the title of each column that it takes.
-    pub fn columns(&self) -> impl Iterator<Item = (&String, &String)> {
-        let lookups = self.body.expr.iter().flat_map(Expr::lookups);
-        lookups.flat_map(|it| it.outputs.iter().map(|(title, _)| (&it.list, title)))
-    }
-
-    /// Fails if one of these lists lacks a column that it takes, which would be null on every line.
-    pub fn check_columns(&self, bindings: &Bindings) -> Result<(), Refusal> {
-        for (list, title) in self.columns() {
-            if let Some(members) = bindings.get(&Reference::List(list.clone())) {
-                members.table.check_column(list, title).map_err(|reason| self.refusal(reason))?;
-            }
-        }
-        Ok(())
-    }
-
-    /// A rule that has lists runs only with these. Without them it reads `list(NAME)` as words, as 0.3.0 did.
-    pub fn with_lists(&self, bindings: &Arc<Bindings>) -> Self {
-        let rule = Self { bindings: (!self.lists().is_empty()).then(|| bindings.clone()), ..self.clone() };
-        let expr = rule.bindings.as_ref().and(self.body.additions.as_ref()).and_then(|_| rule.expr());
-        let bound_additions = expr.and_then(|expr| Computation::of_additions(&expr).ok()?).map(Arc::new);
-        Self { bound_additions, ..rule }
-    }
-
-    pub(crate) fn additions(&self) -> Option<&Computation> {
-        self.bound_additions.as_deref().or(self.body.additions.as_ref())
-    }
-
-    pub(crate) fn expr(&self) -> Option<Cow<'_, Expr>> {
-        let expr = self.body.expr.as_ref()?;
-        Some(match &self.bindings {
-            _ if self.lists().is_empty() => Cow::Borrowed(expr),
-            Some(bindings) => Cow::Owned(expr.bound(bindings)),
-            None => Cow::Owned(expr.with_lists_as_words()),
-        })
     }
 
     /// Its version is 1 after `load`.
@@ -280,41 +217,15 @@ impl Rule {
         spoor_query::first_call(&query).map(String::from)
     }
 
-    pub fn has_samples(&self) -> bool {
-        self.document().is_some_and(|document| document.get("tests").is_some())
-    }
-
     /// A native rule's, as it is written.
     pub fn query(&self) -> Option<String> {
-        Some(self.document()?.text("query").ok()??.to_owned())
-    }
-
-    pub fn guidance(&self) -> Guidance {
-        let document = self.document();
-        let text = |key| {
-            Some(document.as_ref()?.texts(key).ok()?.join("\n").trim().to_owned()).filter(|it| !it.is_empty())
-        };
-        Guidance { description: text("description"), runbook: text("runbook") }
-    }
-
-    /// A change of the level starts the groups afresh, so that a graver alert is not taken for a repeat.
-    pub(crate) fn group_of_record(&self, read: impl Fn(&str) -> Readings<Vec<String>>) -> Option<AlertGroup> {
-        self.body.dedup.as_ref()?.of_record((&self.info.id, self.info.level), read)
-    }
-
-    /// As for a record, from a counting rule's fields and their values.
-    pub fn group_of_window(&self, group: &[(String, String)]) -> Option<AlertGroup> {
-        self.body.dedup.as_ref()?.of_window((&self.info.id, self.info.level), group)
-    }
-
-    /// For what matching does not need, and so is not kept in memory twice.
-    pub(crate) fn document(&self) -> Option<Node> {
-        yaml::parse(self.text(), 0, &Allowance::default()).ok()
+        let document = yaml::parse(self.text(), 0, &Allowance::default()).ok()?;
+        Some(document.text("query").ok()??.to_owned())
     }
 
     /// A hash of all that it says but its title.
     pub fn without_title(&self) -> Option<u64> {
-        let Node::Map(mut entries) = self.document()? else {
+        let Node::Map(mut entries) = yaml::parse(self.text(), 0, &Allowance::default()).ok()? else {
             return None;
         };
         entries.retain(|(key, _)| key != "title");
@@ -411,11 +322,8 @@ fn body(text: &str, document: &Node, work: &mut Size) -> Result<Body, String> {
         sources: document.texts("sources")?,
         expr: None,
         counting: None,
-        lists: Vec::new(),
-        additions: None,
         targets: Vec::new(),
         expires: None,
-        dedup: None,
     };
     let mut size = Size::default();
     match section {
@@ -438,17 +346,9 @@ fn body(text: &str, document: &Node, work: &mut Size) -> Result<Body, String> {
         _ => {
             let query = spoor_query::parse_saved_rule(document.required_text(section)?);
             let query = query.map_err(|error| format!("`query`: {error}"))?;
-            body.lists = query.filter.lists();
-            spoor_query::Matcher::new(&query.filter.with_lists_as_words())
-                .map_err(|error| format!("`query`: {error}"))?;
+            spoor_query::Matcher::new(&query.filter).map_err(|error| format!("`query`: {error}"))?;
             size = Size::of(&query.filter);
             work.bytes = size.bytes;
-            body.additions =
-                Computation::of_additions(&query.filter).map_err(|error| format!("`query`: {error}"))?;
-            // Under a log source one name stands for several fields, and a formula reads one.
-            if body.additions.is_some() && body.logsource != LogSource::default() {
-                return Err("a rule with `eval`, `parse` or `lookup` takes `sources` and the logs' own field names, not `logsource`".into());
-            }
             body.counting = counting::from_pipeline(&query.pipeline, document)?;
             (body.kind, body.expr) = (RuleKind::Native, Some(query.filter));
         }
@@ -459,8 +359,6 @@ fn body(text: &str, document: &Node, work: &mut Size) -> Result<Body, String> {
         check_bytes(counting.links_bytes())?;
         body.bytes += counting.links_bytes();
     }
-    // In a Sigma rule of an earlier release, the key may be its author's own.
-    body.dedup = Dedup::read(document, body.counting.as_ref()).unwrap_or_default();
     Ok(body)
 }
 
@@ -479,11 +377,7 @@ fn expires(document: &Node) -> Result<Option<Timestamp>, String> {
     time.transpose().map_err(|reason| format!("`expires`: {reason}"))
 }
 
-fn check_new(document: &Node, body: &Body) -> Result<(), String> {
-    Dedup::read(document, body.counting.as_ref())?;
-    if BTreeSet::from_iter(document.texts("tags")?).len() > MAX_TAGS {
-        return Err(format!("a rule has at most {MAX_TAGS} tags"));
-    }
+fn check_new(document: &Node) -> Result<(), String> {
     match document.get("filter") {
         Some(filter) if filter.get("expires").is_some() => {
             return Err("`expires` belongs beside `filter`, not inside it".into());

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use spoor_model::{LogSource, Source};
-use spoor_query::{Bindings, Expr};
+use spoor_query::Expr;
 
 use crate::counting::Counting;
 use crate::link::{Linked, Output, link};
@@ -41,17 +41,6 @@ impl RuleSet {
 
     pub(crate) fn of(linked: Linked) -> Self {
         Self { linked: Arc::new(linked), ..Self::default() }
-    }
-
-    /// With these lists in the rules that are to have them. It shares the engines that run none of those, so a list
-    /// that changes does not cost the Sigma rules theirs.
-    pub fn with_lists(&self, bindings: &Arc<Bindings>, has_lists: impl Fn(&Rule) -> bool) -> Self {
-        let mut linked = Linked::clone(&self.linked);
-        for rule in linked.rules.iter_mut().filter(|rule| has_lists(rule)) {
-            *rule = rule.with_lists(bindings);
-        }
-        let shared = self.shared.without(|index| has_lists(&linked.rules[index])).into();
-        Self { shared, ..Self::of(linked) }
     }
 
     /// The rules that run.
@@ -140,7 +129,8 @@ impl RuleSet {
     /// A rule's expression with its filters, under the names of the records.
     pub(crate) fn expr(&self, index: usize, names: &Names) -> Expr {
         let parts = [index].into_iter().chain(self.linked.links[index].filters.iter().copied());
-        let apply = |at: usize| Some(self.names_for(at, names).apply(&*self.linked.rules[at].expr()?));
+        let apply =
+            |at: usize| Some(self.names_for(at, names).apply(self.linked.rules[at].body.expr.as_ref()?));
         Expr::all(parts.filter_map(apply))
     }
 
@@ -184,6 +174,6 @@ impl RuleSet {
 
     /// A rule's expression without its filters, under the names of the records.
     pub(crate) fn own_expr(&self, index: usize, names: &Names) -> Expr {
-        self.rules()[index].expr().map_or(Expr::TRUE, |it| self.names_for(index, names).apply(&it))
+        self.rules()[index].body.expr.as_ref().map_or(Expr::TRUE, |it| self.names_for(index, names).apply(it))
     }
 }

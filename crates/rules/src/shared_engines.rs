@@ -44,13 +44,6 @@ impl Engines {
 }
 
 impl SharedEngines {
-    /// Those that run no rule that has changed, by its position.
-    pub fn without(&self, has_changed: impl Fn(usize) -> bool) -> Self {
-        let mut engines = self.engines.lock().clone();
-        engines.retain(|group, _| !group.iter().any(|&index| has_changed(index)));
-        Self { engines: engines.into(), filters: self.filters.lock().clone().into(), ..Self::default() }
-    }
-
     /// `expr` gives the expression of the rule at a position, under `names`.
     pub fn of_route(
         &self,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde_json::Value;
 use spoor_model::{Alert, AlertId, FileId, FileRef, LogSource, Source, SourceId, TimeRange, Timestamp};
-use spoor_query::{Expr, LineStep};
+use spoor_query::Expr;
 use spoor_records::{FieldPath, FileSummary, Parser, ReadError, ReadOptions, read_file};
 
 use crate::correlator::GRACE;
@@ -265,8 +265,6 @@ pub struct BacktestSearch {
     pub filter: Expr,
     /// Needed of each line, as `| fields` shows them.
     pub fields: Vec<FieldPath>,
-    /// The stages that add some of them.
-    additions: String,
     base_rule: usize,
     names: Names,
 }
@@ -275,7 +273,7 @@ impl BacktestSearch {
     /// To be run with `filter` in place of its own.
     pub fn query(&self) -> String {
         let fields = self.fields.iter().map(|field| format!(", {}", spoor_query::quote(field.as_str())));
-        format!("*{} | fields @time, @file, @record, @raw{}", self.additions, String::from_iter(fields))
+        format!("* | fields @time, @file, @record, @raw{}", String::from_iter(fields))
     }
 }
 
@@ -314,22 +312,13 @@ impl CountingBacktest {
         let (rules, mut searches) = (rules.only_for(index), Vec::new());
         for base_rule in rules.base_rules(index) {
             let feeds = &rules.linked.links[base_rule].matches.feeds;
-            let steps = rules.rules()[base_rule].body.expr.as_ref().map_or(&[][..], Expr::steps);
-            let additions = String::from_iter(LineStep::additions(steps).map(|it| format!(" | {it}")));
             for source in sources {
                 for (names, filter) in rules.ways(base_rule, source) {
                     let wanted = feeds.iter().flat_map(|feed| feed.group_by.iter().chain(&feed.fields));
                     let mut fields: Vec<_> = wanted.flat_map(|name| names.fields(name)).collect();
                     fields.sort();
                     fields.dedup();
-                    searches.push(BacktestSearch {
-                        source: source.id,
-                        filter,
-                        fields,
-                        additions: additions.clone(),
-                        base_rule,
-                        names,
-                    });
+                    searches.push(BacktestSearch { source: source.id, filter, fields, base_rule, names });
                 }
             }
         }
@@ -364,15 +353,9 @@ impl CountingBacktest {
     }
 
     /// In place of `feed`, for a caller that has windows of its own.
-    pub fn tallies(&mut self, search: usize, row: &SearchedRow) -> Vec<Tally> {
-        let (number, search) = (search, &self.searches[search]);
+    pub fn tallies(&self, search: &BacktestSearch, row: &SearchedRow) -> Vec<Tally> {
         let read = |name: &str| search.names.read(name, |field| row.value(field));
-        let Some(matched) = self.rules.match_of(search.base_rule, read) else { return Vec::new() };
-        let is_alike = |it: &&BacktestSearch| (it.base_rule, it.source) == (search.base_rule, search.source);
-        // Lines are remembered only if another search could find them, since nothing bounds their number here.
-        let is_repeat = self.searches.iter().filter(is_alike).count() > 1
-            && *self.counted.entry(alert(&matched, search.source, row.line()).id).or_insert(number) != number;
-        if is_repeat { Vec::new() } else { matched.tallies }
+        self.rules.match_of(search.base_rule, read).map(|matched| matched.tallies).unwrap_or_default()
     }
 
     /// A window that reaches into time that was not searched gets no verdict that more lines could undo.

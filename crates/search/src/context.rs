@@ -1,23 +1,18 @@
 //! The lines around a line, wherever its log has been rotated to since.
 
-use std::cmp::{Ordering, Reverse};
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use serde_json::Value;
-use spoor_catalog::{FileEntry, FileOutcome, Ledger, Snapshot, SourceState};
-use spoor_model::rotation::follows;
-use spoor_model::{FIRST_ASIDE, FileId, TimeRange, Timestamp};
-use spoor_rules::{alert_id, in_generation};
+use spoor_catalog::{FileEntry, FileOutcome, Ledger, Snapshot};
+use spoor_model::{FIRST_ASIDE, FileId, TimeRange};
 use tokio::time::Instant;
 
 use crate::coordinator::{Question, source_named};
-use crate::{
-    ContextRequest, Event, Events, Line, Reservation, SearchError, Searcher, Status, Uncovered, VersionChoice,
-};
+use crate::{ContextRequest, Event, Events, Line, Reservation, SearchError, Searcher, Status};
 
 const MOST_LINES: u64 = 1_000;
 /// A line's neighbours are looked for this near its time first.
@@ -26,7 +21,7 @@ const NEAR: Duration = Duration::from_secs(600);
 const PIECE_BYTES: usize = 16 << 20;
 
 /// Where a line's neighbours are looked for.
-struct FileScope {
+struct Place {
     snapshot: Arc<Snapshot>,
     file: FileId,
     time: TimeRange,
@@ -47,81 +42,6 @@ struct Found {
     memory: Reservation,
 }
 
-/// What a request says of a version that has a fitting line. It only breaks a tie, since a line may have gone, come back or
-/// been rotated since it was shown.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Preference {
-    #[default]
-    None,
-    IsAsMarked,
-    RaisedTheAlert,
-}
-
-/// A version that may have the line and cannot be asked, since it was dismissed or is unreadable.
-struct UnreadVersion {
-    preference: Preference,
-    /// If it is that of a version which can be read, so are its lines.
-    digest: Option<u64>,
-}
-
-impl UnreadVersion {
-    fn of(request: &ContextRequest, entry: &FileEntry) -> Self {
-        Self { preference: request.preference_for(entry, entry.facts.gone), digest: entry.facts.digest }
-    }
-
-    /// One under another name, of which nothing more is known.
-    fn rotated(request: &ContextRequest) -> Self {
-        let preference = if request.gone == Some(true) { Preference::IsAsMarked } else { Preference::None };
-        Self { preference, digest: None }
-    }
-}
-
-/// The versions that fit a request best.
-#[derive(Default)]
-struct Fitting {
-    preference: Preference,
-    choices: Vec<VersionChoice>,
-    first: Option<(FileScope, Found)>,
-    /// Of the first.
-    digest: Option<u64>,
-}
-
-impl Fitting {
-    fn add(&mut self, request: &ContextRequest, entry: &FileEntry, around: (FileScope, Found)) {
-        let gone = if around.1.sizes.is_empty() { entry.facts.gone } else { around.1.is_gone };
-        let preference = request.preference_for(entry, gone);
-        match preference.cmp(&self.preference) {
-            Ordering::Less => return,
-            Ordering::Equal => {}
-            Ordering::Greater => *self = Self { preference, ..Self::default() },
-        }
-        let (file, modified) = (entry.name().to_owned(), entry.file.version.modified);
-        self.choices.push(VersionChoice { version: version_of(entry), file, gone, modified });
-        if self.first.is_none() {
-            (self.first, self.digest) = (Some(around), entry.facts.digest);
-        }
-    }
-
-    fn the_only_one(mut self, unread: &[UnreadVersion]) -> Result<Option<(FileScope, Found)>, SearchError> {
-        self.choices.sort_by_key(|it| Reverse(it.modified));
-        let may_be_meant = |it: &UnreadVersion| {
-            it.preference >= self.preference && (it.digest.is_none() || it.digest != self.digest)
-        };
-        let has_lines = self.first.as_ref().is_some_and(|(_, found)| !found.sizes.is_empty());
-        if self.choices.len() > 1 {
-            Err(SearchError::SeveralVersions(self.choices))
-        } else if has_lines && unread.iter().any(may_be_meant) {
-            Err(SearchError::UnreadVersion(self.choices))
-        } else {
-            Ok(self.first)
-        }
-    }
-}
-
-fn version_of(entry: &FileEntry) -> String {
-    format!("{:016x}", entry.stream_id())
-}
-
 impl Searcher {
     /// Lines in file order, then a summary.
     pub async fn context(&self, mut request: ContextRequest) -> Result<Events, SearchError> {
@@ -131,17 +51,12 @@ impl Searcher {
                 "at most {MOST_LINES} lines on each side can be shown"
             )));
         }
-        let mut unread = Vec::new();
-        let mut around = self.around(&request, &request.file, &mut unread, started).await?;
+        let mut around = self.around(&request, &request.file, started).await?;
         if around.as_ref().is_none_or(|(_, found)| found.is_another) {
             around = match self.line_now(&request, started).await? {
                 Some(line) => {
                     request.record = line.record;
-                    // A line under another name or number is no likelier than one that may be where it was asked for.
-                    unread
-                        .iter_mut()
-                        .for_each(|it| it.preference = it.preference.max(Preference::IsAsMarked));
-                    self.around(&request, &line.file, &mut unread, started).await?
+                    self.around(&request, &line.file, started).await?
                 }
                 None if around.is_some() => return Err(SearchError::LineGone(request.file)),
                 None => None,
@@ -181,7 +96,7 @@ impl Searcher {
     async fn find(
         &self,
         request: &ContextRequest,
-        place: &FileScope,
+        place: &Place,
         records: Range<u64>,
         most_bytes: usize,
         started: Instant,
@@ -225,106 +140,68 @@ impl Searcher {
     /// In the version of the file that has the line, or else in its current one. None if that has no such record.
     ///
     /// Every version is asked, since a request that fits two must not be answered from whichever comes first.
-    /// Those that cannot be asked are added to `unread`.
     async fn around(
         &self,
         request: &ContextRequest,
         file: &str,
-        unread: &mut Vec<UnreadVersion>,
         started: Instant,
-    ) -> Result<Option<(FileScope, Found)>, SearchError> {
+    ) -> Result<Option<(Place, Found)>, SearchError> {
         let ledger = self.local.catalog.confirmed_ledger().await?;
-        let state = source_named(ledger.snapshot(), &request.source)?;
-        let source = state.source.id;
-        let current = ledger.file(source, file).await?;
-        let mut otherwise = match &current {
+        let source = source_named(ledger.snapshot(), &request.source)?.source.id;
+        let current = match ledger.file(source, file).await? {
             Some(entry) => self.around_in(request, &ledger, entry, started).await?,
             None => None,
         };
-        let ContextRequest { time, raw, gone, version, .. } = request;
-        if time.is_none() && raw.is_none() && version.is_none() && *gone != Some(true) {
-            return Ok(otherwise);
+        if request.time.is_none() && request.raw.is_none() && request.gone != Some(true) {
+            return Ok(current);
         }
-        let mut fitting = Fitting::default();
-        if let Some((entry, around)) = current.as_ref().zip(otherwise.take_if(|it| !it.1.is_another)) {
-            fitting.add(request, entry, around);
+        let (mut fitting, otherwise) = match current {
+            Some(around) if !around.1.is_another => (vec![around], None),
+            other => (Vec::new(), other),
+        };
+        for entry in ledger.displaced(source, file).await? {
+            if request.time.is_some_and(|time| !entry.time().contains(time)) {
+                continue;
+            }
+            let around = self.around_in(request, &ledger, entry, started).await?;
+            // A version that was read in place has no lines left here, but may have under a rotated name.
+            fitting.extend(around.filter(|(_, found)| !found.is_another && !found.sizes.is_empty()));
+            // The mark only breaks a tie, since a line may have gone, or come back, since it was shown.
+            let is_as_marked = |(_, found): &(Place, Found)| request.gone == Some(found.is_gone);
+            if fitting.iter().any(is_as_marked) {
+                fitting.retain(is_as_marked);
+            }
+            fitting.truncate(2);
         }
-        let mut others = ledger.displaced(source, file).await?;
-        let from = time.unwrap_or(Timestamp::MIN);
-        let mut lost = ledger.dismissed_since(source, file, from);
-        // Most keys have only ever had one text.
-        if current.is_none_or(|it| it.facts.generation > 0 || it.facts.stream.is_none()) {
-            others.extend(self.rotated_from(request, &ledger, file, unread, started).await?);
-            lost = lost.chain(ledger.gone_since(source, file, from)).boxed();
-        }
-        while let Some(entry) = lost.try_next().await? {
-            if entry.is_gap() && (entry.name() == file || may_have_had_name(&entry, file)) {
-                others.push(entry);
+        if let [(_, first), _] = &mut fitting[..] {
+            let several = format!("several versions of `{file}` have such a line");
+            if request.time.is_none() || request.raw.is_none() || request.gone.is_none() {
+                return Err(SearchError::Invalid(format!(
+                    "{several}; say which with `--time`, `--raw` and `--gone` or `--gone=false` \
+                     (`time`, `raw` and `gone` in the API)"
+                )));
+            }
+            // No answer shows any difference between these lines, so no request could name one.
+            if let Some(Event::Summary(summary)) = &mut first.last {
+                summary.warnings.push(format!("These are the lines of one version, but {several}."));
             }
         }
-        for entry in others.iter().filter(|it| time.is_none_or(|time| it.time().contains(time))) {
-            match self.around_in(request, &ledger, entry, started).await? {
-                Some((_, found)) if found.is_another => {}
-                Some(around) if !around.1.sizes.is_empty() => fitting.add(request, entry, around),
-                Some((_, found)) if found.last.as_ref().is_none_or(|last| has_unread(last, state)) => {
-                    unread.push(UnreadVersion::of(request, entry))
-                }
-                None if entry.is_gap() => unread.push(UnreadVersion::of(request, entry)),
-                _ => {}
-            }
-        }
-        Ok(fitting.the_only_one(if version.is_some() { &[] } else { unread })?.or(otherwise))
+        Ok(fitting.into_iter().next().or(otherwise))
     }
 
-    /// The texts that may once have had this name, under other names that have a line of the request's number and time.
-    async fn rotated_from(
-        &self,
-        request: &ContextRequest,
-        ledger: &Ledger,
-        file: &str,
-        unread: &mut Vec<UnreadVersion>,
-        started: Instant,
-    ) -> Result<Vec<FileEntry>, SearchError> {
-        let Some(time) = request.time else { return Ok(Vec::new()) };
-        let records = request.record..request.record.saturating_add(1);
-        let mut question = Question::context(&self.local, request, None, records, TimeRange::at(time));
-        question.snapshot = Some(ledger.snapshot().clone());
-        let state = source_named(ledger.snapshot(), &request.source)?;
-        let (mut events, mut names) = (self.ask(question, started).await?, BTreeSet::new());
-        while let Some(event) = events.next().await {
-            match event {
-                Event::Line(line) if *line.file != *file => drop(names.insert(line.file)),
-                Event::Error { error } => return Err(SearchError::Unavailable(error)),
-                last if has_unread(&last, state) => unread.push(UnreadVersion::rotated(request)),
-                _ => {}
-            }
-        }
-        let had_the_name = |entry: &FileEntry| may_have_had_name(entry, file);
-        let (source, mut entries) = (state.source.id, Vec::new());
-        for name in names {
-            let versions = ledger.displaced(source, &name).await?;
-            entries
-                .extend(ledger.file(source, &name).await?.into_iter().chain(versions).filter(had_the_name));
-        }
-        Ok(entries)
-    }
-
-    /// None if this version has no such record, or another was asked for.
+    /// None if this version has no such record.
     async fn around_in(
         &self,
         request: &ContextRequest,
         ledger: &Ledger,
-        entry: &FileEntry,
+        entry: FileEntry,
         started: Instant,
-    ) -> Result<Option<(FileScope, Found)>, SearchError> {
-        if request.version.as_ref().is_some_and(|it| *it != version_of(entry)) {
-            return Ok(None);
-        }
+    ) -> Result<Option<(Place, Found)>, SearchError> {
         // What surrounds a title or a header is taken to be the start of its file.
         let record = if request.record >= FIRST_ASIDE { 1 } else { request.record };
         let (id, records, whole_file) = match entry.outcome {
             FileOutcome::Indexed { records, time, .. } if (1..=records).contains(&record) => {
-                (entry.id_of_blocks(), records, time)
+                (entry.file.id, records, time)
             }
             _ => return Ok(None),
         };
@@ -333,7 +210,7 @@ impl Searcher {
         let mut around = None;
         for time in near.filter(|near| !near.covers(whole_file)).into_iter().chain([whole_file]) {
             let place =
-                FileScope { snapshot: ledger.snapshot().clone(), file: id, time: time.intersect(whole_file) };
+                Place { snapshot: ledger.snapshot().clone(), file: id, time: time.intersect(whole_file) };
             let mut found = self.find(request, &place, wanted.clone(), PIECE_BYTES, started).await?;
             let is_whole = found.sizes.len() as u64 == wanted.end - wanted.start;
             // The source's gaps are then of other files.
@@ -375,6 +252,7 @@ impl Searcher {
         let Some(time) = request.time else { return Ok(None) };
         let question = Question::context(&self.local, request, None, records, TimeRange::at(time));
         let mut events = self.ask(question, started).await?;
+        let folder = |file: &str| file.rsplit_once('/').map(|(folder, _)| folder.to_owned());
         // Without its text, only the name tells it from a line that another log wrote in the same second.
         let is_kin = |line: &Line| match line.record == request.record {
             true => request.raw.is_some() || is_rotation_of(&request.file, &line.file),
@@ -399,24 +277,6 @@ impl Searcher {
         }
         Ok(closest)
     }
-}
-
-fn may_have_had_name(entry: &FileEntry, file: &str) -> bool {
-    let (name, first) = (entry.name(), entry.facts.stream.as_ref().and_then(|it| it.first_name.as_deref()));
-    let is_kin = folder(name) == folder(file) && is_rotation_of(file, name);
-    first == Some(file) || (is_kin && (first.is_some() || follows(name, file)))
-}
-
-/// Whether a search ended without some blocks that it wanted. The gaps of the whole source do not tell.
-fn has_unread(last: &Event, source: &SourceState) -> bool {
-    let Event::Summary(summary) = last else { return matches!(last, Event::Error { .. }) };
-    let failed_files = source.gap().map(|(_, reason)| reason).unwrap_or_default();
-    let of_source = [&failed_files, Uncovered::EXPIRED, Uncovered::RESTORING, Uncovered::DIVIDING];
-    summary.uncovered.iter().any(|gap| !of_source.contains(&gap.reason.as_str()))
-}
-
-fn folder(file: &str) -> Option<&str> {
-    file.rsplit_once('/').map(|(folder, _)| folder)
 }
 
 fn held_by(memory: Reservation, lines: Vec<Line>) -> Events {
@@ -478,21 +338,6 @@ fn is_rotation_of(name: &str, other: &str) -> bool {
 }
 
 impl ContextRequest {
-    fn preference_for(&self, entry: &FileEntry, is_gone: bool) -> Preference {
-        let has_name = entry.name() == self.file;
-        let has_raised = self.alert.as_ref().zip(self.raw.as_ref()).is_some_and(|(alert, raw)| {
-            let id = alert_id(&alert.rule, entry.file.source, &self.file, self.record, raw.as_bytes());
-            in_generation(id, entry.facts.generation).to_string() == alert.id
-        });
-        if has_name && has_raised {
-            Preference::RaisedTheAlert
-        } else if self.gone == Some(is_gone) && (has_name || is_gone) {
-            Preference::IsAsMarked
-        } else {
-            Preference::None
-        }
-    }
-
     /// Whether it stands in the place of the line that was asked for.
     fn is_another(&self, line: &Line) -> bool {
         line.record == self.record && !self.describes(line)

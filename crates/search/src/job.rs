@@ -22,9 +22,6 @@ pub struct Job {
     /// Nor are those of other files.
     pub files: Origins,
     pub goal: Goal,
-    /// The one filter has a list of values. As in a sweep, routers are asked about each, and a segment is probed only for
-    /// those that it may hold.
-    pub probes_singly: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -48,12 +45,7 @@ impl JobSource {
         self.gives_guesses(key, time) && self.only_guesses.is_none_or(|it| !it.overlaps(time))
     }
 
-    /// Likewise, of every file.
-    pub fn gives_all(&self, time: TimeRange) -> bool {
-        self.gives("", time) && !self.ceded.iter().any(|(_, ceded)| ceded.overlaps(time))
-    }
-
-    /// As [`Self::gives`], of the lines whose times were guessed.
+    /// Likewise, of the lines whose times were guessed.
     pub fn gives_guesses(&self, key: &str, time: TimeRange) -> bool {
         self.time.covers(time)
             && !self.ceded.iter().any(|(prefix, ceded)| ceded.overlaps(time) && key.starts_with(prefix))
@@ -67,8 +59,6 @@ pub enum Goal {
         pipeline: Pipeline,
         /// The query only counts this address, which the index can do.
         counted_address: Option<Address>,
-        /// It has no filter, and the segments' summaries can stand for most lines.
-        uses_summaries: bool,
     },
     Sweep(Vec<Indicator>),
 }
@@ -92,8 +82,6 @@ pub enum Fields {
     Only(Vec<Input>),
     /// The same, with nothing lost of values that are not UTF-8.
     Exactly(Vec<Input>),
-    /// The filter is a list of indicators, and each line says [which it holds](crate::lines::HeldIndicators).
-    HeldIndicators,
 }
 
 const MOST_BYTES_OF_A_USUAL_JOB: usize = 2 << 20;

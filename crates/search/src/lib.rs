@@ -10,38 +10,32 @@ mod api;
 mod config;
 mod context;
 mod coordinator;
-mod filters;
 mod job;
 mod large_jobs;
 mod lines;
 mod local_node;
 mod metrics;
-mod old_lines;
 mod origins;
 mod outcome;
-mod peers;
 mod piece;
 mod position;
 mod protocol;
 mod reading;
-mod routers;
 mod running;
 mod scatter;
 mod schedule;
 mod seal;
 mod searcher;
-mod segment_groups;
 mod worker;
 
 pub use api::{
-    AlertRef, ContextRequest, Cost, Event, Explanation, Hold, IndicatorReport, Line, Progress, QueryState,
-    RunningQuery, SearchError, SearchRequest, Stats, Status, Summary, SweepRequest, Tuning, Uncovered,
-    VersionChoice, some_sources,
+    ContextRequest, Cost, Event, Explanation, IndicatorReport, Line, Progress, QueryState, RunningQuery,
+    SearchError, SearchRequest, Stats, Status, Summary, SweepRequest, Tuning, Uncovered, some_sources,
 };
 pub use config::{Config, OwnReads};
 pub use context::value_bytes;
 pub use coordinator::Events;
-pub use metrics::{FilterTotals, Metrics, QueryTotals};
+pub use metrics::{Metrics, QueryTotals};
 pub use protocol::Lane;
 pub use reading::Turn;
 pub use running::Queries;

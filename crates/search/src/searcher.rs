@@ -1,7 +1,5 @@
 //! A node's entry to search.
 
-mod pivots;
-
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -13,7 +11,6 @@ use spoor_segment::Plan;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::pivots::{Inner, Subsearches};
 use crate::admission::{Admission, Ticket};
 use crate::coordinator::{Cover, Events, Gather, Outlet, Question, answer};
 use crate::job::Goal;
@@ -66,6 +63,7 @@ impl Searcher {
         let rule_readers = Arc::new(Readers::of_rules(config.waiting_per_principal));
         let running = Arc::new(Running::start(catalog.clone(), transport.clone(), services));
         let local = Arc::new(LocalNode::new(catalog, transport, services, pool, index_url, config));
+        tokio::spawn(LocalNode::keep_peers_ready(Arc::downgrade(&local)));
         let serving = Arc::downgrade(&local);
         let run = move |task| stream::iter(serving.upgrade().map(|local| local.run(task))).flatten();
         services.register(SERVICE, serve_stream(run));
@@ -73,18 +71,13 @@ impl Searcher {
     }
 
     /// Returns once the query has something to say, and until then it may be refused.
-    pub async fn search(&self, mut request: SearchRequest) -> Result<Events, SearchError> {
-        let (started, mut inner) = (Instant::now(), Inner::default());
-        self.bind(&mut request, Subsearches::Run, &mut inner).await?;
-        Ok(inner.added_to(self.search_bound(request, started).await?))
-    }
-
-    async fn search_bound(&self, request: SearchRequest, started: Instant) -> Result<Events, SearchError> {
+    pub async fn search(&self, request: SearchRequest) -> Result<Events, SearchError> {
+        let started = Instant::now();
         self.ask(self.question(request).await?.0, started).await
     }
 
     async fn question(&self, request: SearchRequest) -> Result<(Question, Query), SearchError> {
-        if request.filters.is_none() && request.bindings.is_empty() && Readers::is_quick(&request.query) {
+        if request.filters.is_none() && Readers::is_quick(&request.query) {
             return Question::search(&self.local, request);
         }
         let (principal, local) = (request.principal.clone(), self.local.clone());
@@ -165,40 +158,23 @@ impl Searcher {
         Ok(stream::iter(rejected).map(Event::Rejected).chain(events).boxed())
     }
 
-    /// Refuses what a search would refuse before it reads anything.
-    pub async fn check(&self, mut request: SearchRequest) -> Result<(), SearchError> {
-        self.bind(&mut request, Subsearches::AssumeOneValue, &mut Inner::default()).await?;
-        let question = self.question(request).await?.0;
-        let selection = question.select(self.local.catalog.confirmed().await?)?;
-        question.check_limit(&selection, self.local.neighbours().cores)
-    }
-
-    pub async fn explain(&self, mut request: SearchRequest) -> Result<Explanation, SearchError> {
-        self.bind(&mut request, Subsearches::AssumeOneValue, &mut Inner::default()).await?;
-        // A list is shown by its name, and not by its thousands of entries.
-        let as_written = match request.bindings.is_empty() {
-            true => None,
-            false => Some(self.read_query(&request, spoor_query::parse).await??),
-        };
+    pub async fn explain(&self, request: SearchRequest) -> Result<Explanation, SearchError> {
         let (question, query) = self.question(request).await?;
         let selection = question.select(self.local.catalog.confirmed().await?)?;
-        let plans: Vec<_> = match question.probes_singly {
-            true => {
-                vec![format!("blocks with any of its values, in {} lookups", question.plans[0].lookups())]
-            }
-            false if question.uses_summaries() => vec!["each segment's summaries".to_owned()],
-            false => question.plans.iter().map(Plan::describe).collect(),
-        };
+        let plans: Vec<_> = question.plans.iter().map(Plan::describe).collect();
         let pruned = selection.snapshot.segment_count() - selection.segments.len();
         Ok(Explanation {
-            query: as_written.unwrap_or(query).to_string(),
+            query: query.to_string(),
             index: plans.join("\n"),
-            must_scan: question.must_scan && !question.uses_summaries(),
-            uses_summaries: question.uses_summaries(),
+            must_scan: question.must_scan,
             counted_from_index: matches!(question.goal, Goal::Aggregate { counted_address: Some(_), .. }),
             sources: selection.sources.values().map(|source| source.name.to_string()).collect(),
             segments_pruned: if selection.confined { 0 } else { pruned as u64 },
-            lookups: if selection.confined { 0 } else { question.lookups(&selection) as u64 },
+            lookups: if selection.confined {
+                0
+            } else {
+                self.local.routers.lookups(&question, &selection) as u64
+            },
             cost: question.cost(&selection, self.local.neighbours().cores),
             hints: Vec::new(),
         })
@@ -232,16 +208,10 @@ impl Searcher {
         self.local.config.scan_limit_bytes
     }
 
-    /// Whether its peers reach each other far sooner than it reaches them. Clients then do better to ask another.
-    pub fn has_slow_link(&self) -> bool {
-        self.local.peers.is_out(&self.local.catalog.me().address)
-    }
-
     pub fn metrics(&self) -> Metrics {
         let pool = &self.local.pool;
         Metrics {
             queries: *self.counters.queries.lock(),
-            filters: self.local.filters.as_ref().map(|filters| filters.totals()).unwrap_or_default(),
             workers_started: self.counters.workers_started.load(Relaxed),
             worker_crashes: self.counters.worker_crashes.load(Relaxed),
             workers_killed: self.counters.workers_killed.load(Relaxed),
@@ -251,7 +221,7 @@ impl Searcher {
             workers_busy: pool.busy_workers(),
             workers_idle: pool.idle_workers(),
             slices_waiting: pool.waiting_slices(),
-            nodes_avoided: self.local.peers.avoided().len(),
+            nodes_avoided: self.local.placement.avoided(),
         }
     }
 
@@ -287,7 +257,7 @@ impl Searcher {
             listing.cancelled.run_until_cancelled(self.gather(&question, ticket.claim.share())).await;
         let gather = started_on.ok_or(SearchError::Cancelled)??;
         question.check_limit(&gather.selection, local.neighbours().cores)?;
-        Outlet::open(self.counters.clone(), ticket, listing, cover, question.hold.clone(), move |outlet| {
+        Outlet::open(self.counters.clone(), ticket, listing, cover, move |outlet| {
             answer(local, question, gather, started, outlet).boxed()
         })
         .await

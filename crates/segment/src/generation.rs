@@ -11,7 +11,7 @@ use crate::terms::first;
 pub enum Generation {
     /// Formats 1 and 2. Their log files may be gone, so they can stay for ever.
     First,
-    /// Formats 3 and 4.
+    /// Format 3.
     Current,
 }
 
@@ -27,7 +27,7 @@ impl Generation {
     pub(crate) fn format(self) -> u8 {
         match self {
             Self::First => 2,
-            Self::Current => 4,
+            Self::Current => 3,
         }
     }
 

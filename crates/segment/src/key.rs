@@ -6,9 +6,6 @@ pub type Key = u128;
 
 pub type Keys = std::ops::RangeInclusive<Key>;
 
-/// In the tables of summaries.
-pub const SUMMARY_KEY_MAX: Key = 1023;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Table {
     /// By block number.
@@ -26,8 +23,4 @@ pub enum Table {
     Ipv6Networks,
     /// The first generation lacks it.
     ShortIds,
-    /// By the hash of a field's name, its counts in each group of blocks. Formats before 4 lack it.
-    GroupSummaries,
-    /// The same for each source, unless there are few groups.
-    SourceSummaries,
 }

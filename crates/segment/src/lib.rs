@@ -3,8 +3,7 @@
 //! The index may offer too many blocks, never too few, and damage gives an error, never a wrong answer.
 //!
 //! `terms` says which keys stand for which text; `codec` packs keys and lists into frames; `table` places
-//! frames in objects and finds them again; `summary` counts the values of fields. `build`, `read` and `merge` are
-//! made of those four.
+//! frames in objects and finds them again. `build`, `read` and `merge` are made of those three.
 
 mod block_set;
 mod build;
@@ -19,10 +18,8 @@ mod output;
 mod plan;
 mod read;
 mod router;
-mod summary;
 mod table;
 mod terms;
-mod triggers;
 
 pub use block_set::BlockSet;
 pub use build::{Builder, BuiltSegment, IndexedBlocks, build_segment};
@@ -34,5 +31,4 @@ pub use merge::{MAX_BLOCKS, MergeInput, MergePlan};
 pub use output::Written as MergeOutput;
 pub use plan::Plan;
 pub use read::{End, Scope, SegmentReader, Sightings, Zone};
-pub use router::{Excerpt, FilterSize, KeyFilter, Named, Router, RouterPart, RouterPlan, SoughtKeys};
-pub use triggers::{Prefixes, Triggers};
+pub use router::{Excerpt, Named, Router, RouterPart, RouterPlan};

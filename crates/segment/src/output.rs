@@ -88,11 +88,6 @@ impl Output {
         BlocksOutput { output: self, blocks: BlockWriter::new(share) }
     }
 
-    /// For a writer that fills its own tables.
-    pub fn packer(&mut self) -> &mut Packer {
-        &mut self.packer
-    }
-
     /// The objects that are complete, to be uploaded.
     pub fn take_objects(&mut self) -> Vec<(ObjectId, Bytes)> {
         mem::take(&mut self.packer.closed)

@@ -3,27 +3,22 @@
 use serde::{Deserialize, Serialize};
 use spoor_query::text::Number;
 use spoor_query::{Comparison, Edge, Expr, Leaf, Required, Test};
-use spoor_records::FieldNames;
 
 use crate::Generation;
 use crate::terms::first;
 use crate::terms::need::{Need, Rarity};
-use crate::terms::numbers::{comparison_need, presence_key};
+use crate::terms::numbers::comparison_need;
 use crate::terms::require::{self, Context};
 use crate::terms::values::value_need;
 
 /// What the filters of one search may ask together, at some hundreds of bytes each. Their terms past it rule out nothing.
 const LOOKUPS_MAX: usize = 1_000_000;
-/// A scan whose filter tests fields in more places reads every block.
-const FIELDS_MAX: usize = 64;
 
 /// What to ask of the index for one filter.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
     /// For each generation.
     needs: [Need; Generation::ALL.len()],
-    /// For a scan, the fields that a block must have. They are too common to make it a hunt.
-    fields: Option<Box<Need>>,
 }
 
 impl Plan {
@@ -38,19 +33,7 @@ impl Plan {
     }
 
     fn within(filter: &Expr, left: &mut [usize; Generation::ALL.len()]) -> Self {
-        let needs = Generation::ALL.map(|it| need_of(filter, false, it, &mut left[it as usize]));
-        let fields =
-            (needs[Generation::Current as usize] == Need::Anything).then(|| fields_need(filter, false));
-        Self { needs, fields: fields.filter(|it| (1..=FIELDS_MAX).contains(&it.lookups())).map(Box::new) }
-    }
-
-    pub(crate) fn fields(&self) -> Option<&Need> {
-        self.fields.as_deref()
-    }
-
-    /// It must scan, but only the blocks that have certain fields.
-    pub fn scans_by_field(&self) -> bool {
-        self.fields.is_some()
+        Self { needs: Generation::ALL.map(|it| need_of(filter, false, it, &mut left[it as usize])) }
     }
 
     pub(crate) fn need(&self, generation: Generation) -> &Need {
@@ -74,16 +57,10 @@ impl Plan {
 
     pub fn describe(&self) -> String {
         match self.need(Generation::Current) {
-            Need::Anything if self.scans_by_field() => "every block that has the filter's fields".to_owned(),
             Need::Anything => "every block: nothing in the filter is in the index".to_owned(),
             need => format!("blocks with {}", need.describe()),
         }
     }
-}
-
-/// What a block that is indexed today must have.
-pub(crate) fn current_need(filter: &Expr) -> Need {
-    need_of(filter, false, Generation::Current, &mut { LOOKUPS_MAX })
 }
 
 /// `left` is how many more lookups may be made.
@@ -96,36 +73,12 @@ fn need_of(filter: &Expr, negated: bool, generation: Generation, left: &mut usiz
         (Expr::And(terms), false) | (Expr::Or(terms), true) => Need::all(each(terms)),
         (Expr::Or(terms), false) | (Expr::And(terms), true) => Need::any(each(terms)),
         (Expr::Not(inner), _) => need_of(inner, !negated, generation, left),
-        (Expr::Leaf(Leaf { test: Test::Indicators(targets), .. }), false) => {
-            Need::any(targets.iter().map(|target| need_of(&target.to_index_expr(), false, generation, left)))
-        }
         (Expr::Leaf(leaf), false) => leaf_need(leaf, generation),
         // That one line of a block holds a term says nothing of its other lines.
         (Expr::Leaf(_), true) => Need::Anything,
     };
     *left = before.saturating_sub(need.lookups());
     need
-}
-
-fn fields_need(filter: &Expr, negated: bool) -> Need {
-    let each = |terms: &[Expr]| Vec::from_iter(terms.iter().map(|term| fields_need(term, negated)));
-    match (filter, negated) {
-        (Expr::And(terms), false) | (Expr::Or(terms), true) => Need::all(each(terms)),
-        (Expr::Or(terms), false) | (Expr::And(terms), true) => Need::any(each(terms)),
-        (Expr::Not(inner), _) => fields_need(inner, !negated),
-        (Expr::Leaf(Leaf { field: Some(field), test }), false)
-            if needs_a_value(test) && FieldNames::covers(field) =>
-        {
-            let key = presence_key(field.as_str().as_bytes()).into();
-            Need::numbers(key..=key)
-        }
-        (Expr::Leaf(_), _) => Need::Anything,
-    }
-}
-
-fn needs_a_value(test: &Test) -> bool {
-    use Test::*;
-    matches!(test, Exists | Pattern(_) | Regex(_) | Network { .. } | Domain(_) | Mac { .. } | Compare(..))
 }
 
 fn leaf_need(Leaf { field, test }: &Leaf, generation: Generation) -> Need {

@@ -76,7 +76,6 @@ impl Link {
 
     async fn exchange<T>(&self, request: impl Future<Output = T>) -> T {
         self.process.step().await;
-        self.process.delay_if_slow().await;
         let reply = request.await;
         self.process.step().await;
         reply
@@ -88,14 +87,13 @@ impl Link {
             .flatten()
             .boxed()
     }
+}
 
-    pub async fn transfer(&self, bytes: u64) {
-        self.process.carry_if_slow(bytes).await;
-        // Timers count whole milliseconds, so a shorter wait would be rounded up.
-        let time = Duration::from_millis((bytes as f64 / BYTES_PER_SECOND * 1e3).round() as u64);
-        if !time.is_zero() {
-            tokio::time::sleep(time).await;
-        }
+async fn transfer(bytes: u64) {
+    // Timers count whole milliseconds, so a shorter wait would be rounded up.
+    let time = Duration::from_millis((bytes as f64 / BYTES_PER_SECOND * 1e3).round() as u64);
+    if !time.is_zero() {
+        tokio::time::sleep(time).await;
     }
 }
 
@@ -119,7 +117,7 @@ impl ObjectStore for Link {
             let bytes = payload.content_length() as u64;
             self.traffic.lock().puts += 1;
             self.traffic.lock().bytes_written += bytes;
-            self.transfer(bytes).await;
+            transfer(bytes).await;
             self.store.put_opts(location, payload, options).await
         })
         .await
@@ -146,7 +144,7 @@ impl ObjectStore for Link {
             }
             let bytes = if has_body { reply.range.end - reply.range.start } else { 0 };
             self.traffic.lock().bytes_read += bytes;
-            self.transfer(bytes).await;
+            transfer(bytes).await;
             Ok(GetResult { meta: redate(reply.meta), ..reply })
         })
         .await

@@ -11,7 +11,7 @@ fn simulate(arguments: &[&str]) -> (bool, String) {
 #[test]
 fn every_promise_holds_through_faults() {
     // Three for every two kinds of fault, so that a new kind does not thin out the others.
-    let count = std::env::var("SPOOR_SIMULATION_SEEDS").unwrap_or("45".into());
+    let count = std::env::var("SPOOR_SIMULATION_SEEDS").unwrap_or("41".into());
     let (passed, report) = simulate(&["--count", &count]);
     assert!(
         passed,
@@ -19,8 +19,6 @@ fn every_promise_holds_through_faults() {
         Vec::from_iter(report.lines().filter(|line| !line.contains("seconds="))).join("\n")
     );
     assert!(report.contains("upgrades="), "no run has mixed releases");
-    assert!(report.contains("filters used="), "no filter has ruled out a segment");
-    assert!(report.contains("counts from summaries="), "every count has read the logs");
 }
 
 #[test]
@@ -30,29 +28,20 @@ fn a_deleted_index_comes_back_from_backups_that_were_made_through_faults() {
 }
 
 #[test]
-fn each_line_and_entry_of_a_watched_list_alerts_once_through_faults_and_a_restore() {
-    let (passed, report) = simulate(&["--count", "24", "--lists"]);
-    let has_each_kind = ["floods=", "hunted lines=", "watched lines="].iter().all(|it| report.contains(it));
-    assert!(passed && has_each_kind, "{report}");
-    let (passed, report) = simulate(&["--count", "8", "--lists", "--restore"]);
-    assert!(passed, "{report}");
-    let (_, report) = simulate(&["--count", "12", "--lists", "--plant", "pass-list-fence"]);
-    assert!(report.contains("never alerted"), "{report}");
-}
-
-#[test]
-fn final_segments_and_nothing_else_become_cold_through_faults_and_a_restore() {
-    for arguments in [&["--count", "3", "--cold"][..], &["--count", "2", "--cold", "--restore"]] {
-        let (passed, report) = simulate(arguments);
-        assert!(passed && report.contains("cold objects="), "{report}");
-    }
-}
-
-#[test]
 fn the_others_carry_on_while_a_loop_of_the_leader_keeps_panicking() {
     for name in ["dispatch", "discovery", "indexing", "counting", "destinations", "heartbeats", "elections"] {
         let (passed, report) = simulate(&["--count", "5", "--doom", name]);
         assert!(passed && report.contains("breakages=1"), "{name}: {report}");
+    }
+}
+
+#[test]
+fn a_recovered_node_takes_its_duty_back_from_a_broken_one() {
+    // A change of timing deals the seeds anew. To find one that reaches this case, make `Node::owner` take a
+    // recovered node for a failing one, and run some hundreds with `--count`.
+    for seed in ["15000107", "15001148"] {
+        let (passed, report) = simulate(&["--seed", seed, "--doom", "discovery"]);
+        assert!(passed, "{report}");
     }
 }
 

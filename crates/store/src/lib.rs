@@ -1,13 +1,10 @@
-//! Object storage: S3, Azure, Google Cloud or a directory, with hedged reads.
+//! Object storage: S3 or a directory, with hedged reads.
 
 mod abilities;
-mod azure;
 mod cache;
-mod classes;
 mod clock;
 mod directory;
 mod fallback;
-mod google;
 mod hedge;
 mod keys;
 mod listing;
@@ -15,8 +12,6 @@ mod old_version;
 mod open;
 mod pace;
 mod probe;
-mod provider;
-mod race;
 mod reader;
 mod retry;
 mod s3;
@@ -29,25 +24,23 @@ use std::sync::Arc;
 
 pub use abilities::Abilities;
 pub use cache::RangeCache;
-pub use classes::{StorageClasses, check_moves, move_to_class};
 pub use clock::store_time;
 pub use directory::{directory_e_tag, is_draft, is_staged, remove_staged_files, without_draft_suffix};
 pub use fallback::with_fallback;
-pub use hedge::{HedgePolicy, Hedger};
+pub use hedge::Hedger;
 pub use keys::{is_addressable, object_key, object_path};
-pub use listing::{list_folder_by_folder, pages_stop, version_of, while_pages_come};
+pub use listing::{list_folder_by_folder, pages_stop, while_pages_come};
 pub use object_store::path::Path;
 pub use old_version::OldVersion;
 pub use open::{Location, OpenError, open};
 pub use pace::Priority;
 pub use probe::{ProbeError, check_conditional_writes};
-pub use provider::Provider;
 pub use reader::{Body, ReadCounters, ReadError, ReadTotals, Reader};
 pub use retry::{Again, Retry};
 pub use s3::{Cloud, Grant, Refusal, RefusalKind, http_client};
-pub use traffic::{keep_connections_ready, sent_once};
+pub use traffic::sent_once;
 pub use window::{Reading, Window};
-pub use writer::{put_immutable, put_urgently};
+pub use writer::put_immutable;
 
 /// A store whose keys are relative to the URL that it was opened with.
 pub type Store = Arc<dyn object_store::ObjectStore>;

@@ -1,6 +1,5 @@
 //! A store that misbehaves from a seed, on `tokio::time`, for tests and simulations.
 
-mod append_blobs;
 mod versioned;
 
 use std::collections::HashMap;
@@ -24,7 +23,6 @@ use spoor_model::{Clock, Timestamp};
 
 use crate::Store;
 
-pub use append_blobs::AppendBlobs;
 pub use versioned::VersionedStore;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,8 +35,6 @@ pub struct Faults {
     /// The share of requests that take `stall` longer.
     pub stall_rate: f64,
     pub stall: Duration,
-    /// A narrow link, which carries one read in this time. The rest queue.
-    pub spacing: Duration,
     /// Every request fails, and none is applied.
     pub cut_off: bool,
     pub ignores_conditions: bool,
@@ -86,7 +82,6 @@ pub struct FaultyStore {
     inner: Store,
     state: Arc<Mutex<(Faults, StdRng)>>,
     reads: Arc<AtomicU64>,
-    link: Arc<tokio::sync::Mutex<()>>,
     dates: Option<Arc<Dates>>,
 }
 
@@ -115,7 +110,6 @@ impl FaultyStore {
             inner,
             state: Arc::new(Mutex::new((faults, StdRng::seed_from_u64(seed)))),
             reads: Arc::default(),
-            link: Arc::default(),
             dates: None,
         }
     }
@@ -156,11 +150,6 @@ impl FaultyStore {
     }
 
     async fn read<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
-        let spacing = self.state.lock().0.spacing;
-        if !spacing.is_zero() {
-            let _link = self.link.lock().await;
-            tokio::time::sleep(spacing).await;
-        }
         self.draw(false).befall(request).await.inspect(|_| _ = self.reads.fetch_add(1, Relaxed))
     }
 

@@ -143,61 +143,6 @@ async fn an_object_is_read_whatever_headers_it_was_stored_with() {
 }
 
 #[tokio::test]
-async fn a_range_is_asked_for_and_judged_alike_with_the_library_and_without() {
-    let sent = |range| {
-        format!(
-            "{OBJECT}x-amz-version-id: 7\r\nx-amz-storage-class: GLACIER_IR\r\nContent-Range: {range}\r\n"
-        )
-    };
-    let compare = async |(answer, expected): (Answer, Result<&str, &str>)| {
-        let seen = Arc::new(Mutex::new(std::collections::BTreeSet::new()));
-        let log = seen.clone();
-        let store = store_at("s3://b/c d//e", move |request| {
-            let names = header(request, "authorization").and_then(|it| it.split(", ").nth(1));
-            log.lock().insert(format!(
-                "{:?}",
-                [request.lines().next(), header(request, "range"), header(request, "if-match"), names]
-            ));
-            answer.clone()
-        });
-        let store = store.await;
-        // A store that wraps another has only the library's way.
-        let wrapped = spoor_store::with_fallback(store.clone(), store.clone(), Arc::default());
-        let read = async |store: Store| {
-            let reader = Reader::from(store);
-            let body =
-                reader.range_and_version(&object_path("é//%2B+?#~\n.gz"), 2..5, Some(&"\"1\"".into())).await;
-            body.map(|it| (it.bytes, it.etag, it.id, reader.totals().cold_bytes > 0))
-                .map_err(|error| error.to_string().split(':').next().unwrap().to_owned())
-        };
-        let (direct, through_library) = tokio::join!(read(store), read(wrapped));
-        assert_eq!(direct, through_library);
-        assert_eq!(direct.as_ref().map(|it| &*it.0).map_err(String::as_str), expected.map(str::as_bytes));
-        let seen = seen.lock();
-        assert_eq!(seen.len(), 1, "{seen:?}");
-    };
-    let unavailable = Err("store unavailable");
-    let cases = [
-        ((206, sent("bytes 2-4/10"), "234"), Ok("234")),
-        ((206, sent("bytes 2-3/4"), "23"), Ok("23")),
-        ((206, sent("bytes 0-1/2"), "01"), Ok("")),
-        ((416, String::new(), ""), Ok("")),
-        ((206, sent("bytes 2-3/10"), "23"), unavailable),
-        ((206, sent("bytes 3-5/10"), "345"), unavailable),
-        ((206, sent("bytes 2-4/10"), "23"), unavailable),
-        ((206, OBJECT.into(), "234"), unavailable),
-        ((206, "Content-Range: bytes 2-4/10\r\n".into(), "234"), unavailable),
-        ((200, sent("bytes 2-4/10"), "012"), unavailable),
-        ((404, String::new(), "no route"), unavailable),
-        ((404, String::new(), NO_SUCH_KEY), Err("deleted")),
-        ((412, String::new(), ""), Err("changed")),
-        ((403, String::new(), "<Error><Code>AccessDenied</Code></Error>"), Err("access denied")),
-        ((403, String::new(), "<Error><Code>InvalidObjectState</Code></Error>"), Err("archived")),
-    ];
-    futures::future::join_all(cases.map(compare)).await;
-}
-
-#[tokio::test]
 async fn requests_are_signed_by_the_stores_clock_once_it_has_refused_ours() {
     let answer = |request: &str| match header(request, "x-amz-date").unwrap().starts_with("20200301T10") {
         true => (200, OBJECT.to_owned(), ""),
@@ -422,47 +367,4 @@ async fn an_old_version_is_asked_for_by_its_id_and_only_an_outage_leaves_its_fat
     let denial = old(Some("denied")).range(0..1).await.unwrap_err().to_string();
     assert!(denial.contains("Allow s3:GetObjectVersion"), "{denial}");
     assert!(old(Some("outage")).can_be_read().await.is_err());
-}
-
-#[tokio::test]
-async fn a_profile_takes_no_other_credential_source_than_it_names() {
-    for (source, refusal) in [
-        ("Environment", "AWS_ACCESS_KEY_ID"),
-        ("EcsContainer", "a container's role needs"),
-        ("Ec2", "is Environment"),
-    ] {
-        let config = tempfile::NamedTempFile::new().unwrap();
-        let text =
-            format!("[profile a]\nrole_arn = arn:aws:iam::123456789012:role/a\ncredential_source = {source}");
-        std::fs::write(&config, text).unwrap();
-        let file = config.path().to_str().unwrap();
-        let variables =
-            [("AWS_PROFILE", "a"), ("AWS_CONFIG_FILE", file), ("AWS_SHARED_CREDENTIALS_FILE", file)];
-        assert!(read_with_role(&variables).await.unwrap_err().contains(refusal), "{source}");
-    }
-}
-
-#[tokio::test]
-async fn a_move_to_another_class_keeps_the_encryption_and_can_fail_inside_a_200() {
-    let sent = Arc::new(Mutex::new(String::new()));
-    let seen = sent.clone();
-    let endpoint = server(move |request| {
-        *seen.lock() += request;
-        (200, String::new(), "<Error><Code>InternalError</Code></Error>")
-    })
-    .await;
-    let cloud = Cloud::new([
-        ("AWS_ENDPOINT_URL", &*endpoint),
-        ("AWS_ACCESS_KEY_ID", "id"),
-        ("AWS_SECRET_ACCESS_KEY", "secret"),
-        ("AWS_SERVER_SIDE_ENCRYPTION", "aws:kms"),
-        ("AWS_SSE_KMS_KEY_ID", "key"),
-    ]);
-    let classes = cloud.storage_classes("s3://b/an index").unwrap().unwrap();
-    assert!(may_pass(classes.request_move(&object_path("a"), "GLACIER_IR").await));
-    let sent = sent.lock();
-    assert_eq!(sent.matches("PUT /b/an%20index/a ").count(), 1, "{sent}");
-    assert_eq!(header(&sent, "x-amz-copy-source"), Some("b/an%20index/a"));
-    assert_eq!(header(&sent, "x-amz-storage-class"), Some("GLACIER_IR"));
-    assert_eq!(header(&sent, "x-amz-server-side-encryption-aws-kms-key-id"), Some("key"));
 }

@@ -1,13 +1,10 @@
-//! Merging, routing, retention, cold storage and collection of unused objects.
+//! Merging, routing, retention and collection of unused objects.
 //!
 //! Each is a duty that one node takes on. Two may do so for a moment; the catalog refuses the loser.
 
-mod class_records;
-pub mod cold_storage;
 mod collector;
 mod failure;
 mod merger;
-mod mover;
 mod planner;
 pub mod policy;
 mod retention;
@@ -25,7 +22,7 @@ use std::time::Duration;
 use spoor_catalog::{Catalog, Snapshot};
 use spoor_model::{Environment, Timestamp};
 use spoor_net::{Services, Transport};
-use spoor_store::{StorageClasses, Store};
+use spoor_store::Store;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
@@ -43,8 +40,6 @@ pub struct Config {
     pub orphan_age: Duration,
     /// The index area, if it is a directory. A crash leaves half-written files there that no listing shows.
     pub directory: Option<PathBuf>,
-    /// Those of the index area, if its store has any.
-    pub storage_classes: Option<Arc<dyn StorageClasses>>,
 }
 
 impl Default for Config {
@@ -57,7 +52,6 @@ impl Default for Config {
             retired_grace: Duration::from_secs(15 * 60),
             orphan_age: Duration::from_secs(6 * 3600),
             directory: None,
-            storage_classes: None,
         }
     }
 }
@@ -124,7 +118,6 @@ impl Upkeep {
         duties.spawn(context.clone().keep_running(planner::REGISTER, merger::run));
         duties.spawn(context.clone().keep_running(planner::REGISTER, router_builder::run));
         duties.spawn(context.clone().keep_running("retention", retention::run));
-        duties.spawn(context.clone().keep_running(mover::DUTY, mover::run));
         duties.spawn(context.keep_running("collector", collector::run));
         Self { _duties: duties }
     }
@@ -146,8 +139,10 @@ impl Context {
     {
         loop {
             tokio::time::sleep(interval).await;
-            if self.catalog.owns(duty) {
-                self.catalog.do_round(duty, step()).await;
+            if self.catalog.owns(duty)
+                && let Err(error) = step().await
+            {
+                tracing::warn!(duty, error = format!("{error:#}"), "upkeep will try again");
             }
         }
     }

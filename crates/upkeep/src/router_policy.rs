@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use spoor_catalog::Snapshot;
-use spoor_model::{ObjectId, SegmentId, SourceId, Timestamp};
+use spoor_model::{ObjectId, SegmentId, Timestamp};
 use spoor_segment::Router;
 
-use crate::policy::{Candidate, retained_from};
+use crate::policy::Candidate;
 
 #[derive(Clone, Debug)]
 pub struct RouterPolicy {
@@ -75,7 +75,7 @@ impl RouterPolicy {
         let routers = routers_in(snapshot);
         let routers =
             routers.iter().map(|it| Built { id: it.id(), members: &it.members, log_bytes: it.log_bytes });
-        self.plan(&segments, &Vec::from_iter(routers), busy, |source| retained_from(snapshot, source), now)
+        self.plan(&segments, &Vec::from_iter(routers), busy, now)
     }
 
     /// Routings with nothing in common, the smallest first. They leave out the routers and segments that are `busy`.
@@ -84,7 +84,6 @@ impl RouterPolicy {
         segments: &[Candidate],
         routers: &[Built],
         busy: impl Fn(ObjectId) -> bool,
-        retained_from: impl Fn(SourceId) -> Timestamp,
         now: Timestamp,
     ) -> Vec<Routing> {
         let mut loose: BTreeMap<_, _> = segments.iter().map(|segment| (segment.meta.id, *segment)).collect();
@@ -92,20 +91,16 @@ impl RouterPolicy {
         for router in routers {
             let members: Vec<_> = router.members.iter().filter_map(|member| loose.remove(member)).collect();
             let live_bytes: u64 = members.iter().map(|member| member.meta.log_bytes).sum();
-            // Reading cold members' keys would cost more than the router does in its last days.
-            let is_ending =
-                members.iter().all(|member| member.is_cold && member.expires_soon(&retained_from));
-            let is_wasteful = live_bytes * WASTE_RATIO < router.log_bytes && !is_ending;
             let lookup = self.lookup(Some(router.id), members, router.log_bytes);
             if busy(router.id) {
                 continue;
-            } else if lookup.members.len() < 2 || is_wasteful {
+            } else if lookup.members.len() < 2 || live_bytes * WASTE_RATIO < router.log_bytes {
                 let mut routing = Routing::of(&[lookup]);
                 if routing.members.len() < self.fan_in {
                     routing.members.clear();
                 }
                 routings.push(routing);
-            } else if !self.is_final(lookup.bytes, lookup.members.len()) {
+            } else if lookup.bytes < self.full_bytes && lookup.members.len() <= Router::MEMBERS_MAX / 2 {
                 lookups.push(lookup);
             }
         }
@@ -130,11 +125,6 @@ impl RouterPolicy {
             }
         }
         routings
-    }
-
-    /// Whether a router of this size is joined to no other.
-    pub(crate) fn is_final(&self, log_bytes: u64, members: usize) -> bool {
-        log_bytes >= self.full_bytes || members > Router::MEMBERS_MAX / 2
     }
 
     fn lookup<'a>(

@@ -8,7 +8,6 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use spoor_model::{ObjectId, SegmentId, SegmentMeta, SourceId, TimeRange, Timestamp};
 use spoor_segment::MAX_BLOCKS;
-use spoor_upkeep::cold_storage::Setting;
 use spoor_upkeep::policy::{Candidate, Merge, Policy};
 use spoor_upkeep::router_policy::{Built, RouterPolicy, Routing};
 
@@ -35,10 +34,8 @@ fn segment(id: u64, from: i64, to: i64, log_bytes: u64, level: u8) -> SegmentMet
 
 fn plan(segments: &[SegmentMeta], hidden_files: usize, retained_from: Timestamp) -> Vec<Merge> {
     let added_at = NOW.minus(Duration::from_secs(60));
-    let candidates: Vec<_> = segments
-        .iter()
-        .map(|meta| Candidate { meta, hidden_files, added_at, is_cold: false, is_internal: false })
-        .collect();
+    let candidates: Vec<_> =
+        segments.iter().map(|meta| Candidate { meta, hidden_files, added_at, is_internal: false }).collect();
     Policy::default().plan(&candidates, true, |_| retained_from, NOW)
 }
 
@@ -133,7 +130,6 @@ fn a_burst_is_merged_once_when_it_ends_but_a_trickle_or_a_long_flood_does_not_wa
                 meta,
                 hidden_files: 0,
                 added_at: added_at(meta.id.born),
-                is_cold: false,
                 is_internal: false,
             })
             .collect();
@@ -173,7 +169,6 @@ fn in_a_large_index_fresh_segments_do_not_wait_by_the_hundred() {
             meta,
             hidden_files: 0,
             added_at: NOW,
-            is_cold: false,
             is_internal: false,
         });
         Policy::default().plan(&Vec::from_iter(candidates), true, |_| Timestamp::MIN, NOW).len()
@@ -188,7 +183,6 @@ fn the_audit_log_is_merged_apart() {
         meta,
         hidden_files: 0,
         added_at: NOW,
-        is_cold: false,
         is_internal: meta.id.born % 2 == 1,
     });
     let merges = Policy::default().plan(&Vec::from_iter(candidates), true, |_| Timestamp::MIN, NOW);
@@ -211,9 +205,9 @@ fn route(segments: &[SegmentMeta], routers: &[Built], age_seconds: u64) -> Vec<R
     let added_at = NOW.minus(Duration::from_secs(age_seconds));
     let candidates: Vec<_> = segments
         .iter()
-        .map(|meta| Candidate { meta, hidden_files: 0, added_at, is_cold: false, is_internal: false })
+        .map(|meta| Candidate { meta, hidden_files: 0, added_at, is_internal: false })
         .collect();
-    RouterPolicy::default().plan(&candidates, routers, |_| false, |_| Timestamp::MIN, NOW)
+    RouterPolicy::default().plan(&candidates, routers, |_| false, NOW)
 }
 
 #[test]
@@ -312,7 +306,6 @@ impl Year {
                 meta: &it.meta,
                 hidden_files: 0,
                 added_at: it.added_at,
-                is_cold: false,
                 is_internal: false,
             })
             .collect();
@@ -325,13 +318,9 @@ impl Year {
         let live_members = |router: &Built| router.members.iter().filter(|id| sizes.contains_key(id)).count();
         let lookups =
             sizes.len() - built.iter().map(|router| live_members(router).saturating_sub(1)).sum::<usize>();
-        for routing in RouterPolicy::default().plan(
-            &candidates,
-            &built,
-            |_| false,
-            |_| Timestamp::MIN,
-            Timestamp::from_seconds(now),
-        ) {
+        for routing in
+            RouterPolicy::default().plan(&candidates, &built, |_| false, Timestamp::from_seconds(now))
+        {
             self.routers.retain(|id, _| !routing.replaces.contains(id));
             let bytes = routing.members.iter().map(|id| sizes[id]).sum();
             (self.ids, self.bytes_routed) = (self.ids + 1, self.bytes_routed + bytes);
@@ -351,7 +340,6 @@ impl Year {
                 meta: &open.meta,
                 hidden_files: 0,
                 added_at: open.added_at,
-                is_cold: false,
                 is_internal: false,
             })
             .collect();
@@ -464,81 +452,4 @@ fn hidden_files_stay_bounded_when_each_final_segment_has_too_few_to_count_as_was
     assert_eq!(plan(&segments, 3_000, Timestamp::MIN), []);
     let left = segments.len() - plan(&segments, 10_000, Timestamp::MIN).len();
     assert_eq!(left, spoor_catalog::Segment::HIDDEN_FILES_IN_ALL / 10_000);
-}
-
-fn old_candidate(meta: &SegmentMeta, hidden_files: usize, is_cold: bool) -> Candidate<'_> {
-    Candidate { meta, hidden_files, added_at: meta.time.to, is_internal: false, is_cold }
-}
-
-/// Of two sources, over day 100.
-fn old_segment(level: u8) -> SegmentMeta {
-    SegmentMeta {
-        sources: vec![SourceId(0), SourceId(1)],
-        ..segment(1, 100 * DAY, 101 * DAY, 1 << 30, level)
-    }
-}
-
-/// Each source keeps its lines from that hour of day 100 on.
-fn bounds(hours: [i64; 2]) -> impl Fn(SourceId) -> Timestamp {
-    move |SourceId(source)| Timestamp::from_seconds(100 * DAY + hours[source as usize] * 3_600)
-}
-
-#[test]
-fn a_cold_segment_is_not_read_for_a_rewrite_just_before_all_of_it_goes() {
-    const LONG_AGO: i64 = -2_000;
-    let meta = old_segment(4);
-    for (hours, hidden_files, if_hot, if_cold) in [
-        ([12, 12], 0, true, false),
-        ([24, 23], 0, true, false),
-        ([24, 24], 0, true, true),
-        // Expired lines are not kept for the sake of a source with a far longer retention.
-        ([24, LONG_AGO], 0, true, true),
-        ([LONG_AGO; 2], 7, true, false),
-        ([LONG_AGO; 2], 8, true, true),
-    ] {
-        let is_rewritten = [false, true].map(|is_cold| {
-            let candidates = [old_candidate(&meta, hidden_files, is_cold)];
-            !Policy::default().plan(&candidates, true, bounds(hours), NOW).is_empty()
-        });
-        assert_eq!(is_rewritten, [if_hot, if_cold], "{hours:?}, {hidden_files} hidden");
-    }
-}
-
-#[test]
-fn a_segment_is_left_alone_only_if_it_is_final_and_outlasts_a_cold_class_s_least_charge() {
-    for (level, days_left, expected) in [(4, 22, true), (3, 22, false), (4, 20, false)] {
-        let meta = old_segment(level);
-        let is_left = Policy::default().leaves_alone(
-            &old_candidate(&meta, 0, false),
-            bounds([-24 * days_left; 2]),
-            NOW,
-        );
-        assert_eq!(is_left, expected, "level {level}, {days_left} days");
-    }
-}
-
-#[test]
-fn a_router_is_not_built_again_from_cold_members_that_are_about_to_expire() {
-    let segments = Vec::from_iter((0..10).map(|id| segment(id, 100 * DAY, 101 * DAY, 1 << 40, 4)));
-    let members = Vec::from_iter(segments.iter().map(|meta| meta.id));
-    let router = Built { id: ObjectId { born: 0, random: 7 }, members: &members, log_bytes: 100 << 40 };
-    for (is_cold, days_left, builds) in [(true, 10, 0), (false, 10, 1), (true, 30, 1)] {
-        let candidates = Vec::from_iter(segments.iter().map(|meta| old_candidate(meta, 0, is_cold)));
-        let routings = RouterPolicy::default().plan(
-            &candidates,
-            &[router],
-            |_| false,
-            bounds([-24 * days_left; 2]),
-            NOW,
-        );
-        assert_eq!(routings.len(), builds, "cold: {is_cold}, {days_left} days");
-    }
-}
-
-#[test]
-fn a_segment_waits_for_its_final_router_for_as_long_again() {
-    let is_time =
-        |days: u64, is_routed| Setting::default().is_time(Duration::from_hours(24 * days), is_routed);
-    assert_eq!([29, 30].map(|days| is_time(days, true)), [false, true]);
-    assert_eq!([59, 60].map(|days| is_time(days, false)), [false, true]);
 }

@@ -3,27 +3,23 @@
 //! A batch is a row of zstd frames, each a *section* of one rule's matches in one source. Its summary, which
 //! the catalog keeps, lists them, so a reader fetches only the rule that it wants and can count without reading.
 
-mod listed;
 mod recorded;
 mod reframed;
 mod writer;
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{AlertPosition, Ledger, RecordedBatch};
-use spoor_model::{AlertId, Level, ObjectId, ObjectKind, RuleInfo, Seq, SourceId, Timestamp};
-use spoor_rules::{AlertGroup, RecordedTally, RecordedWindow, SomeReadings, Window};
+use spoor_model::{AlertId, Level, ObjectId, ObjectKind, RuleInfo, SourceId, Timestamp};
+use spoor_rules::{RecordedTally, Window};
 
-pub use self::listed::{Flood, ListMatch, Listing, Unrecorded};
-pub use self::recorded::{FormerNames, Lineage, MatchedText, Recorded, rule_hash};
+pub use self::recorded::{FormerNames, Lineage, MatchedText, Recorded};
 pub use self::writer::{Batch, BatchWriter, MatchedLine};
 use crate::error::{AlertsError, Result};
-use crate::stored::{Backend, decode, if_present, unpack};
+use crate::stored::{Backend, decode, unpack};
 
 /// How many sections or batches one reader fetches at a time.
 pub(crate) const READ_AHEAD: usize = 16;
@@ -51,39 +47,6 @@ pub(crate) struct Label {
     pub has_tallies: bool,
 }
 
-/// What destinations choose a section's alerts by. It is in the summary, so that a backlog can be counted without
-/// reading them, and so that it stays as it was when the rule or the source changes.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Topics {
-    /// The line's, or all that were counted.
-    pub sources: Vec<String>,
-    tags: BTreeSet<[u8; 8]>,
-}
-
-impl Topics {
-    fn new(sources: Vec<String>, tags: &[String]) -> Self {
-        Self { sources, tags: tags.iter().map(|tag| Self::hash(tag)).collect() }
-    }
-
-    pub fn has_tag(&self, tag: &str) -> bool {
-        self.tags.contains(&Self::hash(tag))
-    }
-
-    fn hash(tag: &str) -> [u8; 8] {
-        xxhash_rust::xxh3::xxh3_64(tag.to_lowercase().as_bytes()).to_le_bytes()
-    }
-}
-
-#[derive(Default, Serialize, Deserialize)]
-struct Summary {
-    entries: Vec<SummaryEntry>,
-    /// One for each entry, since 0.4.0.
-    #[serde(deserialize_with = "if_present")]
-    topics: Vec<Topics>,
-    #[serde(deserialize_with = "if_present")]
-    is_copy: bool,
-}
-
 #[derive(Serialize, Deserialize)]
 struct SummaryEntry {
     label: Label,
@@ -97,9 +60,6 @@ pub(crate) struct Section {
     /// Kept here because alerts outlive their source.
     pub source: String,
     pub entries: Vec<Entry>,
-    /// By entry, as far as the last that has one.
-    #[serde(deserialize_with = "if_present")]
-    pub groups: Vec<Option<AlertGroup>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -123,48 +83,11 @@ pub(crate) enum Counted {
     AtGuessedTimes(Vec<String>, Window),
     /// A plain match. It is here because an entry has no room for another field.
     NothingAtAGuessedTime,
-    UnderReadings {
-        sources: Vec<String>,
-        window: Window,
-        times_guessed: bool,
-        readings: Box<SomeReadings>,
-    },
-    /// Likewise, a match of a watched list.
-    Listed(Box<Listing>),
-}
-
-impl Counted {
-    pub fn listed_bytes(&self) -> usize {
-        if let Self::Listed(listing) = self { listing.indicator.len() + listing.row.len() } else { 0 }
-    }
-
-    pub fn window(&self) -> Option<&Window> {
-        match self {
-            Self::Nothing | Self::NothingAtAGuessedTime | Self::Listed(_) => None,
-            Self::InUnknownSources(window)
-            | Self::In(_, window)
-            | Self::AtGuessedTimes(_, window)
-            | Self::UnderReadings { window, .. } => Some(window),
-        }
-    }
-
-    pub fn into_window(self) -> Option<RecordedWindow> {
-        let (sources, window, times_guessed, readings) = match self {
-            Self::Nothing | Self::NothingAtAGuessedTime | Self::Listed(_) => return None,
-            Self::InUnknownSources(window) => (Vec::new(), window, false, None),
-            Self::In(sources, window) => (sources, window, false, None),
-            Self::AtGuessedTimes(sources, window) => (sources, window, true, None),
-            Self::UnderReadings { sources, window, times_guessed, readings } => {
-                (sources, window, times_guessed, Some(*readings))
-            }
-        };
-        Some(RecordedWindow { window, sources, times_guessed, readings })
-    }
 }
 
 /// A section's place in the one order of all sections.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct SectionPosition {
+pub(crate) struct Place {
     pub batch: AlertPosition,
     pub section: u32,
 }
@@ -173,13 +96,8 @@ pub(crate) struct SectionPosition {
 #[derive(Clone, Debug)]
 pub(crate) struct SectionRef {
     pub label: Label,
-    pub topics: Topics,
-    /// It repeats historical alerts so that they are delivered. Its label says that it has no alerts.
-    pub is_copy: bool,
     pub matches: u64,
-    pub place: SectionPosition,
-    /// The commit that recorded it.
-    pub seq: Seq,
+    pub place: Place,
     pub recorded_at: Timestamp,
     pub object: ObjectId,
     bytes: Range<u64>,
@@ -189,32 +107,28 @@ pub(crate) fn sections_of(batch: &RecordedBatch) -> Result<Vec<SectionRef>> {
     if batch.is_expired() {
         return Ok(Vec::new());
     }
-    let Summary { entries, topics, is_copy } = decode(&batch.meta.summary)?;
-    let (mut offset, mut topics) = (0, topics.into_iter());
+    let mut offset = 0;
     let locate = |(entry, section): (SummaryEntry, u32)| {
         offset += entry.bytes;
         SectionRef {
             label: entry.label,
-            topics: topics.next().unwrap_or_default(),
-            is_copy,
             matches: entry.matches.into(),
-            place: SectionPosition { batch: batch.position, section },
-            seq: batch.seq,
+            place: Place { batch: batch.position, section },
             recorded_at: batch.recorded_at,
             object: batch.meta.object,
             bytes: offset - entry.bytes..offset,
         }
     };
-    Ok(entries.into_iter().zip(0..).map(locate).collect())
+    Ok(decode::<Vec<SummaryEntry>>(&batch.meta.summary)?.into_iter().zip(0..).map(locate).collect())
 }
 
 pub(crate) async fn batch_at(ledger: &Ledger, position: AlertPosition) -> Result<Option<RecordedBatch>> {
     let Some(before) = position.checked_sub(1) else { return Ok(None) };
-    Ok(ledger.alert_batches_through(before, position).try_next().await?)
+    Ok(ledger.alert_batches(before).try_next().await?)
 }
 
 /// None if its batch has expired.
-pub(crate) async fn section_at(ledger: &Ledger, place: SectionPosition) -> Result<Option<SectionRef>> {
+pub(crate) async fn section_at(ledger: &Ledger, place: Place) -> Result<Option<SectionRef>> {
     let Some(batch) = batch_at(ledger, place.batch).await? else { return Ok(None) };
     Ok(sections_of(&batch)?.into_iter().nth(place.section as usize))
 }
@@ -226,19 +140,6 @@ impl SectionRef {
 
     pub async fn read(&self, backend: &Backend) -> Result<Section> {
         self.checked(backend.read_packed(ObjectKind::Alerts, self.object, Some(self.bytes.clone())).await?)
-    }
-
-    /// The first half of [`Self::read`], for reading ahead: a section takes many times the room once it is opened.
-    pub async fn fetch(&self, backend: &Backend) -> Result<Bytes> {
-        backend.read(ObjectKind::Alerts, self.object, Some(self.bytes.clone())).await
-    }
-
-    /// The second half. Bytes that seem damaged may have been one bad reply, so they are asked for again.
-    pub async fn open(&self, backend: &Backend, fetched: Result<Bytes>) -> Result<Section> {
-        match unpack(&fetched?) {
-            Ok(section) => self.checked(section),
-            Err(_) => self.read(backend).await,
-        }
     }
 
     /// Takes it from the whole of its batch.
@@ -255,7 +156,7 @@ impl SectionRef {
     }
 }
 
-impl std::fmt::Display for SectionPosition {
+impl std::fmt::Display for Place {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "{}.{}", self.batch, self.section)
     }

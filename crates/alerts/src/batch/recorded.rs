@@ -8,7 +8,7 @@ use spoor_model::{AlertId, ObjectId, ObjectKind, SourceId, Timestamp};
 use spoor_rules::{Tally, alert_id};
 
 use super::reframed::MatchedTexts;
-use super::{Counted, Entry, READ_AHEAD, RuleKey, Section};
+use super::{Entry, READ_AHEAD, RuleKey, Section};
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, unpack};
 
@@ -41,13 +41,8 @@ impl Lineage {
     }
 }
 
-/// How a file's ledger entry names a rule that has matched in it.
-pub fn rule_hash(rule: &str) -> u32 {
-    xxhash_rust::xxh3::xxh3_64(rule.as_bytes()) as u32
-}
-
 /// A rule and a text that it matched, wherever that stood.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct MatchedText(AlertId);
 
 impl MatchedText {
@@ -78,10 +73,6 @@ pub struct Recorded {
     texts: HashMap<String, MatchedTexts>,
     /// Some of the matches have expired, or are damaged.
     pub is_incomplete: bool,
-    /// Some are damaged, and may come back.
-    pub(crate) is_damaged: bool,
-    /// The matches of watched lists, each with its record's number.
-    listed_at: HashSet<(MatchedText, u64)>,
 }
 
 impl Recorded {
@@ -91,10 +82,6 @@ impl Recorded {
 
     pub fn count(&self, matched: MatchedText) -> u32 {
         self.counts.get(&matched).copied().unwrap_or_default()
-    }
-
-    pub(super) fn has_listed_at(&self, matched: MatchedText, record: u64) -> bool {
-        self.listed_at.contains(&(matched, record))
     }
 
     /// Whether the text was, whole or when it was half written.
@@ -125,19 +112,17 @@ impl Recorded {
         }
         let (ledger, backend) = (&backend.catalog.ledger(), &backend.with_one_wait());
         let read = |(object, readers): (ObjectId, Vec<usize>)| async move {
-            let is_kept = ledger.keeps_alerts(object).await;
-            let has_expired = matches!(is_kept, Ok(false));
-            let bytes = match is_kept {
+            let bytes = match ledger.keeps_alerts(object).await {
                 Ok(true) => backend.read(ObjectKind::Alerts, object, None).await,
                 // There is no need to wait and see whether it stays gone.
                 Ok(false) => backend.read_once(ObjectKind::Alerts, object, None).await,
                 Err(error) => Err(error.into()),
             };
-            (bytes, has_expired, readers)
+            (bytes, readers)
         };
         let mut objects = stream::iter(readers).map(read).buffer_unordered(READ_AHEAD);
         let mut all: Vec<Self> = lineages.iter().map(|_| Self::default()).collect();
-        while let Some((object, has_expired, readers)) = objects.next().await {
+        while let Some((object, readers)) = objects.next().await {
             let mut by_name = HashMap::<String, Vec<_>>::default();
             for &at in &readers {
                 let names =
@@ -149,7 +134,7 @@ impl Recorded {
                 let found = names.filter_map(|name| by_name.get(&Lineage::name_in(source, &name)));
                 BTreeSet::from_iter(found.flatten().copied())
             };
-            let add = |Section { rule, source, entries, .. }| {
+            let add = |Section { rule, source, entries }| {
                 for of_file in entries.chunk_by(|a, b| a.file == b.file) {
                     for at in concerned(&source, &of_file[0].file) {
                         of_file.iter().for_each(|entry| all[at].add(&rule.id, entry, &lineages[at]));
@@ -157,10 +142,7 @@ impl Recorded {
                 }
             };
             if !unless_damaged(object)?.map_or(Ok(false), |object| each_section(&object, add))? {
-                for &at in &readers {
-                    all[at].is_incomplete = true;
-                    all[at].is_damaged |= !has_expired;
-                }
+                readers.iter().for_each(|&at| all[at].is_incomplete = true);
             }
             // A long history must not keep the node's other tasks from this thread.
             tokio::task::yield_now().await;
@@ -168,16 +150,12 @@ impl Recorded {
         Ok(all)
     }
 
-    fn add(&mut self, rule: &str, entry: &Entry, lineage: &Lineage) {
-        let Entry { raw: text, tallies, record, time, counted, .. } = entry;
-        let of_list = if let Counted::Listed(listing) = counted { Some(listing.as_rule(rule)) } else { None };
-        let rule = of_list.as_deref().unwrap_or(rule);
+    fn add(&mut self, rule: &str, Entry { raw: text, tallies, record, time, .. }: &Entry, lineage: &Lineage) {
         if lineage.lists_lines {
             self.lines.insert(RecordedLine { record: *record, time: *time, text: text.clone() });
         }
         let matched = MatchedText::of(rule, text);
         *self.counts.entry(matched).or_default() += 1;
-        self.listed_at.extend(of_list.is_some().then_some((matched, *record)));
         if lineage.recounts {
             self.numbers.entry(matched).or_default().push(*record);
             if !tallies.is_empty() {

@@ -4,15 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use spoor_model::{
-    AlertBatchMeta, AlertId, FileId, FileRef, ObjectId, RuleInfo, Source, SourceId, Timestamp,
-};
-use spoor_rules::{
-    AlertGroup, CountedAlert, Match, PassedFinding, RecordedTally, RuleSet, alert_id, in_generation,
-};
+use spoor_model::{AlertBatchMeta, FileId, FileRef, ObjectId, RuleInfo, Source, SourceId, Timestamp};
+use spoor_rules::{CountedAlert, Match, RecordedTally, alert_id, in_generation};
 
-use super::listed::ListMatch;
-use super::{Counted, Entry, Label, RuleKey, Section, SectionRef, Summary, SummaryEntry, Topics};
+use super::{Counted, Entry, Label, RuleKey, Section, SummaryEntry};
 use crate::stored::{encode, pack};
 
 /// A section is the unit of reading and of delivery, so neither may grow with a storm.
@@ -34,21 +29,14 @@ pub struct MatchedLine<'a> {
     pub raw: &'a [u8],
 }
 
-/// Matches share a section only if every destination takes all of them or none.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-struct SectionKey {
-    label: Label,
-    rule_version: u32,
-    counted_sources: Vec<String>,
-}
-
 /// Takes the matches of any number of files. It compresses as it goes.
 #[derive(Default)]
 pub struct BatchWriter {
-    open: BTreeMap<SectionKey, Section>,
+    /// By label and rule version.
+    open: BTreeMap<(Label, u32), Section>,
     open_bytes: usize,
     frames: Vec<u8>,
-    summary: Summary,
+    summary: Vec<SummaryEntry>,
     files: BTreeSet<FileId>,
 }
 
@@ -64,10 +52,9 @@ pub struct Batch {
 impl BatchWriter {
     pub fn push(&mut self, matched: Match<'_>, line: MatchedLine<'_>) {
         let MatchedLine { source, file, generation, record, time, historical, raw } = line;
-        let Match { rule, alerts, is_time_guessed, group, tallies } = matched;
+        let Match { rule, alerts, is_time_guessed, tallies } = matched;
         let counted = if is_time_guessed { Counted::NothingAtAGuessedTime } else { Counted::Nothing };
-        let tallies =
-            Vec::from_iter(tallies.into_iter().map(|tally| RecordedTally::new(tally, generation, source)));
+        let tallies = Vec::from_iter(tallies.into_iter().map(|tally| RecordedTally::new(tally, generation)));
         let id = in_generation(alert_id(&rule.id, source.id, &file.key, record, raw), generation);
         let raw = String::from_utf8_lossy(raw).into_owned();
         self.files.insert(file.id);
@@ -83,29 +70,13 @@ impl BatchWriter {
             label,
             rule,
             &source.name,
-            group,
             Entry { id, file: file.key.clone(), record, time, raw, tallies, counted },
         );
     }
 
-    pub fn push_listed(&mut self, matched: ListMatch) {
-        let ListMatch { rule, listing, source, file, generation, record, time, historical, alerts, raw } =
-            matched;
-        // The line of a flood's alert may have one of its own.
-        let subject = listing.as_rule(&rule.id) + if listing.flood.is_some() { "\0flood" } else { "" };
-        let id = in_generation(alert_id(&subject, source.id, &file.key, record, &raw), generation);
-        let (raw, counted) = (String::from_utf8_lossy(&raw).into_owned(), Counted::Listed(listing.into()));
-        self.files.insert(file.id);
-        let (key, level) = (RuleKey::of(&rule.id), rule.level);
-        let label = Label { rule: key, level, source: source.id, historical, alerts, has_tallies: false };
-        let entry = Entry { id, file: file.key.clone(), record, time, raw, tallies: Vec::new(), counted };
-        self.add(label, &rule, &source.name, None, entry);
-    }
-
     pub(crate) fn push_counted(
         &mut self,
-        CountedAlert { alert, window, sources, times_guessed, readings }: CountedAlert,
-        rules: &RuleSet,
+        CountedAlert { alert, window, sources, times_guessed }: CountedAlert,
         name: impl Fn(SourceId) -> String,
     ) {
         let spoor_model::Alert { id, rule, source, file, record, time, historical, raw } = alert;
@@ -117,111 +88,47 @@ impl BatchWriter {
             alerts: true,
             has_tallies: false,
         };
-        let group = rules.get(&rule.id).and_then(|rule| rule.group_of_window(&window.group));
-        let are_known = sources.is_some();
-        let sources = sources.into_iter().flatten().map(&name).collect();
-        let counted = match readings.map(Box::new) {
-            Some(readings) => Counted::UnderReadings { sources, window, times_guessed, readings },
-            None if times_guessed => Counted::AtGuessedTimes(sources, window),
-            None if are_known => Counted::In(sources, window),
+        let counted = match sources {
+            _ if times_guessed => {
+                Counted::AtGuessedTimes(sources.into_iter().flatten().map(&name).collect(), window)
+            }
+            Some(sources) => Counted::In(sources.into_iter().map(&name).collect(), window),
             None => Counted::InUnknownSources(window),
         };
         self.add(
             label,
             &rule,
             &name(source),
-            group,
             Entry { id, file, record, time, raw, tallies: Vec::new(), counted },
         );
     }
 
-    /// It is no alert, and its label hides its tally from counting, which has had it.
-    pub(crate) fn push_finding(&mut self, PassedFinding { rule, window, tally, time }: PassedFinding<'_>) {
-        let rule = rule.info();
-        let label = Label {
-            rule: RuleKey::of(&rule.id),
-            level: rule.level,
-            source: SourceId(0),
-            historical: true,
-            alerts: false,
-            has_tallies: false,
-        };
-        let (id, file, raw) = (AlertId([0; 16]), String::new(), String::new());
-        let (tallies, counted) = (vec![RecordedTally::of_finding(tally)], Counted::InUnknownSources(window));
-        self.add(label, rule, "", None, Entry { id, file, record: 0, time, raw, tallies, counted });
-    }
-
-    fn add(
-        &mut self,
-        label: Label,
-        rule: &Arc<RuleInfo>,
-        source: &str,
-        group: Option<AlertGroup>,
-        entry: Entry,
-    ) {
-        let counted_sources = match &entry.counted {
-            Counted::In(sources, _)
-            | Counted::AtGuessedTimes(sources, _)
-            | Counted::UnderReadings { sources, .. } => sources.clone(),
-            Counted::Listed(listing) => listing.flood.iter().flat_map(|(_, names)| names.clone()).collect(),
-            Counted::Nothing | Counted::NothingAtAGuessedTime | Counted::InUnknownSources(_) => Vec::new(),
-        };
-        let key = SectionKey { label, rule_version: rule.version, counted_sources };
+    fn add(&mut self, label: Label, rule: &Arc<RuleInfo>, source: &str, entry: Entry) {
         self.open_bytes += entry_bytes(&entry);
-        let section = self.open.entry(key.clone()).or_insert_with(|| Section {
+        let section = self.open.entry((label, rule.version)).or_insert_with(|| Section {
             rule: rule.clone(),
             source: source.to_owned(),
             entries: Vec::new(),
-            groups: Vec::new(),
         });
-        if group.is_some() {
-            section.groups.resize(section.entries.len(), None);
-            section.groups.push(group);
-        }
         section.entries.push(entry);
         if section.entries.len() == SECTION_MATCHES {
-            self.close(key);
+            self.close((label, rule.version));
         } else if self.open_bytes > OPEN_BYTES {
             self.close_all();
         }
     }
 
     fn close_all(&mut self) {
-        while let Some(key) = self.open.keys().next().cloned() {
+        while let Some(&key) = self.open.keys().next() {
             self.close(key);
         }
     }
 
-    fn close(&mut self, key: SectionKey) {
+    fn close(&mut self, key @ (label, _): (Label, u32)) {
         let Some(section) = self.open.remove(&key) else { return };
+        let frame = pack(&section);
         self.open_bytes -= section.entries.iter().map(entry_bytes).sum::<usize>();
-        let SectionKey { label, counted_sources, .. } = key;
-        let sources = if counted_sources.is_empty() { vec![section.source.clone()] } else { counted_sources };
-        let topics = if label.alerts { Topics::new(sources, &section.rule.tags) } else { Topics::default() };
-        self.append(label, topics, &section);
-    }
-
-    /// Repeats some of a section's alerts, to be delivered as live. A batch that has a copy must have nothing else.
-    pub(crate) fn push_copy(
-        &mut self,
-        of: &SectionRef,
-        mut section: Section,
-        is_wanted: impl Fn(&Entry) -> bool,
-    ) {
-        let groups = section.groups.into_iter().chain(std::iter::repeat(None));
-        (section.entries, section.groups) =
-            section.entries.into_iter().zip(groups).filter(|(entry, _)| is_wanted(entry)).unzip();
-        if !section.entries.is_empty() {
-            self.summary.is_copy = true;
-            let label = Label { historical: false, alerts: false, has_tallies: false, ..of.label };
-            self.append(label, of.topics.clone(), &section);
-        }
-    }
-
-    fn append(&mut self, label: Label, topics: Topics, section: &Section) {
-        let frame = pack(section);
-        self.summary.topics.push(topics);
-        self.summary.entries.push(SummaryEntry {
+        self.summary.push(SummaryEntry {
             label,
             matches: section.entries.len() as u32,
             bytes: frame.len() as u64,
@@ -238,10 +145,9 @@ impl BatchWriter {
     pub fn finish(&mut self, object: ObjectId) -> Option<Batch> {
         self.close_all();
         let Self { frames, summary, files, .. } = std::mem::take(self);
-        let alerts =
-            summary.entries.iter().filter(|it| it.label.alerts).map(|it| u64::from(it.matches)).sum();
+        let alerts = summary.iter().filter(|it| it.label.alerts).map(|it| u64::from(it.matches)).sum();
         let meta = AlertBatchMeta { object, alerts, summary: encode(&summary) };
-        (!summary.entries.is_empty()).then(|| Batch {
+        (!summary.is_empty()).then(|| Batch {
             meta,
             bytes: frames.into(),
             files: files.into_iter().collect(),
@@ -253,6 +159,5 @@ fn entry_bytes(entry: &Entry) -> usize {
     size_of::<Entry>()
         + entry.file.len()
         + entry.raw.len()
-        + entry.counted.listed_bytes()
         + entry.tallies.iter().map(RecordedTally::bytes).sum::<usize>()
 }

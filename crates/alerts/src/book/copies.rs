@@ -23,11 +23,10 @@ pub(super) async fn write(
     backend: &Backend,
     bytes: Bytes,
     expected: Option<Seq>,
-    also: Vec<RegisterUpdate>,
 ) -> Result<Option<(Seq, ObjectId)>> {
     let blobs = [(); COPIES].map(|()| backend.new_object());
     try_join_all(blobs.map(|blob| backend.upload(ObjectKind::Blob, blob, bytes.clone()))).await?;
-    Ok(set(backend, expected, Bytes::new(), blobs.into(), also).await?.map(|version| (version, blobs[0])))
+    Ok(set(backend, expected, Bytes::new(), blobs.into()).await?.map(|version| (version, blobs[0])))
 }
 
 async fn set(
@@ -35,11 +34,9 @@ async fn set(
     expected: Option<Seq>,
     value: Bytes,
     blobs: Vec<ObjectId>,
-    mut also: Vec<RegisterUpdate>,
 ) -> Result<Option<Seq>> {
     let change = RegisterChange::Set { value, blobs };
-    also.push(RegisterUpdate { name: REGISTER.to_owned(), expected, change });
-    backend.transact(also, Vec::new()).await
+    backend.transact(vec![RegisterUpdate { name: REGISTER.to_owned(), expected, change }], Vec::new()).await
 }
 
 /// The first sound copy.
@@ -84,7 +81,9 @@ impl RuleBook {
             };
             if is_due {
                 check_at = Instant::now() + CHECK_INTERVAL;
-                catalog.do_round(REGISTER, self.mend(&snapshot, register)).await;
+                if let Err(error) = self.mend(&snapshot, register).await {
+                    tracing::warn!(%error, "cannot check the stored rules");
+                }
             }
         }
     }
@@ -98,13 +97,11 @@ impl RuleBook {
             Ok(_) if not_damaged == COPIES && register.value.is_empty() => Ok(()),
             Ok((_, edition)) => {
                 tracing::info!(sound_copies = not_damaged, "storing the rules again");
-                write(backend, compute(move || edition.to_bytes().into()).await?, version, Vec::new())
-                    .await
-                    .map(drop)
+                write(backend, compute(move || edition.to_bytes().into()).await?, version).await.map(drop)
             }
             Err(AlertsError::RulesLost(cause)) if register.value.is_empty() => {
                 tracing::error!(cause, "the saved rules cannot be read, so indexing waits");
-                set(backend, version, cause.into(), register.blobs.clone(), Vec::new()).await.map(drop)
+                set(backend, version, cause.into(), register.blobs.clone()).await.map(drop)
             }
             Err(AlertsError::RulesLost(_)) => Ok(()),
             Err(error) => Err(error),

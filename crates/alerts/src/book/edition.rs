@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use spoor_lists::ListsInRules;
 use spoor_model::Timestamp;
 use spoor_rules::{MAX_TOTAL_BYTES, Refusal, Rule, RuleSet};
 
@@ -28,9 +27,6 @@ pub(super) struct Edition {
     pub set: RuleSet,
     /// The rules whose text was saved by 0.3.0 or earlier, when `field()` and `text()` were words.
     before_calls: BTreeSet<String>,
-    /// The folder that each synced rule came from. It outlasts a change by hand, but not a removal.
-    pub origins: BTreeMap<String, String>,
-    pub lists: ListsInRules,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,15 +57,12 @@ impl Edition {
     pub fn read(bytes: &[u8], earlier: &Self) -> Result<Self> {
         type Pages = BTreeMap<String, Page>;
         let all = |pages: &Pages| BTreeSet::from_iter(pages.keys().cloned());
-        // 0.3.0 stored the first two parts. Earlier releases stored only the pages, and all of theirs are inherited.
-        let (pages, inherited, before_calls, origins): (Pages, BTreeSet<String>, _, _) = unpack(bytes)
+        // 0.3.0 stored the first two. Earlier releases stored only the pages, and all of theirs are inherited.
+        let (pages, inherited, before_calls): (Pages, BTreeSet<String>, _) = unpack(bytes)
             .or_else(|_| {
-                unpack(bytes)
-                    .map(|(pages, inherited)| (Pages::clone(&pages), inherited, all(&pages), [].into()))
+                unpack(bytes).map(|(pages, inherited)| (Pages::clone(&pages), inherited, all(&pages)))
             })
-            .or_else(|_| {
-                unpack(bytes).map(|pages| (Pages::clone(&pages), all(&pages), all(&pages), [].into()))
-            })?;
+            .or_else(|_| unpack(bytes).map(|pages| (Pages::clone(&pages), all(&pages), all(&pages))))?;
         let load = |(id, page): (&String, &Page)| {
             let is_same = |old: &Page| (old.version, &old.text) == (page.version, &page.text);
             let known = earlier.loaded.get(id).filter(|_| is_same(&earlier.pages[id]));
@@ -78,17 +71,12 @@ impl Edition {
             Some((id.clone(), if inherited.contains(id) { rule.map(Rule::inherited) } else { rule }))
         };
         let loaded = pages.par_iter().filter_map(load).collect();
-        Ok(Self { pages, loaded, before_calls, origins, ..Self::default() }.compiled())
+        Ok(Self { pages, loaded, set: RuleSet::default(), before_calls }.compiled())
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
         let inherited = self.loaded.values().flatten().filter(|rule| rule.is_inherited());
-        pack(&(
-            &self.pages,
-            BTreeSet::from_iter(inherited.map(|rule| &rule.info().id)),
-            &self.before_calls,
-            &self.origins,
-        ))
+        pack(&(&self.pages, BTreeSet::from_iter(inherited.map(|rule| &rule.info().id)), &self.before_calls))
     }
 
     /// Says so if the rule's query meant something else to the release that saved it.
@@ -101,18 +89,8 @@ impl Edition {
         ))
     }
 
-    pub fn compiled(self) -> Self {
-        let rules = || self.loaded.values().flatten();
-        let mut lists = ListsInRules::new();
-        for rule in rules().filter(|rule| self.has_lists(rule)) {
-            add_uses(&mut lists, rule);
-        }
-        Self { set: RuleSet::compile(rules().cloned()), lists, ..self }
-    }
-
-    /// To the releases that had no lists, `list(NAME)` was words, and it stays so in their rules.
-    pub fn has_lists(&self, rule: &Rule) -> bool {
-        !rule.lists().is_empty() && !self.before_calls.contains(&rule.info().id)
+    fn compiled(self) -> Self {
+        Self { set: RuleSet::compile(self.loaded.values().flatten().cloned()), ..self }
     }
 
     /// Why a saved rule does not run.
@@ -135,8 +113,15 @@ impl Edition {
             let mut changed = BTreeMap::new();
             for (index, (rule, outcome)) in rules.iter().zip(&outcomes).enumerate() {
                 if let SaveOutcome::Added { version } | SaveOutcome::Updated { version, .. } = *outcome {
-                    next.put(rule, version, now);
-                    changed.insert(rule.info().id.as_str(), index);
+                    let id = &rule.info().id;
+                    next.pages.insert(
+                        id.clone(),
+                        Page { version, saved_at: now, text: Some(rule.text().to_owned()) },
+                    );
+                    let old = self.loaded.get(id).and_then(|old| old.as_ref().ok());
+                    next.loaded.insert(id.clone(), Ok(rule.with_version(version).replacing(old)));
+                    next.before_calls.remove(id);
+                    changed.insert(id.as_str(), index);
                 }
             }
             if changed.is_empty() {
@@ -153,24 +138,8 @@ impl Edition {
         }
     }
 
-    /// Compile afterwards.
-    pub fn put(&mut self, rule: &Rule, version: u32, now: Timestamp) {
-        let id = &rule.info().id;
-        self.pages.insert(id.clone(), Page { version, saved_at: now, text: Some(rule.text().to_owned()) });
-        let old = self.loaded.get(id).and_then(|old| old.as_ref().ok());
-        self.loaded.insert(id.clone(), Ok(rule.with_version(version).replacing(old)));
-        self.before_calls.remove(id);
-    }
-
-    /// False if there is no such rule. Compile afterwards.
-    pub fn take_out(&mut self, id: &str) -> bool {
-        self.pages.entry(id.to_owned()).and_modify(|page| page.text = None);
-        self.origins.remove(id);
-        self.loaded.remove(id).is_some()
-    }
-
     /// Every node holds all rules in memory. One that makes them no larger can always be saved.
-    pub fn refuse_past_the_total(&self, rules: &[Rule], outcomes: &mut [SaveOutcome]) {
+    fn refuse_past_the_total(&self, rules: &[Rule], outcomes: &mut [SaveOutcome]) {
         let mut total: usize = self.loaded.values().flatten().map(Rule::bytes).sum();
         for (rule, outcome) in rules.iter().zip(outcomes) {
             let (SaveOutcome::Added { .. } | SaveOutcome::Updated { .. }) = outcome else { continue };
@@ -187,7 +156,7 @@ impl Edition {
         }
     }
 
-    pub fn outcome_of(&self, rule: &Rule, saving: &Saving) -> SaveOutcome {
+    fn outcome_of(&self, rule: &Rule, saving: &Saving) -> SaveOutcome {
         let id = &rule.info().id;
         let title = || self.loaded[id].as_ref().map_or(id, |old| &old.info().title).clone();
         let edited = saving.versions.get(id);
@@ -271,9 +240,8 @@ impl Edition {
     pub fn without(&self, ids: &BTreeSet<String>) -> Result<Self> {
         let mut next = self.clone();
         for id in ids {
-            if !next.take_out(id) {
-                return Err(AlertsError::no_rule(id));
-            }
+            next.loaded.remove(id).ok_or_else(|| AlertsError::no_rule(id)).map(drop)?;
+            next.pages.entry(id.clone()).and_modify(|page| page.text = None);
         }
         let next = next.compiled();
         match self.broken_by(&next) {
@@ -282,15 +250,6 @@ impl Edition {
             }
             None => Ok(next),
         }
-    }
-}
-
-pub(super) fn add_uses(uses: &mut ListsInRules, rule: &Rule) {
-    for list in rule.lists() {
-        uses.entry(list.clone()).or_default().rule.clone_from(&rule.info().id);
-    }
-    for (list, title) in rule.columns() {
-        uses.entry(list.clone()).or_default().columns.insert(title.clone(), rule.info().id.clone());
     }
 }
 

@@ -2,8 +2,6 @@
 
 mod copies;
 mod edition;
-mod sync;
-mod with_lists;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -11,7 +9,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{Catalog, Register, RegisterUpdate, Snapshot};
-use spoor_lists::Lists;
 use spoor_model::{Environment, LogSource, ObjectId, RuleInfo, Seq, SourceId, Timestamp};
 use spoor_rules::{Allowance, Refusal, Rule, RuleKind, RuleSet};
 use spoor_store::Store;
@@ -20,8 +17,6 @@ use tokio::sync::Mutex;
 pub(crate) use self::copies::loss;
 use self::edition::Edition;
 pub use self::edition::SaveOutcome;
-pub use self::sync::{Folder, SyncPlan};
-use self::with_lists::WithLists;
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, compute, decode, encode};
 use crate::{FormerNames, Lineage, Recorded};
@@ -39,17 +34,6 @@ pub struct RuleFile {
     #[serde(default)]
     pub name: String,
     pub text: String,
-}
-
-impl RuleFile {
-    /// As [`SavedRule::file`] has it.
-    pub fn shown_name(&self) -> String {
-        let name = &self.name;
-        match name.ceil_char_boundary(name.len().saturating_sub(SHOWN_NAME_BYTES)) {
-            0 => name.clone(),
-            start => format!("…{}", &name[start..]),
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,9 +85,6 @@ pub struct ListedRule {
     pub expires: Option<Timestamp>,
     pub logsource: LogSource,
     pub saved_at: Timestamp,
-    /// The folder that it is synced from.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub origin: Option<String>,
     /// The sources whose records can reach it. If there are none it cannot fire.
     pub fed_by: Vec<String>,
     /// Its kind of log is never recognised, so only a source with that `logsource` can feed it.
@@ -137,8 +118,6 @@ pub type Guard = fn(before: &RuleSet, after: &RuleSet) -> Option<String>;
 
 struct Shared {
     backend: Backend,
-    lists: Lists,
-    with_lists: Mutex<WithLists>,
     /// Held while reading, so that one read serves all.
     newest: Mutex<Newest>,
     /// Saves this node's own changes from racing each other.
@@ -179,18 +158,8 @@ impl RuleBook {
     }
 
     pub(crate) fn over(backend: Backend) -> Self {
-        let (with_lists, newest, changing, loading) = Default::default();
-        let lists = Lists::new(backend.catalog.clone(), backend.store().clone(), backend.environment.clone());
-        Self(Arc::new(Shared { backend, lists, with_lists, newest, changing, loading }), None)
-    }
-
-    pub fn lists(&self) -> &Lists {
-        &self.0.lists
-    }
-
-    /// For a job that took so long, and was refused since the lists had changed meanwhile. Later hunts wait for such.
-    pub async fn ask_hunts_to_wait(&self, took: std::time::Duration) -> Result<()> {
-        crate::list_fence::ask_for_time(&self.0.backend, took).await
+        let (newest, changing, loading) = Default::default();
+        Self(Arc::new(Shared { backend, newest, changing, loading }), None)
     }
 
     /// The same book, for someone whose changes have to pass the guard.
@@ -200,17 +169,7 @@ impl RuleBook {
 
     /// The rules as of this snapshot or later. No I/O unless they have changed.
     pub async fn for_snapshot(&self, snapshot: &Snapshot) -> Result<RuleSet> {
-        Ok(self.with_version(snapshot).await?.1)
-    }
-
-    /// The same, with the commit that saved them.
-    pub async fn with_version(&self, snapshot: &Snapshot) -> Result<(Option<Seq>, RuleSet)> {
-        let (version, edition) = self.edition(snapshot).await?;
-        if edition.lists.is_empty() {
-            return Ok((version, edition.set.clone()));
-        }
-        let mut with_lists = self.0.with_lists.lock().await;
-        Ok((version, with_lists.of(&edition, &self.0.lists, &self.0.backend.catalog.latest()).await?))
+        Ok(self.edition(snapshot).await?.1.set.clone())
     }
 
     /// The same rules, for [`Self::decode`] in another process.
@@ -226,15 +185,6 @@ impl RuleBook {
     /// One for each lineage, for [`crate::BatchWriter::push`].
     pub async fn recorded(&self, lineages: &[Lineage], former_names: FormerNames) -> Result<Vec<Recorded>> {
         Recorded::read(&self.0.backend, lineages, former_names).await
-    }
-
-    /// Once this returns, the alerts that these objects have or get by being taken for historical will be delivered.
-    pub async fn note_slow_uploads(
-        &self,
-        source: spoor_model::SourceId,
-        objects: Vec<(String, spoor_model::Tag)>,
-    ) -> Result<()> {
-        crate::slow_upload_notes::note(&self.0.backend, source, objects).await
     }
 
     async fn edition(&self, snapshot: &Snapshot) -> Result<(Option<Seq>, Arc<Edition>)> {
@@ -292,8 +242,7 @@ impl RuleBook {
             let Some(edition) = next.map(Arc::new) else { return Ok(answer) };
             let to_encode = edition.clone();
             let bytes = compute(move || to_encode.to_bytes().into()).await?;
-            let lists = self.0.lists.reserve_for_rules(&snapshot, &edition.lists).await?;
-            if let Some((version, blob)) = copies::write(backend, bytes, expected, lists).await? {
+            if let Some((version, blob)) = copies::write(backend, bytes, expected).await? {
                 let mut newest = self.0.newest.lock().await;
                 if Some(version) > newest.version {
                     *newest = Newest { version: Some(version), blob: Some(blob), edition };
@@ -311,13 +260,7 @@ impl RuleBook {
     pub async fn save(&self, files: Vec<RuleFile>, mut saving: Saving) -> Result<Vec<SavedRule>> {
         let if_lost = if saving.replace_lost { IfLost::Replace } else { IfLost::Fail };
         let turn = self.0.loading.clone().lock_owned().await;
-        let (mut documents, turn) = compute(move || (load_files(&files), turn)).await?;
-        if documents.iter().flat_map(|(_, rule)| rule).any(|rule| !rule.lists().is_empty()) {
-            let snapshot = self.0.backend.catalog.confirmed().await?;
-            for (_, rule) in &mut documents {
-                with_lists::refuse_unless_usable(rule, &self.0.lists, &snapshot).await;
-            }
-        }
+        let (documents, turn) = compute(move || (load_files(&files), turn)).await?;
         let rules: Vec<Rule> = documents.iter().filter_map(|(_, rule)| rule.as_ref().ok().cloned()).collect();
         if rules.len() < documents.len() {
             saving.remove.clear();
@@ -351,13 +294,10 @@ impl RuleBook {
         self.change(IfLost::Fail, move |edition| Ok((Some(edition.without(&ids)?), ()))).await
     }
 
-    /// The saved YAML of one rule, its version, and the folder that it is synced from.
-    pub async fn text(&self, id: &str) -> Result<(String, u32, Option<String>)> {
+    /// The saved YAML of one rule, and its version.
+    pub async fn text(&self, id: &str) -> Result<(String, u32)> {
         let (_, edition) = self.edition(&*self.0.backend.catalog.confirmed().await?).await?;
-        let text = edition
-            .pages
-            .get(id)
-            .and_then(|page| Some((page.text.clone()?, page.version, edition.origins.get(id).cloned())));
+        let text = edition.pages.get(id).and_then(|page| Some((page.text.clone()?, page.version)));
         text.ok_or_else(|| AlertsError::no_rule(id))
     }
 
@@ -397,7 +337,6 @@ impl RuleBook {
                     expires: rule.and_then(Rule::expires),
                     logsource: rule.map(|rule| rule.logsource().clone()).unwrap_or_default(),
                     saved_at: page.saved_at,
-                    origin: edition.origins.get(id).cloned(),
                     fed_by: sources.iter().filter(feeds).map(|(source, _)| source.name.clone()).collect(),
                     needs_logsource: rule.is_some_and(|rule| edition.set.needs_logsource(rule)),
                     error: edition.problem(id).map(|refusal| refusal.reason.clone()),
@@ -455,6 +394,13 @@ fn unreadable(id: &str, version: u32) -> RuleInfo {
     }
 }
 
+fn shown_name(name: &str) -> String {
+    match name.ceil_char_boundary(name.len().saturating_sub(SHOWN_NAME_BYTES)) {
+        0 => name.to_owned(),
+        start => format!("…{}", &name[start..]),
+    }
+}
+
 /// Every document with the name of its file. Of two rules with one ID, the later is refused.
 fn load_files(files: &[RuleFile]) -> Vec<(String, std::result::Result<Rule, Refusal>)> {
     let allowance = Allowance::default();
@@ -463,7 +409,7 @@ fn load_files(files: &[RuleFile]) -> Vec<(String, std::result::Result<Rule, Refu
         if documents.is_empty() {
             documents.push(Err(Refusal { rule: None, reason: "the file holds no rule".to_owned() }));
         }
-        documents.into_iter().map(|document| (file.shown_name(), document)).collect::<Vec<_>>()
+        documents.into_iter().map(|document| (shown_name(&file.name), document)).collect::<Vec<_>>()
     };
     // One after another, or every thread would pass the allowance's check before any has spent of it.
     let mut documents: Vec<_> = files.iter().flat_map(load).collect();

@@ -7,9 +7,8 @@ use futures::future::try_join_all;
 use spoor_model::{ObjectId, ObjectKind};
 use spoor_rules::{Correlator, Unstored};
 
-use super::threads::compute;
 use crate::error::{AlertsError, Result};
-use crate::stored::{Backend, pack, unpack};
+use crate::stored::{Backend, compute, pack, unpack};
 
 /// Past so many, the newest are joined in one.
 const MOST_BLOBS: usize = 16;

@@ -66,11 +66,6 @@ pub(crate) struct Memory(Arc<Mutex<BTreeMap<Shard, usize>>>);
 pub(super) struct MemoryShare(pub Memory, pub Shard);
 
 impl MemoryShare {
-    /// How many on this node have had a round.
-    pub fn shards(&self) -> usize {
-        self.0.0.lock().len()
-    }
-
     /// Notes what it takes, and gives what it may: an equal part, or all that the others leave.
     pub fn allowance(&self, taken: usize, total: usize) -> usize {
         let mut all = self.0.0.lock();

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use spoor_catalog::{AlertPosition, Snapshot};
 use spoor_model::Timestamp;
 
-use crate::batch::SectionPosition;
+use crate::batch::Place;
 use crate::error::Result;
 use crate::stored::decode;
 
@@ -14,7 +14,7 @@ pub(crate) const REGISTER: &str = "counting";
 /// What a rebuild of the windows must know beside the recorded matches.
 pub(super) const RECOVERY_REGISTER: &str = "counting-recovery";
 /// Its blobs are the pages of groups that are not in memory.
-pub(crate) const PAGES_REGISTER: &str = "counting-pages";
+pub(super) const PAGES_REGISTER: &str = "counting-pages";
 /// Why the last round failed. The next to succeed deletes it.
 pub(super) const ERROR_REGISTER: &str = "counting-error";
 pub(super) const LOSS_REGISTER: &str = "counting-loss";
@@ -33,7 +33,7 @@ pub(super) struct Progress {
     /// Later batches hold the lines of the kept matches, and would rebuild the windows.
     pub needed_after: AlertPosition,
     /// Sections that the cursor has passed, and that could not be read so far.
-    pub unreadable: Vec<SectionPosition>,
+    pub unreadable: Vec<Place>,
     pub stopwatch: Timestamp,
     pub held_seconds: Vec<(String, u64)>,
     pub not_judged: Vec<(String, u64)>,

@@ -3,11 +3,9 @@
 //! The cursor moves only after the receiver has accepted a message, and is saved by compare-and-swap. Two
 //! nodes that both believe they have the duty may send something twice, but neither can make the other skip.
 
-mod context;
 mod digest;
 mod http;
 mod job;
-mod news;
 mod recheck;
 mod refusal;
 mod request;
@@ -29,7 +27,7 @@ use self::job::{Failed, Job, Report};
 use self::recheck::recheck;
 use self::schedule::{Form, Next, Queue, Remedy, Schedule};
 use self::turn::Turn;
-use crate::batch::SectionPosition;
+use crate::batch::Place;
 use crate::destination::cursor::Cursor;
 use crate::destination::registers::{self, cursor_register};
 use crate::destination::{Destination, Stored, settings_register};
@@ -52,8 +50,7 @@ pub(crate) async fn run(
     let Some(stored) = Stored::find(&*backend.catalog.confirmed().await?, name)? else { return Ok(()) };
     let mut deliverer = Deliverer::new(backend, rules, config, stored);
     let (mut save_at, mut saving) = (Instant::now(), None);
-    let (mut recheck_at, mut recheck_from, mut rechecks) =
-        (Instant::now(), SectionPosition::default(), JoinSet::new());
+    let (mut recheck_at, mut recheck_from, mut rechecks) = (Instant::now(), Place::default(), JoinSet::new());
     changes.mark_changed();
     loop {
         let wake_at = deliverer.start_jobs();
@@ -179,8 +176,6 @@ impl<'a> Deliverer<'a> {
                 rules: self.rules.clone(),
                 sender: self.config.sender.clone(),
                 destination: self.destination.clone(),
-                page_url: self.config.page_url.clone(),
-                announced: self.cursor.announced.clone(),
                 queue,
                 from,
                 wanted,
@@ -194,12 +189,7 @@ impl<'a> Deliverer<'a> {
     fn record(&mut self, queue: Queue, report: Report) {
         self.is_unsaved = true;
         match report {
-            Report::Delivered(turn, form, groups) => {
-                if !groups.is_empty() {
-                    Arc::make_mut(&mut self.cursor.announced).merge(groups);
-                }
-                self.record_delivery(queue, turn, form);
-            }
+            Report::Delivered(turn, form) => self.record_delivery(queue, turn, form),
             Report::Failed(failed) => self.record_failure(queue, failed),
         }
     }
@@ -219,12 +209,8 @@ impl<'a> Deliverer<'a> {
         } else {
             cursor.delivered += turn.stretch.alerts;
         }
-        if form == Form::Repeats {
-            self.schedule.sent_nothing(queue);
-        } else {
-            cursor.last_delivered_at = Some(self.backend.environment.now());
-            self.schedule.succeeded(queue, form, has_more, Instant::now());
-        }
+        cursor.last_delivered_at = Some(self.backend.environment.now());
+        self.schedule.succeeded(queue, form, has_more, Instant::now());
         cursor.last_error.take_if(|_| !self.schedule.is_failing() && cursor.aside.0.is_empty());
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, stream};
 
-use crate::batch::{READ_AHEAD, SectionPosition, section_at};
+use crate::batch::{Place, READ_AHEAD, section_at};
 use crate::destination::aside::Stretch;
 use crate::destination::lane_key::LaneKey;
 use crate::destination::unreadable::Unreadable;
@@ -16,12 +16,12 @@ const SECTIONS_PER_ROUND: usize = 256;
 pub(super) struct Round {
     pub readable: Vec<(LaneKey, Stretch)>,
     /// Where the next round starts.
-    pub next: SectionPosition,
+    pub next: Place,
 }
 
 /// Tries the next few sections from `start` on, each once.
-pub(super) async fn recheck(backend: Backend, unreadable: Unreadable, start: SectionPosition) -> Round {
-    let mut sections = BTreeMap::<SectionPosition, Vec<(LaneKey, Stretch)>>::new();
+pub(super) async fn recheck(backend: Backend, unreadable: Unreadable, start: Place) -> Round {
+    let mut sections = BTreeMap::<Place, Vec<(LaneKey, Stretch)>>::new();
     for (key, stretch) in unreadable.stretches().filter(|(_, stretch)| stretch.last.0 >= start) {
         sections.entry(stretch.last.0).or_default().push((key, stretch));
     }

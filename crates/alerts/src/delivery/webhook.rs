@@ -5,12 +5,10 @@ use base64::prelude::BASE64_STANDARD;
 use hmac::{Hmac, Mac};
 use serde_json::{Value, json};
 use sha2::Sha256;
-use spoor_model::Timestamp;
+use spoor_model::{Level, Timestamp};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::Request;
-use super::context::Context;
-use super::digest::prose;
 use crate::ListedAlert;
 use crate::destination::Secrets;
 
@@ -25,8 +23,8 @@ pub(super) struct Message {
     body: Vec<u8>,
 }
 
-/// Takes alerts of one rule. The same alerts always give the same ID. Only stand-ins may be too many to list.
-pub(super) fn message(alerts: &[ListedAlert], has_text: bool, context: &Context) -> Message {
+/// Takes alerts of one rule. The same alerts always give the same message. Only stand-ins may be too many to list.
+pub(super) fn message(alerts: &[ListedAlert], has_text: bool, min_level: Level) -> Message {
     let (first, last) = (&alerts[0], &alerts[alerts.len() - 1]);
     let ids: Vec<&str> = alerts.iter().take(IDS_PER_MESSAGE).map(|alert| alert.id.as_str()).collect();
     let mut body = json!({
@@ -35,24 +33,13 @@ pub(super) fn message(alerts: &[ListedAlert], has_text: bool, context: &Context)
         "data": {
             "rule": first.rule,
             "historical": first.historical,
-            "min_level": context.destination.min_level,
+            "min_level": min_level,
             "range": format!("{}..{}", first.cursor, last.cursor),
             "count": alerts.len(),
             "ids": ids,
             "alerts": [],
         },
     });
-    let optional = [
-        ("destination", context.routed_name().map(str::to_owned)),
-        ("description", context.guidance.description.as_deref().map(prose)),
-        ("runbook", context.runbook_url().or(context.guidance.runbook.as_deref().map(prose))),
-        ("url", context.link_to(first)),
-    ];
-    for (key, text) in optional {
-        if let Some(text) = text {
-            body["data"][key] = text.into();
-        }
-    }
     let mut room = MAX_BODY_BYTES.saturating_sub(body.to_string().len());
     let mut fits =
         |alert: &Value| room.checked_sub(alert.to_string().len() + 1).map(|left| room = left).is_some();
@@ -77,8 +64,7 @@ pub(super) fn message(alerts: &[ListedAlert], has_text: bool, context: &Context)
 }
 
 fn shortened(alert: &ListedAlert) -> Value {
-    let row = alert.row.clone().filter(|row| row.to_string().len() <= SHORTENED_TEXT_BYTES);
-    let mut value = json!(ListedAlert { row, ..alert.clone() });
+    let mut value = json!(alert);
     value["raw"] = alert.raw[..alert.raw.floor_char_boundary(SHORTENED_TEXT_BYTES)].into();
     value["raw_truncated"] = (alert.raw.len() > SHORTENED_TEXT_BYTES).into();
     value

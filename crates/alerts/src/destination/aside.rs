@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{Level, Timestamp};
 
 use super::lane_key::LaneKey;
-use crate::batch::SectionPosition;
+use crate::batch::Place;
 
 /// A receiver that rejects everything tells nothing by it, so a rule's alerts are cut no finer than this.
 const STRETCHES_BLINDLY: usize = 8;
@@ -17,7 +17,7 @@ const STRETCHES_OF_A_RULE: usize = 1_000;
 const STRETCHES_IN_ALL: usize = 10_000;
 
 /// An alert's place in the one order of all alerts.
-pub(crate) type Mark = (SectionPosition, u64);
+pub(crate) type Mark = (Place, u64);
 
 /// Consecutive alerts of one lane.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -4,7 +4,6 @@
 //! has a *lane* with a position of its own, and every other rule is known to be up to date.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
@@ -12,11 +11,10 @@ use spoor_catalog::{AlertPosition, Ledger};
 use spoor_model::{Level, Timestamp};
 
 use super::Destination;
-use super::announced::Announced;
 use super::aside::{Aside, Stretch};
 use super::lane_key::LaneKey;
 use super::unreadable::Unreadable;
-use crate::batch::{SectionPosition, SectionRef, sections_of};
+use crate::batch::{Place, SectionRef, sections_of};
 use crate::error::{Failure, Result};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -33,9 +31,6 @@ pub(crate) struct Cursor {
     pub aside: Aside,
     #[serde(skip)]
     pub unreadable: Unreadable,
-    /// Shared with the turns under way.
-    #[serde(skip)]
-    pub announced: Arc<Announced>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +44,7 @@ pub enum DeliveryState {
 /// From `next` on, the lane's first `pending` alerts are to be sent, and the `withheld` after them not yet.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Lane {
-    pub next: SectionPosition,
+    pub next: Place,
     pub pending: u64,
     withheld: u64,
     /// The replay that `pending` already includes.
@@ -67,8 +62,8 @@ pub(crate) struct Attempt {
     pub messages_sent: usize,
 }
 
-fn place_after(Stretch { last: (place, _), .. }: Stretch) -> SectionPosition {
-    SectionPosition { section: place.section + 1, ..place }
+fn place_after(Stretch { last: (place, _), .. }: Stretch) -> Place {
+    Place { section: place.section + 1, ..place }
 }
 
 impl Cursor {
@@ -188,12 +183,12 @@ mod tests {
     #[test]
     fn past_ten_thousand_rejected_messages_the_next_waits_in_its_lane_and_in_the_backlog() {
         let (mut cursor, key) = (Cursor::default(), LaneKey { historical: false, rule: RuleKey::of("evil") });
-        let (next, since, level) = (SectionPosition::default(), Timestamp(0), Level::Low);
+        let (next, since, level) = (Place::default(), Timestamp(0), Level::Low);
         let lane =
             Lane { next, pending: 10_005, withheld: 0, replayed_through: 0, since, level, attempt: None };
         cursor.lanes.insert(key, lane);
         let one = |batch| {
-            let mark = (SectionPosition { batch, section: 0 }, 0);
+            let mark = (Place { batch, section: 0 }, 0);
             Stretch { from: mark, last: mark, alerts: 1, since, level }
         };
         for batch in 0..10_000 {

@@ -15,9 +15,8 @@ impl LaneKey {
     /// None if the section is not for this destination.
     pub fn of(section: &SectionRef, destination: &Destination) -> Option<Self> {
         let Label { rule, level, historical, alerts, .. } = section.label;
-        let is_wanted = (alerts || section.is_copy)
+        let is_wanted = alerts
             && level >= destination.min_level
-            && destination.route.takes(section)
             && (historical || section.place.batch > destination.added_after);
         is_wanted.then_some(Self { historical, rule })
     }

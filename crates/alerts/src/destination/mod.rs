@@ -2,13 +2,11 @@
 //!
 //! Each has two registers: its settings, which users change, and its cursor, which delivery changes.
 
-pub(crate) mod announced;
 pub(crate) mod aside;
 pub(crate) mod cursor;
 pub(crate) mod guard;
 pub(crate) mod lane_key;
 pub(crate) mod registers;
-mod route;
 mod sealing;
 mod settings;
 pub(crate) mod unreadable;
@@ -24,7 +22,6 @@ use crate::error::{AlertsError, Result};
 use crate::stored::Backend;
 use crate::{Failure, retention};
 
-pub use self::route::Route;
 pub use self::sealing::seal_destinations;
 pub(crate) use self::settings::Destination;
 pub(crate) use self::settings::Secrets;
@@ -36,15 +33,6 @@ pub fn destination_names(snapshot: &Snapshot) -> Vec<&str> {
     snapshot.registers(PREFIX).map(|(name, _)| &name[PREFIX.len()..]).collect()
 }
 
-/// All that a catalog holds of its destinations.
-pub fn destination_registers(snapshot: &Snapshot) -> Vec<String> {
-    let of_one = |name| {
-        let cursor = registers::delete(snapshot, name, snapshot.seq()).into_iter().map(|update| update.name);
-        cursor.chain([settings_register(name)])
-    };
-    destination_names(snapshot).into_iter().flat_map(of_one).collect()
-}
-
 /// Holds no secret.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DestinationStatus {
@@ -53,8 +41,6 @@ pub struct DestinationStatus {
     /// Without its path or query.
     pub url: String,
     pub min_level: Level,
-    #[serde(flatten)]
-    pub route: Route,
     #[serde(default)]
     pub retry_after: RetryAfterScope,
     pub delivered: u64,
@@ -120,7 +106,6 @@ impl Stored {
             kind: destination.kind,
             url: destination.origin.clone(),
             min_level: destination.min_level,
-            route: destination.route.clone(),
             retry_after: destination.retry_after,
             delivered: cursor.delivered,
             backlog: cursor.backlog(),

@@ -32,10 +32,6 @@ fn unreadable_register(name: &str) -> String {
     format!("delivery-unreadable/{name}")
 }
 
-fn announced_register(name: &str) -> String {
-    format!("delivery-groups/{name}")
-}
-
 fn parts_prefix(name: &str) -> String {
     format!("delivery-parts/{name}/")
 }
@@ -49,9 +45,6 @@ pub(super) fn read(snapshot: &Snapshot, name: &str, own: &[u8]) -> Result<Cursor
     }
     if let Some(register) = snapshot.register(&unreadable_register(name)) {
         cursor.unreadable.0 = decode::<BTreeMap<LaneKey, Vec<Stretch>>>(&register.value)?;
-    }
-    if let Some(register) = snapshot.register(&announced_register(name)) {
-        cursor.announced = decode(&register.value)?;
     }
     Ok(cursor)
 }
@@ -82,16 +75,13 @@ pub(crate) fn write(
     let unreadable = Some(&cursor.unreadable.0).filter(|all| !all.is_empty()).map(encode);
     let parts =
         (0..PARTS).filter_map(|number| update(format!("{prefix}{number}"), parts.get(&number).map(encode)));
-    let announced = Some(&cursor.announced).filter(|all| !all.is_empty()).map(encode);
-    let others = [update(unreadable_register(name), unreadable), update(announced_register(name), announced)];
-    [own].into_iter().chain(others.into_iter().flatten()).chain(parts).collect()
+    [own].into_iter().chain(update(unreadable_register(name), unreadable)).chain(parts).collect()
 }
 
 pub(super) fn delete(snapshot: &Snapshot, name: &str, version: Seq) -> Vec<RegisterUpdate> {
     let prefix = parts_prefix(name);
     let parts = snapshot.registers(&prefix).map(|(name, it)| RegisterUpdate::delete(name, it.version));
-    let others = [unreadable_register(name), announced_register(name)].into_iter();
-    let others =
-        others.filter_map(|name| Some(RegisterUpdate::delete(&name, snapshot.register(&name)?.version)));
-    parts.chain(others).chain([RegisterUpdate::delete(cursor_register(name), version)]).collect()
+    let unreadable = unreadable_register(name);
+    let unreadable = snapshot.register(&unreadable).map(|it| RegisterUpdate::delete(&unreadable, it.version));
+    parts.chain(unreadable).chain([RegisterUpdate::delete(cursor_register(name), version)]).collect()
 }

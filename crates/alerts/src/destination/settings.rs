@@ -1,6 +1,6 @@
 //! What the user says about a destination, and what is kept of it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use base64::Engine;
@@ -11,7 +11,6 @@ use spoor_model::{Environment, Level, Timestamp};
 use spoor_seal::ClusterKey;
 
 use super::guard::check_url;
-use super::route::Route;
 use crate::batch::RuleKey;
 
 const PAGERDUTY_URL: &str = "https://events.pagerduty.com/v2/enqueue";
@@ -54,10 +53,6 @@ pub struct NewDestination {
     pub secret: Option<String>,
     /// Alerts below it are not sent here.
     pub min_level: Option<Level>,
-    /// These three make its [`Route`].
-    pub max_level: Option<Level>,
-    pub tags: BTreeSet<String>,
-    pub sources: BTreeSet<String>,
     /// If not given, the whole destination, or as in what is being replaced.
     pub retry_after: Option<RetryAfterScope>,
     // Off by default, so that a reused name does not redirect alerts. It keeps the backlog, which was not measured.
@@ -90,8 +85,6 @@ pub(crate) struct Destination {
     /// Historical alerts up to these batches have been asked for. The entry with no rule is for every rule.
     pub replays: BTreeMap<Option<RuleKey>, AlertPosition>,
     pub retry_after: RetryAfterScope,
-    #[serde(deserialize_with = "crate::stored::if_present")]
-    pub route: Route,
 }
 
 impl NewDestination {
@@ -103,8 +96,7 @@ impl NewDestination {
         key: &ClusterKey,
         environment: &Environment,
     ) -> Result<(Destination, Option<String>), String> {
-        let Self { name, kind, url, secret, min_level, max_level, tags, sources, retry_after, .. } = self;
-        let route = Route { tags, sources, max_level };
+        let Self { name, kind, url, secret, min_level, retry_after, .. } = self;
         if !(1..=64).contains(&name.len())
             || !name.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_.".contains(&it))
         {
@@ -123,18 +115,11 @@ impl NewDestination {
             added_after: position,
             replays: BTreeMap::new(),
             retry_after: RetryAfterScope::default(),
-            route: route.clone(),
         });
         destination.retry_after = retry_after.unwrap_or(destination.retry_after);
-        route.check(destination.min_level)?;
-        let is_rerouted = route != Route::default() && route != destination.route;
-        if kind != destination.kind
-            || is_rerouted
-            || min_level.is_some_and(|level| level != destination.min_level)
-        {
+        if kind != destination.kind || min_level.is_some_and(|level| level != destination.min_level) {
             return Err(
-                "the kind, levels, tags and sources cannot be replaced; add another destination instead"
-                    .to_owned(),
+                "the kind and the least level cannot be replaced; add another destination instead".to_owned()
             );
         }
         // Those that were sealed with a key that is lost must be given again.

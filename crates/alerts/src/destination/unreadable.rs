@@ -46,7 +46,7 @@ mod tests {
     use spoor_model::{Level, Timestamp};
 
     use super::*;
-    use crate::batch::{RuleKey, SectionPosition};
+    use crate::batch::{Place, RuleKey};
     use crate::stored::encode;
 
     #[test]
@@ -55,7 +55,7 @@ mod tests {
         for number in 0..MOST_STRETCHES as u64 {
             assert!(number % 1_000 != 0 || unreadable.has_room());
             let key = LaneKey { historical: false, rule: RuleKey::of(&number.to_string()) };
-            let mark = (SectionPosition { batch: (1 << 40) + number, section: 100_000 }, 3_999);
+            let mark = (Place { batch: (1 << 40) + number, section: 100_000 }, 3_999);
             let (since, level) = (Timestamp::MAX, Level::Critical);
             unreadable.add(key, Stretch { from: mark, last: mark, alerts: 4_000, since, level });
         }

@@ -79,16 +79,14 @@ mod tests {
     use spoor_model::ObjectId;
 
     use super::*;
-    use crate::batch::SectionPosition;
+    use crate::batch::Place;
 
     #[test]
     fn a_key_is_in_one_of_the_few_runs_that_a_lookup_reads() {
         let (mut random, mut index) = (rand::rngs::StdRng::seed_from_u64(1), Index::default());
         let (mut stored, mut samples) = (Vec::<Vec<Entry>>::new(), Vec::new());
         for batch in 0..60 {
-            let new = Vec::from_iter(
-                (0..100_000).map(|_| (random.random(), SectionPosition { batch, section: 0 })),
-            );
+            let new = Vec::from_iter((0..100_000).map(|_| (random.random(), Place { batch, section: 0 })));
             samples.push(new[0]);
             let mut work = vec![(Shard::default(), new)];
             while let Some((shard, mut entries)) = work.pop() {

@@ -10,26 +10,18 @@ mod run;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use spoor_catalog::Ledger;
-use spoor_model::{AlertId, ObjectId, ObjectKind};
+use spoor_model::{AlertId, ObjectKind};
 
 use self::index::Index;
 pub(crate) use self::index::REGISTER;
 pub(crate) use self::indexing::run as keep_index;
 use self::run::{Key, Run, key_of};
-use crate::batch::{READ_AHEAD, SectionPosition, SectionRef, batch_at, section_at, sections_of};
+use crate::batch::{Place, READ_AHEAD, SectionRef, batch_at, section_at};
+use crate::destination::Stored;
 use crate::error::{AlertsError, Result};
-use crate::listing::Selection;
-use crate::spans::{self, Sought};
-use crate::stored::{Backend, decode};
-use crate::triage::PageReader;
+use crate::listing::{Selection, backwards};
+use crate::stored::Backend;
 use crate::{AlertFilter, ListedAlert, RuleBook};
-
-/// `index` is the register's value.
-pub(crate) fn run_is_corrupt(index: &[u8], object: ObjectId, bytes: &[u8]) -> bool {
-    let is_it =
-        |run: &Run| run.object == object && matches!(run.all_entries(bytes), Err(AlertsError::Damaged(_)));
-    decode::<Index>(index).is_ok_and(|index| index.runs.iter().any(is_it))
-}
 
 /// None only if no alert that the filter allows has this ID.
 pub(crate) async fn find(
@@ -50,8 +42,7 @@ pub(crate) async fn find(
         places => places?,
     };
     let read = |section: SectionRef| section.read_or_stand_in(backend.without_waiting(), book.clone());
-    let mut sections =
-        candidates(backend, &ledger, &selection, places, index).map_ok(read).try_buffered(READ_AHEAD);
+    let mut sections = candidates(&ledger, &selection, places, index).map_ok(read).try_buffered(READ_AHEAD);
     let mut unreadable = None;
     while let Some((at, section)) = sections.try_next().await? {
         let own = section.entries.iter().position(|entry| entry.id == id).map(|entry| entry as u64);
@@ -62,11 +53,9 @@ pub(crate) async fn find(
             continue;
         };
         let cursor = format!("{}.{entry}", at.place);
-        let page = PageReader::new(backend, ledger.snapshot())?.page_unless_lost(at.place).await?;
-        let history = page.as_ref().map(|page| page.history(at.place, entry as usize)).unwrap_or_default();
-        let alerts = selection.alerts(at, section, page.as_deref());
+        let alerts = selection.alerts(at, section, &Stored::all(ledger.snapshot())?);
         if let Some(alert) = alerts.into_iter().find(|alert| alert.cursor == cursor) {
-            return Ok(Some(ListedAlert { history, ..alert }));
+            return Ok(Some(alert));
         }
     }
     match unreadable {
@@ -77,7 +66,7 @@ pub(crate) async fn find(
     }
 }
 
-async fn places_of(backend: &Backend, index: &Index, key: Key) -> Result<Vec<SectionPosition>> {
+async fn places_of(backend: &Backend, index: &Index, key: Key) -> Result<Vec<Place>> {
     let probe = async |run: &Run| {
         let read = |range| backend.read_once(ObjectKind::Blob, run.object, Some(range));
         let bucket = run.bucket_of(key);
@@ -90,19 +79,17 @@ async fn places_of(backend: &Backend, index: &Index, key: Key) -> Result<Vec<Sec
 
 /// The sections that the index names, then those that it does not cover, the newest first.
 fn candidates<'a>(
-    backend: &Backend,
     ledger: &'a Ledger,
     selection: &'a Selection,
-    places: Vec<SectionPosition>,
+    places: Vec<Place>,
     Index { through, unread, .. }: Index,
 ) -> BoxStream<'a, Result<SectionRef>> {
     let named = stream::iter(places).then(|place| section_at(ledger, place)).try_filter_map(future::ok);
     let unread = stream::iter(unread).then(|position| batch_at(ledger, position)).try_filter_map(future::ok);
-    let uncovered = Sought { positions: through + 1..u64::MAX, newest_first: true, ..selection.sought() };
-    let unread = unread
-        .and_then(|batch| future::ready(sections_of(&batch)))
-        .map_ok(|sections| stream::iter(sections).map(Ok));
-    let all =
-        named.chain(spans::sections(backend.clone(), ledger.clone(), uncovered)).chain(unread.try_flatten());
-    all.try_filter(|section| future::ready(selection.wants(section))).boxed()
+    let others = backwards(ledger.clone(), through, u64::MAX)
+        .chain(unread)
+        .and_then(|batch| future::ready(selection.sections(&batch)))
+        .map_ok(|sections| stream::iter(sections).map(Ok))
+        .try_flatten();
+    named.try_filter(|section| future::ready(selection.wants(section))).chain(others).boxed()
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use spoor_model::{AlertId, ObjectId};
 
-use crate::batch::SectionPosition;
+use crate::batch::Place;
 use crate::error::{AlertsError, Result};
 use crate::stored::{pack, unpack};
 
@@ -17,7 +17,7 @@ const OFFSET_BYTES: u64 = 8;
 
 /// The first half of an ID. The section itself has the last word.
 pub(super) type Key = u64;
-pub(super) type Entry = (Key, SectionPosition);
+pub(super) type Entry = (Key, Place);
 
 pub(super) fn key_of(id: AlertId) -> Key {
     (u128::from_be_bytes(id.0) >> Key::BITS) as Key

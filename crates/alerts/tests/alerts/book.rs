@@ -1,11 +1,10 @@
 //! Saving, versioning and removing rules.
 
 use std::path::Path;
-use std::sync::Arc;
 
-use spoor_alerts::{AlertsError, Folder, RuleBook, RuleFile, SaveOutcome};
+use spoor_alerts::{AlertsError, RuleBook, SaveOutcome};
 
-use crate::fixture::{Cluster, seconds, word_rule};
+use crate::fixture::{Cluster, word_rule};
 
 const BASE: &str = "id: base\nname: logon\ntitle: Logon\nlogsource: {product: okta}\ndetection: {it: {a: 1}, condition: it}\n";
 const MANY: &str = "id: many\ntitle: Many\ncorrelation: {type: event_count, rules: [logon], timespan: 5m, condition: {gte: 3}}\n";
@@ -110,48 +109,4 @@ async fn the_saved_rules_share_one_limit_however_many_requests_brought_them() {
     );
     let smaller = node.add_rules([word_rule("r0")]).await.remove(0).outcome;
     assert!(matches!(smaller, SaveOutcome::Updated { .. }));
-}
-
-fn folder(origin: &str, ids: &[&str]) -> Arc<Folder> {
-    let files = ids.iter().map(|id| RuleFile { name: format!("{id}.yml"), text: word_rule(id) }).collect();
-    Arc::new(Folder { origin: origin.into(), files, adopt: false })
-}
-
-async fn sync(book: &RuleBook, folder: Arc<Folder>) {
-    let plan = book.sync(folder.clone(), None).await.unwrap();
-    book.sync(folder, Some(plan.id)).await.unwrap();
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_sync_whose_node_dies_is_whole_or_absent_and_spares_another_folders() {
-    let mut outcomes = std::collections::BTreeSet::new();
-    for step in 0..20 {
-        let cluster = Cluster::new(step);
-        let (survivor, victim) = (cluster.start("a").await, cluster.start("b").await);
-        sync(victim.alerts.rules(), folder("cloud", &["kept", "old"])).await;
-        let cut_short = async {
-            tokio::select! {
-                () = sync(victim.alerts.rules(), folder("cloud", &["kept", "new"])) => {}
-                () = seconds(0.03 * step as f64) => {}
-            }
-            cluster.kill(&victim);
-        };
-        tokio::join!(cut_short, sync(survivor.alerts.rules(), folder("web", &["web"])));
-        let rules = survivor.alerts.rules().list().await.unwrap();
-        outcomes.insert(Vec::from_iter(rules.iter().map(|rule| &*rule.info.id)).join(" "));
-    }
-    assert_eq!(Vec::from_iter(outcomes), ["kept new web", "kept old web"]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn only_the_plan_that_was_shown_is_carried_out() {
-    let node = Cluster::new(8).start("a").await;
-    let book = node.alerts.rules();
-    let shown = book.sync(folder("cloud", &["one"]), None).await.unwrap();
-    sync(book, folder("cloud", &["two"])).await;
-    assert!(matches!(
-        book.sync(folder("cloud", &["one"]), Some(shown.id)).await,
-        Err(AlertsError::Exists(_))
-    ));
-    assert_eq!(book.list().await.unwrap()[0].info.id, "two");
 }

@@ -1,15 +1,12 @@
 //! Each match counts once, and a counting rule alerts exactly when it should.
 
 mod cases;
-mod growth;
 mod history;
 mod model;
-mod moved;
 mod older_lines;
 mod readings;
 mod rig;
 mod shards;
-mod slow_uploads;
 mod spill;
 mod upgrade;
 

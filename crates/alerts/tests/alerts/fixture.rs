@@ -130,8 +130,10 @@ impl Cluster {
         let (seed, services) = (self.seeds.fetch_add(1, Relaxed), Services::default());
         let store = FaultyStore::new(self.bucket.clone(), seed, self.faults);
         let transport = self.network.join(address, services.clone());
-        let (me, environment) =
-            (Member::new(address, self.cores), Environment::seeded(seed, self.clock.clone()));
+        let (me, environment) = (
+            Member { address: address.into(), cores: self.cores },
+            Environment::seeded(seed, self.clock.clone()),
+        );
         let catalog = Catalog::start(
             Arc::new(store.clone()),
             transport,
@@ -299,12 +301,10 @@ impl Node {
             alerts.push(batch.meta);
         }
         self.landed.lock().insert((source.id, key.into()), (Arc::new(file.clone()), text.into()));
-        let read_as_historical = (historical && !alerts.is_empty())
-            .then(|| (file.version.etag.clone(), alerts.iter().map(|meta| meta.object).collect()));
         let published = PublishedFile {
             file,
             replaces: entry.map(|entry| entry.file.id),
-            facts: spoor_catalog::FileFacts { read_as_historical, ..Default::default() },
+            facts: Default::default(),
             outcome: FileOutcome::Indexed { records: 0, log_bytes: 0, time, warning: None },
             alerts: alerts.iter().map(|meta| meta.object).collect(),
             log: None,

@@ -34,13 +34,10 @@ async fn filters_and_pages_in_both_directions() {
     }
     let all = node.list(AlertFilter::default()).await;
     assert_eq!(all.len(), 1_590);
-    let filter = AlertFilter {
-        rule: Some("red".into()),
-        sources: Some(["other".into()].into()),
-        ..Default::default()
-    };
+    let filter =
+        AlertFilter { rule: Some("red".into()), sources: Some(vec!["other".into()]), ..Default::default() };
     assert_eq!(node.list(filter).await.len(), 106);
-    assert!(node.list(AlertFilter { sources: Some([].into()), ..Default::default() }).await.is_empty());
+    assert!(node.list(AlertFilter { sources: Some(Vec::new()), ..Default::default() }).await.is_empty());
     for newest_first in [false, true] {
         let mut paged: Vec<ListedAlert> = Vec::new();
         while paged.len() < all.len() {

@@ -81,7 +81,7 @@ async fn a_filter_hides_the_alerts_of_other_sources() {
     let id = node.all_ids().await.pop_first().unwrap();
     for _ in 0..2 {
         for (source, is_found) in [("logs", false), ("other", true)] {
-            let filter = AlertFilter { sources: Some([source.into()].into()), ..Default::default() };
+            let filter = AlertFilter { sources: Some(vec![source.into()]), ..Default::default() };
             assert_eq!(node.alerts.find(&id, filter).await.unwrap().is_some(), is_found);
         }
         seconds(30.0).await;

@@ -13,5 +13,3 @@ mod listing;
 mod lookup;
 mod rate_limits;
 mod rejections;
-mod routing;
-mod triage;

@@ -11,7 +11,6 @@ const FAILING_FOR_MAX: Duration = Duration::from_secs(20);
 /// Failures further apart than this are not one trouble. A request that hangs takes about a minute to fail.
 const FAILURES_APART_MAX: Duration = Duration::from_secs(90);
 const DECLINED_FOR: Duration = Duration::from_secs(300);
-const DECLINED_FOR_MAX: Duration = Duration::from_hours(1);
 /// Every node is told of it.
 const CAUSE_CHARACTERS_MAX: usize = 300;
 
@@ -37,15 +36,12 @@ impl Declined {
 pub struct Failures {
     /// The first and the last of an unbroken series.
     series: BTreeMap<String, (Instant, Instant)>,
-    /// Likewise, of the duties that tell of every success, and so need not fail often to be known to keep failing.
-    failed_rounds: BTreeMap<String, (Instant, Instant)>,
     declined: BTreeMap<String, Failure>,
     pub last_panic: Option<Instant>,
 }
 
 struct Failure {
     at: Instant,
-    lasts: Duration,
     cause: String,
     has_recovered: bool,
 }
@@ -60,24 +56,11 @@ impl Failures {
         }
     }
 
-    /// A duty whose rounds are far apart is declined for long enough that the next node has one.
-    pub fn note_round(&mut self, duty: &str, cause: &str, now: Instant) {
-        let (first, last) = self.failed_rounds.entry(duty.to_owned()).or_insert((now, now));
-        let apart = now - std::mem::replace(last, now);
-        if now - *first >= FAILING_FOR_MAX {
-            self.failed_rounds.remove(duty);
-            self.decline(duty, cause, now);
-            let lasts = (apart * 2).clamp(DECLINED_FOR, DECLINED_FOR_MAX);
-            self.declined.entry(duty.to_owned()).and_modify(|failure| failure.lasts = lasts);
-        }
-    }
-
     pub fn decline(&mut self, duty: &str, cause: &str, now: Instant) {
         let failure = self.declined.entry(duty.to_owned()).or_insert_with(|| {
             tracing::warn!(duty, cause, "this node declines a duty that fails here");
             Failure {
                 at: now,
-                lasts: DECLINED_FOR,
                 cause: cause.chars().take(CAUSE_CHARACTERS_MAX).collect(),
                 has_recovered: false,
             }
@@ -94,7 +77,6 @@ impl Failures {
 
     pub fn break_series(&mut self, duty: &str) {
         self.series.remove(duty);
-        self.failed_rounds.remove(duty);
     }
 
     pub fn forgive(&mut self, duty: &str) {
@@ -103,7 +85,7 @@ impl Failures {
     }
 
     pub fn declined(&mut self, me: &NodeAddress, now: Instant) -> impl Iterator<Item = Declined> {
-        self.declined.retain(|_, failure| now - failure.at < failure.lasts);
+        self.declined.retain(|_, failure| now - failure.at < DECLINED_FOR);
         self.declined.iter().map(|(duty, failure)| Declined {
             node: me.clone(),
             duty: duty.clone(),

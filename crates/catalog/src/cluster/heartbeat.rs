@@ -13,8 +13,8 @@ use spoor_net::NodeAddress;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::members::{Member, is_large};
-use super::node::{Contact, Node, Question};
-use super::roster::{HEARTBEAT_INTERVAL, MemberChanges, Report};
+use super::node::{Contact, HEARTBEAT_INTERVAL, Node, Question};
+use super::roster::{MemberChanges, Report};
 use crate::Release;
 
 pub const LOOP: &str = "heartbeats";

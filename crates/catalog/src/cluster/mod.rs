@@ -13,7 +13,6 @@ mod members;
 mod node;
 mod pins;
 mod roster;
-mod slow_link;
 mod store_watch;
 mod submit;
 

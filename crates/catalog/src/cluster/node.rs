@@ -20,15 +20,14 @@ use super::failures::{Declined, Failures};
 use super::leader::Leader;
 use super::members::relay_of;
 use super::pins::Pins;
-use super::roster::{HEARTBEAT_INTERVAL, Report};
-use super::slow_link::Link;
+use super::roster::Report;
 use crate::Config;
 use crate::log::Leadership;
 use crate::replica::Replica;
 
-pub const HEARTBEAT_OVERDUE: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(250));
+pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 
-const SLOW_LINK: &str = "its link is far slower than those of the others";
+pub const HEARTBEAT_OVERDUE: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(250));
 
 /// A call that one node makes of another. A node that cannot answer says `None`.
 pub trait Question: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -77,7 +76,6 @@ pub struct Node {
     pub failures: Mutex<Failures>,
     /// Of all members. It changes before `members` wakes its readers.
     pub declined: Mutex<Arc<[Declined]>>,
-    link: Mutex<Link>,
     has_peers: AtomicBool,
     leaving: AtomicBool,
 }
@@ -111,7 +109,6 @@ impl Node {
             reached_store: true.into(),
             failures: Mutex::default(),
             declined: Mutex::new([].into()),
-            link: Mutex::default(),
             has_peers: false.into(),
             leaving: false.into(),
         })
@@ -134,40 +131,14 @@ impl Node {
         self.beat_now.notify_one();
     }
 
-    /// What keeps this node from work that others can do.
+    /// What keeps this node from the catalog that others can use.
     pub fn inability(&self) -> Option<&'static str> {
         let causes = [
             (self.replica.is_displaced(), "the index holds another catalog or history; restart the node"),
             (self.lacks_store.load(Relaxed), "it cannot read the index"),
             (self.cannot_write.load(Relaxed), "it cannot write to the index"),
-            (self.has_slow_link(), SLOW_LINK),
         ];
         causes.into_iter().find_map(|(holds, cause)| holds.then_some(cause))
-    }
-
-    pub fn observe_link(&self, looks_slow: bool) {
-        let looks_slow = looks_slow && (self.has_slow_link() || self.may_be_spared());
-        if self.link.lock().observe(looks_slow, Instant::now()) {
-            self.beat_now.notify_one();
-        }
-        if let Some(leader) = self.leader().filter(|leader| !leader.resign.is_cancelled())
-            && self.has_slow_link()
-            && leader.roster.lock().has_successor_for(&self.me.address, Instant::now())
-        {
-            tracing::warn!("this node's link is slow, so it hands on the leadership");
-            leader.resign();
-        }
-    }
-
-    /// An overloaded node looks slow too, and each that steps back adds to the load of the others. So only a third may.
-    fn may_be_spared(&self) -> bool {
-        let slow = self.declined.lock().iter().filter(|it| it.cause == SLOW_LINK).count();
-        slow * 2 < self.members().len()
-    }
-
-    /// A slow node is better than none.
-    pub fn has_slow_link(&self) -> bool {
-        self.link.lock().is_slow() && self.members().iter().any(|member| member.address != self.me.address)
     }
 
     pub(super) fn offer<Q: Question>(self: &Arc<Self>, services: &Services) {

@@ -11,7 +11,6 @@ use tokio::time::Instant;
 use super::{Declined, Member};
 use crate::Release;
 
-pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// A node that has been silent this long no longer counts as following the leader.
 const SUPPORT_LAPSE: Duration = Duration::from_millis(1_500);
 const MEMBERSHIP_LAPSE: Duration = Duration::from_secs(3);
@@ -33,8 +32,8 @@ pub struct Report {
     pub release: Release,
 }
 
-/// `None` if the node has left.
-type Change = (NodeAddress, Option<Member>);
+/// An address with its cores, or with none if it has left.
+type Change = (NodeAddress, Option<u32>);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct MemberChanges {
@@ -52,7 +51,7 @@ impl MemberChanges {
     }
 
     pub fn whole(version: u64, members: &[Member], declined: &[Declined]) -> Self {
-        let changes = members.iter().map(|member| (member.address.clone(), Some(member.clone())));
+        let changes = members.iter().map(|member| (member.address.clone(), Some(member.cores)));
         Self { version, from_nothing: true, changes: changes.collect(), declined: Some(declined.to_vec()) }
     }
 
@@ -63,16 +62,16 @@ impl MemberChanges {
         }
         let kept = members.iter().filter(|_| !self.from_nothing);
         let mut list: BTreeMap<_, _> =
-            kept.map(|member| (member.address.clone(), Some(member.clone()))).collect();
+            kept.map(|member| (member.address.clone(), Some(member.cores))).collect();
         list.extend(self.changes);
-        Some(list.into_values().flatten().collect())
+        Some(
+            list.into_iter().filter_map(|(address, cores)| Some(Member { address, cores: cores? })).collect(),
+        )
     }
 }
 
 struct Presence {
-    listed_as: Option<Member>,
-    /// Unless it reports again.
-    listed_until: Instant,
+    listed_cores: Option<u32>,
     floor: Seq,
     heard: Instant,
     /// The incarnation and number of its last report.
@@ -91,30 +90,26 @@ pub struct Roster {
     pin_lease: Duration,
     /// Until then, a node may hold a pin that only an earlier leader heard of.
     pins_known_from: Instant,
-    /// The last leader did not resign.
-    follows_failure: bool,
 }
 
 impl Roster {
     /// `inherited` stay listed until they have had time to report, so that duties stay where they are.
     pub fn new(inherited: Vec<Member>, first_leader: bool, pin_lease: Duration, now: Instant) -> Self {
-        let presence = |member| Presence {
-            listed_as: Some(member),
-            listed_until: now + MEMBERSHIP_LAPSE,
+        let presence = |cores| Presence {
+            listed_cores: Some(cores),
             floor: 0,
             heard: now,
             last_report: None,
             release: None,
         };
         Self {
-            nodes: inherited.into_iter().map(|member| (member.address.clone(), presence(member))).collect(),
+            nodes: inherited.into_iter().map(|member| (member.address, presence(member.cores))).collect(),
             silent: BTreeMap::new(),
             declined: BTreeMap::new(),
             version: 0,
             changes: VecDeque::new(),
             pin_lease,
             pins_known_from: if first_leader { now } else { now + pin_lease },
-            follows_failure: false,
         }
     }
 
@@ -132,10 +127,9 @@ impl Roster {
             return;
         }
         self.silent.remove(&member.address);
-        let listed_as = listed.then(|| member.clone());
+        let listed_cores = listed.then_some(member.cores);
         let presence = Presence {
-            listed_as: listed_as.clone(),
-            listed_until: now + MEMBERSHIP_LAPSE,
+            listed_cores,
             floor,
             heard: now,
             last_report: Some((incarnation, number)),
@@ -146,45 +140,39 @@ impl Roster {
         if !declined.is_empty() {
             self.declined.insert(member.address.clone(), declined);
         }
-        if before.and_then(|before| before.listed_as) != listed_as {
+        if before.and_then(|before| before.listed_cores) != listed_cores {
             let news = if listed {
                 "a node joined"
             } else {
-                "a node is draining, has a slow link or cannot reach the store, and gives up its duties"
+                "a node is draining or cannot reach the store, and gives up its duties"
             };
             tracing::info!(node = member.address, "{news}");
-            self.record((member.address, listed_as));
+            self.record((member.address, listed_cores));
         } else if declines_others {
-            self.record((member.address, listed_as));
+            self.record((member.address, listed_cores));
         }
     }
 
     pub fn expire(&mut self, now: Instant) {
-        let silent = self.nodes.iter_mut().filter(|(_, node)| now > node.listed_until);
-        let left = silent.filter_map(|(address, node)| node.listed_as.take().map(|_| address.clone()));
+        let silent = self.nodes.iter_mut().filter(|(_, node)| now - node.heard > MEMBERSHIP_LAPSE);
+        let left = silent.filter_map(|(address, node)| node.listed_cores.take().map(|_| address.clone()));
         for address in left.collect::<Vec<_>>() {
-            let Presence { last_report, heard, .. } = self.nodes[&address];
-            // Otherwise one that was only inherited may be the last leader, which left in good order.
-            if last_report.is_some() || self.follows_failure {
+            // One that was only inherited may be the last leader, which left in good order.
+            if let Presence { last_report: Some(_), heard, .. } = self.nodes[&address] {
                 self.note_silent(address.clone(), heard);
             }
             tracing::info!(node = address, "a node has fallen silent, and loses its duties");
             self.record((address, None));
         }
         self.silent.retain(|_, heard| now - *heard <= SILENCE_REPORTED);
-        self.nodes.retain(|_, node| node.listed_as.is_some() || now - node.heard <= self.pin_lease);
+        self.nodes.retain(|_, node| node.listed_cores.is_some() || now - node.heard <= self.pin_lease);
         let gone = self.declined.extract_if(.., |address, _| !self.nodes.contains_key(address));
         for (address, _) in gone.collect::<Vec<_>>() {
             self.record((address, None));
         }
     }
 
-    pub fn note_lost_in_failover(&mut self, address: NodeAddress, now: Instant) {
-        self.follows_failure = true;
-        self.note_silent(address, now);
-    }
-
-    fn note_silent(&mut self, address: NodeAddress, since: Instant) {
+    pub fn note_silent(&mut self, address: NodeAddress, since: Instant) {
         self.silent.insert(address, since);
     }
 
@@ -205,9 +193,7 @@ impl Roster {
         let first_missed = missed.and_then(|missed| self.changes.len().checked_sub(missed as usize));
         let changes = match first_missed {
             Some(first) => self.changes.range(first..).cloned().collect(),
-            None => {
-                self.nodes.iter().map(|(address, node)| (address.clone(), node.listed_as.clone())).collect()
-            }
+            None => self.nodes.iter().map(|(address, node)| (address.clone(), node.listed_cores)).collect(),
         };
         let declined = (missed != Some(0)).then(|| self.declined.values().flatten().cloned().collect());
         MemberChanges { version: self.version, from_nothing: first_missed.is_none(), changes, declined }
@@ -215,18 +201,6 @@ impl Roster {
 
     pub fn support(&self, now: Instant) -> u32 {
         self.nodes.values().filter(|node| now - node.heard <= SUPPORT_LAPSE).count() as u32
-    }
-
-    /// Those that have missed so many heartbeats, whether or not they are still listed.
-    pub fn unheard(&self, heartbeats: u32, now: Instant) -> impl Iterator<Item = &NodeAddress> {
-        let silence = HEARTBEAT_INTERVAL * (heartbeats + 1);
-        self.nodes.iter().filter(move |(_, node)| now - node.heard > silence).map(|(address, _)| address)
-    }
-
-    /// Whether another node has lately said that it is fit for work.
-    pub fn has_successor_for(&self, leader: &NodeAddress, now: Instant) -> bool {
-        let mut others = self.nodes.iter().filter(|(address, _)| *address != leader).map(|(_, node)| node);
-        others.any(|it| it.listed_as.is_some() && it.last_report.is_some() && now - it.heard <= SUPPORT_LAPSE)
     }
 
     pub fn releases(&self) -> BTreeMap<NodeAddress, Release> {
@@ -255,7 +229,7 @@ mod tests {
     const LEASE: Duration = Duration::from_secs(30);
 
     fn report(address: &str, floor: Seq) -> Report {
-        let member = Member::new(address, 2);
+        let member = Member { address: address.into(), cores: 2 };
         Report {
             member,
             listed: true,

@@ -11,7 +11,7 @@ use super::node::{Node, Question};
 use crate::log::Mark;
 use crate::state::{Request, RequestId, Verdict};
 use crate::{
-    CatalogError, Command, CommitError, Committed, Precondition, Refusal, RegisterChange, RegisterUpdate,
+    CatalogError, Command, CommitError, Committed, Proviso, Refusal, RegisterChange, RegisterUpdate,
 };
 
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(10);
@@ -91,7 +91,7 @@ impl Node {
     async fn submit(self: &Arc<Self>, command: Command, trouble: &mut String) -> Verdict {
         let id = RequestId { since: self.replica.view().head.seq, random: self.environment.random() };
         let mut request =
-            Request { id, resent: false, command: Arc::new(command), preconditions: Precondition::current() };
+            Request { id, resent: false, command: Arc::new(command), proviso: Proviso::current() };
         let mut pause = RETRY_PAUSE_FIRST;
         loop {
             let epoch = self.leadership().epoch;

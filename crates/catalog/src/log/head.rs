@@ -1,8 +1,5 @@
 //! The one object that is ever replaced, and the names of those that it points to.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use spoor_model::{Environment, Seq};
@@ -32,8 +29,6 @@ pub struct Head {
     pub terms: Vec<Term>,
     /// The [format](crate::format) in force. It never falls.
     pub format: u16,
-    /// Belongs to `layout`, which is stored by position and so cannot grow.
-    pub compactions: Compactions,
 }
 
 /// The writes of one leader. They follow each other in one line, so a history can fork only where a term begins.
@@ -83,24 +78,6 @@ pub struct Layout {
     pub chunks: Vec<ChunkRef>,
     /// The ledger as of the checkpoint, oldest first.
     pub runs: Vec<RunRef>,
-}
-
-/// A large compaction goes through its keys in steps, and each step's run enters the layout. So the next leader goes on where
-/// the last one stopped.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Compactions {
-    /// The runs that were written by the same compaction as the run before them.
-    pub continuations: BTreeSet<Name>,
-    pub unfinished: Vec<Compaction>,
-}
-
-/// Its outputs so far lie just after its inputs. They repeat what those say, so a reader need not know of it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Compaction {
-    pub first_input: Name,
-    pub inputs: usize,
-    pub outputs: usize,
-    pub next_key: Bytes,
 }
 
 /// A stored [`Snapshot`](crate::Snapshot).
@@ -193,14 +170,6 @@ impl Layout {
         let checkpoint = self.checkpoint.map(|checkpoint| checkpoint.name);
         let chunks = self.chunks.iter().map(|chunk| chunk.name);
         chunks.chain(checkpoint).chain(self.runs.iter().map(|run| run.name))
-    }
-}
-
-impl Compaction {
-    pub fn inputs_among(&self, runs: &[RunRef]) -> Range<usize> {
-        let start = runs.iter().position(|run| run.name == self.first_input);
-        let start = start.expect("only a compaction's own last step removes its inputs");
-        start..start + self.inputs
     }
 }
 

@@ -5,6 +5,6 @@ mod head;
 
 pub use bucket::{Bucket, Swap};
 pub use head::{
-    CheckpointRef, ChunkRef, Compaction, Compactions, Extent, Group, Head, Layout, LeaderInfo, Leadership,
-    Mark, Name, RunRef, StoredHead,
+    CheckpointRef, ChunkRef, Extent, Group, Head, Layout, LeaderInfo, Leadership, Mark, Name, RunRef,
+    StoredHead,
 };

@@ -7,11 +7,9 @@ mod compaction;
 pub mod filter;
 mod run;
 pub mod scan;
-mod series;
 mod shared_read;
 mod writer;
 
-pub use compaction::{Step, choose_compaction, compact};
+pub use compaction::{choose_compaction, compact};
 pub use run::{Cache, Run};
-pub use series::Series;
 pub use writer::RunWriter;

@@ -181,10 +181,6 @@ impl Run {
         .await
     }
 
-    pub async fn begins_after(self: &Arc<Self>, key: &[u8]) -> Result<bool, CatalogError> {
-        Ok(self.index().await?.holder_of(key).is_none())
-    }
-
     /// The row of this key, whose filter hash is `hash`.
     pub async fn get(self: &Arc<Self>, key: &[u8], hash: u64) -> Result<Option<Row>, CatalogError> {
         let Some(extent) = self.index().await?.holder_of(key) else { return Ok(None) };

@@ -53,30 +53,6 @@ pub enum Change {
     MarkSound(SegmentId),
 }
 
-impl Change {
-    /// The live segment that it adds, changes or retires.
-    fn segment(&self) -> Option<SegmentId> {
-        match self {
-            Self::AddSegment { meta, .. } => Some(meta.id),
-            Self::Hide(id, _)
-            | Self::MarkDamaged(id, _)
-            | Self::MarkSound(id)
-            | Self::RetireSegment(id, _) => Some(*id),
-            Self::PutSource(_)
-            | Self::PutFirstTotals(..)
-            | Self::PutTotals(..)
-            | Self::RemoveSource(_)
-            | Self::PutRegister { .. }
-            | Self::RemoveRegister(_)
-            | Self::RetireBlobs(_)
-            | Self::CountAlertBatch { .. }
-            | Self::FenceUploads(_)
-            | Self::Forget(_)
-            | Self::PutRow(_) => None,
-        }
-    }
-}
-
 /// Cheap to clone.
 #[derive(Clone, Debug, Default)]
 pub struct State {
@@ -112,7 +88,6 @@ impl State {
         }
         let snapshot = Arc::make_mut(&mut self.snapshot);
         snapshot.seq = commit.seq;
-        snapshot.segment_changes.note_commit(commit.seq, commit.changes.iter().filter_map(Change::segment));
         for change in &commit.changes {
             match change.clone() {
                 Change::PutRow((key, value)) => self.recent_rows.insert_mut(key, (commit.seq, value)),
@@ -131,13 +106,13 @@ impl Snapshot {
         match change {
             Change::PutSource(state) => {
                 self.sources_added = self.sources_added.max(state.source.id.0);
-                self.put_source(*state);
+                self.sources.insert_mut(state.source.id, *state);
             }
             Change::PutFirstTotals(id, totals) => self.sources.get_mut(&id)?.totals = totals.into(),
             Change::PutTotals(id, totals) => {
                 self.sources.get_mut(&id)?.totals = codec::decode_grown(&totals).ok()?
             }
-            Change::RemoveSource(id) => self.remove_source(id),
+            Change::RemoveSource(id) => _ = self.sources.remove_mut(&id),
             Change::AddSegment { meta, hidden } => {
                 let hidden_since = vec![seq; hidden.len()];
                 let segment = Segment { meta, hidden, damaged: None, added: seq, added_at: at, hidden_since };

@@ -8,7 +8,6 @@ use spoor_model::{
 };
 
 use super::file::FileOutcome;
-use super::watched::HuntedFile;
 use super::{AlertPosition, FileEntry, FileFacts, Kept, Succession, as_json};
 
 /// Each takes effect whole or not at all. Upload the objects that it names first.
@@ -62,13 +61,6 @@ pub enum Command {
         source: SourceId,
         as_of: Seq,
         files: u64,
-    },
-    /// No file that awaited a new reading in the ledger of `as_of` could have lines outside `time`. It does nothing if
-    /// more may await one since.
-    BoundAwaited {
-        source: SourceId,
-        as_of: Seq,
-        time: TimeRange,
     },
     /// No unread file in the ledger of `as_of` reached outside `time`. It does nothing if there is a later one.
     BoundUnread {
@@ -152,14 +144,6 @@ pub enum Command {
         #[serde(with = "as_json")]
         settings: SourceSettings,
     },
-    /// Records what a hunt for a list's new entries found in these files, and makes it part of their history. Refused
-    /// if one of them has been replaced or hunted since its entry was read.
-    RecordHunt {
-        files: Vec<HuntedFile>,
-        alerts: AlertBatchMeta,
-        /// For [`Stream::matched`](crate::Stream::matched).
-        rule: u32,
-    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -181,8 +165,6 @@ pub enum Amend {
     Keep {
         kept: Kept,
         gone: bool,
-        /// Sets [`FileFacts::is_outdated`].
-        is_outdated: bool,
     },
     Dismiss,
     /// Makes it [`FileOutcome::Expired`], if all its lines are past retention.
@@ -200,8 +182,6 @@ pub enum Amend {
         reading: spoor_model::Reading,
         as_of: Seq,
     },
-    /// Takes a gap out of the ledger, since its successors have turned out to show all its lines.
-    CloseGap,
 }
 
 impl FileEntry {
@@ -297,7 +277,7 @@ pub enum Refusal {
     Invalid(String),
     #[error("the settings of source {} were changed by someone else meanwhile", .0.0)]
     SourceChanged(SourceId),
-    /// The register of a [`Precondition`](crate::Precondition) has changed.
+    /// The register of a [`Proviso`](crate::Proviso) has changed.
     #[error("`{0}` no longer allows this")]
     Lapsed(String),
 }

@@ -3,15 +3,13 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{FileId, FileRef, ObjectId, Reading, SegmentId, Seq, TimeRange, Timestamp};
+use spoor_model::{FileRef, ObjectId, Reading, SegmentId, Seq, TimeRange, Timestamp};
 
 use super::format3;
 use super::succession::{DISPLACED, Mark, Original, Share, Stream, Take, displaced_key, name_in};
 
 /// A line in a local time that names no zone can seem this much later than its file.
 const ZONES_AHEAD: Duration = Duration::from_hours(26);
-/// The first that noted text which it could not decode.
-const READING_OF_0_3_0: u16 = 2;
 
 /// A field can be added at the end. In older rows it is zero, `false`, `None` or empty, as all are in those
 /// of 0.1.0 and 0.2.0.
@@ -64,30 +62,6 @@ pub struct FileFacts {
     pub undecoded_is_dismissed: bool,
     /// Its blocks are in segments that hold [only copies](spoor_model::SegmentMeta::holds_only_copies).
     pub copy_is_apart: bool,
-    /// It is kept, and the reading that was due might have found more in it.
-    pub is_outdated: bool,
-    /// Each of its records is known to need the file. Releases up to 0.3.0 did not note that.
-    pub has_no_copy: bool,
-    /// For a gap, the [logs](Stream::log) of the texts that may have some of its lines.
-    pub successors: Vec<u64>,
-    /// The version of the watched lists for which its commit settled all its lines. Later entries are left to hunts.
-    pub lists_version: Seq,
-    /// The last commit in which such a hunt gave it alerts, or zero.
-    pub hunted: Seq,
-    /// The version of this object that was taken for historical when it was first read, with the batches of its matches.
-    pub read_as_historical: Option<(spoor_model::Tag, Vec<ObjectId>)>,
-    /// If only the end of this version was indexed, the ID of the earlier blocks, which stay. Its own blocks have that ID too.
-    pub extends: Option<FileId>,
-    /// Where its reading stopped, if the next can go on from there. Only `spoor-indexer` reads it.
-    pub checkpoint: Vec<u8>,
-}
-
-impl FileFacts {
-    /// It stays as it was first read. Whoever dismissed its undecoded text has not accepted that too.
-    pub fn keep(&mut self, kept: Kept, is_outdated: bool) {
-        self.undecoded_is_dismissed &= self.is_outdated || !is_outdated;
-        (self.kept, self.is_outdated) = (Some(kept), is_outdated);
-    }
 }
 
 /// What a search may miss in a file of which every record is indexed, from the least to the most.
@@ -103,8 +77,6 @@ pub enum Undecoded {
     Lines,
     /// Any of those. 0.3.0 did not tell a code page from hidden lines.
     Unknown,
-    /// It could not be indexed again, and today's reading might give other records, fields and times.
-    Outdated,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,11 +90,6 @@ impl FileEntry {
     /// The key of its file, which for a displaced entry is not its own.
     pub fn name(&self) -> &str {
         name_in(&self.file.key)
-    }
-
-    /// What segments know it by. Its own ID changes with each version, so that work on an earlier one is refused.
-    pub fn id_of_blocks(&self) -> FileId {
-        self.facts.extends.unwrap_or(self.file.id)
     }
 
     /// Whether another file has taken its name.
@@ -198,37 +165,14 @@ impl FileEntry {
     pub fn undecoded(&self) -> Undecoded {
         if self.records() == 0 || self.facts.undecoded_is_dismissed {
             Undecoded::Nothing
-        } else if self.facts.is_outdated {
-            Undecoded::Outdated
         } else {
             self.facts.undecoded
         }
     }
 
-    /// Whether a release before 0.3.0 indexed it, so that nothing tells what it could not decode.
-    pub fn is_unchecked(&self) -> bool {
-        self.facts.reading.version < READING_OF_0_3_0
-    }
-
-    /// As [`FileFacts::read_as_historical`], which releases up to 0.3.0 did not note. For those it gives the batches that
-    /// may be of this version, whose labels tell whether the matches were historical.
-    pub fn read_as_historical(&self) -> Option<(spoor_model::Tag, Vec<ObjectId>)> {
-        let (facts, etag) = (&self.facts, &self.file.version.etag);
-        if facts.read_as_historical.is_some()
-            || facts.reading.version > READING_OF_0_3_0
-            || etag.inode().is_some()
-        {
-            return facts.read_as_historical.clone();
-        }
-        // Earlier batches are then of the text that it replaced. Those after its commit are of hunts.
-        let is_new_text = facts.generation > 0 && self.stream_id() == self.file.id.0;
-        let own = facts.read_as_of.filter(|_| is_new_text).unwrap_or_default()..self.seq;
-        let batches = Vec::from_iter(self.alerts.iter().copied().filter(|it| own.contains(&it.born)));
-        (!batches.is_empty()).then(|| (etag.clone(), batches))
-    }
-
     /// 0.3.0 counted the records that it read in part, and said why only in the file's warning.
     pub(super) fn adopt_undecoded(&mut self) {
+        const READING_OF_0_3_0: u16 = 2;
         let FileOutcome::Indexed { warning, .. } = &self.outcome else { return };
         if self.facts.reading.version > READING_OF_0_3_0 || self.facts.records_read_in_part == 0 {
             return;
@@ -251,16 +195,11 @@ impl FileEntry {
 
     /// The times that this may have.
     pub fn undecoded_time(&self) -> TimeRange {
-        if self.undecoded() >= Undecoded::Lines || self.is_unchecked() {
-            self.time_in_any_reading()
+        if self.facts.undecoded >= Undecoded::Lines {
+            self.time().hull(self.until_landed())
         } else {
             self.time()
         }
-    }
-
-    /// Another reading may date its lines otherwise.
-    pub fn time_in_any_reading(&self) -> TimeRange {
-        self.time().hull(self.until_landed())
     }
 
     /// Whether it is an indexed or a failed file, and not only the memory of one.

@@ -11,18 +11,15 @@ mod holder;
 mod no_logs;
 mod objects;
 mod overlap;
-mod precondition;
+mod proviso;
 mod reindexing;
 mod retention;
 pub mod rows;
-mod segment_changes;
 mod snapshot;
 mod source;
-mod source_index;
 pub(crate) mod succession;
 #[cfg(test)]
 mod tests;
-pub(crate) mod watched;
 
 pub use change::{Commit, State};
 pub use command::{
@@ -36,7 +33,7 @@ pub use file::FileOutcome;
 pub use file::{FileFacts, Kept, Undecoded};
 pub use holder::Holder;
 pub use overlap::Overlap;
-pub use precondition::Precondition;
+pub use proviso::Proviso;
 pub use reindexing::Reindexing;
 pub use rows::RecordedBatch;
 pub use rows::RequestId;

@@ -45,17 +45,6 @@ impl Snapshot {
         self.registers.insert_mut(name.into(), Register { version: self.seq, value, blobs: Vec::new() });
     }
 
-    pub(crate) fn remove_register(&mut self, name: &str) {
-        self.registers.remove_mut(name);
-    }
-
-    pub(crate) fn forget_queues(&mut self) {
-        for mut state in Vec::from_iter(self.sources().cloned()) {
-            std::sync::Arc::make_mut(&mut state.source).settings.sqs_queue_url = None;
-            self.put_source(state);
-        }
-    }
-
     fn segments_lacking(&self, is_stored: impl Fn(&ObjectId) -> bool) -> Vec<Segment> {
         self.segments().filter(|segment| !segment.meta.objects.iter().all(&is_stored)).cloned().collect()
     }

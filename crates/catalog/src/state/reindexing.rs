@@ -25,45 +25,15 @@ pub struct Reindexing {
     pub(super) erased: Option<Seq>,
     /// When an order was last carried out after such a dismissal, and the times of all such orders.
     purge: Option<(Seq, TimeRange)>,
-    /// The commit that last changed how files are read, until all have been indexed again since.
-    reading_changed: Option<Seq>,
-    /// If files may be due that were read in another way, all the times that their new reading could give.
-    awaited: Option<TimeRange>,
 }
 
 impl Reindexing {
-    /// Why answers are partial over the [awaited](super::SourceState::awaited) times.
-    pub const AWAITED: &str =
-        "some files await a new reading after an upgrade or a change of settings, which may find more";
-
     pub(super) fn nothing() -> Self {
         Self { reading: Reading::VERSION, coverage: Coverage::NOTHING, ..Self::default() }
     }
 
     fn is_behind(&self) -> bool {
         self.reading < Reading::VERSION
-    }
-
-    /// Until the ledger has been counted, any time.
-    pub(super) fn awaited(&self) -> Option<TimeRange> {
-        if self.is_behind() { Some(TimeRange::ALL) } else { self.awaited }
-    }
-
-    /// The last commit that can have made more files await a new reading.
-    pub fn last_change(&self) -> Option<Seq> {
-        self.newest_order().max(self.reading_changed)
-    }
-
-    pub(super) fn bound_awaited(&mut self, as_of: Seq, time: TimeRange) {
-        if self.last_change() <= Some(as_of) {
-            self.awaited = self.awaited.map(|it| it.intersect(time)).filter(|it| !it.is_empty());
-        }
-    }
-
-    /// Without an order, it applies only to new files.
-    pub(super) fn change_reading(&mut self, seq: Seq) {
-        self.reading_changed = Some(seq);
-        self.awaited = self.newest_order().and(Some(TimeRange::ALL));
     }
 
     /// Before commit `seq` changes anything, so that the files which it brings are not taken for old ones.
@@ -73,7 +43,6 @@ impl Reindexing {
             self.orders.retain(|(order, _)| Some(*order) != self.upgrade);
             self.orders.push((seq, TimeRange::ALL));
             (self.reading, self.upgrade, self.files) = (Reading::VERSION, Some(seq), None);
-            self.change_reading(seq);
         }
     }
 
@@ -82,7 +51,6 @@ impl Reindexing {
         self.orders.push((seq, time));
         self.upgrade.take_if(|upgrade| *upgrade == seq);
         self.files = None;
-        self.awaited = self.reading_changed.and(Some(TimeRange::ALL));
     }
 
     /// Files never become due without an order, so a count of none is final, however stale its ledger was.
@@ -93,9 +61,8 @@ impl Reindexing {
                 for (order, time) in std::mem::take(&mut self.orders) {
                     self.coverage.note_order_done(order, time);
                     self.begin_purge(order, time, as_of);
-                    self.reading_changed.take_if(|changed| *changed <= order && time == TimeRange::ALL);
                 }
-                (self.reading, self.files, self.awaited) = (Reading::VERSION, None, None);
+                (self.reading, self.files) = (Reading::VERSION, None);
             }
             _ => self.files = Some(files),
         }
@@ -128,7 +95,7 @@ impl Reindexing {
         !self.is_behind() && !asked.any(|(order, time)| entry.seq < *order && time.overlaps(entry.time()))
     }
 
-    pub fn count(&self) -> Option<u64> {
+    pub(super) fn count(&self) -> Option<u64> {
         self.files.filter(|_| !self.is_behind())
     }
 

@@ -5,7 +5,7 @@ use std::ops::{Bound, Range};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use spoor_model::{
-    AlertBatchMeta, FileId, FileRef, FileVersion, ObjectId, SegmentId, Seq, SourceId, TimeRange, Timestamp,
+    AlertBatchMeta, FileId, FileRef, FileVersion, ObjectId, SegmentId, Seq, SourceId, Timestamp,
 };
 
 use xxhash_rust::xxh3::xxh3_64;
@@ -51,9 +51,6 @@ pub enum Table {
     GoneByTime = 20,
     /// The rows of `Files` again, for the files with text that could not be decoded, unless that was dismissed.
     UndecodedFiles = 21,
-    /// The names and times of the texts that were dismissed, sorted as in `GoneByTime`. They are not kept in `Files`, where
-    /// new texts would be compared with them.
-    DismissedByTime = 27,
 }
 
 const FILE_PREFIX_BYTES: usize = 5;
@@ -61,7 +58,7 @@ const FILE_PREFIX_BYTES: usize = 5;
 const TIME_PREFIX_BYTES: usize = 16;
 
 impl Table {
-    const OF_SOURCES: [Self; 9] = [
+    const OF_SOURCES: [Self; 8] = [
         Self::Files,
         Self::TroubledFiles,
         Self::LogAlerts,
@@ -70,7 +67,6 @@ impl Table {
         Self::DuplicateFiles,
         Self::GoneByTime,
         Self::UndecodedFiles,
-        Self::DismissedByTime,
     ];
 
     fn key(self, first: &[u8], second: &[u8]) -> Key {
@@ -93,16 +89,6 @@ impl Table {
             Bound::Unbounded => self.key(&source.0.to_be_bytes(), &[AFTER_ANY_TEXT]),
         };
         start..end
-    }
-
-    /// The first key of the texts of this name's family whose last line is of this time or later.
-    pub fn time_key(self, source: SourceId, name: &str, time: Timestamp) -> Key {
-        // Stored, so it must not change: the folder, and the name's first word.
-        let start = name.rfind('/').map_or(0, |slash| slash + 1);
-        let family = &name[..name[start..].find(['.', '_', '-']).map_or(name.len(), |end| start + end)];
-        let time = time.0.abs_diff(i64::MIN);
-        let rest = [xxh3_64(family.as_bytes()).to_be_bytes(), time.to_be_bytes()];
-        self.key(&source.0.to_be_bytes(), rest.as_flattened())
     }
 
     pub fn object_key(self, object: ObjectId) -> Key {
@@ -128,6 +114,16 @@ pub fn alert_batch_key(position: AlertPosition) -> Key {
 
 pub fn clue_key(source: SourceId, clue: u64) -> Key {
     Table::Clues.key(&source.0.to_be_bytes(), &clue.to_be_bytes())
+}
+
+/// The first key of the texts of this name's family whose last line is of this time or later.
+pub fn gone_by_time_key(source: SourceId, name: &str, time: Timestamp) -> Key {
+    // Stored, so it must not change: the folder, and the name's first word.
+    let start = name.rfind('/').map_or(0, |slash| slash + 1);
+    let family = &name[..name[start..].find(['.', '_', '-']).map_or(name.len(), |end| start + end)];
+    let time = time.0.abs_diff(i64::MIN);
+    let rest = [xxh3_64(family.as_bytes()).to_be_bytes(), time.to_be_bytes()];
+    Table::GoneByTime.key(&source.0.to_be_bytes(), rest.as_flattened())
 }
 
 pub fn request_key(id: RequestId) -> Key {
@@ -162,34 +158,12 @@ impl FileEntry {
         if !has_left || !is_comparable || self.stated().is_empty() {
             return None;
         }
-        Some(self.key_in(Table::GoneByTime, self.stated()))
-    }
-
-    fn key_in(&self, by_time: Table, time: TimeRange) -> Key {
-        let first = by_time.time_key(self.file.source, self.name(), Timestamp(time.to.0 - 1));
-        [&first, self.file.key.as_bytes()].concat().into()
-    }
-
-    /// Its row in [`Table::DismissedByTime`], as a gap over its times.
-    pub(crate) fn row_once_dismissed(&self) -> Row {
-        let FileFacts { digest, generation, .. } = self.facts;
-        let stream = self.facts.stream.clone();
-        let dismissed = Self {
-            file: FileRef { key: self.displaced_key(), ..self.file.clone() },
-            outcome: FileOutcome::Failed { cause: String::new(), tag: FileOutcome::GAP },
-            facts: FileFacts {
-                digest,
-                generation,
-                stream,
-                gone: true,
-                lost: Some(self.time()),
-                ..FileFacts::default()
-            },
-            seq: self.seq,
-            segments: Vec::new(),
-            alerts: Vec::new(),
-        };
-        (dismissed.key_in(Table::DismissedByTime, self.time()), Some(dismissed.encode()))
+        let last = Timestamp(self.stated().to.0 - 1);
+        Some(
+            [&gone_by_time_key(self.file.source, self.name(), last), self.file.key.as_bytes()]
+                .concat()
+                .into(),
+        )
     }
 
     pub(crate) fn encode(&self) -> Bytes {
@@ -204,9 +178,7 @@ impl FileEntry {
     }
 
     pub(crate) fn decode(source: SourceId, row_key: &[u8], value: &[u8]) -> Result<Self, CatalogError> {
-        let is_by_time = [Table::GoneByTime, Table::DismissedByTime]
-            .iter()
-            .any(|it| row_key.first() == Some(&(*it as u8)));
+        let is_by_time = row_key.first() == Some(&(Table::GoneByTime as u8));
         let start = FILE_PREFIX_BYTES + if is_by_time { TIME_PREFIX_BYTES } else { 0 };
         let key = str::from_utf8(row_key.get(start..).unwrap_or_default());
         let key = key.map_err(codec::corrupt)?.to_owned();

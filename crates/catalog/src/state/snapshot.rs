@@ -9,8 +9,6 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{FileId, ObjectId, ObjectKind, SegmentId, SegmentMeta, Seq, SourceId, Timestamp};
 
 use super::SourceState;
-use super::segment_changes::SegmentChanges;
-use super::source_index::{LazySourceIndex, SourceIndex};
 
 /// Immutable. Successive snapshots share all that did not change, so they are cheap to derive and keep.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,10 +24,6 @@ pub struct Snapshot {
     pub(super) alerts: u64,
     pub(super) upload_fence: Seq,
     pub(super) forgotten_through: Seq,
-    #[serde(skip)]
-    pub(super) source_index: LazySourceIndex,
-    #[serde(skip)]
-    pub(super) segment_changes: SegmentChanges,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,50 +75,12 @@ impl Snapshot {
         self.sources.values()
     }
 
-    pub(super) fn put_source(&mut self, state: SourceState) {
-        let is_in_place = |old: &SourceState| {
-            (&old.source.url, &old.source.name) == (&state.source.url, &state.source.name)
-        };
-        let old = self.sources.get(&state.source.id);
-        if !old.is_some_and(is_in_place) {
-            self.source_index.replace(old.map(|old| &old.source), Some(&state.source));
-        }
-        self.sources.insert_mut(state.source.id, state);
-    }
-
-    pub(super) fn remove_source(&mut self, id: SourceId) {
-        self.source_index.replace(self.sources.get(&id).map(|old| &old.source), None);
-        self.sources.remove_mut(&id);
-    }
-
-    pub(super) fn source_index(&self) -> &SourceIndex {
-        self.source_index.of(self.sources().map(|state| &state.source))
-    }
-
-    /// Those whose URL is this one, or that of a folder above it.
-    pub fn sources_at_or_above<'a>(&'a self, url: &str) -> impl Iterator<Item = &'a SourceState> {
-        self.source_index().at_or_above(url).map(|source| &self.sources[&source.id])
-    }
-
-    pub fn sources_below<'a>(&'a self, url: &str) -> impl Iterator<Item = &'a SourceState> {
-        self.source_index().below(url).map(|source| &self.sources[&source.id])
-    }
-
-    /// In order of ID.
-    pub fn sources_added_since(&self, earlier: &Self) -> impl Iterator<Item = &SourceState> + use<'_> {
-        self.sources.range(SourceId(earlier.sources_added + 1)..).map(|(_, state)| state)
-    }
-
-    pub fn source_count(&self) -> usize {
-        self.sources.size()
-    }
-
     pub fn source(&self, id: SourceId) -> Option<&SourceState> {
         self.sources.get(&id)
     }
 
     pub fn source_named(&self, name: &str) -> Option<&SourceState> {
-        self.source(self.source_index().named(name)?)
+        self.sources().find(|state| state.source.name == name)
     }
 
     /// The live segments, in order of ID.
@@ -138,12 +94,6 @@ impl Snapshot {
 
     pub fn segment_count(&self) -> usize {
         self.segments.size()
-    }
-
-    /// Every segment that differs between two snapshots of one catalog, and perhaps others. `None` if they are far apart,
-    /// or one was rewound or has just been loaded.
-    pub fn segments_changed(&self, other: &Self) -> Option<Vec<SegmentId>> {
-        Some(self.segment_changes.after(other.seq)?.chain(other.segment_changes.after(self.seq)?).collect())
     }
 
     /// What is retired but not yet forgotten, oldest first.
@@ -195,7 +145,7 @@ impl Snapshot {
             .filter(|segment| segment.added <= seq)
             .map(|segment| (segment.meta.id, segment.as_of(seq)))
             .collect();
-        Some(Self { seq, segments, segment_changes: SegmentChanges::default(), ..self.clone() })
+        Some(Self { seq, segments, ..self.clone() })
     }
 }
 

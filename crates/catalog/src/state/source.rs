@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{ReadSettings, Seq, Source, SourceSettings, TimeRange, Timestamp};
+use spoor_model::{Seq, Source, SourceSettings, TimeRange, Timestamp};
 
 use super::no_logs::NoLogs;
 use super::{FileEntry, FileOutcome, Reindexing, Undecoded, as_json};
@@ -25,8 +25,6 @@ pub struct SourceState {
     pub bound_moved_back: Seq,
     /// The latest bound that it has moved back from. Earlier lines have come back only from files that still existed.
     pub once_retained_from: Option<Timestamp>,
-    /// The `include` and `exclude` that it has had before, oldest first. They say what an earlier listing passed over.
-    pub former_globs: Vec<[Vec<String>; 2]>,
     /// Guessed times have come near its bound, so it keeps [`Self::GUESS_MARGIN`] whatever its totals say.
     pub allows_for_guesses: bool,
     /// Where its bound was before it moved back for those. Earlier lines whose times are certain stay expired.
@@ -38,8 +36,6 @@ pub struct SourceState {
     pub no_logs: NoLogs,
     /// Its ledger has the rows that releases before 0.4.0 did not write.
     pub is_migrated: bool,
-    /// The commit that last dismissed any of its files, or 0.
-    pub last_dismissal: Seq,
 }
 
 /// The return of a source's lines that had expired, and are within its retention again.
@@ -140,10 +136,6 @@ impl SourceState {
 
     pub(super) fn set(&mut self, settings: SourceSettings, seq: Seq, now: Timestamp) {
         let before = self.bound_at(now);
-        let globs = |settings: &SourceSettings| [settings.include.clone(), settings.exclude.clone()];
-        if globs(&settings) != globs(&self.source.settings) {
-            self.former_globs.push(globs(&self.source.settings));
-        }
         Arc::make_mut(&mut self.source).settings = settings;
         self.revised = seq;
         if self.bound_at(now) < before {
@@ -256,8 +248,6 @@ struct Described {
     #[serde(default)]
     bound_moved_back: Seq,
     once_retained_from: Option<Timestamp>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    former_globs: Vec<[Vec<String>; 2]>,
     #[serde(default)]
     allows_for_guesses: bool,
     only_guesses_before: Option<Timestamp>,
@@ -268,8 +258,6 @@ struct Described {
     no_logs: NoLogs,
     #[serde(default)]
     is_migrated: bool,
-    #[serde(default)]
-    last_dismissal: Seq,
 }
 
 impl From<StoredSource> for SourceState {
@@ -283,14 +271,12 @@ impl From<StoredSource> for SourceState {
             restoration,
             bound_moved_back,
             once_retained_from,
-            former_globs,
             allows_for_guesses,
             only_guesses_before,
             has_divided,
             dividing_since,
             no_logs,
             is_migrated,
-            last_dismissal,
         } = described;
         // 0.3.0 moved a bound back without reading anything again.
         let left_out = once_retained_from.map(|to| TimeRange { from: retained_from, to });
@@ -307,14 +293,12 @@ impl From<StoredSource> for SourceState {
             restoration,
             bound_moved_back,
             once_retained_from,
-            former_globs,
             allows_for_guesses,
             only_guesses_before,
             has_divided,
             dividing_since,
             no_logs,
             is_migrated,
-            last_dismissal,
         }
     }
 }
@@ -331,14 +315,12 @@ impl From<SourceState> for StoredSource {
             restoration,
             bound_moved_back,
             once_retained_from,
-            former_globs,
             allows_for_guesses,
             only_guesses_before,
             has_divided,
             dividing_since,
             no_logs,
             is_migrated,
-            last_dismissal,
         } = state;
         Self(
             Described {
@@ -350,14 +332,12 @@ impl From<SourceState> for StoredSource {
                 restoration,
                 bound_moved_back,
                 once_retained_from,
-                former_globs,
                 allows_for_guesses,
                 only_guesses_before,
                 has_divided,
                 dividing_since,
                 no_logs,
                 is_migrated,
-                last_dismissal,
             },
             FirstTotals::default(),
             retained_from,
@@ -370,18 +350,6 @@ impl SourceState {
         matches!(entry.outcome, FileOutcome::Indexed { .. })
             && entry.time().to > self.retained_from
             && self.reindexing.covers(entry.seq, entry.time())
-    }
-
-    /// If files are due that an earlier release or other settings have read, the times at which answers may lack lines.
-    pub fn awaited(&self) -> Option<TimeRange> {
-        self.reindexing.awaited().filter(|_| self.totals.files_indexed > 0)
-    }
-
-    /// Whether a file is copied has no bearing on what is found in it.
-    pub(super) fn note_new_settings(&mut self, former: &ReadSettings, seq: Seq) {
-        if *former != (ReadSettings { copy: former.copy, ..self.source.settings.read.clone() }) {
-            self.reindexing.change_reading(seq);
-        }
     }
 
     /// Until they have been counted, all that are indexed. It is 0 only once that is certain.

@@ -5,7 +5,7 @@ use spoor_model::{FileId, FileRef, FileVersion, SourceId, Timestamp};
 use super::*;
 
 fn request(random: u64, resent: bool, command: Command) -> Request {
-    Request { id: RequestId { since: 0, random }, resent, command: command.into(), preconditions: Vec::new() }
+    Request { id: RequestId { since: 0, random }, resent, command: command.into(), proviso: None }
 }
 
 fn add_source() -> Command {

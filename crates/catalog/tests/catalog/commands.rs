@@ -226,11 +226,7 @@ async fn an_order_to_reindex_ends_only_with_a_count_of_none_that_was_taken_after
     }
     assert_eq!(due().await, (1, 1));
     let kept = Kept { cause: "deleted".into(), may_pass: true };
-    let last = catalog
-        .commit(amend("b", 2, Amend::Keep { kept, gone: true, is_outdated: false }))
-        .await
-        .unwrap()
-        .seq;
+    let last = catalog.commit(amend("b", 2, Amend::Keep { kept, gone: true })).await.unwrap().seq;
     assert_eq!(due().await, (0, 1));
     catalog.commit(count(last, 0)).await.unwrap();
     assert_eq!((due().await, hidden(&catalog, 2)), ((0, 0), vec![]));

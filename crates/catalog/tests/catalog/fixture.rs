@@ -95,7 +95,7 @@ impl Cluster {
         let services = Services::default();
         let transport = self.network.join(address, services.clone());
         let transport = Arc::new(Tap { transport, me: address.into(), calls: self.calls.clone() });
-        let me = Member::new(address, 2);
+        let me = Member { address: address.into(), cores: 2 };
         let environment = Environment::seeded(seed, Arc::new(SystemClock));
         let starting = Catalog::start(
             Arc::new(store.clone()),

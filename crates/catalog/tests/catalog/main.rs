@@ -8,6 +8,6 @@ mod format;
 mod half_broken;
 mod histories;
 mod large;
-mod precondition;
+mod proviso;
 mod storage;
 mod succession;

@@ -80,37 +80,6 @@ async fn the_ledger_equals_a_map_through_compactions_and_the_loss_of_every_node(
     assert!(cluster.bucket.head(&"catalog/head".into()).await.unwrap().size < 4_000);
 }
 
-/// No leader lasts long enough for a whole compaction of the larger runs.
-#[tokio::test(start_paused = true)]
-async fn compactions_outlive_their_leaders_so_a_lookup_stays_cheap_in_ten_times_the_ledger() {
-    let (mut cluster, mut model) = (Cluster::tiny(), Model::new());
-    (cluster.config.rows_per_compaction_step, cluster.config.ledger_cache_bytes) = (150, 4);
-    let mut node = cluster.start_all(1).await.remove(0);
-    let mut reads = Vec::new();
-    for term in 1..=100 {
-        churn(&node, &mut model, term, 3).await;
-        seconds(1.0).await;
-        cluster.kill(&node);
-        node = cluster.start(&format!("fresh{term}")).await;
-        if term % 10 == 0 {
-            assert_holds(&node, &model).await;
-            let ledger = node.ledger();
-            for (key, id) in model.iter().step_by(37) {
-                assert_eq!(ledger.file(SOURCE, key).await.unwrap().unwrap().file.id.0, *id);
-            }
-            // Only what the lookup reads is counted once the node has stopped.
-            cluster.kill(&node);
-            assert!(ledger.file(SOURCE, "25/new").await.unwrap().is_none());
-            let before = node.store.reads();
-            assert!(ledger.file(SOURCE, "25/newer").await.unwrap().is_none());
-            reads.push(node.store.reads() - before);
-            node = cluster.start(&format!("next{term}")).await;
-        }
-    }
-    println!("reads: {reads:?}, of {} files", model.len());
-    assert!(model.len() > 20 * 150 && reads.iter().all(|reads| *reads < 20), "{reads:?}");
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_node_and_a_scan_that_fall_far_behind_carry_on() {
     let (cluster, mut model) = (Cluster::tiny(), Model::new());

@@ -77,22 +77,6 @@ async fn a_commit_that_hides_a_record_which_nothing_else_shows_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_commit_whose_first_lines_stand_for_two_texts_is_refused() {
-    let (_nodes, catalog, old) = with_saved_file().await;
-    let files = vec![version("a.log.1", 3, None, 500)];
-    catalog.commit(Command::Publish { files, segments: vec![segment(3)], alerts: vec![] }).await.unwrap();
-    let other = catalog.ledger().file(SOURCE, "a.log.1").await.unwrap().unwrap();
-    let takes = vec![old.take(Share::Whole), other.take(Share::Whole)];
-    let log = Some(Succession { takes, ..Succession::default() });
-    let files = vec![PublishedFile { log, ..version("a.log", 2, Some(1), 2_000) }];
-    let answer = catalog.commit(Command::Publish { files, segments: vec![segment(2)], alerts: vec![] }).await;
-    assert!(
-        matches!(&answer, Err(CommitError::Refused(Refusal::Invalid(it))) if it.contains("drop a saved line")),
-        "{answer:?}"
-    );
-}
-
-#[tokio::test(start_paused = true)]
 async fn what_a_version_does_not_take_stays_is_a_gap_or_was_dismissed() {
     // The records that are shown, the gone files, and whether there is a gap.
     for (share, expected) in [
@@ -133,40 +117,4 @@ async fn gone_texts_are_found_by_their_family_of_names_and_their_last_time() {
     };
     assert_eq!(found("a.log.1", 3).await, [FileId(9)]);
     assert_eq!([found("a.log", 4).await, found("b.log", 0).await, found("old/a.log", 0).await], [[]; 3]);
-}
-
-fn extension(old: &FileEntry, id: u64, extends: u64) -> Command {
-    let mut new = version("a.log", id, Some(old.file.id.0), 1_000 * id);
-    new.facts.extends = Some(FileId(extends));
-    new.log = Some(Succession { takes: vec![old.take(Share::Whole)], ..Succession::default() });
-    Command::Publish { files: vec![new], segments: vec![segment(id)], alerts: vec![] }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_version_that_extends_earlier_blocks_leaves_them_shown_until_it_is_replaced() {
-    let (_nodes, catalog, first) = with_saved_file().await;
-    let entry = async || catalog.ledger().file(SOURCE, "a.log").await.unwrap().unwrap();
-    let hidden = || Vec::from_iter(catalog.latest().segments().map(|it| it.hidden.clone()));
-    catalog.commit(extension(&first, 2, 1)).await.unwrap();
-    catalog.commit(merge(&[1, 2], 3, &[])).await.unwrap();
-    catalog.commit(extension(&entry().await, 4, 1)).await.unwrap();
-    assert_eq!((entry().await.segments, hidden()), (vec![object(3), object(4)], vec![vec![]; 2]));
-
-    let stale = catalog.commit(extension(&first, 5, 1)).await;
-    assert!(matches!(stale, Err(CommitError::Refused(Refusal::FilesChanged(_)))), "{stale:?}");
-    let foreign = catalog.commit(extension(&entry().await, 5, 4)).await;
-    assert!(matches!(foreign, Err(CommitError::Refused(Refusal::Invalid(_)))), "{foreign:?}");
-
-    let files = vec![version("a.log", 6, Some(4), 6_000)];
-    catalog.commit(Command::Publish { files, segments: vec![segment(6)], alerts: vec![] }).await.unwrap();
-    assert_eq!(hidden(), [vec![FileId(1)], vec![FileId(1)], vec![]]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn blocks_in_a_damaged_segment_are_not_extended() {
-    let (_nodes, catalog, old) = with_saved_file().await;
-    catalog.commit(merge(&[1], 2, &[])).await.unwrap();
-    catalog.commit(Command::MarkDamaged { segment: object(2), cause: "missing".into() }).await.unwrap();
-    let answer = catalog.commit(extension(&old, 3, 1)).await;
-    assert!(matches!(answer, Err(CommitError::Refused(Refusal::FilesChanged(_)))), "{answer:?}");
 }

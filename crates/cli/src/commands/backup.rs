@@ -37,18 +37,13 @@ pub async fn run(Args { url, keep, segments, json }: Args, client: Client) -> Re
     if let Some(cause) = summary["cleanup_error"].as_str() {
         note(&format!("What only older backups needed is still there: {cause}"));
     }
-    let mut code = ExitCode::SUCCESS;
-    for (field, trouble) in [
-        ("missing", "The index lacks these objects, and so does this backup"),
-        ("corrupt", "These objects are corrupt in the index, and so in this backup"),
-    ] {
-        if let Some(keys) = summary[field].as_array().filter(|keys| !keys.is_empty()) {
-            note(&format!("{trouble}. The last whole one is kept too."));
-            keys.iter().for_each(|key| note(&cell(key)));
-            code = ExitCode::from(EXIT_PARTIAL);
-        }
+    let missing = summary["missing"].as_array().map_or(&[][..], Vec::as_slice);
+    if missing.is_empty() {
+        return Ok(ExitCode::SUCCESS);
     }
-    Ok(code)
+    note("The index lacks these objects, and so does this backup. The last whole one is kept too.");
+    missing.iter().for_each(|key| note(&cell(key)));
+    Ok(ExitCode::from(EXIT_PARTIAL))
 }
 
 /// Shows progress, and gives the summary.

@@ -9,7 +9,7 @@ use crate::output::{Format, note, print_list, say};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Send the alerts recorded from now on to a webhook, Slack or PagerDuty
+    /// Send every alert recorded from now on to a webhook, Slack or PagerDuty
     Add(New),
     /// List destinations with their backlog and last error
     List(ListArgs),
@@ -39,17 +39,6 @@ pub struct New {
     #[arg(long, value_parser = LEVELS, value_name = "LEVEL")]
     #[serde(skip_serializing_if = "Option::is_none")]
     min_level: Option<String>,
-    #[arg(long, value_parser = LEVELS, value_name = "LEVEL")]
-    #[serde(skip_serializing_if = "Option::is_none")]
-    max_level: Option<String>,
-    /// Only alerts of rules with this tag; may be repeated, for any of several
-    #[arg(long = "tag", value_name = "TAG")]
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    tags: Vec<String>,
-    /// Only alerts from this source, or from all that fit a name such as 'aws-*'; may be repeated
-    #[arg(long = "source", value_name = "NAME")]
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    sources: Vec<String>,
     /// Whether a 429 or Retry-After pauses the whole destination, the default, or only the message that got it
     #[arg(long, value_parser = ["destination", "message"], value_name = "SCOPE")]
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -79,9 +68,6 @@ pub async fn run(command: Command, client: Client) -> Result<()> {
                     "kind",
                     "url",
                     "min_level",
-                    "max_level",
-                    "tags",
-                    "sources",
                     "delivered",
                     "backlog",
                     "withheld",

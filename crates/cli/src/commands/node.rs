@@ -25,7 +25,7 @@ const SEARCH_MEMORY_PER_CORE: u64 = 512 << 20;
     Only a node that listens on loopback starts without it."
 )]
 pub struct Args {
-    /// Where the index lives: s3://bucket/prefix, az://container/prefix or a directory
+    /// Where the index lives: s3://bucket/prefix or a directory
     #[arg(long, env = "SPOOR_INDEX", value_name = "URL")]
     index: String,
     /// For clients and other nodes alike
@@ -34,12 +34,6 @@ pub struct Args {
     /// How other nodes reach this one [default: the listening address, or the host's name]
     #[arg(long, env = "SPOOR_ADVERTISE", value_name = "ADDR")]
     advertise: Option<String>,
-    /// Where people reach the page, for the links in alerts' messages [default: this node]
-    #[arg(long, env = "SPOOR_PUBLIC_URL", value_parser = parse_web_address, value_name = "URL")]
-    public_url: Option<String>,
-    /// This machine's availability zone or rack. Spoor then spreads its roles over zones, and recovers sooner if one is lost
-    #[arg(long, env = "SPOOR_ZONE", value_parser = parse_zone, value_name = "NAME")]
-    zone: Option<String>,
     /// How many cores to keep busy [default: all]
     #[arg(long, value_name = "N")]
     cores: Option<NonZeroUsize>,
@@ -65,47 +59,12 @@ pub struct Args {
     #[arg(long, env = "SPOOR_ALLOW_PLAIN_HTTP")]
     allow_plain_http: bool,
     #[command(flatten)]
-    sign_on: SignOn,
-    #[command(flatten)]
     tuning: Tuning,
     // Off by default, because a service's standard input is closed from the start. It leaves no orphan when a parent
     // is killed, which was not measured. For programs that start nodes themselves. It has no journal entry.
     /// Stop when standard input closes, so that a node never outlives `spoor up`
     #[arg(long, hide = true)]
     stop_with_stdin: bool,
-}
-
-#[derive(clap::Args)]
-#[command(next_help_heading = "Single sign-on")]
-struct SignOn {
-    /// An OpenID Connect provider, spelled as it names itself
-    #[arg(long, env = "SPOOR_OIDC_ISSUER", requires = "oidc_client_id", value_name = "URL")]
-    oidc_issuer: Option<String>,
-    /// Spoor's client ID there. If the client has a secret, set SPOOR_OIDC_CLIENT_SECRET
-    #[arg(long, env = "SPOOR_OIDC_CLIENT_ID", requires = "oidc_issuer", value_name = "ID")]
-    oidc_client_id: Option<String>,
-    /// The scopes to ask for [default: those of email,profile,groups that the provider lists]
-    #[arg(long, env = "SPOOR_OIDC_SCOPES", value_delimiter = ',', value_name = "LIST")]
-    oidc_scopes: Option<Vec<String>>,
-    /// The claim that names a person's groups
-    #[arg(long, env = "SPOOR_OIDC_GROUPS_CLAIM", default_value = "groups", value_name = "NAME")]
-    oidc_groups_claim: String,
-    /// How long a session lasts, and so how long a change at the provider can go unnoticed
-    #[arg(long, env = "SPOOR_SESSION_LENGTH", value_parser = parse_span, default_value = "12h", value_name = "SPAN")]
-    session_length: Duration,
-}
-
-impl SignOn {
-    fn settings(self) -> Option<spoor_node::SignOn> {
-        Some(spoor_node::SignOn {
-            issuer: self.oidc_issuer?,
-            client_id: self.oidc_client_id?,
-            client_secret: super::keys::variable("SPOOR_OIDC_CLIENT_SECRET"),
-            scopes: self.oidc_scopes,
-            groups_claim: self.oidc_groups_claim,
-            session_length: self.session_length,
-        })
-    }
 }
 
 #[derive(clap::Args)]
@@ -133,18 +92,6 @@ struct Tuning {
     /// How long an idle worker process is kept [default: 30s]
     #[arg(long, value_parser = parse_span, value_name = "SPAN")]
     worker_idle: Option<Duration>,
-}
-
-fn parse_web_address(text: &str) -> Result<String, &'static str> {
-    let url = reqwest::Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
-    url.map(String::from).ok_or("write an address like https://spoor.example.com")
-}
-
-fn parse_zone(name: &str) -> Result<String, &'static str> {
-    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
-    (is_plain && (1..=63).contains(&name.len()))
-        .then(|| name.to_owned())
-        .ok_or("write up to 63 letters, digits, dots, hyphens and underscores, like eu-west-1a")
 }
 
 pub fn all_cores() -> usize {
@@ -179,16 +126,12 @@ pub fn run(args: Args, bootstrap_token: Option<String>) -> Result<()> {
     let scale_down = tuning.scale_down.get();
     upkeep.scale_down(scale_down as u64);
     search.index_cache_bytes /= scale_down as u64;
-    search.filter_bytes /= scale_down as u64;
     let config = Config {
         index_url: args.index,
         listen: args.listen,
         advertise: args.advertise,
-        public_url: args.public_url,
-        zone: args.zone,
         cores,
         bootstrap_token,
-        sign_on: args.sign_on.settings(),
         keys: super::keys::given(),
         tls: args.tls_cert.zip(args.tls_key),
         allow_plain_http: args.allow_plain_http,

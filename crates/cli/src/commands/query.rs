@@ -1,72 +1,29 @@
 //! `spoor query`.
 
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::json;
 
 use super::ListArgs;
-use super::search::Shown;
 use crate::client::Client;
-use crate::output::{EXIT_PARTIAL, Format, bytes, cell, duration, note, print_list, show_answer};
-
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
+use crate::output::{EXIT_PARTIAL, Format, bytes, cell, duration, note, print_list};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// List those on every node: all for an administrator, and otherwise your own
     List(ListArgs),
-    /// Stop one, on whichever node it runs. A detached search is deleted with its answer
+    /// Stop one, on whichever node it runs
     Cancel { id: String },
-    /// List the detached searches, running or not
-    Jobs(ListArgs),
-    /// Wait for a detached search, and print its answer. Exit codes are those of `search`
-    Result {
-        id: String,
-        /// Exit with 2 if it is still running
-        #[arg(long)]
-        no_wait: bool,
-        #[command(flatten)]
-        shown: Shown,
-    },
 }
 
 pub async fn run(command: Command, client: Client) -> Result<ExitCode> {
-    match command {
-        Command::List(list) => return list_running(list, client).await,
-        Command::Result { id, no_wait, shown } => return result(&id, no_wait, shown, client).await,
+    let list = match command {
+        Command::List(list) => list,
         Command::Cancel { id } => {
-            client.delete(&[if id.starts_with("job-") { "jobs" } else { "queries" }, &id]).json().await?;
+            return client.delete(&["queries", &id]).json().await.map(|_| ExitCode::SUCCESS);
         }
-        Command::Jobs(ListArgs { output }) => {
-            let columns = if output == Format::Table {
-                &["id", "user", "state", "expires_at", "query"][..]
-            } else {
-                &[]
-            };
-            print_list(output, columns, &client.get(&["jobs"]).list().await?)?;
-        }
-    }
-    Ok(ExitCode::SUCCESS)
-}
-
-async fn result(id: &str, no_wait: bool, shown: Shown, client: Client) -> Result<ExitCode> {
-    let mut job = client.get(&["jobs", id]).json().await?;
-    while job["state"] == "running" && !no_wait {
-        tokio::time::sleep(POLL_INTERVAL).await;
-        job = client.get(&["jobs", id]).json().await?;
-    }
-    show_answer(
-        client.get(&["jobs", id, "result"]).lines().await?,
-        &cell(&job["query"]),
-        shown.output,
-        shown.stats,
-    )
-    .await
-}
-
-async fn list_running(list: ListArgs, client: Client) -> Result<ExitCode> {
+    };
     let all = client.get(&["queries"]).list().await?;
     let (silent, mut running): (Vec<_>, Vec<_>) = all.into_iter().partition(|row| row["error"].is_string());
     let mut columns = &[][..];

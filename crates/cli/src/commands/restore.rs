@@ -23,18 +23,12 @@ pub struct Args {
     /// Restore this backup, and not the newest
     #[arg(long, value_name = "N")]
     number: Option<u64>,
-    /// Revoke this token or group before any node can accept it, and keep the others; may be repeated
+    /// Revoke this token before any node can accept it; may be repeated
     #[arg(long, value_name = "NAME")]
     revoke: Vec<String>,
-    /// Revoke every token and group. Only the nodes' own SPOOR_TOKEN will work
+    /// Revoke every token. Only the nodes' own SPOOR_TOKEN will work
     #[arg(long, conflicts_with = "revoke")]
     revoke_all: bool,
-    /// Bring back every token and group: none was revoked after the backup
-    #[arg(long, conflicts_with_all = ["revoke", "revoke_all"])]
-    keep_tokens: bool,
-    /// To run beside the original: leave out the destinations and the sources' queues
-    #[arg(long)]
-    trial: bool,
     /// Only say what would be restored
     #[arg(long)]
     dry_run: bool,
@@ -52,27 +46,14 @@ pub async fn run(args: Args) -> Result<()> {
     let filling = match Restore::open(source, store, args.number, spoor_catalog::latest_format()).await? {
         Restore::New(mut plan) => {
             let revoked = revoke(&mut plan, &args)?;
-            if args.trial {
-                spoor_node::make_restore_a_trial(&mut plan);
-            }
             describe(&plan)?;
             if args.dry_run {
                 return Ok(());
             }
-            ensure!(
-                args.keep_tokens || !revoked.is_empty() || holders_of_rights(&plan).is_empty(),
-                "nothing was restored: the backup cannot tell which tokens were revoked after it, or which groups. \
-                 Choose with --revoke NAME, --revoke-all or --keep-tokens"
-            );
             ensure!(args.yes || !std::io::stdin().is_terminal() || is_confirmed()?, "nothing was restored");
             spoor_node::begin_restore(*plan, &revoked).await?
         }
         Restore::Begun(filling) => {
-            let began = if filling.is_trial { "with" } else { "without" };
-            ensure!(
-                args.trial == filling.is_trial,
-                "this restore began {began} --trial, and can only go on so"
-            );
             let revokes = args.revoke_all || !args.revoke.is_empty();
             say("This restore has made its catalog already, and has only copying left to do.")?;
             if revokes {
@@ -90,14 +71,9 @@ pub async fn run(args: Args) -> Result<()> {
     finish(filling).await
 }
 
-/// The names of the tokens and groups.
-fn holders_of_rights(plan: &Plan) -> Vec<String> {
-    let all = [spoor_node::tokens_to_restore(plan), spoor_node::groups_to_restore(plan)].concat();
-    all.iter().map(|it| cell(&it["name"]).into_owned()).collect()
-}
-
 fn revoke(plan: &mut Plan, args: &Args) -> Result<Vec<String>> {
-    let names = if args.revoke_all { holders_of_rights(plan) } else { args.revoke.clone() };
+    let all = spoor_node::tokens_to_restore(plan).into_iter().map(|token| cell(&token["name"]).into_owned());
+    let names = if args.revoke_all { all.collect() } else { args.revoke.clone() };
     names.iter().try_for_each(|name| spoor_node::revoke_before_restore(plan, name))?;
     Ok(names)
 }
@@ -117,22 +93,12 @@ fn describe(plan: &Plan) -> Result<()> {
     if !destinations.is_empty() {
         say(&format!("Alerts will go to: {}.", destinations.join(", ")))?;
     }
-    if plan.restored.is_trial {
-        say("This is a trial: it has no destinations, so it sends no alert, and it reads no queue.")?;
-    }
     let tokens = spoor_node::tokens_to_restore(plan);
     if !tokens.is_empty() {
         say(
             "\nThese tokens will work, even if they have been revoked since. `--revoke NAME` leaves one out.",
         )?;
-        print_list(Format::Table, &["name", "role", "sources", "created_at", "expires_at"], &tokens)?;
-    }
-    let groups = spoor_node::groups_to_restore(plan);
-    if !groups.is_empty() {
-        say(
-            "\nEveryone must sign on again. These groups will give rights, even if they have been changed since.",
-        )?;
-        print_list(Format::Table, &[], &groups)?;
+        print_list(Format::Table, &["name", "role", "sources", "created_at"], &tokens)?;
     }
     let gap = |Gap { source, time }| json!({ "source": source, "from": time.from, "to": time.to });
     let gaps = Vec::from_iter(plan.gaps().into_iter().map(gap));
@@ -143,10 +109,6 @@ fn describe(plan: &Plan) -> Result<()> {
     if !plan.missing.is_empty() {
         say("\nThe backup lacks these objects:")?;
         plan.missing.iter().try_for_each(|key| say(key))?;
-    }
-    if !plan.corrupt().is_empty() {
-        say("\nThese objects were corrupt when they were backed up:")?;
-        plan.corrupt().iter().try_for_each(|key| say(key))?;
     }
     Ok(say("\n")?)
 }

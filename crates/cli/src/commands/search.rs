@@ -9,7 +9,7 @@ use spoor_search::Explanation;
 
 use super::scope::Scope;
 use crate::client::Client;
-use crate::output::{Format, bytes, cell, note, say, scan_cost, show_answer};
+use crate::output::{Format, bytes, say, scan_cost, show_answer};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,9 +23,6 @@ pub struct Args {
     /// Go on where a limited search stopped, in the same snapshot
     #[arg(long, allow_hyphen_values = true)]
     cursor: Option<String>,
-    /// Leave it running on the cluster, and print an ID for `spoor query result`
-    #[arg(long, conflicts_with_all = ["cursor", "stats"])]
-    detach: bool,
     #[command(flatten)]
     shown: Shown,
 }
@@ -62,9 +59,6 @@ pub struct ContextArgs {
     /// The line is marked as gone; with `=false`, it is in the present file
     #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     gone: Option<bool>,
-    /// One of the versions that are offered when several have such a line
-    #[arg(long, value_name = "ID")]
-    version: Option<String>,
     /// How many lines on each side
     #[arg(long, short = 'n', default_value_t = 10)]
     lines: u64,
@@ -75,13 +69,6 @@ pub struct ContextArgs {
 pub async fn run(args: Args, client: Client) -> Result<ExitCode> {
     let request =
         args.scope.apply(json!({ "query": args.query, "limit": args.limit, "cursor": args.cursor }));
-    if args.detach {
-        let job = client.post(&["jobs"], &request).json().await?;
-        let id = cell(&job["id"]);
-        note(&format!("`spoor query result {id}` gives the answer, for the next 24 hours."));
-        say(&id)?;
-        return Ok(ExitCode::SUCCESS);
-    }
     show_answer(
         client.post(&["search"], &request).lines().await?,
         &args.query,
@@ -99,7 +86,6 @@ pub async fn context(args: ContextArgs, client: Client) -> Result<ExitCode> {
         "time": args.time,
         "raw": args.raw,
         "gone": args.gone,
-        "version": args.version,
         "before": args.lines,
         "after": args.lines,
     });
@@ -116,7 +102,6 @@ pub async fn explain(args: ExplainArgs, client: Client) -> Result<()> {
         query,
         index,
         must_scan,
-        uses_summaries,
         counted_from_index,
         sources,
         segments_pruned,
@@ -135,8 +120,6 @@ pub async fn explain(args: ExplainArgs, client: Client) -> Result<()> {
     };
     let reads = if must_scan {
         format!("a scan of {}", scan_cost(&cost))
-    } else if uses_summaries {
-        format!("the summaries, and logs that they do not cover; at worst a scan of {}", scan_cost(&cost))
     } else if counted_from_index {
         "the index's own counts; logs only where a block straddles a time bound".to_owned()
     } else if is_withheld {

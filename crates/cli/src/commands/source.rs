@@ -15,7 +15,7 @@ pub enum Command {
     /// Index every file under a URL, now and from now on
     Add {
         name: String,
-        /// s3://bucket/prefix, az://container/prefix, gs://bucket/prefix or a directory
+        /// s3://bucket/prefix or a directory
         url: String,
         #[command(flatten)]
         settings: Box<Settings>,
@@ -124,16 +124,13 @@ pub struct Settings {
     /// What a file's new version does to the old one's lines: keep them, merge equal ones, or replace them [default: keep]
     #[arg(long, value_name = "HOW")]
     overwrites: Option<String>,
-    /// Have counting rules take none of its lines for a copy of one that a removed source had
-    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
-    all_new: Option<bool>,
     /// In a source too large to list at once, let every file page that is dated from this time on
     #[arg(long, value_name = "TIME")]
     live_from: Option<String>,
     /// The bucket's region [default: found by asking]
     #[arg(long)]
     region: Option<String>,
-    /// Another Azure account or S3 server than the node's own; the node must know a server, as from SPOOR_SOURCE_ENDPOINTS
+    /// Another S3 server than the node's own; the node must know it, as from SPOOR_SOURCE_ENDPOINTS
     #[arg(long, value_name = "URL")]
     endpoint: Option<String>,
     /// A role to assume for the bucket and the queue
@@ -189,9 +186,6 @@ impl Settings {
         }
         if let Some(agreed) = self.requester_pays {
             settings["access"]["requester_pays"] = agreed.into();
-        }
-        if let Some(all_new) = self.all_new {
-            settings["all_new"] = all_new.into();
         }
         let texts = [
             ("sqs_queue_url", &self.sqs_queue_url),
@@ -258,7 +252,7 @@ fn pairs<'a>(pairs: impl Iterator<Item = &'a str>) -> Result<Map<String, Value>>
 /// The node has another working directory.
 pub fn absolute(url: &str) -> Result<String> {
     Ok(match Location::parse(url)? {
-        Location::Bucket { .. } => url.to_owned(),
+        Location::S3 { .. } => url.to_owned(),
         directory => directory.to_string(),
     })
 }

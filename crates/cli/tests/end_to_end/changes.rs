@@ -238,11 +238,3 @@ async fn the_patience_with_a_writer_is_set_within_its_bounds() {
     assert!(set("10m").await.contains(r#""writer_patience_seconds": 600"#));
     assert!(!set("").await.contains("writer_patience"));
 }
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_source_is_declared_all_new_and_that_is_taken_back() {
-    let user = User::new().await;
-    let set = async |flag| user.ok(&["source", "set", "logs", flag]).await;
-    assert!(set("--all-new").await.contains(r#""all_new": true"#));
-    assert!(!set("--all-new=false").await.contains("all_new"));
-}

@@ -4,7 +4,6 @@ use std::fs;
 
 use serde_json::{Value, json};
 
-use crate::reading::gzip;
 use crate::user::User;
 
 const OLD: &str = "2026-03-01T10:00:00Z evil old";
@@ -108,105 +107,4 @@ async fn the_context_of_a_gone_line_is_never_that_of_a_present_one_with_its_numb
 
     user.ok(&["source", "dismiss", "logs", "app.log"]).await;
     assert_eq!(context(&["1", "--gone"]).await.code, 2);
-}
-
-fn log_of_one_instant(words: [&str; 2]) -> String {
-    words.map(|word| format!("2026-03-02T10:00:00Z {word}\n")).concat()
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_context_that_fits_rotated_gone_and_present_lines_is_refused_with_a_choice_for_each() {
-    let user = User::new().await;
-    let logs = ["a", "b", "c", "d"].map(|word| log_of_one_instant([word, "same"]));
-    let asked = ["context", "logs", "app.log", "2", "--time=2026-03-02T10:00:00Z"];
-    let each_choice = async |more: &[&str]| {
-        let ran = user.run(&[&asked, more].concat()).await;
-        assert!(ran.code == 2 && ran.out.is_empty(), "{}{}", ran.out, ran.err);
-        let mut shown = Vec::new();
-        for choice in ran.err.split_whitespace().filter(|word| word.starts_with("--version=")) {
-            shown.push(user.ok(&[&asked[..], &[choice]].concat()).await);
-        }
-        shown.sort();
-        shown
-    };
-    user.land("app.log", &logs[0]).await;
-    fs::rename(user.path("logs/app.log"), user.path("logs/app.log.1")).unwrap();
-    user.land("app.log", &logs[1]).await;
-    assert_eq!(each_choice(&[]).await, logs[..2]);
-    assert_eq!(user.ok(&[&asked[..], &["--gone=false"]].concat()).await, logs[1]);
-
-    user.land("app.log", &logs[2]).await;
-    user.land("app.log", &logs[3]).await;
-    assert_eq!(each_choice(&[]).await, logs);
-    assert_eq!(each_choice(&["--gone", "--raw=2026-03-02T10:00:00Z same"]).await, logs[1..3]);
-    assert_eq!(user.run(&[&asked[..], &["--version=0"]].concat()).await.code, 2);
-    assert_eq!(user.ok(&["context", "logs", "app.log.1", "2", asked[4]]).await, logs[0]);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_alert_names_the_version_that_raised_it_among_identical_lines() {
-    let user = User::new().await;
-    user.add_rules("id: twin\ntitle: Twin\nquery: same\n").await;
-    let (words, mut alerts) = (["first", "second", "third"], Vec::<Value>::new());
-    for word in words {
-        user.land("app.log", log_of_one_instant([word, "same"])).await;
-        let mut listed = user.json(&["alerts"]).await.into_iter();
-        alerts.push(listed.find(|it| alerts.iter().all(|known| known["id"] != it["id"])).unwrap());
-    }
-    for (word, alert) in words.into_iter().zip(alerts) {
-        let asked = json!({
-            "source": "logs", "file": "app.log", "record": 2, "time": alert["time"], "raw": alert["raw"],
-            "alert": { "id": alert["id"], "rule": "twin" },
-        });
-        let context = user.cluster.client(0).post("context", &asked).await.unwrap();
-        assert!(String::from_utf8_lossy(&context).contains(&format!("Z {word}")), "{word}: {context:?}");
-    }
-}
-
-/// The request fits the `twin`, and may be for a line that can no longer be read.
-async fn assert_twin_is_shown_only_if_chosen(user: &User, file: &str, twin: &str) {
-    let asked = ["context", "logs", file, "2", "--time=2026-03-02T10:00:00Z"];
-    let same = "--raw=2026-03-02T10:00:00Z same";
-    for unclear in [&[same, "--gone"][..], &[same], &[]] {
-        let ran = user.run(&[&asked, unclear].concat()).await;
-        assert!(ran.code == 2 && ran.out.is_empty(), "{unclear:?}: {}{}", ran.out, ran.err);
-        let choice = ran.err.split_whitespace().find(|word| word.starts_with("--version=")).expect(&ran.err);
-        assert_eq!(user.ok(&[&asked, unclear, &[choice]].concat()).await, twin);
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn the_context_of_a_dismissed_line_is_not_that_of_its_twin() {
-    let user = User::new().await;
-    let [old, new] = ["a", "b"].map(|word| log_of_one_instant([word, "same"]));
-    user.land("app.log", &old).await;
-    user.land("app.log", &new).await;
-    user.ok(&["source", "dismiss", "logs", "app.log"]).await;
-    assert_twin_is_shown_only_if_chosen(&user, "app.log", &new).await;
-    let present = ["context", "logs", "app.log", "2", "--time=2026-03-02T10:00:00Z", "--gone=false"];
-    assert_eq!(user.ok(&present).await, new);
-
-    fs::rename(user.path("logs/app.log"), user.path("logs/app.log.1")).unwrap();
-    user.land("app.log", format!("{NEW}\n")).await;
-    assert_twin_is_shown_only_if_chosen(&user, "app.log", &new).await;
-    let of_another_time = ["context", "logs", "app.log", "1", "--time=2026-03-01T10:00:01Z"];
-    assert_eq!(user.ok(&of_another_time).await, format!("{NEW}\n"));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn the_context_of_an_unreadable_line_is_not_that_of_its_twin() {
-    for last_name in ["logs/app.log.1.gz", "logs/app.log.2.gz"] {
-        let user = User::new().await;
-        let [old, new] = ["a", "b"].map(|word| log_of_one_instant([word, "same"]));
-        // The index would have a copy of a plain file.
-        user.land("app.log.1.gz", gzip(&old)).await;
-        fs::rename(user.path("logs/app.log.1.gz"), user.path(last_name)).unwrap();
-        user.settled().await;
-        fs::rename(user.path(last_name), user.path("away")).unwrap();
-        user.settled().await;
-        user.land("app.log.1.gz", gzip(&new)).await;
-        assert_twin_is_shown_only_if_chosen(&user, "app.log.1.gz", &new).await;
-        user.ok(&["source", "dismiss", "logs"]).await;
-        assert_twin_is_shown_only_if_chosen(&user, "app.log.1.gz", &new).await;
-    }
 }

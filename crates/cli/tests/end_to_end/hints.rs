@@ -100,14 +100,16 @@ async fn hints_tell_a_limited_token_nothing_of_other_sources() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_folder_is_found_and_a_term_that_is_simply_absent_gets_no_hint() {
+async fn a_term_that_misses_only_by_its_edge_gets_a_hint() {
     let user = User::new().await;
     user.land("logins.json", LOGINS).await;
     user.land("net.log", "connection from 2001:db8::1:7 closed\n").await;
+    let said = hints(&user, &["2001:db8::1"]).await;
+    assert!(said.contains(r#"`"2001:db8::1:"*`"#), "{said}");
     for folder in [r#""\Temp\""#, r"Image:Temp\ | count"] {
         assert_eq!(user.run(&["search", folder]).await.code, 0, "{folder}");
     }
-    for query in ["2001:db8::1", "2001:db8::2", r"\Other\", "Tem"] {
+    for query in ["2001:db8::2", r"\Other\", "Tem"] {
         assert_eq!(hints(&user, &[query]).await, "", "{query}");
     }
 }

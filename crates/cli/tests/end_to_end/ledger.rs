@@ -49,7 +49,7 @@ impl Site {
 
 impl User {
     /// The first source's, once everything has been listed afresh.
-    pub async fn settled(&self) -> Value {
+    async fn settled(&self) -> Value {
         self.cluster.wait_until_indexed().await.unwrap();
         self.cluster.client(0).status().await.unwrap()["sources"][0].take()
     }
@@ -396,55 +396,6 @@ async fn check_what_is_still_to_be_indexed_again(failing: &str) {
     site.refuse(None, "").await;
     site.user.settled().await;
     assert_eq!(due().await, 0);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn every_kind_of_answer_is_partial_while_a_file_awaits_its_new_reading() {
-    let site = Site::new().await;
-    let user = &site.user;
-    user.ok(&["source", "set", "logs", "--format=text"]).await;
-    site.put("a.csv", "time,user\n2026-03-01 10:00:00,ann\n2026-03-01 10:00:01,bob\n").await;
-    std::fs::create_dir(user.path("other")).unwrap();
-    user.write("other/b.json", "{\"time\":\"2026-03-01T10:00:00Z\",\"user\":\"ann\"}\n");
-    user.cluster.add_source("other", user.scratch.path().join("other").to_str().unwrap()).await.unwrap();
-    user.settled().await;
-    let faults = Faults { error_rate: 1.0, only: Some("logs/a.csv".into()), ..Faults::default() };
-    site.server.admin().set_faults(&faults).await.unwrap();
-    user.ok(&["source", "reindex", "logs"]).await;
-    assert_eq!(user.run(&["search", "absent"]).await.code, 1, "the same reading can find no more");
-
-    user.ok(&["source", "set", "logs", "--format="]).await;
-    let feed = user.write("feed.txt", "203.0.113.9\n");
-    let questions = [
-        ["search", "absent"],
-        ["search", "absent | count"],
-        ["search", "@source=other user in (search absent | fields user)"],
-        ["sweep", &feed],
-    ];
-    for question in &questions {
-        let summary = user.json(question).await.pop().unwrap();
-        let [gap] = &summary["uncovered"].as_array().unwrap()[..] else { panic!("{question:?}: {summary}") };
-        assert_eq!([&summary["status"], &gap["source"]], ["partial", "logs"]);
-        assert!(gap["reason"].to_string().contains("await a new reading"), "{gap}");
-    }
-    let hunt = user.run(&["list", "add", "feed", &feed, "--watch", "--retro=9000d", "--wait"]).await;
-    assert_eq!(hunt.code, 3, "{}", hunt.err);
-    let hunt_awaits = async || user.ok(&["list", "list", "-ojsonl"]).await.contains("await a new reading");
-    assert!(hunt_awaits().await);
-
-    // Neither later times nor a source that is done wait for this file.
-    eventually("the count", async || user.gaps(&["absent", "--from=2200-01-01"]).await.is_empty()).await;
-    user.ok(&["source", "set", "other", "--time-field=time"]).await;
-    user.ok(&["source", "reindex", "other"]).await;
-    eventually("the other source", async || user.gaps(&["absent"]).await.len() == 1).await;
-
-    site.refuse(None, "").await;
-    user.settled().await;
-    for question in &questions {
-        assert_eq!(user.json(question).await.pop().unwrap()["status"], "complete", "{question:?}");
-    }
-    assert_eq!(user.search(&["user=ann"]).await.len(), 2);
-    eventually("the hunt", async || !hunt_awaits().await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

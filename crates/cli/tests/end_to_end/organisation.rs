@@ -5,7 +5,7 @@ use std::io::Write;
 use std::time::Duration;
 
 use object_store::ObjectStoreExt;
-use spoor_lab::harness::{Cluster, Guide, Terminal, bucket};
+use spoor_lab::harness::{Cluster, bucket};
 use spoor_lab::store::{Args, Faults, Latency, Server};
 use spoor_loggen::{Pages, write_parquet};
 use spoor_store::object_path;
@@ -61,58 +61,6 @@ const FIRST: [&str; 7] = [
     "444455556666/WAFLogs/eu-west-1/CloudTrail/2026/03/04/e.log.gz",
     "aws-account-id=444455556666/aws-service=vpcflowlogs/aws-region=eu-west-1/year=2026/f.log.gz",
 ];
-
-/// The URL of an SQS queue in which nothing arrives.
-async fn empty_queue() -> String {
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}/111122223333/logs", listener.local_addr().unwrap());
-    let long_poll = async || {
-        tokio::time::sleep(Duration::from_millis(200)).await;
-        "{}"
-    };
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(long_poll)).into_future());
-    url
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn the_guide_to_an_aws_organisation_can_be_followed() {
-    let (estate, guide) = (Estate::new().await, Guide(include_str!("../../../../docs/aws.md")));
-    let (user, queue) = (&estate.user, empty_queue().await);
-    estate.deliver(&FIRST).await;
-    let mut flows = Vec::new();
-    write_parquet(br#"{"time":1772618400000,"ip":"203.0.113.9"}"#, Pages::Gzip, &mut flows).unwrap();
-    estate.put("aws/VPC_FLOW/2.0/region=us-east-1/a.gz.parquet", flows).await;
-    user.write("sigma/rules/cloud/aws/a.yml", "id: aws\nquery: eventName=StopLogging\n");
-    user.write("sigma/rules/web/a.yml", "id: web\nquery: status=500\n");
-    let admin = user.ok(&["token", "create", "ada", "--role=admin"]).await;
-    let mut terminal = Terminal::at(&user.cluster);
-    terminal.variables.push(("SPOOR_TOKEN", admin.trim().into()));
-
-    // Every bucket and queue of the page becomes this test's own.
-    let localise = |word: &str| match word.split_once("://") {
-        Some(("s3", rest)) => format!("s3://logs/{}", rest.split_once('/').unwrap().1),
-        Some(_) => queue.clone(),
-        None => word.into(),
-    };
-    let (mut found, mut token) = (Vec::new(), String::new());
-    for step in guide.steps() {
-        let command = Vec::from_iter(step.command.split(' ').map(localise)).join(" ");
-        let printed = terminal.run(&command).await.unwrap();
-        match command.split(' ').nth(1).unwrap() {
-            "source" => drop(terminal.run("spoor status --wait").await.unwrap()),
-            "search" => found.push(printed.lines().count()),
-            "token" => token = printed,
-            _ => {}
-        }
-    }
-    assert_eq!(found, [5, 4, 4, 4]);
-    assert_eq!(estate.counts(&["--token", token.trim()]).await, "aws-vpc,2 aws-waf,1");
-    assert_eq!(
-        estate.counts(&["--token", admin.trim()]).await,
-        "aws-cloudtrail,2 aws-vpc,2 aws-waf,1 lake-vpc,1"
-    );
-    assert_eq!(terminal.run("spoor rule list -ojsonl").await.unwrap().lines().count(), 2);
-}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_kind_gets_a_source_which_takes_in_new_accounts_and_no_other_kind() {

@@ -122,7 +122,6 @@ async fn every_described_call_exists_and_needs_its_role() {
     let admin = create_token(&cluster, &["ada", "--role", "admin"]).await;
     let reader = create_token(&cluster, &["rea", "--token", &admin]).await;
     let author = create_token(&cluster, &["aut", "--role", "author", "--token", &admin]).await;
-    let analyst = create_token(&cluster, &["ana", "--role", "analyst", "--token", &admin]).await;
     let server = cluster.client(0).url();
     let (_, description) = request(server, None, "GET /api/v1/openapi.json", Value::Null).await;
     let description: Value = serde_json::from_str(&description).unwrap();
@@ -133,19 +132,9 @@ async fn every_described_call_exists_and_needs_its_role() {
             let call = format!("{} /api/v1{}", method.to_uppercase(), path.replace(['{', '}'], ""));
             let body =
                 least_valid(&description, &operation["requestBody"]["content"]["application/json"]["schema"]);
-            let (status, text) = request(server, None, &call, body.clone()).await;
-            if path.starts_with("/sign-on") {
-                assert!(
-                    text.contains("no single sign-on") || text == r#"{"offered":false}"#,
-                    "{call}: {text}"
-                );
-                continue;
-            }
-            assert_eq!(status, 401, "{call}");
+            assert_eq!(request(server, None, &call, body.clone()).await.0, 401, "{call}");
             let mut allowed = false;
-            for (role, token) in
-                [("reader", &reader), ("analyst", &analyst), ("author", &author), ("admin", &admin)]
-            {
+            for (role, token) in [("reader", &reader), ("author", &author), ("admin", &admin)] {
                 allowed |= operation["description"].as_str().unwrap().contains(role);
                 let (status, text) = request(server, Some(token), &call, body.clone()).await;
                 assert_eq!(status != 403, allowed, "{call} as {role}: {text}");

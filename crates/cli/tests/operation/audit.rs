@@ -25,18 +25,6 @@ async fn audited(cluster: &Cluster, token: &str, query: &str) -> Vec<String> {
     answer.lines.into_iter().map(|line| line.raw).collect()
 }
 
-/// After an outage a node goes on backing off for a moment, and refuses searches until its waiting records are stored.
-async fn wait_until_searches_are_recorded(cluster: &Cluster, token: &str) {
-    let answered = || async {
-        let search = json!({ "query": "x".repeat(1_000), "sources": ["_audit"] });
-        let (status, body) =
-            request(cluster.client(0).url(), Some(token), "POST /api/v1/search", search).await;
-        assert!([200, 429, 503].contains(&status), "{body}");
-        Ok((status == 200).then_some(()))
-    };
-    wait_for("the audit log to recover", PATIENCE, answered).await.unwrap();
-}
-
 async fn start(scratch: &tempfile::TempDir) -> (Cluster, String) {
     let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
     add_log(&cluster, "web", "2026-03-01T00:00:00Z user=ceo\n").await;
@@ -150,7 +138,6 @@ async fn without_the_audit_log_only_a_revocation_goes_ahead() {
     assert_eq!(statuses, (503, 503, 200));
     assert_eq!(status(&leaver, "GET /api/v1/whoami", Value::Null).await, 401);
     site.set_faults(Faults::default()).await;
-    wait_until_searches_are_recorded(&cluster, &admin).await;
     assert!(!cluster.run(&["token", "list", "--token", &admin]).await.unwrap().contains("unrecorded"));
     let late = || async {
         let found = audited(&cluster, &admin, "action=token.revoke OR action=failed").await;
@@ -180,8 +167,14 @@ async fn alerts_that_are_listed_while_searches_fill_the_queue_are_recorded() {
     }
     assert_eq!(status("GET /api/v1/alerts?limit=7", Value::Null).await, 200);
     site.set_faults(Faults::default()).await;
-    wait_until_searches_are_recorded(&cluster, &admin).await;
-    let late = || async { Ok(audited(&cluster, &admin, "action=alerts details.limit=7").await.pop()) };
+    let search = json!({ "query": "x".repeat(1_000), "sources": ["web"] });
+    let late = || async {
+        // Searches are refused until the queue has room for their own records.
+        if status("POST /api/v1/search", search.clone()).await == 429 {
+            return Ok(None);
+        }
+        Ok(audited(&cluster, &admin, "action=alerts details.limit=7").await.pop())
+    };
     wait_for("the record of the listing", PATIENCE, late).await.unwrap();
 }
 
@@ -270,8 +263,9 @@ async fn a_password_in_a_url_that_is_refused_is_not_recorded() {
     assert_eq!(audited(&cluster, &admin, "hunter2").await, [""; 0]);
 }
 
+/// One that did would fill its outlet with nobody to read it, and be ended for that.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_search_runs_while_its_record_waits_but_gives_nothing() {
+async fn a_search_does_not_run_while_its_record_waits() {
     let site = Site::new().await;
     let cluster = site.start().await;
     site.put("web/a.log", "2026-03-01T00:00:00Z user=ann\n").await;
@@ -282,24 +276,12 @@ async fn a_search_runs_while_its_record_waits_but_gives_nothing() {
         async || site.stats().await.since(&before).sum("site/web", &[spoor_lab::store::Kind::Get]).requests;
     site.set_faults(Faults { error_rate: 1.0, only: Some("site/index/audit/".into()), ..Faults::default() })
         .await;
-    let refused = async |call, body| {
-        let (status, reply) = request(cluster.client(0).url(), None, call, body).await;
-        assert!(
-            status == 503 && reply.to_string().contains("the audit log cannot be written"),
-            "{status} {reply}"
-        );
-    };
-    tokio::join!(
-        refused("POST /api/v1/search", json!({"query": "ann"})),
-        refused("POST /api/v1/search", json!({"query": "ann | count by user"})),
-        refused("POST /api/v1/search", json!({"query": "(ann"})),
-        refused("POST /api/v1/sweep", json!({"indicators": ["ann"]})),
-        refused("POST /api/v1/context", json!({"source": "web", "file": "a.log", "record": 1})),
-    );
-    assert!(log_reads().await > 0);
+    assert!(cluster.client(0).search("ann | count by user").await.is_err());
+    assert_eq!(log_reads().await, 0);
     site.set_faults(Faults::default()).await;
     let answered = || async { Ok(cluster.client(0).search("ann | count by user").await.ok()) };
     assert_eq!(wait_for("the audit log to recover", PATIENCE, answered).await.unwrap().rows.len(), 1);
+    assert!(log_reads().await > 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

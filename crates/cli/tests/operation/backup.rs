@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
-use spoor_lab::harness::{Cluster, Guide, Node, Setup, bucket, wait_for};
+use spoor_lab::harness::{Cluster, Node, Setup, bucket, wait_for};
 use spoor_lab::store::{Args, Server};
 use spoor_loggen::{Pages, write_parquet};
 use spoor_store::{Store, object_path};
@@ -16,22 +16,14 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::setup;
 
-const GUIDE: Guide = Guide(include_str!("../../../../docs/backup.md"));
+const GUIDE: &str = include_str!("../../../../docs/backup.md");
 const BOOTSTRAP: &str = "the nodes' own token";
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// The guide's command that has this comment.
 fn step(comment: &str) -> &'static str {
-    let step = GUIDE.steps().into_iter().find(|step| step.comment == comment);
-    step.unwrap_or_else(|| panic!("no step says `{comment}`")).command.strip_prefix("spoor ").unwrap()
-}
-
-/// The page has several stories, so no one test takes its steps in order.
-#[test]
-fn each_command_of_the_guide_is_in_a_test_here() {
-    for step in GUIDE.steps() {
-        assert!(include_str!("backup.rs").contains(&format!("step({:?})", step.comment)), "{}", step.command);
-    }
+    let mut commands = GUIDE.lines().filter_map(|line| line.trim().strip_prefix("spoor ")?.split_once(" # "));
+    commands.find(|(_, said)| *said == comment).unwrap_or_else(|| panic!("no step says `{comment}`")).0
 }
 
 /// The guide's buckets, and a webhook.
@@ -342,78 +334,4 @@ async fn a_backup_goes_only_to_a_place_of_its_own_and_is_never_taken_for_logs() 
     site.lose_the_index().await;
     site.start("s3://index-bucket/spoor").await;
     site.refusal("backup s3://logs/backup", "another index").await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn the_copied_part_of_a_file_outlives_the_file_and_the_index() {
-    let mut site = Site::new(false).await;
-    let wide = format!("\u{feff}{}", event(2, "wide").repeat(20_000));
-    let mut bytes = event(1, "plain").repeat(40_000).into_bytes();
-    bytes.extend((wide + &event(3, "last")).encode_utf16().flat_map(u16::to_le_bytes));
-    site.bucket("logs").put(&"app/a.json".into(), bytes.into()).await.unwrap();
-    site.run("source add app s3://logs/app").await;
-    site.run("status --wait").await;
-    site.run(step("back up")).await;
-    site.lose_the_index().await;
-    site.bucket("logs").delete(&"app/a.json".into()).await.unwrap();
-
-    site.run("restore s3://backup-bucket/spoor --index s3://index-bucket/restored").await;
-    site.start_restored().await;
-    assert_eq!(site.run("search action=last").await.lines().count(), 1);
-    site.refusal("search action=plain", "exit status: 3").await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_backup_names_a_corrupt_blob_and_does_not_count_as_whole() {
-    let site = Site::new(false).await;
-    site.land("app/a.json", event(1, "read")).await;
-    site.run("source add app s3://logs/app").await;
-    site.run("status --wait").await;
-    let index = site.bucket("index-bucket");
-    let key = index.list(Some(&"spoor/blobs".into())).next().await.unwrap().unwrap().location;
-    index.put(&key, "12345678".into()).await.unwrap();
-    let said = site.try_as(BOOTSTRAP, step("back up")).await.unwrap_err();
-    let told = ["exit status: 3", "are corrupt", key.filename().unwrap()];
-    assert!(told.iter().all(|it| said.contains(it)), "{said}");
-    assert!(!site.run("status").await.contains("The last whole backup"));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_trial_detects_but_pages_nobody_and_leaves_the_originals_backups_alone() {
-    let mut site = Site::new(false).await;
-    site.add_detection().await;
-    site.run(step("back up")).await;
-    site.cluster.nodes.clear();
-    site.run(step("try a restore")).await;
-    site.start("s3://index-bucket/trial").await;
-    site.land("app/a.json", event(1, "sudo")).await;
-    site.run("status --wait").await;
-    let alerts = site.run("alerts -ojsonl").await;
-    assert!(alerts.lines().count() == 1 && !alerts.contains("pager"), "{alerts}");
-    assert!(!site.run("destination list").await.contains("pager"));
-    site.refusal(step("back up"), "another index").await;
-    assert!(site.paged.lock().unwrap().is_empty());
-}
-
-/// The backup is the same whether or not the token is revoked after it.
-#[tokio::test(flavor = "multi_thread")]
-async fn no_token_works_after_a_restore_until_the_user_has_said_which_were_revoked() {
-    for (is_revoked, choice) in
-        [(false, "--keep-tokens"), (true, "--revoke contractor"), (true, "--revoke-all")]
-    {
-        let mut site = Site::new(false).await;
-        let token = site.run("token create contractor").await;
-        site.run(step("back up")).await;
-        if is_revoked {
-            site.run("token revoke contractor").await;
-        }
-        site.lose_the_index().await;
-        let restore = "restore s3://backup-bucket/spoor --index s3://index-bucket/restored --yes";
-        site.refusal(restore, "cannot tell which tokens were revoked").await;
-        assert!(site.bucket("index-bucket").list(Some(&"restored".into())).next().await.is_none());
-        site.run(&format!("{restore} {choice}")).await;
-        site.start_restored().await;
-        let answer = site.try_as(&token, "status").await;
-        assert_eq!(answer.err().map(|said| said.contains("revoked")), is_revoked.then_some(true));
-    }
 }

@@ -15,7 +15,7 @@ use object_store::ObjectStoreExt;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{Command, CommitError, RegisterChange, RegisterUpdate, Snapshot};
 use spoor_model::{ObjectId, ObjectKind, Source, SourceSettings, Timestamp};
-use spoor_store::{Abilities, Location, Provider, ReadError, Reader, object_path, put_immutable};
+use spoor_store::{Abilities, Location, ReadError, Reader, object_path, put_immutable};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -25,11 +25,10 @@ use super::lister::Lister;
 use super::page::ListedFile;
 use super::stalls::Stalls;
 use crate::Error;
-use crate::node::{Node, SourceLocation};
+use crate::node::{Node, Place};
 use crate::pipeline::{OldLogs, has_drafts_name, older_file_fingerprint, text_prints_of};
 use crate::task::Reason;
 
-const REGISTERS: &str = "baseline/";
 const FINGERPRINTS_MAX: usize = 1_000_000;
 /// Only names are read, which is far quicker than a listing.
 const FOLDER_SEARCH_LIMIT: Duration = Duration::from_secs(15);
@@ -76,17 +75,7 @@ enum Stored {
 
 /// By name, because it is written before the source has an ID.
 pub(crate) fn register_name(source_name: &str) -> String {
-    format!("{REGISTERS}{source_name}")
-}
-
-pub(super) fn checksum_of(register: &str, value: &[u8], wanted: ObjectId) -> Option<u64> {
-    register.strip_prefix(REGISTERS)?;
-    match serde_json::from_slice(value).ok()? {
-        Stored::ListedV1 { blob, checksum }
-        | Stored::InFoldersV1 { blob, checksum, .. }
-        | Stored::InBucketV1 { uploads: Some((blob, checksum)), .. } => (blob == wanted).then_some(checksum),
-        Stored::WrittenBeforeV1(_) | Stored::InBucketV1 { uploads: None, .. } => None,
-    }
+    format!("baseline/{source_name}")
 }
 
 impl Baseline {
@@ -181,7 +170,7 @@ pub(crate) async fn note_baseline(
     node: &Node,
     snapshot: &Snapshot,
     name: &str,
-    place @ SourceLocation { url, .. }: SourceLocation<'_>,
+    place @ Place { url, .. }: Place<'_>,
     settings: &SourceSettings,
 ) -> Result<(Command, Vec<String>), Error> {
     let lister = Lister::unfiltered(node, place, settings).map_err(Error::Invalid)?;
@@ -235,9 +224,8 @@ pub(crate) fn inherit_baseline(snapshot: &Snapshot, name: &str, parent: &str) ->
 }
 
 /// An upload that begins later is dated after the baseline's time, and one that has ended was there before the source.
-async fn note_uploads(node: &Node, place: SourceLocation<'_>) -> Result<Option<(ObjectId, u64)>, Error> {
-    let (true, Ok(Location::Bucket { provider: Provider::Aws, bucket, prefix })) =
-        (node.config.lists_uploads, Location::parse(place.url))
+async fn note_uploads(node: &Node, place: Place<'_>) -> Result<Option<(ObjectId, u64)>, Error> {
+    let (true, Ok(Location::S3 { bucket, prefix })) = (node.config.lists_uploads, Location::parse(place.url))
     else {
         return Ok(None);
     };
@@ -370,20 +358,16 @@ pub(super) async fn put_blob(node: &Node, bytes: Bytes) -> Result<ObjectId, Erro
 }
 
 /// A time that the clock which dates the source's files has reached.
-async fn store_time(node: &Node, place: SourceLocation<'_>) -> Result<Timestamp, Error> {
-    let provider = Provider::of(place.url);
-    if provider.is_none() {
+async fn store_time(node: &Node, place: Place<'_>) -> Result<Timestamp, Error> {
+    let in_bucket = |url| matches!(Location::parse(url), Ok(Location::S3 { .. }));
+    if !in_bucket(place.url) {
         return Ok(node.time_at(place).from);
     }
     // Sources are only ever read, so the index area is dated instead. The collector removes the blob.
     let path = object_path(&put_blob(node, Bytes::new()).await?.key(ObjectKind::Blob));
     let written =
         ListedFile::from(node.config.index.head(&path).await.map_err(Error::unavailable)?).version.modified;
-    Ok(if Provider::of(&node.config.index_url) == provider {
-        written
-    } else {
-        written.minus(SIGNATURE_SKEW_MAX)
-    })
+    Ok(if in_bucket(&node.config.index_url) { written } else { written.minus(SIGNATURE_SKEW_MAX) })
 }
 
 #[cfg(test)]

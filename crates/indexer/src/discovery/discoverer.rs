@@ -1,8 +1,5 @@
 //! One source's discovery: runs listings, offers what they find, and follows it until it is committed.
 
-mod overflow_work;
-
-use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,10 +8,8 @@ use spoor_model::{Seq, Source, Timestamp};
 use spoor_store::Abilities;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
-use self::overflow_work::{OverflowEvent, OverflowWork};
-use super::overflow::Overflow;
 use super::pace::{Arrivals, BucketSources, Kind, POLL};
 use super::pending::{Lost, Pending, Serial};
 use super::ranges::{Listed, Ranges, Scan, Unqueued};
@@ -24,12 +19,12 @@ use super::saved_ranges::{self, SaveSchedule};
 use super::session::{self, SessionEvent};
 use super::sqs::{self, QueueHealth};
 use super::stalls::Stalls;
-use super::waiting::{self, Note, Noted};
+use super::waiting::{self, Note};
 use super::watermark;
 use crate::age::{Age, UNKNOWN};
-use crate::node::{Node, RETRY_PAUSE, SourceLocation};
+use crate::node::{Node, Place, RETRY_PAUSE};
 use crate::protocol::polling::Polling;
-use crate::protocol::{Ages, Found, Health, LATE_AFTER, Offer};
+use crate::protocol::{Ages, Found, Health, Offer};
 use crate::task::{Reason, Task};
 
 const OFFERS_PER_REPORT: usize = 10_000;
@@ -39,8 +34,6 @@ const ALLOWANCE_UNTIL_TOLD: u64 = 20_000;
 const FAILING_FOR_MAX: Duration = Duration::from_secs(8);
 /// The machines of one store agree on the time to within this.
 const DATES_DIFFER_BY: Duration = Duration::from_secs(1);
-/// Its multiples spread evenly, however many there are.
-const GOLDEN_RATIO: f64 = 0.618;
 const STALLED: &str = "the listing gets no reply";
 const REQUEST_STALLED: &str = "a request to the index or for a file gets no reply";
 
@@ -53,17 +46,11 @@ enum Event {
     Scanned(Scan, Result<Box<Scanned>, String>),
     Inspected {
         keys: Vec<String>,
-        /// Those that a notification shows to be new.
-        new: BTreeSet<String>,
         missing: Result<Missing, String>,
         asker: Option<(Reply, bool)>,
     },
-    /// With the twins that have the lines of some.
-    RecordedLost(Vec<Lost>, Vec<Task>),
-    /// With the batches of the overflow whose keys have no history left.
-    SavedRanges(HashSet<String>),
+    RecordedLost(Vec<Lost>),
     Noted(Option<Note>),
-    Overflow(OverflowEvent),
     Marked,
 }
 
@@ -89,7 +76,6 @@ struct Discoverer {
     listing: Option<(Arc<Reconciler>, Ranges)>,
     saves: SaveSchedule,
     arrivals: Arrivals,
-    bucket_sources: Arc<Mutex<BucketSources>>,
     polling: Option<Polling>,
     pending: Pending,
     note: Note,
@@ -98,11 +84,6 @@ struct Discoverer {
     note_waiters: Vec<(Serial, Reply)>,
     /// Keys from another discoverer that are yet to be looked at. Of a large backlog, listings get to most first.
     inherited_keys: Vec<Arc<str>>,
-    overflow: Overflow,
-    overflow_work: OverflowWork,
-    may_list: bool,
-    /// Historical files were not offered, since the note that was being taken over may show that they are new.
-    has_withheld: bool,
     allowance: u64,
     work: JoinSet<Event>,
     waiters: Vec<Waiter>,
@@ -132,11 +113,10 @@ struct Discoverer {
 pub(super) async fn run(
     node: Arc<Node>,
     source: Arc<Source>,
-    bucket_sources: Arc<Mutex<BucketSources>>,
     mut orders: mpsc::UnboundedReceiver<(Order, Reply)>,
 ) {
     let (session_events, mut session) = mpsc::unbounded_channel();
-    let mut discoverer = Discoverer::new(node.clone(), source.clone(), bucket_sources);
+    let mut discoverer = Discoverer::new(node.clone(), source.clone());
     let mut companions = JoinSet::new();
     companions.spawn(session::run(node.clone(), source.clone(), session_events));
     if let Some(url) = source.settings.sqs_queue_url.clone() {
@@ -148,9 +128,7 @@ pub(super) async fn run(
         ));
     }
     discoverer.open(Duration::ZERO);
-    // Sources that start together must not poll together, or each second's files would come in one burst.
-    let phase = POLL.mul_f64((f64::from(source.id.0) * GOLDEN_RATIO).fract());
-    let mut rounds = interval_at(Instant::now() + phase, POLL);
+    let mut rounds = interval(POLL);
     rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {
@@ -167,7 +145,6 @@ pub(super) async fn run(
             },
         }
         discoverer.tend_note(Instant::now());
-        discoverer.write_overflow(Instant::now());
         discoverer.start_scans();
         discoverer.report(Instant::now());
     }
@@ -187,7 +164,7 @@ fn age_by_dates(task: &Task, source_added: Timestamp, store_time: Timestamp) -> 
     }
 }
 
-pub(super) fn kind_of(source: &Source) -> Kind {
+fn kind_of(source: &Source) -> Kind {
     match source {
         _ if source.is_internal() => Kind::Internal,
         _ if !Abilities::of(&source.url).is_file_system => Kind::Bucket,
@@ -196,7 +173,7 @@ pub(super) fn kind_of(source: &Source) -> Kind {
 }
 
 impl Discoverer {
-    fn new(node: Arc<Node>, source: Arc<Source>, bucket_sources: Arc<Mutex<BucketSources>>) -> Self {
+    fn new(node: Arc<Node>, source: Arc<Source>) -> Self {
         Self {
             allowance: ALLOWANCE_UNTIL_TOLD.min(node.config.queued_files_max),
             stalls: Stalls::new(node.catalog.clone()),
@@ -205,17 +182,12 @@ impl Discoverer {
             listing: None,
             saves: SaveSchedule::new(Instant::now()),
             arrivals: Arrivals::new(Instant::now()),
-            bucket_sources,
             polling: None,
             pending: Pending::default(),
             note: Note::default(),
             note_work: NoteWork::None,
             note_waiters: Vec::new(),
             inherited_keys: Vec::new(),
-            overflow: Overflow::default(),
-            overflow_work: OverflowWork::default(),
-            may_list: false,
-            has_withheld: false,
             work: JoinSet::new(),
             waiters: Vec::new(),
             early_orders: Vec::new(),
@@ -251,9 +223,12 @@ impl Discoverer {
         if self.queue_health.lock().error.is_some() {
             self.arrivals.distrust();
         }
-        let polling_before = self.polling;
-        if let Some((_, ranges)) = &mut self.listing {
-            let bucket_sources = *self.bucket_sources.lock();
+        if let Some((reconciler, ranges)) = &mut self.listing {
+            let snapshot = self.node.catalog.latest();
+            let buckets = snapshot.sources().filter(|state| kind_of(&state.source) == Kind::Bucket);
+            let bucket_sources = BucketSources::of(
+                buckets.map(|state| state.totals.files_indexed as f64 / reconciler.page_files() as f64),
+            );
             let pace = self.arrivals.pace(kind_of(&self.source), ranges.pages(), bucket_sources, now);
             ranges.plan(pace, self.pending.room(self.allowance), now);
             self.polling = (kind_of(&self.source) == Kind::Bucket).then(|| Polling {
@@ -268,46 +243,33 @@ impl Discoverer {
         if self.has_taken_over() && self.note.is_due(&self.pending, now) {
             self.renew_note(now);
         }
-        self.tend_overflow();
         self.advance_watermark(now);
-        let is_busy = |polling: Option<Polling>| polling.is_none_or(|it| it.busy_with_files_a_day.is_some());
-        self.report_due |=
-            is_busy(polling_before) || is_busy(self.polling) || !self.only_waits_for_next_poll();
-    }
-
-    /// Its health then changes only in that it ages, which the dispatcher works out for itself.
-    fn only_waits_for_next_poll(&self) -> bool {
-        self.work.is_empty()
-            && self.pending.is_empty()
-            && (self.waiters.is_empty() && self.note_waiters.is_empty() && self.satisfied.is_empty())
-            && self.overflow.oldest().is_none()
-            && self.failing.is_none()
-            && self.source.settings.sqs_queue_url.is_none()
+        self.report_due = true;
     }
 
     fn save_ranges(&mut self, sources: u32, now: Instant) {
-        let Some((reconciler, ranges)) = &self.listing else { return };
-        let is_quick_to_list = ranges.is_small() || Abilities::of(&self.source.url).is_file_system;
-        if (is_quick_to_list && reconciler.names_all_old_files())
+        // A directory costs nothing to list.
+        let Some((reconciler, ranges)) = self.listing.as_ref().filter(|_| self.source.url.starts_with("s3:"))
+        else {
+            return;
+        };
+        if ranges.is_small()
             || !self.saves.is_due(ranges.splits(), ranges.summary(now).everything.is_some(), sources, now)
         {
             return;
         }
-        let (node, source) = (self.node.clone(), self.source.id);
-        let saved = ranges.saved(|after, through| self.pending.reasons_in(after, through), now);
-        let saved_at = node.time_at(SourceLocation::of(&self.source)).from.minus(now.elapsed());
-        let terms = [reconciler.present.terms, reconciler.history_terms(saved.relies_on_predecessor)];
-        let batches = self.overflow.past_history_by(&saved);
+        let (node, source, terms) = (self.node.clone(), self.source.id, reconciler.terms);
+        let saved = ranges.saved(|after, through| self.pending.has_any_in(after, through), now);
+        let saved_at = node.time_at(Place::of(&self.source)).from.minus(now.elapsed());
         self.work.spawn(async move {
-            let saved = saved_ranges::save(&node, source, terms, (saved, saved_at)).await;
-            saved.map_or(Event::Marked, |()| Event::SavedRanges(batches))
+            saved_ranges::save(&node, source, terms, (saved, saved_at)).await;
+            Event::Marked
         });
     }
 
     fn advance_watermark(&mut self, now: Instant) {
         let Some(lag) = self.reported_lag.take().map(|lag| lag.at(now)) else { return };
-        let (node, store_time) =
-            (self.node.clone(), self.node.time_at(SourceLocation::of(&self.source)).from);
+        let (node, store_time) = (self.node.clone(), self.node.time_at(Place::of(&self.source)).from);
         if lag != UNKNOWN
             && !self.source.is_internal()
             && let Some(command) =
@@ -353,15 +315,13 @@ impl Discoverer {
             return self.note = Note::taken_over(None, now);
         };
         let Some((reconciler, _)) = &self.listing else { return };
-        let (reconciler, catalog, duty) =
-            (reconciler.clone(), self.node.catalog.clone(), duty(self.source.id));
+        let reconciler = reconciler.clone();
         self.note_work = NoteWork::Inheriting;
         self.work.spawn(async move {
             loop {
-                if let Some(tasks) =
-                    catalog.do_round(&duty, reconciler.inherited(&register, now.elapsed())).await
-                {
-                    return Event::Inherited(tasks, register.version);
+                match reconciler.inherited(&register, now.elapsed()).await {
+                    Ok(tasks) => return Event::Inherited(tasks, register.version),
+                    Err(cause) => tracing::warn!(cause, "cannot take over the waiting files yet"),
                 }
                 sleep(POLL).await;
             }
@@ -373,7 +333,7 @@ impl Discoverer {
             return;
         }
         let (node, source) = (self.node.clone(), self.source.id);
-        let store_time = node.time_at(SourceLocation::of(&self.source)).from;
+        let store_time = node.time_at(Place::of(&self.source)).from;
         let renewal = self.note.renewal(&self.pending, node.catalog.latest().seq(), store_time, now);
         self.note_work = NoteWork::Writing;
         self.work.spawn(async move {
@@ -394,7 +354,7 @@ impl Discoverer {
     }
 
     fn inherit(&mut self, tasks: Vec<Task>, now: Instant) {
-        let store_time = self.node.time_at(SourceLocation::of(&self.source)).to;
+        let store_time = self.node.time_at(Place::of(&self.source)).to;
         for task in tasks {
             let (key, age) = (task.key.clone(), age_by_dates(&task, self.source.added_at, store_time));
             if self.pending.inherit(task, age, now) {
@@ -417,7 +377,7 @@ impl Discoverer {
     /// store has answered, and so told its time.
     fn unlisted_for(&mut self, now: Instant) -> Duration {
         let (node, source) = (&self.node, &self.source);
-        let age = |watermark| node.time_at(SourceLocation::of(source)).to.since(watermark);
+        let age = |watermark| node.time_at(Place::of(source)).to.since(watermark);
         let by_watermark = || watermark::of(&node.catalog.latest(), source).map_or(UNKNOWN, age);
         let inherited =
             || Age::new(node.lag.of(source.id, &node.catalog, now).unwrap_or_else(by_watermark), now);
@@ -467,13 +427,13 @@ impl Discoverer {
             Order::Note(mut tasks) => {
                 tasks.retain(|task| !self.pending.knows(task));
                 self.inherit(tasks, now);
-                self.answer_once_all_is_noted(reply);
+                self.answer_once_noted(reply);
             }
             _ if self.listing.is_none() => self.early_orders.push((order, reply)),
             Order::Inspect(keys) => self.inspect(keys, Duration::ZERO, Some((reply, false))),
-            Order::Announce { keys, new, wait } => {
+            Order::Announce { keys, wait } => {
                 self.arrivals.announced(&keys, now);
-                self.inspect_with(keys, new, Duration::ZERO, Some((reply, wait)));
+                self.inspect(keys, Duration::ZERO, Some((reply, wait)));
             }
             Order::Redo(tasks) => {
                 let mut keys = Vec::new();
@@ -491,29 +451,13 @@ impl Discoverer {
     }
 
     fn inspect(&mut self, keys: Vec<String>, pause: Duration, asker: Option<(Reply, bool)>) {
-        self.inspect_with(keys, BTreeSet::new(), pause, asker);
-    }
-
-    fn inspect_with(
-        &mut self,
-        keys: Vec<String>,
-        created: BTreeSet<(String, Option<String>)>,
-        pause: Duration,
-        asker: Option<(Reply, bool)>,
-    ) {
         let Some((reconciler, ranges)) = &self.listing else { return };
         let reconciler = reconciler.clone();
-        let new = BTreeSet::from_iter(created.iter().map(|(key, _)| key.clone()));
         let is_new = |key: &&String| !self.pending.has(key) && ranges.has_only_new_files_at(key);
-        let new_keys = keys.iter().filter(is_new).chain(&new).cloned().collect();
+        let new_keys = keys.iter().filter(is_new).cloned().collect();
         self.work.spawn(async move {
             sleep(pause).await;
-            Event::Inspected {
-                missing: reconciler.inspect(keys.clone(), new_keys, created).await,
-                keys,
-                new,
-                asker,
-            }
+            Event::Inspected { missing: reconciler.inspect(keys.clone(), new_keys).await, keys, asker }
         });
     }
 
@@ -526,34 +470,21 @@ impl Discoverer {
             (reconciler.clone(), self.pending.take_lost(if is_local { listed_at } else { Some(now + POLL) }));
         if !lost.is_empty() {
             self.work.spawn(async move {
-                loop {
-                    match reconciler.record_lost(&lost).await {
-                        Ok(twins) => return Event::RecordedLost(lost, twins),
-                        Err(cause) => {
-                            tracing::warn!(cause, "cannot record yet that files were deleted unread")
-                        }
-                    }
+                while let Err(cause) = reconciler.record_lost(&lost).await {
+                    tracing::warn!(cause, "cannot record yet that files were deleted unread");
                     sleep(POLL).await;
                 }
+                Event::RecordedLost(lost)
             });
         }
     }
 
     fn start_scans(&mut self) {
-        let goes_by_dates = self.listing.as_ref().is_some_and(|(it, _)| it.goes_by_dates());
-        // Without its predecessors' listings, it would take a slow upload for an old object.
-        self.may_list =
-            self.may_list || (self.listing.is_some() && (!goes_by_dates || self.knows_overflow()));
-        while self.may_list
-            && !self.overflow.is_full()
-            && let Some((reconciler, ranges)) = &mut self.listing
-            && let Some(scan) = ranges.next_scan()
-        {
+        let Some((reconciler, ranges)) = &mut self.listing else { return };
+        while let Some(scan) = ranges.next_scan() {
             let reconciler = reconciler.clone();
-            let overflow = (goes_by_dates && !scan.only_new_files && self.knows_overflow())
-                .then(|| self.overflow.excerpt(&scan.after, scan.through.as_deref()));
             self.work.spawn(async move {
-                let scanned = reconciler.scan(&scan, overflow).await.map(Box::new);
+                let scanned = reconciler.scan(&scan).await.map(Box::new);
                 Event::Scanned(scan, scanned)
             });
         }
@@ -584,12 +515,7 @@ impl Discoverer {
                     ranges.failed(&scan);
                 }
             }
-            Event::Inspected { keys, new, missing: Ok(missing), asker } => {
-                missing
-                    .tasks
-                    .iter()
-                    .filter(|it| new.contains(&*it.key))
-                    .for_each(|it| self.pending.promote(it));
+            Event::Inspected { keys, missing: Ok(missing), asker } => {
                 self.on_inspected(keys, missing, asker, now)
             }
             Event::Inherited(tasks, version) => {
@@ -602,16 +528,9 @@ impl Discoverer {
                     self.note = note;
                 }
             }
-            Event::Overflow(event) => self.on_overflow(event, now),
             Event::Marked => {}
-            Event::RecordedLost(lost, twins) => {
-                lost.iter().for_each(|it| self.pending.recorded(&it.task.key));
-                twins.iter().for_each(|twin| self.pending.disown_heir(twin));
-                // One may have gone, and been dropped, since it was seen.
-                self.inherit(twins, now);
-            }
-            Event::SavedRanges(batches) => self.overflow.past_history = batches,
-            Event::Inspected { keys, missing: Err(_), asker: None, .. } => self.inspect(keys, POLL, None),
+            Event::RecordedLost(lost) => lost.iter().for_each(|it| self.pending.recorded(&it.task.key)),
+            Event::Inspected { keys, missing: Err(_), asker: None } => self.inspect(keys, POLL, None),
             Event::Inspected { missing: Err(cause), asker: Some((reply, _)), .. } => {
                 drop(reply.send(Err(cause)))
             }
@@ -625,39 +544,17 @@ impl Discoverer {
         self.failing = Some((cause, self.failing.take().map_or(now, |(_, since)| since)));
     }
 
-    fn on_scanned(&mut self, scan: &Scan, mut scanned: Scanned, now: Instant) {
-        for task in &mut scanned.missing.tasks {
-            if scanned.unseen.contains(&*task.key) && !self.pending.knows(task) {
-                task.reason = Reason::Fresh;
-            }
-        }
+    fn on_scanned(&mut self, scan: &Scan, scanned: Scanned, now: Instant) {
         let Missing { tasks, as_of } = &scanned.missing;
         let mut landed = false;
         for task in tasks.iter().filter(|task| scan.only_new_files && self.pending.lacks(task, *as_of)) {
             self.arrivals.found(&task.key, now);
             landed = true;
         }
-        // Among files that found no room, only dates tell that the source is still busy.
-        let store_time = self.node.time_at(SourceLocation::of(&self.source)).to;
-        if scan.has_overflow && tasks.iter().any(|task| self.has_just_landed(task, store_time)) {
-            self.arrivals.landed(now);
-        }
         let unlisted_for = self.unlisted_for(now);
-        let goes_by_dates = self.listing.as_ref().is_some_and(|(it, _)| it.goes_by_dates());
-        let old = tasks.iter().filter(|task| goes_by_dates && task.reason == Reason::Historical);
-        let old = Vec::from_iter(old.map(Noted::with_room));
-        let (unqueued, mut overflow) = self.admit(scanned.missing, unlisted_for, scan.landed_since, now);
-        overflow.extend(old.into_iter().filter(|file| self.pending.has(&file.key)));
-        self.add_overflow(
-            &scan.after,
-            scanned.rest_after.as_deref().or(scan.through.as_deref()),
-            overflow,
-            now,
-        );
+        let unqueued = self.admit(scanned.missing, unlisted_for, scan.landed_since, now);
         self.last_file_at = self.last_file_at.max(scanned.newest);
-        let idle = scanned
-            .newest
-            .map(|newest| self.node.time_at(SourceLocation::of(&self.source)).from.since(newest));
+        let idle = scanned.newest.map(|newest| self.node.time_at(Place::of(&self.source)).from.since(newest));
         let listed = Listed {
             fingerprints: scanned.fingerprints,
             skipped: scanned.skipped,
@@ -692,7 +589,7 @@ impl Discoverer {
         // Notifications that are relied on would have told of an earlier upload too.
         let unlisted_for =
             if self.arrivals.is_notified(now) { Duration::ZERO } else { self.unlisted_for(now) };
-        if self.admit(missing, unlisted_for, None, now).0.files > 0 {
+        if self.admit(missing, unlisted_for, None, now).files > 0 {
             match asker {
                 Some((reply, _)) => drop(reply.send(Err("too many files are waiting to be indexed".into()))),
                 None => self.inspect(keys, POLL, None),
@@ -720,32 +617,22 @@ impl Discoverer {
         }
     }
 
-    fn has_just_landed(&self, task: &Task, store_time: Timestamp) -> bool {
-        task.reason == Reason::Fresh && age_by_dates(task, self.source.added_at, store_time) < LATE_AFTER
-    }
-
-    /// Queues as many as there is room for, and gives what is left, with those of them whose lines would be lost.
+    /// Queues as many as there is room for, and gives what is left.
     fn admit(
         &mut self,
         missing: Missing,
         unlisted_for: Duration,
         landed_since: Option<Instant>,
         now: Instant,
-    ) -> (Unqueued, Vec<Noted>) {
-        let store_time = self.node.time_at(SourceLocation::of(&self.source));
-        let (mut unqueued, mut overflow) = (Unqueued::default(), Vec::new());
-        let is_just_upgraded = watermark::of(&self.node.catalog.latest(), &self.source).is_none();
+    ) -> Unqueued {
+        let (store_time, mut unqueued) = (self.node.time_at(Place::of(&self.source)).to, Unqueued::default());
         let source_age = self.node.catalog.added_within(self.source.id);
         for task in missing.tasks {
             if !self.pending.lacks(&task, missing.as_of) {
                 continue;
             }
             let (fresh, room) = (task.reason == Reason::Fresh, self.pending.room(self.allowance));
-            let mut age = age_by_dates(&task, self.source.added_at, store_time.to);
-            // A backfill waits from when its source was added, which an earlier release may have taken from a node's clock.
-            if is_just_upgraded && matches!(task.reason, Reason::Historical | Reason::Doubtful) {
-                age = UNKNOWN;
-            }
+            let mut age = age_by_dates(&task, self.source.added_at, store_time);
             if task.reason != Reason::Historical {
                 age = age.max(unlisted_for);
             }
@@ -756,16 +643,10 @@ impl Discoverer {
             if let Some(listed) = landed_since.max(self.all_listed_at.filter(|_| fresh)) {
                 age = age.min(now - listed);
             }
-            let has_room = (if fresh { room.fresh } else { room.backfill }) > 0
-                || (self.has_just_landed(&task, store_time.to)
-                    && self.pending.has_reserve(self.allowance, now));
             // A newer version takes no more room, and in a full queue of stale ones it would wait for ever.
-            if has_room || self.pending.has(&task.key) {
+            if (if fresh { room.fresh } else { room.backfill }) > 0 || self.pending.has(&task.key) {
                 self.pending.add_seen(task, age, missing.as_of, now);
             } else {
-                if task.reason.redoes().is_none() && task.rechecks.is_none() {
-                    overflow.push(Noted::of(&task, store_time.from.minus(age)));
-                }
                 let oldest = Some(Age::new(age, now));
                 unqueued.add(
                     Unqueued { files: 1, bytes: task.version.size, fresh, newest_day: task.day(), oldest },
@@ -773,7 +654,7 @@ impl Discoverer {
                 );
             }
         }
-        (unqueued, overflow)
+        unqueued
     }
 
     fn report(&mut self, now: Instant) {
@@ -783,8 +664,7 @@ impl Discoverer {
         let Some(ready) = self.ready_to_report.take() else { return };
         let mut summary = self.listing.as_ref().map(|(_, ranges)| ranges.summary(now));
         // No listing shows the files that waited under another discoverer and are gone.
-        let has_taken_over = self.has_taken_over();
-        if let Some(summary) = summary.as_mut().filter(|_| !has_taken_over || !self.knows_overflow()) {
+        if let Some(summary) = summary.as_mut().filter(|_| !self.has_taken_over()) {
             (summary.everything, summary.latest) = (None, None);
         }
         let (everything, unqueued) = summary.map(|it| (it.everything, it.unqueued)).unwrap_or_default();
@@ -793,8 +673,7 @@ impl Discoverer {
         }
         let all_queued_at = everything.filter(|_| unqueued.files == 0);
         self.all_listed_at = self.all_listed_at.max(everything.filter(|_| !unqueued.fresh));
-        let unaudited = self.overflow.oldest().filter(|_| everything.is_some());
-        self.release_waiters(all_queued_at.filter(|_| unaudited.is_none()), now);
+        self.release_waiters(all_queued_at, now);
         self.pending.hand_on_ages(summary.and_then(|it| it.latest), now);
         self.record_lost(all_queued_at, now);
         let stall = self.listing.as_ref().is_some_and(|(it, _)| it.is_stalled()).then_some(STALLED);
@@ -804,11 +683,7 @@ impl Discoverer {
         }
 
         let (totals, queue) = (self.pending.totals(now), self.queue_health.lock().clone());
-        let unaudited = unaudited.map(|since| match since {
-            Timestamp::MIN => UNKNOWN,
-            since => self.node.time_at(SourceLocation::of(&self.source)).to.since(since),
-        });
-        let oldest_pending = totals.oldest.max(unqueued.oldest.map(|age| age.at(now))).max(unaudited);
+        let oldest_pending = totals.oldest.max(unqueued.oldest.map(|age| age.at(now)));
         let latest = summary.and_then(|it| it.latest);
         let (files_pending, bytes_pending) = (totals.files + unqueued.files, totals.bytes + unqueued.bytes);
         if let Some(listed) = latest {
@@ -820,7 +695,6 @@ impl Discoverer {
         // A first listing may take an hour, and until then what its predecessors knew still holds.
         let is_large = self.listing.as_ref().is_some_and(|(_, ranges)| !ranges.is_small());
         let inherited = self.unlisted_for.filter(|_| is_large).map(|age| age.at(now));
-        let failure = self.failing.as_ref().map(|(cause, _)| cause.clone()).or(self.stalls.failure());
         let health = Health {
             ages: Ages {
                 listing: latest.map(|at| now - at).or(inherited),
@@ -832,41 +706,28 @@ impl Discoverer {
             is_counted: everything.is_some(),
             files_pending,
             unnoted: self.unnoted().fold(Found::default(), |sum, (_, task)| sum.plus(1, task.version.size)),
-            has_unnoted_overflow: self.has_unwritten_overflow(),
             files_skipped: summary.map_or(0, |it| it.skipped),
             skipped_names: self.listing.as_ref().map_or_else(Vec::new, |(_, ranges)| ranges.drafts()),
             bytes_pending,
             last_file_at: self.last_file_at,
-            listing_error: failure.or(stall.map(Into::into)),
+            listing_error: self.failing.as_ref().map(|(cause, _)| cause.as_str()).or(stall).map(Into::into),
             indexing_error: totals.trouble,
             polling: self.polling,
             queue_error: queue.error,
             unknown_notifications: queue.unknown_messages,
         };
-        if has_taken_over && std::mem::take(&mut self.has_withheld) {
-            self.pending.offer_all_again();
-        }
         if self.pending.offers() <= OFFERS_PER_REPORT {
             self.being_reported.append(&mut self.satisfied);
         }
-        let mut offers = self.pending.take_offers(OFFERS_PER_REPORT, now);
-        // The lag must allow for the whole time that the source went unlisted. The order of work need not.
-        let store_time = std::cell::LazyCell::new(|| self.node.time_at(SourceLocation::of(&self.source)).to);
-        for (task, waited) in &mut offers {
-            *waited = age_by_dates(task, self.source.added_at, *store_time).min(*waited);
-        }
-        if !has_taken_over {
-            self.has_withheld |=
-                offers.extract_if(.., |(task, _)| task.reason == Reason::Historical).count() > 0;
-        }
-        self.report_due = ready.send((offers, health, now)).is_err();
+        self.report_due =
+            ready.send((self.pending.take_offers(OFFERS_PER_REPORT, now), health, now)).is_err();
     }
 
     /// Call it only once the store has told its time.
     fn source_age(&mut self, now: Instant) -> Option<Duration> {
         if self.source_age.is_none() {
             let (added_at, store_time) =
-                (self.source.added_at, self.node.time_at(SourceLocation::of(&self.source)).to);
+                (self.source.added_at, self.node.time_at(Place::of(&self.source)).to);
             let by_dates = (added_at <= store_time).then(|| store_time.since(added_at));
             self.source_age =
                 self.node.catalog.added_within(self.source.id).or(by_dates).map(|it| Age::new(it, now));

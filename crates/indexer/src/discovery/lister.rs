@@ -19,7 +19,7 @@ use super::drafts::is_hidden_log;
 use super::page::{DRAFTS_NAMED, ListedFile, Page};
 use crate::exclusions::Exclusions;
 use crate::key_filter::KeyFilter;
-use crate::node::{Node, SourceLocation};
+use crate::node::{Node, Place};
 
 const DIRECTORY_PAGE_FILES: usize = 5_000;
 const LISTING_TIMEOUT: Duration = Duration::from_secs(30);
@@ -31,7 +31,8 @@ const LISTING_WEIGHT_BYTES: u64 = 16 << 20;
 pub(crate) struct Lister {
     store: Store,
     hedger: Hedger,
-    starts_at_any_key: bool,
+    /// Only AWS is known to list rightly from any key.
+    is_at_aws: bool,
     bucket_page_files: usize,
     /// A directory store lists in no order, and cannot start in the middle.
     walker: Option<Arc<Walker>>,
@@ -67,17 +68,13 @@ fn is_listed(node: &Node, root: &Path, filter: KeyFilter) -> IsListed {
 }
 
 impl Lister {
-    pub fn new(
-        node: &Node,
-        SourceLocation { url, access }: SourceLocation,
-        settings: &SourceSettings,
-    ) -> Result<Self, String> {
+    pub fn new(node: &Node, Place { url, access }: Place, settings: &SourceSettings) -> Result<Self, String> {
         let filter = KeyFilter::of(settings)?;
         let locate = |url| Location::parse(url).map_err(|error| error.to_string());
         let location = locate(url)?;
         let (cloud, own) = (&node.config.cloud, Default::default());
         let index_area = location.prefix_of(&locate(&node.config.index_url)?).map(|prefix| prefix + "/");
-        let index_area = index_area.filter(|_| cloud.server_of(url, access) == cloud.server_of(url, &own));
+        let index_area = index_area.filter(|_| cloud.server_of(access) == cloud.server_of(&own));
         if index_area.as_deref() == Some("/") {
             return Err(format!("{location} is the index area itself"));
         }
@@ -94,14 +91,14 @@ impl Lister {
                     patience,
                 )))
             }
-            Location::Bucket { .. } => None,
+            Location::S3 { .. } => None,
         };
         let excluded = Exclusions::by(filter);
-        let starts_at_any_key = cloud.lists_rightly_from_any_key(url, access);
+        let is_at_aws = cloud.server_of(access).is_none();
         Ok(Self {
             store,
             hedger: Hedger::default(),
-            starts_at_any_key,
+            is_at_aws,
             bucket_page_files: node.config.bucket_page_files,
             walker,
             index_area,
@@ -113,11 +110,11 @@ impl Lister {
     /// It also leaves out the files that belong to other sources now.
     pub fn of(node: &Node, source: &Source) -> Result<Self, String> {
         let excluded = Exclusions::of(node, &node.catalog.latest(), source)?;
-        Ok(Self { excluded, ..Self::new(node, SourceLocation::of(source), &source.settings)? })
+        Ok(Self { excluded, ..Self::new(node, Place::of(source), &source.settings)? })
     }
 
     /// It also finds the files that the source's globs leave out.
-    pub fn unfiltered(node: &Node, place: SourceLocation, settings: &SourceSettings) -> Result<Self, String> {
+    pub fn unfiltered(node: &Node, place: Place, settings: &SourceSettings) -> Result<Self, String> {
         let settings = SourceSettings { include: settings.include.clone(), ..Default::default() };
         Ok(Self { excluded: Exclusions::by(KeyFilter::default()), ..Self::new(node, place, &settings)? })
     }
@@ -193,7 +190,7 @@ impl Lister {
     async fn bucket_page(&self, after: &str, through: Option<&str>) -> object_store::Result<Page> {
         let list = |after: &str| match after {
             "" => self.store.list(None),
-            _ if self.starts_at_any_key => self.store.list_with_offset(None, &object_path(after)),
+            _ if self.is_at_aws => self.store.list_with_offset(None, &object_path(after)),
             _ => list_folder_by_folder(&self.store, after, through),
         };
         let (mut listing, mut page, mut jumped) = (list(after), Page::default(), false);

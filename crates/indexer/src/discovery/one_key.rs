@@ -32,8 +32,6 @@ pub(crate) async fn tasks_for_key(
         seen: None,
         only_new_files: false,
         landed_since: None,
-        is_past_history: false,
-        has_overflow: false,
     };
-    Ok(reconciler.scan(&scan, None).await?.missing.tasks)
+    Ok(reconciler.scan(&scan).await?.missing.tasks)
 }

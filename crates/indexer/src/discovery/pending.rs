@@ -12,7 +12,7 @@ use super::heirs::Heirs;
 use super::ranges::Room;
 use crate::age::Age;
 use crate::pipeline::earlier_keys;
-use crate::protocol::{LATE_AFTER, Offer};
+use crate::protocol::Offer;
 use crate::task::{Outcome, Reason, Task};
 
 /// Longer than a listing takes from reading the ledger to being applied.
@@ -125,13 +125,6 @@ impl Pending {
         Room { fresh: allowance.saturating_sub(self.fresh), backfill: allowance.saturating_sub(backfill) }
     }
 
-    /// A file that can still alert in time need not wait until a backlog leaves room. The reserve is shut while nothing
-    /// gets done, or an outage would fill that too.
-    pub fn has_reserve(&self, allowance: u64, now: Instant) -> bool {
-        self.fresh < allowance + allowance / 2
-            && self.finish_order.back().is_some_and(|(at, _)| now - *at < LATE_AFTER / 5)
-    }
-
     /// Whether a task that the ledger lacked at `as_of` is news.
     pub fn lacks(&self, task: &Task, as_of: Instant) -> bool {
         match self.entries.get(&task.key) {
@@ -147,12 +140,8 @@ impl Pending {
     }
 
     /// For a version that was `seen` a while ago, as when the ledger was slow to answer.
-    pub fn add_seen(&mut self, mut task: Task, age: Duration, seen: Instant, now: Instant) {
+    pub fn add_seen(&mut self, task: Task, age: Duration, seen: Instant, now: Instant) {
         let key = task.key.clone();
-        let is_known_as_new = |it: &Entry| it.task.reason == Reason::Fresh && it.task.same_work(&task);
-        if task.reason == Reason::Historical && self.entries.get(&key).is_some_and(is_known_as_new) {
-            task.reason = Reason::Fresh;
-        }
         self.last_serial += 1;
         let mut entry = Entry {
             task,
@@ -244,15 +233,6 @@ impl Pending {
         due.map(take).collect()
     }
 
-    /// A vanished file was no gap because this one has its bytes, so it can no longer count on that as its heir.
-    pub fn disown_heir(&mut self, task: &Task) {
-        if let Some(entry) = self.entries.get_mut(&task.key).filter(|it| it.has_heir) {
-            // So that it is noted again.
-            self.last_serial += 1;
-            (entry.has_heir, entry.serial) = (false, self.last_serial);
-        }
-    }
-
     pub fn recorded(&mut self, key: &str) {
         if self.vanished.get(key).is_some_and(|it| it.is_being_recorded) {
             self.forget_vanished(key);
@@ -261,7 +241,6 @@ impl Pending {
 
     /// Takes over a file that waited under an earlier discoverer. True if its key must be looked at again.
     pub fn inherit(&mut self, task: Task, age: Duration, now: Instant) -> bool {
-        self.promote(&task);
         let (key, is_new) = (task.key.clone(), !self.has(&task.key));
         if is_new {
             self.add(task, age, now);
@@ -273,40 +252,10 @@ impl Pending {
         is_new
     }
 
-    /// If this is new, and waits as a historical file, it no longer does.
-    pub fn promote(&mut self, task: &Task) {
-        if let Some(entry) = self.entries.get_mut(&task.key)
-            && (entry.task.reason, task.reason) == (Reason::Historical, Reason::Fresh)
-            && entry.task.same_work(task)
-        {
-            entry.task.reason = Reason::Fresh;
-            self.fresh += 1;
-            // So that it is noted again.
-            self.last_serial += 1;
-            entry.serial = self.last_serial;
-            self.unoffered.insert(task.key.clone());
-        }
-    }
-
-    /// Whether a file with its bytes waits.
-    pub fn has_heir_of(&self, task: &Task) -> bool {
-        self.heirs.has(task)
-    }
-
-    /// How many files are being looked for.
-    pub fn in_doubt(&self) -> usize {
-        self.entries.values().filter(|entry| entry.stale).count() + self.vanished.len()
-    }
-
-    pub fn reasons_in(&self, after: &str, through: Option<&str>) -> Vec<Reason> {
+    pub fn has_any_in(&self, after: &str, through: Option<&str>) -> bool {
         let keys = (Excluded(after), through.map_or(Unbounded, Included));
-        let vanished = self.vanished.range::<str, _>(keys).map(|(_, it)| &it.entry);
-        self.entries
-            .range::<str, _>(keys)
-            .map(|(_, it)| it)
-            .chain(vanished)
-            .map(|it| it.task.reason)
-            .collect()
+        self.entries.range::<str, _>(keys).next().is_some()
+            || self.vanished.range::<str, _>(keys).next().is_some()
     }
 
     pub fn is_stale(&self, key: &str) -> bool {
@@ -328,10 +277,6 @@ impl Pending {
 
     pub fn last_serial(&self) -> Serial {
         self.last_serial
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.entries.is_empty() && self.vanished.is_empty() && self.departed.is_empty()
     }
 
     pub fn has(&self, key: &str) -> bool {

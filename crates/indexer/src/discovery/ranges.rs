@@ -5,7 +5,7 @@
 //! whatever the layout. A slower sweep lists every range, and the ranges let that run in parallel.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +16,6 @@ use super::pace::{POLL, POLLS_PER_ROUND, Pace, SMALL_SOURCE_RANGES};
 use super::page::DRAFTS_NAMED;
 use super::series::{Outlook, Series};
 use crate::age::Age;
-use crate::task::Reason;
 
 const SCANS_AT_ONCE: usize = 32;
 /// However long a source is silent, this many of its newest ranges are in every poll.
@@ -77,8 +76,6 @@ struct Range {
     chain: u8,
     /// It is not listed yet, and may hold the newest files or lead to them.
     is_promising: bool,
-    /// An earlier discoverer saw all its historical files committed.
-    is_past_history: bool,
     queued: bool,
     busy: bool,
 }
@@ -102,10 +99,6 @@ pub(crate) struct Scan {
     pub only_new_files: bool,
     /// If so, when that was.
     pub landed_since: Option<Instant>,
-    /// What is unknown here landed after the source was added, even if this is the discoverer's first listing.
-    pub is_past_history: bool,
-    /// It was listed before, and some files found no room.
-    pub has_overflow: bool,
 }
 
 #[derive(Debug, Default)]
@@ -137,9 +130,6 @@ pub(crate) struct Room {
 pub(crate) struct SavedRanges {
     ranges: Vec<SavedRange>,
     sweep_after: String,
-    /// Only an earlier discoverer's listing shows that some range has no history left.
-    #[serde(skip)]
-    pub relies_on_predecessor: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -152,18 +142,10 @@ struct SavedRange {
     listed_ago: Option<Duration>,
     idle: Duration,
     is_watched: bool,
-    is_past_history: bool,
     is_promising: bool,
 }
 
 impl SavedRanges {
-    /// Whether a successor would take every unknown file among those keys for new.
-    pub fn is_past_history(&self, after: &str, through: Option<&str>) -> bool {
-        let first = self.ranges.partition_point(|range| *range.after <= *after).saturating_sub(1);
-        let within = |range: &&SavedRange| through.is_none_or(|through| *range.after < *through);
-        self.ranges[first..].iter().take_while(within).all(|range| range.is_past_history)
-    }
-
     pub fn unlisted(mut self) -> Self {
         self.ranges.iter_mut().for_each(|range| range.listed_ago = None);
         self
@@ -216,7 +198,6 @@ impl Ranges {
                 idle: Some(Age::new(saved.idle.saturating_add(age), now)),
                 watched_since: saved.is_watched.then_some(now),
                 is_promising: saved.is_promising,
-                is_past_history: saved.is_past_history,
                 ..Range::default()
             };
             (saved.after, range)
@@ -231,25 +212,19 @@ impl Ranges {
         ranges
     }
 
-    /// `pending` is asked about the keys above one and up to another.
-    pub fn saved(&self, pending: impl Fn(&str, Option<&str>) -> Vec<Reason>, now: Instant) -> SavedRanges {
+    /// `has_pending` is asked about the keys above one and up to another.
+    pub fn saved(&self, has_pending: impl Fn(&str, Option<&str>) -> bool, now: Instant) -> SavedRanges {
         let ends = self.ranges.keys().skip(1).map(|end| Some(&**end)).chain([None]);
-        let mut relies_on_predecessor = false;
         let ranges =
             self.ranges.iter().zip(ends).zip(self.idleness(now)).map(|(((after, range), end), idle)| {
                 let is_watched = range.watched_since.is_some();
                 let is_promising = range.is_promising || is_watched || idle < ACTIVE_FOR;
-                let pending = pending(after, end);
-                let has_only_new_files = range.has_only_new_files()
-                    && !range.distrusted
-                    && pending.iter().all(|it| *it == Reason::Fresh);
-                relies_on_predecessor |= range.is_past_history && !has_only_new_files;
                 let is_settled = !is_promising
                     && !range.distrusted
                     && !range.busy
                     && !range.failing
                     && range.unqueued.files == 0
-                    && pending.is_empty();
+                    && !has_pending(after, end);
                 SavedRange {
                     after: after.clone(),
                     files: range.files,
@@ -258,11 +233,10 @@ impl Ranges {
                     listed_ago: range.listed.filter(|_| is_settled).map(|listed| now - listed),
                     idle,
                     is_watched,
-                    is_past_history: range.is_past_history || has_only_new_files,
                     is_promising,
                 }
             });
-        SavedRanges { ranges: ranges.collect(), sweep_after: self.sweep_after.clone(), relies_on_predecessor }
+        SavedRanges { ranges: ranges.collect(), sweep_after: self.sweep_after.clone() }
     }
 
     /// Whether every poll lists all of it.
@@ -290,18 +264,10 @@ impl Ranges {
         self.queue = chosen.into_iter().map(|(after, _)| (after.clone(), now)).collect();
     }
 
-    /// Whether a file there that is neither pending nor in the ledger has landed since a listing.
+    /// [`Scan::only_new_files`], for a listing of the key's range that began now.
     pub fn has_only_new_files_at(&self, key: &str) -> bool {
         let range = self.ranges.range::<str, _>((Unbounded, Excluded(key))).next_back();
-        range.is_some_and(|(_, range)| range.has_only_new_files() || range.is_past_history)
-    }
-
-    /// Whether those keys have all been listed, and every file among them has found room.
-    pub fn is_queued(&self, after: &str, through: Option<&str>) -> bool {
-        let first = self.ranges.range::<str, _>((Unbounded, Included(after))).next_back();
-        let others = self.ranges.range::<str, _>((Excluded(after), Unbounded));
-        let others = others.take_while(|(start, _)| through.is_none_or(|through| start.as_str() < through));
-        first.into_iter().chain(others).all(|(_, range)| range.has_only_new_files())
+        range.is_some_and(|(_, range)| range.has_only_new_files())
     }
 
     /// A notification told of a file here, so more may follow.
@@ -490,7 +456,6 @@ impl Ranges {
                     left.idle = left.idle.into_iter().chain(range.idle).min_by_key(|idle| idle.at(now));
                     left.unqueued.add(range.unqueued, now);
                     left.watched_since = left.watched_since.or(range.watched_since);
-                    left.is_past_history &= range.is_past_history;
                     left.skipped += range.skipped;
                     left.drafts.append(&mut range.drafts);
                     if range.files > 0 {
@@ -528,17 +493,7 @@ impl Ranges {
                 range.seen.as_ref().filter(|(_, merged)| only_new_files && *merged >= self.relist_since);
             let seen = seen.map(|(fingerprints, _)| fingerprints.clone());
             let landed_since = range.listed.filter(|_| only_new_files);
-            let (is_past_history, has_overflow) = (range.is_past_history, range.unqueued.files > 0);
-            return Some(Scan {
-                after,
-                through,
-                due,
-                seen,
-                only_new_files,
-                landed_since,
-                is_past_history,
-                has_overflow,
-            });
+            return Some(Scan { after, through, due, seen, only_new_files, landed_since });
         }
         None
     }
@@ -576,7 +531,6 @@ impl Ranges {
             series: listed.series.filter(|_| before.series.is_some() || before.listed.is_none()),
             unqueued: listed.unqueued,
             queued: before.queued,
-            is_past_history: before.is_past_history,
             watched_since: before.watched_since,
             ..Range::default()
         };
@@ -606,7 +560,6 @@ impl Ranges {
         // Old keys of a long series promise nothing. Any others may still be followed by what was hoped for.
         let is_promising = is_recent || (before.is_promising && leaps.is_empty());
         leaps.retain(|leap| *leap > rest_after && scan.through.as_ref().is_none_or(|end| leap < end));
-        let unlisted = Range { is_promising, is_past_history: before.is_past_history, ..Range::default() };
         let rest = Range {
             files: before.files.saturating_sub(listed_files),
             listed: before.listed,
@@ -614,17 +567,18 @@ impl Ranges {
             // Until the rest is listed, it has to stand for all of the range that is unqueued.
             unqueued: before.unqueued,
             chain: before.chain.saturating_add(1),
-            ..unlisted.clone()
+            is_promising,
+            ..Range::default()
         };
         let ahead = if is_promising { self.promising } else { self.busy + self.queue.len() };
         let spare =
             if rest.listed.is_none() && rest.chain > 2 { SCANS_AT_ONCE.saturating_sub(ahead) } else { 0 };
         let end = leaps.first().or(scan.through.as_ref());
         for cut in cuts(&scan.after, &rest_after).filter(|cut| end.is_none_or(|end| cut < end)).take(spare) {
-            self.insert(cut, unlisted.clone(), scan.due);
+            self.insert(cut, Range { is_promising, ..Range::default() }, scan.due);
         }
         for leap in leaps {
-            self.insert(leap, Range { is_promising: true, ..unlisted.clone() }, scan.due);
+            self.insert(leap, Range { is_promising: true, ..Range::default() }, scan.due);
         }
         if self.sweep_after == scan.after {
             self.sweep_after.clone_from(&rest_after);

@@ -319,11 +319,8 @@ fn a_successor_lists_what_was_pending_at_once_and_its_late_lag_covers_the_rest()
         let mut world = World::new(year(1, 300));
         world.list();
         world.round();
-        let holds_it = |after: &str, through: Option<&str>| {
-            Vec::from_iter(
-                (after < pending && through.is_none_or(|it| pending <= it)).then_some(Reason::Historical),
-            )
-        };
+        let holds_it =
+            |after: &str, through: Option<&str>| after < pending && through.is_none_or(|it| pending <= it);
         let (saved, landed) = (world.ranges.saved(holds_it, world.now()), world.now());
         world.bucket.extend([pending, late].map(|key| (key.to_owned(), world.second)));
         world.second += 600;
@@ -337,28 +334,5 @@ fn a_successor_lists_what_was_pending_at_once_and_its_late_lag_covers_the_rest()
             assert!(world.ranges.summary(world.now()).everything.is_some_and(|listed| listed <= landed));
             world.round();
         }
-    }
-}
-
-#[test]
-fn a_lost_notification_costs_one_poll_in_any_place_where_files_land() {
-    for stream in 0..8 {
-        let mut world = World { quiet_among: Some(200), ..World::new(year(8, 20)) };
-        world.list();
-        let announced = Vec::from_iter((0..8).map(|stream| format!("logs/s{stream}/2027/01/01/a.gz")));
-        for key in &announced {
-            world.bucket.insert(key.clone(), 0);
-            world.ranges.touch(key, world.now());
-        }
-        world.arrivals.announced(&announced, world.now());
-        (0..60).for_each(|_| world.round());
-        assert!(world.arrivals.is_notified(world.now()));
-        world.requests = 0;
-        let waited = world.land(&format!("logs/s{stream}/2027/01/01/b.gz"));
-        assert!(
-            waited <= 90 && world.requests <= 21,
-            "stream {stream}: {waited} s, {} requests",
-            world.requests
-        );
     }
 }

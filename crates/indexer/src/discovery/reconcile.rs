@@ -1,7 +1,8 @@
 //! Compares what the store has with what the ledger has.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::BTreeSet;
+use std::collections::HashMap;
 use std::ops::Bound;
 use std::path::Path;
 use std::sync::Arc;
@@ -25,23 +26,21 @@ use super::given_up::twins_of;
 use super::lister::Lister;
 use super::mapped::MappedLogs;
 use super::migration::migrate;
-use super::overflow_store::{Excerpt, Run};
-use super::page::{ListedFile, content_hash};
+use super::page::ListedFile;
 use super::pending::Lost;
 use super::ranges::{Ranges, Scan};
 use super::remote::{Order, order};
 use super::review::Review;
-use super::saved_ranges::{self, Loaded};
+use super::saved_ranges;
 use super::series::{Outlook, Series};
 use super::stalls::Stalls;
-use super::terms::{PresentTerms, Terms};
 use super::waiting;
 use crate::divisions::Takers;
 use crate::exclusions::Exclusions;
 use crate::failure::{
     Failure, Need, crashed_under_other_rules, facts_under, failed_in_earlier_release, need, was_unreadable,
 };
-use crate::node::{Node, SourceLocation};
+use crate::node::{Node, Place};
 use crate::pipeline::{COMPRESSIONS, begins_with, has_drafts_name, may_be_mapped, start_of, without_heirs};
 use crate::readable::can_be_read;
 use crate::task::{Reason, Task};
@@ -63,9 +62,8 @@ pub(super) struct Reconciler {
     lister: Lister,
     reader: Reader,
     baseline: Baseline,
-    pub present: PresentTerms,
-    /// Those under which earlier discoverers found ranges to have no history left.
-    inherited_terms: Mutex<Option<Terms>>,
+    /// As [`saved_ranges::terms`] gives them.
+    pub terms: Option<u64>,
     absences: Mutex<Absences>,
     mapped: Arc<MappedLogs>,
     /// Every wait goes through this, but for listings, which the lister watches.
@@ -80,8 +78,6 @@ pub(super) struct Missing {
 
 pub(super) struct Scanned {
     pub missing: Missing,
-    /// The keys with old dates that an earlier listing did not have, unless they are pending.
-    pub unseen: BTreeSet<String>,
     pub fingerprints: Vec<u64>,
     pub skipped: u64,
     pub drafts: Vec<String>,
@@ -93,24 +89,10 @@ pub(super) struct Scanned {
     pub outlook: Outlook,
 }
 
-/// What became of the lines of a file that has vanished.
-enum Fate {
-    AccountedFor,
-    InTwin(Task),
-    /// With its key's entry.
-    Unknown(Task, Box<Option<FileEntry>>),
-}
-
 type Pair = (ListedFile, Option<FileEntry>);
 
 fn text(error: impl ToString) -> String {
     error.to_string()
-}
-
-/// Takes a file that waited as of the commit `noted`, and its key's entry.
-fn is_done(task: &Task, noted: Seq, FileEntry { file, seq, facts, .. }: &FileEntry) -> bool {
-    let is_later = *seq > noted && file.version.modified >= task.version.modified;
-    !facts.unfinished && (is_later || file.version.same_content(&task.version))
 }
 
 impl Reconciler {
@@ -120,9 +102,9 @@ impl Reconciler {
         stalls: Stalls,
         has_failed_for: Duration,
     ) -> Result<Self, String> {
-        let present = PresentTerms::of(&node.catalog.latest(), &source)?;
+        let terms = saved_ranges::terms(&node.catalog.latest(), &source);
         let lister = Lister::of(&node, &source)?;
-        let reader = node.reader(SourceLocation::of(&source)).map_err(text)?;
+        let reader = node.reader(Place::of(&source)).map_err(text)?;
         stalls.watch(migrate(&node, &source)).await.map_err(text)?;
         let patience = node.config.absence_patience;
         let baseline = stalls
@@ -136,24 +118,10 @@ impl Reconciler {
             lister,
             reader,
             baseline,
-            present,
-            inherited_terms: Mutex::default(),
+            terms,
             absences: Mutex::new(Absences::new(patience)),
             stalls,
         })
-    }
-
-    /// Whether it is a bucket whose old objects `source add` could not name.
-    pub fn goes_by_dates(&self) -> bool {
-        self.source.url.starts_with("s3:") && !self.names_all_old_files()
-    }
-
-    pub fn names_all_old_files(&self) -> bool {
-        matches!(self.baseline, Baseline::Listed(_))
-    }
-
-    pub fn history_terms(&self, is_inherited: bool) -> Option<Terms> {
-        if is_inherited { *self.inherited_terms.lock() } else { self.present.terms }
     }
 
     pub fn page_files(&self) -> usize {
@@ -162,18 +130,13 @@ impl Reconciler {
 
     /// Those that an earlier discoverer saved, if there are any.
     pub async fn ranges(&self) -> Result<Ranges, String> {
-        let loaded = self.stalls.watch(saved_ranges::load(&self.node, self.source.id, &self.present)).await?;
-        let Some(Loaded { ranges: saved, saved_at, history_terms }) = loaded else {
+        let loaded = self.stalls.watch(saved_ranges::load(&self.node, self.source.id, self.terms)).await?;
+        let Some((saved, saved_at)) = loaded else {
             return Ok(Ranges::new(self.page_files(), Instant::now()));
         };
-        *self.inherited_terms.lock() = history_terms;
-        if self.is_local() {
-            // A directory costs nothing to list.
-            return Ok(Ranges::restored(self.page_files(), saved.unlisted(), Duration::ZERO, Instant::now()));
-        }
         // Their ages go by the store's clock, which any listing tells.
         self.lister.page("", Some(""), Instant::now()).await?;
-        let store_time = self.node.time_at(SourceLocation::of(&self.source)).to;
+        let store_time = self.node.time_at(Place::of(&self.source)).to;
         let saved = if saved_at <= store_time { saved } else { saved.unlisted() };
         Ok(Ranges::restored(self.page_files(), saved, store_time.since(saved_at), Instant::now()))
     }
@@ -182,7 +145,7 @@ impl Reconciler {
         self.lister.is_stalled()
     }
 
-    pub async fn scan(&self, scan: &Scan, overflow: Option<Excerpt>) -> Result<Scanned, String> {
+    pub async fn scan(&self, scan: &Scan) -> Result<Scanned, String> {
         let review = self.review();
         let page = self.lister.page(&scan.after, scan.through.as_deref(), scan.due).await?;
         let mut fingerprints: Vec<u64> = page.files.iter().map(ListedFile::fingerprint).collect();
@@ -190,7 +153,7 @@ impl Reconciler {
         let newest = page.files.iter().map(|file| file.version.modified).max();
         let grows_at_end = page.files.last().map(|file| file.version.modified) == newest;
         let keys = page.files.iter().map(|file| file.key.as_str());
-        let store_time = self.node.time_at(SourceLocation::of(&self.source)).to;
+        let store_time = self.node.time_at(Place::of(&self.source)).to;
         let series = Series::of(keys, store_time, Instant::now());
         let ends = page.files.first().zip(page.rest_after.as_ref());
         let outlook =
@@ -217,14 +180,10 @@ impl Reconciler {
         let (blocked, pairs) = pairs.into_iter().partition(|(file, _)| file.obstacle.is_some());
         self.record_obstacles(blocked).await?;
         self.record_too_old(&pairs).await?;
-        let unseen = self.unseen(scan, &pairs, overflow).await?;
-        let then = self.history_terms(true).filter(|_| scan.is_past_history);
-        let is_new = |key: &str| scan.only_new_files || self.present.would_have_listed(key, then);
-        let mut tasks = self.tasks(pairs, is_new).await;
+        let mut tasks = self.tasks(pairs, scan.only_new_files).await;
         tasks.extend(duplicates.into_iter().chain(filled));
         Ok(Scanned {
             missing: Missing { tasks, as_of },
-            unseen,
             merged_with_ledger: seen.is_none(),
             fingerprints,
             skipped: page.skipped.len() as u64,
@@ -235,38 +194,6 @@ impl Reconciler {
             series,
             outlook,
         })
-    }
-
-    async fn unseen(
-        &self,
-        scan: &Scan,
-        pairs: &[Pair],
-        overflow: Option<Excerpt>,
-    ) -> Result<BTreeSet<String>, String> {
-        let snapshot = self.node.catalog.latest();
-        let (Some(overflow), Some(state), false) =
-            (overflow, snapshot.source(self.source.id), self.is_local())
-        else {
-            return Ok(BTreeSet::new());
-        };
-        // What was past retention was listed, but not noted.
-        let retained_from = state.retained_from.max(state.once_retained_from.unwrap_or(Timestamp::MIN));
-        let review = Review { retained_from, ..self.review() };
-        let is_old_by_date = |(file, entry): &&Pair| {
-            entry.is_none()
-                && (scan.has_overflow
-                    || overflow.runs.iter().any(|run| run.extent.covers(&file.key, &self.present)))
-                && !review.is_too_old(file)
-                && !self.baseline.names(file)
-                && self.baseline.reason_for(file) == Reason::Historical
-        };
-        let mut keys =
-            BTreeSet::from_iter(pairs.iter().filter(is_old_by_date).map(|(file, _)| file.key.clone()));
-        if !keys.is_empty() {
-            let seen = self.stalls.watch(overflow.old_keys(&self.node)).await?;
-            keys.retain(|key| seen.as_ref().is_some_and(|seen| !seen.contains(key)));
-        }
-        Ok(keys)
     }
 
     /// A link or copy must take over the lines of an original that has lost them, though it has not changed itself.
@@ -297,7 +224,7 @@ impl Reconciler {
 
     /// The logs that have new lines though their version is the ledger's.
     async fn filled_further(&self, files: &[ListedFile]) -> Result<Vec<Task>, String> {
-        let now = self.node.time_at(SourceLocation::of(&self.source)).from;
+        let now = self.node.time_at(Place::of(&self.source)).from;
         let is_watched = |file: &&ListedFile| self.is_local() && may_be_mapped(&file.key, &file.version, now);
         let (mut files, mapped) =
             (Vec::from_iter(files.iter().filter(is_watched).cloned()), self.mapped.clone());
@@ -323,11 +250,15 @@ impl Reconciler {
     /// The files that waited under an earlier discoverer, and have not been indexed since.
     pub async fn inherited(&self, note: &Register, has_failed_for: Duration) -> Result<Vec<Task>, String> {
         let give_up = has_failed_for > self.node.config.absence_patience;
-        let tasks = self.stalls.watch(waiting::read(&self.node, &self.source, note, give_up)).await?;
+        let tasks = self.stalls.watch(waiting::read(&self.node, self.source.id, note, give_up)).await?;
         let ledger = &self.ledger().await?;
         let if_waiting = |(noted, task): (Seq, Task)| async move {
             let entry = self.stalls.watch(ledger.file(self.source.id, &task.key)).await.map_err(text)?;
-            Ok::<_, String>((!entry.is_some_and(|it| is_done(&task, noted, &it))).then_some(task))
+            let is_done = |FileEntry { file, seq, facts, .. }: FileEntry| {
+                let is_later = seq > noted && file.version.modified >= task.version.modified;
+                !facts.unfinished && (is_later || file.version.same_content(&task.version))
+            };
+            Ok::<_, String>((!entry.is_some_and(is_done)).then_some(task))
         };
         let tasks: Vec<_> =
             stream::iter(tasks).map(if_waiting).buffered(REQUESTS_AT_ONCE).try_collect().await?;
@@ -339,40 +270,13 @@ impl Reconciler {
         Ok(tasks)
     }
 
-    /// The run's files that are still wanted, and have not been indexed since.
-    pub async fn not_in_ledger(&self, run: &Run) -> Result<Vec<Task>, String> {
-        let (review, mut tasks) = (self.review(), BTreeMap::<_, Vec<_>>::new());
-        for file in run.files(&self.node, &self.stalls).await.into_iter().filter(|file| !file.had_room) {
-            let task = file.into_task(&self.source);
-            if !self.lister.excludes(&task.key) && !review.was_too_old(&task.version) {
-                tasks.entry(task.key.clone()).or_default().push(task);
-            }
-        }
-        let keys = (Bound::Excluded(&*run.extent.after), Bound::Included(&*run.extent.through));
-        let mut entries = self.ledger().await?.entries(self.source.id, keys);
-        while let Some(entry) = self.stalls.watch(entries.try_next()).await.map_err(text)? {
-            if let Some(versions) = tasks.get_mut(&*entry.file.key) {
-                versions.retain(|task| !is_done(task, run.extent.as_of, &entry));
-            }
-        }
-        Ok(tasks.into_values().flatten().collect())
-    }
-
     /// Looks at these keys alone.
     /// Under `new_keys`, a file that the ledger lacks has landed since a listing, whatever its date.
-    pub async fn inspect(
-        &self,
-        keys: Vec<String>,
-        new_keys: BTreeSet<String>,
-        created: BTreeSet<(String, Option<String>)>,
-    ) -> Result<Missing, String> {
+    pub async fn inspect(&self, keys: Vec<String>, new_keys: BTreeSet<String>) -> Result<Missing, String> {
         let as_of = Instant::now();
         let files = stream::iter(keys).map(|key| self.current_version(key)).buffered(REQUESTS_AT_ONCE);
         let (files, ledger) = tokio::try_join!(files.try_collect::<Vec<_>>(), self.ledger())?;
         let pairs = self.look_up(&ledger, files.into_iter().flatten().collect()).await?;
-        if self.goes_by_dates() {
-            self.note_slow_uploads(&ledger, &pairs, created).await?;
-        }
         // One that is indexed in another version stays pending, which keeps those lines and shows in the lag.
         let is_blocked = |(file, entry): &Pair| {
             file.obstacle.is_some()
@@ -381,40 +285,9 @@ impl Reconciler {
         let (blocked, pairs): (_, Vec<_>) = pairs.into_iter().partition(is_blocked);
         self.record_obstacles(blocked).await?;
         let (new, others) = pairs.into_iter().partition(|(file, _)| new_keys.contains(&file.key));
-        let mut tasks = self.tasks(new, |_| true).await;
-        tasks.extend(self.tasks(others, |_| false).await);
+        let mut tasks = self.tasks(new, true).await;
+        tasks.extend(self.tasks(others, false).await);
         Ok(Missing { tasks, as_of })
-    }
-
-    /// Of the objects that were `created` since the source was added, those that may be read as historical, or have been.
-    /// No discoverer knows of every lease, so that includes those that seem only to wait.
-    async fn note_slow_uploads(
-        &self,
-        ledger: &Ledger,
-        pairs: &[Pair],
-        created: BTreeSet<(String, Option<String>)>,
-    ) -> Result<(), String> {
-        let by_key: HashMap<_, _> = pairs.iter().map(|pair| (&pair.0.key, pair)).collect();
-        let (mut slow, review) = (Vec::new(), self.review());
-        for (key, told) in created {
-            let (file, entry) = match by_key.get(&key) {
-                Some((file, entry)) => (Some(file), entry.clone()),
-                None => (None, self.stalls.watch(ledger.file(self.source.id, &key)).await.map_err(text)?),
-            };
-            let seems_old = |it: &&ListedFile| {
-                self.baseline.reason_for(it) == Reason::Historical && !review.is_too_old(it)
-            };
-            let is_told = |etag: &Tag| told.as_ref().is_none_or(|told| etag.text().trim_matches('"') == told);
-            // It may have been deleted or overwritten since it was read.
-            let has_left = |etag: &Tag| file.is_none_or(|file| told.is_some() && file.version.etag != *etag);
-            let earlier = entry.and_then(|it| it.read_as_historical()).map(|it| it.0).filter(has_left);
-            let present = file.filter(seems_old).map(|file| file.version.etag.clone());
-            slow.extend(present.into_iter().chain(earlier.filter(is_told)).map(|etag| (key.clone(), etag)));
-        }
-        if slow.is_empty() {
-            return Ok(());
-        }
-        self.stalls.watch(self.node.rules.note_slow_uploads(self.source.id, slow)).await.map_err(text)
     }
 
     async fn current_version(&self, key: String) -> Result<Option<ListedFile>, String> {
@@ -656,38 +529,28 @@ impl Reconciler {
     }
 
     /// A file that was deleted while it waited is a failed one, like one that was denied until it went.
-    /// Gives the twins that have the lines of others, and so must be read or be gaps themselves.
-    pub async fn record_lost(&self, lost: &[Lost]) -> Result<Vec<Task>, String> {
-        let mut twins = Vec::new();
+    pub async fn record_lost(&self, lost: &[Lost]) -> Result<(), String> {
         for lost in lost.chunks(AMENDMENTS_PER_COMMIT).filter(|_| !self.source.is_internal()) {
             let ledger = self.ledger().await?;
-            let fates = stream::iter(lost.to_vec()).map(|lost| self.fate_of(&ledger, lost));
-            let (mut tasks, mut entries) = (Vec::new(), HashMap::new());
-            for fate in fates.buffered(REQUESTS_AT_ONCE).try_collect::<Vec<_>>().await? {
-                match fate {
-                    Fate::AccountedFor => {}
-                    Fate::InTwin(twin) => twins.push(twin),
-                    Fate::Unknown(task, entry) => {
-                        entries.insert(task.key.clone(), *entry);
-                        tasks.push(task);
-                    }
-                }
-            }
+            let lost = stream::iter(lost.to_vec()).map(|lost| self.if_unaccounted_for(&ledger, lost));
+            let lost: Vec<_> = lost.buffered(REQUESTS_AT_ONCE).try_collect().await?;
+            let (tasks, mut entries): (Vec<_>, HashMap<_, _>) =
+                lost.into_iter().flatten().map(|(task, entry)| (task.clone(), (task.key, entry))).unzip();
             let as_lost = |task: Task| self.as_lost(entries.remove(&task.key).flatten(), task);
-            let tasks = match self.is_local() {
-                true => self.never_read(self.without_heirs(&ledger, tasks).await?).await?,
-                false => tasks,
-            };
+            let tasks = self.never_read(&ledger, self.without_heirs(&ledger, tasks).await?).await?;
             let files = Vec::from_iter(tasks.into_iter().map(as_lost));
             if !files.is_empty() {
                 let publish = Command::Publish { files, segments: Vec::new(), alerts: Vec::new() };
                 self.stalls.watch(self.node.catalog.commit(publish)).await.map_err(text)?;
             }
         }
-        Ok(twins)
+        Ok(())
     }
 
     async fn without_heirs(&self, ledger: &Ledger, tasks: Vec<Task>) -> Result<Vec<Task>, String> {
+        if !self.is_local() {
+            return Ok(tasks);
+        }
         let exclusions = Exclusions::of(&self.node, ledger.snapshot(), &self.source).map_err(text)?;
         let (source, all) = (self.source.clone(), tasks.clone());
         let is_skipped = self.lister.skipped_keys();
@@ -696,25 +559,29 @@ impl Reconciler {
         Ok(self.stalls.watch(tokio::task::spawn_blocking(sift)).await.unwrap_or(all))
     }
 
-    /// Leaves out the files that were read under another name. logrotate renames a generation before it deletes it.
-    pub async fn never_read(&self, mut tasks: Vec<Task>) -> Result<Vec<Task>, String> {
-        let mut unread = BTreeSet::from_iter(tasks.iter().map(|task| content_hash(&task.version)));
-        let mut entries = self.ledger().await?.entries(self.source.id, (Bound::Unbounded, Bound::Unbounded));
-        while !unread.is_empty()
+    /// Leaves out the local files that were read under another name. logrotate renames a generation before it deletes it.
+    async fn never_read(&self, ledger: &Ledger, mut tasks: Vec<Task>) -> Result<Vec<Task>, String> {
+        if !self.is_local() {
+            return Ok(tasks);
+        }
+        let mut entries = ledger.entries(self.source.id, (Bound::Unbounded, Bound::Unbounded));
+        while !tasks.is_empty()
             && let Some(entry) = self.stalls.watch(entries.try_next()).await.map_err(text)?
         {
             let was_read = matches!(entry.outcome, FileOutcome::Indexed { .. } | FileOutcome::Expired);
             if was_read && !entry.facts.unfinished {
-                unread.remove(&content_hash(&entry.file.version));
+                tasks.retain(|task| !task.version.same_content(&entry.file.version));
             }
         }
-        tasks.retain(|task| {
-            task.version.etag == Tag::Unknown || unread.contains(&content_hash(&task.version))
-        });
         Ok(tasks)
     }
 
-    async fn fate_of(&self, ledger: &Ledger, Lost { task, twin }: Lost) -> Result<Fate, String> {
+    /// Gives it with its key's entry.
+    async fn if_unaccounted_for(
+        &self,
+        ledger: &Ledger,
+        Lost { task, twin }: Lost,
+    ) -> Result<Option<(Task, Option<FileEntry>)>, String> {
         let Task { key, version, rechecks, .. } = &task;
         let entry = self.stalls.watch(ledger.file(self.source.id, key)).await.map_err(text)?;
         // A discoverer that was cut off has not seen what came after. S3 dates to the second, and logs grow.
@@ -732,9 +599,10 @@ impl Reconciler {
         };
         let is_accounted_for = |entry: &FileEntry| match entry.outcome {
             _ if is_later(&entry.file.version) || was_read_later(entry) => true,
-            // It was read under another offer. What a removed source left has no digest.
+            // It was read under another offer. A local log may have grown, and what a removed source left has no digest.
             FileOutcome::Forgotten => {
-                entry.facts.digest.is_some()
+                !self.is_local()
+                    && entry.facts.digest.is_some()
                     && entry.seq > task.found_by
                     && entry.file.version.same_content(version)
             }
@@ -746,17 +614,18 @@ impl Reconciler {
         let is_no_log = version.size == 0 || has_drafts_name(key) || self.lister.excludes(key);
         if is_no_log
             || rechecks.is_some()
-            || self.review().was_too_old(version)
             || entry.as_ref().is_some_and(is_accounted_for)
             || self.current_version(key.to_string()).await?.is_some()
         {
-            return Ok(Fate::AccountedFor);
+            return Ok(None);
         }
-        if let Some(key) = twin
-            && let Some(twin) = self.current_version(key.to_string()).await?
-            && twin.version.same_content(version)
+        if let Some(twin) = twin
+            && self
+                .current_version(twin.to_string())
+                .await?
+                .is_some_and(|it| it.version.same_content(version))
         {
-            return Ok(Fate::InTwin(Task { key, version: twin.version, reason: Reason::Doubtful, ..task }));
+            return Ok(None);
         }
         // An object's text is not known before it is indexed, so its name must do.
         for packed in COMPRESSIONS.iter().filter(|_| !self.is_local()).map(|suffix| format!("{key}{suffix}"))
@@ -766,10 +635,10 @@ impl Reconciler {
                 .await?
                 .is_some_and(|it| it.version.written_by() >= version.modified)
             {
-                return Ok(Fate::AccountedFor);
+                return Ok(None);
             }
         }
-        Ok(Fate::Unknown(task, Box::new(entry)))
+        Ok(Some((task, entry)))
     }
 
     fn as_lost(&self, entry: Option<FileEntry>, Task { key, version, start, .. }: Task) -> PublishedFile {
@@ -791,13 +660,12 @@ impl Reconciler {
         }
     }
 
-    /// `is_new` says whether a file that the ledger lacks has landed since a listing.
-    async fn tasks(&self, pairs: Vec<Pair>, is_new: impl Fn(&str) -> bool) -> Vec<Task> {
+    async fn tasks(&self, pairs: Vec<Pair>, only_new_files: bool) -> Vec<Task> {
         let (mut tasks, mut unreadable, snapshot) = (Vec::new(), Vec::new(), self.node.catalog.latest());
         let Some(state) = snapshot.source(self.source.id) else { return tasks };
         let under = |retained_from| Review { retained_from, ..self.review() };
         let (review, former_review) = (under(state.retained_from), state.once_retained_from.map(under));
-        let store_time = self.node.time_at(SourceLocation::of(&self.source)).from;
+        let store_time = self.node.time_at(Place::of(&self.source)).from;
         let rules_saved = RuleBook::version_in(&snapshot);
         for (file, entry) in pairs {
             let held = entry.as_ref().filter(|entry| entry.is_listed()).map(|entry| &entry.file.version);
@@ -836,12 +704,7 @@ impl Reconciler {
                 {
                     Reason::Historical
                 }
-                // The version that an object overwrites was listed after the source was added.
-                None if (is_new(&file.key) || (overwrites && !self.is_local()))
-                    && !self.baseline.names(&file) =>
-                {
-                    Reason::Fresh
-                }
+                None if only_new_files && !self.baseline.names(&file) => Reason::Fresh,
                 _ => self.baseline.reason_for(&file),
             };
             list.push(Task {

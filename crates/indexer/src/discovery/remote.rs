@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use spoor_model::SourceId;
 use spoor_net::call;
-use spoor_store::{Location, Provider};
+use spoor_store::{Abilities, Location};
 use tokio::time::sleep;
 
 use crate::node::{Node, RETRY_PAUSE};
@@ -21,8 +21,7 @@ pub(crate) enum Order {
     /// Look at these keys, and answer once they are queued.
     Inspect(Vec<String>),
     /// The same for keys from a notification. Answers once they are noted as waiting, or with `wait`, committed.
-    /// Those that are `new` were created after the source was added, whatever their dates. Each has the ETag that was told.
-    Announce { keys: Vec<String>, new: BTreeSet<(String, Option<String>)>, wait: bool },
+    Announce { keys: Vec<String>, wait: bool },
     /// Answer once all that waits now is noted or committed. That includes these, which another discoverer may have found.
     Note(Vec<Task>),
     /// List everything, and answer once all that was there is committed.
@@ -68,40 +67,33 @@ pub(crate) async fn announce(
     wait: bool,
 ) -> Result<Notified, Error> {
     let snapshot = node.catalog.latest();
-    let (mut keys, mut notified) = (BTreeMap::<SourceId, (Vec<_>, BTreeSet<_>)>::new(), Notified::default());
+    let buckets = snapshot.sources().filter(|state| !Abilities::of(&state.source.url).is_file_system);
+    let buckets = buckets.filter(|state| named.is_none_or(|named| named.contains(&state.source.name)));
+    let places: Vec<_> = buckets
+        .filter_map(|state| Some((state.source.id, Location::parse(&state.source.url).ok()?)))
+        .collect();
+    let (mut keys, mut notified) = (BTreeMap::<SourceId, Vec<String>>::new(), Notified::default());
     for object in objects {
         let mut found = false;
-        let url = format!("s3://{}/{}", object.bucket, object.key);
-        let holders = snapshot.sources_at_or_above(&url).map(|state| &state.source);
-        let holders =
-            holders.filter(|it| named.is_none_or(|named| spoor_model::rights_cover(named, &it.name)));
-        for source in holders {
-            let Some(key) = key_within(&source.url, object) else { continue };
-            let (keys, new) = keys.entry(source.id).or_default();
-            keys.push(key.to_owned());
-            new.extend(
-                (object.created >= Some(source.added_at)).then(|| (key.to_owned(), object.etag.clone())),
-            );
+        for (source, key) in
+            places.iter().filter_map(|(source, place)| Some((source, key_within(place, object)?)))
+        {
+            keys.entry(*source).or_default().push(key.to_owned());
             found = true;
         }
         *if found { &mut notified.files } else { &mut notified.ignored } += 1;
     }
-    try_join_all(
-        keys.into_iter()
-            .map(|(source, (keys, new))| order(node, source, Order::Announce { keys, new, wait })),
-    )
-    .await?;
+    try_join_all(keys.into_iter().map(|(source, keys)| order(node, source, Order::Announce { keys, wait })))
+        .await?;
     Ok(notified)
 }
 
-fn key_within<'a>(source_url: &str, object: &'a Object) -> Option<&'a str> {
-    match Location::parse(source_url).ok()? {
-        Location::Bucket { provider: Provider::Aws, bucket, prefix } if *bucket == *object.bucket => {
-            match prefix.as_str() {
-                "" => Some(&object.key),
-                prefix => object.key.strip_prefix(prefix)?.strip_prefix('/'),
-            }
-        }
+fn key_within<'a>(place: &Location, object: &'a Object) -> Option<&'a str> {
+    match place {
+        Location::S3 { bucket, prefix } if **bucket == *object.bucket => match prefix.as_str() {
+            "" => Some(&object.key),
+            prefix => object.key.strip_prefix(prefix)?.strip_prefix('/'),
+        },
         _ => None,
     }
 }

@@ -6,18 +6,16 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{Command, RegisterChange, RegisterUpdate};
-use spoor_model::{ObjectKind, SourceId, Timestamp};
+use spoor_catalog::{Command, RegisterChange, RegisterUpdate, Snapshot, SourceState};
+use spoor_model::{ObjectKind, Source, SourceId, Timestamp};
 use spoor_store::{ReadError, Reader, object_path};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::baseline::put_blob;
 use super::ranges::SavedRanges;
-use super::terms::{PresentTerms, Terms};
 use crate::node::Node;
 
-const REGISTERS: &str = "ranges/";
 const PAUSE_MIN: Duration = Duration::from_secs(10);
 /// A successor lists what has landed since the last save before it gets to the newest files.
 const NEW_RANGES_WORTH_SAVING: u64 = 8;
@@ -30,65 +28,53 @@ const PAUSE_PER_SOURCE: Duration = Duration::from_secs(1);
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Stored {
-    V1 {
-        terms: Option<Terms>,
-        /// The earliest under which a range was found to have no history left.
-        history_terms: Option<Terms>,
-        saved_at: Timestamp,
-        checksum: u64,
-    },
+    V1 { terms: Option<u64>, saved_at: Timestamp, checksum: u64 },
 }
 
 pub(crate) fn register_name(source: SourceId) -> String {
-    format!("{REGISTERS}{}", source.0)
+    format!("ranges/{}", source.0)
 }
 
-pub(super) fn checksum_of(register: &str, value: &[u8]) -> Option<u64> {
-    register.strip_prefix(REGISTERS)?;
-    serde_json::from_slice(value).ok().map(|Stored::V1 { checksum, .. }| checksum)
+/// A hash of all that decides whether a listed file must be indexed. `None` if the source has changed already.
+pub(super) fn terms(snapshot: &Snapshot, source: &Source) -> Option<u64> {
+    let own = snapshot.source(source.id).filter(|state| *state.source == *source)?;
+    let pairs = snapshot.nestings().into_iter().map(|pair| [pair.outer, pair.inner]);
+    let neighbours = pairs.filter(|pair| pair.iter().any(|it| it.source.id == source.id)).flatten();
+    let revision = |state: &SourceState| (state.source.id, state.revised, state.bound_moved_back);
+    let revisions = Vec::from_iter(neighbours.chain([own]).map(revision));
+    Some(xxh3_64(&postcard::to_stdvec(&(env!("CARGO_PKG_VERSION"), revisions)).ok()?))
 }
 
-pub(super) struct Loaded {
-    pub ranges: SavedRanges,
-    /// By the store's clock.
-    pub saved_at: Timestamp,
-    pub history_terms: Option<Terms>,
-}
-
-/// Those that are lost or damaged only cost a full listing, and those
+/// With when they were saved, by the store's clock. Those that are lost or damaged only cost a full listing, and those
 /// that were listed under other terms only show where to start it.
 pub(super) async fn load(
     node: &Node,
     source: SourceId,
-    present: &PresentTerms,
-) -> Result<Option<Loaded>, String> {
+    terms_now: Option<u64>,
+) -> Result<Option<(SavedRanges, Timestamp)>, String> {
     let snapshot = node.catalog.latest();
     let register = snapshot.register(&register_name(source));
     let stored = register.and_then(|it| Some((serde_json::from_slice(&it.value).ok()?, it.blobs.first()?)));
-    let Some((Stored::V1 { terms, history_terms, saved_at, checksum }, blob)) = stored else {
-        return Ok(None);
-    };
+    let Some((Stored::V1 { terms, saved_at, checksum }, blob)) = stored else { return Ok(None) };
     let path = object_path(&blob.key(ObjectKind::Blob));
     let saved: Option<SavedRanges> = match Reader::from(node.config.index.clone()).whole(&path).await {
         Ok(bytes) if xxh3_64(&bytes) == checksum => postcard::from_bytes(&bytes).ok(),
         Ok(_) | Err(ReadError::Missing) => None,
         Err(error) => return Err(format!("cannot read where the source's files land: {error}")),
     };
-    let saved = saved.map(|saved| if present.are(terms) { saved } else { saved.unlisted() });
-    Ok(saved.map(|ranges| Loaded { ranges, saved_at, history_terms }))
+    let is_current = terms.is_some() && terms == terms_now;
+    Ok(saved.map(|saved| (if is_current { saved } else { saved.unlisted() }, saved_at)))
 }
 
 /// Whichever discoverer's are saved last, they are true. If this fails, the next try makes up for it.
 pub(super) async fn save(
     node: &Node,
     source: SourceId,
-    [terms, history_terms]: [Option<Terms>; 2],
+    terms: Option<u64>,
     (ranges, saved_at): (SavedRanges, Timestamp),
 ) -> Option<()> {
     let bytes = postcard::to_stdvec(&ranges).ok()?;
-    let value = serde_json::to_vec(&Stored::V1 { terms, history_terms, saved_at, checksum: xxh3_64(&bytes) })
-        .ok()?
-        .into();
+    let value = serde_json::to_vec(&Stored::V1 { terms, saved_at, checksum: xxh3_64(&bytes) }).ok()?.into();
     let blobs = vec![put_blob(node, bytes.into()).await.ok()?];
     let (name, snapshot) = (register_name(source), node.catalog.latest());
     snapshot.source(source)?;

@@ -9,68 +9,29 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{Command, Mark, Register, RegisterChange, RegisterUpdate};
-use spoor_model::{FileId, FileRef, FileVersion, ObjectId, ObjectKind, Seq, Source, SourceId, Timestamp};
+use spoor_model::{FileId, FileRef, FileVersion, ObjectId, ObjectKind, Seq, SourceId, Timestamp};
 use spoor_store::{ReadError, Reader, object_path};
 use tokio::time::Instant;
 
 use super::baseline::put_blob;
-use super::page::fingerprint;
 use super::pending::{Pending, Serial, Waiting};
 use crate::node::Node;
 use crate::task::{Reason, Task};
 
-pub(super) const NOTED_AFTER: Duration = Duration::from_secs(3);
+const NOTED_AFTER: Duration = Duration::from_secs(3);
 /// Between renewals that nobody waits for.
 const PAUSE: Duration = Duration::from_secs(5);
 /// Every node gets the register, so more go into blobs. JSON may take 6 KiB for a key.
 const FILES_IN_REGISTER: usize = 32;
 const FILES_IN_BLOB: usize = 20_000;
 
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Noted {
-    pub key: String,
+#[derive(Serialize, Deserialize)]
+struct Noted {
+    key: String,
     version: FileVersion,
     /// By the store's clock.
-    pub since: Timestamp,
+    since: Timestamp,
     start: Option<Mark>,
-    /// It is known to have landed after its source was added, whatever its date.
-    #[serde(default)]
-    pub is_new: bool,
-    /// It is in the overflow only to show that it is old.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub had_room: bool,
-}
-
-impl Noted {
-    pub fn of(task: &Task, since: Timestamp) -> Self {
-        let is_new = task.reason == Reason::Fresh;
-        Self {
-            key: task.key.to_string(),
-            version: task.version.clone(),
-            since,
-            start: task.start,
-            is_new,
-            had_room: false,
-        }
-    }
-
-    pub fn with_room(task: &Task) -> Self {
-        Self { had_room: true, ..Self::of(task, task.waits_from) }
-    }
-
-    pub fn fingerprint(&self) -> u64 {
-        fingerprint(&self.key, &self.version)
-    }
-
-    /// It is never offered: a new look at its key replaces it.
-    pub fn into_task(self, source: &Source) -> Task {
-        let Self { key, version, since, start, is_new, .. } = self;
-        // That look tells the others by their dates, and until then they take no room from new files.
-        let reason =
-            if is_new && version.modified < source.added_at { Reason::Fresh } else { Reason::Doubtful };
-        let file = FileRef { id: FileId(0), source: source.id, key, version };
-        Task { waits_from: since, start, ..Task::of(file, reason) }
-    }
 }
 
 /// What the register and each of its blobs hold, in JSON: the last commit that the writer had seen, and files.
@@ -80,11 +41,11 @@ pub(crate) fn register_name(source: SourceId) -> String {
     format!("waiting/{}", source.0)
 }
 
-/// Each with the commit as of which it waited.
+/// Each with the commit as of which it waited. The tasks are never offered: a new look at their keys replaces them.
 /// A blob that is missing or damaged is an error, unless it has been so for long enough to `give_up`.
 pub(super) async fn read(
     node: &Node,
-    source: &Source,
+    source: SourceId,
     register: &Register,
     give_up: bool,
 ) -> Result<Vec<(Seq, Task)>, String> {
@@ -95,13 +56,18 @@ pub(super) async fn read(
         match bytes.map(|bytes| serde_json::from_slice(&bytes)) {
             Ok(Ok(list)) => lists.push(list),
             Ok(Err(_)) | Err(ReadError::Missing) if give_up => {
-                tracing::error!(source = source.id.0, "a part of the note of waiting files is lost");
+                tracing::error!(source = source.0, "a part of the note of waiting files is lost");
             }
             Ok(Err(error)) => return Err(format!("the note of waiting files is damaged: {error}")),
             Err(error) => return Err(format!("cannot read the note of waiting files: {error}")),
         }
     }
-    let tasks = |(as_of, files): List| files.into_iter().map(move |file| (as_of, file.into_task(source)));
+    let as_task = |Noted { key, version, since, start }| Task {
+        waits_from: since,
+        start,
+        ..Task::of(FileRef { id: FileId(0), source, key, version }, Reason::Doubtful)
+    };
+    let tasks = |(as_of, files): List| files.into_iter().map(move |file| (as_of, as_task(file)));
     Ok(lists.into_iter().flat_map(tasks).collect())
 }
 
@@ -166,9 +132,12 @@ impl Note {
             first_new -= live;
         }
         let noted = |files: &[Waiting]| {
-            Vec::from_iter(
-                files.iter().map(|Waiting { task, age, .. }| Noted::of(task, store_time.minus(age.at(now)))),
-            )
+            Vec::from_iter(files.iter().map(|Waiting { task, age, .. }| Noted {
+                key: task.key.to_string(),
+                version: task.version.clone(),
+                since: store_time.minus(age.at(now)),
+                start: task.start,
+            }))
         };
         let new = &waiting[first_new..];
         let (in_blobs, in_register) = new.split_at(if new.len() > FILES_IN_REGISTER { new.len() } else { 0 });

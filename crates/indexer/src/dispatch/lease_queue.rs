@@ -11,19 +11,19 @@ use std::time::Duration;
 use spoor_model::{Seq, SourceId};
 use tokio::time::Instant;
 
-use crate::protocol::{LATE_AFTER, Lane, Lease, LeaseId, LeasedFile};
+use crate::protocol::{Lane, Lease, LeaseId, LeasedFile};
 use crate::task::{Outcome, Reason, Task};
 
 const MIB: u64 = 1 << 20;
 /// A fresh batch that is not full waits this long after the last one, which bounds segments a second.
 const GATHER: Duration = Duration::from_millis(500);
-/// The queue of late files, after those of the lanes.
+/// A new file that has waited this long is late for its alert already, and gives way to those that are not.
+const LATE_AFTER: Duration = Duration::from_secs(10);
+/// Their queue, after those of the lanes.
 const LATE: usize = Lane::ALL.len();
-/// One source's share, which is about a quarter of what a core does.
-const SOURCES_WORK_PER_CORE_SECOND: u64 = 12 * MIB;
 const BATCH_FILES_MAX: usize = 2_000;
 /// A larger file would keep a thread from other fresh files for too long.
-const FRESH_FILE_WORK_MAX: u64 = 2048 * MIB;
+const FRESH_FILE_WORK_MAX: u64 = 1024 * MIB;
 /// Files this large start first, so that a backfill does not end with one of them running alone.
 const LARGE_FILE_WORK: u64 = 256 * MIB;
 /// Counted in ticks rather than time, so that a dispatcher that was itself paused blames nobody.
@@ -53,7 +53,7 @@ impl Lane {
     /// The least and the most work that a batch aims at.
     fn batch_work(self) -> (u64, u64) {
         match self {
-            Self::Fresh => (64 * MIB, 128 * MIB),
+            Self::Fresh => (64 * MIB, 256 * MIB),
             Self::Bulk => (128 * MIB, 512 * MIB),
         }
     }
@@ -64,10 +64,7 @@ type FileKey = (SourceId, Arc<str>);
 /// The order of a lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
-    /// New files go in the order in which they landed, which gives the least wait for the unluckiest. But a source that
-    /// asks for more than its share of the cluster is put back in time, so a flood in one does not delay the others.
-    Due(Duration),
-    /// Sources share by work.
+    /// Sources share by work, so a flood in one does not delay the others.
     Fair {
         virtual_time: u64,
     },
@@ -93,7 +90,6 @@ struct Entry {
     lane: Lane,
     is_late: bool,
     rank: Rank,
-    rank_if_late: Rank,
 }
 
 impl Entry {
@@ -139,10 +135,6 @@ pub(crate) struct LeaseQueue {
     leases: BTreeMap<LeaseId, Held>,
     virtual_time: u64,
     virtual_times: HashMap<SourceId, u64>,
-    /// By source, when its new files so far would be done at its share of the cluster.
-    busy_until: HashMap<SourceId, Duration>,
-    /// Of the members. A new dispatcher is offered files before any node has asked for work.
-    pub cores: u64,
     next_backfill: u32,
     gathering_until: [Option<Instant>; 3],
     ticks: u64,
@@ -178,8 +170,6 @@ impl LeaseQueue {
         } else {
             (Lane::Bulk, Rank::Backfill { source: task.source, newest_first: -task.day() })
         };
-        let rank_if_late = rank;
-        let rank = if lane == Lane::Fresh { self.due(task.source, work, waited) } else { rank };
         let file = LeasedFile {
             task,
             suspect: false,
@@ -187,36 +177,15 @@ impl LeaseQueue {
             known_for: Duration::ZERO,
             watched_after: self.began_after,
         };
-        // One that a failover has held up for some seconds must not go to the back just when its turn comes.
-        let late_from =
-            self.ticks + if waited < LATE_AFTER { LATE_AFTER.div_duration_f64(TICK) as u64 } else { 0 };
+        let late_from = self.ticks + LATE_AFTER.saturating_sub(waited).div_duration_f64(TICK) as u64;
         let (first_tick, batch_work_max) = (self.ticks + 1, u64::MAX);
-        let entry = Entry {
-            file,
-            first_tick,
-            late_from,
-            losses: 0,
-            batch_work_max,
-            lane,
-            is_late: false,
-            rank,
-            rank_if_late,
-        };
+        let entry =
+            Entry { file, first_tick, late_from, losses: 0, batch_work_max, lane, is_late: false, rank };
         self.entries.insert(key.clone(), entry);
         match self.resting_until.get(&key) {
             Some(&until) => self.paused.entry(until).or_default().push(key),
             None => self.enqueue(key),
         }
-    }
-
-    fn due(&mut self, source: SourceId, work: u64, waited: Duration) -> Rank {
-        let now = LATE_AFTER + TICK.mul_f64(self.ticks as f64);
-        let busy_until = self.busy_until.entry(source).or_default();
-        let due = now.saturating_sub(waited).max(*busy_until);
-        let takes = work as f64 / (SOURCES_WORK_PER_CORE_SECOND * self.cores.max(1)) as f64;
-        // What is due any later will be late by then, and must not count against the source's next files.
-        *busy_until = (due + Duration::from_secs_f64(takes)).min(now + LATE_AFTER);
-        Rank::Due(due)
     }
 
     fn enqueue(&mut self, key: FileKey) {
@@ -225,18 +194,10 @@ impl LeaseQueue {
                 return waiting[entry.lane as usize].push_back(key);
             }
             entry.is_late = entry.lane == Lane::Fresh && self.ticks >= entry.late_from;
-            if entry.is_late {
-                entry.rank = entry.rank_if_late;
-            }
             let (queue, work) = (&mut self.queues[entry.queue()], entry.file.task.work());
             queue.work += work;
             queue.files.insert((entry.rank, key), work);
         }
-    }
-
-    fn is_ready(&self, queue: usize, lane: Lane, now: Instant) -> bool {
-        let gathering = lane == Lane::Fresh && Some(now) < self.gathering_until[queue];
-        self.queues[queue].work >= if gathering { lane.batch_work().0 } else { 1 }
     }
 
     /// The next batch, if one is ready. Batches shrink with the backlog, so that the cluster's `threads`
@@ -246,7 +207,10 @@ impl LeaseQueue {
             return Some(self.grant(id, Held { probes: Some(lane), ..Held::of(vec![key], now) }));
         }
         let (least, most) = lane.batch_work();
-        let is_ready = |queue: usize| self.is_ready(queue, lane, now);
+        let is_ready = |queue: usize| {
+            let gathering = lane == Lane::Fresh && Some(now) < self.gathering_until[queue];
+            self.queues[queue].work >= if gathering { least } else { 1 }
+        };
         // Late files leave half of the fresh lane's threads free, and take the backfill's if they need more.
         let late = &self.queues[LATE];
         let has_room = || {
@@ -282,10 +246,10 @@ impl LeaseQueue {
         queue.work -= total;
         for place in &places {
             queue.files.remove(place);
-            match self.entries[&place.1].rank_if_late {
+            match place.0 {
                 Rank::Fair { virtual_time } => self.virtual_time = self.virtual_time.max(virtual_time),
                 Rank::Backfill { source, .. } => self.next_backfill = source.0.wrapping_add(1),
-                Rank::Due(_) | Rank::Large { .. } => {}
+                Rank::Large { .. } => {}
             }
         }
         if lane == Lane::Fresh {
@@ -346,42 +310,7 @@ impl LeaseQueue {
         };
         let files = held.files.iter().map(|key| leased(&self.entries[key])).collect();
         self.leases.insert(id, Held { silent_ticks: 0, ..held });
-        Lease { id, files, partners: Vec::new() }
-    }
-
-    /// Takes an earlier dispatcher's lease for one of its own, unless some of its files have gone another way since.
-    pub fn adopt(&mut self, lease: &Lease, now: Instant) -> bool {
-        let key_of = |file: &LeasedFile| (file.task.source, file.task.key.clone());
-        let is_free = |file: &LeasedFile| match self.entries.get(&key_of(file)) {
-            Some(entry) => {
-                (entry.file.task.same_work(&file.task) && entry.file.task.reason == file.task.reason)
-                    && self.queues[entry.queue()].files.contains_key(&(entry.rank, key_of(file)))
-            }
-            None => {
-                !self.resting_until.contains_key(&key_of(file))
-                    && !self.hanging.contains_key(&file.task.source)
-            }
-        };
-        if !lease.files.iter().all(is_free) {
-            return false;
-        }
-        for file in &lease.files {
-            // It landed before the failover, and so before the files of its source that wait.
-            self.offer_after(file.task.clone(), LATE_AFTER - TICK);
-            let entry = &self.entries[&key_of(file)];
-            let queue = &mut self.queues[entry.queue()];
-            queue.work -= queue.files.remove(&(entry.rank, key_of(file))).unwrap_or_default();
-        }
-        self.leases.insert(lease.id, Held::of(lease.files.iter().map(key_of).collect(), now));
-        true
-    }
-
-    /// Whether it is worth several nodes' time, which a late one is not. Nor may a suspect crash them all.
-    pub fn may_be_shared(&self, file: &LeasedFile) -> bool {
-        let entry = self.entries.get(&(file.task.source, file.task.key.clone()));
-        entry.is_some_and(|it| {
-            it.lane == Lane::Fresh && !it.is_late && !it.file.suspect && it.file.troubles == 0
-        })
+        Lease { id, files }
     }
 
     pub fn is_held(&self, id: LeaseId) -> bool {
@@ -389,11 +318,11 @@ impl LeaseQueue {
     }
 
     /// The same files under another ID. The old holder is still heard if it commits them all.
-    pub fn reissue(&mut self, old: LeaseId, id: LeaseId, is_silent: bool) -> Option<Lease> {
+    pub fn reissue(&mut self, old: LeaseId, id: LeaseId) -> Option<Lease> {
         let mut held = self.leases.remove(&old)?;
         held.earlier.push(old);
         // A holder that has missed a heartbeat may have died of one of the files.
-        if is_silent || held.silent_ticks > TICKS_PER_HEARTBEAT {
+        if held.silent_ticks > TICKS_PER_HEARTBEAT {
             self.count_loss(&held.files);
         }
         Some(self.grant(id, held))
@@ -493,7 +422,6 @@ impl LeaseQueue {
     pub fn forget_source(&mut self, source: SourceId) {
         self.entries.retain(|key, _| key.0 != source);
         self.virtual_times.remove(&source);
-        self.busy_until.remove(&source);
         self.hanging.remove(&source);
         self.unqueue(source);
     }
@@ -567,31 +495,6 @@ mod tests {
     }
 
     #[test]
-    fn a_file_behind_a_large_one_is_not_overtaken_for_long() {
-        let (mut lease_queue, now) = (LeaseQueue { cores: 48, ..Default::default() }, Instant::now());
-        lease_queue.offer(example(1, "large", 750 * MIB, Reason::Fresh));
-        lease_queue.offer(example(1, "behind", 60 * MIB, Reason::Fresh));
-        (0..4).for_each(|_| lease_queue.tick(now));
-        lease_queue.offer(example(2, "later", 60 * MIB, Reason::Fresh));
-        let next = |id| keys(&lease_queue.lease(Lane::Fresh, LeaseId(id), 48, now).unwrap()).concat();
-        assert_eq!([1, 2, 3].map(next), ["large", "behind", "later"]);
-    }
-
-    #[test]
-    fn an_earlier_dispatchers_lease_is_adopted_before_or_after_its_files_are_offered_but_only_once() {
-        let (mut earlier, mut lease_queue, now) =
-            (LeaseQueue::default(), LeaseQueue::default(), Instant::now());
-        let [a, b] = ["a", "b"].map(|key| example(1, key, 1, Reason::Fresh));
-        [&a, &b].into_iter().for_each(|task| earlier.offer(task.clone()));
-        let lease = earlier.lease(Lane::Fresh, LeaseId(1), 1, now).unwrap();
-        lease_queue.offer(a);
-        assert!(lease_queue.adopt(&lease, now) && !lease_queue.adopt(&lease, now));
-        lease_queue.offer(b);
-        assert!(lease_queue.lease(Lane::Fresh, LeaseId(2), 1, now).is_none());
-        assert_eq!(lease_queue.finish(lease.id, vec![Outcome::Done; 2], now).len(), 2);
-    }
-
-    #[test]
     fn a_file_that_changes_while_it_waits_in_a_backfill_leaves_it() {
         let (mut lease_queue, now) = (LeaseQueue::default(), Instant::now());
         lease_queue.offer(example(1, "a", 1, Reason::Historical));
@@ -660,8 +563,8 @@ mod tests {
         let (mut lease_queue, now) = (LeaseQueue::default(), Instant::now());
         lease_queue.offer(example(1, "a", 1, Reason::Historical));
         lease_queue.lease(Lane::Bulk, LeaseId(1), 1, now).unwrap();
-        lease_queue.reissue(LeaseId(1), LeaseId(2), false).unwrap();
-        lease_queue.reissue(LeaseId(2), LeaseId(3), false).unwrap();
+        lease_queue.reissue(LeaseId(1), LeaseId(2)).unwrap();
+        lease_queue.reissue(LeaseId(2), LeaseId(3)).unwrap();
         assert!(lease_queue.finish(LeaseId(2), vec![Outcome::Trouble("timed out".into())], now).is_empty());
         assert_eq!(lease_queue.finish(LeaseId(1), vec![Outcome::Done], now).len(), 1);
         assert!(!lease_queue.is_held(LeaseId(3)));
@@ -675,7 +578,7 @@ mod tests {
             let mut lease = lease_queue.lease(Lane::Bulk, LeaseId(0), 1, now).unwrap();
             for id in [1, 2] {
                 (0..ticks).for_each(|_| lease_queue.tick(now));
-                lease = lease_queue.reissue(lease.id, LeaseId(id), false).unwrap();
+                lease = lease_queue.reissue(lease.id, LeaseId(id)).unwrap();
             }
             assert_eq!(lease.files[0].suspect, suspect);
         }

@@ -2,7 +2,6 @@
 
 mod lease_queue;
 mod overdue;
-mod partners;
 mod service;
 mod stale_files;
 mod throughput;

@@ -1,8 +1,7 @@
 //! Which leases are taking too long, as policy with no I/O.
 //!
 //! A node whose reads hang still renews its leases. So once a lane's queue is empty, a node with a free thread
-//! is given the same files, and the ledger takes whichever commit comes first. New files do not wait for their deadline
-//! if their holder has fallen silent.
+//! is given the same files, and the ledger takes whichever commit comes first.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
@@ -21,24 +20,12 @@ struct LeaseTerm {
     holder: NodeAddress,
     lane: Lane,
     sources: BTreeSet<SourceId>,
-    /// Of the holder and its partners together.
-    work: u64,
-    partners: Vec<NodeAddress>,
     began: Instant,
     allowed: Duration,
 }
 
-/// What a node is working on.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Load {
-    pub leases: u64,
-    pub work: u64,
-}
-
 #[derive(Default)]
 pub(super) struct Deadlines {
-    /// The nodes that the leader has not heard of lately.
-    pub silent: BTreeSet<NodeAddress>,
     running: BTreeMap<LeaseId, LeaseTerm>,
     late: BTreeMap<LeaseId, LeaseTerm>,
     /// Passed on, while their first holders are still at them.
@@ -47,13 +34,10 @@ pub(super) struct Deadlines {
 
 impl Deadlines {
     pub fn start(&mut self, lease: &Lease, lane: Lane, holder: NodeAddress, now: Instant) {
-        let work = lease.files.iter().map(|file| file.task.work()).fold(0, u64::saturating_add);
-        let allowed = ALLOWANCE + Duration::from_secs_f64(work as f64 / SLOW_WORK_PER_SECOND);
+        let work: f64 = lease.files.iter().map(|file| file.task.work() as f64).sum();
+        let allowed = ALLOWANCE + Duration::from_secs_f64(work / SLOW_WORK_PER_SECOND);
         let sources = lease.files.iter().map(|file| file.task.source).collect();
-        self.running.insert(
-            lease.id,
-            LeaseTerm { holder, lane, sources, work, partners: lease.partners.clone(), began: now, allowed },
-        );
+        self.running.insert(lease.id, LeaseTerm { holder, lane, sources, began: now, allowed });
     }
 
     pub fn tick(
@@ -68,10 +52,10 @@ impl Deadlines {
         self.late.extend(self.running.extract_if(.., |_, term| now - term.began > term.allowed));
     }
 
-    /// Gives its holder.
-    pub fn finished(&mut self, id: LeaseId) -> Option<NodeAddress> {
-        let terms = [&mut self.running, &mut self.late, &mut self.relieved];
-        terms.into_iter().find_map(|terms| terms.remove(&id)).map(|term| term.holder)
+    pub fn finished(&mut self, id: LeaseId) {
+        self.running.remove(&id);
+        self.late.remove(&id);
+        self.relieved.remove(&id);
     }
 
     pub fn hear(&mut self, node: &NodeAddress, holds: &[LeaseId]) {
@@ -86,29 +70,11 @@ impl Deadlines {
         self.overdue().any(|term| term.holder == *node && term.lane == lane)
     }
 
-    pub fn held_by_silent(&self, lane: Lane) -> Option<LeaseId> {
-        if lane != Lane::Fresh || self.silent.is_empty() {
-            return None;
-        }
-        let mut terms = self.running.iter();
-        terms.find(|(_, term)| term.lane == lane && self.silent.contains(&term.holder)).map(|(id, _)| *id)
-    }
-
-    /// Gives `node` a late lease under a new ID. Returns the old one, and whether its holder is silent. Files that
-    /// have used up their time may be slow for everyone, so each successor gets twice as long.
-    pub fn pass_on(
-        &mut self,
-        lane: Lane,
-        node: &NodeAddress,
-        id: LeaseId,
-        now: Instant,
-    ) -> Option<(LeaseId, bool)> {
-        let ((old, term), factor) = match self.held_by_silent(lane) {
-            Some(old) => (self.running.remove_entry(&old)?, 1),
-            None => {
-                (self.late.extract_if(.., |_, term| term.lane == lane && term.holder != *node).next()?, 2)
-            }
-        };
+    /// Gives `node` a late lease under a new ID, and returns the old one. The files may be slow for everyone, so
+    /// each successor gets twice as long.
+    pub fn pass_on(&mut self, lane: Lane, node: &NodeAddress, id: LeaseId, now: Instant) -> Option<LeaseId> {
+        let (old, term) =
+            self.late.extract_if(.., |_, term| term.lane == lane && term.holder != *node).next()?;
         let seconds = (now - term.began).as_secs();
         tracing::info!(
             from = term.holder,
@@ -116,35 +82,21 @@ impl Deadlines {
             seconds,
             "a lease is overdue, and goes to an idle node too"
         );
-        let (holder, sources, allowed) = (node.clone(), term.sources.clone(), term.allowed * factor);
-        self.running
-            .insert(id, LeaseTerm { holder, sources, partners: Vec::new(), began: now, allowed, ..term });
-        let is_silent = self.silent.contains(&term.holder);
+        let (holder, sources) = (node.clone(), term.sources.clone());
+        self.running.insert(id, LeaseTerm { holder, lane, sources, began: now, allowed: term.allowed * 2 });
         self.relieved.insert(old, term);
-        Some((old, is_silent))
-    }
-
-    pub fn note_partners(&mut self, lease: &Lease) {
-        self.running.entry(lease.id).and_modify(|term| term.partners.clone_from(&lease.partners));
+        Some(old)
     }
 
     pub fn has_late(&self, lane: Lane) -> bool {
-        self.late.values().any(|term| term.lane == lane) || self.held_by_silent(lane).is_some()
+        self.late.values().any(|term| term.lane == lane)
     }
 
-    /// Nodes with nothing to do are left out.
-    pub fn loads(&self, lane: Lane) -> HashMap<NodeAddress, Load> {
-        let share_of = |term: &LeaseTerm| term.work / (1 + term.partners.len() as u64);
-        let mut loads = HashMap::<_, Load>::new();
+    /// How many leases each node is working on.
+    pub fn loads(&self, lane: Lane) -> HashMap<NodeAddress, u64> {
+        let mut loads = HashMap::new();
         for term in self.running.values().chain(self.overdue()).filter(|term| term.lane == lane) {
-            let load = loads.entry(term.holder.clone()).or_default();
-            (load.leases, load.work) = (load.leases + 1, load.work.saturating_add(share_of(term)));
-        }
-        // Only as work, and until the deadline. Or a holder that hangs would keep its partners from relieving it.
-        for term in self.running.values().filter(|term| term.lane == lane) {
-            term.partners
-                .iter()
-                .for_each(|node| loads.entry(node.clone()).or_default().work += share_of(term));
+            *loads.entry(term.holder.clone()).or_default() += 1;
         }
         loads
     }
@@ -159,19 +111,5 @@ impl Deadlines {
             (now - term.began).as_secs(),
             term.allowed.as_secs().max(1),
         ))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_lease_takes_no_thread_of_its_holders_partners() {
-        let (mut deadlines, partners) = (Deadlines::default(), vec!["partner".to_owned()]);
-        let lease = Lease { id: LeaseId(1), files: Vec::new(), partners };
-        deadlines.start(&lease, Lane::Fresh, "holder".into(), Instant::now());
-        let loads = deadlines.loads(Lane::Fresh);
-        assert_eq!((loads["holder"].leases, loads["partner"].leases), (1, 0));
     }
 }

@@ -8,23 +8,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use object_store::ObjectStoreExt;
 use spoor_catalog::{FileEntry, FileOutcome, Ledger, Overlap};
 use spoor_model::{CopyPolicy, FileId, FileRef, FileVersion, ReadSettings, Source, SourceId, Timestamp};
-use spoor_store::{ReadError, object_path, version_of};
+use spoor_store::ReadError;
 
-use super::fetch::origin::Origin;
-use super::fetch::stored_blocks::StoredBlocks;
-use super::identity::past::Past;
+use super::filled::{is_filled_further, may_be_mapped};
+use super::folder::{Folder, Stat};
 use super::identity::{Plan, Subject};
-use super::local::file::explain;
-use super::local::filled::{is_filled_further, may_be_mapped};
-use super::local::folder::{Folder, Stat};
-use super::tail::Tail;
+use super::local::explain;
+use super::origin::Origin;
+use super::past::Past;
 use crate::divisions::Takers;
 use crate::exclusions::Exclusions;
 use crate::failure::{Need, facts_under, has_crashed, need};
-use crate::node::{Node, SourceLocation};
+use crate::node::{Node, Place};
 use crate::protocol::LeasedFile;
 use crate::readable::can_be_read;
 use crate::task::{Outcome, Reason};
@@ -35,7 +32,7 @@ const CLOCK_ERROR_MAX: Duration = Duration::from_hours(26);
 
 /// A file to read, as the pool's threads see it.
 #[derive(Clone)]
-pub(crate) struct Item {
+pub(super) struct Item {
     pub file: Arc<FileRef>,
     pub source: Arc<Source>,
     /// The sources that have the same lines, and take them to the rules that read both.
@@ -51,20 +48,14 @@ pub(crate) struct Item {
     /// The index keeps a copy of it, whatever its source is set to.
     pub needs_copy: bool,
     pub past: Arc<Past>,
-    /// If it is the old version of a gap, the numbers of the records that later texts show, sorted.
-    pub left_out: Arc<[u64]>,
     /// If it is read from its only copy, the fewest records and asides that may replace that.
     pub fewest_records: Option<u64>,
-    /// What its input is, if that is no text to be read anew.
-    pub stored: Option<Arc<StoredBlocks>>,
-    /// If only that is to be read.
-    pub tail: Option<Arc<Tail>>,
 }
 
 impl Item {
     /// A new, finished file with no past.
     pub fn alone(file: Arc<FileRef>, source: Arc<Source>) -> Self {
-        let (also_in, past, left_out) = Default::default();
+        let (also_in, past) = Default::default();
         Self {
             file,
             source,
@@ -76,10 +67,7 @@ impl Item {
             runs_rules: true,
             needs_copy: false,
             past,
-            left_out,
             fewest_records: None,
-            stored: None,
-            tail: None,
         }
     }
 
@@ -94,7 +82,7 @@ impl Item {
     }
 }
 
-pub(crate) struct Admitted {
+pub(super) struct Admitted {
     /// In the lease.
     pub position: usize,
     pub leased: LeasedFile,
@@ -122,7 +110,6 @@ impl Admitted {
             exclusions: &self.exclusions,
             own: self.replaces.as_ref(),
             is_redone: item.is_redone,
-            has_tail: item.tail.is_some(),
             is_old: item.historical,
             is_open: item.is_open,
             is_still: if self.folder.is_some() { !item.is_open } else { leased.known_for >= patience },
@@ -136,20 +123,15 @@ impl Admitted {
 
     pub fn input(&self) -> (Origin, Arc<FileRef>) {
         let mut file = self.item.file.clone();
-        match &self.origin {
-            Origin::Copy(copy) => Arc::make_mut(&mut file).version.size = copy.bytes(),
-            Origin::Stored(stored) => Arc::make_mut(&mut file).version.size = stored.bytes(),
-            Origin::Bucket(logs) if let Some(tail) = &self.item.tail => {
-                return (Origin::EndOfObject(logs.clone(), tail.fetched_from()), file);
-            }
-            _ => {}
+        if let Origin::Copy(copy) = &self.origin {
+            Arc::make_mut(&mut file).version.size = copy.bytes();
         }
         (self.origin.clone(), file)
     }
 }
 
 /// For each file, either what to read or its outcome.
-pub(crate) async fn admit(
+pub(super) async fn admit(
     node: &Node,
     ledger: &Ledger,
     files: Vec<LeasedFile>,
@@ -158,7 +140,7 @@ pub(crate) async fn admit(
     for id in files.iter().map(|leased| leased.task.source) {
         sources.entry(id).or_insert_with(|| {
             let source = ledger.snapshot().source(id).ok_or(Outcome::Stale)?.source.clone();
-            let origin = Origin::of(node, SourceLocation::of(&source)).map_err(trouble)?;
+            let origin = Origin::of(node, Place::of(&source)).map_err(trouble)?;
             let exclusions = Arc::new(Exclusions::of(node, ledger.snapshot(), &source).map_err(trouble)?);
             let folder = match &origin {
                 Origin::Directory(root) => Some(Folder::new(root.clone(), exclusions.clone())),
@@ -275,7 +257,7 @@ async fn wait_for_outer(
     {
         return Ok(());
     }
-    let logs = node.reader(SourceLocation::of(&pair.inner.source)).map_err(trouble)?;
+    let logs = node.reader(Place::of(&pair.inner.source)).map_err(trouble)?;
     // If it has gone, the outer source will never have it, and reading it will say so.
     match can_be_read(&logs, &file.key, &file.version).await {
         Ok(true) => Err(Outcome::Unfinished),
@@ -290,21 +272,17 @@ fn check_redone(
     reason: Reason,
     entry: Option<&FileEntry>,
 ) -> Result<(), Outcome> {
-    let entry = entry
-        .filter(|it| matches!(it.outcome, FileOutcome::Indexed { .. }) || it.is_gap())
-        .ok_or(Outcome::Done)?;
+    let entry = entry.filter(|it| matches!(it.outcome, FileOutcome::Indexed { .. })).ok_or(Outcome::Done)?;
     Arc::make_mut(&mut item.file).version = entry.file.version.clone();
     (item.is_redone, item.historical, item.is_open) = (true, true, entry.facts.unfinished);
-    // A gap has missed every order to index again.
     item.runs_rules = !matches!(reason, Reason::Rebuild { .. })
-        || entry.is_gap()
         || ledger.snapshot().source(item.source.id).is_some_and(|state| state.must_reindex(entry))
         || entry.facts.reading != facts_under(&item.source.settings.read).reading;
     Ok(())
 }
 
-/// An old version of a local log or an append blob can still be read after it has grown, and that read would prove
-/// nothing. So the version to read is the present one.
+/// An old version of a local log can still be read after it has grown, and that read would prove nothing. So the
+/// version to read is the present one.
 async fn check_version(
     node: &Node,
     leased: &LeasedFile,
@@ -322,18 +300,6 @@ async fn check_version(
     if !is_needed(item) {
         return Err(Outcome::Done);
     }
-    let is_held = |item: &Item| {
-        !is_rechecked
-            && entry.is_some_and(|it| it.facts.unfinished && it.file.version.same_content(&item.file.version))
-    };
-    if item.file.version.etag.is_of_append_blob() {
-        look_at_append_blob(node, leased, item, entry).await?;
-        return match (is_needed(item), item.is_open && is_held(item)) {
-            (false, _) => Err(Outcome::Done),
-            (true, true) => Err(Outcome::Unfinished),
-            (true, false) => Ok(()),
-        };
-    }
     let Some(folder) = folder else { return Ok(()) };
     let (key, path) = (item.file.key.clone(), folder.root.join(&item.file.key));
     let now = match tokio::task::spawn_blocking(move || folder.stat(&key).map_err(explain))
@@ -345,6 +311,10 @@ async fn check_version(
         Err(ReadError::Denied(_)) => return Ok(()),
         Err(ReadError::Missing) => return Err(Outcome::Stale),
         Err(error) => return Err(trouble(error)),
+    };
+    let is_held = |item: &Item| {
+        !is_rechecked
+            && entry.is_some_and(|it| it.facts.unfinished && it.file.version.same_content(&item.file.version))
     };
     if !now.version.same_content(&item.file.version) {
         if is_held(item) {
@@ -359,7 +329,7 @@ async fn check_version(
             return Err(Outcome::Done);
         }
     }
-    let folder_time = || node.time_at(SourceLocation::of(&item.source)).from;
+    let folder_time = || node.time_at(Place::of(&item.source)).from;
     // Its date does not show that a mapped log has gone on. A listing offers that as new work, with a wait of its own.
     if let Some(digest) = entry.and_then(|it| it.facts.digest).filter(|_| is_held(item))
         && may_be_mapped(&item.file.key, &now.version, folder_time())
@@ -371,41 +341,6 @@ async fn check_version(
     item.is_open =
         !is_still(leased, &now, has_waited, folder_time, node.config.writer_patience_for(&item.source));
     if item.is_open && is_held(item) { Err(Outcome::Unfinished) } else { Ok(()) }
-}
-
-/// Gives the item the blob's present version, and says whether its writer may be in the middle of a record.
-async fn look_at_append_blob(
-    node: &Node,
-    leased: &LeasedFile,
-    item: &mut Item,
-    entry: Option<&FileEntry>,
-) -> Result<(), Outcome> {
-    let (source, listed) = (item.source.clone(), &leased.task.version);
-    let (place, patience) = (SourceLocation::of(&source), node.config.writer_patience_for(&source));
-    // That spares a backfill one request for each blob.
-    if item.historical && entry.is_none() && source.added_at.since(listed.written_by()) >= patience {
-        return Ok(());
-    }
-    let logs = node.reader(place).map_err(trouble)?;
-    let now = match logs.store().head(&object_path(&item.file.key)).await.map_err(ReadError::from) {
-        Ok(meta) => version_of(&meta),
-        // Reading it will give the cause.
-        Err(ReadError::Denied(_)) => listed.clone(),
-        Err(ReadError::Missing) => return Err(Outcome::Stale),
-        Err(error) => return Err(trouble(error)),
-    };
-    if now.same_content(listed) {
-        item.is_open = leased.known_for.max(node.time_at(place).from.since(now.written_by())) < patience;
-    } else if !listed.etag.has_grown_to(&now.etag) || (item.historical && entry.is_some()) {
-        return Err(Outcome::Stale);
-    } else {
-        item.is_open = true;
-        // What was added is not historical, and is offered by the next listing.
-        if !item.historical {
-            Arc::make_mut(&mut item.file).version = now;
-        }
-    }
-    Ok(())
 }
 
 /// A file's date may come from any clock, so it must be seen to stand still. Only a backfill's old files are believed,
@@ -425,7 +360,7 @@ fn is_still(
     file.version.same_content(&task.version) && (*known_for >= patience || is_old() || is_overdue())
 }
 
-pub(crate) fn trouble(cause: impl ToString) -> Outcome {
+pub(super) fn trouble(cause: impl ToString) -> Outcome {
     Outcome::Trouble(cause.to_string())
 }
 

@@ -1,42 +1,57 @@
 //! Turns leased files into segments, alerts and one commit.
 //!
-//! A file goes through these steps, each in a module of its name:
-//!
-//! 1. [`lease`]: the node takes a batch of files when it has room for one.
-//! 2. [`admit`]: the ledger says whether the file is to be read at all, and in which version.
-//! 3. [`prepare`]: a file that is indexed again may be read from elsewhere, and an old one must not page.
-//! 4. [`identity`]: it is compared with earlier texts, to find the lines that are saved already.
-//! 5. [`fetch`]: its bytes are fetched ahead on the async runtime.
-//! 6. [`index`]: pool threads parse each record once, for the index and for the rules.
-//! 7. [`job`] leads a lease through steps 2 to 6, and commits what comes of them.
-//!
-//! The steps share [`local`], [`pending_blocks`], [`tail`], [`text`] and [`threads`].
+//! A lease is a *job*. Its files are fetched ahead on the async runtime and read by one pool thread,
+//! which shares their blocks with any threads that have nothing else to do.
 
 mod admit;
+mod breadcrumbs;
+mod crew;
+mod doubts;
+mod download;
 mod fetch;
+mod filled;
+mod folder;
+mod from_copy;
+mod from_old_version;
+mod held_blocks;
 mod identity;
-mod index;
+mod index_copy;
+mod input;
 mod job;
-mod lease;
 mod local;
+mod marks;
+mod neighbours;
+mod old_logs;
+mod old_text;
+mod older_files;
+mod origin;
+mod pass;
+mod past;
 mod pending_blocks;
-mod prepare;
-mod tail;
-mod text;
-mod threads;
+mod pool;
+mod published;
+mod recut;
+mod stall_detector;
+mod strays;
+mod tools;
+mod trial;
+mod unchanged;
+mod whereabouts;
+mod whole_copy;
+mod worker;
 
-pub(crate) use fetch::fetcher::Fetcher;
-pub(crate) use fetch::held_blocks::HeldBlocks;
-pub(crate) use fetch::input::FileInput;
-pub(crate) use fetch::origin::Origin;
+pub(crate) use fetch::Fetcher;
+pub(crate) use filled::{digest_and_end, may_be_mapped};
+pub(crate) use held_blocks::HeldBlocks;
 pub(crate) use identity::{clue_of_name, clues_of_removed, names_from_outside};
-pub use index::pass::BEFORE_EACH_BLOCK;
-pub use index::trial::trial_main;
-pub(crate) use lease::worker::{LoneJobs, Worker};
-pub(crate) use local::file::open;
-pub(crate) use local::filled::{digest_and_end, may_be_mapped};
-pub(crate) use local::old_logs::{OldLogs, has_drafts_name};
-pub(crate) use local::whereabouts::{begins_with, start_of, without_heirs};
-pub(crate) use prepare::older_files::{fingerprint as older_file_fingerprint, text_prints_of};
+pub(crate) use input::FileInput;
+pub(crate) use local::open;
+pub(crate) use marks::head;
+pub(crate) use old_logs::{OldLogs, has_drafts_name};
+pub(crate) use older_files::{fingerprint as older_file_fingerprint, text_prints_of};
+pub(crate) use origin::Origin;
+pub use pass::BEFORE_EACH_BLOCK;
 pub(crate) use spoor_model::rotation::{COMPRESSIONS, earlier_keys};
-pub(crate) use text::marks::head;
+pub use trial::trial_main;
+pub(crate) use whereabouts::{begins_with, start_of, without_heirs};
+pub(crate) use worker::{LoneJobs, Worker};

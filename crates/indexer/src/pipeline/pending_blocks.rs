@@ -10,7 +10,7 @@ use spoor_model::{SegmentMeta, Source, TimeRange, Timestamp};
 use spoor_segment::IndexedBlocks;
 
 /// A block, or those of its records whose times lie together.
-pub(crate) struct Row {
+pub(super) struct Row {
     pub blocks: IndexedBlocks,
     pub time: TimeRange,
     pub is_stray: bool,
@@ -38,7 +38,7 @@ enum Class {
 }
 
 #[derive(Default)]
-pub(crate) struct PendingBlocks {
+pub(super) struct PendingBlocks {
     /// Also by whether they are [copies](SegmentMeta::holds_only_copies) that must outlast their files.
     groups: BTreeMap<(Class, bool), Vec<IndexedBlocks>>,
     memory_bytes: usize,

@@ -112,7 +112,7 @@ impl Damage {
             let holders = entry.segments.iter().filter_map(|first| self.segments.get(&live[first]?));
             let holders = holders
                 .filter(|it| it.meta.time.overlaps(own))
-                .filter(|it| it.files.as_ref().is_none_or(|files| files.ids.contains(&entry.id_of_blocks())));
+                .filter(|it| it.files.as_ref().is_none_or(|files| files.ids.contains(&entry.file.id)));
             let holders = Vec::from_iter(holders.map(|it| (it.meta.id, it.meta.time.intersect(own))));
             (!holders.is_empty()).then_some(Held { entry, holders })
         };

@@ -53,14 +53,11 @@ pub(super) async fn mark_all_that_are_missing(node: &Node) -> Result<(), Error> 
     Ok(())
 }
 
-/// Gives those that are damaged, and takes the mark from the sound ones. One that cannot be checked now is left out,
-/// and counts against this node's `duty`.
-pub(super) async fn examine(node: &Node, duty: &str, reported: Vec<SegmentId>) -> Vec<Damaged> {
+/// Gives those that are damaged, and takes the mark from the sound ones. One that cannot be checked now is left out.
+pub(super) async fn examine(node: &Node, reported: Vec<SegmentId>) -> Vec<Damaged> {
     let check = |id| async move {
-        let warn = |error: &Error| {
-            tracing::warn!(segment = %id, %error, "cannot check a damaged segment yet");
-            node.catalog.duty_failed(duty, &error.to_string());
-        };
+        let warn =
+            |error: &Error| tracing::warn!(segment = %id, %error, "cannot check a damaged segment yet");
         if_damaged(node, id).await.inspect_err(warn).ok().flatten()
     };
     let checks = stream::iter(reported).map(check).buffer_unordered(SEGMENTS_READ_AT_ONCE);

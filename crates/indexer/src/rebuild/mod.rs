@@ -82,10 +82,7 @@ pub(crate) async fn run(node: Arc<Node>) {
             // A failure leaves them to the next look.
             let _ = round::forget_rebuilt(&node).await;
         } else if has_news || Instant::now() >= retry_at {
-            let warn = |error: &Error| {
-                tracing::warn!(%error, "cannot rebuild damaged segments yet");
-                node.catalog.duty_failed(DUTY, &error.to_string());
-            };
+            let warn = |error: &Error| tracing::warn!(%error, "cannot rebuild damaged segments yet");
             let surveyed_in = rebuild(&node, &known, &mut last).await.inspect_err(warn);
             // Only files that stay unreadable are worth ever longer pauses.
             pause = match surveyed_in {
@@ -112,7 +109,7 @@ async fn rebuild(node: &Arc<Node>, known: &Outset, outset: &mut Outset) -> Resul
         *outset = Outset::of(node);
     }
     let (began, outset, missing) = (Instant::now(), &*outset, &missing);
-    let damage = Damage::new(examine(node, DUTY, outset.reported.iter().copied().collect()).await);
+    let damage = Damage::new(examine(node, outset.reported.iter().copied().collect()).await);
     let should_end = |surveyed_in: Duration| async move {
         let snapshot = node.catalog.latest();
         let sample = first_objects(missing.iter().filter_map(|id| snapshot.segment(*id)).take(1));

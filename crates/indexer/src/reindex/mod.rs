@@ -3,7 +3,6 @@
 //! It keeps nothing: the ledger says which files are due. One node goes through all sources together, newest first,
 //! because segments mix sources, and a segment goes only when all its files have been replaced.
 
-mod awaited;
 mod orders;
 mod queue;
 
@@ -15,7 +14,6 @@ use spoor_catalog::{Command, FileEntry, Segment, Snapshot, SourceState};
 use spoor_model::{Seq, SourceId, TimeRange, Timestamp};
 use tokio::time::{sleep, timeout};
 
-use self::awaited::Awaited;
 pub(crate) use self::orders::{FILES_PER_STEP, Orders};
 pub(crate) use self::queue::{ALL_KEYS, Queue};
 use crate::Error;
@@ -52,8 +50,9 @@ pub(crate) async fn run(node: Arc<Node>) {
         sleep(LOOK_EVERY).await;
         if node.catalog.owns(DUTY)
             && !orders(&node.catalog.latest()).is_empty()
-            && node.catalog.do_round(DUTY, round(&node)).await.is_none()
+            && let Err(error) = round(&node).await
         {
+            tracing::warn!(%error, "cannot index files again yet");
             sleep(PAUSE_AFTER_FAILURE).await;
         }
     }
@@ -61,21 +60,19 @@ pub(crate) async fn run(node: Arc<Node>) {
 
 fn orders(snapshot: &Snapshot) -> BTreeMap<SourceId, Option<Seq>> {
     let unfinished = snapshot.sources().filter(|state| !state.reindexing.is_done());
-    unfinished.map(|state| (state.source.id, state.reindexing.last_change())).collect()
+    unfinished.map(|state| (state.source.id, state.reindexing.newest_order())).collect()
 }
 
 fn if_due(state: &SourceState, entry: &FileEntry) -> Option<Timestamp> {
     state.must_reindex(entry).then(|| newest(entry))
 }
 
-/// Counts what is due and has it indexed. It ends early for a new order or reading, and only the next count shows that it is done.
+/// Counts what is due and has it indexed. It ends early for a new order, and only the next count shows that it is done.
 async fn round(node: &Arc<Node>) -> Result<(), Error> {
     let (ledger, mut queue) = (node.catalog.confirmed_ledger().await?, Queue::new(&if_due));
     let (as_of, known) = (ledger.snapshot().seq(), orders(ledger.snapshot()));
     for state in ledger.snapshot().sources().filter(|state| !state.reindexing.is_done()) {
-        let mut awaited = Awaited::of(state);
-        let files = queue.survey_each(&ledger, state, ALL_KEYS, |entry| awaited.note(entry)).await?;
-        awaited.commit(node, as_of).await?;
+        let files = queue.survey(&ledger, state, ALL_KEYS).await?;
         node.catalog.commit(Command::CountReindexing { source: state.source.id, as_of, files }).await?;
         let source = &state.source.name;
         if files == 0 {
@@ -89,18 +86,6 @@ async fn round(node: &Arc<Node>) -> Result<(), Error> {
         }
     }
     drop(ledger);
-    tokio::select! {
-        biased;
-        outcome = index_all(node, queue, &known) => outcome,
-        never = awaited::keep_narrow(node) => match never {},
-    }
-}
-
-async fn index_all(
-    node: &Arc<Node>,
-    mut queue: Queue<'_>,
-    known: &BTreeMap<SourceId, Option<Seq>>,
-) -> Result<(), Error> {
     let mut running = Orders::new(node.clone(), SourceState::files_to_reindex);
     loop {
         let snapshot = node.catalog.latest();

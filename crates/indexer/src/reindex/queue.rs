@@ -64,23 +64,11 @@ impl<'a> Queue<'a> {
         state: &SourceState,
         keys: (Bound<&str>, Bound<&str>),
     ) -> Result<u64, Error> {
-        self.survey_each(ledger, state, keys, |_| {}).await
-    }
-
-    /// Likewise, and shows each of them to `inspect`.
-    pub async fn survey_each(
-        &mut self,
-        ledger: &Ledger,
-        state: &SourceState,
-        keys: (Bound<&str>, Bound<&str>),
-        mut inspect: impl FnMut(&FileEntry),
-    ) -> Result<u64, Error> {
         let mut entries = ledger.entries(state.source.id, keys);
         let (mut due, mut passed, mut stretch) = (0, 0, None);
         while let Some(entry) = entries.try_next().await? {
             if let Some(time) = (self.if_due)(state, &entry) {
                 due += 1;
-                inspect(&entry);
                 Stretch::grow(&mut stretch, time, entry);
             }
             passed += 1;
@@ -180,7 +168,7 @@ mod tests {
 
     #[tokio::test]
     async fn each_file_comes_once_and_newest_first_whether_keys_rise_with_time_or_are_random() {
-        let (services, me) = (Services::default(), Member::new("a", 1));
+        let (services, me) = (Services::default(), Member { address: "a".into(), cores: 1 });
         let (store, transport) = (Arc::new(InMemory::new()), Network::default().join("a", services.clone()));
         let catalog =
             Catalog::start(store, transport, &services, me, Environment::system(), Default::default())

@@ -12,7 +12,7 @@ use flate2::write::GzEncoder;
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use spoor_model::BlockInfo;
-use spoor_store::testing::{AppendBlobs, VersionedStore};
+use spoor_store::testing::VersionedStore;
 use spoor_store::{OldVersion, Store, object_path};
 
 use crate::writer::{File, Files};
@@ -23,8 +23,6 @@ pub struct Logs {
     /// `None` for a bucket.
     directory: Option<Directory>,
     files: Files,
-    /// It follows each line, and is no record.
-    padding: String,
 }
 
 struct Directory {
@@ -39,24 +37,12 @@ impl Logs {
             let url = "s3://bucket/logs".into();
             let store: Store =
                 if keeps_versions { Arc::new(VersionedStore::default()) } else { Arc::new(InMemory::new()) };
-            return Self { url, store, directory: None, files: Files::new(), padding: String::new() };
+            return Self { url, store, directory: None, files: Files::new() };
         }
         let directory = Directory { parent: tempfile::tempdir().unwrap(), opened: BTreeMap::new() };
         fs::create_dir(directory.path("")).unwrap();
         let url = fs::canonicalize(directory.path("")).unwrap().to_str().unwrap().to_owned();
-        Self {
-            store: spoor_store::open(&url).unwrap(),
-            url,
-            directory: Some(directory),
-            files: Files::new(),
-            padding: String::new(),
-        }
-    }
-
-    /// A blob is read whole until it has 64 KiB, so each line takes half of that.
-    pub fn of_append_blobs(has_version_ids: bool) -> Self {
-        let padding = format!("{:1023}\n", "").repeat(32);
-        Self { store: AppendBlobs::new(has_version_ids), padding, ..Self::new(true, false) }
+        Self { store: spoor_store::open(&url).unwrap(), url, directory: Some(directory), files: Files::new() }
     }
 
     pub async fn change_to(&mut self, files: &Files) {
@@ -66,12 +52,7 @@ impl Logs {
         for (key, file) in changed {
             match &mut self.directory {
                 Some(directory) => directory.change(key, file, &self.files).await,
-                None => drop(
-                    self.store
-                        .put(&object_path(key), bytes_of(key, file, &self.padding).into())
-                        .await
-                        .unwrap(),
-                ),
+                None => drop(self.store.put(&object_path(key), bytes_of(key, file).into()).await.unwrap()),
             }
         }
         let is_moved = |old: &File| files.values().any(|new| new.inode == old.inode);
@@ -85,13 +66,12 @@ impl Logs {
     pub async fn by_version(&self, block: &BlockInfo) -> Option<Vec<u8>> {
         let old =
             OldVersion::of(&self.store.clone().into(), object_path(&block.file.key), &block.file.version);
-        let is_kept = !block.raw.is_empty() && !block.file.version.etag.is_of_append_blob();
-        Some(old.filter(|_| is_kept)?.range(block.raw.clone()).await.unwrap().into())
+        Some(old.filter(|_| !block.raw.is_empty())?.range(block.raw.clone()).await.unwrap().into())
     }
 
     /// Empty if there is no such file.
     pub fn bytes(&self, key: &str) -> Vec<u8> {
-        self.files.get(key).map_or_else(Vec::new, |file| bytes_of(key, file, &self.padding))
+        self.files.get(key).map_or_else(Vec::new, |file| bytes_of(key, file))
     }
 }
 
@@ -102,7 +82,7 @@ impl Directory {
 
     async fn change(&mut self, key: &str, file: &File, before: &Files) {
         self.tick().await;
-        let (path, bytes) = (self.path(key), bytes_of(key, file, ""));
+        let (path, bytes) = (self.path(key), bytes_of(key, file));
         fs::create_dir_all(path.parent().unwrap()).unwrap();
         let old = before.iter().find(|(_, old)| old.inode == file.inode);
         match old {
@@ -112,7 +92,7 @@ impl Directory {
                 self.opened.insert(file.inode, new.persist(&path).unwrap());
             }
         }
-        if old.is_none_or(|(old_key, old)| bytes_of(old_key, old, "") != bytes) {
+        if old.is_none_or(|(old_key, old)| bytes_of(old_key, old) != bytes) {
             self.opened[&file.inode].write_all_at(&bytes, 0).unwrap();
             self.opened[&file.inode].set_len(bytes.len() as u64).unwrap();
         }
@@ -128,10 +108,10 @@ impl Directory {
     }
 }
 
-fn bytes_of(key: &str, file: &File, padding: &str) -> Vec<u8> {
+fn bytes_of(key: &str, file: &File) -> Vec<u8> {
     let mut text = Vec::new();
     for (at, line) in file.lines.iter().enumerate() {
-        let line = line.text() + "\n" + padding;
+        let line = line.text() + "\n";
         text.extend(line.bytes().map(|byte| if file.holes.contains(&at) { 0 } else { byte }));
     }
     if let Some(line) = &file.torn {

@@ -9,13 +9,10 @@
 //! | `SPOOR_HISTORY_ONLY="Mirror Dated"` | Only the histories whose scene and kind have these words |
 //! | `SPOOR_HISTORY_EXPORT=FILE` | Writes the histories and their scores, for `experiments/line-identity` |
 
-mod append_blobs;
 mod history;
-mod holes;
 mod judge;
 mod logs;
 mod spoor;
-mod watched;
 mod writer;
 
 use std::collections::BTreeMap;
@@ -58,22 +55,19 @@ async fn play(history: History, keeps_versions: bool) -> Played {
         }
         judge.after_look(&format!("look {at}"), look, &spoor.answers(&logs).await);
     }
-    let score = judge.at_end(&history, &spoor.answers(&logs).await, spoor.alerts("evil").await);
+    let score = judge.at_end(&history, &spoor.answers(&logs).await, spoor.alerts().await);
     Played { history, score, faults: judge.into_faults() }
 }
 
-fn chosen_seeds(usual: Range<u64>) -> Range<u64> {
-    std::env::var("SPOOR_HISTORY_SEEDS").map_or(usual, |seeds| {
+fn chosen_histories() -> impl Iterator<Item = History> {
+    let seeds = std::env::var("SPOOR_HISTORY_SEEDS").map_or(SEEDS_IN_CI, |seeds| {
         let number = |text: &str| text.parse::<u64>().expect("a seed, or a range such as 1000..3000");
         seeds
             .split_once("..")
             .map_or_else(|| number(&seeds)..number(&seeds) + 1, |(from, to)| number(from)..number(to))
-    })
-}
-
-fn chosen_histories() -> impl Iterator<Item = History> {
+    });
     let only = std::env::var("SPOOR_HISTORY_ONLY").unwrap_or_default();
-    chosen_seeds(SEEDS_IN_CI).map(History::of).filter(move |history| {
+    seeds.map(History::of).filter(move |history| {
         let title = title(history);
         only.split_whitespace().all(|word| title.split_whitespace().any(|it| it == word))
     })

@@ -4,10 +4,9 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
-use spoor_alerts::{AlertFilter, Alerts, RuleFile};
-use spoor_catalog::{Catalog, FileEntry, Member};
+use spoor_alerts::{Alerts, RuleFile};
+use spoor_catalog::{Catalog, Member};
 use spoor_indexer::{Config, Stepper};
-use spoor_lists::OldLine;
 use spoor_model::{Environment, FIRST_ASIDE, SourceId, TimeRange};
 use spoor_net::Services;
 use spoor_net::memory::Network;
@@ -21,7 +20,7 @@ pub struct Spoor {
     pub stepper: Stepper,
     source: SourceId,
     catalog: Catalog,
-    pub alerts: Alerts,
+    alerts: Alerts,
     index: Store,
 }
 
@@ -35,22 +34,16 @@ pub struct Answers {
     pub count: Option<usize>,
     /// How many those are.
     pub unreadable: usize,
-    /// As a hunt for that word finds them.
-    pub evil: Vec<OldLine>,
 }
 
 impl Spoor {
     /// With a rule that matches `evil`.
     pub async fn start(logs: &Logs) -> Self {
-        Self::start_with(logs, |_| {}).await
-    }
-
-    pub async fn start_with(logs: &Logs, adjust: impl FnOnce(&mut Config)) -> Self {
         let (address, services, environment) =
             ("node".to_owned(), Services::default(), Environment::system());
         let (transport, index): (_, Store) =
             (Network::default().join(&address, services.clone()), Arc::new(InMemory::new()));
-        let me = Member::new(&address, 1);
+        let me = Member { address: address.clone(), cores: 1 };
         let catalog = Catalog::start(
             index.clone(),
             transport.clone(),
@@ -66,7 +59,6 @@ impl Spoor {
         let (mut config, store) =
             (Config::new(address, index.clone(), "s3://bucket/index".into()), logs.store.clone());
         config.open = Arc::new(move |_, _| Ok(store.clone()));
-        adjust(&mut config);
         let stepper = Stepper::new(catalog.clone(), alerts.rules().clone(), transport, environment, config);
         let source = stepper.indexer().add_source("logs", &logs.url, Default::default()).await.unwrap().id;
         Self { stepper, source, catalog, alerts, index }
@@ -92,18 +84,7 @@ impl Spoor {
                 answers.count = answers.count.map(|count| count + records);
                 let old = logs.by_version(info).await;
                 match BlockReader::default().open(info, old.as_deref().unwrap_or(raw), &sidecar) {
-                    Ok(opened) => {
-                        answers.lines.extend(opened.records().map(|it| without_hole(it.bytes)));
-                        let evil = opened.records().filter(|it| without_hole(it.bytes).contains("evil"));
-                        answers.evil.extend(evil.map(|raw| OldLine {
-                            file: info.file.clone(),
-                            record: raw.number,
-                            time: info.time.from,
-                            time_guessed: false,
-                            raw: raw.bytes.to_vec().into(),
-                            targets: vec![0],
-                        }));
-                    }
+                    Ok(opened) => answers.lines.extend(opened.records().map(|it| without_hole(it.bytes))),
                     Err(_) => {
                         answers.gaps.push(info.time);
                         answers.unreadable += records;
@@ -114,17 +95,9 @@ impl Spoor {
         answers
     }
 
-    pub async fn entry(&self, key: &str) -> Option<FileEntry> {
-        self.catalog.ledger().file(self.source, key).await.unwrap()
-    }
-
     /// The line of each.
-    pub async fn alerts(&self, rule: &str) -> Vec<String> {
-        let listed = self
-            .alerts
-            .list(AlertFilter { rule: Some(rule.into()), ..AlertFilter::default() })
-            .await
-            .unwrap();
+    pub async fn alerts(&self) -> Vec<String> {
+        let listed = self.alerts.list(Default::default()).await.unwrap();
         listed.map_ok(|alert| without_hole(alert.raw.as_bytes())).try_collect().await.unwrap()
     }
 }

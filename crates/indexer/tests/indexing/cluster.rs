@@ -9,7 +9,7 @@ use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use object_store::prefix::PrefixStore;
-use spoor_alerts::{Alerts, Outcome, Request, RuleFile, Sender};
+use spoor_alerts::{Alerts, RuleFile};
 use spoor_catalog::{Catalog, FileOutcome, Member};
 use spoor_indexer::{Config, Indexer};
 use spoor_model::{Environment, Seq, Source};
@@ -28,7 +28,6 @@ pub struct Node {
     pub catalog: Catalog,
     pub alerts: Alerts,
     pub indexer: Indexer,
-    pub services: Services,
     /// This node's way to the logs.
     pub logs: FaultyStore,
 }
@@ -38,31 +37,11 @@ pub struct Cluster {
     pub bucket: Store,
     pub index: Store,
     pub nodes: Vec<Node>,
-    pub receiver: Arc<Receiver>,
-}
-
-/// Stands for every webhook, and keeps the `data` of each message.
-#[derive(Default)]
-pub struct Receiver(pub parking_lot::Mutex<Vec<serde_json::Value>>);
-
-impl Sender for Receiver {
-    fn send(&self, request: Request) -> futures::future::BoxFuture<'_, Outcome> {
-        self.0
-            .lock()
-            .push(serde_json::from_slice::<serde_json::Value>(&request.body).unwrap()["data"].take());
-        Box::pin(async { Outcome::Accepted })
-    }
 }
 
 impl Cluster {
     pub fn empty(bucket: Store) -> Self {
-        Self {
-            network: Network::default(),
-            bucket,
-            index: Arc::new(InMemory::new()),
-            nodes: Vec::new(),
-            receiver: Arc::default(),
-        }
+        Self { network: Network::default(), bucket, index: Arc::new(InMemory::new()), nodes: Vec::new() }
     }
 
     pub async fn of(nodes: usize) -> Self {
@@ -77,7 +56,7 @@ impl Cluster {
         let (number, services, environment) = (self.nodes.len(), Services::default(), Environment::system());
         let address = format!("node{number}");
         let transport = self.network.join(&address, services.clone());
-        let me = Member::new(&address, 2);
+        let me = Member { address: address.clone(), cores: 2 };
         let catalog = Catalog::start(
             self.index.clone(),
             transport.clone(),
@@ -93,14 +72,14 @@ impl Cluster {
         config.threads = 2;
         config.writer_patience = Duration::from_secs(1);
         config.open = Arc::new(move |url, _| match Location::parse(url)? {
-            Location::Bucket { prefix, .. } => {
+            Location::S3 { prefix, .. } => {
                 Ok(Arc::new(PrefixStore::new(bucket.clone(), object_path(&prefix))))
             }
             Location::Directory(_) => spoor_store::open(url),
         });
         configure(&mut config);
-        let alerting = spoor_alerts::Config { sender: self.receiver.clone(), ..Default::default() };
-        let alerts = Alerts::start(catalog.clone(), self.index.clone(), environment.clone(), alerting);
+        let alerts =
+            Alerts::start(catalog.clone(), self.index.clone(), environment.clone(), Default::default());
         let indexer = Indexer::start(
             catalog.clone(),
             alerts.rules().clone(),
@@ -109,7 +88,7 @@ impl Cluster {
             environment,
             config,
         );
-        self.nodes.push(Node { address, catalog, alerts, indexer, services, logs });
+        self.nodes.push(Node { address, catalog, alerts, indexer, logs });
         number
     }
 

@@ -68,7 +68,7 @@ async fn a_deleted_file_of_an_old_release_is_dismissed_only_if_the_index_has_no_
         for key in ["a", "b", "plain"].into_iter().filter(|_| has_failed) {
             let entry = node.catalog.ledger().file(source.id, key).await.unwrap().unwrap();
             let kept = Kept { cause: "deleted".into(), may_pass: true };
-            let files = vec![entry.amend(Amend::Keep { kept, gone: true, is_outdated: false })];
+            let files = vec![entry.amend(Amend::Keep { kept, gone: true })];
             node.catalog.commit(Command::Amend { source: source.id, files }).await.unwrap();
         }
         for dismissed in [1, 0] {

@@ -107,39 +107,6 @@ async fn a_report_that_was_long_under_way_does_not_lower_the_lag() {
     }
 }
 
-/// It has no lease and is beyond the relays, so it has no other cause to speak to the leader.
-#[tokio::test(start_paused = true)]
-async fn an_idle_node_whose_word_of_a_relieved_lease_was_lost_is_not_called_hung() {
-    let mut cluster = only_discovering(9).await;
-    let hung = cluster.add_node(|config| config.threads = 1).await;
-    for _ in 0..25 {
-        cluster.add_node(|config| config.threads = 0).await;
-    }
-    eventually(async || cluster.nodes[hung].catalog.relay().is_some()).await;
-    let broken = Some(Broken { verb: Verb::Get, keys: "the-file", after: Duration::from_secs(1_000) });
-    cluster.nodes[hung].logs.set_faults(Faults { broken, ..Faults::default() });
-    cluster.add_source().await;
-    cluster.put("the-file", "a line\n").await;
-    let is_called_hung = async |cluster: &Cluster| {
-        let status = cluster.nodes[0].indexer.status().await;
-        status.sources[0].indexing_error.as_ref().is_some_and(|it| it.contains("node9 has spent"))
-    };
-    eventually(async || is_called_hung(&cluster).await).await;
-
-    cluster.nodes[0].services.register("dispatch.finish", Arc::new(|_| Box::pin(futures::stream::pending())));
-    cluster.bucket.delete(&"logs/the-file".into()).await.unwrap();
-    // The file stays with this one.
-    let relief = cluster.add_node(|config| config.threads = 1).await;
-    cluster.nodes[relief].logs.set_faults(Faults { broken, ..Faults::default() });
-    eventually(async || cluster.nodes[relief].indexer.has_work()).await;
-    cluster.nodes[0].services.register("dispatch.lease", Arc::new(|_| Box::pin(futures::stream::pending())));
-    cluster.nodes[hung].logs.set_faults(Faults::default());
-    while cluster.nodes[hung].indexer.has_work() {
-        sleep(Duration::from_secs(1)).await;
-    }
-    eventually(async || !is_called_hung(&cluster).await).await;
-}
-
 /// On real time, by which the store dates its objects.
 #[tokio::test]
 async fn a_waiting_file_that_was_uploaded_again_keeps_its_age_through_a_restart_of_every_node() {
@@ -306,27 +273,4 @@ async fn after_an_upgrade_the_lag_is_not_the_sources_age_and_is_known_once_what_
         .await;
     let watermark = || cluster.node().catalog.latest().register("watermark/1").unwrap().value.clone();
     eventually(async || serde_json::from_slice::<Timestamp>(&watermark()).is_ok()).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_lag_of_a_backfill_from_an_earlier_release_does_not_go_by_the_clock_of_the_node_that_added_it() {
-    let mut cluster = only_discovering(1).await;
-    cluster.put("old.log", "first\n").await;
-    let (name, url, source) = ("logs".into(), crate::cluster::LOGS.into(), spoor_model::SourceId(1));
-    let added_at = spoor_model::Environment::system().now().minus(Duration::from_mins(5));
-    let baseline =
-        serde_json::json!({"written_before_v1": added_at.plus(Duration::from_hours(1))}).to_string();
-    let registers = vec![spoor_catalog::RegisterUpdate::set("baseline/logs", None, baseline)];
-    cluster.node().indexer.abort();
-    for command in [
-        Command::Transact { registers, alerts: Vec::new() },
-        Command::AddSource { name, url, added_at, settings: Default::default() },
-        Command::SetMigrated { source, is_migrated: false },
-    ] {
-        cluster.node().catalog.commit(command).await.unwrap();
-    }
-    cluster.kill(0);
-    cluster.add_node(|config| config.threads = 0).await;
-    crate::vanishing::until_counted(&cluster, 1).await;
-    assert_eq!(cluster.node().indexer.status().await.lag().seconds, None);
 }

@@ -30,7 +30,6 @@ mod sources;
 mod split_copies;
 mod splitting;
 mod streams;
-mod stripes;
 mod upgrades;
 mod vanishing;
 mod versions;

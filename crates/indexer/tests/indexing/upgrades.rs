@@ -277,7 +277,7 @@ async fn an_order_that_found_its_file_changed_is_carried_out_on_the_text_whereve
         let catalog = &site.cluster.node().catalog;
         let entry = catalog.ledger().file(site.source.id, "app.log").await.unwrap().unwrap();
         let kept = Kept { cause: "changed".into(), may_pass: false };
-        let files = vec![entry.amend(Amend::Keep { kept, gone: false, is_outdated: false })];
+        let files = vec![entry.amend(Amend::Keep { kept, gone: false })];
         catalog.commit(Command::Amend { source: site.source.id, files }).await.unwrap();
         if is_displaced {
             let away = tempfile::tempdir().unwrap();

@@ -26,8 +26,7 @@ pub async fn scan(bench: &mut BenchRun) -> anyhow::Result<()> {
         ("histogram", "* | histogram 1h"),
         ("stats", "* | stats count, distinct(src_ip), sum(bytes) by action"),
     ] {
-        let scan = serde_json::json!({ "query": query, "tuning": { "summaries": false } });
-        let (answer, cost) = bench.cost_of(bench.cluster.client(0).search_with(&scan)).await?;
+        let (answer, cost) = bench.cost_of(bench.cluster.client(0).search(query)).await?;
         let counted: Option<u64> = answer.rows.iter().map(|row| row["count"].as_u64()).sum();
         ensure!(counted == Some(bench.truth.records()), "the groups of {query} add up to {counted:?}");
         report_scan(bench, name, &answer, &cost);

@@ -11,9 +11,16 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::logs::{Content, Term};
-pub use crate::judging::{Seconds, Uncovered};
 
-pub type Entry = crate::judging::Entry<Event>;
+/// Since the recording began.
+pub type Seconds = f64;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub start: Seconds,
+    pub end: Seconds,
+    pub event: Event,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Event {
@@ -34,13 +41,6 @@ pub enum Event {
         source: String,
         file: String,
         content: Content,
-        /// The same bytes then have another ETag.
-        #[serde(default)]
-        in_parts: bool,
-    },
-    /// Each upload there gets a new ETag, whatever its bytes.
-    SourceInAzure {
-        source: String,
     },
     Deleted {
         file: String,
@@ -140,9 +140,6 @@ pub struct Question {
     pub around: Option<Around>,
     #[serde(default)]
     pub twin: Option<Twin>,
-    /// It runs as a job, whose answer another node gives.
-    #[serde(default)]
-    pub detached: bool,
 }
 
 /// One of two like questions to one node at once, of which only one may use routers.
@@ -186,7 +183,6 @@ impl Question {
             workers: None,
             around: None,
             twin: None,
-            detached: false,
         }
     }
 }
@@ -252,6 +248,14 @@ pub struct Stats {
     pub workers: Option<u64>,
     pub hedges: u64,
     pub retries: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Uncovered {
+    pub source: String,
+    pub from: Timestamp,
+    pub to: Timestamp,
+    pub reason: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

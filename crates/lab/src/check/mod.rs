@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 use history::Event;
 use recorder::Recorder;
 
-pub use crate::judging::Verdict;
+pub use judge::Verdict;
 
 #[derive(Clone, clap::Parser)]
 pub struct Args {
@@ -52,7 +52,7 @@ pub struct Args {
     /// For those; besides the others
     #[arg(long, default_value_t = 6.0, value_name = "N")]
     pub needles_per_second: f64,
-    /// So many more of each source's files, small and large, land as Parquet
+    /// So many of each source's files, small and large, are Parquet
     #[arg(long, default_value_t = 20, value_name = "PERCENT")]
     pub parquet_percent: u64,
     /// Besides those that follow new files, and a few hunts that keep coming back
@@ -96,16 +96,6 @@ pub struct Args {
     /// Start with this program of 0.2.0 or 0.3.0, and a third of the way in replace it with --spoor
     #[arg(long, value_name = "PROGRAM", help_heading = LOCAL)]
     pub upgrade_from: Option<PathBuf>,
-    // Off by default, because it needs the emulator. It checks append blobs, and hunts over two clouds. Turn it on
-    // after changing how stores are reached or growing files are read. See journal/append-blobs.md.
-    /// Put six of the eight sources in Azure, as emulated by this azurite-blob, with the same faults before it
-    #[arg(long, value_name = "PROGRAM", conflicts_with_all = ["upgrade_from", "servers"], help_heading = LOCAL)]
-    pub azurite: Option<PathBuf>,
-    // Off by default, because the emulator is one process, which slows every node. It checks commits and deletions in
-    // Azure. Turn it on after changing how the index is written. See journal/other-clouds.md.
-    /// Put the index there too
-    #[arg(long, requires = "azurite", help_heading = LOCAL)]
-    pub index_in_azure: bool,
     /// Set the store's clock so far ahead of the nodes'; behind, if negative
     #[arg(long, default_value_t = 300, allow_negative_numbers = true, value_name = "SECONDS", help_heading = LOCAL)]
     pub store_clock_ahead: i64,
@@ -179,15 +169,13 @@ pub async fn check(args: &Args) -> anyhow::Result<Verdict> {
 
 async fn record_history(args: &Args, recorder: &Arc<Recorder>) -> anyhow::Result<()> {
     if let Some(store) = &args.store {
-        let session = record::Session::prepare(args, args.servers.clone(), store, None, recorder).await?;
+        let session = record::Session::prepare(args, args.servers.clone(), store, recorder).await?;
         session.load().await?;
         session.settle().await;
         return Ok(());
     }
     let cluster = local::Cluster::start(args, recorder).await?;
-    let session =
-        record::Session::prepare(args, cluster.servers(), &cluster.store(), cluster.azure(), recorder)
-            .await?;
+    let session = record::Session::prepare(args, cluster.servers(), &cluster.store(), recorder).await?;
     let faults = async {
         if args.calm { Ok(()) } else { cluster.torment(args, &session.is_current, &session.load_ended).await }
     };

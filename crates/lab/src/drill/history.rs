@@ -8,12 +8,17 @@ use jiff::Timestamp;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
-pub use crate::judging::{Promise, Seconds, Uncovered};
+pub type Seconds = f64;
 
 /// In the name of a fault during which the store itself says that objects are not there.
 pub const NO_SUCH_KEY: &str = "NoSuchKey";
 
-pub type Entry = crate::judging::Entry<Event>;
+#[derive(Clone, Debug, Serialize)]
+pub struct Entry {
+    pub start: Seconds,
+    pub end: Seconds,
+    pub event: Event,
+}
 
 #[derive(Clone, Debug, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -31,7 +36,7 @@ pub enum Event {
         node: usize,
         source: String,
         found: Found,
-        gaps: Vec<Uncovered>,
+        gaps: Vec<Gap>,
         lag: Option<Seconds>,
     },
     /// With no status if the connection or the answer broke off.
@@ -68,6 +73,13 @@ pub enum Found {
     Count(usize),
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Gap {
+    pub from: Timestamp,
+    pub to: Timestamp,
+    pub reason: String,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub struct Match {
     pub rule: String,
@@ -97,6 +109,24 @@ impl Alert {
         let subject = group.map_or(&self.raw, |(_, value)| value).clone();
         Match { rule: self.rule.clone(), subject, historical: self.historical }
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub enum Promise {
+    SavedIsVisible,
+    NeverTwice,
+    OnlyRealLines,
+    GapsHaveCauses,
+    RefusalsSayRetry,
+    LagReported,
+    OneAlertPerMatch,
+    AlertsDelivered,
+    ChangesHold,
+    Audited,
+    SoundNodesGoOn,
+    Recovers,
+    /// Of the drill, not the product: it ran to its end, and did enough to mean something.
+    Exercised,
 }
 
 pub struct History {

@@ -5,14 +5,26 @@ use std::fmt;
 
 use jiff::Timestamp;
 
-use super::history::{Alert, Entry, Event, Found, Match, NO_SUCH_KEY};
-use crate::judging::{LAG_SLACK, Promise, Seconds, Uncovered, Verdict};
+use super::history::{Alert, Entry, Event, Found, Gap, Match, NO_SUCH_KEY, Promise, Seconds};
 
+/// As docs/promises.md allows.
+const LAG_SLACK: Seconds = 2.0;
 const FEWEST_ANSWERS: usize = 50;
 
+#[derive(Default)]
+pub struct Verdict {
+    pub(super) violations: BTreeMap<Promise, Vec<String>>,
+    notes: Vec<String>,
+}
+
 impl Verdict {
-    fn accuse_entry(&mut self, promise: Promise, entry: &Entry, evidence: String) {
-        self.accuse(promise, entry.start, format!("until {:.3}, {evidence}", entry.end));
+    pub fn is_clean(&self) -> bool {
+        self.violations.is_empty()
+    }
+
+    fn accuse(&mut self, promise: Promise, entry: &Entry, evidence: String) {
+        let violation = format!("at {:.1} to {:.1} s: {evidence}", entry.start, entry.end);
+        self.violations.entry(promise).or_default().push(violation);
     }
 
     /// One violation for each of `culprits`.
@@ -25,7 +37,20 @@ impl Verdict {
     ) {
         culprits
             .into_iter()
-            .for_each(|culprit| self.accuse_entry(promise, entry, format!("{charge}: {culprit:?}")));
+            .for_each(|culprit| self.accuse(promise, entry, format!("{charge}: {culprit:?}")));
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        const SHOWN: usize = 4;
+        self.notes.iter().try_for_each(|note| writeln!(f, "{note}"))?;
+        for (promise, violations) in &self.violations {
+            writeln!(f, "BROKEN {promise:?}, {} times", violations.len())?;
+            let mut shown = violations.iter().step_by(violations.len().div_ceil(SHOWN));
+            shown.try_for_each(|violation| writeln!(f, "  {violation:.600}"))?;
+        }
+        write!(f, "{} violations", self.violations.values().map(Vec::len).sum::<usize>())
     }
 }
 
@@ -71,7 +96,7 @@ impl<'a> World<'a> {
     }
 
     /// Only a fault can cause a gap, and only the store's own word can make a sound file seem deleted.
-    fn explains(&self, gap: &Uncovered, answer: &Entry) -> bool {
+    fn explains(&self, gap: &Gap, answer: &Entry) -> bool {
         let blames_a_file = gap.reason.contains("log file");
         self.faults.iter().any(|(name, fault)| {
             fault.start <= answer.end
@@ -92,18 +117,16 @@ pub fn judge(history: &[Entry]) -> Verdict {
                 answer.judge(found, &world, &mut verdict);
             }
             Event::Unanswered { node, status: Some(status), error } if ![429, 503].contains(status) => {
-                verdict.accuse_entry(Promise::RefusalsSayRetry, entry, format!("node {node}: {error}"));
+                verdict.accuse(Promise::RefusalsSayRetry, entry, format!("node {node}: {error}"));
             }
-            Event::Reached(what) => {
-                verdict.figures.push((what.clone(), format!("{:.0} s", entry.end - entry.start)))
-            }
-            Event::Broke(promise, evidence) => verdict.accuse_entry(*promise, entry, evidence.clone()),
+            Event::Reached(what) => verdict.notes.push(format!("{what}: {:.0} s", entry.end - entry.start)),
+            Event::Broke(promise, evidence) => verdict.accuse(*promise, entry, evidence.clone()),
             Event::Ended { alerts, audited_marks, tokens } => {
                 judge_alerts(history, entry, alerts, &mut verdict);
                 judge_acknowledged(history, audited_marks, tokens, &mut verdict);
-                verdict.figures.push(("answers; alerts".into(), format!("{answers}; {}", alerts.len())));
+                verdict.notes.push(format!("{answers} answers, {} alerts", alerts.len()));
                 if answers < FEWEST_ANSWERS {
-                    verdict.accuse_entry(Promise::Exercised, entry, format!("only {answers} answers"));
+                    verdict.accuse(Promise::Exercised, entry, format!("only {answers} answers"));
                 }
             }
             _ => {}
@@ -116,7 +139,7 @@ struct Answer<'a> {
     entry: &'a Entry,
     label: String,
     source: &'a str,
-    gaps: &'a [Uncovered],
+    gaps: &'a [Gap],
     lag: Option<Seconds>,
 }
 
@@ -124,7 +147,7 @@ impl Answer<'_> {
     fn judge(&self, found: &Found, world: &World, verdict: &mut Verdict) {
         let Answer { entry, label, .. } = self;
         let mut accuse =
-            |promise, evidence: String| verdict.accuse_entry(promise, entry, format!("{label}: {evidence}"));
+            |promise, evidence: String| verdict.accuse(promise, entry, format!("{label}: {evidence}"));
         if let Some(gap) = self.gaps.iter().find(|gap| !world.explains(gap, entry)) {
             accuse(Promise::GapsHaveCauses, format!("{gap:?}"));
         }
@@ -132,7 +155,8 @@ impl Answer<'_> {
             .filter(|(_, line)| line.source == self.source && line.write.start <= entry.end)
             .map(|(&text, line)| (text, line))
             .collect();
-        let is_covered = |line: &Written| !self.gaps.iter().any(|gap| gap.holds(line.source, line.time));
+        let is_covered =
+            |line: &Written| !self.gaps.iter().any(|gap| (gap.from..gap.to).contains(&line.time));
         let covered = possible.iter().filter(|(_, line)| is_covered(line));
         let is_saved = |line: &Written| line.saved_by <= entry.start;
         let lines = match found {
@@ -201,10 +225,10 @@ fn judge_acknowledged(history: &[Entry], audited: &[String], tokens: &[String], 
         let (records, kind) =
             (audited.iter().filter(|it| *it == mark).count(), if *is_token { "token" } else { "search" });
         if records != 1 {
-            verdict.accuse_entry(Promise::Audited, entry, format!("{records} records of the {kind} {mark}"));
+            verdict.accuse(Promise::Audited, entry, format!("{records} records of the {kind} {mark}"));
         }
         if *is_token && !tokens.contains(mark) {
-            verdict.accuse_entry(Promise::ChangesHold, entry, format!("the token {mark} is gone"));
+            verdict.accuse(Promise::ChangesHold, entry, format!("the token {mark} is gone"));
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use jiff::Timestamp;
 
-use super::history::{Alert, Entry, Event, Found, Match, Promise, Uncovered};
+use super::history::{Alert, Entry, Event, Found, Gap, Match, Promise};
 use super::judge::judge;
 
 fn time(second: i64) -> Timestamp {
@@ -17,12 +17,12 @@ fn lines(texts: &[&str]) -> Found {
     Found::Lines(strings(texts))
 }
 
-fn answered(found: Found, gaps: Vec<Uncovered>, lag: f64) -> Event {
+fn answered(found: Found, gaps: Vec<Gap>, lag: f64) -> Event {
     Event::Answered { node: 0, source: "s0".into(), found, gaps, lag: Some(lag) }
 }
 
-fn gap(second: i64, reason: &str) -> Vec<Uncovered> {
-    vec![Uncovered { source: "s0".into(), from: time(second), to: time(second + 1), reason: reason.into() }]
+fn gap(second: i64, reason: &str) -> Vec<Gap> {
+    vec![Gap { from: time(second), to: time(second + 1), reason: reason.into() }]
 }
 
 fn alert(id: &str, raw: &str) -> Alert {
@@ -53,7 +53,7 @@ fn broken(more: Vec<Event>, alerts: Vec<Alert>) -> Vec<Promise> {
     let end = Event::Ended { alerts, audited_marks: strings(&["m", "n", "o", "o"]), tokens: strings(&["m"]) };
     let later = sound.map(at(9.0)).chain(more.into_iter().chain([end]).map(at(10.0)));
     let history: Vec<_> = before.into_iter().map(at(0.0)).chain(later).collect();
-    judge(&history).by_promise().into_keys().collect()
+    judge(&history).violations.into_keys().collect()
 }
 
 #[test]

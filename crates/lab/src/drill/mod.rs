@@ -12,6 +12,7 @@ mod judge;
 mod judge_tests;
 mod lines;
 mod load;
+mod receiver;
 mod scripts;
 mod site;
 mod stage;
@@ -23,14 +24,14 @@ use std::time::Duration;
 use anyhow::ensure;
 use clap::ValueEnum;
 
-use crate::judging::Receiver;
 use clients::Clients;
 use history::{Event, History, Promise};
+use receiver::Receiver;
 use scripts::{counting, moves, races, rotation, troubles};
 use site::Site;
 use stage::{Recorded, Stage};
 
-pub use crate::judging::Verdict;
+pub use judge::Verdict;
 
 /// The promised time from a file's landing to its alert. Every wait of a drill is held to it.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -119,7 +120,7 @@ pub async fn drill(args: &Args, which: Drill) -> anyhow::Result<Verdict> {
     let stage = Stage {
         clients: Clients::new(Site::new(spoor.clone(), &folder).await?, history.clone()),
         load: Default::default(),
-        receiver: start_receiver(history.clone()).await?,
+        receiver: Receiver::start(history.clone()).await?,
     };
     if let Err(error) = Box::pin(perform(&stage, args, which, spoor)).await
         && !error.is::<Recorded>()
@@ -129,15 +130,6 @@ pub async fn drill(args: &Args, which: Drill) -> anyhow::Result<Verdict> {
     drop(stage);
     history.save(&folder.join("history.jsonl"))?;
     Ok(judge::judge(&history.entries()))
-}
-
-async fn start_receiver(history: Arc<History>) -> std::io::Result<Receiver> {
-    #[derive(serde::Deserialize)]
-    struct Data {
-        ids: Vec<String>,
-    }
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
-    Receiver::start(listener, move |Data { ids }| history.note(Event::Delivered(ids)))
 }
 
 async fn perform(stage: &Stage, args: &Args, which: Drill, spoor: PathBuf) -> anyhow::Result<()> {

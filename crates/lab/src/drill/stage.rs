@@ -10,9 +10,9 @@ use super::clients::{Clients, any_of, keep_trying};
 use super::gateway::Trouble;
 use super::history::{Entry, Event, Promise};
 use super::load::Load;
+use super::receiver::Receiver;
 use super::site::EVERY_NODE;
 use super::{BUCKET_SOURCES, LOGS, PATIENCE, lines};
-use crate::judging::Receiver;
 
 pub struct Stage {
     pub clients: Clients,

@@ -31,10 +31,7 @@ impl Setup {
     pub fn command(&self) -> Command {
         let mut command = Command::new(&self.spoor);
         for (name, _) in std::env::vars_os() {
-            if ["AWS_", "AZURE_", "GOOGLE_", "SPOOR_"]
-                .iter()
-                .any(|prefix| name.to_string_lossy().starts_with(prefix))
-            {
+            if ["AWS_", "SPOOR_"].iter().any(|prefix| name.to_string_lossy().starts_with(prefix)) {
                 command.env_remove(name);
             }
         }

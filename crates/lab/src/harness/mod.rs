@@ -1,10 +1,8 @@
 //! Starts real `spoor` processes on this machine and uses them as a user would.
 
-mod azurite;
 mod client;
 mod cluster;
 mod cores;
-mod guide;
 mod minio;
 mod process;
 pub(crate) mod proxy;
@@ -16,12 +14,10 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 
-pub use azurite::Azurite;
 pub(crate) use client::send;
 pub use client::{Answer, Client, Line, Refused, SearchStats, Summary};
 pub use cluster::{Cluster, Node, STORE_AUTHORITY, Setup};
 pub(crate) use cores::Cores;
-pub use guide::{Guide, Step, Terminal};
 pub use minio::Minio;
 pub use nix::sys::signal::Signal;
 pub use process::{Process, Usage};
@@ -71,11 +67,6 @@ pub async fn wait_for<T, Attempt: Future<Output = anyhow::Result<Option<T>>>>(
 /// Below the range that the kernel hands to outgoing connections, which could take the port before the
 /// program binds it.
 pub(crate) fn free_address() -> anyhow::Result<std::net::SocketAddr> {
-    let bind = |_| {
-        let address = ("127.0.0.1", rand::random_range(10_000..32_000));
-        // The UDP port stays taken until this process ends, so that no other test picks the same number meanwhile.
-        std::mem::forget(std::net::UdpSocket::bind(address).ok()?);
-        std::net::TcpListener::bind(address).ok()
-    };
+    let bind = |_| std::net::TcpListener::bind(("127.0.0.1", rand::random_range(10_000..32_000))).ok();
     Ok((0..100).find_map(bind).context("no free port")?.local_addr()?)
 }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use parking_lot::Mutex;
 use reqwest::StatusCode;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -32,8 +31,6 @@ pub struct Outcome {
     pub due_seconds: f64,
     /// From when it was due, so that the driver's own delays and any retries count.
     pub wait_seconds: f64,
-    /// When it was last sent. What comes before is lost to refusals, or to a node that the balancer gave up.
-    pub sent_after_seconds: f64,
     /// When each refusal came, also from when it was due.
     pub refused_after_seconds: Vec<f64>,
     pub verdict: Verdict,
@@ -50,11 +47,7 @@ impl Outcome {
         check: impl FnOnce(&Answer) -> anyhow::Result<()>,
     ) -> Outcome {
         sleep_until(due).await;
-        let (mut refused_after_seconds, sent) = (Vec::new(), Mutex::new(due));
-        let search = |node| {
-            *sent.lock() = Instant::now();
-            search(node)
-        };
+        let mut refused_after_seconds = Vec::new();
         let attempts = async {
             for attempt in 0..run.retries {
                 let answer = run.nodes.call(&search).await;
@@ -85,7 +78,6 @@ impl Outcome {
         Outcome {
             due_seconds: (due - run.started).as_secs_f64(),
             wait_seconds,
-            sent_after_seconds: (sent.into_inner() - due).as_secs_f64(),
             refused_after_seconds,
             verdict,
             trouble,

@@ -50,7 +50,7 @@ pub struct Args {
     /// Rules for the landing files, such as a checkout of Sigma's
     #[arg(long, value_name = "DIR")]
     rules: Option<String>,
-    /// Begins a quarter of the way through the hunts
+    /// Befalls one node a quarter of the way through the hunts
     #[arg(long, conflicts_with_all = ["idle", "hold"])]
     fault: Option<Fault>,
     /// How long it lasts; a killed node stays dead

@@ -54,9 +54,6 @@ pub struct Faults {
     /// Refuse to give any object's bytes, as S3 does for this reason
     #[arg(long, value_name = "REASON")]
     pub refuse: Option<Refusal>,
-    /// Fail every read of the objects whose names start so, with 500
-    #[arg(long, value_name = "BUCKET/PREFIX")]
-    pub withhold: Option<String>,
     /// Apply all of this only to names that start so
     #[arg(long, value_name = "BUCKET/PREFIX")]
     pub only: Option<String>,
@@ -175,10 +172,6 @@ impl Faults {
     fn failure(&self, random: &mut SmallRng, target: &Target) -> Option<Failure> {
         if let Some(refusal) = self.refuse.filter(|_| target.kind == Kind::Get) {
             Some(Failure::Refused(refusal))
-        } else if target.kind == Kind::Get
-            && self.withhold.as_ref().is_some_and(|it| target.name.starts_with(it))
-        {
-            Some(Failure::Internal)
         } else if happens(random, self.error_rate) {
             let errors = [Failure::Internal, Failure::SlowDown, Failure::Conflict];
             Some(errors[random.random_range(0..2 + usize::from(target.is_conditional_put))])

@@ -7,12 +7,9 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{anyhow, bail, ensure};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use http_body_util::{BodyExt, Full, StreamBody};
+use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Frame, Incoming};
 use hyper::{Method, Request, Response, StatusCode};
-use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::TokioExecutor;
 use jiff::fmt::rfc2822::DateTimePrinter;
 use parking_lot::RwLock;
 use s3s::Body;
@@ -27,7 +24,7 @@ use super::disk::Disk;
 use super::faults::{ConnectionFate, Failure, Fate, Faults, Refusal};
 use super::meter::{self, Demand, Limits, Meter};
 use super::pause_until;
-use super::request::{self, Kind, Target, key_of};
+use super::request::{self, Target, key_of};
 use super::shards::{CALL_PATH, FORWARDED, Shards};
 
 pub struct Gateway {
@@ -38,7 +35,6 @@ pub struct Gateway {
     counters: Counters,
     meter: Meter,
     bandwidth: Option<Arc<Bandwidth>>,
-    upstream: Option<(String, Client<HttpConnector, Full<Bytes>>)>,
 }
 
 impl Gateway {
@@ -55,7 +51,6 @@ impl Gateway {
             counters: Counters::default(),
             meter: Meter::default(),
             bandwidth: args.bandwidth.map(|bytes| Arc::new(Bandwidth::new(bytes))),
-            upstream: args.upstream.map(|url| (url, Client::builder(TokioExecutor::new()).build_http())),
         })
     }
 
@@ -86,8 +81,7 @@ impl Gateway {
             return answer.map_or_else(refusal, |answer| Ok(Response::new(answer.into())));
         }
         let target = Target::of(&head);
-        let body = if self.upstream.is_some() { Ok(body) } else { request::unsign(&mut head, body) };
-        let request = match body {
+        let request = match request::unsign(&mut head, body) {
             Ok(body) => Request::from_parts(head, body),
             Err(error) => return refusal(error),
         };
@@ -150,13 +144,7 @@ impl Gateway {
                 s3_error(StatusCode::BAD_REQUEST, "KMS.DisabledException")
             }
             _ => self.route(&target, fate.limits, request).await.inspect(|response| {
-                let mut tally = tally.lock();
-                tally.throttled += u64::from(response.status() == StatusCode::SERVICE_UNAVAILABLE);
-                if response.headers().contains_key("x-amz-storage-class") {
-                    tally.cold_requests += 1;
-                    tally.cold_bytes +=
-                        content_length(response).filter(|_| target.kind == Kind::Get).unwrap_or(0);
-                }
+                tally.lock().throttled += u64::from(response.status() == StatusCode::SERVICE_UNAVAILABLE);
             }),
         };
         pause_until(arrived + fate.delay).await;
@@ -179,7 +167,7 @@ impl Gateway {
         &self,
         target: &Target,
         limits: Limits,
-        mut request: Request<Bytes>,
+        request: Request<Bytes>,
     ) -> anyhow::Result<Response<Body>> {
         let key = key_of(&target.name);
         let has_copy = || !target.kind.writes() && self.shards.disk.meta(&target.name).is_some();
@@ -191,10 +179,6 @@ impl Gateway {
         }
         if !self.meter.admits(Instant::now().into_std(), target, limits) {
             return s3_error(StatusCode::SERVICE_UNAVAILABLE, "SlowDown");
-        }
-        if let Some((url, client)) = &self.upstream {
-            *request.uri_mut() = format!("{url}{}", request.uri()).try_into()?;
-            return Ok(client.request(request.map(Full::new)).await?.map(Body::from));
         }
         self.s3.call(request.map(Body::from)).await.map_err(|error| anyhow!("{error:?}"))
     }

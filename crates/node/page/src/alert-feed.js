@@ -81,8 +81,7 @@ export class AlertFeed {
       const next = entries[index + 1];
       if (next && next.place - place <= SKIPPED_MAX) continue;
       for await (const now of this.#list({ cursor: first.previous, limit: place - first.place + 1 })) {
-        const { delivery, status, reason, assignee } = now;
-        Object.assign(alerts.get(now.id) ?? {}, { delivery, status, reason, assignee });
+        if (alerts.has(now.id)) alerts.get(now.id).delivery = now.delivery;
       }
       first = next;
     }

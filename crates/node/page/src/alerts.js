@@ -3,16 +3,16 @@
 import { AlertFeed, lister } from "./alert-feed.js";
 import { call, list as listOf } from "./api.js";
 import { arrange, button, fill, h, row, select, showFailure, update } from "./dom.js";
-import { count, counted, LEVELS, text, time } from "./format.js";
+import { count, counted, text, time } from "./format.js";
 import { evidence, timeOf } from "./line.js";
 import { readings } from "./readings.js";
 import { RecentAlerts } from "./recent-alerts.js";
 import { go, link } from "./route.js";
 import { watchStatus } from "./status.js";
-import { bulkButton, stateOf, triagePanel } from "./triage.js";
 
 const PAGE_ALERTS = 200;
 const TITLES_OFFERED_MAX = 10;
+const LEVELS = ["informational", "low", "medium", "high", "critical"];
 
 /** Ties go to the newest line. @type {Record<string, [name: string, compare: (a: any, b: any) => number]>} */
 const ORDERS = {
@@ -49,12 +49,6 @@ export function alertsView(main, params, signal) {
   const choice = (name, label, options) => select(label, options, params.get(name) ?? "");
   const levels = LEVELS.slice(1).map((level) => [level, `${level} and above`]);
   const forNode = {
-    status: choice("status", "Status", [
-      ["", "Open and closed"],
-      ["open", "Open"],
-      ["closed", "Closed"],
-    ]),
-    assignee: box("assignee", "Assigned to"),
     rule: box("rule", "Rule ID or title"),
     source: box("source", "Source"),
     min_level: choice("min_level", "Level", [["", "Any level"], ...levels]),
@@ -62,10 +56,6 @@ export function alertsView(main, params, signal) {
       ["", "Live and historical"],
       ["false", "Live"],
       ["true", "Historical"],
-    ]),
-    unrouted: choice("unrouted", "Routing", [
-      ["", "Any routing"],
-      ["true", "No destination"],
     ]),
   };
   const orders = Object.entries(ORDERS).map(([key, [name]]) => [key, name]);
@@ -102,25 +92,10 @@ export function alertsView(main, params, signal) {
     h("div"),
   ];
   const controls = [...Object.values(forNode), ...Object.values(forPage)];
-  const failure = h("div", "notice");
-  const openIds = () =>
-    feed
-      .first(shownMax)
-      .filter(({ status }) => status === "open")
-      .map(({ id }) => id);
-  fill(
-    main,
-    h("div", "bar outcome filters", ...controls, total, bulkButton(openIds, failure)),
-    notice,
-    failure,
-    h("div", "scroll", list, end),
-  );
+  fill(main, h("div", "bar outcome filters", ...controls, total), notice, h("div", "scroll", list, end));
 
-  // A notification links to its alerts by their `range` or `group`.
-  const filter = {
-    ...values(forNode),
-    ...values({ range: box("range", ""), group: box("group", ""), destination: box("destination", "") }),
-  };
+  // A notification links to its alerts by their `range`.
+  const filter = { ...values(forNode), ...values({ range: box("range", "") }) };
   let chosen = choiceOf(forPage.words.value.trim(), forPage.sort.value);
   let shownMax = PAGE_ALERTS;
   /** Kept, so that a row stays open while others arrive. @type {Map<string, HTMLElement>} */
@@ -149,15 +124,13 @@ export function alertsView(main, params, signal) {
   function choose() {
     isChosenAnew = true;
     seen = undefined;
-    if (wantsRecent() || feed instanceof RecentAlerts || !feed.choose(chosen, shownMax)) startAfresh();
+    if (wantsRecent() || feed instanceof RecentAlerts || !feed.choose(chosen, shownMax)) {
+      feeding.abort();
+      feeding = new AbortController();
+      feed = newFeed();
+      read();
+    }
     show();
-  }
-
-  function startAfresh() {
-    feeding.abort();
-    feeding = new AbortController();
-    feed = newFeed();
-    read();
   }
 
   function show() {
@@ -218,14 +191,6 @@ export function alertsView(main, params, signal) {
     }
   }
 
-  /** @type {number | undefined} */
-  let triageVersion;
-  function afterTriage() {
-    // A feed that keeps what it has read would not notice that an alert has left such a filter, or joined it.
-    if (feed instanceof AlertFeed && (filter.status || filter.assignee)) startAfresh();
-    else if (!reading) read();
-  }
-  addEventListener("triaged", afterTriage, { signal });
   watchStatus(({ status, silence }) => {
     // A token that is limited to some sources is not given these counts, and has to look.
     const delivery = status?.destinations?.map((/** @type {any} */ it) => [
@@ -236,11 +201,8 @@ export function alertsView(main, params, signal) {
     ]);
     everRecorded = status?.alerts_recorded;
     knowsDelivery ||= Boolean(delivery);
-    const counts = delivery && JSON.stringify([status.alerts_recorded, status.triage_version, delivery]);
+    const counts = delivery && JSON.stringify([status.alerts_recorded, delivery]);
     if (reading || silence) return;
-    const isOutdated = triageVersion !== undefined && triageVersion !== status?.triage_version;
-    triageVersion = status?.triage_version;
-    if (isOutdated) return afterTriage();
     // The counts may be ahead of the listed states.
     if (!counts || counts !== seen || feed.first(shownMax).some(isPending)) read(counts);
   }, signal);
@@ -287,17 +249,10 @@ function withDelivery(element, alert, isKnown) {
     /** @type {Element} */ (element.querySelector(".delivery")),
     h("span", isPending(alert) ? "warn" : "quiet", delivery),
   );
-  return withState(element, alert);
-}
-
-/** @param {HTMLElement} element @param {any} alert */
-function withState(element, alert) {
-  update(/** @type {Element} */ (element.querySelector(".state")), stateOf(alert));
-  element.classList.toggle("closed", alert.status === "closed");
   return element;
 }
 
-/** @param {any} alert @returns {HTMLElement} */
+/** @param {any} alert */
 function alertRow(alert) {
   const summary = [
     timeOf({ time: alert.time, time_guessed: alert.time_guessed || alert.times_guessed }),
@@ -306,31 +261,15 @@ function alertRow(alert) {
     h("span", "source", alert.source),
     h("span", "grow quiet", alert.raw.slice(0, 300)),
     h("span", "delivery"),
-    h("span", "state"),
   ];
-  const element = row(summary, () => {
+  return row(summary, () => {
     /** @type {[string, import("./dom.js").One][]} */
     const facts = [
       [
         "rule",
-        h(
-          "a",
-          {
-            href: alert.indicator
-              ? link("lists", {})
-              : link("rules", { id: alert.rule, matched: String(alert.rule_version) }),
-          },
-          alert.rule,
-        ),
+        h("a", { href: link("rules", { id: alert.rule, matched: String(alert.rule_version) }) }, alert.rule),
       ],
-      ["version", !alert.indicator && String(alert.rule_version)],
-      ["indicator", alert.indicator],
-      ["listed as", alert.row && alert.row !== alert.indicator && text(alert.row)],
-      [
-        "stands for",
-        alert.flood &&
-          `${alert.flood.partial ? "at least " : ""}${count(alert.flood.count)} old lines, from ${time(alert.flood.first_seen)} on`,
-      ],
+      ["version", String(alert.rule_version)],
       ["author", alert.author],
       ["tags", alert.tags.join(", ")],
       [
@@ -340,23 +279,13 @@ function alertRow(alert) {
       ],
       [
         "recorded",
-        `${time(alert.recorded_at)}${alert.historical ? `, from a file that was there before its ${alert.indicator ? "entry or " : ""}source was added` : ""}`,
-      ],
-      [
-        "group",
-        alert.group &&
-          h("a", { href: link("alerts", { rule: alert.rule, group: alert.group }) }, "alerts like it"),
+        `${time(alert.recorded_at)}${alert.historical ? ", from a file that was there before its source was added" : ""}`,
       ],
       ["alert", h("a", { href: link("alerts", { id: alert.id }) }, alert.id)],
     ];
     const listed = facts
       .filter(([, value]) => value)
       .flatMap(([name, value]) => [h("dt", {}, name), h("dd", {}, value)]);
-    return [
-      h("dl", {}, ...listed),
-      ...evidence(alert, null, { id: alert.id, rule: alert.rule }),
-      ...triagePanel(alert.id, (now) => withState(element, now)),
-    ];
+    return [h("dl", {}, ...listed), ...evidence(alert, null)];
   });
-  return element;
 }

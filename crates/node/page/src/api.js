@@ -12,8 +12,7 @@
 
 export class Refusal extends Error {
   /** @param {{error: string, message?: string, suggestion?: string, span?: {start: number, end: number},
-   *   cost?: import("./format.js").Cost,
-   *   choices?: {version: string, file: string, gone: boolean, modified: string}[]}} details @param {number} status */
+   *   cost?: import("./format.js").Cost}} details @param {number} status */
   constructor(details, status = 0) {
     super(details.error);
     this.details = details;
@@ -29,12 +28,9 @@ function rethrow(error) {
   throw error instanceof TypeError ? new Unreachable("The node did not answer, or broke off.") : error;
 }
 
-/** A typed token may never expire, so only its tab keeps it. A session serves every tab. */
-export const credential = () => sessionStorage.getItem("token") ?? localStorage.getItem("session");
-
 /** @param {string} path @param {Options} options */
 async function send(path, { method, body, signal }) {
-  const token = credential();
+  const token = sessionStorage.getItem("token");
   const response = await fetch(`api/v1/${path}`, {
     method: method ?? (body ? "POST" : "GET"),
     headers: token ? { authorization: `Bearer ${token}` } : {},

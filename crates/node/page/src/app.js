@@ -1,29 +1,19 @@
 // The frame around the views: routing, signing in, lag, theme and keys.
 
 import { alertsView } from "./alerts.js";
-import { call, credential } from "./api.js";
-import { destinationsView } from "./destinations.js";
+import { call } from "./api.js";
 import { fill, h, update } from "./dom.js";
 import { LAG_SECONDS_WORRYING } from "./faults.js";
 import { lag, time } from "./format.js";
 import { healthView } from "./health.js";
-import { listsView } from "./lists.js";
 import { rulesView } from "./rules.js";
 import { searchView } from "./search.js";
-import { askToSignIn, finishSignOn, signOut } from "./sign-in.js";
 import { keepAsking, watchStatus } from "./status.js";
 
 const OTHER_NODES_MAX = 3;
 /** @type {Map<string, import("./route.js").View>} */
 const VIEWS = new Map(
-  Object.entries({
-    search: searchView,
-    alerts: alertsView,
-    rules: rulesView,
-    lists: listsView,
-    destinations: destinationsView,
-    health: healthView,
-  }),
+  Object.entries({ search: searchView, alerts: alertsView, rules: rulesView, health: healthView }),
 );
 
 /** @param {string} selector */
@@ -42,11 +32,32 @@ function show() {
   (VIEWS.get(name) ?? searchView)(find("main"), new URLSearchParams(query), leaving.signal);
 }
 
-/** @param {string} [failure] */
-function signIn(failure) {
+function signIn() {
   if (document.querySelector(".sign-in")) return;
   leaving.abort();
-  askToSignIn(find("main"), failure);
+  const refused = sessionStorage.getItem("token") && h("span", "bad", "That token is unknown or revoked.");
+  const token = h("input", {
+    type: "password",
+    required: true,
+    pattern: "[ -~]+",
+    ariaLabel: "Token",
+    placeholder: "Token",
+  });
+  const form = h(
+    "form",
+    "sign-in",
+    "This cluster needs a token.",
+    refused,
+    token,
+    h("button", "primary", "Sign in"),
+  );
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    sessionStorage.setItem("token", token.value.trim());
+    location.reload();
+  };
+  fill(find("main"), form);
+  token.focus();
 }
 
 /** @param {import("./status.js").Report} report */
@@ -88,11 +99,14 @@ function showSilence({ status, heard, silence }) {
 }
 
 async function showUser() {
-  const { name, person, role, sources } = await call("whoami");
+  const { name, role, sources } = await call("whoami");
   document.body.dataset.role = role;
   const limit = sources ? `, only ${sources.join(", ")}` : "";
-  Object.assign(find("#user"), { textContent: `${person?.name ?? name} (${role}${limit})`, hidden: false });
-  find("#user").onclick = signOut;
+  Object.assign(find("#user"), { textContent: `${name} (${role}${limit})`, hidden: false });
+  find("#user").onclick = () => {
+    sessionStorage.removeItem("token");
+    location.reload();
+  };
 }
 
 function toggleTheme() {
@@ -122,17 +136,12 @@ function onKey(event) {
 addEventListener("hashchange", show);
 // Two long texts have one address, so going from one to the other changes no hash.
 addEventListener("popstate", () => location.hash === shownHash && show());
-addEventListener("unauthorized", () => signIn());
+addEventListener("unauthorized", signIn);
 addEventListener("keydown", onKey);
 find("#theme").onclick = toggleTheme;
 applyTheme();
-finishSignOn().then(
-  () => {
-    show();
-    watchStatus(showLag);
-    watchStatus(showSilence);
-    keepAsking();
-    if (credential()) showUser().catch(() => {});
-  },
-  (error) => signIn(error.message),
-);
+show();
+watchStatus(showLag);
+watchStatus(showSilence);
+keepAsking();
+if (sessionStorage.getItem("token")) showUser().catch(() => {});

@@ -31,17 +31,12 @@ export class Chart {
     const results = this.#results;
     if (this.#counted) return this.#histogram.draw(this.#counted, missing(results));
     if (!results.lines.length && !results.uncovered.length) return this.element.remove();
-    this.#drawLines(outline);
+    this.#histogram.draw(timelineOfLines(outline, results.lines, results.uncovered));
     if (this.#isCounting) return;
     if (!hasMore) results.remark();
     // Counting a scan reads everything, so that is the user's decision.
     else if (results.scans) this.#offer(outline, "The histogram has only the lines shown.");
     else this.#count(outline, results.allowance);
-  }
-
-  /** @param {import("./query-text.js").Outline} outline */
-  #drawLines(outline) {
-    this.#histogram.draw(timelineOfLines(outline, this.#results.lines, this.#results.uncovered));
   }
 
   /** @param {import("./query-text.js").Outline} outline @param {string} why */
@@ -59,9 +54,7 @@ export class Chart {
     // A count that nobody asked for is quick, and its line would only make the view jump.
     if (results.scans || allowance !== results.allowance) results.remark(line);
     const failure = await watched(line, "Counting", async (cancel, onProgress) => {
-      /** @param {import("./timeline.js").Timeline} timeline */
-      const onUnchecked = (timeline) => this.#histogram.draw(timeline, missing(results));
-      const options = { signal: AbortSignal.any([results.signal, cancel]), onProgress, onUnchecked };
+      const options = { signal: AbortSignal.any([results.signal, cancel]), onProgress };
       try {
         const counted = await countTimeline(
           { ...this.#request, ...allowance },
@@ -78,9 +71,8 @@ export class Chart {
       }
     });
     this.#isCounting = false;
-    if (this.#counted) return this.#showCounted(this.#counted);
-    this.#drawLines(outline);
-    if (isOverLimit) this.#offerScan(outline);
+    if (this.#counted) this.#showCounted(this.#counted);
+    else if (isOverLimit) this.#offerScan(outline);
     else this.#offer(outline, failure || "The histogram has only the lines shown.");
   }
 

@@ -22,24 +22,18 @@ export function h(tag, properties = {}, ...children) {
     element,
     typeof properties === "string" ? properties && { className: properties } : properties,
   );
-  append(element, children);
+  fill(element, ...children);
   return element;
 }
 
 /** @param {Element} element @param {Child[]} children */
 export function fill(element, ...children) {
   const all = new DocumentFragment();
-  append(all, children);
-  element.replaceChildren(all);
-}
-
-/** @param {ParentNode} parent @param {Child[]} children */
-function append(parent, children) {
   for (const child of children.flat()) {
-    if (typeof child !== "string") parent.append(...(child ? [child] : []));
-    else
-      child.split(HIDDEN).forEach((part, index) => part && parent.append(index % 2 ? disarmed(part) : part));
+    if (typeof child !== "string") all.append(...(child ? [child] : []));
+    else child.split(HIDDEN).forEach((part, index) => part && all.append(index % 2 ? disarmed(part) : part));
   }
+  element.replaceChildren(all);
 }
 
 /** It is shown by its number and moves nothing, but is still there when the text is copied. @param {string} character */

@@ -71,5 +71,3 @@ export function text(value) {
   if (Array.isArray(value)) return value.map(text).join(", ");
   return value !== null && typeof value === "object" ? JSON.stringify(value) : String(value ?? "");
 }
-
-export const LEVELS = ["informational", "low", "medium", "high", "critical"];

@@ -6,41 +6,10 @@ import { count, gapText, time } from "./format.js";
 const BARS_MAX = 160;
 const STEP_SECONDS = [1, 5, 15, 60, 300, 900, 3600, 10800, 21600, 86400, 259200, 604800, 2592000, 31536000];
 const DRAG_PIXELS_MIN = 4;
-const COLOURS = ["#0072b2", "#e69f00", "#009e73", "#cc79a7", "#d55e00", "#888"];
-const NAME_CHARACTERS_MAX = 24;
 
 /** The width of a bar, in milliseconds. @param {number} spanMs */
 export function stepFor(spanMs) {
   return 1000 * (STEP_SECONDS.find((seconds) => spanMs / 1000 / seconds <= BARS_MAX) ?? 315360000);
-}
-
-/** The largest groups get a colour each, and the others share the last. @param {[number, number][]} points @param {string[]} series */
-function stacked(points, series) {
-  const totals = new Map();
-  series.forEach((name, index) => totals.set(name, (totals.get(name) ?? 0) + points[index][1]));
-  const named = [...totals.keys()].sort((a, b) => totals.get(b) - totals.get(a)).slice(0, COLOURS.length - 1);
-  /** By bar, the lines of each colour. @type {Map<number, number[]>} */
-  const bars = new Map();
-  for (const [index, [at, lines]] of points.entries()) {
-    const parts = bars.get(at) ?? COLOURS.map(() => 0);
-    parts[named.includes(series[index]) ? named.indexOf(series[index]) : named.length] += lines;
-    bars.set(at, parts);
-  }
-  const keys = [...named, ...(totals.size > named.length ? ["others"] : [])].map((name, index) => {
-    const key = h("span", {}, `■ ${name.slice(0, NAME_CHARACTERS_MAX)} `);
-    key.style.color = COLOURS[index];
-    return key;
-  });
-  /** @param {number} at */
-  function fillOf(at) {
-    const parts = bars.get(at) ?? [];
-    const upTo = (/** @type {number} */ end) => parts.slice(0, end).reduce((sum, lines) => sum + lines, 0);
-    const stops = COLOURS.map(
-      (colour, index) => `${colour} 0 ${(100 * upTo(index + 1)) / upTo(parts.length)}%`,
-    );
-    return `linear-gradient(to top, ${stops})`;
-  }
-  return { legend: h("div", "legend", keys), fillOf };
 }
 
 /** @param {(from: string, to: string) => void} zoom */
@@ -62,10 +31,7 @@ export function histogram(zoom) {
    * @param {import("./timeline.js").Timeline} timeline
    * @param {import("./api.js").Uncovered[]} unreadable where lines could not be read, though the index may count them
    */
-  function draw(
-    { points, series, range: [from, to], grain, uncovered, lost = [], mayHoldLost, isUnchecked },
-    unreadable = [],
-  ) {
+  function draw({ points, range: [from, to], grain, uncovered, lost = [], mayHoldLost }, unreadable = []) {
     // A bar holds whole spans of the count, or it would stand at the wrong time.
     const step = Math.ceil(stepFor(to - from) / grain) * grain;
     const floor = (/** @type {number} */ at) => Math.floor(at / step) * step;
@@ -74,16 +40,9 @@ export function histogram(zoom) {
     const buckets = new Map();
     for (const [at, lines] of points) buckets.set(floor(at), (buckets.get(floor(at)) ?? 0) + lines);
     const peak = Math.max(0, ...buckets.values());
-    const stacks =
-      series &&
-      stacked(
-        points.map(([at, lines]) => [floor(at), lines]),
-        series,
-      );
     const bars = [...buckets].map(([at, lines]) => {
       const bar = band("bucket", at, at + step, `${count(lines)} from ${time(at).slice(0, 19)}`);
       bar.style.height = `${(lines / peak) * 80}%`;
-      if (stacks) bar.style.background = stacks.fillOf(at);
       return bar;
     });
     const known = [...uncovered, ...unreadable];
@@ -120,14 +79,12 @@ export function histogram(zoom) {
           : lost.length || mayHoldLost
             ? "indexed, of which some may be in deleted files"
             : "in all";
-    const sum = isUnchecked ? `Checking a count of ${count(total)}` : `${count(total)} ${extent}`;
     fill(
       element,
       gaps,
       ...bars,
-      stacks?.legend,
       ...ticks,
-      h("span", "peak", `${sum}, ${count(peak)} in the tallest bar`),
+      h("span", "peak", `${count(total)} ${extent}, ${count(peak)} in the tallest bar`),
     );
   }
 

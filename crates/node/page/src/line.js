@@ -1,16 +1,15 @@
 // One log line: a dense row that opens to its fields, its text and its neighbours.
 
-import { answer, missing, Refusal } from "./api.js";
+import { answer, missing } from "./api.js";
 import { button, fill, h, inPortions, row, showFailure } from "./dom.js";
-import { count, text as valueText, time } from "./format.js";
-import { pickedColumns, valueButtons } from "./values.js";
+import { count, time } from "./format.js";
+import { valueButtons } from "./values.js";
 
 const ROW_CHARACTERS = 400;
 /** Titles, headers and comments are numbered from here on. */
 const RECORD_MAX = 1e12;
 const NEIGHBOUR_CHARACTERS = 4000;
-/** A row on a small screen has room for some 50 characters. */
-const leadCharacters = () => (innerWidth < 1400 ? 15 : 30);
+const LEAD_CHARACTERS = 50;
 const HIGHLIGHTED_CHARACTERS_MAX = 100_000;
 
 /** @typedef {import("./highlight.js").Finder | null} Finder */
@@ -31,7 +30,7 @@ function highlighted(text, places) {
 function excerpt(raw, finder) {
   const places = placesIn(raw, finder);
   const first = places[0]?.[0] ?? 0;
-  const from = first > 2 * leadCharacters() ? first - leadCharacters() : 0;
+  const from = first > 2 * LEAD_CHARACTERS ? first - LEAD_CHARACTERS : 0;
   const shown = places.filter(([start]) => start < from + ROW_CHARACTERS);
   const text = raw.slice(from, from + ROW_CHARACTERS);
   return [
@@ -58,38 +57,17 @@ function neighbour({ record, raw }, isHit) {
   return element;
 }
 
-/**
- * Where a line is, its text, and a button for the lines around it.
- * @param {import("./api.js").Line} line @param {Finder} finder @param {{id: string, rule: string}} [alert]
- */
-export function evidence(line, finder, alert) {
+/** Where a line is, its text, and a button for the lines around it. @param {import("./api.js").Line} line @param {Finder} finder */
+export function evidence(line, finder) {
   const { source, file, record } = line;
   const around = h("div", "around");
   let reading = new AbortController();
-  /** @param {string} [version] */
-  function show(version) {
-    return showAround(version).catch((error) => {
-      const choices = error instanceof Refusal && error.details.choices;
-      if (!choices) return showFailure(around)(error);
-      const buttons = choices.map((it) => {
-        const label = `${it.file}${it.gone ? " (gone)" : ""}, written ${time(it.modified)}`;
-        return button(label, () => void show(it.version));
-      });
-      const why =
-        choices.length > 1
-          ? "Several versions of the file have this line."
-          : "This line may be of a version that can no longer be read. Another version has such a line.";
-      fill(around, h("div", "warn", why), buttons);
-    });
-  }
-  /** @param {string} [version] */
-  async function showAround(version) {
+  async function showAround() {
     reading.abort();
     reading = new AbortController();
     fill(around);
-    // With its time and text, the line is found even if its file has been rotated since. One that was shown as present
-    // may have gone meanwhile, so that is no ground to choose its twin in the present file.
-    const body = { source, file, record, time: line.time, raw: line.raw, gone: line.gone, alert, version };
+    // With its time and text, the line is found even if its file has been rotated since.
+    const body = { source, file, record, time: line.time, raw: line.raw, gone: line.gone ?? false };
     /** @type {import("./api.js").Line[]} */
     const lines = [];
     const summary = await answer("context", { body, signal: reading.signal }, (event) => {
@@ -111,7 +89,7 @@ export function evidence(line, finder, alert) {
     "div",
     "bar",
     h("span", "quiet", place),
-    button("Surrounding lines", () => show()),
+    button("Surrounding lines", () => showAround().catch(showFailure(around))),
   );
   return [bar, around, h("pre", {}, highlighted(line.raw, placesIn(line.raw, finder)))];
 }
@@ -126,16 +104,9 @@ export function timeOf(line) {
 /** @param {import("./api.js").Line} line @param {Finder} finder @param {import("./values.js").Origin} origin */
 export function lineRow(line, finder, origin) {
   const text = h("span", "grow", ...excerpt(line.raw, finder));
-  const cells = pickedColumns(origin.state).map((name) => {
-    const absent = line.fields_cut ? "(not listed)" : "";
-    const shown = Object.hasOwn(line.fields ?? {}, name)
-      ? valueText(line.fields?.[name]).slice(0, ROW_CHARACTERS)
-      : absent;
-    return h("span", { className: "cell", title: shown }, shown);
-  });
   const title = "It is shown from the index's copy";
   const gone = line.gone && h("span", { className: "gone warn", title }, "no longer in its file");
-  return row([timeOf(line), h("span", "source", line.source), cells, text, gone], () => {
+  return row([timeOf(line), h("span", "source", line.source), text, gone], () => {
     const fields = inPortions(Object.entries(line.fields ?? {}), ([name, values]) => [
       h("dt", {}, name),
       h("dd", {}, valueButtons(name, values, origin)),
@@ -144,12 +115,4 @@ export function lineRow(line, finder, origin) {
       line.fields_cut && h("div", "warn", "It has more fields than are listed. All can be searched.");
     return [...evidence(line, finder), h("dl", {}, fields), cut];
   });
-}
-
-/** None unless columns are picked. @param {import("./values.js").State} state */
-export function columnHeads(state) {
-  const heads = pickedColumns(state).map((name) => h("span", { className: "cell", title: name }, name));
-  return heads.length
-    ? [h("div", "heads", h("span", "time", "time"), h("span", "source", "source"), heads)]
-    : [];
 }

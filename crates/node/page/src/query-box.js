@@ -61,7 +61,6 @@ export function queryBox(initial, initialIsList, scope, submit, signal) {
       h("code", {}, read.query),
       " · ",
       read.must_scan ? h("span", "warn", `scans ${scanCost(read.cost)}`) : "uses the index",
-      read.uses_summaries ? "’s summaries, and scans what they do not cover" : "",
       switchButton(),
       ...(text === initial ? [] : (read.hints ?? [])).map((/** @type {string} */ hint) =>
         sentence("warn", hint),

@@ -16,12 +16,12 @@ import {
   time,
 } from "./format.js";
 import { highlights } from "./highlight.js";
-import { columnHeads, lineRow } from "./line.js";
+import { lineRow } from "./line.js";
 import { asQuery } from "./query-text.js";
 import { go, link } from "./route.js";
 import { requestScope } from "./scope.js";
 import { whenNodeAnswers } from "./status.js";
-import { pickedColumns, valueButtons } from "./values.js";
+import { valueButtons } from "./values.js";
 
 export const TABLE_ROWS_MAX = 2000;
 const NOTICES_MAX = 100;
@@ -48,7 +48,7 @@ export class Results {
   /** Goes with each request, once the user has raised the limit on scans. @type {{max_scan_bytes?: number}} */
   allowance = {};
   /** @type {any[]} */
-  rows = [];
+  #rows = [];
   /** @type {any[]} */
   #indicators = [];
   /** Entries of a sweep's list. @type {any[]} */
@@ -118,7 +118,7 @@ export class Results {
 
   /** Gives a way back to what is shown now. */
   #checkpoint() {
-    const lists = [this.lines, this.rows, this.#indicators, this.#notSearched];
+    const lists = [this.lines, this.#rows, this.#indicators, this.#notSearched];
     const [lengths, shown, { uncovered }] = [lists.map((list) => list.length), [...this.body.children], this];
     return () => {
       lists.forEach((list, index) => (list.length = lengths[index]));
@@ -152,20 +152,6 @@ export class Results {
     // The cost is an estimate.
     const allow = () => raise({ max_scan_bytes: 2 * cost.log_bytes });
     return h("span", "", button(label, allow), ` Up to ${scanCost(cost)}.`);
-  }
-
-  /** Adds the field to the columns that the lines are shown in, or takes it away. @param {string} field */
-  toggleColumn(field) {
-    const picked = new Set(pickedColumns(this.state));
-    if (!picked.delete(field)) picked.add(field);
-    const show = (this.state.show = [...picked].join("\n"));
-    const address = Object.fromEntries(new URLSearchParams(location.hash.split("?")[1]));
-    history.replaceState(history.state, "", link("search", { ...address, show }));
-    this.body.querySelector(".heads")?.remove();
-    this.body
-      .querySelectorAll(":scope > .row")
-      .forEach((row, index) => row.replaceWith(lineRow(this.lines[index], this.#finder, this)));
-    this.body.prepend(...columnHeads(this.state));
   }
 
   /** Replaces the last remark. @param {import("./dom.js").Child[]} children */
@@ -207,11 +193,10 @@ export class Results {
   /** @param {any} event @param {Element} progress */
   #take(event, progress) {
     if (event.type === "line") {
-      if (!this.lines.length) this.body.append(...columnHeads(this.state));
       this.lines.push(event);
       this.body.append(lineRow(event, this.#finder, this));
     } else if (event.type === "row") {
-      this.rows.push(event.values);
+      this.#rows.push(event.values);
     } else if (event.type === "indicator") {
       this.#indicators.push(event);
     } else if (event.type === "rejected" || event.type === "skipped") {
@@ -232,7 +217,7 @@ export class Results {
     this.#merge([...missing(this), ...summary.uncovered]);
     const isPartial = this.#showVerdict(summary);
     if (this.#indicators.length) this.#showIndicators();
-    else if (this.rows.length) this.#showRows();
+    else if (this.#rows.length) this.#showRows();
     else if (!this.lines.length) fill(this.body, h("div", "empty", this.#nothing(summary, isPartial)));
   }
 
@@ -273,8 +258,8 @@ export class Results {
       return `${count(summary.lines)} of ${counted(this.#indicators.length, "indicator")} seen${rest}`;
     }
     const [which, found] =
-      this.rows.length || this.outline?.columns.length
-        ? ["first", counted(this.rows.length, "row")]
+      this.#rows.length || this.outline?.columns.length
+        ? ["first", counted(this.#rows.length, "row")]
         : ["newest", counted(this.lines.length, "line")];
     return limited ? `the ${which} ${found}; there are more` : found;
   }
@@ -332,9 +317,9 @@ export class Results {
   }
 
   #showRows() {
-    const columns = Object.keys(this.rows[0]);
+    const columns = Object.keys(this.#rows[0]);
     const fields = this.outline?.field_columns ?? [];
-    this.#showTable(columns, this.rows, (values) =>
+    this.#showTable(columns, this.#rows, (values) =>
       columns.map((column) =>
         fields.includes(column)
           ? h("span", "values", valueButtons(column, values[column], this))

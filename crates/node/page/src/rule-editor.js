@@ -95,12 +95,7 @@ export function editor(params, signal, onChange) {
         baseline = text.value;
         const matched = params.get("matched") ?? rule.version;
         const other = `The alert was raised by version ${matched}, whose text is not kept. This is version ${rule.version}.`;
-        const synced = `This rule comes from ${rule.origin}. The next sync undoes what you change here.`;
-        fill(
-          output,
-          Number(matched) !== rule.version && h("div", "said warn", other),
-          rule.origin && h("div", "said warn", synced),
-        );
+        fill(output, Number(matched) !== rule.version && h("div", "said warn", other));
       }, showFailure(output))
       .finally(() => (text.disabled = false));
   text.oninput = () => {

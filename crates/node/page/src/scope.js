@@ -22,11 +22,7 @@ const STRETCH_MAX = 1.05;
 function rangeIn(params) {
   const [last, from] = [params.get("last"), params.get("from")];
   const isStretched = Date.now() - Date.parse(from ?? "") > Number(last) * HOUR_MS * STRETCH_MAX;
-  return last && RANGES.some(([hours]) => hours === last) && !isStretched
-    ? last
-    : from || params.get("to")
-      ? "custom"
-      : "";
+  return last && !isStretched ? last : from || params.get("to") ? "custom" : "";
 }
 
 /**

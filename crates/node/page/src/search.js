@@ -4,16 +4,13 @@ import { answer, missing } from "./api.js";
 import { Chart } from "./chart.js";
 import { button, fill, h, moreButton } from "./dom.js";
 import { exportButtons } from "./export.js";
-import { FieldList } from "./field-list.js";
-import { histogram } from "./histogram.js";
 import { isList, mayBeList, mayBeProse, withValuesOnOneLine } from "./list-guess.js";
 import { queryBox } from "./query-box.js";
 import { asQuery } from "./query-text.js";
 import { Results, TABLE_ROWS_MAX } from "./results.js";
 import { go, link } from "./route.js";
-import { saveButton, savedSearches } from "./saved-searches.js";
 import { requestScope, scopeControls } from "./scope.js";
-import { timelineOfRows } from "./timeline.js";
+import { showFields } from "./values.js";
 
 const PAGE_LINES = 200;
 const KEYS =
@@ -27,29 +24,17 @@ export function searchView(main, params, signal) {
   const isSweep = state.as ? state.as === "list" : isList(query, true);
   const scope = scopeControls(params, signal, (isChosen) => query && (isChosen ? submit() : markStale()));
   const box = queryBox(query, isSweep, () => requestScope(scope.state()), submit, signal);
-  /** The fields that are shown as columns outlast the search. */
-  let picked = () => state.show;
   function submit() {
     const q = box.typed().trim() || "*";
     const column = q === query ? state.column : undefined;
-    go("search", {
-      ...(box.holdsList() ? { q, as: "list", column } : asQuery(q)),
-      ...scope.state(),
-      show: picked(),
-    });
+    go("search", { ...(box.holdsList() ? { q, as: "list", column } : asQuery(q)), ...scope.state() });
   }
   const bar = h("div", "bar", box.element, ...scope.elements, button("Search", submit, "primary"));
   bar.onkeydown = (event) =>
     event.key === "Enter" && event.target instanceof HTMLInputElement ? submit() : undefined;
   if (!query) {
     const lost = "This link's text was too long to travel with it. Paste it again.";
-    fill(
-      main,
-      bar,
-      box.reading,
-      state.long ? h("div", "empty warn", lost) : h("div", "empty", KEYS),
-      savedSearches(signal),
-    );
+    fill(main, bar, box.reading, state.long ? h("div", "empty warn", lost) : h("div", "empty", KEYS));
     return box.input.focus();
   }
 
@@ -59,11 +44,10 @@ export function searchView(main, params, signal) {
   const sweep = { path: "sweep", body: { list: query, columns, ...requestScope(state) } };
   const { path, body } = isSweep ? sweep : { path: "search", body: request };
   const results = new Results(here, signal);
-  picked = () => results.state.show;
-  /** @param {string} from @param {string} to */
-  const zoom = (from, to) => go("search", { ...here, last: undefined, from, to });
-  const [chart, chartOfRows] = [new Chart(results, request, zoom), histogram(zoom)];
-  const fields = new FieldList(results, request);
+  const chart = new Chart(results, request, (from, to) =>
+    go("search", { ...here, last: undefined, from, to }),
+  );
+  const fields = h("aside", { className: "fields", ariaLabel: "Fields" });
   /** What the buttons above the answer export. @type {() => import("./export.js").Question} */
   let exported = () => ({ path, body: { ...body, ...results.allowance }, columns: results.outline?.columns });
   function markStale() {
@@ -80,11 +64,7 @@ export function searchView(main, params, signal) {
     exportButtons(() => exported()),
     linkButton(state, results, () => newestLog),
   );
-  if (!isSweep)
-    actions.append(
-      saveButton(here),
-      button("Save as rule", () => go("rules", { query, sources: state.sources })),
-    );
+  if (!isSweep) actions.append(button("Save as rule", () => go("rules", { query, sources: state.sources })));
   fill(
     main,
     bar,
@@ -92,7 +72,7 @@ export function searchView(main, params, signal) {
     chart.element,
     actions,
     results.notice,
-    h("div", "split", fields.element, results.body),
+    h("div", "split", fields, results.body),
   );
 
   /** @param {import("./query-text.js").Outline} [outline] */
@@ -130,23 +110,17 @@ export function searchView(main, params, signal) {
     const asked = isSweep ? body : { ...request, cursor, fields: true };
     const summary = await results.run(path, asked, () => showPage(cursor), begin);
     if (!summary) return;
-    const { outline } = results;
-    // This comes first, so that the node counts while the rest is drawn.
-    if (outline && !outline.stages) chart.update(outline, Boolean(summary.cursor));
-    fields.update(Boolean(summary.cursor));
+    showFields(fields, results.lines, results);
     if (summary.cursor) {
       results.body.append(moreButton("Older lines", () => showPage(summary.cursor)));
     }
-    if (outline?.histogram_ms && results.rows.length) {
-      actions.before(chartOfRows.element);
-      chart.element.remove();
-      chartOfRows.draw(timelineOfRows(outline, results.rows, results.uncovered));
-    }
+    const { outline } = results;
     if (!outline || outline.stages) return;
     const isDoubtful = results.lines.length
       ? mayBeList(withValuesOnOneLine(query))
       : mayBeList(query) || mayBeProse(query);
     if (!cursor && isDoubtful) sweepToo();
+    chart.update(outline, Boolean(summary.cursor));
   }
   if (columns) results.remark(`Only the column ${columns} is swept.`);
   showPage();

@@ -1,7 +1,6 @@
 // Gets the counts that the histogram draws.
 
 import { answer, list, missing, needsScan, Refusal } from "./api.js";
-import { text } from "./format.js";
 import { stepFor } from "./histogram.js";
 import { someReport } from "./status.js";
 
@@ -13,10 +12,9 @@ const GONE_FILES_MAX = 10_000;
 
 /**
  * @typedef {import("./query-text.js").Outline} Outline
- * @typedef {{points: [number, number][], series?: string[], range: [number, number], grain: number, uncovered: import("./api.js").Uncovered[],
- *   lost?: import("./api.js").Uncovered[], mayHoldLost?: boolean, isUnchecked?: boolean}} Timeline each point counts `grain`
- *   milliseconds, and `lost` is where the count may hold lines of deleted files. Of an unchecked one, that is not yet known.
- *   `series` names the group of each point
+ * @typedef {{points: [number, number][], range: [number, number], grain: number, uncovered: import("./api.js").Uncovered[],
+ *   lost?: import("./api.js").Uncovered[], mayHoldLost?: boolean}} Timeline each point counts `grain` milliseconds, and
+ *   `lost` is where the count may hold lines of deleted files
  */
 
 /** The search's range, or where it has none, the matches'. @param {Outline} outline @param {[number, number][]} points @param {number} step */
@@ -39,26 +37,12 @@ export function timelineOfLines(outline, lines, uncovered) {
 }
 
 /**
- * From the rows of `| histogram`.
- * @param {Outline} outline @param {any[]} rows @param {import("./api.js").Uncovered[]} uncovered @returns {Timeline}
- */
-export function timelineOfRows(outline, rows, uncovered) {
-  /** @type {[number, number][]} */
-  const points = rows.map((row) => [Date.parse(row.time), row.count]);
-  const [grain, by] = [outline.histogram_ms ?? 1, outline.field_columns];
-  const series = by.length
-    ? rows.map((row) => by.map((name) => text(row[name]) || "(none)").join(", "))
-    : undefined;
-  return { points, series, range: rangeOf(outline, points, grain), grain, uncovered };
-}
-
-/**
  * Counts every match: by day if the range has no start, and again more finely if they lie close.
  * @param {{sources?: string[]}} request @param {Outline} outline @param {Timeline} ofLines of the newest lines
  * @param {boolean} scans whether any count reads the lines
- * @param {{signal: AbortSignal, onProgress: (event: any) => void, onUnchecked: (timeline: Timeline) => void}} options
+ * @param {{signal: AbortSignal, onProgress: (event: any) => void}} options
  */
-export async function countTimeline(request, outline, ofLines, scans, { signal, onProgress, onUnchecked }) {
+export async function countTimeline(request, outline, ofLines, scans, { signal, onProgress }) {
   /** @param {number} step @returns {Promise<Timeline>} */
   async function countBy(step, measure = "count") {
     const query = `${outline.matching} | stats ${measure} by @time(${step / 1000}s)`;
@@ -73,9 +57,8 @@ export async function countTimeline(request, outline, ofLines, scans, { signal, 
   const stepOf = (/** @type {Timeline} */ { range }) => stepFor(range[1] - range[0]);
   let counted = await countBy(outline.from ? stepOf(ofLines) : DAY_MS);
   // Each count narrows the range, and so the step. A scan is too dear to repeat often.
-  for (let left = scans ? 1 : Infinity; !counted.uncovered.some(needsScan); left--) {
-    onUnchecked({ ...counted, isUnchecked: true });
-    if (left === 0 || stepOf(counted) >= counted.grain) break;
+  for (let left = scans ? 1 : Infinity; left > 0 && stepOf(counted) < counted.grain; left--) {
+    if (counted.uncovered.some(needsScan)) break;
     counted = await countBy(stepOf(counted));
   }
   const withLosses = ((await someReport(signal)).status?.sources ?? []).filter(

@@ -1,21 +1,20 @@
 // Field values that can be clicked, and the list of fields with their top values.
 
-import { button, h, inPortions, menu } from "./dom.js";
-import { text } from "./format.js";
+import { button, fill, h, inPortions, menu } from "./dom.js";
+import { count, text } from "./format.js";
 import { asQuery, hunt, narrow, quote, quoteField } from "./query-text.js";
 import { go } from "./route.js";
 
+const TOP_VALUES = 5;
+const FIELDS_OPEN = 4;
+const FIELDS_MAX = 300;
 const VALUE_CHARACTERS_MAX = 2000;
 
 /** @typedef {Record<string, string | undefined>} State */
 /** @typedef {{state: State, outline?: import("./query-text.js").Outline}} Origin the search that a click refines */
 
-/** @param {State} state */
-export const pickedColumns = ({ show }) => (show ? show.split("\n") : []);
-
 /** A number that is kept as it was written is none. @param {unknown} value */
-export const isObject = (value) =>
-  typeof value === "object" && !(/** @type {any} */ (JSON).isRawJSON?.(value));
+const isObject = (value) => typeof value === "object" && !(/** @type {any} */ (JSON).isRawJSON?.(value));
 
 /** @param {string} field @param {unknown} values one, or a list @param {Origin} origin */
 export function valueButtons(field, values, origin) {
@@ -23,12 +22,12 @@ export function valueButtons(field, values, origin) {
 }
 
 /** @param {string} field @param {unknown} value @param {Origin} origin */
-export function valueButton(field, value, { state, outline }) {
+function valueButton(field, value, { state, outline }) {
   const shown = text(value);
   if (value === null) return h("span", "quiet", "null");
   // An object has no whole value for a query to find.
   if (isObject(value)) return h("span", "", shown);
-  const condition = `${quoteField(field, outline?.adds_fields)}=${quote(shown, outline?.adds_fields)}`;
+  const condition = `${quoteField(field)}=${quote(shown)}`;
   const refine = (/** @type {string} */ added) => () =>
     go("search", { ...state, ...asQuery(narrow(outline, added)) });
   /** @type {[string, () => void][]} */
@@ -40,4 +39,55 @@ export function valueButton(field, value, { state, outline }) {
   const label =
     shown.length > VALUE_CHARACTERS_MAX ? `${shown.slice(0, VALUE_CHARACTERS_MAX)}…` : shown || '""';
   return button(label, (event) => menu(/** @type {Element} */ (event.currentTarget), choices), "plain");
+}
+
+/** @param {HTMLElement} place @param {import("./api.js").Line[]} lines @param {Origin} origin */
+export function showFields(place, lines, origin) {
+  /** @type {Map<string, {lines: number, values: Map<string, number>}>} */
+  const fields = new Map();
+  for (const [name, value] of lines.flatMap((line) => Object.entries(line.fields ?? {}))) {
+    const field = fields.get(name) ?? { lines: 0, values: new Map() };
+    fields.set(name, field);
+    field.lines += 1;
+    for (const each of [value]
+      .flat(Infinity)
+      .filter((each) => each !== null && !isObject(each))
+      .map(text)) {
+      field.values.set(each, (field.values.get(each) ?? 0) + 1);
+    }
+  }
+  let opened = 0;
+  const commonest = [...fields].sort(([, a], [, b]) => b.lines - a.lines).slice(0, FIELDS_MAX);
+  const listed = commonest.map(([name, field]) => {
+    const top = [...field.values].sort(([, a], [, b]) => b - a).slice(0, TOP_VALUES);
+    const tallies = top.map(([value, lines]) =>
+      h(
+        "div",
+        "tally",
+        valueButton(name, value, origin),
+        h("span", "grow"),
+        h("span", "quiet", count(lines)),
+      ),
+    );
+    const exact = () =>
+      go("search", {
+        ...origin.state,
+        ...asQuery(`${origin.outline?.matching || "*"} | top 100 ${quoteField(name)}`),
+      });
+    // A field whose values repeat, yet differ, tells most at a glance.
+    const open = top.length > 1 && field.values.size <= field.lines / 2 && opened++ < FIELDS_OPEN;
+    const summary = h("summary", { title: name }, name, h("span", "quiet", ` ${count(field.lines)}`));
+    return h(
+      "details",
+      { open },
+      summary,
+      ...tallies,
+      h("div", "tally", button("count all matches", exact, "plain quiet")),
+    );
+  });
+  fill(
+    place,
+    lines.length > 0 && h("div", "quiet", `Fields of the ${count(lines.length)} lines shown`),
+    ...listed,
+  );
 }

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { rmSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { addSource, folder, gate, jsonLines, open, page, setUp, spoor } from "./rig.js";
+import { addSource, folder, jsonLines, open, page, setUp, spoor } from "./rig.js";
 
 const minute = (/** @type {number} */ at) => new Date(Date.UTC(2026, 2, 1, 0, at)).toISOString();
 /** @param {number} length @param {number} start */
@@ -39,23 +39,6 @@ test("lines that are over the scan limit are counted from the index", async (con
   await open("search", { q: "*", sources: "small" });
   await page.locator(".peak", { hasText: /^301 indexed, of which some/ }).waitFor();
 });
-
-for (const [outcome, label] of /** @type {const} */ ([
-  ["continue", /^300 in what was covered/],
-  ["abort", /^200 shown, of more/],
-])) {
-  test(`the index's count is shown as unchecked until the reads ${outcome}`, async (context) => {
-    context.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
-    const [released, release] = gate();
-    await page.route("**/api/v1/search", (route) =>
-      readsLines(route) ? released.then(() => route[outcome]()) : route.continue(),
-    );
-    await open("search", { q: "*", sources: "small" });
-    await page.locator(".peak", { hasText: /^Checking a count of 301,/ }).waitFor();
-    release();
-    await page.locator(".peak", { hasText: label }).waitFor();
-  });
-}
 
 test("a deleted file is hatched before a listing has missed it", async (context) => {
   context.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));

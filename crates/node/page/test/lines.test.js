@@ -2,19 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import {
-  addRules,
-  addSource,
-  gate,
-  jsonLines,
-  land,
-  open,
-  outcome,
-  page,
-  press,
-  rows,
-  setUp,
-} from "./rig.js";
+import { addSource, gate, jsonLines, open, outcome, page, press, rows, setUp } from "./rig.js";
 
 const second = (/** @type {number} */ at) => new Date(Date.UTC(2026, 2, 1, 0, 0, at)).toISOString();
 
@@ -115,23 +103,4 @@ test("what is found by its decoded text is highlighted", async () => {
     await outcome("Complete");
     assert.deepEqual(await page.locator(".row > summary mark").allTextContents(), expected);
   }
-});
-
-test("of identical lines, an alert shows its own version and a search offers each", async () => {
-  const log = (/** @type {string} */ word) => ({ "a.log": `${second(1)} ${word}\n${second(1)} twin\n` });
-  const around = page.locator(".around pre").first();
-  addRules("id: twin\ntitle: Twin\nquery: twin\n");
-  addSource("twins", {});
-  for (const word of ["former", "latter"]) land("twins", log(word));
-
-  await open("alerts");
-  await rows().nth(1).locator("summary").click();
-  await press("Surrounding lines");
-  assert.match(await around.innerText(), /former$/);
-
-  await open("search", { q: "twin" });
-  await rows().filter({ hasNotText: "no longer" }).locator("summary").click();
-  await press("Surrounding lines");
-  await page.getByRole("button", { name: /^a\.log \(gone\)/ }).click();
-  assert.match(await around.innerText(), /former$/);
 });

@@ -41,7 +41,6 @@ test("a pivot keeps the meaning of the query that it narrows", async () => {
   for (const [q, value, choice, left] of [
     ["cmd:/mimikatz|rubeus/i", "bob", "Exclude", "ann"],
     ["/mimikatz|rubeus/i | where user=*", "ann", "Exclude", "bob"],
-    ['cmd:/mimikatz|rubeus/i | eval tag = concat(user, "-x") | limit 9', "bob-x", "Include", "bob"],
     ["cmd:/etc", "/tmp/ x", "Include", "bob"],
   ]) {
     await pivot(q, value, choice);

@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdirSync, mkdtempSync, openSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { mkdirSync, mkdtempSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -12,7 +12,7 @@ import { after, afterEach, before } from "node:test";
 import { gzipSync } from "node:zlib";
 import { chromium } from "playwright-core";
 
-export const PROGRAM =
+const PROGRAM =
   process.env.SPOOR_PROGRAM ?? new URL("../../../../target/debug/spoor", import.meta.url).pathname;
 export const TOKEN = "a-token-for-this-test";
 export const DESK = { width: 1400, height: 800 };
@@ -22,7 +22,6 @@ export const folder = mkdtempSync(join(tmpdir(), "spoor-page-"));
 
 /** @typedef {{process: import("node:child_process").ChildProcess, server: string, address: string}} Node */
 /** @type {Node[]} */ const started = [];
-/** What the browser may ask beside the nodes. @type {string[]} */ export const otherServers = [];
 /** The one that serves the page. @type {Node} */ export let node;
 /** @type {import("playwright-core").Page} */ export let page;
 
@@ -102,16 +101,8 @@ export async function startNode(listen = "127.0.0.1:0", ...options) {
     "--token",
     TOKEN,
   ];
-  const logPath = join(folder, `node-${started.length}.log`);
-  const log = openSync(logPath, "w");
-  const process = spawn(PROGRAM, [...args, ...options], { stdio: ["ignore", "pipe", log] });
-  const [line] = await Promise.race([once(createInterface(process.stdout), "line"), once(process, "close")]);
-  assert.equal(
-    typeof line,
-    "string",
-    `the node ended with ${process.signalCode ?? line}: ${readFileSync(logPath)}`,
-  );
-  const server = line.replace("listening on ", "");
+  const process = spawn(PROGRAM, [...args, ...options], { stdio: ["ignore", "pipe", "ignore"] });
+  const server = (await once(createInterface(process.stdout), "line"))[0].replace("listening on ", "");
   const running = { process, server, address: new URL(server).host };
   started.push(running);
   if (!node || node.address === listen) node = running;
@@ -143,9 +134,8 @@ export function setUp(fill, ...options) {
     page.on(
       "request",
       (request) =>
-        [...started.map((it) => it.server), ...otherServers].some((server) =>
-          request.url().includes(server),
-        ) || complaints.push(`fetched ${request.url()}`),
+        started.some(({ server }) => request.url().includes(server)) ||
+        complaints.push(`fetched ${request.url()}`),
     );
     await page.goto(node.server);
     await signIn();

@@ -11,26 +11,21 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use serde::{Deserialize, Serialize};
-use spoor_catalog::{Catalog, Precondition, Snapshot, SourceState};
-use spoor_model::{fits, rights_cover};
+use spoor_catalog::{Catalog, Proviso, Snapshot, SourceState};
 
-use super::tokens::token_needed;
-use super::{AUDIT_SOURCE, Grant, Pass, Person, Role, Tokens, origin};
+use super::tokens::{Pass, token_needed};
+use super::{AUDIT_SOURCE, Grant, Role, Tokens, origin};
 use crate::error::ApiError;
+use crate::names::fits;
 
 /// Each is held against every source.
-pub(crate) const SOURCE_PATTERNS_MAX: usize = 100;
+const SOURCE_PATTERNS_MAX: usize = 100;
 
-/// A job stores one.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct Caller {
     grant: Grant,
     pub pass: Pass,
     pub address: SocketAddr,
-    /// What acts for the caller, for the audit log: MCP, or a job.
-    #[serde(skip)]
-    pub via: Option<String>,
 }
 
 impl Deref for Caller {
@@ -75,37 +70,16 @@ impl Caller {
             None => tokens.grant_of(secret_in(&head).ok_or_else(token_needed)?.trim()).await?,
         };
         let address = *head.extensions.get().expect("the server notes each request's peer");
-        let caller = Self { grant, pass, address, via: None };
+        let caller = Self { grant, pass, address };
         head.extensions.insert(caller.clone());
         Ok((caller, Request::from_parts(head, body)))
     }
 
-    /// Someone whom the provider has named, and who has no rights yet. It is for the audit log.
-    pub fn signing_on(person: Person, address: SocketAddr) -> Self {
-        let nothing = Grant::new(&person.unique_name(), Role::Reader, Some(BTreeSet::new()));
-        let pass = Pass::Stored { registers: Vec::new(), expires_at: None };
-        Self { grant: Grant { person: Some(person), ..nothing }, pass, address, via: None }
-    }
-
-    pub fn via(self, agent: &str) -> Self {
-        Self { via: Some(agent.to_owned()), ..self }
-    }
-
-    /// As people know the caller.
-    pub fn shown_name(&self) -> &str {
-        self.person.as_ref().map_or(&self.name, |person| &person.name)
-    }
-
-    /// As an assignee, `me` is the caller.
-    pub fn resolve_me(&self, name: String) -> String {
-        if name == "me" { self.shown_name().to_owned() } else { name }
-    }
-
     /// What must still hold when a change of this caller's is committed.
-    pub fn preconditions(&self) -> Vec<Precondition> {
+    pub fn proviso(&self) -> Option<Proviso> {
         match &self.pass {
-            Pass::Stored { registers, .. } => registers.clone(),
-            Pass::Open | Pass::Bootstrap => Vec::new(),
+            Pass::Stored(proviso) => Some(proviso.clone()),
+            Pass::Open | Pass::Bootstrap => None,
         }
     }
 
@@ -118,7 +92,7 @@ impl Caller {
 
     pub fn may_read(&self, source: &str) -> bool {
         match &self.sources {
-            Some(rights) => rights_cover(rights, source),
+            Some(allowed) => allowed.contains(source),
             None => source != AUDIT_SOURCE || self.role == Role::Admin,
         }
     }
@@ -172,14 +146,6 @@ impl Caller {
             .source_named(name)
             .filter(|_| self.may_read(name))
             .ok_or_else(|| ApiError::no_such("source", name))
-    }
-
-    /// Lists decide what alerts in every source, as rules do.
-    pub fn require_list_changes(&self) -> Result<(), ApiError> {
-        self.require(Role::Author)?;
-        let refusal =
-            "lists apply to every source, so a token limited to some can use them but not change them";
-        self.require_rule_changes().map_err(|_| ApiError::new(StatusCode::FORBIDDEN, refusal))
     }
 
     /// Rules run on every source and their matches are sent on, so a limited token could use one to

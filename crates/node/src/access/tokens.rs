@@ -1,22 +1,41 @@
-//! Tokens, kept in the catalog as hashes, and the check that a token or a session still stands.
+//! Tokens, kept in the catalog as hashes.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{Catalog, Command, Precondition, RegisterUpdate, Snapshot};
+use sha2::{Digest, Sha256};
+use spoor_catalog::{Catalog, Command, Proviso, RegisterUpdate, Snapshot};
 use spoor_model::{Environment, Seq, Timestamp};
 
-use super::grant::{Grant, Pass, Role};
-use super::secret::{name_in, new_secret, sha256};
-use super::{groups, sessions};
 use crate::error::ApiError;
 
 const PREFIX: &str = "tokens/";
+const RANDOM_DIGITS: usize = 64;
 /// The users that have no stored token, as the audit log names them.
 const BOOTSTRAP: &str = "bootstrap";
 const LOCAL: &str = "local";
 const PATIENCE_WITH_STORE: Duration = Duration::from_secs(5);
+
+/// Each may do all that those before it may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Role {
+    Reader,
+    Author,
+    Admin,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Grant {
+    pub name: String,
+    pub role: Role,
+    /// Every source if unset.
+    #[serde(default)]
+    pub sources: Option<BTreeSet<String>>,
+}
 
 /// A revoked token stays, so that revoking the last one does not open the node to everyone.
 #[derive(Serialize, Deserialize)]
@@ -35,11 +54,26 @@ pub(crate) struct Listed {
     revoked_at: Option<Timestamp>,
 }
 
+/// What let a caller in.
+#[derive(Clone)]
+pub(crate) enum Pass {
+    /// No token was needed.
+    Open,
+    Bootstrap,
+    /// A token's register changes only when it is revoked, or made anew after that.
+    Stored(Proviso),
+}
+
 pub(crate) struct Tokens {
     catalog: Catalog,
-    environment: Environment,
     bootstrap_sha256: Option<String>,
     loopback: bool,
+}
+
+impl Grant {
+    fn admin(name: &str) -> Self {
+        Self { name: name.to_owned(), role: Role::Admin, sources: None }
+    }
 }
 
 impl Stored {
@@ -55,15 +89,10 @@ impl Stored {
 impl Tokens {
     /// Clients and nodes share the variable that `bootstrap` comes from, so it may hold a token that was issued.
     /// That one keeps its own rights, and can be revoked.
-    pub fn new(
-        catalog: Catalog,
-        environment: Environment,
-        bootstrap: Option<&str>,
-        loopback: bool,
-    ) -> anyhow::Result<Self> {
+    pub fn new(catalog: Catalog, bootstrap: Option<&str>, loopback: bool) -> anyhow::Result<Self> {
         let given = bootstrap.map(str::trim).filter(|secret| !secret.is_empty());
         let bootstrap_sha256 = given.filter(|secret| name_in(secret).is_none()).map(sha256);
-        let tokens = Self { catalog, environment, bootstrap_sha256, loopback };
+        let tokens = Self { catalog, bootstrap_sha256, loopback };
         if !tokens.exist() {
             anyhow::ensure!(
                 given.is_none(),
@@ -81,35 +110,30 @@ impl Tokens {
         self.bootstrap_sha256.is_some() || self.catalog.latest().registers(PREFIX).next().is_some()
     }
 
-    pub fn required(&self) -> bool {
+    fn required(&self) -> bool {
         !self.loopback || self.exist()
     }
 
     pub(super) fn without_token(&self) -> Option<(Grant, Pass)> {
-        (!self.required()).then(|| (Grant::new(LOCAL, Role::Admin, None), Pass::Open))
+        (!self.required()).then(|| (Grant::admin(LOCAL), Pass::Open))
     }
 
     pub(super) async fn grant_of(&self, secret: &str) -> Result<(Grant, Pass), ApiError> {
         let hash = sha256(secret);
         if self.bootstrap_sha256.as_ref() == Some(&hash) {
-            return Ok((Grant::new(BOOTSTRAP, Role::Admin, None), Pass::Bootstrap));
+            return Ok((Grant::admin(BOOTSTRAP), Pass::Bootstrap));
         }
         let name = name_in(secret).ok_or_else(unknown_or_revoked)?;
         let valid = |snapshot: &Snapshot| {
-            if name == sessions::NAME_IN_SECRET {
-                return sessions::grant_of(snapshot, &hash);
-            }
             let (version, token) = stored(snapshot, name)?;
-            let registers = vec![Precondition { register: format!("{PREFIX}{name}"), version }];
-            let pass = Pass::Stored { registers, expires_at: token.grant.expires_at };
+            let pass = Pass::Stored(Proviso { register: format!("{PREFIX}{name}"), version });
             (token.sha256 == hash && token.revoked_at.is_none()).then_some((token.grant, pass))
         };
-        let (grant, pass) = match valid(&self.catalog.latest()) {
-            Some(found) => found,
+        match valid(&self.catalog.latest()) {
+            Some(found) => Ok(found),
             // It may have been created a moment ago on another node.
-            None => valid(&*self.catalog.confirmed().await?).ok_or_else(unknown_or_revoked)?,
-        };
-        self.check(&pass).map(|()| (grant, pass))
+            None => valid(&*self.catalog.confirmed().await?).ok_or_else(unknown_or_revoked),
+        }
     }
 
     /// For a call that would otherwise not learn of a revocation that this node has missed.
@@ -133,22 +157,7 @@ impl Tokens {
     pub fn check(&self, pass: &Pass) -> Result<(), ApiError> {
         match pass {
             Pass::Open if self.required() => Err(token_needed()),
-            Pass::Stored { expires_at: Some(end), .. } if *end <= self.environment.now() => {
-                Err(ApiError::new(StatusCode::UNAUTHORIZED, format!("the token or session expired at {end}")))
-            }
-            Pass::Stored { registers, .. } => {
-                let snapshot = self.catalog.latest();
-                match registers.iter().rfind(|it| !it.holds_in(&snapshot)) {
-                    None => Ok(()),
-                    // The session stands, so its holder need not sign on again.
-                    Some(lapsed) if lapsed.register.starts_with(groups::PREFIX) => {
-                        Err(ApiError::unavailable(
-                            "the rights of one of your groups have just changed; ask again",
-                        ))
-                    }
-                    Some(_) => Err(unknown_or_revoked()),
-                }
-            }
+            Pass::Stored(proviso) if !proviso.holds_in(&self.catalog.latest()) => Err(unknown_or_revoked()),
             _ => Ok(()),
         }
     }
@@ -157,23 +166,22 @@ impl Tokens {
     pub async fn lapse_of(&self, pass: &Pass) {
         let mut changes = self.catalog.changes();
         while self.check(pass).is_ok() {
-            let left = match pass {
-                Pass::Stored { expires_at: Some(end), .. } => end.since(self.environment.now()),
-                _ => Duration::MAX,
-            };
-            if let Ok(changed) = tokio::time::timeout(left, changes.changed()).await {
-                changed.expect("the catalog lives as long as this handle on it");
-            }
+            changes.changed().await.expect("the catalog lives as long as this handle on it");
         }
     }
 
     /// Gives the secret, which is not kept.
-    pub async fn create(&self, grant: Grant) -> Result<String, ApiError> {
+    pub async fn create(&self, grant: Grant, environment: &Environment) -> Result<String, ApiError> {
         if [BOOTSTRAP, LOCAL].contains(&&*grant.name) {
             let name = &grant.name;
             return Err(ApiError::invalid(format!(
                 "`{name}` is the audit log's name for users without a stored token"
             )));
+        }
+        if grant.role == Role::Admin && grant.sources.is_some() {
+            return Err(ApiError::invalid(
+                "an admin can create any token, so it cannot be limited to some sources",
+            ));
         }
         if grant.role != Role::Admin && !self.exist() {
             return Err(ApiError::invalid(
@@ -181,17 +189,16 @@ impl Tokens {
             ));
         }
         let previous = stored(&*self.catalog.confirmed().await?, &grant.name);
-        let now = self.environment.now();
-        let stands =
-            |token: &Stored| token.revoked_at.is_none() && token.grant.expires_at.is_none_or(|end| now < end);
-        if previous.as_ref().is_some_and(|(_, token)| stands(token)) {
+        if previous.as_ref().is_some_and(|(_, token)| token.revoked_at.is_none()) {
             return Err(ApiError::new(
                 StatusCode::CONFLICT,
                 format!("there is already a token named `{}`", grant.name),
             ));
         }
-        let secret = new_secret(&grant.name, &self.environment);
-        let token = Stored { grant, sha256: sha256(&secret), created_at: now, revoked_at: None };
+        let random = [(); 4].map(|()| format!("{:016x}", environment.random())).concat();
+        let secret = format!("spoor_{}_{random}", grant.name);
+        let token =
+            Stored { grant, sha256: sha256(&secret), created_at: environment.now(), revoked_at: None };
         self.save(&token, previous.map(|(version, _)| version)).await?;
         Ok(secret)
     }
@@ -233,12 +240,21 @@ fn stored(snapshot: &Snapshot, name: &str) -> Option<(Seq, Stored)> {
     Some((register.version, serde_json::from_slice(&register.value).ok()?))
 }
 
+/// A secret that `create` made begins with its token's name, which spares a search through all of them.
+fn name_in(secret: &str) -> Option<&str> {
+    let (name, random) = secret.strip_prefix("spoor_")?.rsplit_once('_')?;
+    (random.len() == RANDOM_DIGITS && random.bytes().all(|digit| digit.is_ascii_hexdigit())).then_some(name)
+}
+
 pub(super) fn token_needed() -> ApiError {
-    let message =
-        "a token is needed: run `spoor login`, set SPOOR_TOKEN, or send `Authorization: Bearer TOKEN`";
+    let message = "a token is needed: set SPOOR_TOKEN, or send `Authorization: Bearer TOKEN`";
     ApiError::new(StatusCode::UNAUTHORIZED, message)
 }
 
 fn unknown_or_revoked() -> ApiError {
     ApiError::new(StatusCode::UNAUTHORIZED, "the token is unknown or revoked")
+}
+
+fn sha256(secret: &str) -> String {
+    hex::encode(Sha256::digest(secret))
 }

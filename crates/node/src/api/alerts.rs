@@ -1,16 +1,12 @@
 //! Listing, following and finding alerts.
 
-use std::sync::Arc;
-
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use futures::future::Either;
-use futures::stream::BoxStream;
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
-use spoor_alerts::{AlertFilter, ListedAlert, Status};
+use serde_json::json;
+use spoor_alerts::{AlertFilter, ListedAlert};
 use spoor_model::{Level, Timestamp};
 
 use super::body::{self, Input, Params};
@@ -25,39 +21,20 @@ const CURSOR_PURPOSE: &str = "| alerts";
 /// A longer ID, name or range gives no alert.
 const AUDITED_BYTES: usize = 256;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct AlertParams {
     rule: Option<String>,
     source: Option<String>,
     min_level: Option<Level>,
     historical: Option<bool>,
-    group: Option<String>,
-    destination: Option<String>,
-    unrouted: bool,
-    pub status: Option<Status>,
-    assignee: Option<String>,
     since: Option<Timestamp>,
     range: Option<String>,
-    #[serde(skip_serializing)]
     cursor: Option<String>,
     newest_first: bool,
     limit: Option<u64>,
-    pub follow: bool,
+    follow: bool,
     no_wait: bool,
-}
-
-impl AlertParams {
-    pub fn as_audited(&self) -> Value {
-        let mut details = json!(self);
-        for value in details.as_object_mut().into_iter().flat_map(|fields| fields.values_mut()) {
-            if let Value::String(text) = value {
-                text.truncate(text.floor_char_boundary(AUDITED_BYTES));
-            }
-        }
-        details["is_later_page"] = self.cursor.is_some().into();
-        details
-    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -82,72 +59,89 @@ pub(super) async fn set_retention(
 }
 
 pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Params<AlertParams>) -> Reply {
-    Ok(body::lines(listed(node, caller, params).await?))
-}
-
-pub(super) async fn listed(
-    node: Arc<Node>,
-    caller: Caller,
-    params: AlertParams,
-) -> Reply<impl Stream<Item = Reply<ListedAlert>>> {
+    let AlertParams {
+        rule,
+        source,
+        min_level,
+        historical,
+        since,
+        range,
+        cursor,
+        newest_first,
+        limit,
+        follow,
+        no_wait,
+    } = params;
     let too_many =
         |_| ApiError::new(StatusCode::TOO_MANY_REQUESTS, "too many clients follow the alerts on this node");
-    let feed = params.follow.then(|| node.feeds.clone().try_acquire_owned()).transpose().map_err(too_many)?;
+    let feed = follow.then(|| node.feeds.clone().try_acquire_owned()).transpose().map_err(too_many)?;
     // Alerts are needed most when something is broken, so their list does not wait for its record.
-    node.audit.note(&caller, "alerts", params.as_audited())?;
-    let (alerts, draining) = (matching(&node, &caller, params).await?, node.draining.clone());
-    let alerts = alerts.map_ok(move |alert| shown_to(&node, &caller, alert));
-    let Some(feed) = feed else { return Ok(Either::Right(alerts)) };
-    // A follower would otherwise hold up draining until its time limit.
-    Ok(Either::Left(alerts.take_until(async move {
-        let _held_until_then = feed;
-        draining.cancelled().await;
-    })))
-}
-
-/// Those that the caller may see, not yet made fit to be shown.
-pub(super) async fn matching(
-    node: &Node,
-    caller: &Caller,
-    params: AlertParams,
-) -> Reply<BoxStream<'static, Reply<ListedAlert>>> {
-    caller.check_sources(&params.source)?;
-    if let Some(name) = &params.source {
-        check_known(node, name).await?;
+    let short = |text: &Option<String>| {
+        text.as_ref().map(|text| text[..text.floor_char_boundary(AUDITED_BYTES)].to_owned())
+    };
+    let details = json!({
+        "rule": short(&rule),
+        "source": short(&source),
+        "min_level": min_level,
+        "historical": historical,
+        "since": since,
+        "range": short(&range),
+        "is_later_page": cursor.is_some(),
+        "newest_first": newest_first,
+        "limit": limit,
+        "follow": follow,
+    });
+    node.audit.note(&caller, "alerts", details)?;
+    caller.check_sources(&source)?;
+    if let Some(name) = &source {
+        check_known(&node, name).await?;
     }
+    let rights = rights_of(&caller);
+    let sources = source.map(|source| vec![source]).or(rights.sources);
     // An alert's place among all alerts tells how many the other sources have had.
-    let (rights, is_limited) = (rights_of(caller), caller.sources.is_some());
-    if is_limited && (params.range.is_some() || params.destination.is_some() || params.unrouted) {
-        let message = "a token limited to some sources cannot ask for a range or by destination; \
-            ask by rule and time instead";
+    let is_limited = caller.sources.is_some();
+    if is_limited && range.is_some() {
+        let message = "a token limited to some sources cannot ask for a range; ask by rule and time instead";
         return Err(ApiError::new(StatusCode::FORBIDDEN, message));
     }
     let unsealed = |cursor: String| {
         let place = if is_limited { node.searcher.unseal(&cursor, CURSOR_PURPOSE) } else { Some(cursor) };
         place.ok_or_else(|| ApiError::invalid("the cursor is not that of an alert"))
     };
+    let cursor = cursor.map(unsealed).transpose()?;
     let filter = AlertFilter {
-        rule: params.rule,
-        sources: params.source.map(|source| [source].into()).or(rights.sources),
-        min_level: params.min_level,
-        historical: params.historical,
-        group: params.group,
-        destination: params.destination,
-        unrouted: params.unrouted,
-        status: params.status,
-        assignee: params.assignee.map(|name| caller.resolve_me(name)),
-        since: params.since,
-        range: params.range,
-        cursor: params.cursor.map(unsealed).transpose()?,
-        newest_first: params.newest_first,
-        follow: params.follow,
-        no_wait: params.no_wait,
+        rule,
+        sources,
+        min_level,
+        historical,
+        since,
+        range,
+        cursor,
+        newest_first,
+        follow,
+        no_wait,
         ..rights
     };
-    let (mut memory, caller) = (node.searcher.reserve(&caller.name), caller.clone());
-    let alerts = node.alerts.list_within(filter, move |bytes| memory.hold(bytes).is_ok()).await?.err_into();
-    let readable = alerts.try_filter(move |alert| std::future::ready(may_see(&caller, alert)));
-    Ok(readable.take(params.limit.map_or(usize::MAX, |limit| limit as usize)).boxed())
+    let mut memory = node.searcher.reserve(&caller.name);
+    let alerts = node
+        .alerts
+        .list_within(filter, move |bytes| memory.hold(bytes).is_ok())
+        .await?
+        .err_into::<ApiError>();
+    let shared = node.clone();
+    let readable =
+        alerts.try_filter_map(move |alert| std::future::ready(Ok(shown_to(&shared, &caller, alert))));
+    let alerts = readable.take(limit.map_or(usize::MAX, |limit| limit as usize));
+    // A follower would otherwise hold up draining until its time limit.
+    Ok(if follow {
+        let draining = node.draining.clone();
+        body::lines(alerts.take_until(async move {
+            let _held_until_then = feed;
+            draining.cancelled().await;
+        }))
+    } else {
+        body::lines(alerts)
+    })
 }
 
 pub(super) async fn show(
@@ -156,27 +150,27 @@ pub(super) async fn show(
     Path(id): Path<String>,
 ) -> Reply<Json<ListedAlert>> {
     node.audit.note(&caller, "alerts", json!({ "id": id[..id.floor_char_boundary(AUDITED_BYTES)] }))?;
-    Ok(Json(shown_to(&node, &caller, with_id(&node, &caller, &id).await?)))
-}
-
-/// One that the caller may not see is answered as one that does not exist.
-pub(super) async fn with_id(node: &Node, caller: &Caller, id: &str) -> Reply<ListedAlert> {
-    let found = node.alerts.find(id, rights_of(caller)).await?;
-    found.filter(|alert| may_see(caller, alert)).ok_or_else(|| ApiError::no_such("alert", id))
+    let found = node.alerts.find(&id, rights_of(&caller)).await?;
+    // One that the caller may not see is answered as one that does not exist.
+    let shown = found.and_then(|alert| shown_to(&node, &caller, alert));
+    shown.map(Json).ok_or_else(|| ApiError::no_such("alert", &id))
 }
 
 fn rights_of(caller: &Caller) -> AlertFilter {
-    let sources = caller.sources.clone();
+    let sources = caller.sources.clone().map(Vec::from_iter);
     AlertFilter { without_namesakes: sources.is_some(), sources, ..AlertFilter::default() }
 }
 
-fn shown_to(node: &Node, caller: &Caller, alert: ListedAlert) -> ListedAlert {
+fn shown_to(node: &Node, caller: &Caller, alert: ListedAlert) -> Option<ListedAlert> {
+    if !may_see(caller, &alert) {
+        return None;
+    }
     if caller.sources.is_none() {
-        return alert;
+        return Some(alert);
     }
     let cursor = node.searcher.seal(&alert.cursor, CURSOR_PURPOSE);
     // Destinations' names tell of the rest of the organisation.
-    ListedAlert { cursor, delivery: Default::default(), unrouted: false, ..alert }
+    Some(ListedAlert { cursor, delivery: Default::default(), ..alert })
 }
 
 /// A counting rule's value and times tell of every source that it counted.
@@ -188,7 +182,7 @@ fn may_see(caller: &Caller, alert: &ListedAlert) -> bool {
 
 /// Alerts outlive their source, so a name is a mistake only if it has none either.
 async fn check_known(node: &Node, name: &str) -> Reply<()> {
-    let filter = AlertFilter { sources: Some([name.to_owned()].into()), ..AlertFilter::default() };
+    let filter = AlertFilter { sources: Some(vec![name.to_owned()]), ..AlertFilter::default() };
     let is_known = node.catalog.confirmed().await?.source_named(name).is_some()
         || node.alerts.list(filter).await?.try_next().await?.is_some();
     if is_known { Ok(()) } else { Err(ApiError::no_such("source", name)) }

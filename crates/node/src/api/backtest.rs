@@ -17,13 +17,12 @@ use spoor_rules::{CountingBacktest, Rule, RuleKind, RuleSet, SearchedRow};
 use spoor_search::{Cost, Event, Reservation, SearchError, SearchRequest, Status, Summary, Uncovered};
 
 use super::body::Queued;
-use super::search::streamed;
+use super::search::{answer, lag_of, on_behalf_of};
 use super::{Reply, Shared};
 use crate::access::Caller;
 use crate::error::ApiError;
 use crate::rule_scope;
-use crate::rule_trial::{describe, load_drafts, with_drafts, within};
-use crate::searches::{lag_of, on_behalf_of, with_lag};
+use crate::rule_trial::{describe, load_rules, with_drafts, within};
 use crate::state::Node;
 
 const DOUBTS_MAX: usize = 10;
@@ -60,13 +59,10 @@ pub(super) async fn backtest(
     let saved = node.alerts.rules().for_snapshot(&snapshot).await?;
     let principal = caller.name.clone();
     let memory = node.searcher.reserve(&principal);
-    let lists = node.alerts.rules().lists().clone();
     // In one turn, since only that bounds the memory of the drafts.
     let planning = node.searcher.work_on_rules(&principal, move || {
         drop(upload);
-        let drafts = test.text.as_ref().map(|text| load_drafts(text, &lists, &snapshot));
-        let drafts = drafts.transpose().map_err(ApiError::invalid)?;
-        let (rules, chosen) = choose(saved.clone(), drafts, &test, &caller).map_err(ApiError::invalid)?;
+        let (rules, chosen) = choose(saved.clone(), &test, &caller).map_err(ApiError::invalid)?;
         let rule = chosen
             .first()
             .ok_or_else(|| ApiError::no_such("rule", test.id.as_deref().unwrap_or_default()))?;
@@ -132,7 +128,7 @@ pub(super) async fn backtest(
         }
         event
     });
-    Ok(streamed(with_lag(lag, events.boxed())))
+    Ok(answer(lag, events.boxed()))
 }
 
 /// What to search for. Making it can take seconds.
@@ -208,15 +204,13 @@ impl Plan {
     }
 }
 
-/// The saved rules with any drafts laid over them, and the rules to run. Those run even if disabled.
-fn choose(
-    saved: RuleSet,
-    drafts: Option<Vec<Rule>>,
-    test: &Backtest,
-    caller: &Caller,
-) -> anyhow::Result<(RuleSet, Vec<Rule>)> {
-    let (rules, drafts) = match drafts {
-        Some(drafts) => (with_drafts(&rule_scope::under_drafts(saved, caller), &drafts)?, drafts),
+/// The saved rules with the given text laid over them, and the rules to run. Those run even if disabled.
+fn choose(saved: RuleSet, test: &Backtest, caller: &Caller) -> anyhow::Result<(RuleSet, Vec<Rule>)> {
+    let (rules, drafts) = match &test.text {
+        Some(text) => {
+            let drafts = load_rules(text.as_bytes())?;
+            (with_drafts(&rule_scope::under_drafts(saved, caller), &drafts)?, drafts)
+        }
         None => (saved, Vec::new()),
     };
     let chosen = match (&test.id, rules.outermost(&drafts)) {

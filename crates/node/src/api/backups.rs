@@ -9,7 +9,6 @@ use futures::stream;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use spoor_backup::{Copied, Options, Report, Segments, Session};
-use spoor_model::ObjectId;
 use spoor_store::{Cloud, Location};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -99,13 +98,7 @@ async fn open(node: &Node, &Request { ref url, keep, segments }: &Request) -> Re
     let (url, store) = open_index(url).map_err(|error| ApiError::invalid(format!("{error:#}")))?;
     let (catalog, index, options) = (node.catalog.clone(), node.index.clone(), Options { keep, segments });
     let session = Session::open(catalog, index, (url.clone(), store), options, node.environment.clone());
-    Ok((url, session.await?.checking_blobs(blob_is_corrupt)))
-}
-
-fn blob_is_corrupt(register: &str, value: &[u8], blob: ObjectId, bytes: &[u8]) -> bool {
-    spoor_alerts::blob_is_corrupt(register, value, blob, bytes)
-        || spoor_lists::blob_is_corrupt(register, bytes)
-        || spoor_indexer::blob_is_corrupt(register, value, blob, bytes)
+    Ok((url, session.await?))
 }
 
 async fn run(node: &Arc<Node>, url: &str, session: Session) -> Reply<Report> {

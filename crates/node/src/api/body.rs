@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use axum::body::{Body, BodyDataStream, HttpBody};
+use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
@@ -16,9 +16,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use sha2::{Digest, Sha256};
 use spoor_search::{Reservation, SearchError};
-use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 
 use super::values;
@@ -62,7 +60,7 @@ impl io::Write for Reserved {
         if after > before {
             self.memory.hold(after * UNRESERVED_BYTES).map_err(io::Error::other)?;
         }
-        io::Write::write(&mut self.bytes, more)
+        self.bytes.write(more)
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -78,44 +76,19 @@ impl FromRequest<Arc<Node>> for Upload {
         let Ok(caller) = Caller::from_request_parts(&mut head, node).await;
         let (mut chunks, mut body) = (body.into_data_stream(), Vec::new());
         let mut memory = node.searcher.reserve(&caller.name);
-        while let Some(chunk) = next_chunk(&mut chunks).await? {
-            body.extend_from_slice(&chunk);
-            check_length(body.len() as u64, BODY_BYTES_MAX as u64)?;
-            if body.len() > UNRESERVED_BYTES {
+        let stalled = |_| ApiError::new(StatusCode::REQUEST_TIMEOUT, "the rest of the request did not come");
+        while let Some(chunk) = timeout(SILENCE_MAX, chunks.next()).await.map_err(stalled)? {
+            body.extend_from_slice(&chunk.map_err(ApiError::invalid)?);
+            if body.len() > BODY_BYTES_MAX {
+                let message = format!("a request holds at most {} MiB", BODY_BYTES_MAX >> 20);
+                return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
+            } else if body.len() > UNRESERVED_BYTES {
                 memory.hold(COPIES * body.len()).map_err(|_| SearchError::Overloaded)?;
             }
         }
         node.tokens.check(&caller.pass)?;
         Ok(Self(Bytes::from_owner(Reserved { bytes: body, memory })))
     }
-}
-
-/// A body that may be too large for memory, in a temporary file, and its SHA-256.
-pub(super) async fn spool(body: Body, most_bytes: u64) -> Result<(std::fs::File, String), ApiError> {
-    let unwritable = |error| ApiError::unavailable(format!("cannot write a temporary file: {error}"));
-    let mut file = tokio::fs::File::from_std(tempfile::tempfile().map_err(unwritable)?);
-    let (mut chunks, mut hash, mut bytes) = (body.into_data_stream(), Sha256::new(), 0);
-    while let Some(chunk) = next_chunk(&mut chunks).await? {
-        bytes += chunk.len() as u64;
-        check_length(bytes, most_bytes)?;
-        hash.update(&chunk);
-        file.write_all(&chunk).await.map_err(unwritable)?;
-    }
-    file.flush().await.map_err(unwritable)?;
-    Ok((file.into_std().await, hex::encode(hash.finalize())))
-}
-
-async fn next_chunk(chunks: &mut BodyDataStream) -> Result<Option<Bytes>, ApiError> {
-    let stalled = |_| ApiError::new(StatusCode::REQUEST_TIMEOUT, "the rest of the request did not come");
-    timeout(SILENCE_MAX, chunks.next()).await.map_err(stalled)?.transpose().map_err(ApiError::invalid)
-}
-
-fn check_length(bytes: u64, most_bytes: u64) -> Result<(), ApiError> {
-    if bytes > most_bytes {
-        let message = format!("a request holds at most {} MiB", most_bytes >> 20);
-        return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
-    }
-    Ok(())
 }
 
 /// A JSON body, whatever its content type says, since `curl -d` says it is a form.
@@ -216,14 +189,5 @@ pub(super) fn lines<T: Serialize + Send + 'static>(
         }
         Poll::Ready(Some(Ok::<_, io::Error>(chunk)))
     });
-    as_json_lines(Body::from_stream(chunks))
-}
-
-/// Each holds whole JSON lines.
-pub(super) fn chunks(chunks: impl Stream<Item = Bytes> + Send + 'static) -> Response {
-    as_json_lines(Body::from_stream(chunks.map(Ok::<_, io::Error>)))
-}
-
-fn as_json_lines(body: Body) -> Response {
-    ([(CONTENT_TYPE, "application/x-ndjson")], body).into_response()
+    ([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(chunks)).into_response()
 }

@@ -1,7 +1,7 @@
 //! The steps that every change takes: its audit record, a fresh look at the token, the change, and its outcome.
 
 use serde_json::Value;
-use spoor_catalog::Precondition;
+use spoor_catalog::Proviso;
 
 use super::Reply;
 use crate::access::Caller;
@@ -64,7 +64,7 @@ impl<'a> Change<'a> {
         outcome: impl FnOnce(&T) -> Value,
     ) -> Reply<T> {
         let Self { node, caller, entry } = self;
-        let result = Precondition::bind(caller.preconditions(), change).await;
+        let result = Proviso::bind(caller.proviso(), change).await;
         let result = result.map_err(|error| node.tokens.check(&caller.pass).err().unwrap_or(error.into()));
         node.audit.end(entry, result.as_ref().map(outcome)).await;
         result

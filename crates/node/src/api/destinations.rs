@@ -9,7 +9,7 @@ use spoor_alerts::{AddedDestination, DestinationStatus, NewDestination};
 use super::body::{self, Input, Params};
 use super::change::Change;
 use super::{Reply, Shared, check_name};
-use crate::access::{AUDIT_SOURCE, Caller, Role};
+use crate::access::{Caller, Role};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -29,16 +29,9 @@ pub(super) async fn add(
 ) -> Reply<Json<AddedDestination>> {
     caller.require(Role::Admin)?;
     check_name("destination", &new.name)?;
-    let snapshot = node.catalog.confirmed().await?;
-    // A misspelt name would take no alert, in silence.
-    for name in new.sources.iter().filter(|name| !name.contains('*') && *name != AUDIT_SOURCE) {
-        caller.source_named(&snapshot, name)?;
-    }
     // A URL may itself be the secret.
-    let details = json!({
-        "name": new.name, "kind": new.kind, "min_level": new.min_level, "max_level": new.max_level,
-        "tags": new.tags, "sources": new.sources, "replace": new.replace,
-    });
+    let details =
+        json!({ "name": new.name, "kind": new.kind, "min_level": new.min_level, "replace": new.replace });
     let change = Change::record(&node, &caller, "destination.add", details).await?;
     change.make(node.alerts.add_destination(new), |_| json!({})).await.map(Json)
 }

@@ -6,12 +6,12 @@ use std::ops::Bound::Unbounded;
 use std::sync::Arc;
 
 use axum::extract::State;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use spoor_catalog::{FileEntry, FileOutcome};
-use spoor_indexer::{OldVersions, PendingFile, VersionState};
-use spoor_model::{SourceId, VersionId};
+use spoor_indexer::PendingFile;
+use spoor_model::SourceId;
 
 use super::body::{self, Params};
 use super::{Reply, Shared};
@@ -93,9 +93,6 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
             }))
         })
         .collect();
-    let versions = BTreeMap::from_iter(
-        sources.iter().map(|state| (state.source.id, Arc::new(node.indexer.old_versions(&state.source)))),
-    );
     let recorded = stream::iter(names).flat_map(move |(id, name)| {
         let entries = match params.state {
             None | Some(FileState::Indexed) => ledger.files(id, (Unbounded, Unbounded)),
@@ -115,27 +112,18 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
                     && !waiting.contains(&(id, entry.file.key.clone())),
             )
         });
-        let versions = versions[&id].clone();
-        wanted
-            .map_ok(move |entry| describe(name.clone(), entry, versions.clone()).map(Ok))
-            .try_buffered(LOOKUPS_AT_ONCE)
+        wanted.map_ok(move |entry| describe(&name, entry))
     });
     let files = stream::iter(pending).map(Ok).chain(recorded.err_into());
     Ok(body::lines(files.take(params.limit.unwrap_or(usize::MAX))))
 }
 
-async fn describe(source: String, entry: FileEntry, versions: Arc<OldVersions>) -> Value {
-    let needs_version = entry.facts.gone && !entry.facts.copied;
-    // A bucket without versions is spared a request for each file that it has deleted.
-    let version_state = match needs_version && entry.file.version.id.is_some() && entry.records() > 0 {
-        true => versions.state_of(&entry).await,
-        false => VersionState::NotKept,
-    };
+fn describe(source: &str, entry: FileEntry) -> Value {
     let state = if FileState::Failed.holds(&entry) { "failed" } else { "indexed" };
     let (name, lost) = (entry.name().to_owned(), if entry.is_displaced() { "replaced" } else { "deleted" });
     let FileEntry { file, outcome, facts, .. } = entry;
-    let version_id = file.version.id.filter(|_| outcome.records() > 0);
-    let is_lost = needs_version && version_state != VersionState::Readable;
+    let version_id = file.version.id;
+    let is_lost = facts.gone && !facts.copied && version_id.is_none();
     let unreadable = match outcome {
         FileOutcome::Indexed { time, .. } if is_lost && !time.is_empty() => Some(time),
         _ => None,
@@ -149,14 +137,7 @@ async fn describe(source: String, entry: FileEntry, versions: Arc<OldVersions>) 
     let dismissed = error.as_ref().filter(|_| facts.dismissed).map(|cause| format!("dismissed: {cause}"));
     let gone = match version_id {
         _ if facts.copied => format!("{lost}, but the index has a copy"),
-        Some(VersionId(id)) => match version_state {
-            VersionState::Readable => {
-                format!("{lost}, and read from version {id} while the bucket gives that")
-            }
-            VersionState::Withheld => format!("{lost}, and version {id} is denied or archived"),
-            VersionState::NotKept => format!("{lost}, and the bucket no longer has version {id}"),
-            VersionState::Unknown => format!("{lost}, and the bucket does not answer for version {id}"),
-        },
+        Some(id) => format!("{lost}, and read from version {} while the bucket gives that", id.0),
         None => lost.to_owned(),
     };
     let duplicate = facts.duplicate_of.map(|it| format!("its lines are shown under {}", it.key));

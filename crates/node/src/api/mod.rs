@@ -5,30 +5,19 @@ mod backtest;
 mod backups;
 mod body;
 mod change;
-mod cold_storage;
 mod destinations;
 mod drafts;
-mod exceptions;
 mod files;
-mod groups;
-mod jobs;
-mod lists;
-mod mcp;
 mod metrics;
 mod queries;
-mod rule_syncs;
 mod rules;
-mod saved_searches;
 mod search;
-mod sessions;
 mod source_sets;
 mod sources;
 mod status;
 mod sweep;
 mod tokens;
-mod triage;
 mod values;
-mod whole;
 
 use std::sync::Arc;
 
@@ -40,7 +29,6 @@ use axum::middleware::{from_fn_with_state, map_request, map_response};
 use axum::response::Response;
 use axum::routing::{delete, get, post};
 
-pub use self::mcp::serve_mcp_on_stdio;
 use crate::access::guard;
 use crate::error::ApiError;
 use crate::state::Node;
@@ -53,17 +41,12 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
     let reads = from_fn_with_state(node.tokens.clone(), guard::reads);
     let reading = Router::new()
         .route("/search", post(search::search))
-        .route("/search.json", post(search::whole))
         .route("/explain", post(search::explain))
         .route("/outline", post(drafts::outline))
         .route("/sweep", post(sweep::sweep))
-        .route("/sweep.json", post(sweep::whole))
         .route("/sweep-lists", post(sweep::read_list))
         .route("/context", post(search::context))
         .route("/queries", get(queries::list))
-        .route("/jobs", get(jobs::list))
-        .route("/jobs/{id}", get(jobs::show))
-        .route("/jobs/{id}/result", get(jobs::result))
         .route("/status", get(status::status))
         .route("/files", get(files::list))
         .route("/sources", get(sources::list))
@@ -73,46 +56,27 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/rule-plans", post(drafts::plan_rules))
         .route("/rule-tests", post(rules::test))
         .route("/backtests", post(backtest::backtest))
-        .route("/lists", get(lists::list))
         .route("/alerts", get(alerts::list))
         .route("/alerts/{id}", get(alerts::show))
-        .route("/saved-searches", get(saved_searches::list))
-        .route("/rule-noise", get(triage::noise))
         .route("/alert-retention", get(alerts::retention))
-        .route("/cold-storage", get(cold_storage::show))
         .route("/destinations", get(destinations::list))
         .route("/tokens", get(tokens::list))
-        .route("/groups", get(groups::list))
-        .route("/sessions", get(sessions::list))
         .route("/whoami", get(tokens::whoami))
         .route_layer(from_fn_with_state(node.clone(), body::charge_answer));
     let changing = Router::new()
         .route("/queries/{id}", delete(queries::cancel))
-        .route("/jobs", post(jobs::add))
-        .route("/jobs/{id}", delete(jobs::remove))
         .route("/sources", post(sources::add))
         .route("/source-sets", post(source_sets::add))
         .route("/sources/{name}", delete(sources::remove).patch(sources::update))
         .route("/sources/{name}/reindex", post(sources::reindex))
         .route("/sources/{name}/dismissals", post(sources::dismiss))
         .route("/rules", post(rules::add))
-        .route("/rule-syncs", post(rule_syncs::sync))
         .route("/rules/{id}", delete(rules::remove))
-        .route("/lists/{name}", delete(lists::remove).put(lists::add))
-        .route("/saved-searches", post(saved_searches::add))
-        .route("/saved-searches/{name}", delete(saved_searches::remove))
-        .route("/triage", post(triage::change))
-        .route("/alerts/{id}/exception", post(exceptions::add))
         .route("/alert-retention", post(alerts::set_retention))
-        .route("/cold-storage", post(cold_storage::set))
         .route("/destinations", post(destinations::add))
         .route("/destinations/{name}", delete(destinations::remove))
         .route("/destinations/{name}/replay", post(destinations::replay))
         .route("/backups", post(backups::create))
-        .route("/groups", post(groups::add))
-        .route("/groups/{name}", delete(groups::remove))
-        .route("/session", delete(sessions::end_own))
-        .route("/sessions/{person}", delete(sessions::revoke))
         .route("/tokens", post(tokens::create))
         .route("/tokens/{name}", delete(tokens::revoke));
     let api = (reading.route_layer(reads.clone()))
@@ -121,15 +85,12 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
             "/notifications",
             post(sources::notify).route_layer(reads.clone()).layer(map_response(sources::ask_for_password)),
         )
-        .route("/sign-on", get(sessions::offer).post(sessions::begin))
-        .route("/sign-on/finish", post(sessions::finish))
         .route(
             "/openapi.json",
             get(async || ([(header::CONTENT_TYPE, "application/json")], include_str!("openapi.json"))),
         );
     Router::new()
         .nest("/api/v1", api.route_layer(map_request(refuse_unreadable_names)))
-        .route("/mcp", post(mcp::serve).route_layer(reads.clone()))
         .route("/metrics", get(metrics::metrics).route_layer(reads))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(status::ready))

@@ -38,6 +38,6 @@ pub(super) async fn cancel(
 }
 
 /// What others search for is as secret as the audit log.
-pub(super) fn only_user(caller: &Caller) -> Option<String> {
+fn only_user(caller: &Caller) -> Option<String> {
     (caller.role < Role::Admin || caller.sources.is_some()).then(|| caller.name.clone())
 }

@@ -19,12 +19,12 @@ use tokio_util::sync::CancellationToken;
 
 use super::body::{self, Queued};
 use super::change::Change;
+use super::search::on_behalf_of;
 use super::{Reply, Shared};
 use crate::access::{Caller, Role};
 use crate::error::ApiError;
-use crate::rule_trial::{load_drafts, with_drafts};
-use crate::searches::on_behalf_of;
-use crate::{RuleTrial, rule_scope};
+use crate::rule_trial::with_drafts;
+use crate::{RuleTrial, load_rules, rule_scope};
 
 /// A test returns this many matches and counts the rest.
 const TEST_MATCHES_MAX: usize = 1000;
@@ -64,11 +64,11 @@ pub(super) async fn list(State(node): Shared, caller: Caller) -> Reply {
 
 pub(super) async fn show(State(node): Shared, caller: Caller, Path(id): Path<String>) -> Reply<Json<Value>> {
     let book = node.alerts.rules();
-    let (text, version, origin) = book.text(&id).await?;
+    let (text, version) = book.text(&id).await?;
     if rule_scope::is_hidden(&book.for_snapshot(&node.catalog.latest()).await?, &caller, &id) {
         return Err(AlertsError::no_rule(&id).into());
     }
-    Ok(Json(json!({ "id": id, "text": text, "version": version, "origin": origin })))
+    Ok(Json(json!({ "id": id, "text": text, "version": version })))
 }
 
 pub(super) async fn add(
@@ -142,7 +142,7 @@ pub(super) async fn test(State(node): Shared, caller: Caller, Queued(test, uploa
     let stopped = cancelled.clone();
     let run = move |turn: Turn| {
         drop(upload);
-        let drafts = load_drafts(&test.text, node.alerts.rules().lists(), &snapshot)?;
+        let drafts = load_rules(test.text.as_bytes())?;
         let rules = with_drafts(&rule_scope::under_drafts(saved, &caller), &drafts)?;
         // With their engines, and the sample as it is read.
         let bytes = 2 * rules.rules().iter().map(Rule::bytes).sum::<usize>() + 3 * test.sample.len();

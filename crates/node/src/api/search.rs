@@ -1,33 +1,45 @@
 //! Searches and the lines around a hit.
 
+use std::collections::BTreeSet;
+
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
-use futures::StreamExt;
+use futures::{StreamExt, TryFutureExt};
 use serde_json::json;
-use spoor_search::{ContextRequest, Events, Explanation, SearchRequest};
+use spoor_indexer::Lag;
+use spoor_search::{ContextRequest, Event, Events, Explanation, SearchRequest};
 
 use super::body::{self, Input};
-use super::{Reply, Shared, whole};
+use super::{Reply, Shared};
 use crate::access::Caller;
 use crate::error::ApiError;
-use crate::searches::{self, lag_of, on_behalf_of, with_lag};
+use crate::guesses;
+use crate::hints::hinted;
+use crate::state::Node;
 
 pub(super) async fn search(
     State(node): Shared,
     caller: Caller,
-    Input(request): Input<SearchRequest>,
+    Input(mut request): Input<SearchRequest>,
 ) -> Reply {
-    Ok(streamed(searches::search(&node, &caller, request).await?))
-}
-
-pub(super) async fn whole(
-    State(node): Shared,
-    caller: Caller,
-    Input(request): Input<SearchRequest>,
-) -> Reply {
-    whole::document(searches::search(&node, &caller, request).await?, node.searcher.reserve(&caller.name))
-        .await
+    let details = json!({
+        // A longer one is refused.
+        "query": request.query[..request.query.floor_char_boundary(spoor_query::MAX_QUERY_BYTES)],
+        "from": request.from,
+        "to": request.to,
+        "sources": request.sources,
+        "limit": request.limit,
+        "is_later_page": request.cursor.is_some(),
+    });
+    let entry = node.audit.begin(&caller, "search", details);
+    caller.expand_sources(&node.catalog, &mut request.sources).await?;
+    let (query, lag) = (request.query.clone(), lag_of(&node, &caller, request.sources.as_deref()));
+    let request = on_behalf_of(&caller, request)?;
+    let events =
+        entry.before(node.searcher.search(request.clone()).map_err(ApiError::in_query(&query))).await?;
+    let noted = guesses::noted(&node, &caller, request.sources.as_deref());
+    Ok(answer(lag, noted(hinted(node.searcher.clone(), request, events))))
 }
 
 pub(super) async fn explain(
@@ -62,11 +74,52 @@ pub(super) async fn context(
     let lag = lag_of(&node, &caller, Some(std::slice::from_ref(&request.source)));
     let request =
         ContextRequest { principal: caller.name.clone(), default_sources: caller.sources.clone(), ..request };
-    // It gathers its whole answer itself, so it waits for no reader.
-    let events = entry.beside(|_| node.searcher.context(request)).await?;
-    Ok(streamed(with_lag(lag, events)))
+    let events = entry.before(node.searcher.context(request)).await?;
+    Ok(answer(lag, events))
 }
 
-pub(super) fn streamed(events: Events) -> Response {
-    body::lines(events.map(Ok))
+pub(super) fn on_behalf_of(caller: &Caller, request: SearchRequest) -> Reply<SearchRequest> {
+    caller.check_sources(request.sources.iter().flatten())?;
+    Ok(SearchRequest { principal: caller.name.clone(), default_sources: caller.sources.clone(), ..request })
+}
+
+/// Of the sources searched. Take it before the query takes its snapshot: a file that is committed while
+/// the query runs lowers the lag, but is not in the answer.
+pub(super) fn lag_of<'a>(
+    node: &'a Node,
+    caller: &'a Caller,
+    sources: Option<&[String]>,
+) -> impl FnOnce() -> Lag + use<'a> {
+    let named = sources.map(<[String]>::to_vec);
+    let searched = move || -> BTreeSet<_> {
+        let is_searched = |name: &String| {
+            named.as_ref().map_or_else(|| caller.sees_by_default(name), |it| it.contains(name))
+        };
+        let snapshot = node.catalog.latest();
+        snapshot
+            .sources()
+            .filter(|state| is_searched(&state.source.name))
+            .map(|state| state.source.id)
+            .collect()
+    };
+    let known = searched();
+    let lag = node.indexer.lag(|id| known.contains(&id));
+    // Confirming the snapshot may bring sources of which the node had not heard.
+    move || {
+        searched().difference(&known).fold(lag, |lag, source| {
+            let age = node.catalog.added_within(*source).map(|age| age.as_secs_f64());
+            lag.max(Lag { seconds: age, late_seconds: age })
+        })
+    }
+}
+
+/// Streams the events of a query that has its snapshot, with the lag in the summary.
+pub(super) fn answer(lag: impl FnOnce() -> Lag, events: Events) -> Response {
+    let lag = lag();
+    body::lines(events.map(move |mut event| {
+        if let Event::Summary(summary) = &mut event {
+            (summary.lag_seconds, summary.late_lag_seconds) = (lag.seconds, lag.late_seconds);
+        }
+        Ok(event)
+    }))
 }

@@ -76,8 +76,6 @@ pub(super) struct Status {
 pub(super) struct NodeStatus {
     address: String,
     cores: u32,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    zone: Option<String>,
     leader: bool,
     /// Left out while there is no leader.
     #[serde(flatten)]
@@ -125,9 +123,6 @@ pub(super) async fn status(
 pub(super) async fn ready(State(node): Shared) -> Reply<&'static str> {
     if node.draining.is_cancelled() {
         return Err(ApiError::unavailable("the node is stopping"));
-    }
-    if node.searcher.has_slow_link() {
-        return Err(ApiError::unavailable("the node's link is far slower than those of the others"));
     }
     confirmed_soon(&node).await.ok_or_else(|| ApiError::unavailable("the catalog does not answer"))?;
     Ok("ok\n")
@@ -199,7 +194,6 @@ pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
     let nodes = members.iter().map(|member| NodeStatus {
         address: member.address.clone(),
         cores: member.cores,
-        zone: member.zone.clone(),
         leader: leader.as_ref() == Some(&member.address),
         release: releases.get(&member.address).cloned(),
     });
@@ -232,7 +226,6 @@ pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
         declined_duties: if sees_index { node.catalog.declined().to_vec() } else { Vec::new() },
         sources: backlog.sources.iter().map(health).collect(),
         alerting_error: (node.alerts.lost_rules().map(|loss| loss.to_string()))
-            .or(node.alerts.rules().lists().trouble().map(|it| format!("new files wait, since {it}")))
             .or(alerting.as_ref().err().cloned()),
         rules_broken: broken.map(|ids| ids.len()).filter(|_| caller.sources.is_none()),
         alerting: alerting.ok().filter(|_| caller.sources.is_none()),

@@ -4,15 +4,13 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::json;
 use spoor_query::{Indicator, IndicatorList, Rejected};
-use spoor_search::{Events, SweepRequest};
+use spoor_search::SweepRequest;
 
 use super::body::{Input, Queued, json_within};
-use super::search::streamed;
-use super::{Reply, Shared, whole};
+use super::search::{answer, lag_of};
+use super::{Reply, Shared};
 use crate::access::Caller;
 use crate::error::ApiError;
-use crate::searches::{lag_of, with_lag};
-use crate::state::Node;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -22,15 +20,11 @@ pub(super) struct List {
     columns: Vec<String>,
 }
 
-pub(super) async fn sweep(State(node): Shared, caller: Caller, Input(request): Input<SweepRequest>) -> Reply {
-    Ok(streamed(events(&node, &caller, request).await?))
-}
-
-pub(super) async fn whole(State(node): Shared, caller: Caller, Input(request): Input<SweepRequest>) -> Reply {
-    whole::document(events(&node, &caller, request).await?, node.searcher.reserve(&caller.name)).await
-}
-
-pub(super) async fn events(node: &Node, caller: &Caller, mut request: SweepRequest) -> Reply<Events> {
+pub(super) async fn sweep(
+    State(node): Shared,
+    caller: Caller,
+    Input(mut request): Input<SweepRequest>,
+) -> Reply {
     let lines = request.list.iter().flat_map(|list| list.lines());
     let entries = request.indicators.iter().map(String::as_str).chain(lines);
     let details = json!({
@@ -42,15 +36,15 @@ pub(super) async fn events(node: &Node, caller: &Caller, mut request: SweepReque
         "to": request.to,
         "sources": request.sources,
     });
-    let entry = node.audit.begin(caller, "sweep", details);
+    let entry = node.audit.begin(&caller, "sweep", details);
     caller.expand_sources(&node.catalog, &mut request.sources).await?;
     caller.check_sources(request.sources.iter().flatten())?;
-    let lag = lag_of(node, caller, request.sources.as_deref());
-    let noted = crate::guesses::noted(node, caller, request.sources.as_deref());
+    let lag = lag_of(&node, &caller, request.sources.as_deref());
+    let noted = crate::guesses::noted(&node, &caller, request.sources.as_deref());
     let request =
         SweepRequest { principal: caller.name.clone(), default_sources: caller.sources.clone(), ..request };
-    let events = entry.beside(|hold| node.searcher.sweep(SweepRequest { hold, ..request })).await?;
-    Ok(with_lag(lag, noted(events)))
+    let events = entry.before(node.searcher.sweep(request)).await?;
+    Ok(answer(lag, noted(events)))
 }
 
 #[derive(Serialize)]

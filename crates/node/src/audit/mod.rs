@@ -12,7 +12,6 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use spoor_catalog::Catalog;
 use spoor_model::Environment;
-use spoor_search::Hold;
 use spoor_store::{Location, Store};
 use tokio::time::{sleep, timeout};
 
@@ -140,36 +139,24 @@ impl Audit {
     }
 
     fn head(&self, caller: &Caller) -> Value {
-        let mut head = json!({
+        json!({
             "time": self.environment.now(),
-            "user": caller.shown_name(),
+            "user": caller.name,
             "client": caller.address.ip(),
             "node": self.catalog.me().address,
             "request": format!("{:016x}", self.environment.random()),
-        });
-        if let Some(agent) = &caller.via {
-            head["via"] = json!(agent);
-        }
-        if let Some(person) = &caller.person {
-            (head["issuer"], head["subject"]) = (json!(person.issuer), json!(person.subject));
-        }
-        head
+        })
     }
 }
 
 impl Entry {
-    /// Reads while the record is uploaded, and gives nothing of it, not even an error, until that is stored.
-    pub async fn beside<T, E: Into<ApiError>, F: Future<Output = Result<T, E>>>(
+    /// Begins a read once its record is stored. One that ran meanwhile would look as if its client had stopped reading.
+    pub async fn before<T, E: Into<ApiError>>(
         self,
-        read: impl FnOnce(Hold) -> F,
+        read: impl Future<Output = Result<T, E>>,
     ) -> Result<T, ApiError> {
-        let (hold, guard) = Hold::new();
-        let stored = async {
-            let _until_stored = guard;
-            self.stored().await
-        };
-        let ((), read) = tokio::try_join!(biased; stored, async { Ok(read(hold).await) })?;
-        read.map_err(E::into)
+        self.stored().await?;
+        read.await.map_err(E::into)
     }
 
     pub async fn stored(&self) -> Result<(), ApiError> {

@@ -13,11 +13,11 @@ use crate::access::AUDIT_SOURCE;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub(super) struct OwnSource {
-    registration: Arc<Registration>,
+    place: Arc<Place>,
     _keeping: AbortOnDropHandle<()>,
 }
 
-struct Registration {
+struct Place {
     catalog: Catalog,
     url: String,
     /// Only once, or nodes that spell the index's URL differently would move the source back and forth.
@@ -27,9 +27,8 @@ struct Registration {
 
 impl OwnSource {
     pub fn start(catalog: Catalog, url: String) -> Arc<Self> {
-        let registration =
-            Arc::new(Registration { catalog, url, is_set: Mutex::default(), first_file: Notify::new() });
-        let kept = registration.clone();
+        let place = Arc::new(Place { catalog, url, is_set: Mutex::default(), first_file: Notify::new() });
+        let kept = place.clone();
         let keeping = tokio::spawn(async move {
             // A folder that is not there yet could not be listed.
             kept.first_file.notified().await;
@@ -37,19 +36,19 @@ impl OwnSource {
                 tokio::time::sleep(RETRY_PAUSE).await;
             }
         });
-        Arc::new(Self { registration, _keeping: AbortOnDropHandle::new(keeping) })
+        Arc::new(Self { place, _keeping: AbortOnDropHandle::new(keeping) })
     }
 
     pub fn has_files(&self) {
-        self.registration.first_file.notify_one();
+        self.place.first_file.notify_one();
     }
 
     pub async fn put_in_place(&self) {
-        self.registration.set().await;
+        self.place.set().await;
     }
 }
 
-impl Registration {
+impl Place {
     async fn set(&self) -> bool {
         let mut is_set = self.is_set.lock().await;
         if !*is_set {

@@ -1,6 +1,7 @@
 //! Lines gathered into groups by their keys.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
@@ -8,12 +9,10 @@ use spoor_model::{TimeRange, Timestamp};
 use spoor_records::Record;
 
 use super::cell::{Cell, Scalar};
-use super::counted::{FieldCounts, LineCount, ValueCount};
 use super::measures::Column;
 use super::memory::{SLACK, allocation, fits};
-use super::{Table, TooLarge};
-use crate::pipeline::bucket;
-use crate::{Aggregate, Function, Input, Key, LineContext, Origin};
+use super::{Origin, Table, TooLarge};
+use crate::{Aggregate, Function, Input, Key};
 
 /// Grouping by several arrays multiplies, and one line must not be able to stall a worker.
 const MAX_GROUPS_PER_LINE: usize = 1 << 20;
@@ -73,22 +72,17 @@ impl Groups {
     }
 
     /// The line counts once under each combination of its keys' values.
-    pub fn add(
-        &mut self,
-        record: &Record<'_>,
-        context: LineContext<'_>,
-        limit: usize,
-    ) -> Result<(), TooLarge> {
+    pub fn add(&mut self, record: &Record<'_>, origin: Origin<'_>, limit: usize) -> Result<(), TooLarge> {
         // Not only a short cut: comparing an empty key's dangling pointer is very slow with AVX-512.
         if self.aggregate.by.is_empty() {
-            return self.measure(0, record, context, limit);
+            return self.measure(0, record, origin, limit);
         }
         let mut scratch = self.scratch.take().unwrap_or_default();
-        if let Some(group) = self.only_group(&mut scratch, record, context) {
+        if let Some(group) = self.only_group(&mut scratch, record, origin) {
             self.scratch = Some(scratch);
-            return self.measure(group, record, context, limit);
+            return self.measure(group, record, origin, limit);
         }
-        scratch.read(&self.aggregate.by, record, context, limit)?;
+        scratch.read(&self.aggregate.by, record, origin, limit)?;
         let combinations =
             scratch.choices.iter().fold(1usize, |product, it| product.saturating_mul(it.len()));
         if combinations > MAX_GROUPS_PER_LINE {
@@ -98,7 +92,7 @@ impl Groups {
             fits(self.bytes, limit)?;
             let quoted = scratch.build_key(combination);
             let group = self.group(&scratch.key, quoted);
-            self.measure(group, record, context, limit)?;
+            self.measure(group, record, origin, limit)?;
         }
         self.scratch = Some(scratch);
         Ok(())
@@ -110,13 +104,13 @@ impl Groups {
         &mut self,
         scratch: &mut Scratch,
         record: &Record<'_>,
-        context: LineContext<'_>,
+        origin: Origin<'_>,
     ) -> Option<usize> {
         let [key] = &self.aggregate.by[..] else { return None };
         let last = self.index.get_index(scratch.last_group).map_or(&[][..], |(key, _)| key);
         let (mut values, mut is_last, mut quoted) = (0usize, last == [NULL], 0);
         scratch.key.clear();
-        key.for_each(record, context, |value| {
+        key.for_each(record, origin, |value| {
             (values, is_last) = (values + 1, is_encoding_of(last, value));
             quoted = u64::from(matches!(value, Scalar::Text { bare: false, .. }));
             if !is_last {
@@ -137,11 +131,11 @@ impl Groups {
         &mut self,
         group: usize,
         record: &Record<'_>,
-        context: LineContext<'_>,
+        origin: Origin<'_>,
         limit: usize,
     ) -> Result<(), TooLarge> {
         for (column, measure) in self.columns.iter_mut().zip(&self.aggregate.measures) {
-            column.add(group, &measure.function, (record, context), &mut self.bytes);
+            column.add(group, &measure.function, (record, origin), &mut self.bytes);
             // Each may keep a copy of a long line.
             fits(self.bytes, limit)?;
         }
@@ -184,56 +178,6 @@ impl Groups {
         true
     }
 
-    pub fn add_counts(&mut self, source: &str, &FieldCounts { all, lacking, ref values }: &FieldCounts<'_>) {
-        fn scalar<'a>(value: &ValueCount<'a>) -> Scalar<'a> {
-            Scalar::Text { bytes: value.text, bare: !value.is_quoted }
-        }
-        let key = &mut Vec::new();
-        if self.aggregate.by.iter().any(|key| matches!(key, Key::Value(Input::Field(_)))) {
-            let valued = values.iter().map(|value| (Some(scalar(value)), value.count));
-            for (value, count) in valued.chain([(None, lacking)]).filter(|(_, count)| count.lines > 0) {
-                let group = self.group_of_counted(source, value, count, key);
-                for column in &mut self.columns {
-                    column.add_unread(group, count.lines, count.time, &mut self.bytes);
-                }
-            }
-        } else if all.lines > 0 {
-            let group = self.group_of_counted(source, None, all, key);
-            for (column, measure) in self.columns.iter_mut().zip(&self.aggregate.measures) {
-                let of_field = matches!(measure.function.input(), Some(Input::Field(_)));
-                let (lines, values) =
-                    if of_field { (all.lines - lacking.lines, &values[..]) } else { (all.lines, &[][..]) };
-                column.add_unread(group, lines, all.time, &mut self.bytes);
-                values.iter().for_each(|value| column.add_value(group, scalar(value), &mut self.bytes));
-            }
-        }
-    }
-
-    /// That of some lines whose field has this value, or none. `key` is scratch space.
-    fn group_of_counted(
-        &mut self,
-        source: &str,
-        value: Option<Scalar<'_>>,
-        count: LineCount,
-        key: &mut Vec<u8>,
-    ) -> usize {
-        key.clear();
-        let mut quoted = 0;
-        for (position, by) in self.aggregate.by.iter().enumerate() {
-            let value = match *by {
-                Key::Bucket(span) => Some(Scalar::Time(bucket(count.time.from, span))),
-                Key::Value(Input::Source) => Some(Scalar::string(source.as_bytes())),
-                Key::Value(_) => value,
-            };
-            match value {
-                Some(value) => encode(value, key),
-                None => key.push(NULL),
-            }
-            quoted |= u64::from(matches!(value, Some(Scalar::Text { bare: false, .. }))) << position;
-        }
-        self.group(key, quoted)
-    }
-
     pub fn merge(&mut self, other: Self) {
         let groups: Vec<usize> =
             other.index.into_iter().map(|(key, quoted)| self.group(&key, quoted)).collect();
@@ -260,9 +204,9 @@ impl Groups {
 
 impl Key {
     #[inline(always)]
-    fn for_each(&self, record: &Record<'_>, context: LineContext<'_>, mut visit: impl FnMut(Scalar<'_>)) {
+    fn for_each(&self, record: &Record<'_>, origin: Origin<'_>, mut visit: impl FnMut(Scalar<'_>)) {
         match self {
-            Self::Value(input) => input.for_each(record, context, visit),
+            Self::Value(input) => input.for_each(record, origin, visit),
             Self::Bucket(span) => visit(Scalar::Time(bucket(record.time(), *span))),
         }
     }
@@ -274,7 +218,7 @@ impl Scratch {
         &mut self,
         keys: &[Key],
         record: &Record<'_>,
-        context: LineContext<'_>,
+        origin: Origin<'_>,
         limit: usize,
     ) -> Result<(), TooLarge> {
         let Self { encoded, values, choices, .. } = self;
@@ -288,7 +232,7 @@ impl Scratch {
                 encode(value, encoded);
                 values.push((start..encoded.len(), matches!(value, Scalar::Text { bare: false, .. })));
             };
-            key.for_each(record, context, push);
+            key.for_each(record, origin, push);
             if values.len() == first {
                 values.push((encoded.len()..encoded.len() + 1, false));
                 encoded.push(NULL);
@@ -317,6 +261,11 @@ impl Scratch {
         }
         quoted
     }
+}
+
+fn bucket(time: Timestamp, span: Duration) -> Timestamp {
+    let span = i64::try_from(span.as_nanos()).unwrap_or(i64::MAX).max(1);
+    Timestamp(time.0.saturating_sub(time.0.rem_euclid(span)))
 }
 
 #[inline(always)]

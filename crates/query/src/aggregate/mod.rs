@@ -1,35 +1,34 @@
 //! Exact aggregates. Each worker fills a [`Partial`]; partials merge in any order to the same rows.
 
 mod cell;
-mod counted;
-mod field_summary;
-mod first_last;
 mod groups;
 mod measures;
 mod memory;
-mod percentile;
 mod readings;
 mod sorted;
 mod steps;
 mod sum;
-mod values;
 
 use serde::{Deserialize, Serialize};
 use spoor_model::TimeRange;
 use spoor_records::{FieldPath, Record};
 
 use self::cell::Cell;
-pub use self::counted::{FieldCounts, LineCount, ValueCount};
-pub use self::field_summary::CountedField;
-use self::field_summary::FieldSummary;
 use self::groups::Groups;
 pub use self::readings::{Choice, Readings, exact_field};
 use self::sorted::SortedLines;
 use crate::pipeline::Row;
-use crate::{Input, LineContext, Origin, Pipeline, TooMuchComputed};
+use crate::{Input, Pipeline};
 
 /// What one partial may take, unless [`Partial::with_limit`] says less.
 pub const MEMORY_LIMIT: usize = 512 << 20;
+
+/// Where a record came from, for `@source` and `@file`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Origin<'a> {
+    pub source: &'a str,
+    pub file: &'a str,
+}
 
 /// The partial that gave this is incomplete, and must be thrown away.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -41,12 +40,6 @@ pub enum TooLarge {
     Memory { limit: usize },
     #[error("one line falls in more than {limit} groups; group by fewer fields that hold arrays")]
     Combinations { limit: usize },
-    #[error(
-        "a line has too many field names for `fieldsummary`, which takes 8,192; leave it out with a filter"
-    )]
-    Names,
-    #[error(transparent)]
-    Computed(#[from] TooMuchComputed),
 }
 
 /// What some of the matching lines contribute to a table.
@@ -60,7 +53,6 @@ pub struct Partial {
 enum State {
     Groups(Groups, Vec<crate::RowOperator>),
     Sorted(SortedLines),
-    Fields(FieldSummary, Vec<crate::RowOperator>),
 }
 
 impl Partial {
@@ -72,7 +64,6 @@ impl Partial {
                 State::Sorted(SortedLines::new(order, limit, fields))
             }
             Pipeline::Aggregate { aggregate, steps } => State::Groups(Groups::new(aggregate), steps),
-            Pipeline::FieldSummary { steps } => State::Fields(FieldSummary::default(), steps),
         };
         Some(Self { state, limit: MEMORY_LIMIT })
     }
@@ -86,15 +77,13 @@ impl Partial {
         match &self.state {
             State::Groups(groups, _) => groups.memory_bytes(),
             State::Sorted(lines) => lines.memory_bytes(),
-            State::Fields(fields, _) => fields.memory_bytes(),
         }
     }
 
-    pub fn add(&mut self, record: &Record<'_>, context: LineContext<'_>) -> Result<(), TooLarge> {
+    pub fn add(&mut self, record: &Record<'_>, origin: Origin<'_>) -> Result<(), TooLarge> {
         match &mut self.state {
-            State::Groups(groups, _) => groups.add(record, context, self.limit)?,
-            State::Sorted(lines) => lines.add(record, context, self.limit)?,
-            State::Fields(fields, _) => fields.add(record)?,
+            State::Groups(groups, _) => groups.add(record, origin, self.limit)?,
+            State::Sorted(lines) => lines.add(record, origin, self.limit)?,
         }
         self.check_size()
     }
@@ -106,26 +95,9 @@ impl Partial {
     pub fn add_unread(&mut self, lines: u64, time: TimeRange, origin: Origin<'_>) -> Result<bool, TooLarge> {
         let added = match &mut self.state {
             State::Groups(groups, _) => groups.add_unread(lines, time, origin),
-            State::Sorted(_) | State::Fields(..) => false,
+            State::Sorted(_) => false,
         };
         self.check_size().map(|()| added)
-    }
-
-    /// Adds lines of a source that were counted when they were indexed. The aggregate must
-    /// [take counts](crate::Aggregate::takes_counts), and [keep their time together](crate::Aggregate::keeps_together).
-    pub fn add_counts(&mut self, source: &str, counts: &FieldCounts<'_>) -> Result<(), TooLarge> {
-        let State::Groups(groups, _) = &mut self.state else { unreachable!("only aggregates take counts") };
-        groups.add_counts(source, counts);
-        self.check_size()
-    }
-
-    /// The same for `fieldsummary`, one field at a time.
-    pub fn add_field(&mut self, field: CountedField<'_>) -> Result<(), TooLarge> {
-        let State::Fields(fields, _) = &mut self.state else {
-            unreachable!("only `fieldsummary` takes fields")
-        };
-        fields.add_counted(field);
-        self.check_size()
     }
 
     /// `other` must come from the same pipeline.
@@ -133,7 +105,6 @@ impl Partial {
         match (&mut self.state, other.state) {
             (State::Groups(groups, _), State::Groups(other, _)) => groups.merge(other),
             (State::Sorted(lines), State::Sorted(other)) => lines.merge(other),
-            (State::Fields(fields, _), State::Fields(other, _)) => fields.merge(other),
             _ => unreachable!("partials of one pipeline are of one kind"),
         }
         self.check_size()
@@ -144,7 +115,6 @@ impl Partial {
         let table = match self.state {
             State::Groups(groups, steps) => steps.into_iter().try_fold(groups.into_table(), steps::apply)?,
             State::Sorted(lines) => lines.into_table(),
-            State::Fields(fields, steps) => steps.into_iter().try_fold(fields.into_table(), steps::apply)?,
         };
         let Table { columns, rows } = table;
         Ok(rows.into_iter().map(move |cells| to_row(&columns, &cells)))
@@ -156,24 +126,23 @@ impl Partial {
 }
 
 /// The row that `| fields` makes of one line.
-pub fn project(fields: &[Input], record: &Record<'_>, context: LineContext<'_>) -> Row {
+pub fn project(fields: &[Input], record: &Record<'_>, origin: Origin<'_>) -> Row {
     fields
         .iter()
-        .map(|input| (input.name().to_owned(), Cell::read(input, record, context).to_json()))
+        .map(|input| (input.name().to_owned(), Cell::read(input, record, origin).to_json()))
         .collect()
 }
 
 /// One value of that row.
 pub fn project_field(field: &FieldPath, record: &Record<'_>) -> serde_json::Value {
-    Cell::read(&Input::Field(field.clone()), record, LineContext::default()).to_json()
+    Cell::read(&Input::Field(field.clone()), record, Origin { source: "", file: "" }).to_json()
 }
 
 /// As [`project`], with the record's fields as [`exact_field`] gives them.
-pub fn project_exactly(fields: &[Input], record: &Record<'_>, context: LineContext<'_>) -> Row {
+pub fn project_exactly(fields: &[Input], record: &Record<'_>, origin: Origin<'_>) -> Row {
     let value = |input: &Input| match input {
         Input::Field(field) => exact_field(field, record),
-        Input::Computed { slot, .. } => readings::exact_value(&context.computed[*slot]),
-        _ => Cell::read(input, record, context).to_json(),
+        _ => Cell::read(input, record, origin).to_json(),
     };
     fields.iter().map(|input| (input.name().to_owned(), value(input))).collect()
 }

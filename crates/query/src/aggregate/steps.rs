@@ -7,10 +7,8 @@ use spoor_records::{Parser, Record};
 
 use super::cell::Cell;
 use super::groups::Groups;
-use super::memory::fits;
-use super::{MEMORY_LIMIT, Table, TooLarge};
-use crate::compute::{self, Evaluator, Inputs, Room};
-use crate::{Addition, Aggregate, Function, Input, Key, LineContext, Matcher, RowOperator};
+use super::{MEMORY_LIMIT, Origin, Table, TooLarge};
+use crate::{Aggregate, Function, Input, Key, Matcher, RowOperator};
 
 pub(super) fn apply(mut table: Table, step: RowOperator) -> Result<Table, TooLarge> {
     match step {
@@ -33,13 +31,12 @@ pub(super) fn apply(mut table: Table, step: RowOperator) -> Result<Table, TooLar
                 .for_each(|row| *row = kept.iter().map(|&column| row[column].clone()).collect());
             table.columns = columns;
         }
-        RowOperator::Add(addition) => add_columns(&mut table, &addition)?,
         RowOperator::Aggregate(aggregate) => {
             let times = table.time_columns_after(&aggregate);
             let mut reader = RowReader { times_sort_as_text: true, ..RowReader::default() };
             let mut groups = Groups::new(aggregate);
             for cells in table.rows {
-                groups.add(&reader.read(&table.columns, &cells), LineContext::default(), MEMORY_LIMIT)?;
+                groups.add(&reader.read(&table.columns, &cells), Origin::default(), MEMORY_LIMIT)?;
             }
             table = groups.into_table();
             for row in &mut table.rows {
@@ -48,28 +45,6 @@ pub(super) fn apply(mut table: Table, step: RowOperator) -> Result<Table, TooLar
         }
     }
     Ok(table)
-}
-
-fn add_columns(Table { columns, rows }: &mut Table, addition: &Addition) -> Result<(), TooLarge> {
-    let evaluator = Evaluator::new(addition).expect("the parser checked every call");
-    let (places, mut table_bytes) = (addition.place_among(columns), 0);
-    let bytes = |row: &[Cell]| row.iter().map(Cell::memory_bytes).sum::<usize>();
-    for row in rows {
-        let values = evaluator.values(&(&columns[..], &row[..]), &Room::for_line(bytes(row)))?;
-        row.reserve_exact(columns.len() - row.len());
-        row.resize(columns.len(), Cell::Null);
-        places.iter().zip(&values).for_each(|(&place, value)| row[place] = Cell::of_value(value));
-        table_bytes += bytes(row);
-        fits(table_bytes, MEMORY_LIMIT)?;
-    }
-    Ok(())
-}
-
-impl Inputs for (&[String], &[Cell]) {
-    fn read(&self, input: &Input) -> compute::Value<'_> {
-        let cell = self.0.iter().zip(self.1).find(|(column, _)| *column == input.name());
-        cell.map_or(compute::Value::Null, |(_, cell)| cell.to_value())
-    }
 }
 
 /// Presents a row as a JSON record, so that conditions and aggregates mean on rows what they mean on lines.
@@ -81,24 +56,22 @@ struct RowReader {
 }
 
 impl RowReader {
-    fn json(&self, cell: &Cell) -> String {
-        match cell {
-            // Numbers keep their spelling.
-            Cell::Text { text, bare: true } | Cell::Number(text) if text.parse::<Number>().is_ok() => {
-                text.to_string()
-            }
-            Cell::Time(time) if self.times_sort_as_text => format!("\"{:.9}\"", time.to_jiff()),
-            Cell::List(cells) => {
-                format!("[{}]", Vec::from_iter(cells.iter().map(|it| self.json(it))).join(","))
-            }
-            other => other.to_json().to_string(),
-        }
-    }
-
     fn read(&mut self, columns: &[String], cells: &[Cell]) -> Record<'_> {
         self.line.clear();
         for (column, cell) in columns.iter().zip(cells) {
-            let value = self.json(cell);
+            let value = match cell {
+                // Numbers keep their spelling.
+                Cell::Text { text, bare: true } | Cell::Number(text) if text.parse::<Number>().is_ok() => {
+                    text.to_string()
+                }
+                Cell::Time(time) if self.times_sort_as_text => {
+                    format!(
+                        "\"{:.9}\"",
+                        jiff::Timestamp::UNIX_EPOCH + jiff::SignedDuration::from_nanos(time.0)
+                    )
+                }
+                other => other.to_json().to_string(),
+            };
             let before = if self.line.is_empty() { '{' } else { ',' };
             write!(self.line, "{before}{}:{value}", Value::from(&**column))
                 .expect("writing to memory cannot fail");
@@ -109,9 +82,6 @@ impl RowReader {
 }
 
 fn restore_time(cell: &mut Cell) {
-    if let Cell::List(cells) = cell {
-        cells.iter_mut().for_each(restore_time);
-    }
     if let Cell::Text { text, .. } = cell
         && let Ok(time) = text.parse()
     {
@@ -126,17 +96,14 @@ impl Table {
 
     /// The columns of the aggregate's table that will hold times of this one.
     fn time_columns_after(&self, aggregate: &Aggregate) -> Vec<usize> {
-        let is_time = |value: &compute::Value<'_>| matches!(value, compute::Value::Time(_));
         let holds_times = |input: &Input| {
             let alike = || self.columns.iter().position(|column| column.eq_ignore_ascii_case(input.name()));
             let column = self.position(input.name()).or_else(alike);
-            column.is_some_and(|column| {
-                self.rows.iter().any(|row| row[column].to_value().elements().iter().any(is_time))
-            })
+            column.is_some_and(|column| self.rows.iter().any(|row| matches!(row[column], Cell::Time(_))))
         };
         let keys = aggregate.by.iter().map(|key| matches!(key, Key::Value(input) if holds_times(input)));
         let measures = (aggregate.measures.iter()).map(
-            |it| matches!(&it.function, Function::Min(input) | Function::Max(input) | Function::Values(input) if holds_times(input)),
+            |it| matches!(&it.function, Function::Min(input) | Function::Max(input) if holds_times(input)),
         );
         keys.chain(measures).enumerate().filter_map(|(column, is_time)| is_time.then_some(column)).collect()
     }

@@ -1,9 +1,7 @@
 //! Decides whether a record matches. Search, rules and `where` all come here.
 
 mod check;
-mod computation;
 mod glob;
-mod indicators;
 mod joined;
 mod sets;
 mod url_part;
@@ -16,8 +14,6 @@ use spoor_records::{FieldPath, Kind, Parser, Record, Value};
 
 use self::check::{Check, Subject};
 pub(crate) use self::check::{compile_regex, is_domain_at};
-pub use self::computation::{Computation, ComputationBuffers};
-pub use self::indicators::{IndicatorMatcher, SweepBuffers};
 pub use self::sets::{Interner, SharedLists};
 pub(crate) use self::sets::{NetworkSet, sought_bytes};
 use crate::text::fold_into;
@@ -53,11 +49,9 @@ enum Node {
         relation: Relation,
         case_sensitive: bool,
     },
-    Steps(Computation),
     Format(String),
     Since(Timestamp),
     AsWritten(Box<Node>),
-    Indicators(Box<IndicatorMatcher>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -77,7 +71,6 @@ enum Scope {
 
 thread_local! {
     static FOLDED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
-    static SWEEP: RefCell<SweepBuffers> = RefCell::default();
 }
 
 impl Matcher {
@@ -98,14 +91,11 @@ impl Matcher {
 
     /// A header is no event, so it is found only by what it says: not by `*` or `NOT x`, which an empty line passes.
     pub fn matches(&self, record: &Record<'_>) -> bool {
-        FOLDED.with_borrow_mut(|buffer| self.matches_with(record, buffer))
-    }
-
-    /// A matcher that runs inside another needs a buffer of its own.
-    fn matches_with(&self, record: &Record<'_>, buffer: &mut Vec<u8>) -> bool {
-        self.0.holds(record, buffer)
-            && (!record.is_aside()
-                || self.0.is_said(true, record, &Parser::default().parse_line(b""), buffer))
+        FOLDED.with_borrow_mut(|buffer| {
+            self.0.holds(record, buffer)
+                && (!record.is_aside()
+                    || self.0.is_said(true, record, &Parser::default().parse_line(b""), buffer))
+        })
     }
 }
 
@@ -127,17 +117,9 @@ fn compile_alternatives(terms: &[Expr]) -> Result<Node, InvalidRegex> {
             continue;
         };
         nodes.push(match (field.clone(), test) {
-            (_, Test::Steps(steps)) => Node::Steps(Computation::new(steps)?),
             (_, Test::Format(format)) => Node::Format(format.clone()),
             (_, &Test::Since(time)) => Node::Since(time),
             (_, Test::AsWritten(inner)) => Node::AsWritten(Box::new(compile(inner)?)),
-            (_, Test::Indicators(targets)) => Node::Indicators(Box::new(IndicatorMatcher::new(targets))),
-            (_, Test::Among(_)) => {
-                return Err(InvalidRegex {
-                    regex: leaf.to_string(),
-                    reason: "its values are not known here".into(),
-                });
-            }
             (Some(field), Test::Exists) => Node::Exists(field),
             (Some(field), Test::Null) => Node::Null(field),
             (Some(field), &Test::FieldRef { ref other, relation, case_sensitive }) => {
@@ -226,8 +208,6 @@ impl Node {
             }
             Self::Exists(_) | Self::Null(_) | Self::Format(_) | Self::Since(_) => 1,
             Self::FieldRef { .. } => 4,
-            Self::Indicators(_) => 30,
-            Self::Steps(_) => 1000,
         }
     }
 
@@ -248,7 +228,7 @@ impl Node {
                     };
                     passes(record) && !passes(empty)
                 }),
-                Self::Since(_) | Self::Steps(_) => false,
+                Self::Since(_) => false,
                 _ => self.holds(empty, buffer) != wanted,
             }
     }
@@ -265,8 +245,7 @@ impl Node {
             Self::Exists(field) => record.get(field).next().is_some(),
             Self::Null(field) => record.get(field).all(|value| value.kind == Kind::Null),
             Self::FieldRef { field, other, relation, case_sensitive } => {
-                let counts = |value: &Value<'_>| *relation == Relation::Differs || has_text(value);
-                let values = |path| record.get(path).chain(record.shadowed(path)).filter(counts);
+                let values = |path| record.get(path).chain(record.shadowed(path)).filter(has_text);
                 values(field).any(|value| {
                     values(other)
                         .any(|other| relates(value.bytes, *relation, other.bytes, *case_sensitive, buffer))
@@ -275,9 +254,7 @@ impl Node {
             Self::AsWritten(node) => {
                 record.is_decoded() && record.holds_as_written(|record| node.holds(record, buffer))
             }
-            Self::Indicators(matcher) => SWEEP.with_borrow_mut(|it| !matcher.find(record, it).is_empty()),
             Self::Since(time) => record.time() >= *time,
-            Self::Steps(computation) => computation.passes(record),
             Self::Format(format) => record.formats().any(|it| it == format),
         }
     }
@@ -340,7 +317,6 @@ fn relates(
     };
     match relation {
         Relation::Equals => value == other,
-        Relation::Differs => value != other,
         Relation::Contains => memchr::memmem::find(value, other).is_some(),
         Relation::StartsWith => value.starts_with(other),
         Relation::EndsWith => value.ends_with(other),

@@ -2,19 +2,12 @@
 
 use std::ops::Range;
 
-use spoor_records::FieldPath;
-
 use super::{ParseError, Parsed};
-use crate::{Bindings, Expr, Part, Reference, Test};
-
-const MAX_REFERENCES: usize = 8;
+use crate::Part;
 
 pub(super) struct Cursor<'a> {
     pub text: &'a str,
     pub at: usize,
-    pub added_fields: usize,
-    /// Of formulas.
-    pub operands: usize,
     pub regexes: usize,
     pub regex_bytes: usize,
     /// Bytes passed in search of the ends of regular expressions.
@@ -28,12 +21,6 @@ pub(super) struct Cursor<'a> {
     pub ambiguity: Option<ParseError>,
     /// The first `field(...)` or `text(...)`.
     pub first_call: Option<Range<usize>>,
-    /// What lists and subsearches stand for, if that is known yet.
-    pub bindings: Option<&'a Bindings>,
-    /// Those read so far.
-    pub references: Vec<(Reference, Range<usize>)>,
-    /// How many subsearches the text lies inside.
-    pub nesting: usize,
 }
 
 pub(super) struct Term {
@@ -69,8 +56,6 @@ impl<'a> Cursor<'a> {
         Self {
             text,
             at: 0,
-            added_fields: 0,
-            operands: 0,
             regexes: 0,
             regex_bytes: 0,
             looked_ahead: 0,
@@ -79,9 +64,6 @@ impl<'a> Cursor<'a> {
             quoted_star: None,
             ambiguity: None,
             first_call: None,
-            bindings: None,
-            references: Vec::new(),
-            nesting: 0,
         }
     }
 
@@ -95,35 +77,9 @@ impl<'a> Cursor<'a> {
         self.terms.push(Term { span: start..self.at, is_optional: false, quoted_star });
     }
 
-    /// The test of the list or subsearch that runs from `start` to here.
-    pub fn refer(&mut self, start: usize, field: Option<&FieldPath>, reference: Reference) -> Parsed<Expr> {
-        self.note_reference(start, reference.clone())?;
-        let test = Expr::leaf(field.cloned(), Test::Among(reference));
-        Ok(self.bindings.map(|bindings| test.bound(bindings)).unwrap_or(test))
-    }
-
-    pub fn note_reference(&mut self, start: usize, reference: Reference) -> Parsed<()> {
-        // Each may stand for 100,000 values.
-        if self.references.len() == MAX_REFERENCES {
-            let message = format!("a query may name lists and subsearches {MAX_REFERENCES} times");
-            return Err(ParseError::new(start..self.at, message));
-        }
-        self.references.push((reference, start..self.at));
-        Ok(())
-    }
-
     /// Those from this one on.
     pub fn make_terms_optional(&mut self, first: usize) {
         self.terms[first..].iter_mut().for_each(|term| term.is_optional = true);
-    }
-
-    /// A subsearch ends at its `)`.
-    pub fn is_at_end_of_query(&mut self) -> bool {
-        self.peek().is_none_or(|next| next == ')' && self.nesting > 0)
-    }
-
-    pub fn is_at_end_of_stage(&mut self) -> bool {
-        self.is_at_end_of_query() || self.peek() == Some('|')
     }
 
     /// Whether the filter or its group ends here, or `AND` or `OR` follows.

@@ -3,10 +3,13 @@
 //! They hold for whole blocks, so a search applies them before it reads any, and no matcher needs to know where a line is from.
 
 use super::{ParseError, Parsed};
-use crate::{Addition, Expr, Input, LineStep, Query, Test};
+use crate::{Expr, Input, Query, Test};
 
 pub(super) fn separate(mut query: Query, text: &str) -> Parsed<Query> {
-    let mut conditions = query.filter.into_conditions();
+    let mut conditions = match query.filter {
+        Expr::And(terms) => terms,
+        other => vec![other],
+    };
     query.origins = conditions.extract_if(.., |it| has_leaf(it, true)).collect();
     if query.origins.iter().any(|it| has_leaf(it, false)) {
         let message = "`@source` and `@file` cannot share an OR, a NOT or a comparison with the line's own text or fields";
@@ -18,9 +21,7 @@ pub(super) fn separate(mut query: Query, text: &str) -> Parsed<Query> {
 
 /// A rule judges a line once, and its file may be renamed or change its source afterwards.
 pub(super) fn refuse_in_rule(query: Query, text: &str) -> Parsed<Query> {
-    let reads_origin = (LineStep::additions(query.filter.steps()).flat_map(Addition::inputs))
-        .any(|input| matches!(input, Input::Source | Input::File));
-    if query.origins.is_empty() && !reads_origin {
+    if query.origins.is_empty() {
         return Ok(query);
     }
     Err(error(text, "a rule cannot test `@source` or `@file`").suggest("name its sources under `sources:`"))

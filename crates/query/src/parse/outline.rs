@@ -13,18 +13,14 @@ pub struct Outline {
     pub filter: String,
     /// From the first `|`, as typed.
     pub stages: String,
-    /// The filter together with every `where`, `eval` and `parse` that works on lines.
+    /// The filter together with every `where` that works on lines.
     pub matching: String,
-    /// Stages add fields to the lines, which only a `where` after `matching` can test.
-    pub adds_fields: bool,
     /// Of its rows. Empty when it gives lines.
     pub columns: Vec<String>,
     /// The columns that hold the values of the field with their name.
     pub field_columns: Vec<String>,
     /// The texts, names, addresses and networks that it looks for, without those that it excludes.
     pub sought: Vec<String>,
-    /// If its rows are a `count` for each `time`, the length of those spans.
-    pub histogram_ms: Option<u64>,
 }
 
 pub fn outline(text: &str) -> Result<Outline, ParseError> {
@@ -41,12 +37,10 @@ pub fn outline(text: &str) -> Result<Outline, ParseError> {
     Ok(Outline {
         matching: if query.filter == first { filter.clone() } else { query.filter.to_string() },
         filter,
-        adds_fields: !query.filter.steps().is_empty(),
         stages: stages.trim().to_owned(),
         columns,
         field_columns,
         sought,
-        histogram_ms: histogram_ms(&query.pipeline),
     })
 }
 
@@ -62,16 +56,6 @@ fn open_ended(typed: &str, filter: &Expr) -> String {
         .unwrap_or_else(|| format!("({spelled_out})"))
 }
 
-/// Not after a further step, which may leave out rows that a chart would then show as quiet times.
-fn histogram_ms(pipeline: &Pipeline) -> Option<u64> {
-    let Pipeline::Aggregate { aggregate, steps } = pipeline else { return None };
-    let counts =
-        aggregate.measures.iter().any(|it| it.name == "count" && it.function == crate::Function::Count);
-    let span =
-        aggregate.by.iter().find_map(|key| if let Key::Bucket(span) = key { Some(span) } else { None })?;
-    (counts && steps.is_empty()).then_some(span.as_millis() as u64)
-}
-
 fn field_columns(pipeline: &Pipeline) -> Vec<String> {
     let name = |input: &Input| matches!(input, Input::Field(_)).then(|| input.name().to_owned());
     let keys = |aggregate: &Aggregate| -> Vec<String> {
@@ -82,14 +66,11 @@ fn field_columns(pipeline: &Pipeline) -> Vec<String> {
         Pipeline::Lines { fields, .. } | Pipeline::Sorted { fields, .. } => {
             fields.iter().filter_map(name).collect()
         }
-        Pipeline::FieldSummary { .. } => Vec::new(),
         Pipeline::Aggregate { aggregate, steps } => {
             let mut names = keys(aggregate);
             for step in steps {
                 if let RowOperator::Aggregate(later) = step {
                     names.retain(|name| keys(later).contains(name));
-                } else if let RowOperator::Add(addition) = step {
-                    names.retain(|name| !addition.names().contains(&&**name));
                 }
             }
             names

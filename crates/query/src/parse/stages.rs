@@ -2,18 +2,15 @@
 
 use std::ops::Range;
 
-use super::columns::Columns;
+use spoor_records::FieldPath;
+
+use super::columns::{Columns, Subject};
 use super::cursor::Cursor;
-use super::{MAX_LISTED, ParseError, Parsed, additions, ambiguity, filter, names, parse_duration};
-use crate::text::Number;
-use crate::{
-    Addition, Aggregate, Expr, Function, Input, Key, LineStep, Measure, Pipeline, Query, RowOperator,
-    SortKey, Test,
-};
+use super::names::field_name;
+use super::{MAX_LISTED, ParseError, Parsed, filter, parse_duration};
+use crate::{Aggregate, Expr, Function, Input, Key, Measure, Pipeline, Query, RowOperator, SortKey, Test};
 
 const DEFAULT_TOP: u64 = 10;
-/// A counting rule keeps it as a double.
-const MAX_PERCENT_DIGITS: usize = 15;
 
 /// One stage as written, before it is known whether it works on lines or on rows.
 enum Stage {
@@ -22,20 +19,14 @@ enum Stage {
     Limit(u64),
     Fields(Vec<Input>),
     Aggregate(Aggregate),
-    FieldSummary,
-    Add(Addition),
 }
 
 pub(super) fn pipeline(cursor: &mut Cursor<'_>, filter: Expr) -> Parsed<Query> {
     let mut query =
         Query { filter, origins: Vec::new(), pipeline: Pipeline::Lines { limit: None, fields: Vec::new() } };
-    let (mut columns, mut steps) = (Columns::default(), Vec::new());
     for _ in 0..=MAX_LISTED {
-        if cursor.is_at_end_of_query() {
-            name_default_columns(&mut query.pipeline, columns.computed());
-            if !steps.is_empty() {
-                query.filter = Expr::all([query.filter, Expr::anywhere(Test::Steps(steps))]);
-            }
+        if cursor.peek().is_none() {
+            name_default_columns(&mut query.pipeline);
             return Ok(query);
         }
         if !cursor.eat('|') {
@@ -45,20 +36,19 @@ pub(super) fn pipeline(cursor: &mut Cursor<'_>, filter: Expr) -> Parsed<Query> {
         }
         cursor.skip_space();
         let start = cursor.at;
-        for mut stage in stages(cursor, &columns)? {
-            let span = start..cursor.text[..cursor.at].trim_end().len();
-            resolve(&mut stage, &mut columns, &span)?;
-            append(&mut query, &mut steps, stage, span)?;
+        let columns = Columns::of(&query.pipeline);
+        for stage in stages(cursor, columns.as_ref().map_or(Subject::Lines, Subject::Rows))? {
+            append(&mut query, stage, start..cursor.text[..cursor.at].trim_end().len())?;
         }
     }
     Err(cursor.error(format!("a query may have {MAX_LISTED} stages")))
 }
 
-fn name_default_columns(pipeline: &mut Pipeline, computed: &[Input]) {
+fn name_default_columns(pipeline: &mut Pipeline) {
     if let Pipeline::Sorted { order, fields, .. } = pipeline
         && fields.is_empty()
     {
-        for input in order.iter().map(|key| &key.by).chain(computed).chain(&Input::BUILT_IN) {
+        for input in order.iter().map(|key| &key.by).chain(&Input::BUILT_IN) {
             if !fields.contains(input) {
                 fields.push(input.clone());
             }
@@ -66,50 +56,14 @@ fn name_default_columns(pipeline: &mut Pipeline, computed: &[Input]) {
     }
 }
 
-/// Makes each name that the stage reads a column or a computed field if it is one, and notes what the stage gives.
-fn resolve(stage: &mut Stage, columns: &mut Columns, span: &Range<usize>) -> Parsed<()> {
-    let resolve = |input: &mut Input| columns.resolve(input.clone(), span.clone()).map(|it| *input = it);
-    match stage {
-        Stage::Where(filter) => {
-            filter.fields().into_iter().try_for_each(|field| resolve(&mut Input::Field(field.clone())))?
-        }
-        Stage::Sort(order) => order.iter_mut().try_for_each(|key| resolve(&mut key.by))?,
-        Stage::Limit(_) => {}
-        Stage::Fields(inputs) => {
-            inputs.iter_mut().try_for_each(resolve)?;
-            columns.keep(inputs);
-        }
-        Stage::Aggregate(aggregate) => {
-            let keys = aggregate
-                .by
-                .iter_mut()
-                .filter_map(|key| if let Key::Value(it) = key { Some(it) } else { None });
-            keys.chain(aggregate.measures.iter_mut().filter_map(|it| it.function.input_mut()))
-                .try_for_each(resolve)?;
-            *columns = columns.after(aggregate);
-        }
-        Stage::FieldSummary => *columns = Columns::of_field_summary(),
-        Stage::Add(addition) => columns.add(addition),
-    }
-    Ok(())
-}
-
-fn append(query: &mut Query, line_steps: &mut Vec<LineStep>, stage: Stage, span: Range<usize>) -> Parsed<()> {
+fn append(query: &mut Query, stage: Stage, span: Range<usize>) -> Parsed<()> {
+    let columns = query.pipeline.columns();
     match (&mut query.pipeline, stage) {
-        (Pipeline::Aggregate { steps, .. } | Pipeline::FieldSummary { steps }, stage) => {
-            steps.push(row_step(stage, span)?)
-        }
-        (Pipeline::Sorted { order, .. }, Stage::Add(addition))
-            if order.iter().any(|key| addition.names().contains(&key.by.name())) =>
-        {
-            return Err(ParseError::new(span, "this sets a field that the lines are sorted by")
-                .suggest("give it another name, or move the `sort` after it"));
-        }
-        (Pipeline::Lines { fields, .. } | Pipeline::Sorted { fields, .. }, Stage::Add(addition)) => {
-            line_steps.push(LineStep::Add(addition.clone()));
-            if !fields.is_empty() {
-                show_added(fields, &addition, &LineStep::fields(line_steps));
-            }
+        (Pipeline::Aggregate { steps, .. }, stage) => {
+            steps.push(row_step(stage, &columns).map_err(|name| {
+                ParseError::new(span, format!("the rows here have no column `{name}`"))
+                    .suggest(format!("their columns are {}", columns.join(", ")))
+            })?);
         }
         (Pipeline::Lines { limit, .. } | Pipeline::Sorted { limit, .. }, Stage::Limit(most)) => {
             *limit = Some(limit.map_or(most, |earlier| earlier.min(most)));
@@ -122,12 +76,7 @@ fn append(query: &mut Query, line_steps: &mut Vec<LineStep>, stage: Stage, span:
                 .suggest("move the `limit` to the end"));
         }
         (_, Stage::Where(filter)) => {
-            let (terms, computed) = (filter.into_conditions(), LineStep::fields(line_steps));
-            let (later, of_record): (Vec<_>, Vec<_>) =
-                terms.into_iter().partition(|it| it.reads_any(&computed));
-            query.filter =
-                Expr::all([std::mem::replace(&mut query.filter, Expr::TRUE)].into_iter().chain(of_record));
-            line_steps.extend((!later.is_empty()).then(|| LineStep::Where(Expr::all(later))));
+            query.filter = Expr::all([std::mem::replace(&mut query.filter, Expr::TRUE), filter])
         }
         (Pipeline::Sorted { order: earlier, .. }, Stage::Sort(order)) => {
             earlier.retain(|key| order.iter().all(|it| it.by != key.by));
@@ -136,7 +85,6 @@ fn append(query: &mut Query, line_steps: &mut Vec<LineStep>, stage: Stage, span:
         (Pipeline::Lines { fields, .. }, Stage::Sort(order)) => {
             query.pipeline = Pipeline::Sorted { order, limit: None, fields: std::mem::take(fields) };
         }
-        (_, Stage::FieldSummary) => query.pipeline = Pipeline::FieldSummary { steps: Vec::new() },
         (_, Stage::Aggregate(aggregate)) => {
             query.pipeline = Pipeline::Aggregate { aggregate, steps: Vec::new() }
         }
@@ -144,38 +92,45 @@ fn append(query: &mut Query, line_steps: &mut Vec<LineStep>, stage: Stage, span:
     Ok(())
 }
 
-/// A field that is added after `fields` is shown too.
-fn show_added(shown: &mut Vec<Input>, addition: &Addition, computed: &[Input]) {
-    for name in addition.names() {
-        let added = Input::Field(name.into()).or_computed(computed);
-        match shown.iter_mut().find(|input| input.name() == name) {
-            Some(earlier) => *earlier = added,
-            None => shown.push(added),
-        }
-    }
-}
-
-fn row_step(stage: Stage, span: Range<usize>) -> Parsed<RowOperator> {
-    let column = |input: &Input| input.name().to_owned();
+/// Fails with the first name that is not a column.
+fn row_step(stage: Stage, columns: &[String]) -> Result<RowOperator, String> {
+    let column = |name: &str| {
+        let exact = columns.iter().find(|column| *column == name);
+        let found = exact.or_else(|| columns.iter().find(|column| column.eq_ignore_ascii_case(name)));
+        found.cloned().ok_or_else(|| name.to_owned())
+    };
+    let as_column =
+        |input: &mut Input| column(input.name()).map(|name| *input = Input::Field(FieldPath::new(name)));
     Ok(match stage {
-        Stage::Where(filter) => RowOperator::Where(filter),
-        Stage::Sort(order) => RowOperator::Sort(
-            order.iter().map(|key| SortKey { by: column(&key.by), descending: key.descending }).collect(),
-        ),
-        Stage::Limit(most) => RowOperator::Limit(most),
-        Stage::Fields(inputs) => RowOperator::Fields(inputs.iter().map(column).collect()),
-        Stage::Add(addition) => RowOperator::Add(addition),
-        Stage::FieldSummary => {
-            return Err(ParseError::new(span, "`fieldsummary` describes lines, and these are rows")
-                .suggest("put it in place of the first aggregate"));
+        Stage::Where(filter) => {
+            let mut fields = Vec::new();
+            filter.for_each_leaf(&mut |leaf| {
+                fields.extend(&leaf.field);
+                if let Test::FieldRef { other, .. } = &leaf.test {
+                    fields.push(other);
+                }
+            });
+            fields.iter().try_for_each(|field| column(field.as_str()).map(drop))?;
+            RowOperator::Where(filter)
         }
-        Stage::Aggregate(aggregate) => {
-            let is_by_time = |it: &Measure| matches!(it.function, Function::First(_) | Function::Last(_));
-            if aggregate.by.iter().any(|key| matches!(key, Key::Bucket(_)))
-                || aggregate.measures.iter().any(is_by_time)
-            {
-                return Err(ParseError::new(span, "the rows here have no column `@time`")
-                    .suggest("`first`, `last` and spans of time belong in the first aggregate"));
+        Stage::Sort(order) => {
+            let key =
+                |key: &SortKey<Input>| Ok(SortKey { by: column(key.by.name())?, descending: key.descending });
+            RowOperator::Sort(order.iter().map(key).collect::<Result<_, String>>()?)
+        }
+        Stage::Limit(most) => RowOperator::Limit(most),
+        Stage::Fields(inputs) => {
+            RowOperator::Fields(inputs.iter().map(|it| column(it.name())).collect::<Result<_, _>>()?)
+        }
+        Stage::Aggregate(mut aggregate) => {
+            for key in &mut aggregate.by {
+                match key {
+                    Key::Value(input) => as_column(input)?,
+                    Key::Bucket(_) => return Err(Input::Time.name().to_owned()),
+                }
+            }
+            for measure in &mut aggregate.measures {
+                measure.function.input_mut().map(as_column).transpose()?;
             }
             RowOperator::Aggregate(aggregate)
         }
@@ -183,44 +138,40 @@ fn row_step(stage: Stage, span: Range<usize>) -> Parsed<RowOperator> {
 }
 
 /// Reads one written stage. A short form stands for several.
-fn stages(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Vec<Stage>> {
+fn stages(cursor: &mut Cursor<'_>, subject: Subject<'_>) -> Parsed<Vec<Stage>> {
     let (start, keyword) = (cursor.at, cursor.bare().to_ascii_lowercase());
     let unknown = cursor.error(format!("`{keyword}` is not a stage"));
     cursor.at += keyword.len();
     let count = || vec![Measure::from(Function::Count)];
     let most_first = || Stage::Sort(vec![SortKey { by: Input::Field("count".into()), descending: true }]);
     let stages = match keyword.as_str() {
-        "where" if cursor.is_at_end_of_stage() => {
+        "where" if matches!(cursor.peek(), None | Some('|')) => {
             return Err(cursor.error("`where` needs a condition"));
         }
-        "where" => vec![Stage::Where(filter::whole_filter(cursor, columns.subject())?)],
-        "eval" => additions::eval(cursor, columns)?.into_iter().map(Stage::Add).collect(),
-        "parse" => vec![Stage::Add(additions::parse(cursor, columns)?)],
-        "lookup" => vec![Stage::Add(additions::lookup(cursor, columns)?)],
+        "where" => vec![Stage::Where(filter::whole_filter(cursor, subject)?)],
         "sort" => {
             cursor.eat_keyword("by");
-            vec![Stage::Sort(comma_separated(cursor, columns, sort_key)?)]
+            vec![Stage::Sort(comma_separated(cursor, sort_key)?)]
         }
         "limit" | "head" => vec![Stage::Limit(positive_number(cursor)?)],
-        "fields" => vec![Stage::Fields(comma_separated(cursor, columns, input)?)],
-        "fieldsummary" => vec![Stage::FieldSummary],
-        "count" => match group_keys(cursor, columns)? {
+        "fields" => vec![Stage::Fields(comma_separated(cursor, input)?)],
+        "count" => match group_keys(cursor)? {
             by if by.is_empty() => vec![Stage::Aggregate(Aggregate { by, measures: count() })],
             by => vec![Stage::Aggregate(Aggregate { by, measures: count() }), most_first()],
         },
         "top" => {
             let has_number = cursor.peek().is_some_and(|c| c.is_ascii_digit());
             let most = if has_number { positive_number(cursor)? } else { DEFAULT_TOP };
-            let by = comma_separated(cursor, columns, key)?;
+            let by = comma_separated(cursor, key)?;
             vec![Stage::Aggregate(Aggregate { by, measures: count() }), most_first(), Stage::Limit(most)]
         }
         "histogram" => {
-            let by = [bucket(cursor)?].into_iter().chain(group_keys(cursor, columns)?).collect();
+            let by = [bucket(cursor)?].into_iter().chain(group_keys(cursor)?).collect();
             vec![Stage::Aggregate(Aggregate { by, measures: count() })]
         }
         "stats" => {
-            let measures = comma_separated(cursor, columns, measure)?;
-            vec![Stage::Aggregate(Aggregate { by: group_keys(cursor, columns)?, measures })]
+            let measures = comma_separated(cursor, measure)?;
+            vec![Stage::Aggregate(Aggregate { by: group_keys(cursor)?, measures })]
         }
         "" => return Err(cursor.error("a stage is missing after `|`").suggest(stage_help(""))),
         other => return Err(unknown.suggest(stage_help(other))),
@@ -243,34 +194,25 @@ fn stage_help(keyword: &str) -> &'static str {
         "filter" | "search" | "grep" => "write `| where CONDITION`",
         "timechart" | "bin" | "bucket" => "write `| histogram 1h`",
         "uniq" | "dedup" | "distinct" | "group" | "groupby" => "write `| count by f`",
-        "rex" | "extract" | "grok" | "dissect" => r"write it like `| parse message /user (?<user>\S+)/`",
-        "extend" | "convert" | "strcat" => "write it like `| eval ip = coalesce(src, client)`",
-        "join" => "write `f in (search ... | fields f)`, or `| lookup LIST by f output g`",
-        "rename" => "write `| eval new = old`",
-        "fillnull" => "write `| eval f = coalesce(f, 0)`",
         "order" | "orderby" => "write `| sort f`, or `| sort -f` for largest first",
         sigma if sigma.ends_with(':') => {
             "Sigma's modifiers belong in a rule; in a query write `f=*x*`, `f=x*`, `f=*x` or `f:/x/`"
         }
         "sum" | "min" | "max" | "avg" | "summarize" => "write it like `| stats sum(f) by g`",
         _ => {
-            "the stages are count, top, histogram, stats, fieldsummary, where, eval, parse, lookup, sort, limit \
-              and fields; for either of two terms write `a OR b`, and to search for a `|` put it in quotes"
+            "the stages are count, top, histogram, stats, where, sort, limit and fields; \
+              for either of two terms write `a OR b`, and to search for a `|` put it in quotes"
         }
     }
 }
 
-fn comma_separated<T>(
-    cursor: &mut Cursor<'_>,
-    columns: &Columns,
-    item: fn(&mut Cursor<'_>, &Columns) -> Parsed<T>,
-) -> Parsed<Vec<T>> {
-    let mut items = vec![item(cursor, columns)?];
+fn comma_separated<T>(cursor: &mut Cursor<'_>, item: fn(&mut Cursor<'_>) -> Parsed<T>) -> Parsed<Vec<T>> {
+    let mut items = vec![item(cursor)?];
     while cursor.eat(',') {
         if items.len() == MAX_LISTED {
             return Err(cursor.error(format!("a stage may list {MAX_LISTED} items")));
         }
-        items.push(item(cursor, columns)?);
+        items.push(item(cursor)?);
     }
     Ok(items)
 }
@@ -283,11 +225,15 @@ fn positive_number(cursor: &mut Cursor<'_>) -> Parsed<u64> {
     Ok(number)
 }
 
-fn input(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Input> {
-    cursor.skip_space();
-    let (start, input) = (cursor.at, names::input(cursor)?);
-    cursor.refuse(ambiguity::of_field(cursor, start..cursor.at, columns.subject()));
-    Ok(input)
+fn input(cursor: &mut Cursor<'_>) -> Parsed<Input> {
+    let is_quoted = cursor.peek() == Some('"');
+    let field = field_name(cursor)?.ok_or_else(|| {
+        cursor
+            .error("expected the name of a field")
+            .suggest("a name with spaces, or that starts with a digit, needs quotes")
+    })?;
+    let built_in = Input::BUILT_IN.into_iter().find(|input| !is_quoted && input.name() == field.as_str());
+    Ok(built_in.unwrap_or(Input::Field(field)))
 }
 
 fn bucket(cursor: &mut Cursor<'_>) -> Parsed<Key> {
@@ -299,22 +245,24 @@ fn bucket(cursor: &mut Cursor<'_>) -> Parsed<Key> {
     Ok(Key::Bucket(span))
 }
 
-fn key(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Key> {
+fn key(cursor: &mut Cursor<'_>) -> Parsed<Key> {
     if !eat_call(cursor, "@time") {
-        return input(cursor, columns).map(Key::Value);
+        return input(cursor).map(Key::Value);
     }
     let key = bucket(cursor)?;
     close_call(cursor).map(|()| key)
 }
 
-fn group_keys(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Vec<Key>> {
+fn group_keys(cursor: &mut Cursor<'_>) -> Parsed<Vec<Key>> {
     if cursor.eat_keyword("by") {
-        return comma_separated(cursor, columns, key);
+        return comma_separated(cursor, key);
     }
-    if cursor.is_at_end_of_stage() {
-        return Ok(Vec::new());
+    match cursor.peek() {
+        None | Some('|') => Ok(Vec::new()),
+        _ => Err(cursor
+            .error("expected `by`, `|` or the end of the query")
+            .suggest("write it like `| count by f, g`")),
     }
-    Err(cursor.error("expected `by`, `|` or the end of the query").suggest("write it like `| count by f, g`"))
 }
 
 fn eat_call(cursor: &mut Cursor<'_>, name: &str) -> bool {
@@ -330,9 +278,9 @@ fn close_call(cursor: &mut Cursor<'_>) -> Parsed<()> {
     if cursor.eat(')') { Ok(()) } else { Err(cursor.error("expected `)`")) }
 }
 
-fn measure(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Measure> {
+fn measure(cursor: &mut Cursor<'_>) -> Parsed<Measure> {
     type Constructor = fn(Input) -> Function;
-    const FUNCTIONS: [(&str, Constructor); 13] = [
+    const FUNCTIONS: [(&str, Constructor); 7] = [
         ("count", Function::CountOf),
         ("sum", Function::Sum),
         ("min", Function::Min),
@@ -340,50 +288,29 @@ fn measure(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Measure> {
         ("avg", Function::Avg),
         ("distinct", Function::Distinct),
         ("dc", Function::Distinct),
-        ("median", Function::Median),
-        ("values", Function::Values),
-        ("first", Function::First),
-        ("earliest", Function::First),
-        ("last", Function::Last),
-        ("latest", Function::Last),
     ];
     let function = match FUNCTIONS.iter().find(|(name, _)| eat_call(cursor, name)) {
         Some(("count", _)) if cursor.eat(')') => Function::Count,
         Some((_, of)) => {
-            let function = of(input(cursor, columns)?);
+            let function = of(input(cursor)?);
             close_call(cursor).map(|()| function)?
         }
         None if cursor.eat_keyword("count") => Function::Count,
-        None if let Some(percent) = percent(cursor) => {
-            let function = Function::Percentile(percent, input(cursor, columns)?);
-            close_call(cursor).map(|()| function)?
-        }
         None => {
             return Err(cursor
                 .error("expected something to measure")
-                .suggest("there are count, count(f), sum(f), min(f), max(f), avg(f), distinct(f), values(f), first(f), last(f), \
-                 median(f), and p0(f) to p100(f)"));
+                .suggest("there are count, count(f), sum(f), min(f), max(f), avg(f) and distinct(f)"));
         }
     };
     match cursor.eat_keyword("as") {
-        true => Ok(Measure { name: names::input(cursor)?.name().to_owned(), function }),
+        true => Ok(Measure { name: input(cursor)?.name().to_owned(), function }),
         false => Ok(function.into()),
     }
 }
 
-/// Reads `p95(`, `p99.9(` or `perc95(` if that is next.
-fn percent(cursor: &mut Cursor<'_>) -> Option<Number> {
-    cursor.skip_space();
-    let name = cursor.bare().to_ascii_lowercase();
-    let digits =
-        name.strip_prefix("perc").or(name.strip_prefix('p')).filter(|it| it.len() <= MAX_PERCENT_DIGITS)?;
-    let percent = Number::parse(digits.as_bytes()).filter(|_| !digits.contains(['e', '+', '-']))?;
-    (percent <= 100u64.into() && eat_call(cursor, &name)).then_some(percent)
-}
-
-fn sort_key(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<SortKey<Input>> {
+fn sort_key(cursor: &mut Cursor<'_>) -> Parsed<SortKey<Input>> {
     let minus = !cursor.eat('+') && cursor.eat('-');
-    let by = input(cursor, columns)?;
+    let by = input(cursor)?;
     let descending = !cursor.eat_keyword("asc") && (cursor.eat_keyword("desc") || minus);
     Ok(SortKey { by, descending })
 }

@@ -6,12 +6,12 @@ use super::columns::Subject;
 use super::cursor::{Cursor, Word, ends_word};
 use super::filter::{Context, group};
 use super::names::{field_name, is_bare_field, is_field_char};
-use super::regexes;
-use super::{MAX_QUERY_BYTES, ParseError, Parsed, ambiguity, arithmetic, compare, quote, read_subsearch};
+use super::{MAX_QUERY_BYTES, MAX_REGEXES, ParseError, Parsed, ambiguity, arithmetic, compare, quote};
 use crate::matcher::compile_regex;
+use crate::regex_size::{MAX_REGEX_BYTES, regex_bytes};
 use crate::text::names::{domain_name, is_invisible};
 use crate::text::{Mac, Network, is_word_char, parse_address};
-use crate::{Comparison, Edge, Expr, Input, Part, Pattern, Reference, Test, refang};
+use crate::{Comparison, Edge, Expr, Input, Part, Pattern, Test, refang};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Operator {
@@ -45,9 +45,6 @@ pub(super) fn term(cursor: &mut Cursor<'_>, context: Context<'_>) -> Parsed<Expr
             return Ok(either);
         }
         cursor.at = start;
-        if let Some(list) = stored_list(cursor, None)? {
-            return Ok(list);
-        }
     }
     contains(cursor, context.field, context.subject)
 }
@@ -107,7 +104,7 @@ fn operator(cursor: &mut Cursor<'_>) -> Option<Operator> {
         return (!starts_next_word).then_some(operator);
     }
     let negated = cursor.eat_keyword("not");
-    (spaced && cursor.eat_keyword("in") && (cursor.eat('(') || is_at_list(cursor))).then_some(if negated {
+    (spaced && cursor.eat_keyword("in") && cursor.eat('(')).then_some(if negated {
         Operator::NotIn
     } else {
         Operator::In
@@ -131,13 +128,10 @@ fn field_test(
         Input::OF_ORIGIN.into_iter().find(|(input, _)| is_built_in && input.name() == field.as_str());
     if is_built_in && of_origin.is_none() {
         return Err(head_error(format!("`{field}` can be shown, sorted and grouped by, but not searched"))
-            .suggest(format!("use --from or --to, or `| eval x = {field} | where x ...`; for a field of that name write `\"{field}\"`")));
+            .suggest(format!("use --from or --to; for a field of that name write `\"{field}\"`")));
     }
     if operator != Operator::Contains && !head.starts_with('"') {
         cursor.refuse(arithmetic::of_side(cursor, start..start + field.as_str().len(), subject));
-    }
-    if !head.starts_with('"') {
-        cursor.refuse(ambiguity::of_field(cursor, start..start + field.as_str().len(), subject));
     }
     let field = &of_origin.map_or_else(|| field.clone(), |(_, path)| path.into());
     let next = cursor.rest().chars().next();
@@ -149,9 +143,9 @@ fn field_test(
         return Ok(test);
     }
     match operator {
-        Operator::In => values(cursor, field, subject),
+        Operator::In => list(cursor, field, subject),
         Operator::NotIn => {
-            let listed = values(cursor, field, subject)?;
+            let listed = list(cursor, field, subject)?;
             cursor.make_terms_optional(first_term);
             Ok(other_than(listed))
         }
@@ -200,41 +194,8 @@ fn other_dialect(field: &FieldPath, rest: &str) -> Option<String> {
         .then(|| format!("write `{field}{first}`, or put the text in quotes"))
 }
 
-fn is_at_list(cursor: &Cursor<'_>) -> bool {
-    cursor.bare().eq_ignore_ascii_case("list") && cursor.rest()["list".len()..].starts_with('(')
-}
-
-/// Reads `list(NAME)` if that is next.
-fn stored_list(cursor: &mut Cursor<'_>, field: Option<&FieldPath>) -> Parsed<Option<Expr>> {
-    let start = cursor.at;
-    let name = |cursor: &mut Cursor<'_>| Ok(Some(cursor.word(false)?.text()).filter(|it| !it.is_empty()));
-    cursor.call("list", name)?.map(|name| cursor.refer(start, field, Reference::List(name))).transpose()
-}
-
-/// Reads `search ... )` if that is next. In `f in (search, save)` the word is a value.
-fn subsearch(cursor: &mut Cursor<'_>, field: &FieldPath) -> Parsed<Option<Expr>> {
-    let start = cursor.at;
-    if !cursor.eat_keyword("search") || matches!(cursor.peek(), None | Some(',' | ')')) {
-        cursor.at = start;
-        return Ok(None);
-    }
-    let inner = read_subsearch(cursor)?;
-    if !cursor.eat(')') {
-        return Err(ParseError::new(start - 1..start, "this `(` is never closed"));
-    }
-    cursor.refer(start - 1, Some(field), Reference::Subsearch(inner.to_owned())).map(Some)
-}
-
-/// Reads what follows `in` and any parenthesis.
-fn values(cursor: &mut Cursor<'_>, field: &FieldPath, subject: Subject<'_>) -> Parsed<Expr> {
-    if !cursor.text[..cursor.at].ends_with('(') {
-        let list = stored_list(cursor, Some(field))?;
-        return list
-            .ok_or_else(|| cursor.error("`list` takes one name").suggest("write it like `list(staff)`"));
-    }
-    if let Some(subsearch) = subsearch(cursor, field)? {
-        return Ok(subsearch);
-    }
+/// Reads the values after `in (`.
+fn list(cursor: &mut Cursor<'_>, field: &FieldPath, subject: Subject<'_>) -> Parsed<Expr> {
     let (mut values, first_term) = (Vec::new(), cursor.terms.len());
     loop {
         if cursor.peek().is_none_or(|c| ends_word(c) || c == ',') {
@@ -267,9 +228,9 @@ fn values(cursor: &mut Cursor<'_>, field: &FieldPath, subject: Subject<'_>) -> P
             return Ok(Expr::any(values));
         }
         if !has_comma {
-            return Err(cursor.error("expected `,` or `)`").suggest(
-                "a value with spaces needs quotes; a subsearch is written `f in (search ... | fields g)`",
-            ));
+            return Err(cursor
+                .error("expected `,` or `)`")
+                .suggest("a list holds values and no subsearch; a value with spaces needs quotes"));
         }
     }
 }
@@ -312,7 +273,17 @@ fn contains(cursor: &mut Cursor<'_>, field: Option<&FieldPath>, subject: Subject
     let test = if let Some((regex, length)) = regex_ahead(cursor)? {
         let span = cursor.at..cursor.at + length;
         cursor.at = span.end;
-        regexes::count(cursor, &regex, span.clone())?;
+        cursor.regexes += 1;
+        if cursor.regexes > MAX_REGEXES {
+            return Err(ParseError::new(span, format!("a query may hold {MAX_REGEXES} regular expressions")));
+        }
+        cursor.regex_bytes += regex_bytes(&regex);
+        if cursor.regex_bytes > MAX_REGEX_BYTES {
+            let message =
+                format!("a query's regular expressions may take {} MiB once compiled", MAX_REGEX_BYTES >> 20);
+            return Err(ParseError::new(span, message)
+                .suggest(r"a count of a Unicode class is large: write `[a-z0-9_]{200}` or `(?-u:\w){200}` for `\w{200}`"));
+        }
         compile_regex(&regex).map_err(|error| {
             ParseError::new(span, format!("this regular expression cannot be used: {}", error.reason))
                 .suggest("to search for the text itself, put it in quotes")
@@ -404,7 +375,16 @@ fn domain(cursor: &mut Cursor<'_>) -> Parsed<Test> {
 /// The expression and length of the `/regex/` or `/regex/i` that comes next. `/etc/passwd` is not one.
 fn regex_ahead(cursor: &mut Cursor<'_>) -> Parsed<Option<(String, usize)>> {
     let Some(body) = cursor.rest().strip_prefix('/') else { return Ok(None) };
-    let close = regexes::closing_slash(body);
+    let (mut escaped, mut in_class) = (false, false);
+    let close = body.find(|c| {
+        match (std::mem::take(&mut escaped), c) {
+            (false, '\\') => escaped = true,
+            (false, '[' | ']') => in_class = c == '[',
+            (false, '/') => return !in_class,
+            _ => {}
+        }
+        false
+    });
     cursor.looked_ahead += close.unwrap_or(body.len());
     if cursor.looked_ahead > 16 * MAX_QUERY_BYTES {
         return Err(cursor

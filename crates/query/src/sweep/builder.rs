@@ -9,7 +9,6 @@ use super::entry::is_verbatim;
 use super::hosts::is_lookalike;
 use super::ranges::{End, Ends, Range, each_range_in};
 use super::respellings::each_respelled;
-use super::rows::Rows;
 use super::spot::spot;
 use super::variants::{BrokenHashes, variants, with_plain_ampersands};
 use super::{Indicator, MAX_INDICATORS, Rejected, Target};
@@ -72,8 +71,6 @@ pub(super) struct Builder {
     pub has_unmistakable: bool,
     /// Whether the text being read only stands beside the list's entries.
     pub is_beside: bool,
-    /// Only for a list that is to be stored, which has no doubts and no limit on its entries.
-    pub rows: Option<Rows>,
 }
 
 impl Builder {
@@ -98,12 +95,7 @@ impl Builder {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.list.indicators.is_empty() && self.rows.as_ref().is_none_or(|rows| rows.next() == 0)
-    }
-
-    /// Its entries and refusals, if the list is to be stored.
-    pub fn stored_so_far(&self) -> Option<usize> {
-        Some(self.rows.as_ref()?.next() + self.list.rejected.len())
+        self.list.indicators.is_empty()
     }
 
     pub fn reject(&mut self, text: &str, reason: &str) -> Added {
@@ -133,9 +125,6 @@ impl Builder {
     }
 
     pub fn add_respelled(&mut self, text: &str) {
-        if !self.has_doubts() {
-            return;
-        }
         each_respelled(text, |usual| self.doubt(&usual, DoubtKind::Respelled));
     }
 
@@ -160,14 +149,7 @@ impl Builder {
         self.networks_made <= MOST_NETWORKS_MADE
     }
 
-    fn has_doubts(&self) -> bool {
-        self.rows.is_none()
-    }
-
     pub fn add_broken_hashes(&mut self, line: &str) {
-        if !self.has_doubts() {
-            return;
-        }
         for word in line.split_whitespace() {
             if let Some(hash) = self.broken_hashes.ending_with(word) {
                 self.doubt(&hash, DoubtKind::Wrapped);
@@ -177,8 +159,7 @@ impl Builder {
 
     pub fn doubt(&mut self, text: &str, kind: DoubtKind) {
         // A guess that has no shape, such as `a.exe` or `1.2`, would be looked for as text.
-        if self.has_doubts()
-            && let Ok(indicator) = parse(text)
+        if let Ok(indicator) = parse(text)
             && (kind != DoubtKind::Respelled || indicator.target.kind() != "text")
         {
             self.doubts.add(indicator, Doubt { line: self.line, kind });
@@ -202,13 +183,10 @@ impl Builder {
             }
             Ok(indicator) => {
                 self.has_unmistakable |= indicator.target.kind() != "text";
-                match &mut self.rows {
-                    Some(rows) => rows.add(&indicator),
-                    None => variants(&indicator).into_iter().for_each(|(text, kind)| self.doubt(&text, kind)),
-                }
+                variants(&indicator).into_iter().for_each(|(text, kind)| self.doubt(&text, kind));
                 let is_url = indicator.target.kind() == "url";
                 let plain = is_url.then(|| with_plain_ampersands(&indicator.text)).flatten();
-                if self.rows.is_none() && self.seen.insert(indicator.target.clone()) {
+                if self.seen.insert(indicator.target.clone()) {
                     self.list.indicators.push(indicator);
                 }
                 if let Some(Ok(plain)) = plain.as_deref().map(parse) {
@@ -219,11 +197,6 @@ impl Builder {
         }
         let longest = self.list.indicators.len().max(self.list.rejected.len());
         if longest > MAX_INDICATORS { Err(ListError::TooLong) } else { Ok(()) }
-    }
-
-    /// What was refused, for a list that is to be stored.
-    pub fn take_rejected(&mut self) -> Vec<Rejected> {
-        std::mem::take(&mut self.list.rejected)
     }
 
     pub fn finish(mut self) -> Result<IndicatorList, ListError> {

@@ -1,12 +1,10 @@
 //! What one cell or line gives. Whatever in it looks like an indicator is taken or refused, and any other text is an
 //! entry or is [named](super::columns) as not searched for.
 
-use std::net::Ipv4Addr;
-
 use super::builder::{Added, Builder, ListError, parse};
 use super::columns::REMARKS;
 use super::doubts::DoubtKind;
-use super::entry::{has_shape, is_plain_hash, is_verbatim, kind_named, refang};
+use super::entry::{has_shape, is_verbatim, kind_named, refang};
 use super::hosts::{host, is_among, is_archive, is_file_name, is_lookalike};
 use super::remarks::{tidy, without_folder};
 use super::shorthand::abbreviated_addresses;
@@ -136,10 +134,6 @@ impl Builder {
 
     /// One entry, which may be a phrase, unless it holds indicators.
     pub fn add_item(&mut self, item: &str) -> Added {
-        // Most of a large feed is these, and they can hold nothing else.
-        if is_plain_hash(item) || item.parse::<Ipv4Addr>().is_ok() {
-            return self.add(parse(item));
-        }
         // MISP joins a file's path and its hash with a bar.
         let is_one = item.contains('\\') && !item.rsplit_once('|').is_some_and(|(_, last)| has_shape(last))
             || item.starts_with("Mozilla/")

@@ -41,10 +41,6 @@ pub(super) fn is_hex(text: &str) -> bool {
     text.bytes().all(|byte| byte.is_ascii_hexdigit())
 }
 
-pub(super) fn is_plain_hash(text: &str) -> bool {
-    HASH_KINDS.iter().any(|&(_, digits)| digits == text.len()) && is_hex(text)
-}
-
 pub(super) fn target(text: &str) -> Result<Target, String> {
     if text.len() > MAX_ENTRY_BYTES {
         return Err(format!("it is longer than {MAX_ENTRY_BYTES} bytes"));

@@ -9,7 +9,6 @@ use super::hosts::host;
 use super::json::{self, Documents};
 use super::ranges::across_lines;
 use super::remarks::{common_separator, has_even_rows, tidy, with_masks_joined};
-use super::rows::Rows;
 use super::shorthand::are_all_neighbours;
 use super::spot::holds_any;
 use super::table::{Readers, Table};
@@ -22,7 +21,27 @@ impl IndicatorList {
 
     /// If any columns or keys are given, each of their values is an entry and all others are left out.
     pub fn read_columns(file: &[u8], columns: &[String]) -> Result<Self, ListError> {
-        read_into(file, Builder::new(columns)?, false)?.0.finish()
+        if file.len() > MAX_LIST_BYTES {
+            return Err(ListError::TooLong);
+        }
+        let text = plain_lines(&list_text(file));
+        if text.contains('\0') {
+            return Err(ListError::Binary);
+        }
+        let text = with_masks_joined(&text);
+        let mut reader = Reader::new(&text, Builder::new(columns)?);
+        let (mut rest, mut lines_read) = (&*text, 0);
+        while !rest.is_empty() {
+            let (part, after) = rest.split_at(reader.read_part(rest)?);
+            reader.builder.line += part.matches('\n').count();
+            rest = after;
+            // Repeats do not count against the limit on indicators. The last line end was added above.
+            lines_read += usize::from(part != "\n" || !rest.is_empty());
+            if lines_read > MAX_LINES {
+                return Err(ListError::TooLong);
+            }
+        }
+        reader.builder.finish()
     }
 
     /// Takes each item as one entry, which may be a phrase.
@@ -38,40 +57,7 @@ impl IndicatorList {
     }
 }
 
-/// Also gives the header of the table that the text ends in. With `has_header`, the first line is one, whatever its
-/// titles, unless it holds an indicator.
-pub(super) fn read_into(
-    file: &[u8],
-    builder: Builder,
-    has_header: bool,
-) -> Result<(Builder, Option<String>), ListError> {
-    if file.len() > MAX_LIST_BYTES {
-        return Err(ListError::TooLong);
-    }
-    let text = plain_lines(&list_text(file));
-    if text.contains('\0') {
-        return Err(ListError::Binary);
-    }
-    let text = with_masks_joined(&text);
-    let mut reader = Reader { awaits_header: has_header, ..Reader::new(&text, builder) };
-    let (mut rest, mut lines_read) = (&*text, 0);
-    while !rest.is_empty() {
-        let (part, after) = rest.split_at(reader.read_part(rest)?);
-        reader.builder.line += part.matches('\n').count();
-        rest = after;
-        // Repeats do not count against the limit on indicators. The last line end was added above.
-        lines_read += usize::from(part != "\n" || !rest.is_empty());
-        if lines_read > MAX_LINES {
-            return Err(ListError::TooLong);
-        }
-    }
-    Ok((reader.builder, reader.header.map(str::to_owned)))
-}
-
 struct Reader<'a> {
-    /// The last one read.
-    header: Option<&'a str>,
-    awaits_header: bool,
     builder: Builder,
     documents: Documents,
     readers: Readers,
@@ -93,8 +79,6 @@ impl<'a> Reader<'a> {
             has_even_rows(rows.clone(), separator) && !are_all_neighbours(rows)
         });
         Self {
-            header: None,
-            awaits_header: false,
             builder,
             documents: Documents::within(text),
             readers: Readers::new(),
@@ -120,13 +104,10 @@ impl<'a> Reader<'a> {
         // Among rows, `hostname,web7` is another row.
         let expects_header = previous.is_empty() || self.table.is_none() && !self.builder.has_unmistakable;
         let columns = &self.builder.columns;
-        let is_declared =
-            !is_comment(line) && std::mem::take(&mut self.awaits_header) && self.header.is_none();
-        let table = self.readers.headed(whole_line.trim_start_matches('#'), expects_header, columns);
-        if let Some(table) = table.or_else(|| is_declared.then(|| self.readers.declared(whole_line))?)
+        if let Some(table) = self.readers.headed(whole_line.trim_start_matches('#'), expects_header, columns)
             && (table.width() > 1 || self.builder.is_empty() || columns.are_chosen())
         {
-            (self.previous, self.header) = (line, Some(whole_line));
+            self.previous = line;
             self.begin_table(table);
             return Ok(length);
         }
@@ -142,17 +123,13 @@ impl<'a> Reader<'a> {
         if self.table.is_none() && self.separator.is_some() && self.builder.columns.are_chosen() {
             self.table = self.readers.untitled(whole_line).filter(|_| line.contains([',', ';', '\t']));
         }
-        if let Some(table) = self.table.as_mut().filter(|_| !is_verbatim(line))
+        if let Some(table) = self.table.as_ref().filter(|_| !is_verbatim(line))
             && let Some((cells, length)) = self.readers.row(table, text, previous.is_empty())
         {
             return table.add_row(&cells, &mut self.builder).map(|()| length);
         }
-        let first = self.builder.rows.as_ref().map(Rows::next);
         if !json::read_fragment(line, &mut self.builder)? {
             self.add_free_text(previous, line, next.trim())?;
-        }
-        if let Some((rows, first)) = self.builder.rows.as_mut().zip(first) {
-            rows.end_line(first, line);
         }
         Ok(length)
     }

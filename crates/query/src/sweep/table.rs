@@ -1,20 +1,17 @@
 //! Tables whose cells are parted by commas, semicolons, tabs or bars, with CSV's quotes.
 
 use csv_core::{ReadFieldResult, Reader, ReaderBuilder, Terminator};
-use foldhash::HashSet;
 
 use super::builder::{Added, Builder};
 use super::columns::Columns;
-use super::entry::{has_shape, is_plain_hash};
+use super::entry::has_shape;
 use super::hosts::is_file_name;
 use super::ranges::{End, Ends};
 use super::remarks::QUOTES;
-use super::rows::{FirstColumn, Rows};
 use super::titles::{Role, heads_kinds, is_known};
 
 /// In a tie the later wins.
 const DELIMITERS: [u8; 4] = *b"|\t;,";
-const MOST_BARREN: usize = 4096;
 const MOST_BYTES_OF_A_HEADER: usize = 16 << 10;
 
 /// A reader for each delimiter. They are costly to build, and a list may hold any number of tables.
@@ -27,8 +24,6 @@ pub(super) struct Table {
 }
 
 struct Title {
-    /// Cells that gave neither an entry nor a refusal. Most columns of a large feed repeat a few values.
-    barren: HashSet<String>,
     text: String,
     role: Role,
     end: Option<(End, bool)>,
@@ -79,26 +74,21 @@ impl Readers {
     /// The table that the line heads. Where a header is not expected, two of its titles must be known.
     pub fn headed(&mut self, line: &str, is_expected: bool, columns: &Columns) -> Option<Table> {
         // Most lines are rows, and show it at once.
-        let delimiters = DELIMITERS.map(char::from);
-        let is_row = || line.contains(['.', ':']) || line.split(delimiters).any(is_plain_hash);
-        let may_be_titles = is_expected || line.contains(delimiters) && !is_row();
+        let may_be_titles =
+            is_expected || !line.contains(['.', ':']) && line.bytes().any(|it| DELIMITERS.contains(&it));
         if !may_be_titles || line.len() > MOST_BYTES_OF_A_HEADER {
             return None;
         }
         let (delimiter, cells) = self.widest(line)?;
         let has_chosen = cells.iter().any(|it| columns.is_chosen(it) && it.parse::<usize>().is_err());
         let is_sure = is_expected || cells.iter().filter(|it| is_known(it)).count() > 1;
-        let table = Table::new(delimiter, &cells);
+        let is_value = |cell: &String| has_shape(cell) || is_file_name(cell);
+        let title = |text: &String| Title { role: Role::of(text), end: End::of(text), text: text.clone() };
+        let table = Table { delimiter, titles: cells.iter().map(title).collect() };
         let has_end = |end| table.titles.iter().any(|it| it.end.is_some_and(|(it, _)| it == end));
         let is_header = is_sure && table.titles.iter().any(|it| it.role == Role::Listed)
             || has_end(End::First) && has_end(End::Last);
-        (is_expected && has_chosen || is_header && !has_value(&cells)).then_some(table)
-    }
-
-    /// The table that the line heads in a file that is known to be one, though none of its titles may be.
-    pub fn declared(&mut self, line: &str) -> Option<Table> {
-        let (delimiter, cells) = self.widest(line).filter(|_| line.len() <= MOST_BYTES_OF_A_HEADER)?;
-        (cells.len() > 1 && !has_value(&cells)).then(|| Table::new(delimiter, &cells))
+        (is_expected && has_chosen || is_header && !cells.iter().any(is_value)).then_some(table)
     }
 
     /// The table that the line would be the first row of. Its columns have only numbers.
@@ -115,21 +105,7 @@ impl Readers {
     }
 }
 
-fn has_value(cells: &[String]) -> bool {
-    cells.iter().any(|cell| has_shape(cell) || is_file_name(cell))
-}
-
 impl Table {
-    fn new(delimiter: usize, titles: &[String]) -> Self {
-        let title = |text: &String| Title {
-            role: Role::of(text),
-            end: End::of(text),
-            text: text.clone(),
-            barren: HashSet::default(),
-        };
-        Self { delimiter, titles: titles.iter().map(title).collect() }
-    }
-
     pub fn width(&self) -> usize {
         self.titles.len()
     }
@@ -143,9 +119,8 @@ impl Table {
         }
     }
 
-    pub fn add_row(&mut self, cells: &[String], builder: &mut Builder) -> Added {
+    pub fn add_row(&self, cells: &[String], builder: &mut Builder) -> Added {
         let (mut ends, mut taken) = (Ends::default(), Vec::new());
-        let first = builder.rows.as_ref().map(Rows::next);
         for (at, cell) in cells.iter().enumerate() {
             let (title, number) = (self.titles.get(at), (at + 1).to_string());
             let name = title.map(|it| &it.text).filter(|it| !it.is_empty()).unwrap_or(&number);
@@ -154,33 +129,11 @@ impl Table {
                 true if builder.columns.take(name) | builder.columns.take(&number) => Role::Listed,
                 true => continue,
             };
-            let before = builder.stored_so_far();
-            let is_new = !title.is_some_and(|it| it.barren.contains(cell));
-            if is_new {
-                builder.add_cell(name, role, cell)?;
-            }
-            let is_barren = is_new && before.is_some() && before == builder.stored_so_far();
+            builder.add_cell(name, role, cell)?;
             builder.add_ranges(title.and_then(|it| ends.with(it.end?, cell)))?;
-            if let Some(title) =
-                self.titles.get_mut(at).filter(|it| is_barren && it.barren.len() < MOST_BARREN)
-            {
-                title.barren.insert(cell.clone());
-            }
             taken.push(&**cell);
         }
         // A range or a network may lie across cells.
-        builder.add_implied(&taken.join("\t"))?;
-        let are_chosen = builder.columns.are_chosen();
-        if let Some((rows, first)) = builder.rows.as_mut().zip(first) {
-            let title = |at: usize| self.titles.get(at).map(|it| it.text.clone()).filter(|it| !it.is_empty());
-            let titles = (0..).map(|at| title(at).unwrap_or_else(|| (at + 1).to_string()));
-            let first_column = match self.titles.iter().any(|it| it.role <= Role::File) {
-                _ if are_chosen => FirstColumn::OnlyKey,
-                true => FirstColumn::Value,
-                false => FirstColumn::IndicatorIfAlone,
-            };
-            rows.end_row(first, titles.zip(cells), first_column);
-        }
-        Ok(())
+        builder.add_implied(&taken.join("\t"))
     }
 }

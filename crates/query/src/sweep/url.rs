@@ -1,17 +1,34 @@
 //! URLs, which logs write whole, with their default port, or as host, path and query in fields of their own.
 
 use std::borrow::Cow;
+use std::slice::from_ref;
+use std::sync::OnceLock;
 
+use foldhash::HashMap;
 use percent_encoding::percent_decode_str;
+use serde::{Deserialize, Serialize};
+use spoor_records::Record;
 
 use super::hosts::{host, is_among, split_port, written_name};
-use crate::target::{Target, Url};
+use super::matcher::{Buffers, Finder};
+use super::{Indicator, Target};
 use crate::text::names::domain_name;
 use crate::text::{fold, is_word_char};
-use crate::{Edge, Expr, Pattern, Test};
+use crate::{Edge, Expr, Matcher, Pattern, Test};
 
 /// After any other, only an address or a dotted name is a host.
 const SCHEMES: &str = "http https ftp ftps sftp ws wss tcp udp tls ldap ldaps rmi";
+
+/// A record holds it if it holds one of each list that is not empty.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Url {
+    hosts: Vec<Target>,
+    /// Empty if the path has no word.
+    paths: Vec<String>,
+    /// What may stand before it: nothing, or the host with each port that may be written.
+    before_paths: Vec<String>,
+    queries: Vec<Target>,
+}
 
 /// A name in another script is logged as it reads, or as DNS has it: `xn--...`. Folding may change that form, as it
 /// does for a final sigma, and older software folds first.
@@ -33,6 +50,10 @@ fn spellings(part: &str) -> impl Iterator<Item = Cow<'_, str>> {
     [part.into()].into_iter().chain(decoded).filter(|part: &Cow<'_, str>| part.contains(is_word_char))
 }
 
+fn is_bare(path: &Target) -> bool {
+    matches!(path, Target::Word(path) if path.starts_with('/'))
+}
+
 fn name_of(host: &Target) -> Option<String> {
     match host {
         Target::Domain(name) | Target::Word(name) => Some(name.clone()),
@@ -41,19 +62,19 @@ fn name_of(host: &Target) -> Option<String> {
     }
 }
 
-impl Url {
-    /// Fails where the host stands only in URLs with paths of their own, such as a referrer. A path elsewhere in that
-    /// record is another host's.
-    pub(crate) fn stands_apart(hosts: &[Target]) -> Expr {
-        let name = |host: &Target| name_of(host).map(|name| regex_syntax::escape(&name));
-        let host = format!("({})(:[0-9]+)?", Vec::from_iter(hosts.iter().filter_map(name)).join("|"));
-        let regex = |regex| Expr::anywhere(Test::Regex(regex));
-        Expr::any([
-            regex(format!(r"(?i):\/\/[a-z0-9._-]*{host}\/")).negated(),
-            regex(format!(r"(?i){host}([^\/:0-9]|:[^0-9]|$)")),
-        ])
-    }
+/// Fails where the host stands only in URLs with paths of their own, such as a referrer. A path elsewhere in that
+/// record is another host's.
+fn stands_apart(hosts: &[Target]) -> Expr {
+    let name = |host: &Target| name_of(host).map(|name| regex_syntax::escape(&name));
+    let host = format!("({})(:[0-9]+)?", Vec::from_iter(hosts.iter().filter_map(name)).join("|"));
+    let regex = |regex| Expr::anywhere(Test::Regex(regex));
+    Expr::any([
+        regex(format!(r"(?i):\/\/[a-z0-9._-]*{host}\/")).negated(),
+        regex(format!(r"(?i){host}([^\/:0-9]|:[^0-9]|$)")),
+    ])
+}
 
+impl Url {
     pub(super) fn of_host(host: Target, text: &str) -> Target {
         let others = other_spellings(&host, written_name(text));
         if others.is_empty() {
@@ -64,7 +85,7 @@ impl Url {
     }
 
     /// Each spelling. They are made when needed, since a long path would be kept five times.
-    pub(crate) fn spelt_paths(&self) -> impl Iterator<Item = Target> {
+    fn spelt_paths(&self) -> impl Iterator<Item = Target> {
         self.paths
             .iter()
             .flat_map(|path| self.before_paths.iter().map(move |it| Target::Word([&**it, path].concat())))
@@ -98,7 +119,7 @@ impl Url {
         )
     }
 
-    pub(crate) fn is_only_host(&self) -> bool {
+    pub(super) fn is_only_host(&self) -> bool {
         self.paths.is_empty() && self.queries.is_empty()
     }
 
@@ -146,8 +167,8 @@ impl Url {
     }
 
     pub(super) fn to_expr(&self) -> Expr {
-        self.with_paths(self.spelt_paths().map(|path| match path.is_bare_path() {
-            true => Expr::all([path.to_expr(), Self::stands_apart(&self.hosts)]),
+        self.with_paths(self.spelt_paths().map(|path| match is_bare(&path) {
+            true => Expr::all([path.to_expr(), stands_apart(&self.hosts)]),
             false => path.to_expr(),
         }))
     }
@@ -163,5 +184,126 @@ impl Url {
             |list: &[Target]| (!list.is_empty()).then(|| Expr::any(list.iter().map(Target::to_expr)));
         let paths = (!self.paths.is_empty()).then(|| Expr::any(paths));
         Expr::all([one_of(&self.hosts), paths, one_of(&self.queries)].into_iter().flatten())
+    }
+}
+
+/// Finds any number of indicators in a record. Share it between threads freely.
+///
+/// The parts of URLs are looked for only in records that hold one of their hosts, since paths are often common.
+pub struct IndicatorMatcher {
+    /// Each indicator that is no URL, then each host of a URL once.
+    first: Finder,
+    /// The position among the indicators of each of the former.
+    plain: Vec<u32>,
+    parts: Finder,
+    /// From a host and a part to the indicators that they may complete, each with what it still needs.
+    urls: HashMap<(u32, u32), Vec<Rest>>,
+    /// For each host.
+    apart: Vec<Apart>,
+}
+
+/// A host's spellings and their [`stands_apart`], which few ever need compiled.
+struct Apart(Vec<Target>, OnceLock<Option<Box<Matcher>>>);
+
+struct Rest {
+    indicator: u32,
+    part: u32,
+    has_bare_path: bool,
+}
+
+/// Keep one per thread.
+#[derive(Default)]
+pub struct SweepBuffers {
+    first: Buffers,
+    parts: Buffers,
+    found: Vec<u32>,
+}
+
+#[derive(Default)]
+struct Distinct<'a> {
+    targets: Vec<&'a Target>,
+    numbers: HashMap<&'a Target, u32>,
+}
+
+impl<'a> Distinct<'a> {
+    fn number(&mut self, target: &'a Target) -> u32 {
+        *self.numbers.entry(target).or_insert_with(|| {
+            self.targets.push(target);
+            self.targets.len() as u32 - 1
+        })
+    }
+}
+
+impl IndicatorMatcher {
+    pub fn new(indicators: &[Indicator]) -> Self {
+        let (mut first, mut plain, mut urls) = (Vec::new(), Vec::new(), HashMap::<_, Vec<_>>::default());
+        let (mut hosts, mut parts) = (Distinct::default(), Distinct::default());
+        let spelt = Vec::from_iter(indicators.iter().map(|it| match &it.target {
+            Target::Url(url) => url.spelt_paths().collect(),
+            _ => Vec::new(),
+        }));
+        let mut apart = Vec::new();
+        for ((Indicator { target, .. }, spelt_paths), position) in indicators.iter().zip(&spelt).zip(0..) {
+            let url = match target {
+                Target::Url(url) if !url.is_only_host() => url,
+                _ => {
+                    let spellings = if let Target::Url(url) = target { &url.hosts } else { from_ref(target) };
+                    first.extend(spellings);
+                    plain.resize(first.len(), position);
+                    continue;
+                }
+            };
+            let [paths, queries] = [spelt_paths, &url.queries]
+                .map(|list| Vec::from_iter(list.iter().map(|it| parts.number(it))));
+            for host in url.hosts.iter().map(|host| hosts.number(host)) {
+                if host as usize == apart.len() {
+                    apart.push(Apart(url.hosts.clone(), OnceLock::new()));
+                }
+                // Many URLs may share a script and differ in their queries, so those are the key.
+                let (keys, others) = if queries.is_empty() { (&paths, &queries) } else { (&queries, &paths) };
+                for key in keys {
+                    let others = if others.is_empty() { from_ref(key) } else { others };
+                    let rest = |&part: &u32| {
+                        let path = if queries.is_empty() { *key } else { part };
+                        let has_bare_path = !paths.is_empty() && is_bare(parts.targets[path as usize]);
+                        Rest { indicator: position, part, has_bare_path }
+                    };
+                    urls.entry((host, *key)).or_default().extend(others.iter().map(rest));
+                }
+            }
+        }
+        first.extend(hosts.targets);
+        Self { first: Finder::new(&first), plain, parts: Finder::new(&parts.targets), urls, apart }
+    }
+
+    fn stands_apart(&self, host: u32, record: &Record<'_>) -> bool {
+        let Apart(spellings, matcher) = &self.apart[host as usize];
+        let matcher = matcher.get_or_init(|| Matcher::new(&stands_apart(spellings)).ok().map(Box::new));
+        matcher.as_ref().is_none_or(|matcher| matcher.matches(record))
+    }
+
+    /// The positions, rising, of the indicators that the record holds.
+    pub fn find<'a>(&self, record: &Record<'_>, buffers: &'a mut SweepBuffers) -> &'a [u32] {
+        let SweepBuffers { first, parts, found } = buffers;
+        let (first, first_host) = (self.first.find(record, first), self.plain.len() as u32);
+        let (plain, hosts) = first.split_at(first.partition_point(|&at| at < first_host));
+        found.clear();
+        found.extend(plain.iter().map(|&at| self.plain[at as usize]));
+        if !hosts.is_empty() {
+            let parts = self.parts.find(record, parts);
+            let pairs =
+                hosts.iter().flat_map(|host| parts.iter().map(move |part| (host - first_host, *part)));
+            for (host, part) in pairs {
+                let holds = |rest: &&Rest| {
+                    parts.binary_search(&rest.part).is_ok()
+                        && (!rest.has_bare_path || self.stands_apart(host, record))
+                };
+                let urls = self.urls.get(&(host, part)).into_iter().flatten();
+                found.extend(urls.filter(holds).map(|rest| rest.indicator));
+            }
+            found.sort_unstable();
+        }
+        found.dedup();
+        found
     }
 }

@@ -22,7 +22,7 @@ fn empty(query: &str) -> Partial {
 fn table_from(query: &str, lines: &str, workers: usize, random: &mut StdRng) -> Value {
     let mut partials = vec![empty(query); workers];
     for_each_record(lines.as_bytes(), |record| {
-        partials[random.random_range(0..workers)].add(record, ORIGIN.into()).unwrap()
+        partials[random.random_range(0..workers)].add(record, ORIGIN).unwrap()
     });
     let mut whole = empty(query);
     for partial in partials {
@@ -37,32 +37,6 @@ fn check(query: &str, lines: &str, expected: Value) {
         let table = table_from(query, lines, workers, &mut StdRng::seed_from_u64(workers as u64));
         assert_eq!(table.to_string(), expected.to_string(), "{query}");
     }
-}
-
-#[test]
-fn a_field_summary_gives_each_fields_lines_and_its_commonest_values_if_they_are_few() {
-    check(
-        r#"| fieldsummary | where lines < 4"#,
-        LINES,
-        json!([
-            { "field": "port", "lines": 3, "distinct": 2, "top": ["80", 443], "top_lines": [2, 1] },
-            { "field": "user", "lines": 3, "distinct": 2, "top": ["ann", "bob"], "top_lines": [2, 1] },
-            { "field": "tags", "lines": 2, "distinct": 2, "top": ["x", "y"], "top_lines": [2, 1] },
-        ]),
-    );
-    let line = |n| format!(r#"{{"a":{{"id":{n},"few":{}}},"none":null,"u":1,"U":2}}"#, n % 1024) + "\n";
-    check(
-        "| fieldsummary | fields field, lines, distinct",
-        &String::from_iter((0..1025).map(line)),
-        json!([
-            { "field": "U", "lines": 1025, "distinct": null },
-            { "field": "a.few", "lines": 1025, "distinct": 1024 },
-            { "field": "a.id", "lines": 1025, "distinct": null },
-        ]),
-    );
-    let query = parse("a | fieldsummary | sort field").unwrap();
-    assert_eq!(parse(&query.to_string()).unwrap(), query);
-    assert!(parse("* | count by a | fieldsummary").is_err() && parse("* | fieldsummary | sort a").is_err());
 }
 
 #[test]
@@ -136,7 +110,7 @@ fn lines_can_be_sorted_and_cut_to_fields() {
     };
     for_each_record(LINES.lines().next().unwrap().as_bytes(), |record| {
         assert_eq!(
-            Value::from(project(&fields, record, ORIGIN.into())),
+            Value::from(project(&fields, record, ORIGIN)),
             json!({ "tags": ["x", "y", "x"], "nothing": null })
         );
     });
@@ -197,16 +171,13 @@ fn a_table_that_cannot_fit_says_so() {
     ] {
         let (mut partial, mut outcome) = (empty(query).with_limit(100_000), Ok(()));
         for_each_record(lines.as_bytes(), |record| {
-            outcome = outcome.clone().and_then(|()| partial.add(record, ORIGIN.into()))
+            outcome = outcome.clone().and_then(|()| partial.add(record, ORIGIN))
         });
         assert_eq!(outcome, if fits { Ok(()) } else { Err(TooLarge::Memory { limit: 100_000 }) }, "{query}");
     }
     let wide: Vec<u32> = (0..2_000).collect();
     for_each_record(json!({ "a": wide, "b": wide }).to_string().as_bytes(), |record| {
-        assert!(matches!(
-            empty("| count by a, b").add(record, ORIGIN.into()),
-            Err(TooLarge::Combinations { .. })
-        ));
+        assert!(matches!(empty("| count by a, b").add(record, ORIGIN), Err(TooLarge::Combinations { .. })));
     });
 }
 
@@ -244,7 +215,7 @@ fn lines_that_tie_on_every_key_are_ordered_by_what_is_shown() {
         let mut table = empty("* | sort n | head 1 | fields user");
         for user in users {
             let version = json!({ "time": "2026-03-01T10:00:00Z", "n": 1, "user": user }).to_string();
-            for_each_record(version.as_bytes(), |record| table.add(record, ORIGIN.into()).unwrap());
+            for_each_record(version.as_bytes(), |record| table.add(record, ORIGIN).unwrap());
         }
         assert_eq!(Value::from_iter(table.finish().unwrap()), json!([{ "user": "ann" }]));
     }

@@ -7,15 +7,15 @@ use spoor_model::{CopyPolicy, ReadSettings};
 
 use super::cuts::{choose_entries, section_starts};
 use super::fill::FillTrimmer;
-use super::gzip::Stream;
 use super::layers::{Encoding, Layer};
 use super::seek::SeekPoint;
+use super::window::{self, Stream};
 use super::zstandard::{FOR_COPIES, FOR_WINDOWS, Packer};
-use super::{Entry, encoding_named, window};
+use super::{Entry, encoding_named};
 use crate::ReadError;
 
 /// The end of a section's range is only known to within one step of decoding.
-const STEPS_PER_BLOCK: usize = 128;
+const STEPS_PER_BLOCK: usize = 64;
 const STEP_BYTES_MIN: usize = 256;
 /// A block is copied if more than this would have to be decoded and thrown away to reach it.
 const SKIP_BYTES_MAX: u64 = 2 << 20;
@@ -114,11 +114,6 @@ impl<'a> Content<'a> {
     /// The text was made here, with one object of JSON a line, so there is no layout to be guessed or set.
     pub fn is_json_lines(&self) -> bool {
         self.encodings.last() == Some(&Encoding::Parquet)
-    }
-
-    /// Whether all the text so far is the file's own bytes.
-    pub fn is_as_stored(&self) -> bool {
-        self.encodings.is_empty() && !self.layer.has_recoded() && self.fill_bytes() == 0
     }
 
     pub fn origin(&self) -> Origin {
@@ -342,7 +337,7 @@ impl<'a> Content<'a> {
         // A later seek point's window may reach back before `position` too.
         let window_end =
             self.seek_point().filter(|point| point.window > 0).map_or(position, |point| point.output);
-        let keep_from = window_end.saturating_sub(window::WINDOW_BYTES as u64);
+        let keep_from = window_end.saturating_sub(super::window::WINDOW_BYTES as u64);
         let dead = keep_from.saturating_sub(self.buffer_position) as usize;
         if dead > (self.live.end - dead) / 2 {
             self.buffer.copy_within(dead..self.live.end, 0);

@@ -3,10 +3,10 @@
 use super::seek::SeekPoint;
 use crate::Sections;
 
-/// A further way into a gzip block costs a window of about 1.3 KB. A block of the usual size gets three or four:
+/// A further way into a gzip block costs a window of about 2 KB. A block of the usual size gets two or three:
 /// half this many, times the root of its share of bytes left by compression.
-const ENTRY_HALVES: u64 = 19;
-const ENTRIES_MAX: u64 = 5;
+const ENTRY_HALVES: u64 = 13;
+const ENTRIES_MAX: u64 = 4;
 
 /// Of the seek points inside a block of `length` bytes, those that best cut its range of the file into even stretches.
 pub(super) fn choose_entries(

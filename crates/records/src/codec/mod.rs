@@ -8,14 +8,14 @@ mod cuts;
 mod fill;
 mod gzip;
 mod input;
-mod lanes;
 mod layers;
+mod matches;
 mod members;
 mod parquet;
 mod reopener;
-mod sections;
 mod seek;
 mod sniff;
+mod splice;
 mod stretches;
 mod symbols;
 mod utf16;
@@ -31,7 +31,6 @@ pub(crate) use content::{Content, Location, Origin};
 pub use fill::FILL_BYTES_MIN;
 pub use layers::{text_in, text_of};
 pub(crate) use reopener::{Reopener, Stored};
-pub use sections::Sections;
 pub(crate) use sniff::signatures;
 
 /// How a block's bytes follow from its range of the log file and its sidecar. Decoding starts `skip` decoded

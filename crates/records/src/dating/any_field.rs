@@ -3,13 +3,12 @@
 use super::other_fields::{complete, in_zone_of_name};
 use super::verdict::{judge, keys};
 use crate::Kind;
-use crate::edition::Change;
-use crate::table::nodes::Node;
-use crate::table::view::View;
+use crate::nodes::Node;
 use crate::time::epoch::{is_recent, spreadsheet_serial, windows_ticks};
 use crate::time::found::{Located, Standing};
 use crate::time::in_text::in_text;
 use crate::time::{DAY, TimeRules, Written, whole};
+use crate::view::View;
 
 /// A shipper puts the line that it carries in one of these.
 const MESSAGES: [&str; 7] = ["message", "log", "msg", "_raw", "line", "textPayload", "event.original"];
@@ -52,8 +51,7 @@ fn best<'a>(view: View<'a>, rules: &TimeRules, must_name_event: bool) -> Option<
     for (index, node) in view.table.nodes.all().iter().enumerate() {
         let value = if node.kind == Kind::Object { continue } else { node.value.of(view.text) };
         if !is_laid_out && !may_be_time(value)
-            || edition.has(Change::TimesOfWrappedLines)
-                && view.table.lines.iter().any(|line| line.nodes.contains(&index))
+            || edition.since_fourth() && view.table.lines.iter().any(|line| line.nodes.contains(&index))
             || must_name_event && (!is_near_top(view, node) || index >= view.table.own_nodes)
         {
             continue;
@@ -84,17 +82,17 @@ fn best<'a>(view: View<'a>, rules: &TimeRules, must_name_event: bool) -> Option<
             // People name their columns freely, and in any language.
             Written::Civil(civil) => civil.has_clock || name.says_only_date || is_table,
         };
-        let may_have_twin = edition.has(Change::ClockBesideDate) && name.says_time && !found.has_clock();
+        let may_have_twin = edition.since_third() && name.says_time && !found.has_clock();
         if !(is_credible || is_laid_out || may_have_twin) {
             continue;
         }
-        let is_own = !(name.is_earlier_moment && edition.has(Change::FieldThatNamesTheEvent));
+        let is_own = !(name.is_earlier_moment && edition.since_third());
         let merit = |has_clock| (has_clock, is_own, name.rank, -(keys(view, node).count() as isize));
         if best.is_some_and(|(most, ..)| merit(true) <= most) {
             continue;
         }
         let found = in_zone_of_name(view, index, found);
-        clocks_sought += usize::from(!found.has_clock() && edition.has(Change::ClockBesideDate));
+        clocks_sought += usize::from(!found.has_clock() && edition.since_third());
         let has_clock = found.has_clock()
             || clocks_sought <= CLOCKS_SOUGHT_MAX && complete(view, index, found).has_clock();
         if (has_clock || is_credible || is_laid_out) && best.is_none_or(|(most, ..)| merit(has_clock) > most)
@@ -125,12 +123,8 @@ fn may_be_time(value: &[u8]) -> bool {
 
 /// The time of the line that a record carries.
 pub(super) fn in_message(view: View<'_>, rules: &TimeRules) -> Option<Written> {
-    let stated = view
-        .table
-        .lines
-        .iter()
-        .find_map(|line| line.time)
-        .filter(|_| view.table.edition.has(Change::TimesOfWrappedLines));
+    let stated =
+        view.table.lines.iter().find_map(|line| line.time).filter(|_| view.table.edition.since_fourth());
     if stated.is_some() {
         return stated;
     }

@@ -4,13 +4,11 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use spoor_model::Timestamp;
 
-use crate::edition::Change;
 use crate::formats::Context;
 use crate::formats::{Layout, starts_json};
-use crate::text::Span;
+use crate::nodes::Span;
 use crate::time::found::Guess;
 use crate::time::{Civil, DAY, FoundTime, InForce, TimeRules};
 use crate::{Parser, Record};
@@ -60,7 +58,7 @@ impl Stated {
 /// A row of a table or a JSON document is an event of its own.
 #[inline]
 pub(super) fn may_continue(context: &Context, record: &[u8]) -> bool {
-    context.edition.has(Change::InheritedTimes)
+    !context.edition.is_first()
         && match context.layout {
             Layout::Lines { .. } | Layout::Rows(_) => true,
             Layout::Json | Layout::Batch(_) => !starts_json(record),
@@ -122,7 +120,7 @@ impl Lines<'_> {
 }
 
 /// Carries the time from section to section while a file is indexed.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct Carry {
     /// Of the last record of the block before.
     last: InForce,

@@ -5,7 +5,6 @@ use spoor_model::Timestamp;
 use super::continuation::{self, Stated};
 use super::locate::{in_usual_place, locate};
 use crate::Record;
-use crate::edition::Change;
 use crate::time::found::{FoundTime, Guess, Located, Standing, TimeDoubt};
 use crate::time::{DAY, Written, in_text};
 
@@ -77,7 +76,7 @@ impl Record<'_> {
             if !may_continue() {
                 return Stated::Own(FoundTime::None);
             }
-            let clock = (rules.edition.has(Change::ClockWithoutDate) && !rules.knows_entries())
+            let clock = (rules.edition.since_third() && !rules.knows_entries())
                 .then(|| in_text::leading_clock(line))
                 .flatten();
             return clock.map_or(Stated::Nothing, Stated::Clock);
@@ -97,7 +96,7 @@ impl Record<'_> {
         };
         match standing {
             Standing::Labelled if may_continue() => {
-                let may_be_entry = rules.edition.has(Change::EntriesAmongLabelledTimes)
+                let may_be_entry = rules.edition.since_fourth()
                     && !rules.knows_entries()
                     && in_text::starts_with_name_of_time(line);
                 Stated::Labelled { time: found, may_be_entry }

@@ -5,7 +5,6 @@ mod continuation;
 mod event;
 mod habits;
 mod locate;
-mod older;
 mod other_fields;
 mod verdict;
 mod wall_clock;

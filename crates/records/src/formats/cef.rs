@@ -3,13 +3,12 @@
 use memchr::{memchr, memchr_iter};
 
 use super::escapes::add_unescaped;
-use super::{LineFormat, Needs, syslog};
-use crate::edition::Change;
-use crate::table::Fields;
-use crate::text::split::is_escaped;
+use super::split::is_escaped;
+use super::{LineFormat, syslog};
+use crate::fields::Fields;
 use crate::time;
 
-pub(super) const FORMAT: LineFormat = LineFormat { name: "cef", needs: Needs::RareBytes, parse };
+pub(super) const FORMAT: LineFormat = LineFormat { name: "cef", parse };
 
 const HEADER: [&str; 7] = [
     "cefVersion",
@@ -23,16 +22,12 @@ const HEADER: [&str; 7] = [
 const PREFIX_BYTES_MAX: usize = 256;
 
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
-    if !fields.may_have_rare_bytes {
-        return None;
-    }
+    fields.may_have_rare_bytes.then_some(())?;
     let first_bar = memchr(b'|', &line[..line.len().min(PREFIX_BYTES_MAX)])?;
     let prefix = match &line[..first_bar] {
         [prefix @ .., b'C', b'E', b'F', b':', b'0'..=b'9'] => prefix,
         // rsyslog takes `CEF:` for a program's name, and puts a space after it.
-        [prefix @ .., b'C', b'E', b'F', b':', b' ', b'0'..=b'9']
-            if fields.table.edition.has(Change::CefAndLeefAsTags) =>
-        {
+        [prefix @ .., b'C', b'E', b'F', b':', b' ', b'0'..=b'9'] if fields.table.edition.since_third() => {
             prefix
         }
         _ => return None,

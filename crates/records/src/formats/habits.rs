@@ -1,7 +1,17 @@
-//! Learns the habits of a file's lines from its first ones, by trying how they would be read.
+//! What a file's first lines show of their layout, where one line alone could be a client's text.
 
+use serde::{Deserialize, Serialize};
+
+use super::web_client::ClientPlace;
 use super::{cef, leef, panos, web_access};
-use crate::shape::{ClientPlace, LineHabits};
+
+/// Stored with each block.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct LineHabits {
+    pub(super) client: Option<ClientPlace>,
+    /// Most lines have pairs or more words than a header has before an event, so those are no message's start.
+    pub(super) has_long_prefix: bool,
+}
 
 impl LineHabits {
     /// `format_with` says how a line would be read under some habits.

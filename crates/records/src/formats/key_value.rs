@@ -4,14 +4,14 @@ use fearless_simd::prelude::*;
 use serde::de::IgnoredAny;
 
 use super::escapes::add_unescaped;
-use super::{LineFormat, Needs, sudo};
-use crate::edition::{Change, Edition};
-use crate::table::Fields;
-use crate::text::split::{find_near, find_where, is_escaped, within};
-use crate::text::vector::{Near, near};
+use super::split::{find_near, find_where, is_escaped, within};
+use super::{LineFormat, sudo};
+use crate::edition::Edition;
+use crate::fields::Fields;
 use crate::time;
+use crate::vector::{Near, near};
 
-pub(super) const FORMAT: LineFormat = LineFormat { name: "key-value", needs: Needs::Nothing, parse };
+pub(super) const FORMAT: LineFormat = LineFormat { name: "key-value", parse };
 
 /// The line must start with a pair, or with a time and then a pair.
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
@@ -40,11 +40,11 @@ impl PairValue<'_> {
 }
 
 pub(super) fn add_pairs(text: &[u8], fields: &mut Fields<'_>) {
-    let (mut awaits_command, mut is_over) = (fields.table.edition.has(Change::SudoCommands), false);
+    let (mut awaits_command, mut is_over) = (fields.table.edition.since_third(), false);
     each_pair(text, fields.table.edition, |key, value| {
         if key == sudo::COMMAND && awaits_command && sudo::add_command(text, key, value.bytes, fields) {
             (awaits_command, is_over) =
-                (false, fields.table.edition.has(Change::PairsInSudoCommands) && sudo::has_one_command(text));
+                (false, fields.table.edition.since_fourth() && sudo::has_one_command(text));
         } else if !(is_over && sudo::KEYS.contains(&key)) {
             value.add_to(fields, key);
         }
@@ -94,7 +94,7 @@ pub(super) fn each_pair<'a>(
         text = rest;
         if is_apart && starts_well(key) && !rest.starts_with(b"=") {
             let (opener, start) = (before.last().copied(), whole.len() - rest.len());
-            let (value, length) = match edition.has(Change::WholeValuesOfPairs) {
+            let (value, length) = match edition.since_third() {
                 true => whole_value(rest, opener, |at| brackets.are_open(whole, start + at)),
                 false => {
                     value(rest, |at| matches!((opener, rest[at]), (Some(b'('), b')') | (Some(b'['), b']')))
@@ -219,9 +219,8 @@ fn value(text: &[u8], mut closes: impl FnMut(usize) -> bool) -> (PairValue<'_>, 
         _ => false,
     };
     let may_end_value = |part: Near| {
-        // A closing square bracket differs from a brace in one bit.
-        let closers = part.simd_eq(b')') | (part | 0x20).simd_eq(b'}');
-        within(part, 0, b' ') | part.simd_eq(b',') | part.simd_eq(b';') | part.simd_eq(b'|') | closers
+        let marks = b",;|)]}".map(|mark| part.simd_eq(mark));
+        marks.into_iter().fold(within(part, 0, b' '), |any, mark| any | mark)
     };
     let mut length = 0;
     loop {

@@ -2,14 +2,13 @@
 
 use memchr::{memchr, memchr_iter, memmem};
 
-use super::{LineFormat, Needs, syslog};
-use crate::edition::Change;
-use crate::table::Fields;
-use crate::text::escapes::hex;
-use crate::text::split::split_once;
+use super::escapes::hex;
+use super::split::split_once;
+use super::{LineFormat, syslog};
+use crate::fields::Fields;
 use crate::time;
 
-pub(super) const FORMAT: LineFormat = LineFormat { name: "leef", needs: Needs::RareBytes, parse };
+pub(super) const FORMAT: LineFormat = LineFormat { name: "leef", parse };
 
 /// As CEF names them.
 const HEADER: [&str; 5] =
@@ -17,17 +16,14 @@ const HEADER: [&str; 5] =
 const PREFIX_BYTES_MAX: usize = 256;
 
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
-    if !fields.may_have_rare_bytes || fields.table.edition.lacks(Change::Leef) {
-        return None;
-    }
+    (fields.may_have_rare_bytes && !fields.table.edition.is_first()).then_some(())?;
     let first_bar = memchr(b'|', &line[..line.len().min(PREFIX_BYTES_MAX)])?;
-    let longest =
-        if fields.table.edition.has(Change::CefAndLeefAsTags) { "LEEF: 2.0" } else { "LEEF:2.0" }.len();
+    let longest = if fields.table.edition.since_third() { "LEEF: 2.0" } else { "LEEF:2.0" }.len();
     let start = memmem::rfind(&line[..first_bar], b"LEEF:").filter(|start| first_bar - start <= longest)?;
     syslog::add_prefix_of_name(&line[..start], fields)?;
 
     let mut rest = &line[start + b"LEEF:".len()..];
-    if fields.table.edition.has(Change::CefAndLeefAsTags) {
+    if fields.table.edition.since_third() {
         rest = rest.trim_ascii_start();
     }
     for name in HEADER {

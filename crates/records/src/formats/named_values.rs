@@ -1,12 +1,11 @@
 //! Lists of objects that each hold a name and its value. Without a field for each name, a query could not tell one
 //! element's value from another's.
 
-use crate::edition::Change;
-use crate::table::Table;
-use crate::table::move_under;
-use crate::table::nodes::{Kind, Node, signature_of};
-use crate::table::view::View;
-use crate::text::Span;
+use crate::decode::move_under;
+use crate::edition::Edition;
+use crate::fields::Table;
+use crate::nodes::{Kind, Node, Span};
+use crate::view::View;
 
 struct List {
     path: &'static [u8],
@@ -14,7 +13,7 @@ struct List {
     value_key: &'static [u8],
     /// Whether the new fields stand beside the list, and not under it.
     is_beside: bool,
-    since: Change,
+    since: Edition,
 }
 
 const LISTS: [List; 3] = [
@@ -24,7 +23,7 @@ const LISTS: [List; 3] = [
         name_keys: &[b"@Name", b"Name"],
         value_key: b"#text",
         is_beside: true,
-        since: Change::NamedEventData,
+        since: Edition::Third,
     },
     // AWS WAF, as `httpRequest.headers.User-Agent`.
     List {
@@ -32,7 +31,7 @@ const LISTS: [List; 3] = [
         name_keys: &[b"name"],
         value_key: b"value",
         is_beside: false,
-        since: Change::NamedHttpHeaders,
+        since: Edition::Fourth,
     },
     // The same in OCSF.
     List {
@@ -40,22 +39,21 @@ const LISTS: [List; 3] = [
         name_keys: &[b"name"],
         value_key: b"value",
         is_beside: false,
-        since: Change::NamedHttpHeaders,
+        since: Edition::Fourth,
     },
 ];
 
 #[inline]
 pub(crate) fn name_values(raw: &[u8], table: &mut Table) {
     for list in &LISTS {
-        let may_be_there = table.nodes.has(signature_of(list.path)) || !table.wrappers.is_empty();
-        if may_be_there && table.edition.has(list.since) {
+        if table.edition >= list.since {
             list.add_fields(raw, table);
         }
     }
 }
 
 impl List {
-    #[inline(never)]
+    #[inline]
     fn add_fields(&self, raw: &[u8], table: &mut Table) {
         let top = table.view(raw, &[]);
         let in_view = |view| View::find(view, self.path);

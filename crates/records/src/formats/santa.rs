@@ -1,17 +1,14 @@
 //! Santa, the binary authorisation of macOS: `[TIME] I santad: action=EXEC|key=value|...`
 
-use super::{LineFormat, Needs};
-use crate::edition::Change;
-use crate::table::Fields;
-use crate::text::split::split_once;
+use super::LineFormat;
+use super::split::split_once;
+use crate::fields::Fields;
 use crate::time;
 
-pub(super) const FORMAT: LineFormat = LineFormat { name: "santa", needs: Needs::RareBytes, parse };
+pub(super) const FORMAT: LineFormat = LineFormat { name: "santa", parse };
 
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
-    if !fields.may_have_rare_bytes || fields.table.edition.lacks(Change::Santa) {
-        return None;
-    }
+    (fields.may_have_rare_bytes && fields.table.edition.since_third()).then_some(())?;
     let (stamp, rest) = split_once(line.strip_prefix(b"[")?, b']')?;
     let [b' ', _level, rest @ ..] = rest else { return None };
     let pairs = rest.strip_prefix(b" santad: ").filter(|pairs| pairs.starts_with(b"action="))?;

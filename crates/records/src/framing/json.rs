@@ -3,12 +3,12 @@
 use serde::{Deserialize, Serialize};
 
 use super::json_tokens::{Member, container, member, skip, string_end, token, value_end};
-use super::page::{self, Role, Surroundings, Verdict};
+use super::page::{self, Place, Role, Verdict};
 use super::{Advance, Aside, BYTE_ORDER_MARK, NeedMore, Window};
-use crate::edition::{Change, Edition};
+use crate::brackets::{Extent, extent};
+use crate::edition::Edition;
 use crate::formats::{Envelope, Layout};
-use crate::text::Span;
-use crate::text::brackets::{Extent, extent};
+use crate::nodes::Span;
 
 /// How far into an object the array of an envelope may start.
 const ENVELOPE_HEAD_BYTES: usize = 16 << 10;
@@ -58,7 +58,7 @@ impl State {
     }
 
     fn after_page(window: Window<'_>) -> Self {
-        if window.edition.has(Change::PagesWithOtherMembers) { Self::AmongPages } else { Self::Start }
+        if window.edition.since_third() { Self::AmongPages } else { Self::Start }
     }
 
     #[inline]
@@ -88,21 +88,17 @@ impl State {
                 return Ok(Advance::skip_to(start + 1));
             }
             Some(b'[')
-                if window.edition.has(Change::JoinedDocuments)
+                if window.edition.since_third()
                     && starts_object(window, start + 1)?
                     && !starts_text(window, start)? =>
             {
                 *self = Self::InArrayAmongValues;
                 return Ok(Advance::skip_to(start + 1));
             }
-            Some(b'[')
-                if window.edition.has(Change::JoinedDocuments) && is_empty_before_array(window, start)? =>
-            {
+            Some(b'[') if window.edition.since_third() && is_empty_before_array(window, start)? => {
                 return Ok(Advance::skip_to(start + b"[]".len()));
             }
-            None | Some(b'\n' | 0)
-                if start > line_start + mark && window.edition.has(Change::JoinedDocuments) =>
-            {
+            None | Some(b'\n' | 0) if start > line_start + mark && window.edition.since_third() => {
                 return Ok(Advance::skip_to(start));
             }
             _ => return window.line(line_start),
@@ -113,14 +109,14 @@ impl State {
         let first_key = || bytes[start + 1..].trim_ascii_start();
         let may_be_page = *self != Self::Values
             || bytes[start..].starts_with(b"{\"@odata")
-            || window.edition.has(Change::PagesWithOtherMembers) && first_key().starts_with(b"\"Records\"");
-        let surroundings = match self {
-            Self::Alone => Surroundings::Alone,
-            Self::AmongPages => Surroundings::AmongPages,
-            _ => Surroundings::Elsewhere,
+            || window.edition.since_third() && first_key().starts_with(b"\"Records\"");
+        let place = match self {
+            Self::Alone => Place::Alone,
+            Self::AmongPages => Place::AmongPages,
+            _ => Place::Elsewhere,
         };
-        let verdict = match may_be_page && window.edition.has(Change::Pages) {
-            true => page::judge(window.up_to(start + PAGE_HEAD_BYTES), start, surroundings)?,
+        let verdict = match may_be_page && !window.edition.is_first() {
+            true => page::judge(window.up_to(start + PAGE_HEAD_BYTES), start, place)?,
             false => Verdict::Record,
         };
         *self = match (verdict, *self) {
@@ -130,9 +126,7 @@ impl State {
             }
             (_, Self::AmongPages) => Self::AmongPages,
             (Verdict::ShortEnvelope, Self::Start | Self::Alone) => Self::Start,
-            (_, Self::Start)
-                if window.edition.has(Change::PagesWithOtherMembers) && page::is_error_reply(first_key()) =>
-            {
+            (_, Self::Start) if window.edition.since_third() && page::is_error_reply(first_key()) => {
                 Self::Start
             }
             _ => Self::Values,
@@ -143,13 +137,9 @@ impl State {
         let next = match bytes.get(after) {
             Some(b'\n') => after + 1,
             Some(b'{') => after,
-            Some(0) if window.edition.has(Change::JoinedDocuments) => after,
+            Some(0) if window.edition.since_third() => after,
             Some(_) if has_line_end => after,
-            Some(b'[')
-                if window.edition.has(Change::JoinedDocuments) && starts_later_array(window, after)? =>
-            {
-                after
-            }
+            Some(b'[') if window.edition.since_third() && starts_later_array(window, after)? => after,
             Some(_) => return window.line(line_start),
             None => window.require_whole().map(|()| after)?,
         };
@@ -175,7 +165,7 @@ impl State {
             let Some((colon, b':')) = token(head, key_end)? else { break };
             let Some((value, first_byte)) = token(head, colon + 1)? else { break };
             let layout = match key {
-                b"\"Records\"" | b"\"records\"" if window.edition.has(Change::PagesWithOtherMembers) => break,
+                b"\"Records\"" | b"\"records\"" if window.edition.since_third() => break,
                 b"\"Records\"" if is_first || *self != Self::Values => Some(Layout::Json),
                 b"\"records\"" if is_first => Some(Layout::Json),
                 b"\"logEvents\"" if is_first || is_cloudwatch => Some(Layout::CloudWatch(envelope.clone())),
@@ -217,8 +207,8 @@ impl State {
         match window.bytes.get(start) {
             None => Ok(Advance::skip_to(start)),
             Some(b']') => {
-                let is_top = matches!(self, Self::InArray | Self::InArrayAmongValues)
-                    && window.edition.has(Change::JoinedDocuments);
+                let is_top =
+                    matches!(self, Self::InArray | Self::InArrayAmongValues) && window.edition.since_third();
                 let next = if is_top { after_array(window, start + 1)? } else { start + 1 };
                 *self = match *self {
                     Self::InEnvelope => Self::EnvelopeEnd,
@@ -294,7 +284,7 @@ fn skip_joints(window: Window<'_>, mut position: usize, spaces: &[u8]) -> Result
     loop {
         position = skip(window.bytes, position, |byte| spaces.contains(&byte));
         position += match window.bytes[position..] {
-            _ if window.edition.lacks(Change::JoinedDocuments) => return Ok(position),
+            _ if !window.edition.since_third() => return Ok(position),
             // The framer passes over a longer run, which may be of any length.
             [0, 0, ..] => return Ok(position),
             [0 | 0x1e, ..] => 1,

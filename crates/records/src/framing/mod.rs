@@ -21,11 +21,10 @@ use memchr::{memchr, memchr_iter, memchr2, memchr3};
 use serde::{Deserialize, Serialize};
 use spoor_model::{LineEnd, ReadSettings};
 
-use crate::edition::{Change, Edition};
-use crate::formats::{self, Envelopes, Header, HeaderLine, Layout};
-use crate::shape::LogFormat;
-use crate::text::Span;
-use crate::text::vector::each_sparse;
+use crate::edition::Edition;
+use crate::formats::{self, Envelopes, Header, HeaderLine, Layout, LogFormat};
+use crate::nodes::Span;
+use crate::vector::each_sparse;
 
 pub(crate) use json::members;
 pub(crate) use oversized::Oversized;
@@ -144,7 +143,7 @@ impl Window<'_> {
     #[inline]
     fn other_end(self) -> u8 {
         match self.line_end {
-            line_end if self.edition.lacks(Change::MixedLineEnds) => line_end,
+            line_end if !self.edition.since_third() => line_end,
             0 => b'\n',
             _ => 0,
         }
@@ -153,7 +152,7 @@ impl Window<'_> {
     /// Whether `\n` ends a line as surely as `\r` does. What started with those may have been a progress bar.
     #[inline]
     fn has_both_ends(self) -> bool {
-        self.line_end == b'\r' && self.edition.has(Change::MixedLineEnds)
+        self.line_end == b'\r' && self.edition.since_third()
     }
 
     /// The rest of the line as a record, unless it is blank.
@@ -328,7 +327,7 @@ impl Framer {
     ) -> bool {
         progress.unclosed.at_hand = bytes.len();
         // The first edition gives up at a depth, which differs from bracket to bracket.
-        let unclosed = (self.edition.has(Change::JsonOfAnySize)).then_some(&progress.unclosed);
+        let unclosed = (!self.edition.is_first()).then_some(&progress.unclosed);
         let window = Window { bytes, is_whole, line_end: self.line_end, edition: self.edition, unclosed };
         while progress.position < cut.max(progress.seen_to) {
             if progress.position == bytes.len() {
@@ -468,7 +467,7 @@ impl Framer {
         json: &mut json::State,
     ) -> Result<Advance, NeedMore> {
         let start = progress.position;
-        if window.bytes[start] == 0 && self.edition.has(Change::RunsOfZeros) {
+        if window.bytes[start] == 0 && self.edition.since_third() {
             return Ok(zeros::skip(window, start));
         }
         let header = match &self.layout {
@@ -485,7 +484,7 @@ impl Framer {
         };
         let line = window.line(start)?;
         let Some(span) = line.record else {
-            let may_start_table = header.has_quotes() && self.edition.has(Change::SeveralTables);
+            let may_start_table = header.has_quotes() && !self.edition.is_first();
             return Ok(if may_start_table { quoted::next_table(window, header, line.next)? } else { None }
                 .unwrap_or(line));
         };
@@ -495,13 +494,12 @@ impl Framer {
             HeaderLine::Record if header.has_quotes() => quoted::extend(window, line, span, header),
             HeaderLine::Record => Ok(line),
             HeaderLine::Ignored
-                if self.edition.lacks(Change::SeveralTables)
-                    && window.bytes[span.start as usize].is_ascii_digit() =>
+                if self.edition.is_first() && window.bytes[span.start as usize].is_ascii_digit() =>
             {
                 Ok(line)
             }
             HeaderLine::Ignored
-                if self.edition.has(Change::CsvDialects) && header.is_blank_row(span.of(window.bytes)) =>
+                if self.edition.since_third() && header.is_blank_row(span.of(window.bytes)) =>
             {
                 Ok(quoted::next_table(window, header, next)?.unwrap_or_else(passed_over))
             }

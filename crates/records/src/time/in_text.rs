@@ -7,7 +7,7 @@ use super::epoch::epoch;
 use super::names::{Name, is_name_of_time};
 use super::written::{scan_clock, scan_month_and_day};
 use super::{Civil, DAY, TimeRules, Written, scan, small_letters};
-use crate::edition::{Change, Edition};
+use crate::edition::Edition;
 
 /// How far into a line of text its time may start.
 const TEXT_REACH: usize = 100;
@@ -19,14 +19,11 @@ pub(crate) fn in_text(line: &[u8], rules: &TimeRules) -> Option<(usize, Written)
         return marked();
     }
     // A mark may stand anywhere, and so in what a client sent.
-    let marked_first = || {
-        marked_number(line)
-            .filter(|_| edition.lacks(Change::ClientTextIsDistrusted) || line.starts_with(b"[1"))
-    };
+    let marked_first = || marked_number(line).filter(|_| !edition.since_third() || line.starts_with(b"[1"));
     let at_start = leading_number(line)
         .or_else(marked_first)
         .or_else(|| scan_month_and_day(line, edition).map(Written::Civil))
-        .or_else(|| edition.has(Change::RegionalTimes).then(|| short_date(line, rules))?);
+        .or_else(|| edition.since_third().then(|| short_date(line, rules))?);
     if let Some(found) = at_start {
         return Some((0, found));
     }
@@ -40,7 +37,7 @@ pub(crate) fn in_text(line: &[u8], rules: &TimeRules) -> Option<(usize, Written)
     else {
         return marked();
     };
-    if edition.has(Change::ClientTextIsDistrusted)
+    if edition.since_third()
         && line.starts_with(b"[")
         && is_value(&line[..index])
         && let Some(marked) = marked()
@@ -52,11 +49,9 @@ pub(crate) fn in_text(line: &[u8], rules: &TimeRules) -> Option<(usize, Written)
 
 /// The first date with a clock near the start of a text, whatever it is the time of, and where it stands.
 pub(crate) fn find_with_clock(text: &[u8]) -> Option<Range<usize>> {
-    if !may_hold_time(text) {
-        return None;
-    }
+    may_hold_time(text).then_some(())?;
     word_starts(text).find_map(|start| {
-        let (_, length) = scan(&text[start..], Edition::OF_STRUCTURE).filter(|(civil, _)| civil.has_clock)?;
+        let (_, length) = scan(&text[start..], Edition::Third).filter(|(civil, _)| civil.has_clock)?;
         Some(start..start + length)
     })
 }
@@ -78,9 +73,7 @@ pub(crate) fn leading_clock(line: &[u8]) -> Option<Civil> {
     let start = colon - line[..colon].iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
     let (clock, length) = scan_clock(&line[start..]).filter(|_| line.get(colon + 3) == Some(&b':'))?;
     let next = line[start + length..].split(|byte| b" ],".contains(byte)).find(|word| !word.is_empty());
-    if matches!(next, Some(b"elapsed" | b"remaining")) {
-        return None;
-    }
+    (!matches!(next, Some(b"elapsed" | b"remaining"))).then_some(())?;
     let mut words = line[..start].split(|byte| b" []".contains(byte)).filter(|word| !word.is_empty());
     let is_date = words.clone().count() <= 4 && words.clone().any(|word| word[0].is_ascii_digit());
     let is_apart = !line[0].is_ascii_whitespace() && matches!(line[..start], [] | [.., b' ' | b'[']);
@@ -122,7 +115,7 @@ pub(crate) fn is_beside_level(line: &[u8], start: usize) -> bool {
     let follows_level = words(before).next().is_some_and(is_loggers)
         && (words(before).count() == 1 || before.trim_ascii_end().ends_with(b"]"));
     let precedes_level = || {
-        scan(rest, Edition::OF_STRUCTURE)
+        scan(rest, Edition::Third)
             .and_then(|(_, length)| words(&rest[length..]).next())
             .is_some_and(is_loggers)
     };
@@ -153,7 +146,7 @@ pub(crate) fn opens_message(line: &[u8], start: usize) -> bool {
         }
         _ => false,
     };
-    starts_line && scan(rest, Edition::OF_STRUCTURE).is_some_and(is_before_message)
+    starts_line && scan(rest, Edition::Third).is_some_and(is_before_message)
 }
 
 /// As in `Exported <time>`, `Export date: <time>` or `was changed at <time>`, which does not start an entry.

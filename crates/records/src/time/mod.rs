@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{DateOrder, ReadSettings, Timestamp};
 
 use crate::ReadError;
-use crate::edition::{Change, Edition};
+use crate::edition::Edition;
 
 pub(crate) use civil::{Civil, Written};
 pub(crate) use epoch::{epoch, epoch_millis};
@@ -108,7 +108,7 @@ impl TimeRules {
 
     /// Whether the source's layout says how an entry's time is written, so that a clock or a labelled time is none.
     pub fn knows_entries(&self) -> bool {
-        self.is_layout_dated && self.edition.has(Change::EntriesAmongLabelledTimes)
+        self.is_layout_dated && self.edition.since_fourth()
     }
 
     /// Reads the start of `text` by the source's own layout, if it has one.
@@ -129,7 +129,7 @@ impl TimeRules {
             day: date.map(|date| date.day()).or(parts.day())? as u8,
             second: clock.hour() as u32 * 3600 + clock.minute() as u32 * 60 + clock.second() as u32,
             nanosecond: clock.subsec_nanosecond() as u32,
-            has_clock: parts.hour().is_some() && self.edition.has(Change::ClockBesideDate),
+            has_clock: parts.hour().is_some() && self.edition.since_third(),
             offset: parts.offset().map(|offset| offset.seconds()),
             ..Civil::default()
         }))

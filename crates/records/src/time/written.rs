@@ -3,7 +3,7 @@
 use super::civil::{Civil, MONTHS, Written, billionths, value};
 use super::zones::{self, Zone};
 use super::{epoch, small_letters, usual};
-use crate::edition::{Change, Edition};
+use crate::edition::Edition;
 
 /// Reads a value that is nothing but a time.
 #[inline]
@@ -12,7 +12,7 @@ pub(crate) fn whole(text: &[u8], edition: Edition) -> Option<Written> {
     if let Some((civil, length)) = scan(text, edition) {
         // Within one value, a comma starts no further column.
         if let [b',', digits @ ..] = &text[length..]
-            && edition.has(Change::FractionsAfterCommas)
+            && edition.since_fourth()
             && matches!(text[..length], [.., b':', _, _, b':', _, _])
             && digits.iter().all(u8::is_ascii_digit)
         {
@@ -22,7 +22,7 @@ pub(crate) fn whole(text: &[u8], edition: Edition) -> Option<Written> {
         return (length == text.len() || civil.has_clock && matches!(text[length], b' ' | b'['))
             .then(|| Written::Civil(with_end(civil, &text[length..], edition)));
     }
-    if edition.has(Change::RegionalTimes)
+    if edition.since_third()
         && let Some(found) = epoch::dotnet_ticks(text).or_else(|| run_of_digits(text))
     {
         return Some(found);
@@ -40,7 +40,7 @@ fn with_end(civil: Civil, rest: &[u8], edition: Edition) -> Civil {
     let civil = small_letters::with_zone_after(civil, rest, true, edition);
     match rest {
         [b' ', word @ ..]
-            if edition.has(Change::GuessedTimes)
+            if edition.since_third()
                 && civil.offset.is_none()
                 && civil.zone == Zone::Unnamed
                 && !word.contains(&b' ')
@@ -54,19 +54,18 @@ fn with_end(civil: Civil, rest: &[u8], edition: Edition) -> Civil {
 
 /// `202603011007` and `20260301100700123`. As a count of milliseconds, the first would lie in 1976.
 fn run_of_digits(text: &[u8]) -> Option<Written> {
-    if !matches!(text.len(), 12 | 17) || !text.starts_with(b"20") || !text.iter().all(u8::is_ascii_digit) {
-        return None;
-    }
+    (matches!(text.len(), 12 | 17) && text.starts_with(b"20") && text.iter().all(u8::is_ascii_digit))
+        .then_some(())?;
     let (digits, fraction) = text.split_at(text.len().min(14));
     let mut padded = [b'0'; 14];
     padded[..digits.len()].copy_from_slice(digits);
-    let (civil, _) = scan_any(&padded, Edition::OF_STRUCTURE)?;
+    let (civil, _) = scan_any(&padded, Edition::Third)?;
     Some(Written::Civil(Civil { nanosecond: billionths(fraction), ..civil }))
 }
 
 /// A time of day with no date at the start of `text`, and its length.
 pub(crate) fn scan_clock(text: &[u8]) -> Option<(Civil, usize)> {
-    let mut scanner = Scanner { rest: text, civil: Civil::default(), edition: Edition::OF_STRUCTURE };
+    let mut scanner = Scanner { rest: text, civil: Civil::default(), edition: Edition::Third };
     scanner.clock()?;
     let goes_on = matches!(scanner.rest, [b':', next, ..] | [next, ..] if next.is_ascii_alphanumeric());
     (!goes_on).then_some((scanner.civil, text.len() - scanner.rest.len()))
@@ -88,9 +87,6 @@ pub(crate) fn scan(text: &[u8], edition: Edition) -> Option<(Civil, usize)> {
 
 #[inline(never)]
 pub(crate) fn scan_any(text: &[u8], edition: Edition) -> Option<(Civil, usize)> {
-    if !text.first()?.is_ascii_digit() && !may_start_with_name(text) {
-        return None;
-    }
     let mut scanner = Scanner { rest: text, civil: Civil::default(), edition };
     scanner.date_and_clock()?;
     let ends_cleanly = !scanner.rest.first().is_some_and(u8::is_ascii_alphanumeric);
@@ -127,9 +123,7 @@ pub(crate) fn with_zone(civil: Civil, zone: &[u8], edition: Edition) -> Option<C
             let mut scanner = Scanner { rest, civil, edition };
             scanner.civil.year.get_or_insert(0);
             if scanner.zone().is_none() {
-                if !edition.has(Change::ZonesInSmallLetters) {
-                    return None;
-                }
+                edition.since_third().then_some(())?;
                 return small_letters::in_zone(civil, zone, true).filter(|civil| civil.states_zone());
             }
             return Some(Civil { year: civil.year, ..scanner.civil });
@@ -150,9 +144,7 @@ pub(crate) fn scan_month_and_day(text: &[u8], edition: Edition) -> Option<Civil>
         | [a, b, b'/', c, d, b'-', ref rest @ ..] => ([a, b, c, d], rest),
         _ => return None,
     };
-    if !digits.iter().all(u8::is_ascii_digit) || rest.get(8) != Some(&b'.') {
-        return None;
-    }
+    (digits.iter().all(u8::is_ascii_digit) && rest.get(8) == Some(&b'.')).then_some(())?;
     let civil =
         Civil { month: value(&digits[..2]) as u8, day: value(&digits[2..]) as u8, ..Civil::default() };
     let mut scanner = Scanner { rest, civil, edition };
@@ -160,24 +152,6 @@ pub(crate) fn scan_month_and_day(text: &[u8], edition: Edition) -> Option<Civil>
 }
 
 const WEEKDAYS: [&str; 7] = ["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"];
-
-/// That of a weekday or a month. Most texts that are tried for a time are messages, and end here.
-#[inline]
-fn may_start_with_name(text: &[u8]) -> bool {
-    const fn start(word: &[u8]) -> u32 {
-        u32::from_le_bytes([word[0], word[1], word[2], 0]) | 0x20_2020
-    }
-    const STARTS: [u32; WEEKDAYS.len() + MONTHS.len()] = {
-        let (mut starts, mut at) = ([0; _], 0);
-        while at < WEEKDAYS.len() + MONTHS.len() {
-            let name = if at < MONTHS.len() { MONTHS[at] } else { WEEKDAYS[at - MONTHS.len()] };
-            starts[at] = start(name.as_bytes());
-            at += 1;
-        }
-        starts
-    };
-    text.len() >= 3 && STARTS.contains(&start(text))
-}
 
 #[derive(Clone, Copy)]
 struct Scanner<'a> {
@@ -240,9 +214,7 @@ impl<'a> Scanner<'a> {
     /// After the year of Sophos's `2026:03:01`, or of `2026年3月1日`.
     #[cold]
     fn rare_month_and_day(&mut self) -> Option<()> {
-        self.civil
-            .year
-            .filter(|year| (1970..2100).contains(year) && self.edition.has(Change::VendorsTimes))?;
+        self.civil.year.filter(|year| (1970..2100).contains(year) && !self.edition.is_first())?;
         let (marks, fewest_digits) =
             if self.rest.starts_with(b":") { ([":", ":", ""], 2) } else { (["年", "月", "日"], 1) };
         self.rest = self.rest.strip_prefix(marks[0].as_bytes())?;
@@ -261,7 +233,7 @@ impl<'a> Scanner<'a> {
         (self.civil.day, self.civil.month) = match separator {
             _ if is_named => (first, self.name(&MONTHS)?),
             b' ' => return None,
-            b'.' if self.edition.has(Change::RegionalTimes) => {
+            b'.' if self.edition.since_third() => {
                 (self.civil.may_be_day_first, self.civil.has_dots) = (true, true);
                 (self.number(1, 2)? as u8, first)
             }
@@ -274,12 +246,12 @@ impl<'a> Scanner<'a> {
         self.date_separator().filter(|&next| next == separator)?;
         let starts_clock = matches!(self.rest, [_, b':', _, _, after @ ..] | [_, _, b':', _, _, after @ ..]
             if !matches!(after, [b':', _, _, b':', b'0'..=b'9', b'0'..=b'9'] | [b':', _, _, b':', _, _, b' ', ..]));
-        if is_named && separator == b' ' && starts_clock && self.edition.has(Change::RegionalTimes) {
+        if is_named && separator == b' ' && starts_clock && self.edition.since_third() {
             return Some(());
         }
         let year = self.run(u8::is_ascii_digit);
         let is_before_clock = matches!(self.rest, [b' ' | b'T', _, _, b':', ..]);
-        self.civil.may_be_year_first = self.edition.has(Change::RegionalTimes)
+        self.civil.may_be_year_first = self.edition.since_third()
             && !is_named
             && year.len() == 2
             && (separator == b'/' || separator == b'-' && is_before_clock);
@@ -301,7 +273,7 @@ impl<'a> Scanner<'a> {
         self.civil.day = self.number(1, 2)? as u8;
         self.check_date()?;
         if let ([b's', b't', rest @ ..] | [b'n' | b'r', b'd', rest @ ..] | [b't', b'h', rest @ ..], false) =
-            (self.rest, self.edition.lacks(Change::VendorsTimes))
+            (self.rest, self.edition.is_first())
         {
             self.rest = rest;
         }
@@ -320,20 +292,16 @@ impl<'a> Scanner<'a> {
 
     /// There need be none, but a date with no year must have a clock.
     fn year_after_clock(&mut self) -> Option<()> {
-        if !self.civil.has_clock {
-            return None;
-        }
+        self.civil.has_clock.then_some(())?;
         let year = self.optional(Self::spaced_year).or_else(|| self.optional(Self::small_zone_and_year));
-        if year.is_some() && self.edition.has(Change::ZonesOfTheWorld) && !self.civil.states_zone() {
+        if year.is_some() && !self.edition.is_first() && !self.civil.states_zone() {
             self.any_zone();
         }
         Some(())
     }
 
     fn small_zone_and_year(&mut self) -> Option<()> {
-        if self.edition.lacks(Change::ZonesInSmallLetters) || self.civil.states_zone() {
-            return None;
-        }
+        (self.edition.since_third() && !self.civil.states_zone()).then_some(())?;
         self.space()?;
         let name = Some(self.run(u8::is_ascii_lowercase)).filter(|name| name.len() <= 5)?;
         self.civil = small_letters::in_zone(self.civil, name, true)?;
@@ -346,9 +314,9 @@ impl<'a> Scanner<'a> {
         self.civil.year = Some(self.number(4, 4).filter(|year| (1970..2100).contains(year))? as i16);
         match self.rest {
             // The start of an IPv6 address.
-            [b':', next, ..] if *next != b' ' && self.edition.has(Change::VendorsTimes) => None,
+            [b':', next, ..] if *next != b' ' && !self.edition.is_first() => None,
             [] | [b' ' | b']' | b',' | b':' | 0xc2, ..] => Some(()),
-            [b'"' | b'\t' | b'|' | b';', ..] if self.edition.has(Change::VendorsTimes) => Some(()),
+            [b'"' | b'\t' | b'|' | b';', ..] if !self.edition.is_first() => Some(()),
             _ => None,
         }
     }
@@ -356,8 +324,7 @@ impl<'a> Scanner<'a> {
     /// `20260301T100000Z`, `20260301100000`
     fn compact(&mut self, digits: &'a [u8]) -> Option<()> {
         let (date, mut clock) = digits.split_at(8);
-        let is_spaced =
-            clock.is_empty() && self.edition.has(Change::VendorsTimes) && self.one_of(b" ").is_some();
+        let is_spaced = clock.is_empty() && !self.edition.is_first() && self.one_of(b" ").is_some();
         if clock.is_empty() && !is_spaced {
             self.one_of(b"T")?;
             clock = Some(self.run(u8::is_ascii_digit)).filter(|clock| clock.len() == 6)?;
@@ -376,7 +343,7 @@ impl<'a> Scanner<'a> {
         let hour = self.number(1, 2)?;
         // Oracle writes `10.00.00.000000`. With no such fraction it could be the start of an address.
         let has_dots = matches!(self.rest, [b'.', _, _, b'.', _, _, b'.', _, _, _, b'0'..=b'9', ..])
-            && self.edition.has(Change::VendorsTimes);
+            && !self.edition.is_first();
         let separator = if has_dots { b"." } else { b":" };
         self.one_of(separator)?;
         let minute = self.number(2, 2)?;
@@ -395,7 +362,7 @@ impl<'a> Scanner<'a> {
                 let is_column = digits.len() % 3 != 0 || matches!(scanner.rest.first(), Some(b',' | b'.'));
                 (separator == b'.' || !is_column || scanner.is_before_zone()).then_some(())
             });
-        } else if self.edition.has(Change::RegionalTimes) {
+        } else if self.edition.since_third() {
             self.optional(Self::fraction_after_colon);
         }
         if self.one_of(b"Zz").is_some() {
@@ -420,7 +387,7 @@ impl<'a> Scanner<'a> {
             let mut ahead = *self;
             part(&mut ahead).is_some() && ahead.at_word_end()
         };
-        self.edition.has(Change::FractionsAfterCommas)
+        self.edition.since_fourth()
             && (follows(|it| it.one_of(b"Z").map(drop))
                 || follows(Self::zone)
                 || follows(|it| it.meridiem().map(drop)))
@@ -429,7 +396,7 @@ impl<'a> Scanner<'a> {
     /// After syslog's time with no year come a host, which may be called `JST-01` or `pm`, and a program's tag.
     fn is_before_host(&self) -> bool {
         const REACH: usize = 80;
-        if self.edition.lacks(Change::GuessedTimes) || self.civil.year.is_some() || self.civil.month == 0 {
+        if !self.edition.since_third() || self.civil.year.is_some() || self.civil.month == 0 {
             return false;
         }
         let mut words = self.rest[..self.rest.len().min(REACH)].split(|&byte| byte == b' ');
@@ -462,7 +429,7 @@ impl<'a> Scanner<'a> {
     fn meridiem(&mut self) -> Option<bool> {
         self.space();
         let letter = self.one_of(b"APap")?;
-        if self.edition.has(Change::RegionalTimes) && self.one_of(b".").is_some() {
+        if self.edition.since_third() && self.one_of(b".").is_some() {
             self.space();
             self.one_of(b"Mm")?;
             self.one_of(b".");
@@ -475,8 +442,8 @@ impl<'a> Scanner<'a> {
     fn any_zone(&mut self) {
         let before = *self;
         match self.optional(Self::zone) {
-            Some(()) if self.edition.has(Change::GuessedTimes) => self.doubt_zone(before),
-            None if self.edition.has(Change::OddOffsets)
+            Some(()) if self.edition.since_third() => self.doubt_zone(before),
+            None if self.edition.since_third()
                 && matches!(self.rest, [b' ', b' ', b'+' | b'-', b'0' | b'1', _, _, _, ..]) =>
             {
                 self.optional(|scanner| {
@@ -485,7 +452,7 @@ impl<'a> Scanner<'a> {
                     scanner.at_word_end().then_some(())
                 });
             }
-            None if self.edition.has(Change::ZonesOfTheWorld) => _ = self.optional(Self::unknown_zone),
+            None if !self.edition.is_first() => _ = self.optional(Self::unknown_zone),
             _ => {}
         }
     }
@@ -516,9 +483,7 @@ impl<'a> Scanner<'a> {
     fn unknown_zone(&mut self) -> Option<()> {
         let mut ahead = *self;
         ahead.space()?;
-        if usual::starts_message(ahead.rest) {
-            return None;
-        }
+        (!usual::starts_message(ahead.rest)).then_some(())?;
         ahead.one_of(b"(");
         ahead.rest = &ahead.rest[zones::name_length(ahead.rest)?..];
         if self.civil.year.is_none() {
@@ -533,7 +498,7 @@ impl<'a> Scanner<'a> {
 
     fn zone(&mut self) -> Option<()> {
         let is_spaced = self.space().is_some();
-        if self.edition.has(Change::ZonesOfTheWorld)
+        if !self.edition.is_first()
             && self.rest.first().is_some_and(u8::is_ascii_uppercase)
             && let Some((zone, rest)) = zones::spelt_out(self.rest)
         {
@@ -542,19 +507,19 @@ impl<'a> Scanner<'a> {
         }
         match self.rest {
             // Before more text these are as likely to be a level or a host.
-            [b'E' | b'C' | b'M' | b'P', b'T'] if self.edition.has(Change::ZonesOfTheWorld) => {
+            [b'E' | b'C' | b'M' | b'P', b'T'] if !self.edition.is_first() => {
                 self.civil.zone = zones::place(std::mem::take(&mut self.rest))?;
                 Some(())
             }
             // ModSecurity 2 doubles the minus.
-            [b'-', b'-', _, _, _, _, b']', ..] if self.edition.has(Change::OddOffsets) => {
+            [b'-', b'-', _, _, _, _, b']', ..] if self.edition.since_third() => {
                 self.one_of(b"-");
                 self.civil.offset = Some(self.offset(false)?);
                 Some(())
             }
             [b'+' | b'-', ..] => {
                 // PostgreSQL writes a zone that has no abbreviation as ` +03`.
-                let is_hours = self.edition.has(Change::ZonesOfTheWorld)
+                let is_hours = !self.edition.is_first()
                     && matches!(self.rest[1..], [b'0', b'0'..=b'9', ..] | [b'1', b'0'..=b'4', ..])
                     && self.rest.get(3).is_none_or(|next| b" ],:\"\t".contains(next));
                 self.civil.offset = Some(self.offset(!is_spaced || is_hours)?);
@@ -562,7 +527,7 @@ impl<'a> Scanner<'a> {
             }
             [b'A'..=b'Z', b'a'..=b'z', ..] | [b'U', b'S', b'/', ..] | [b'[', b'A'..=b'Z', ..] => self.place(),
             [b'A'..=b'Z', ..] => self.abbreviation(),
-            [b'(', b'A'..=b'Z', ..] if self.edition.has(Change::ZonesOfTheWorld) => {
+            [b'(', b'A'..=b'Z', ..] if !self.edition.is_first() => {
                 self.one_of(b"(").and_then(|_| self.abbreviation()).and_then(|()| self.one_of(b")").map(drop))
             }
             _ => None,
@@ -573,9 +538,7 @@ impl<'a> Scanner<'a> {
         let name = self.run(u8::is_ascii_uppercase);
         let (offset, zone) = zones::abbreviation(name, self.edition)?;
         let spaced = |scanner: &mut Self| {
-            if scanner.edition.lacks(Change::OddOffsets) || !matches!(name, b"UTC" | b"GMT") {
-                return None;
-            }
+            (scanner.edition.since_third() && matches!(name, b"UTC" | b"GMT")).then_some(())?;
             scanner.space()?;
             let offset =
                 scanner.offset(scanner.rest.len() <= "+10".len()).filter(|&offset| zones::is_in_use(offset));
@@ -586,7 +549,7 @@ impl<'a> Scanner<'a> {
         self.civil.zone = if written.is_some() { Zone::Unnamed } else { zone };
         // After syslog's time with no year comes the host, which may well be called `CAT`.
         let may_be_host = self.civil.year.is_none()
-            && zones::abbreviation(name, Edition::OF_FEW_ZONES).is_none()
+            && zones::abbreviation(name, Edition::First).is_none()
             && matches!(self.rest, [b' ', next, ..] if !next.is_ascii_digit());
         (self.at_word_end() && !may_be_host).then_some(())
     }
@@ -595,9 +558,7 @@ impl<'a> Scanner<'a> {
     fn place(&mut self) -> Option<()> {
         let is_bracketed = self.one_of(b"[").is_some();
         let name = self.run(|byte| byte.is_ascii_alphanumeric() || b"/_-+".contains(byte));
-        if self.edition.lacks(Change::ZonesOfTheWorld) || !name.contains(&b'/') {
-            return None;
-        }
+        (!self.edition.is_first() && name.contains(&b'/')).then_some(())?;
         self.civil.zone = zones::place(name)?;
         if is_bracketed { self.one_of(b"]").map(drop) } else { Some(()) }
     }
@@ -611,15 +572,12 @@ impl<'a> Scanner<'a> {
             3 if allow_bare_hours
                 && value(digits).is_multiple_of(15)
                 && self.rest.is_empty()
-                && self.edition.has(Change::ZonesOfTheWorld) =>
+                && !self.edition.is_first() =>
             {
                 (value(digits) / 60, value(digits) % 60)
             }
             // `+03: message`
-            2 if allow_bare_hours
-                && self.rest.starts_with(b": ")
-                && self.edition.has(Change::ZonesOfTheWorld) =>
-            {
+            2 if allow_bare_hours && self.rest.starts_with(b": ") && !self.edition.is_first() => {
                 (value(digits), 0)
             }
             1 | 2 if self.one_of(b":").is_some() => (value(digits), self.number(2, 2)?),

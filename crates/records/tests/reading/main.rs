@@ -1,7 +1,6 @@
 mod appended;
 mod asides;
 mod azure_flows;
-mod bookmarks;
 mod client_text;
 mod delivered;
 mod first_edition;

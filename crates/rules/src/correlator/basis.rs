@@ -1,11 +1,12 @@
 //! What a rule's verdicts rest on beside its matches. The recorded matches cannot tell it, so it is stored apart too.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{Seq, TimeRange};
+use spoor_model::{Seq, TimeRange, Timestamp};
 
-use super::ranges::joined;
+use super::ranges::{joined, widened};
 use crate::counting::{Reading, stable_hash};
 
 /// Past this many ranges of either kind, the oldest two are taken for one. That can only withhold a verdict.
@@ -17,6 +18,7 @@ pub struct Basis {
     pub shape: u64,
     /// None until the rule has been seen among the saved ones.
     pub in_force: Option<InForce>,
+    pub lines_ahead: LinesAhead,
     pub expired: Expired,
     /// The matches of these batches were waiting while others of the rule went uncounted.
     pub doubted_batches: Vec<RangeInclusive<u64>>,
@@ -38,8 +40,33 @@ pub struct InForce {
     pub switches: u64,
     /// The version of the saved rules.
     pub since: Seq,
+    /// By the node's clock. The beginning of time for a rule that an earlier release ran.
+    pub date: Timestamp,
     /// Indexing again shows it the older lines. It does not bring back the findings of an older counting rule.
     pub can_catch_up: bool,
+}
+
+/// For a rule that reads findings: the times, after its save, of the lines that were indexed by then.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LinesAhead {
+    pub is_known: bool,
+    pub times: Vec<TimeRange>,
+}
+
+impl LinesAhead {
+    /// Past these, the two furthest ahead are taken for one.
+    const MOST_RANGES: usize = 1_024;
+
+    pub fn add(&mut self, time: TimeRange) {
+        if self.times.iter().any(|known| known.covers(time)) {
+            return;
+        }
+        // So that a stream of lines is one range.
+        self.times = joined(self.times.drain(..).chain([widened(time, Duration::from_secs(30))]));
+        if self.times.len() > Self::MOST_RANGES {
+            self.times[Self::MOST_RANGES - 1].to = self.times.remove(Self::MOST_RANGES).to;
+        }
+    }
 }
 
 /// The matches that have passed the retention of alerts. Their groups must take no room, so they share a bit by hash.

@@ -1,7 +1,5 @@
 //! What is kept of one match. Its text stays where it was recorded.
 
-use std::collections::BTreeSet;
-
 use bigdecimal::BigDecimal;
 use serde::{Deserialize, Serialize};
 use spoor_model::{SourceId, Timestamp};
@@ -26,8 +24,7 @@ pub enum Progress {
     Judged,
     /// Judged as the first of a window that waits to close, or a refund after which a window is not over.
     Opened,
-    /// The first of a window that gets its verdict once the rule has read the older lines of its time. Of a sum,
-    /// any new match in such a window.
+    /// The first of a window that gets its verdict once the rule has read the older lines of its time.
     Withheld,
 }
 
@@ -54,50 +51,23 @@ pub enum Origin {
     Searched,
     /// No match: it says where the window starts of which its piece has only a part.
     Marker,
-    /// A finding among the lines of such a search.
-    SearchedFinding,
-}
-
-impl Origin {
-    pub fn is_line(self) -> bool {
-        matches!(self, Self::Recorded | Self::Searched)
-    }
-
-    pub fn is_searched(self) -> bool {
-        matches!(self, Self::Searched | Self::SearchedFinding)
-    }
-
-    pub fn is_finding(self) -> bool {
-        matches!(self, Self::Finding | Self::SearchedFinding)
-    }
 }
 
 /// A match's time, file and record.
 pub type Order = (Timestamp, u64, u64);
-
-/// What few matches have. It is boxed, so that the others need no room for it.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Extras {
-    /// If a double would round the number, or it stands for several.
-    exact: Option<Exact>,
-    /// Of a finding in more than one.
-    sources: Box<[SourceId]>,
-}
-
-/// The [`Event::replaced`] of a line that has no earlier self.
-pub const ALL_NEW: u8 = u8::MAX;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Event {
     pub time: Timestamp,
     /// By the stopwatch.
     pub arrived: Timestamp,
-    /// None if it has several, or they are not known. See [`Self::sources`].
+    /// None if it has several, or they are not known.
     pub source: Option<SourceId>,
     pub input: u16,
     /// A number's bits or a text's hash, as the measure needs.
     pub value: u64,
-    pub extras: Option<Box<Extras>>,
+    /// If a double would round the number, or it stands for several.
+    pub exact: Option<Box<Exact>>,
     pub line: LinePlace,
     /// See [`file_hash`]. For a finding that is counted, a hash of its group.
     #[serde(with = "postcard::fixint::le")]
@@ -129,18 +99,6 @@ pub fn text_hash(text: &str) -> [u8; 7] {
     hash
 }
 
-/// From each match's [`Event::sources`]. None if those of any are not known.
-pub fn all_sources<'a>(of_each: impl Iterator<Item = &'a [SourceId]>) -> Option<BTreeSet<SourceId>> {
-    let mut all = BTreeSet::new();
-    for sources in of_each {
-        if sources.is_empty() {
-            return None;
-        }
-        all.extend(sources);
-    }
-    Some(all)
-}
-
 impl Event {
     /// With nothing else known of it.
     pub fn new(time: Timestamp, arrived: Timestamp) -> Self {
@@ -150,7 +108,7 @@ impl Event {
             source: None,
             input: 0,
             value: 0,
-            extras: None,
+            exact: None,
             line: LinePlace::default(),
             file: 0,
             text: [0; 7],
@@ -162,33 +120,6 @@ impl Event {
             is_doubted: false,
             progress: Progress::Fresh,
             reported: None,
-        }
-    }
-
-    pub fn with_exact(mut self, exact: Option<Exact>) -> Self {
-        if exact.is_some() {
-            self.extras.get_or_insert_default().exact = exact;
-        }
-        self
-    }
-
-    fn exact(&self) -> Option<Exact> {
-        self.extras.as_ref()?.exact
-    }
-
-    pub fn set_sources(&mut self, sources: &BTreeSet<SourceId>) {
-        if sources.len() > 1 {
-            self.extras.get_or_insert_default().sources = sources.iter().copied().collect();
-        } else {
-            self.source = sources.first().copied();
-        }
-    }
-
-    /// Of the lines that it rests on. Empty if they are not known.
-    pub fn sources(&self) -> &[SourceId] {
-        match (&self.source, &self.extras) {
-            (None, Some(extras)) => &extras.sources,
-            (only, _) => only.as_slice(),
         }
     }
 
@@ -206,12 +137,12 @@ impl Event {
     }
 
     pub fn amount(&self) -> Number {
-        self.exact().map_or_else(|| shortest(f64::from_bits(self.value)), |it| it.number)
+        self.exact.as_deref().map_or_else(|| shortest(f64::from_bits(self.value)), |it| it.number)
     }
 
     /// How many values of its line it stands for.
     pub fn count(&self) -> u64 {
-        self.exact().map_or(1, |it| it.count)
+        self.exact.as_deref().map_or(1, |it| it.count)
     }
 
     /// Whether it makes a sum smaller.
@@ -243,14 +174,13 @@ impl Event {
         self.arrived = self.arrived.max(repeat.arrived);
     }
 
-    /// Whether both are one line, which two of the rule's inputs matched, or one finding that two searches gave.
+    /// Whether both are one line, which two of the rule's inputs matched, or two searches found.
     pub fn is_echo_of(&self, other: &Self) -> bool {
         let line = |it: &Self| (it.order(), it.value, it.origin);
         line(self) == line(other)
             && match self.origin {
                 Origin::Recorded => self.input != other.input,
-                Origin::Searched => self.input != other.input && self.text == other.text,
-                Origin::SearchedFinding => self.input == other.input,
+                Origin::Searched => self.text == other.text,
                 Origin::Finding | Origin::Marker => false,
             }
     }

@@ -2,11 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use spoor_model::{Seq, Source, SourceId};
+use spoor_model::{Seq, Source, SourceId, Timestamp};
 
 use super::Correlator;
-use super::basis::{Basis, InForce};
-use super::horizon::Horizon;
+use super::basis::{Basis, InForce, LinesAhead};
 use super::state::RuleState;
 use crate::RuleSet;
 
@@ -24,8 +23,8 @@ impl Correlator {
         self.rules.len() == rules.counting_ids().count() && self.rules.iter().all(is_followed)
     }
 
-    /// Call it before a round. `version` is that of the saved rules, or a later one.
-    pub fn follow_rules(&mut self, rules: &RuleSet, version: Seq) {
+    /// Call it before a round. `version` is that of the saved rules, or a later one, and `date` the node's.
+    pub fn follow_rules(&mut self, rules: &RuleSet, version: Seq, date: Timestamp) {
         if self.follows(rules) {
             return;
         }
@@ -37,6 +36,7 @@ impl Correlator {
             let (id, switches) = (&rule.info().id, rules.switches(rule));
             let Some((shape, _)) = rules.counting(id) else { continue };
             let state = self.rules.entry(id.clone()).or_insert_with(|| RuleState::new(shape));
+            let is_inherited = state.basis.in_force.is_none() && state.basis.judged_before > 0;
             let kept = state.basis.in_force.filter(|it| it.switches == switches);
             if std::mem::replace(&mut state.basis.version, rule.info().version) != rule.info().version
                 || kept.is_none()
@@ -45,29 +45,18 @@ impl Correlator {
                 state.close_batches_before(self.newest_batch + 1);
             }
             if kept.is_none() {
-                state.older.start_over();
+                state.basis.lines_ahead = LinesAhead { is_known: is_inherited, times: Vec::new() };
             }
             let can_catch_up = !has_older_input.remove(id.as_str()).unwrap_or_default();
             let in_force = *state.basis.in_force.insert(kept.unwrap_or(InForce {
                 switches,
                 since: version,
+                date: if is_inherited { Timestamp::MIN } else { date },
                 can_catch_up,
             }));
             for feed in &output.feeds {
                 *has_older_input.entry(&feed.rule).or_default() |=
                     in_force.since < version || rules.is_copy(rule);
-            }
-        }
-    }
-
-    /// Call it before a round, with the present horizon even if counting is behind that: a sum alerts in any round.
-    pub fn follow_older_lines(&mut self, rules: &RuleSet, present: &Horizon) {
-        for (rule, counting, _) in rules.counting_in_order() {
-            let Some(state) = self.rules.get_mut(&rule.info().id) else { continue };
-            let Some((_, times)) = present.unread(rules, rule, &state.basis) else { continue };
-            state.older.begin_round(present.at, present.complete_at(rules, rule));
-            if counting.is_threshold() {
-                state.older.follow(&times);
             }
         }
     }

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{SourceId, Timestamp};
 
 use super::event::{Event, Kind, Origin, Progress};
-use super::older::{drop_found_again, pair_findings};
 use super::payments::{Chunk, Payments};
 use super::repeats::RepeatTimes;
 use crate::counting::{Counting, Measure};
@@ -111,7 +110,6 @@ impl Group {
         if !self.changed {
             return;
         }
-        drop_found_again(&mut self.events);
         let instant = |it: &Event| (it.time, it.origin != Origin::Marker);
         if rule.measure.is_temporal() {
             self.events.sort_by_key(|it| (instant(it), it.input, it.file, it.record));
@@ -122,21 +120,6 @@ impl Group {
             });
             self.events.dedup_by(|event, kept| event.is_echo_of(kept));
         }
-    }
-
-    /// Moves each finding to the time that a search gave its burst, having seen all of it. So both are in one window.
-    pub fn align_findings(&mut self, rule: &Counting, spans: &[Duration]) {
-        for (searched, own) in pair_findings(&self.events, spans) {
-            let time = self.events[searched].time;
-            if let Some(own) = own.map(|at| &mut self.events[at]).filter(|it| it.time != time) {
-                own.time = time;
-                if !own.is_fresh() {
-                    own.progress = Progress::Fresh;
-                }
-                (self.changed, self.is_stored) = (true, false);
-            }
-        }
-        self.put_in_order(rule);
     }
 
     /// Drops each historical finding whose burst was then found as live. `spans` are the inputs'.
@@ -179,30 +162,15 @@ impl Group {
         } else if let covered = self.events.iter().filter(|it| is_covered(it)).count()
             && covered > MOST_UNPACKED
         {
-            // What a search found must stay beside its twin.
-            let searched = self.events.iter().filter(|it| it.origin.is_searched());
-            let (searched, mut older) = (BTreeSet::from_iter(searched.map(|it| it.time)), Vec::new());
+            let mut older = Vec::new();
             self.retain(|event| {
-                let goes = older.len() < covered - MOST_UNPACKED / 2
-                    && is_covered(event)
-                    && !searched.contains(&event.time);
+                let goes = older.len() < covered - MOST_UNPACKED / 2 && is_covered(event);
                 older.extend(goes.then(|| event.clone()));
                 !goes
             });
             self.packed.get_or_insert_default().payments.add(older);
         }
         self.alerted = alerted;
-    }
-
-    /// A search finds all the lines of an instant, and so those that had been packed.
-    pub fn drop_packed_twins(&mut self) {
-        let Some(packed) = &mut self.packed else { return };
-        let mut instants = HashMap::<_, BTreeSet<_>>::new();
-        let searched = self.events.iter().filter(|it| it.origin == Origin::Searched);
-        for (source, time) in searched.filter_map(|it| Some((it.source?, it.time))) {
-            instants.entry(source).or_default().insert(time);
-        }
-        instants.iter().for_each(|(source, times)| packed.payments.remove_instants(*source, times));
     }
 
     pub fn packed_payments(&self) -> &[Chunk] {
@@ -224,8 +192,7 @@ impl Group {
             if !is_lasting(event) {
                 continue;
             }
-            let sources = source.ok_or_else(|| event.sources().to_vec());
-            let [before, middle] = last_two.entry((value, kind, sources, is_time_guessed)).or_insert([at; 2]);
+            let [before, middle] = last_two.entry((value, kind, source, is_time_guessed)).or_insert([at; 2]);
             if before != middle && time <= self.events[*before].time.plus(rule.span) {
                 stays[*middle] = false;
                 let repeat = self.events[*middle].clone();

@@ -10,7 +10,7 @@ use indexmap::IndexMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use spoor_model::Timestamp;
 
-use super::event::{Event, Kind};
+use super::event::Event;
 use super::group::Group;
 use super::weight::{bare_bytes, group_bytes};
 
@@ -27,31 +27,10 @@ pub struct Groups {
 struct Slot {
     group: Group,
     stored: Option<Fingerprint>,
-    figures: Figures,
+    /// What the indexes know of it.
+    withheld: u32,
     is_queued: bool,
     is_unstored: bool,
-}
-
-/// What is known of a group without a look at its matches, each of which would be a miss of the cache.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Figures {
-    pub bytes: usize,
-    withheld: u32,
-    pub is_live: bool,
-    /// By the stopwatch.
-    pub last_used: Timestamp,
-}
-
-impl Figures {
-    fn of(key: &[String], group: &Group) -> Self {
-        let mut kinds = group.events.iter().map(|it| it.kind).chain(group.alerted.0.iter().map(|it| it.kind));
-        Self {
-            bytes: group_bytes(key, group),
-            withheld: group.withheld(),
-            is_live: kinds.any(|kind| kind == Kind::Live),
-            last_used: group.last_used().max(group.last_arrival),
-        }
-    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -64,11 +43,20 @@ struct Indexes {
 }
 
 impl Indexes {
-    fn weigh_again(&mut self, key: &[String], slot: &mut Slot) {
-        let new = Figures::of(key, &slot.group);
-        let old = std::mem::replace(&mut slot.figures, new);
-        self.withheld = self.withheld + u64::from(new.withheld) - u64::from(old.withheld);
-        self.bytes = self.bytes + new.bytes - old.bytes;
+    fn enter(&mut self, at: usize, key: &[String], slot: &mut Slot) {
+        slot.withheld = slot.group.withheld();
+        self.withheld += u64::from(slot.withheld);
+        self.bytes += group_bytes(key, &slot.group);
+        self.due.extend(slot.group.due.map(|due| (due, at)));
+        self.queue(at, slot);
+    }
+
+    fn leave(&mut self, at: usize, key: &[String], slot: &Slot) {
+        self.withheld -= u64::from(slot.withheld);
+        self.bytes -= group_bytes(key, &slot.group);
+        if let Some(due) = slot.group.due {
+            self.due.remove(&(due, at));
+        }
     }
 
     fn queue(&mut self, at: usize, slot: &mut Slot) {
@@ -140,19 +128,13 @@ impl Groups {
         self.slots.iter().map(|(key, slot)| (key, &slot.group))
     }
 
-    /// Those that have nothing to be judged, by their place in [`Self::iter`].
-    pub fn idle(&self) -> impl Iterator<Item = (usize, Figures)> {
-        self.slots.values().enumerate().filter(|(_, it)| !it.group.changed).map(|(at, it)| (at, it.figures))
-    }
-
     /// Of a group that is made if need be.
     fn position(&mut self, key: Vec<String>) -> usize {
         let entry = self.slots.entry(key);
         let at = entry.index();
         entry.or_insert_with_key(|key| {
-            let figures = Figures { bytes: bare_bytes(key), ..Figures::default() };
-            self.indexes.bytes += figures.bytes;
-            Slot { figures, ..Slot::default() }
+            self.indexes.bytes += bare_bytes(key);
+            Slot::default()
         });
         at
     }
@@ -163,9 +145,7 @@ impl Groups {
         let slot = &mut self.slots[at];
         let room = slot.group.events.capacity();
         events.for_each(|event| slot.group.push(event));
-        let grown = (slot.group.events.capacity() - room) * size_of::<Event>();
-        slot.figures.bytes += grown;
-        self.indexes.bytes += grown;
+        self.indexes.bytes += (slot.group.events.capacity() - room) * size_of::<Event>();
         self.indexes.queue(at, slot);
     }
 
@@ -177,17 +157,10 @@ impl Groups {
     fn update_at(&mut self, at: usize, change: impl FnOnce(&[String], &mut Group)) {
         let (key, slot) =
             self.slots.get_index_mut(at).expect("the indexes are rebuilt when positions change");
-        let was_due = slot.group.due;
+        self.indexes.leave(at, key, slot);
         change(key, &mut slot.group);
         slot.group.is_stored = false;
-        self.indexes.weigh_again(key, slot);
-        self.indexes.queue(at, slot);
-        if slot.group.due != was_due {
-            if let Some(due) = was_due {
-                self.indexes.due.remove(&(due, at));
-            }
-            self.indexes.due.extend(slot.group.due.map(|due| (due, at)));
-        }
+        self.indexes.enter(at, key, slot);
     }
 
     /// Adds a piece to what its group has in memory.
@@ -234,18 +207,11 @@ impl Groups {
     }
 
     fn reindex(&mut self) {
-        let (mut indexes, mut due) = (Indexes::default(), Vec::new());
+        self.indexes = Indexes::default();
         for (at, (key, slot)) in self.slots.iter_mut().enumerate() {
             (slot.is_queued, slot.is_unstored) = (false, false);
-            if !slot.group.is_stored {
-                slot.figures = Figures::of(key, &slot.group);
-            }
-            indexes.withheld += u64::from(slot.figures.withheld);
-            indexes.bytes += slot.figures.bytes;
-            indexes.queue(at, slot);
-            due.extend(slot.group.due.map(|due| (due, at)));
+            self.indexes.enter(at, key, slot);
         }
-        self.indexes = Indexes { due: due.into_iter().collect(), ..indexes };
     }
 
     pub fn mark_stored(&mut self) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use spoor_model::TimeRange;
+use spoor_model::{TimeRange, Timestamp};
 
 use super::Correlator;
 use super::bounds::Threshold;
@@ -15,20 +15,11 @@ use super::ranges::{joined, through, widened};
 use super::state::Findings;
 use super::verdict::{Verdict, Window};
 use super::waiting::delay_of;
-use crate::counting::{Counting, Feed, READING, Reading, stable_hash, value_in_key};
+use crate::counting::{Counting, Feed, READING, Reading, SomeReadings, stable_hash, value_in_key};
 use crate::{Rule, RuleSet};
 
 /// What the findings of one pass may take in the rules that read them.
 const PASSED_ON_BYTES: usize = 64 << 20;
-
-#[derive(Clone, Copy, PartialEq)]
-pub enum Pass {
-    Ordinary,
-    /// The matches were judged once before.
-    Replay,
-    /// A search is under way, and the windows that wait for it are yet to be judged.
-    ForRoom,
-}
 
 /// What a rule must know of the counting rules that it reads.
 #[derive(Default)]
@@ -54,16 +45,10 @@ pub fn input_delays(rules: &RuleSet) -> impl Fn(&str) -> Duration {
 impl Correlator {
     /// One pass over what was observed. Repeat it while `is_unfinished` before storing the state, and again by `next_due`.
     pub fn advance(&mut self, rules: &RuleSet, horizon: &Horizon) -> Vec<Verdict> {
-        self.judge(rules, horizon, Pass::Ordinary)
+        self.judge(rules, horizon, false)
     }
 
-    /// In place of `advance` during a search, so that `tidy` can spill what that has found.
-    pub fn advance_for_room(&mut self, rules: &RuleSet, horizon: &Horizon) -> Vec<Verdict> {
-        self.judge(rules, horizon, Pass::ForRoom)
-    }
-
-    pub(super) fn judge(&mut self, rules: &RuleSet, horizon: &Horizon, pass: Pass) -> Vec<Verdict> {
-        let is_replay = pass == Pass::Replay;
+    pub(super) fn judge(&mut self, rules: &RuleSet, horizon: &Horizon, is_replay: bool) -> Vec<Verdict> {
         // What such a rule misses now would be taken for none once it is enabled again.
         self.doubt_where(rules, |rule| {
             !rule.is_enabled() || rules.bases_of(rule).iter().all(|base| !base.is_enabled())
@@ -74,13 +59,12 @@ impl Correlator {
         let links: usize = rules.counting_in_order().map(|(_, _, output)| output.feeds.len()).sum();
         let room = PASSED_ON_BYTES.div_ceil(links.max(1));
         (self.grown, self.is_unfinished) = (0, false);
-        self.passed_on = Default::default();
         for (rule, counting, output) in rules.counting_in_order() {
             let info = rule.info();
             let Inputs { missing, is_unfinished } = inputs.remove(&*info.id).unwrap_or_default();
             let mut missing = joined(missing.into_iter().chain(horizon.unsearched.iter().copied()));
-            let (mut found, mut last_reading, mut of_readings) =
-                (Findings::default(), Reading::default(), Vec::new());
+            let (mut found, mut last_reading, mut unrepeated) =
+                (Findings::default(), Reading::default(), None);
             if let Some(state) = self.rules.get_mut(&info.id) {
                 // On part of its inputs it might raise a historical alert that the rest would have made live.
                 // So it waits for them all while it has room, since only what is judged can be spilled.
@@ -107,11 +91,10 @@ impl Correlator {
                 let copied_at = state.basis.copied_at;
                 found.alerts.retain(|(_, it)| !it.is_replayed || Some(it.shown.line.batch) >= copied_at);
                 last_reading = state.basis.last_reading;
-                if last_reading != Reading::default() && output.alerts {
-                    state.pending.alerts.extend_from_slice(&found.alerts);
-                    if !is_unfinished && !found.is_unfinished && pass != Pass::ForRoom {
-                        of_readings = state.take_pending_alerts(counting);
-                    }
+                if last_reading != Reading::default() {
+                    // A pass at the beginning of time only makes room.
+                    let is_last = !is_unfinished && !found.is_unfinished && horizon.at > Timestamp::MIN;
+                    unrepeated = Some(state.without_repeats(counting, &found.alerts, is_last));
                 }
                 missing.extend(&state.basis.expired.times);
             }
@@ -122,14 +105,17 @@ impl Correlator {
                 reader.missing = joined(lacks.chain(std::mem::take(&mut reader.missing)));
                 reader.is_unfinished |= is_unfinished || found.is_unfinished;
                 let is_of_moments = feed.measure.is_temporal() && counting.is_threshold();
-                for (key, finding) in if is_of_moments { &found.moments } else { &found.alerts } {
-                    self.pass_on(rules, (&info.id, counting, key, last_reading), finding, feed, is_replay);
+                let (findings, last_reading) = match &unrepeated {
+                    _ if is_of_moments => (&found.moments, last_reading),
+                    Some(alerts) if feed.gains_by_any_line() => (alerts, Reading::default()),
+                    _ => (&found.alerts, last_reading),
+                };
+                for (key, finding) in findings {
+                    self.pass_on(rules, (counting, key, last_reading), finding, feed, is_replay);
                 }
             }
-            let of_only_reading = found.alerts.into_iter().filter(|_| last_reading == Reading::default());
-            let alerts = (of_only_reading.map(|(key, it)| (key, it, None)))
-                .chain(of_readings.into_iter().map(|(key, it, readings)| (key, it, Some(readings))));
-            for (key, finding, readings) in alerts.filter(|(_, it, _)| output.alerts && !it.is_replayed) {
+            let is_news = |(_, finding): &(_, Finding)| output.alerts && !finding.is_replayed;
+            for (key, finding) in unrepeated.unwrap_or(found.alerts).into_iter().filter(is_news) {
                 let Finding { shown, value, first, last, sources, times_guessed, .. } = finding;
                 let group = counting.group_by.iter().cloned().chain([READING.to_owned()]).zip(key).collect();
                 verdicts.push(Verdict {
@@ -139,7 +125,6 @@ impl Correlator {
                     window: Window { group, value, time: through(first, last) },
                     sources,
                     times_guessed,
-                    readings,
                     is_derived: shown.origin == Origin::Finding,
                 });
             }
@@ -149,10 +134,10 @@ impl Correlator {
 
     /// Makes a finding of a group of the rule `inner` a match of the rule that reads it. That keeps the readings up to
     /// `last` apart.
-    pub(super) fn pass_on(
+    fn pass_on(
         &mut self,
         rules: &RuleSet,
-        (id, inner, key, last): (&str, &Counting, &[String], Reading),
+        (inner, key, last): (&Counting, &[String], Reading),
         finding: &Finding,
         feed: &Feed,
         is_replay: bool,
@@ -163,11 +148,12 @@ impl Correlator {
         };
         let values = inner.values_in(key);
         if last != Reading::default() {
-            tally.readings = Some(Box::new(inner.readings_of(key, last)));
+            let own = last.and_earlier().filter(|it| it.key(values) == key).collect();
+            tally.readings = Some(Box::new(SomeReadings { last, own }));
         }
-        self.passed_on.note(id, values, finding, &tally);
         let Finding { shown, sources, .. } = finding;
         let mut event = Event {
+            source: sources.as_ref().filter(|all| all.len() == 1).and_then(|all| all.first().copied()),
             line: shown.line,
             file: shown.file,
             record: shown.record,
@@ -176,9 +162,6 @@ impl Correlator {
             is_time_guessed: finding.times_guessed,
             ..Event::new(finding.last, finding.at)
         };
-        if let Some(sources) = sources {
-            event.set_sources(sources);
-        }
         if !feed.measure.is_temporal() {
             (event.file, event.record) = (stable_hash(&values), finding.first.0 as u64);
         }

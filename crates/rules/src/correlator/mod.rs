@@ -22,12 +22,9 @@ mod judge;
 mod judging;
 mod large;
 mod lookup;
-mod lots;
 mod observing;
 mod older;
-mod page_index;
 mod pages;
-mod passed_on;
 mod payments;
 mod pending;
 mod pieces;
@@ -37,7 +34,6 @@ mod recovery;
 mod repeats;
 mod replaced;
 mod retention;
-mod searching;
 mod sequence;
 mod sharding;
 mod sliding;
@@ -56,14 +52,12 @@ pub use basis::Expired;
 pub use event::LinePlace;
 pub use horizon::{Horizon, SourceLag};
 pub use observing::Observed;
-pub use passed_on::{PassedFinding, PassedOn};
-pub use recovery::{RecordedWindow, Recovery};
+pub use recovery::Recovery;
 use replaced::Sources;
-pub use searching::OlderSearch;
 use serde::{Deserialize, Serialize};
 use sharding::Scope;
 pub use sharding::{Family, HashRange, ShardedRule};
-pub use spilled::{DamagedPage, PageRead};
+pub use spilled::SpilledPage;
 use spoor_model::Timestamp;
 use state::RuleState;
 use stored::Stored;
@@ -92,17 +86,12 @@ pub struct Correlator {
     grown: usize,
     #[serde(skip)]
     is_unfinished: bool,
-    /// How much of the groups' memory the indexes of the pages have taken.
-    #[serde(skip)]
-    lent: usize,
-    #[serde(skip)]
-    passed_on: PassedOn,
 }
 
 impl Correlator {
     /// What the windows take in memory.
     pub fn bytes(&self) -> usize {
-        self.rules.values().map(RuleState::bytes).sum::<usize>() + self.lent
+        self.rules.values().map(RuleState::bytes).sum()
     }
 
     /// What has been added to that since the last pass began.

@@ -1,10 +1,10 @@
 //! What a rule that counts several readings carries from one pass to the next. See `readings`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
-use spoor_model::ObjectId;
+use spoor_model::{ObjectId, Timestamp};
 
-use super::event::Event;
+use super::event::{Event, Kind};
 use super::group::Finding;
 use crate::counting::{Reading, SomeReadings};
 
@@ -23,6 +23,7 @@ pub struct Pending {
     pub pages: BTreeMap<ObjectId, Reading>,
     /// They bring a reading while a large group is scanned, when no match may move.
     pub additions: Vec<Addition>,
-    /// They wait until it is known which other readings give them too.
+    /// They wait for the default reading's, which are preferred.
     pub alerts: Vec<(Vec<String>, Finding)>,
+    pub raised: HashSet<(Vec<String>, [Timestamp; 2], u64, Kind)>,
 }

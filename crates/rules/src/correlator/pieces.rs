@@ -83,11 +83,6 @@ impl Group {
         (end, self.parts(rule).filter(|part| part.time.from < end).map(|part| part.bytes).sum())
     }
 
-    /// For a piece that was changed outside a pass, so that one looks at its windows.
-    pub fn fall_due_unless_settled(&mut self, rule: &Counting, now: Timestamp) {
-        self.due = (!units(&self.events, rule).all(|unit| is_settled(unit, rule))).then_some(now);
-    }
-
     /// Takes out what starts before that time.
     pub fn split_before(&mut self, rule: &Counting, end: Timestamp) -> Self {
         let earlier = units(&self.events, rule).take_while(|unit| unit[0].time < end);

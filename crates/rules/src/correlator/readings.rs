@@ -4,26 +4,19 @@
 //! readings. A rule starts with one. When a line brings another, that begins as a clone of the reading with which it
 //! has agreed so far. A window that several readings find alike alerts once.
 
-use indexmap::IndexMap;
+use std::collections::HashSet;
+
 use spoor_model::ObjectId;
 
 use super::group::{Finding, Group};
-use super::pending::Addition;
+use super::pending::{Addition, Pending};
 use super::state::RuleState;
-use crate::counting::{Counting, Reading, SomeReadings};
+use crate::counting::{Counting, Reading};
 
 impl Counting {
     /// The `group-by` values in a group's key.
     pub(super) fn values_in<'a>(&self, key: &'a [String]) -> &'a [String] {
         &key[..self.group_by.len().min(key.len())]
-    }
-
-    /// Which of the readings up to `last` the group is of.
-    pub(super) fn readings_of(&self, key: &[String], last: Reading) -> SomeReadings {
-        SomeReadings {
-            last,
-            own: last.and_earlier().filter(|it| it.key(self.values_in(key)) == key).collect(),
-        }
     }
 }
 
@@ -55,7 +48,7 @@ impl RuleState {
         }
     }
 
-    pub fn clone_groups(&mut self, rule: &Counting, step @ [old, new]: [Reading; 2]) {
+    fn clone_groups(&mut self, rule: &Counting, step @ [old, new]: [Reading; 2]) {
         self.basis.last_reading = new;
         let made = Vec::from_iter(self.groups.iter().flat_map(|(key, group)| clones(rule, key, group, step)));
         made.into_iter().for_each(|(key, group)| self.groups.join(key, group));
@@ -101,20 +94,32 @@ impl RuleState {
         }
     }
 
-    /// Each once, with the readings that give it. Such windows fall due together, so one round finds them all.
-    pub fn take_pending_alerts(&mut self, rule: &Counting) -> Vec<(Vec<String>, Finding, SomeReadings)> {
-        let (mut found, last) = (std::mem::take(&mut self.pending.alerts), self.basis.last_reading);
-        // That puts the default reading first, so an alert names another only if it must.
-        found.sort_by(|(a, _), (b, _)| a.cmp(b));
-        let mut alerts = IndexMap::<_, _>::new();
-        for (key, it) in found {
-            let window =
-                (rule.values_in(&key).to_vec(), [it.first, it.last], it.value.to_bits(), it.shown.kind);
-            let own = rule.readings_of(&key, last).own;
-            let (.., readings) =
-                alerts.entry(window).or_insert((key, it, SomeReadings { last, own: Vec::new() }));
-            readings.own.extend(own);
+    /// Leaves out those that another reading gives too. Such windows fall due together, so one round finds them all.
+    pub fn without_repeats(
+        &mut self,
+        rule: &Counting,
+        found: &[(Vec<String>, Finding)],
+        is_last: bool,
+    ) -> Vec<(Vec<String>, Finding)> {
+        let Pending { alerts, raised, .. } = &mut self.pending;
+        let (mut ready, others): (Vec<_>, Vec<_>) =
+            found.iter().cloned().partition(|(key, _)| key.len() == rule.group_by.len());
+        alerts.extend(others);
+        if is_last {
+            alerts.sort_by(|(a, _), (b, _)| a.cmp(b));
+            ready.extend(std::mem::take(alerts));
         }
-        alerts.into_values().collect()
+        ready.retain(|(key, it)| {
+            raised.insert((
+                rule.values_in(key).to_vec(),
+                [it.first, it.last],
+                it.value.to_bits(),
+                it.shown.kind,
+            ))
+        });
+        if is_last {
+            *raised = HashSet::new();
+        }
+        ready
     }
 }

@@ -2,7 +2,6 @@
 //!
 //! A match gives way only to a new reading of its own line. Its file may be gone, and a burst must still count it.
 //! As with a file that changes, two equal lines are one only on evidence, unless the source's `overwrites` says so.
-//! A new log can still repeat an old one in everything, so a source can say that its lines are `all_new`.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::hash::Hash;
@@ -10,9 +9,8 @@ use std::hash::Hash;
 use serde::{Deserialize, Serialize};
 use spoor_model::{Overwrites, Source, SourceId};
 
-use super::event::{ALL_NEW, Event, Kind, Origin, Progress};
+use super::event::{Event, Kind, Origin, Progress};
 use super::group::Group;
-use crate::counting::stable_hash;
 
 /// They are kept in the catalog. Only a source that takes the place of an older one than these counts lines twice.
 const REMOVALS_KEPT: usize = 1_000;
@@ -40,8 +38,6 @@ struct Identity {
     name: String,
     /// With a last slash. None if the source was gone before it was seen.
     url: Option<String>,
-    /// A hash of those by which its files are read. None if they are not known, or have changed.
-    settings: Option<u64>,
     /// The last source that is known to have been there while this one was.
     newest_beside: SourceId,
 }
@@ -67,24 +63,15 @@ impl Sources {
     pub fn follow(&mut self, sources: &[&Source]) -> bool {
         let merging = sources.iter().filter(|it| it.settings.overwrites != Overwrites::Keep);
         self.merging = merging.map(|it| it.id).collect();
-        let mut is_changed = false;
-        for Source { id, settings, .. } in sources {
-            if let Some(known) = self.present.get_mut(id) {
-                is_changed |= known.settings.take_if(|it| *it != stable_hash(&settings.read)).is_some();
-            }
-        }
         if sources.iter().map(|it| it.id).eq(self.present.keys().copied()) {
-            return is_changed;
+            return false;
         }
         let newest_beside = sources.last().map_or(SourceId(0), |it| it.id);
         let identity = |it: &&Source| {
             let url = format!("{}/", it.url.trim_end_matches('/'));
-            let known = self.present.get(&it.id);
-            let settings = known.map_or_else(|| Some(stable_hash(&it.settings.read)), |it| it.settings);
-            (it.id, Identity { name: it.name.clone(), url: Some(url), settings, newest_beside })
+            (it.id, Identity { name: it.name.clone(), url: Some(url), newest_beside })
         };
-        let present = sources.iter().map(identity).collect();
-        let before = std::mem::replace(&mut self.present, present);
+        let before = std::mem::replace(&mut self.present, sources.iter().map(identity).collect());
         let Removals { removed, successions, newest } = &mut self.removals;
         removed.extend(before.into_iter().filter(|(id, _)| !self.present.contains_key(id)));
         // One that was there beside the removed one had other files.
@@ -108,7 +95,7 @@ impl Sources {
         }
         let namesakes = self.present.iter().chain(&*removed).filter(|(_, it)| it.name == name);
         successions.extend(namesakes.map(|(&other, _)| (other.max(id), other.min(id))));
-        removed.insert(id, Identity { name: name.to_owned(), url: None, settings: None, newest_beside: id });
+        removed.insert(id, Identity { name: name.to_owned(), url: None, newest_beside: id });
         true
     }
 
@@ -126,28 +113,13 @@ impl Sources {
         self.removals.removed.contains_key(&source)
     }
 
-    /// Whether its line may have been read again with another time. Only the group's matches of all times can tell.
-    pub fn may_have_moved(&self, event: &Event) -> bool {
-        let Removals { removed, successions, .. } = &self.removals;
-        let Some((id, old)) = source_of(event).and_then(|id| removed.get_key_value(&id)) else {
-            return false;
-        };
-        let reads_alike = |new| {
-            let new = self.present.get(new).or(removed.get(new));
-            old.settings.is_some() && new.is_some_and(|it| it.settings == old.settings)
-        };
-        successions.iter().any(|(new, of)| of == id && (event.is_time_guessed || !reads_alike(new)))
-    }
-
     /// Of packed payments only the instants are known.
     pub fn retire_packed(&self, group: &mut Group, events: &[Event]) {
         let Some(packed) = &mut group.packed else { return };
         for &(new, old) in &self.removals.successions {
             if packed.payments.chunks().iter().any(|chunk| chunk.source == Some(old)) {
-                let again = events.iter().filter(|it| {
-                    (it.source, it.origin, it.kind) == (Some(new), Origin::Recorded, Kind::Historical)
-                        && it.replaced != ALL_NEW
-                });
+                let again =
+                    events.iter().filter(|it| source_of(it) == Some(new) && it.kind == Kind::Historical);
                 packed.payments.remove_instants(old, &again.map(|it| it.time).collect());
             }
         }
@@ -175,9 +147,9 @@ impl Sources {
     }
 }
 
-/// A finding is not found twice, since its alert mutes. What a search found gives way to what a later one finds.
+/// A finding is not found twice, since its alert mutes.
 fn source_of(event: &Event) -> Option<SourceId> {
-    event.source.filter(|_| event.origin.is_line())
+    event.source.filter(|_| event.origin == Origin::Recorded)
 }
 
 /// What the two readings of a line still have in common.
@@ -212,7 +184,7 @@ impl Likeness {
             Self::NumberAndText => (None, record, None, text),
             Self::PlaceAndTime => (key, record, time, None),
         };
-        (line, event.input, event.value, event.origin)
+        (line, event.input, event.value)
     }
 
     /// It does not tell the old file under another name, or with other lines, from a new one that says the same.
@@ -269,12 +241,7 @@ fn drop_twins(
         return;
     }
     let olds = group.events.iter().enumerate().filter(|(_, it)| source_of(it) == Some(old));
-    let pair = |(at, event): (usize, &Event)| {
-        let alike = candidates.get_mut(&likeness.of(event))?;
-        // A line that was all new has no earlier self, so its copy replaces nothing else.
-        let fits = |twin: &usize| event.replaced != ALL_NEW || group.events[*twin].replaced == 0;
-        Some([at, alike.remove(alike.iter().rposition(fits)?)])
-    };
+    let pair = |(at, event)| Some([at, candidates.get_mut(&likeness.of(event))?.pop()?]);
     let mut pairs = Vec::from_iter(olds.filter_map(pair));
     if let Some(evidence) = evidence {
         keep_evident(&group.events, &mut pairs, likeness, evidence);

@@ -176,7 +176,7 @@ impl Correlator {
         [self.scope.range, _] = self.scope.range.halves();
         let half = |(id, state): (&String, &mut RuleState)| {
             let groups = state.groups.extract(|key, _| !self.scope.has(id, key)).into_iter().collect();
-            let (basis, pages) = (state.basis.clone(), state.pages.as_stored());
+            let (basis, pages) = (state.basis.clone(), state.pages.clone());
             let (unread, older) = (state.unread.clone(), state.older.clone());
             (id.clone(), RuleState { basis, groups, pages, unread, older, ..RuleState::default() })
         };
@@ -187,6 +187,6 @@ impl Correlator {
     fn with_rules(&mut self, rules: BTreeMap<String, RuleState>) -> Self {
         self.stored.has_same_rules = false;
         let (stored, scope) = Default::default();
-        Self { rules, sources: self.sources.clone(), stored, scope, passed_on: Default::default(), ..*self }
+        Self { rules, sources: self.sources.clone(), stored, scope, ..*self }
     }
 }

@@ -9,10 +9,8 @@ use std::time::Duration;
 use bigdecimal::{BigDecimal, Signed};
 use spoor_model::{SourceId, TimeRange, Timestamp};
 
-use super::basis::add_time;
-use super::event::{Event, Kind, Progress, all_sources};
+use super::event::{Event, Kind, Progress};
 use super::group::{Finding, Group, Stretches, VIEWS, View, view_number};
-use super::older::without_twins;
 use super::payments::Payments;
 use super::ranges::{overlaps, through};
 use super::sequence::Sequences;
@@ -43,9 +41,6 @@ pub struct Slider<'a> {
     pub expired: &'a [TimeRange],
     /// Those, and all other times at which matches may be missing.
     pub missing: &'a [TimeRange],
-    /// The times that may have lines from before the rule was saved. A window that is met there is put off.
-    pub unsearched: &'a [TimeRange],
-    pub input_spans: &'a [Duration],
     pub now: Timestamp,
     /// Every match that had landed by then has been observed.
     pub complete_at: Timestamp,
@@ -66,28 +61,14 @@ impl Slider<'_> {
             .filter(|kind| self.stride.is_none_or(|it| it.kind == *kind))
     }
 
-    fn lines<'e>(&self, events: &'e [Event]) -> Vec<&'e Event> {
-        // A stride's twins were left out when it was scanned.
-        if self.stride.is_some() { events.iter().collect() } else { without_twins(events, self.input_spans) }
-    }
-
-    fn puts_off(&self, met: &Met, put_off: &mut Vec<TimeRange>) -> bool {
-        let may_lack_lines = overlaps(self.unsearched, met.window);
-        if may_lack_lines {
-            add_time(put_off, met.window);
-        }
-        may_lack_lines
-    }
-
     /// One for each span.
-    pub fn alerts(&self, group: &mut Group, put_off: &mut Vec<TimeRange>) -> Vec<Finding> {
+    pub fn alerts(&self, group: &mut Group) -> Vec<Finding> {
         let (near, span, mut found) = (self.near_fresh(&group.events), self.rule.span, Vec::new());
         for kind in self.kinds() {
             let is_open = |it: &&Event| !group.alerted.covers(it.time, kind);
             // Without the matches under an alert any other measure is only less.
             let is_sum = self.rule.measure == Measure::Sum;
-            let mut all = self.lines(&group.events[near.clone()]);
-            all.retain(|it| is_sum || is_open(it));
+            let all = Vec::from_iter(group.events[near.clone()].iter().filter(|it| is_sum || is_open(it)));
             if !all.iter().any(|event| event.kind == kind && is_open(event)) {
                 continue;
             }
@@ -96,7 +77,7 @@ impl Slider<'_> {
                 let unmuted = |mut met: Met| {
                     let repeat = group.first_open_repeat(rest[met.end].time.minus(span), kind);
                     met.first = repeat.map_or(met.first, |repeat| repeat.min(met.first));
-                    match group.alerted.mutes(met.first, span, kind) || self.puts_off(&met, put_off) {
+                    match group.alerted.mutes(met.first, span, kind) {
                         true => ControlFlow::Continue(()),
                         false => ControlFlow::Break(self.finding(rest, &met)),
                     }
@@ -125,7 +106,7 @@ impl Slider<'_> {
     /// One for each line at which the threshold holds, muted or not, unless it was reported before.
     ///
     /// One for each input that has the line would multiply the matches at every level of nesting.
-    pub fn moments(&self, group: &mut Group, put_off: &mut Vec<TimeRange>) -> Vec<Finding> {
+    pub fn moments(&self, group: &mut Group) -> Vec<Finding> {
         let (near, mut found) = (self.near_fresh(&group.events), Vec::new());
         let events = &mut group.events[near];
         let line = |event: &Event| (event.time, event.file, event.record);
@@ -134,11 +115,11 @@ impl Slider<'_> {
             let kind = reported.entry(line(event)).or_default();
             *kind = event.reported.max(*kind);
         }
-        let all = self.lines(events);
+        let all = Vec::from_iter(events.iter());
         let _ = self.kinds().try_for_each(|kind| {
             self.slide(&all, (kind, None), &Stretches::default(), None, |met| {
                 let before = reported.entry(line(all[met.end])).or_default();
-                if *before < Some(kind) && !self.puts_off(&met, put_off) {
+                if *before < Some(kind) {
                     *before = Some(kind);
                     found.push(self.finding(&all, &met));
                 }
@@ -152,7 +133,7 @@ impl Slider<'_> {
     /// All but the windows that are not over, of which the group is due when the first is.
     pub fn mark_judged(&self, group: &mut Group) {
         group.due = None;
-        for event in group.events.iter_mut().filter(|it| it.progress != Progress::Withheld) {
+        for event in &mut group.events {
             event.progress = Progress::Judged;
             if event.is_refund(self.rule) && event.time < self.newest && !self.is_over_after(event) {
                 event.progress = Progress::Opened;
@@ -218,10 +199,10 @@ impl Slider<'_> {
                     continue;
                 }
                 running.add(event);
-                sources.insert(event.sources(), end);
+                sources.insert(event.source, end);
                 guessed = event.is_time_guessed.then_some(end).or(guessed);
                 live = (event.kind == Kind::Live).then_some(end).or(live);
-                of_kind = (event.kind == kind && !event.origin.is_searched()).then_some(end).or(of_kind);
+                of_kind = (event.kind == kind).then_some(end).or(of_kind);
                 fresh_of_kind = (event.is_fresh() && event.kind == kind).then_some(end).or(fresh_of_kind);
             } else {
                 let gone = events[left];
@@ -271,9 +252,10 @@ impl Slider<'_> {
             let within = |at: &usize| events[*at].time >= first;
             let Some(shown) = fresh_of_kind.filter(within).or(of_kind.filter(within)) else { continue };
             if self.rule.holds(&value) && !overlaps(unknown, through(from, to)) {
-                let sources = all_sources(sources.iter().filter(|(_, at)| within(at)).map(|(own, _)| *own));
+                let sources =
+                    sources.iter().filter(|(_, at)| within(at)).map(|(source, _)| *source).collect();
                 let times_guessed = guessed.filter(within).is_some();
-                visit(Met { window: through(from, to), end, shown, first, times_guessed, value, sources })?;
+                visit(Met { end, shown, first, times_guessed, value, sources })?;
             }
         }
         ControlFlow::Continue(())
@@ -297,7 +279,6 @@ impl Slider<'_> {
 
 /// A window that is met. Matches are named by their position.
 struct Met {
-    window: TimeRange,
     end: usize,
     shown: usize,
     /// Of the matches that it rests on. A sequence may start after the window's oldest.

@@ -1,7 +1,7 @@
 //! The groups of one counting rule, and one pass over those that have something to be judged.
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{TimeRange, Timestamp};
+use spoor_model::{ObjectId, TimeRange, Timestamp};
 
 use super::basis::Basis;
 use super::group::{Finding, Group};
@@ -13,7 +13,6 @@ use super::pages::Pages;
 use super::pending::Pending;
 use super::ranges::without;
 use super::retention::Expiry;
-use super::spilled::PageName;
 use super::weight::passed_on_bytes;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -79,7 +78,7 @@ impl RuleState {
             .summaries()
             .filter_map(|it| it.due)
             .chain(self.groups.next_due())
-            .chain(self.older.retry_at)
+            .chain(self.older.survey_at)
             .min()
     }
 
@@ -112,18 +111,15 @@ impl RuleState {
         self.unread.iter().any(|before| !without(*before, unread).is_empty())
     }
 
-    pub fn wanted_pages(&self) -> impl Iterator<Item = PageName> {
+    pub fn wanted_pages(&self) -> impl Iterator<Item = ObjectId> {
         let scanned = self.large.iter().flat_map(|large| large.wanted_pages()).copied();
         scanned.chain(self.pages.wanted().filter(|_| self.large.is_none()))
     }
 
     /// Has the withheld windows looked at again, if any may get its verdict now.
     fn release(&mut self, session: &Session<'_>) {
-        let is_retry_due = self.older.retry_at.take_if(|due| *due <= session.at).is_some();
-        let Some((unread, to_search)) = &session.unread else { return };
-        if !session.rule.is_threshold() {
-            self.older.follow(to_search);
-        }
+        let Some((unread, older)) = &session.unread else { return };
+        let is_retry_due = self.older.follow(older, session.at, session.complete_at);
         if (is_retry_due || self.has_read_more(unread)) && self.withheld() > 0 {
             self.groups.extract(|_, group| {
                 group.release();
@@ -159,8 +155,7 @@ impl RuleState {
                 return Findings { is_unfinished: true, ..findings };
             }
             groups.join(large.key, large.resident);
-            // Both have waited for the scan to end, and must come before the next.
-            if !self.pending.additions.is_empty() || judge.older.wants_a_search() {
+            if !self.pending.additions.is_empty() {
                 return Findings { is_unfinished: true, ..findings };
             }
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use spoor_model::{TimeRange, Timestamp};
 
-use super::event::{Event, Kind, Origin, Progress, all_sources};
+use super::event::{Event, Kind, Origin, Progress};
 use super::gauge::{Gauge, Met};
 use super::group::{Finding, Group, Stretches, View};
 use super::older::{Knowledge, Older, without_twins};
@@ -36,7 +36,7 @@ pub struct Arrivals(Option<(Timestamp, Timestamp)>);
 
 impl Arrivals {
     pub fn with(self, event: &Event) -> Self {
-        if event.origin.is_searched() || event.origin == Origin::Marker {
+        if matches!(event.origin, Origin::Searched | Origin::Marker) {
             return self;
         }
         let (first, last) = self.0.unwrap_or((event.arrived, event.arrived));
@@ -71,9 +71,6 @@ pub struct Closer<'a> {
     pub unread: &'a [TimeRange],
     /// A live one has them searched for.
     pub older: &'a mut Older,
-    /// So has a historical one, if indexing them again would not bring back their findings.
-    pub can_catch_up: bool,
-    pub input_spans: &'a [Duration],
     /// How long before a window a line may lie and still bear on it.
     pub reach: Duration,
     /// How many windows have had no verdict, since they may lack matches that will never come.
@@ -124,7 +121,7 @@ impl Closer<'_> {
                     (marked, *changed) = (time, true);
                 }
                 Fetched::Whole => {
-                    let lines = without_twins(window, self.input_spans);
+                    let lines = without_twins(window);
                     let measure = |view| {
                         Gauge::of(rule, lines.iter().copied().filter(|it| alerted.shows(it, view))).met(rule)
                     };
@@ -164,7 +161,7 @@ impl Closer<'_> {
         alerted: &Stretches,
         measure: impl Fn(View) -> Option<Met>,
     ) -> Turn {
-        let own = || window.iter().filter(|event| !event.origin.is_searched());
+        let own = || window.iter().filter(|event| event.origin != Origin::Searched);
         let is_replayed = own().all(|event| event.progress == Progress::Replayed);
         if own().next().is_none() || (is_replayed && !self.is_read) {
             return Turn::Had(Progress::Opened, None);
@@ -176,8 +173,8 @@ impl Closer<'_> {
         }
         let finding = self.verdict(window, alerted, measure).filter(|_| self.is_enabled);
         let knowledge = match window.iter().any(|it| it.kind == Kind::Live) {
+            true if finding.is_some() => self.ask_for_older_lines(time),
             false if !is_replayed && overlaps(self.unread, time) => Knowledge::Lacking,
-            is_live if finding.is_some() && (is_live || !self.can_catch_up) => self.ask_for_older_lines(time),
             _ => Knowledge::Whole,
         };
         match knowledge {
@@ -197,7 +194,7 @@ impl Closer<'_> {
     ) -> Option<Finding> {
         let (rule, first) = (self.rule, window.first()?.time);
         let Met { value, telling } = measure(None)?;
-        let own = || window.iter().copied().filter(|event| !event.origin.is_searched());
+        let own = || window.iter().copied().filter(|event| event.origin != Origin::Searched);
         let unheard = |kind| own().filter(move |event| alerted.shows(event, Some(kind)));
         let kind = unheard(Kind::Live).map(|event| event.kind).max()?;
         // A second large payment is news, though its window shares some seconds with that of the first.
@@ -213,7 +210,7 @@ impl Closer<'_> {
             value: nearest_float(&value),
             first,
             last: window.last()?.time,
-            sources: all_sources(window.iter().map(|event| event.sources())),
+            sources: window.iter().map(|event| event.source).collect(),
             times_guessed: window.iter().any(|event| event.is_time_guessed),
             at: self.now,
             is_replayed: false,

@@ -10,14 +10,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bigdecimal::BigDecimal;
-pub use parse::{from_pipeline, from_sigma, span};
+pub use parse::{from_pipeline, from_sigma};
 use serde::Serialize;
 use spoor_query::Comparison;
 use spoor_query::text::{Number, nearest_double};
 
 pub(crate) use self::measured::{Exact, Measured};
-pub use self::reading::SomeReadings;
-pub(crate) use self::reading::{READING, Reading};
+pub(crate) use self::reading::{READING, Reading, SomeReadings};
 use self::tally::LONGEST_VALUE;
 pub use self::tally::Tally;
 pub(crate) use self::tally::{EMPTY_VALUE, Feed, value_in_key};
@@ -89,7 +88,8 @@ impl Direction {
 }
 
 pub fn decimal(number: Number) -> BigDecimal {
-    number.to_decimal()
+    let (units, exponent) = number.parts();
+    BigDecimal::new(units.into(), -i64::from(exponent))
 }
 
 /// The shortest number that rounds to it.
@@ -111,8 +111,8 @@ pub fn stable_hash(of: &impl Serialize) -> u64 {
 }
 
 /// Of a group's values. It orders stored pages and divides stored windows, so it must never change.
-pub fn key_hash(values: impl IntoIterator<Item: AsRef<[u8]>>) -> u64 {
-    values.into_iter().fold(0, |hash, value| xxhash_rust::xxh3::xxh3_64_with_seed(value.as_ref(), hash))
+pub fn key_hash<'a>(values: impl IntoIterator<Item = &'a String>) -> u64 {
+    values.into_iter().fold(0, |hash, value| xxhash_rust::xxh3::xxh3_64_with_seed(value.as_bytes(), hash))
 }
 
 impl Counting {

@@ -14,7 +14,7 @@ use crate::yaml::Node;
 const MAX_SPAN: Duration = Duration::from_secs(366 * 24 * 3600);
 const MAX_FIELDS: usize = 100;
 
-pub fn span(node: &Node, key: &str) -> Result<Duration, String> {
+fn span(node: &Node, key: &str) -> Result<Duration, String> {
     let text = node.required_text(key)?;
     spoor_query::parse_duration(text)
         .filter(|span| (Duration::from_secs(1)..=MAX_SPAN).contains(span))
@@ -166,11 +166,6 @@ pub fn from_pipeline(pipeline: &Pipeline, document: &Node) -> Result<Option<Coun
         Function::Avg(_) => Measure::Average,
         Function::Min(_) => Measure::Min,
         Function::Max(_) => Measure::Max,
-        Function::Percentile(percent, _) => Measure::Percentile(percent.to_f64()),
-        Function::Median(_) => Measure::Percentile(50.0),
-        Function::Values(_) | Function::First(_) | Function::Last(_) => {
-            return Err("a rule measures a count, distinct, sum, avg, min, max, median or percentile".into());
-        }
         Function::CountOf(_) => return Err("for `count(f)`, search for `f=*` and use `count`".into()),
     };
     let key = |key: &Key| match key {
@@ -192,7 +187,7 @@ pub fn from_pipeline(pipeline: &Pipeline, document: &Node) -> Result<Option<Coun
 
 fn field(input: &Input) -> Result<String, String> {
     match input {
-        Input::Field(_) | Input::Computed { .. } => Ok(input.name().to_owned()),
+        Input::Field(path) => Ok(path.as_str().to_owned()),
         other => Err(format!("a rule counts by fields of the record, not by `{}`", other.name())),
     }
 }

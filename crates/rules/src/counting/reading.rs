@@ -63,10 +63,6 @@ pub struct SomeReadings {
 }
 
 impl SomeReadings {
-    pub(crate) fn overlaps(&self, other: &Self) -> bool {
-        self.last.at_least(other.last).and_earlier().any(|it| self.has(it) && other.has(it))
-    }
-
     pub fn has(&self, reading: Reading) -> bool {
         self.own.contains(&reading.at_most(self.last))
     }

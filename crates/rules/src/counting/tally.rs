@@ -31,8 +31,6 @@ pub struct Tally {
     pub(crate) is_time_guessed: bool,
     /// How often other text has taken the key of the match's file.
     pub(crate) generation: u32,
-    /// The setting `all_new` of its source, which may be gone by the time that it is counted.
-    pub is_all_new: bool,
 }
 
 impl Tally {
@@ -86,7 +84,6 @@ impl Feed {
             measured,
             is_time_guessed: false,
             generation: 0,
-            is_all_new: false,
         })
     }
 }

@@ -130,20 +130,13 @@ impl Live {
             alerts.extend(correlator.advance(&self.set, &horizon).into_iter().map(with_line));
             let new_object = || ObjectId { born: 0, random: rand::random() };
             for (object, page) in correlator.tidy(&self.set, &horizon, limits, new_object) {
-                self.pages.insert(object, page.to_vec());
+                self.pages.insert(object, postcard::to_stdvec(&page).unwrap());
             }
             if !correlator.is_unfinished() {
                 break;
             }
-            for read in Vec::from_iter(correlator.wanted_pages()) {
-                let page = bytes::Bytes::copy_from_slice(&self.pages[&read.object]);
-                let parts = match &read.ranges {
-                    Some(ranges) => {
-                        ranges.iter().map(|it| page.slice(it.start as usize..it.end as usize)).collect()
-                    }
-                    None => vec![page],
-                };
-                correlator.restore(&self.set, &read, parts).unwrap();
+            for object in Vec::from_iter(correlator.wanted_pages()) {
+                correlator.restore(&self.set, object, postcard::from_bytes(&self.pages[&object]).unwrap());
             }
         }
         self.state = postcard::to_stdvec(&correlator).unwrap();

@@ -134,33 +134,3 @@ fn aliases_at_one_level_limit_neither_the_depth_nor_the_width_above_them() {
         assert_eq!(found.unwrap().len(), 1);
     }
 }
-
-/// Whether the line was in a burst or only near one, 0.3.0 recorded the same tally and the same alert.
-#[test]
-fn a_line_that_an_earlier_release_counted_bears_on_the_findings_of_its_group_and_time() {
-    use spoor_model::{TimeRange, Timestamp};
-    let count = |id, input| {
-        format!(
-            "---\nid: {id}\ncorrelation: {{type: event_count, rules: [{input}], group-by: [user], \
-             timespan: 10s, condition: {{gte: 2}}}}\n"
-        )
-    };
-    let base = "id: a\ndetection: {s: {a: true}, condition: s}\n".to_owned();
-    let rules = rule_set(&(base + &count("burst", "a") + &count("outer", "burst")));
-    let stored = postcard::to_stdvec(&("burst", 7u64, 0u16, vec!["ann", "old"], 0u64)).unwrap();
-    let mut lines = spoor_rules::CountedLines::default();
-    lines.add(&rules, &postcard::from_bytes(&stored).unwrap(), Timestamp::from_seconds(100));
-    for (rule, user, second, expected) in [
-        ("burst", "ann", 100, true),
-        ("burst", "bob", 100, false),
-        ("burst", "ann", 105, false),
-        ("outer", "ann", 105, true),
-        ("outer", "bob", 105, false),
-        ("outer", "ann", 111, false),
-    ] {
-        let (group, time) =
-            (vec![("user".into(), user.into())], TimeRange::at(Timestamp::from_seconds(second)));
-        let window = spoor_rules::Window { group, value: 2.0, time };
-        assert_eq!(lines.bear_on(&rules, rule, &window, None), expected, "{rule} {user} {second}");
-    }
-}

@@ -216,9 +216,6 @@ pub struct Explanation {
     /// What is looked up in the index.
     pub index: String,
     pub must_scan: bool,
-    /// The answer comes from the segments' summaries, and a scan of whatever they do not cover. `cost` is the most.
-    #[serde(default)]
-    pub uses_summaries: bool,
     /// The answer comes from the index's own counts.
     pub counted_from_index: bool,
     pub sources: Vec<String>,

@@ -7,7 +7,4 @@ pub use event::{
     Cost, Event, Explanation, IndicatorReport, Line, Progress, QueryState, RunningQuery, Stats, Status,
     Summary, Uncovered,
 };
-pub use request::{
-    AlertRef, ContextRequest, Hold, Scope, SearchError, SearchRequest, SweepRequest, Tuning, VersionChoice,
-    some_sources,
-};
+pub use request::{ContextRequest, Scope, SearchError, SearchRequest, SweepRequest, Tuning, some_sources};

@@ -1,13 +1,13 @@
 //! Requests, and why one may be refused.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use spoor_catalog::CatalogError;
 use spoor_catalog::Snapshot;
 use spoor_model::{SourceId, TimeRange, Timestamp, size_text};
-use spoor_query::{Bindings, Expr, ParseError};
+use spoor_query::{Expr, ParseError};
 
 use super::Cost;
 
@@ -20,7 +20,7 @@ pub struct SearchRequest {
     /// Names. None means the default sources. An empty list means no source, and no client may send one.
     #[serde(deserialize_with = "some_sources")]
     pub sources: Option<Vec<String>>,
-    /// Names and patterns, of which unknown ones are ignored. None means every source. One that starts with `_` must be named.
+    /// Names, of which unknown ones are ignored. None means every source. One that starts with `_` must be named.
     /// They are all that the caller may see, so the answer tells nothing of any other.
     #[serde(skip)]
     pub default_sources: Option<BTreeSet<String>>,
@@ -43,14 +43,6 @@ pub struct SearchRequest {
     /// For searches that make one answer. The caller has confirmed it, and pins it.
     #[serde(skip)]
     pub snapshot: Option<Arc<Snapshot>>,
-    /// What the query's lists and subsearches stand for in that snapshot. The searcher fills them in.
-    #[serde(skip)]
-    pub bindings: Bindings,
-    /// For these sources, a time from which to search if it is later than `from`.
-    #[serde(skip)]
-    pub not_before: BTreeMap<SourceId, Timestamp>,
-    #[serde(skip)]
-    pub hold: Hold,
     /// Who asks. Overload is shared fairly between principals.
     #[serde(skip)]
     pub principal: String,
@@ -75,26 +67,7 @@ pub struct SweepRequest {
     pub max_scan_bytes: Option<u64>,
     pub tuning: Tuning,
     #[serde(skip)]
-    pub hold: Hold,
-    #[serde(skip)]
     pub principal: String,
-}
-
-/// While it lasts, the node keeps the answer from its client, as when the audit record is still on its way. The query
-/// runs meanwhile, but shows nobody its progress, and does not take the wait for a client that has stopped reading.
-#[derive(Clone, Debug, Default)]
-pub struct Hold(Weak<()>);
-
-impl Hold {
-    /// It lasts until the second is dropped.
-    pub fn new() -> (Self, impl Send) {
-        let guard = Arc::new(());
-        (Self(Arc::downgrade(&guard)), guard)
-    }
-
-    pub(crate) fn lasts(&self) -> bool {
-        self.0.strong_count() > 0
-    }
 }
 
 /// Asks for the lines around one line of a file.
@@ -113,12 +86,6 @@ pub struct ContextRequest {
     /// Whether it was shown as gone, which chooses among versions of the file that each have such a line.
     #[serde(default)]
     pub gone: Option<bool>,
-    /// One of the [choices](VersionChoice) that an ambiguous request was refused with.
-    #[serde(default)]
-    pub version: Option<String>,
-    /// An alert that the line raised, which chooses the version that raised it. It needs `raw`.
-    #[serde(default)]
-    pub alert: Option<AlertRef>,
     #[serde(default = "default_context_lines")]
     pub before: u64,
     #[serde(default = "default_context_lines")]
@@ -130,35 +97,6 @@ pub struct ContextRequest {
     pub default_sources: Option<BTreeSet<String>>,
     #[serde(skip)]
     pub principal: String,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct AlertRef {
-    pub id: String,
-    pub rule: String,
-}
-
-/// One of several texts that have had a name, and have a line that fits a request for its context.
-#[derive(Clone, Debug, Serialize)]
-pub struct VersionChoice {
-    /// It stays the same when the text grows, is rotated or is indexed again.
-    pub version: String,
-    /// The name that it has now, or had last.
-    pub file: String,
-    pub gone: bool,
-    pub modified: Timestamp,
-}
-
-impl std::fmt::Display for VersionChoice {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { version, file, gone, modified } = self;
-        write!(
-            f,
-            "--version={version} for `{file}` ({}written {modified})",
-            if *gone { "gone, " } else { "" }
-        )
-    }
 }
 
 fn default_context_lines() -> u64 {
@@ -175,13 +113,11 @@ pub struct Tuning {
     pub hedging: bool,
     /// Whether routers are asked. Otherwise every segment is probed.
     pub routing: bool,
-    /// Whether an aggregate may use the segments' summaries. Otherwise it reads the logs.
-    pub summaries: bool,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { workers: None, hedging: true, routing: true, summaries: true }
+        Self { workers: None, hedging: true, routing: true }
     }
 }
 
@@ -218,8 +154,7 @@ impl Scope {
     }
 
     pub fn is_default(&self, source: &str) -> bool {
-        !source.starts_with('_')
-            && self.default_sources.as_ref().is_none_or(|rights| spoor_model::rights_cover(rights, source))
+        !source.starts_with('_') && self.default_sources.as_ref().is_none_or(|names| names.contains(source))
     }
 }
 
@@ -231,19 +166,6 @@ pub enum SearchError {
     /// The caller's mistake: 400.
     #[error("{0}")]
     Invalid(String),
-    /// 400.
-    #[error(
-        "several versions of the file have such a line; say which with `--raw`, `--gone` or `--gone=false`, or with {}",
-        Vec::from_iter(.0.iter().map(VersionChoice::to_string)).join(" or ")
-    )]
-    SeveralVersions(Vec<VersionChoice>),
-    /// 400.
-    #[error(
-        "the line may be that of a version of the file that was dismissed or cannot be read; \
-         for another version that has such a line, give {}",
-        Vec::from_iter(.0.iter().map(VersionChoice::to_string)).join(" or ")
-    )]
-    UnreadVersion(Vec<VersionChoice>),
     /// 404.
     #[error("{0}")]
     NotFound(String),

@@ -33,10 +33,7 @@ pub async fn answer(
     started: Instant,
     outlet: &mut Outlet,
 ) -> Result<Event, SearchError> {
-    if question.must_scan
-        && !question.uses_summaries()
-        && !question.may_yet_be_refused(&gather.selection, local.neighbours().cores)
-    {
+    if question.must_scan {
         outlet.push(Event::Scan(question.cost(&gather.selection, local.neighbours().cores)), 0);
     }
     let mut session = Ok(Session::new(&local, &question, gather, outlet, started));
@@ -55,14 +52,6 @@ pub async fn answer(
         session = match ended {
             Ok(cursor) => {
                 this.note_undecoded().await;
-                // Records that are asked for by number are shown as they are.
-                if !matches!(&question.goal, Goal::Lines(goal) if goal.within.is_some()) {
-                    this.coverage.note_awaited(&this.gather.selection);
-                }
-                // A cursor has narrowed the range that was asked, which the first page has answered for.
-                if question.cursor.is_none() {
-                    this.coverage.note_expired(&this.gather.selection, question.time());
-                }
                 return Ok(Event::Summary(this.summary(cursor)));
             }
             Err(Halt::StartAgain) => this.start_again().await,
@@ -145,10 +134,6 @@ async fn lines(session: &mut Session<'_>, goal: &LineGoal) -> Result<Option<Stri
 
 async fn merge_all(session: &mut Session<'_>, mut total: Outcome) -> Result<Outcome, Halt> {
     while let Some(outcome) = session.next(Demand::All, false).await? {
-        if session.question.may_scan_little() && session.gather.has_met_limit() {
-            let (selection, cores) = (&session.gather.selection, session.local.neighbours().cores);
-            session.question.check_limit_as_scan(selection, cores).map_err(Halt::Refused)?;
-        }
         total.absorb(outcome);
         if let Some(refusal) = total.refusal {
             return Err(Halt::Failed(refusal));

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use spoor_model::{SegmentMeta, TimeRange};
 
 use super::question::{Question, Selection};
-use crate::job::Goal;
 use crate::{Cost, SearchError};
 
 /// What one core scans in a second, for estimates: if text that a match must hold rules most lines out, and
@@ -27,20 +26,6 @@ impl Question {
 
     /// Refuses a scan that is sure to exceed its limit. Any other query is stopped when it turns out to.
     pub fn check_limit(&self, selection: &Selection, cores: usize) -> Result<(), SearchError> {
-        if self.may_scan_little() { Ok(()) } else { self.check_limit_as_scan(selection, cores) }
-    }
-
-    /// Only the index can tell how much of the logs it reads. Lines are sent before that is known, and then cannot be
-    /// refused. Nor may a confined caller learn it, unless summaries say so of its own sources.
-    pub fn may_scan_little(&self) -> bool {
-        let is_by_field =
-            self.must_scan && self.plans.iter().all(|it| it.scans_by_field() || !it.must_scan());
-        self.uses_summaries()
-            || is_by_field && matches!(self.goal, Goal::Aggregate { .. }) && !self.is_confined()
-    }
-
-    /// As [`Self::check_limit`], for a query that has turned out to scan too much.
-    pub fn check_limit_as_scan(&self, selection: &Selection, cores: usize) -> Result<(), SearchError> {
         let may_read_less = !self.reads_all_it_finds() || selection.confined && self.time() != TimeRange::ALL;
         if self.must_scan
             && !may_read_less
@@ -50,11 +35,6 @@ impl Question {
             return Err(SearchError::OverLimit(self.cost(selection, cores)));
         }
         Ok(())
-    }
-
-    /// Whether it is let start only in the hope that it will scan little.
-    pub fn may_yet_be_refused(&self, selection: &Selection, cores: usize) -> bool {
-        self.may_scan_little() && self.check_limit_as_scan(selection, cores).is_err()
     }
 
     fn cost_of(&self, selection: &Selection, counts: impl Fn(&SegmentMeta) -> bool, cores: usize) -> Cost {
@@ -75,7 +55,7 @@ impl Question {
             let share =
                 (wanted as f64 / holders.map(|meta| meta.log_bytes).sum::<u64>().max(1) as f64).min(1.0);
             let sum = |part: fn(&SegmentMeta) -> u64| {
-                let counted = segments.iter().map(|it| &it.meta).filter(|meta| counts(meta));
+                let counted = segments.iter().filter(|meta| counts(meta));
                 (counted.map(|meta| part(meta)).sum::<u64>() as f64 * share).round() as u64
             };
             let cost = Cost {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use spoor_catalog::{Reindexing, Unrebuilt};
+use spoor_catalog::Unrebuilt;
 use spoor_model::{SegmentId, SourceId, TimeRange, Timestamp};
 
 use super::question::Selection;
@@ -34,27 +34,13 @@ impl Coverage {
             }
             let unrestored = state.unrestored(selection.snapshot.seq());
             coverage.add_gap(id, unrestored.intersect(selection.time), Uncovered::RESTORING.into());
+            // Any other range that reaches past the retention gets a warning: every search of all time does.
+            if selection.time.to <= state.searchable_from() {
+                coverage.add_gap(id, selection.time, Uncovered::EXPIRED.into());
+            }
         }
         coverage.note_lost(selection);
         coverage
-    }
-
-    /// Names the sources of which all that was `asked` has expired. Any other range that reaches past the retention gets a
-    /// warning: every search of all time does.
-    pub fn note_expired(&mut self, selection: &Selection, asked: TimeRange) {
-        let states = selection.sources.keys().filter_map(|id| selection.snapshot.source(*id));
-        for state in states.filter(|state| asked.to <= state.searchable_from()) {
-            self.add_gap(state.source.id, asked, Uncovered::EXPIRED.into());
-        }
-    }
-
-    /// Names the times at which a reading that is due may give other records, fields or times than were searched.
-    pub fn note_awaited(&mut self, selection: &Selection) {
-        for state in selection.sources.keys().filter_map(|id| selection.snapshot.source(*id)) {
-            if let Some(time) = state.awaited() {
-                self.note(selection, state.source.id, time, Reindexing::AWAITED);
-            }
-        }
     }
 
     /// After a restore they are tens of thousands, each of thousands of sources. So if there are more than could be listed,
@@ -133,7 +119,7 @@ impl Coverage {
     pub fn note_limit(&mut self, selection: &Selection, last: Timestamp) {
         let rest = TimeRange { from: Timestamp::MIN, to: TimeRange::at(last).to };
         let mut held = BTreeMap::new();
-        for meta in selection.segments.iter().map(|it| &it.meta).filter(|meta| meta.time.overlaps(rest)) {
+        for meta in selection.segments.iter().filter(|meta| meta.time.overlaps(rest)) {
             for source in &meta.sources {
                 let time = held.entry(*source).or_insert(TimeRange::EMPTY);
                 *time = time.hull(meta.time);

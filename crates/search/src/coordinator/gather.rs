@@ -15,19 +15,17 @@ use crate::job::Goal;
 use crate::large_jobs::LargeJob;
 use crate::local_node::LocalNode;
 use crate::outcome::{Cause, Done, Outcome, PIECE_BYTES};
-use crate::piece::{LOOKUP_WEIGHT, Piece, Work, cut, probe_weight};
+use crate::piece::{Piece, Work, cut, probe_weight};
 use crate::position::Position;
 use crate::protocol::{Lane, SegmentView, Task, Terms, Vitals};
 use crate::scatter::Scatter;
 use crate::schedule::hedging::Role;
 use crate::schedule::pace::{Demand, Pace};
 use crate::schedule::placement::FAN_OUT;
-use crate::segment_groups::Groups;
 use crate::{SearchError, Stats, Tuning};
 
 const HUNT_WORKERS_PER_CORE: usize = 4;
 const LEAST_HUNT_WORKERS: usize = 8;
-const MOST_SLICES_OF_ROUTERS: usize = 64;
 const MOST_WAITING_READS: usize = 500_000;
 /// After this many, it is the query that crashes workers and not a record.
 const MOST_CRASHED_PIECES: usize = 64;
@@ -45,8 +43,6 @@ pub struct Gather {
     scatter: Scatter,
     pace: Pace,
     routes: Routes,
-    /// The segments that filters have ruled out, in order.
-    filtered_out: Vec<SegmentId>,
     /// All are asked at once, whatever the pace of the other lookups.
     routers: Queue,
     lookups: Queue,
@@ -80,16 +76,15 @@ impl Gather {
             && let Some(known) = early.as_ref().and_then(|early| recall.find(&early.selection))
             && let Some(early) = early
         {
-            return early.resume(recall, &known, memory).await;
+            return early.resume(recall, &known).await;
         }
-        let start = async {
-            let Some(early) = &mut early else { return };
-            early.add_filtered_probes(|_| true, memory).await;
+        if let Some(early) = &mut early {
+            early.add_probes(|_| true);
             if !question.must_scan {
                 _ = early.dispatch(question.first_demand(), false, memory);
             }
-        };
-        let ((), snapshot) = tokio::try_join!(biased; start.map(Ok), local.catalog.confirmed())?;
+        }
+        let snapshot = local.catalog.confirmed().await?;
         match early {
             Some(early) if early.selection.snapshot.seq() == snapshot.seq() => Ok(early),
             Some(early) => early.reconcile(snapshot),
@@ -98,7 +93,7 @@ impl Gather {
     }
 
     /// Takes over what is known of the older segments, and probes only the rest.
-    async fn resume(mut self, recall: &Recall, known: &Known, memory: usize) -> Result<Self, SearchError> {
+    async fn resume(mut self, recall: &Recall, known: &Known) -> Result<Self, SearchError> {
         let files = recall.files_intact(known, &self.question.index_url, &self.selection, &self.terms);
         let (snapshot, (intact, spent)) = tokio::try_join!(self.local.catalog.confirmed(), files.map(Ok))?;
         let job = self.selection.job.clone();
@@ -107,9 +102,9 @@ impl Gather {
         }
         self.spent_recalling = spent;
         let holds = intact && known.applies_to(&snapshot) && self.selection.job == job;
-        let probed = self.add_filtered_probes(|segment| !(holds && known.covers(segment)), memory).await;
+        let probed = self.add_probes(|segment| !(holds && known.covers(segment)));
         if holds {
-            self.done.segments += (self.selection.segments.len() - probed) as u64;
+            self.done.segments = (self.selection.segments.len() - probed) as u64;
             self.recalled = Some(Outcome { lines: known.lines_in(&snapshot), ..Outcome::default() });
         }
         Ok(self)
@@ -128,7 +123,7 @@ impl Gather {
         snapshot: Arc<Snapshot>,
     ) -> Result<Self, SearchError> {
         let mut gather = Self::without_probes(local, question, snapshot)?;
-        gather.add_probes(&gather.selection.segments.clone());
+        gather.add_probes(|_| true);
         Ok(gather)
     }
 
@@ -141,8 +136,7 @@ impl Gather {
         let scatter =
             Scatter::new(local.clone(), Role::Coordinator, question.tuning.hedging, Vitals::default());
         let cores = scatter.neighbours().cores;
-        let lane = if question.must_scan { Lane::Background } else { question.lane };
-        let workers = question.tuning.workers.unwrap_or(match lane {
+        let workers = question.tuning.workers.unwrap_or(match question.lane {
             Lane::Quick | Lane::Large => (cores * HUNT_WORKERS_PER_CORE).max(LEAST_HUNT_WORKERS),
             Lane::Background => match cores * local.config.background_workers_per_core {
                 workers @ ..=FAN_OUT => workers,
@@ -175,7 +169,6 @@ impl Gather {
                 question.must_scan,
             ),
             routes: Routes::default(),
-            filtered_out: Vec::new(),
             weight: 0,
             blocks_in_windows: 0,
             routers: Queue::new(question.goal.is_ordered()),
@@ -199,9 +192,12 @@ impl Gather {
         }
         self._pin = self.local.catalog.pin(&snapshot);
         let old = std::mem::replace(&mut self.selection, selection);
-        let stale = old.segments.not_in(&self.selection.segments);
-        self.routes.leave_out(&stale);
-        let stale: HashSet<SegmentId> = stale.iter().map(|segment| segment.meta.id).collect();
+        let unchanged = |id| match (old.snapshot.segment(id), snapshot.segment(id)) {
+            (Some(old), Some(new)) => old.hidden == new.hidden,
+            _ => false,
+        };
+        let stale: HashSet<SegmentId> =
+            old.segments.iter().map(|meta| meta.id).filter(|id| !unchanged(*id)).collect();
         if !stale.is_empty() {
             let touches_stale = |task: &Task| task.pieces.iter().any(|piece| stale.contains(&piece.segment));
             for (id, task) in self.scatter.withdraw(touches_stale) {
@@ -209,42 +205,25 @@ impl Gather {
                 task.pieces.iter().for_each(|piece| self.enqueue(piece.clone()));
             }
             self.lookups.retain(|piece| !stale.contains(&piece.segment));
-            self.done.segments -= self.filtered_out.iter().filter(|id| stale.contains(id)).count() as u64;
+            self.routes.leave_out(|id| stale.contains(id));
         }
-        self.add_probes(&self.selection.segments.not_in(&old.segments));
+        self.add_probes(|segment| {
+            stale.contains(&segment.meta.id) || old.snapshot.segment(segment.meta.id).is_none()
+        });
         Ok(self)
     }
 
-    fn add_probes(&mut self, segments: &Groups) {
-        let loose = self.add_routers(segments);
-        self.probe(loose.into_iter().map(|id| (id, None)).collect());
-    }
-
-    /// The same, less the segments that filters rule out. Gives how many of the selected segments are wanted.
-    async fn add_filtered_probes(&mut self, wanted: impl Fn(&Segment) -> bool, memory: usize) -> usize {
-        let wanted = self.selection.segments.only(wanted);
-        let (mut loose, local) = (self.add_routers(&wanted), self.local.clone());
-        if let Tuning { routing: true, workers: None, .. } = self.question.tuning
-            // Only the workers have a sweep's plans.
-            && !matches!(self.question.goal, Goal::Sweep(_))
-            && let Some(filters) = &local.filters
-            && let Some(requests) = filters.requests(&self.question.plans, &self.selection.snapshot, &loose)
-        {
-            // Only the routers start meanwhile, or older segments would take the window from the newest.
-            _ = self.dispatch(self.question.first_demand(), false, memory);
-            self.filtered_out = filters.rule_out(requests).await;
-            self.done.segments += self.filtered_out.len() as u64;
-        }
-        loose.retain(|id| self.filtered_out.binary_search(id).is_err());
-        self.probe(loose.into_iter().map(|id| (id, None)).collect());
-        wanted.len()
-    }
-
-    /// Gives the segments that no router answers for.
-    fn add_routers(&mut self, segments: &Groups) -> Vec<SegmentId> {
-        let (pieces, unrouted) = self.routes.plan(&self.question, segments);
+    /// Gives how many of the selected segments are wanted.
+    fn add_probes(&mut self, wanted: impl Fn(&Segment) -> bool) -> usize {
+        let Selection { snapshot, segments, .. } = &self.selection;
+        let wanted: Vec<_> =
+            segments.iter().filter(|meta| snapshot.segment(meta.id).is_some_and(&wanted)).collect();
+        let (count, routers) = (wanted.len(), self.local.routers.of(snapshot));
+        let (pieces, unrouted) =
+            self.routes.plan(&routers, &self.question, wanted.into_iter().map(Arc::as_ref));
         pieces.into_iter().for_each(|piece| self.routers.push(piece));
-        unrouted
+        self.probe(unrouted.into_iter().map(|id| (id, None)).collect());
+        count
     }
 
     fn probe(&mut self, targets: Vec<Target>) {
@@ -252,7 +231,6 @@ impl Gather {
             let meta = &self.selection.snapshot.segment(id).expect("only selected segments are probed").meta;
             let weight = match (&indicators, &self.question.goal) {
                 (Some(named), Goal::Sweep(_)) => probe_weight(named.len()),
-                (Some(named), _) if self.question.probes_singly => probe_weight(named.len()),
                 _ => self.question.probe_weight,
             };
             self.lookups.push(Piece::new(
@@ -269,7 +247,6 @@ impl Gather {
         for (router, named) in std::mem::take(&mut outcome.routed) {
             let (targets, ruled_out) = self.routes.answered(router, &named);
             self.done.segments += ruled_out as u64;
-            self.pace.routed(targets.len(), ruled_out);
             self.probe(targets);
         }
         outcome.unread.retain(|unread| {
@@ -306,16 +283,12 @@ impl Gather {
         }
         let within_limit = self.question.scan_limit.saturating_sub(self.done.scanned_bytes);
         let window = self.pace.read_window(demand).min(within_limit).max(1);
-        let (lookups, reads) = self.take_due(window, within_limit, self.pace.probes_for(demand));
+        let (lookups, reads) = self.take_due(window, within_limit);
         let weight: u64 = lookups.iter().chain(&reads).map(|piece| piece.weight).sum();
         // What is sure to follow counts too, so that a large hunt leaves the quick lane before it has used it.
         let waiting =
             if self.question.reads_all_it_finds() { (self.lookups.load + self.reads.load).weight } else { 0 };
-        let lane = Lane::for_weight(self.weight + weight + waiting)
-            .max(Lane::for_weight(self.weight_of_all_probes()).min(Lane::Large));
-        // What summaries leave is read whole, so more than a little of it is a scan.
-        let is_scan = self.question.uses_summaries() && Lane::for_weight(self.done.bytes_found) > Lane::Quick;
-        let lane = if is_scan { Lane::Background } else { lane };
+        let lane = Lane::for_weight(self.weight + weight + waiting);
         if lane > self.terms.lane {
             lookups.into_iter().chain(reads).for_each(|piece| self.enqueue(piece));
             return Err(Outgrown(lane));
@@ -324,14 +297,14 @@ impl Gather {
         self.terms.read_down_to = self.lookups.bound().map(|bound| bound.time);
         let at_most: u64 = lookups.iter().chain(&reads).map(|piece| piece.most_scanned_bytes(true)).sum();
         self.terms.is_near_scan_limit = self.flights.occupancy().most_scanned_bytes + at_most > within_limit;
-        self.launch_lookups(lookups);
+        self.launch(lookups, true);
         self.launch(reads, false);
         Ok(())
     }
 
     /// Lookups and reads, the newest of either first, until the reading that they are expected to bring fills
     /// the window. No block is taken that might not fit in the bytes that are still `within_limit`.
-    fn take_due(&mut self, window: u64, within_limit: u64, least_probes: u64) -> (Vec<Piece>, Vec<Piece>) {
+    fn take_due(&mut self, window: u64, within_limit: u64) -> (Vec<Piece>, Vec<Piece>) {
         let taken = self.flights.occupancy();
         let (mut load, mut workers) = (taken.load, self.free_workers(taken) as f64);
         let sampled = self.blocks_in_windows.saturating_sub(load.probed_blocks);
@@ -356,9 +329,7 @@ impl Gather {
                 Some(next)
                     if !read_is_next
                         && has_room
-                        && (next.load().probes == 0
-                            || load.probed_blocks < probe_window
-                            || (probe_window > 0 && load.named < least_probes)) =>
+                        && (next.load().probes == 0 || load.probed_blocks < probe_window) =>
                 {
                     &mut self.lookups
                 }
@@ -391,41 +362,10 @@ impl Gather {
         self.pace.workers().saturating_sub(taken.workers).min(FAN_OUT.saturating_sub(taken.slices) * FAN_OUT)
     }
 
-    /// As far as the routers that have answered show it.
-    fn weight_of_all_probes(&self) -> u64 {
-        match self.question.reads_all_it_finds() && self.flights.occupancy().load.routers > 0 {
-            true => self.pace.named_expected(self.selection.segments.len()) * LOOKUP_WEIGHT,
-            false => 0,
-        }
-    }
-
-    /// A slice answers when its slowest read does. So a hunt's routers get one each, and what one names is probed at once.
-    fn launch_lookups(&mut self, mut lookups: Vec<Piece>) {
-        if self.terms.lane == Lane::Quick
-            && self.question.tuning.workers.is_none()
-            && self.local.pool.resident().is_some()
-        {
-            let routers =
-                lookups.extract_if(.., |piece| piece.load().routers > 0 && !piece.suspect).collect();
-            cut(routers, MOST_SLICES_OF_ROUTERS)
-                .into_iter()
-                .for_each(|pieces| self.launch_slice(pieces, 1, true));
-        }
-        self.launch(lookups, true);
-    }
-
     fn launch(&mut self, batch: Vec<Piece>, lookups: bool) {
         let (taken, weight) = (self.flights.occupancy(), batch.iter().map(|piece| piece.weight).sum());
         let (suspects, batch): (Vec<_>, Vec<_>) = batch.into_iter().partition(|piece| piece.suspect);
-        let wanted = match lookups && self.terms.lane == Lane::Large {
-            true => self.pace.workers_for_probes(
-                weight,
-                batch.len(),
-                self.weight.max(self.weight_of_all_probes()),
-            ),
-            false => self.pace.workers_for(weight, batch.len(), lookups),
-        };
-        let workers = wanted.min(self.free_workers(taken));
+        let workers = self.pace.workers_for(weight, batch.len(), lookups).min(self.free_workers(taken));
         self.terms.wave = self.question.tuning.workers.map(|_| self.local.next_wave());
         if workers == 0 {
             batch.into_iter().for_each(|piece| self.enqueue(piece));
@@ -495,10 +435,6 @@ impl Gather {
         self.judge_prospects(&outcome);
         self.follow_routers(&mut outcome);
         Some(outcome)
-    }
-
-    pub fn has_met_limit(&self) -> bool {
-        self.hopeless == Some(Cause::OverLimit)
     }
 
     /// A query that cannot end within its limit stops as soon as that is known. But the blocks found may be

@@ -68,51 +68,7 @@ async fn is_gone(ledger: &Ledger, file: &FileRef) -> Result<bool, CatalogError> 
     }
     let mut entries = ledger.displaced(file.source, &file.key).await?;
     entries.extend(ledger.file(file.source, &file.key).await?);
-    Ok(is_gone_among(&entries, file))
-}
-
-/// Finds the version among its key's entries. Uploading the same bytes again may have given its entry another ETag, but
-/// leaves its date and size.
-fn is_gone_among(entries: &[FileEntry], file: &FileRef) -> bool {
-    let has_its_tag = |it: &&FileEntry| it.file.version == file.version || file.may_be_start_of(&it.file);
-    let may_be_retagged = |it: &&FileEntry| {
-        (it.file.version.modified, it.file.version.size) == (file.version.modified, file.version.size)
-    };
     // A rest has only some of its version's lines, and the others are in a file.
-    let is_all_gone =
-        |it: &FileEntry| it.facts.gone && it.facts.stream.as_ref().is_none_or(|stream| !stream.is_rest);
-    if entries.iter().any(|it| has_its_tag(&it)) {
-        return entries.iter().filter(has_its_tag).any(is_all_gone);
-    }
-    let mut alike = entries.iter().filter(may_be_retagged).peekable();
-    alike.peek().is_some() && alike.all(is_all_gone)
-}
-
-#[cfg(test)]
-mod tests {
-    use spoor_catalog::{FileFacts, FileOutcome};
-    use spoor_model::{FileVersion, SourceId, TimeRange, Timestamp};
-
-    use super::*;
-
-    fn entry(etag: &str, second: i64, gone: bool) -> FileEntry {
-        let version = FileVersion::new(etag, 100, Timestamp::from_seconds(second));
-        FileEntry {
-            file: FileRef { id: FileId(1), source: SourceId(1), key: "a".into(), version },
-            outcome: FileOutcome::Indexed { records: 1, log_bytes: 100, time: TimeRange::ALL, warning: None },
-            facts: FileFacts { gone, ..FileFacts::default() },
-            seq: 1,
-            segments: Vec::new(),
-            alerts: Vec::new(),
-        }
-    }
-
-    #[test]
-    fn a_version_that_was_uploaded_twice_is_still_known_to_be_gone_once_it_is_indexed_again() {
-        let file = entry("first", 1, false).file;
-        assert!(is_gone_among(&[entry("again", 1, true), entry("next", 2, false)], &file));
-        assert!(!is_gone_among(&[entry("earlier", 0, true), entry("again", 1, false)], &file));
-        assert!(!is_gone_among(&[entry("twin", 1, true), entry("first", 1, false)], &file));
-        assert!(!is_gone_among(&[entry("next", 2, true)], &file));
-    }
+    let is_whole = |entry: &FileEntry| entry.facts.stream.as_ref().is_none_or(|stream| !stream.is_rest);
+    Ok(entries.iter().any(|it| it.file.version == file.version && it.facts.gone && is_whole(it)))
 }

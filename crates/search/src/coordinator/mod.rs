@@ -22,4 +22,4 @@ pub use gather::Gather;
 pub use outlet::{Events, Outlet};
 pub use question::{Question, source_named};
 pub use recall::Recall;
-pub use undecoded::is_undecoded;
+pub use routes::KnownRouters;

@@ -15,7 +15,7 @@ use crate::admission::Ticket;
 use crate::metrics::Counters;
 use crate::protocol::Lane;
 use crate::running::Listing;
-use crate::{Event, Hold, Progress, QueryState, SearchError, Stats, Uncovered};
+use crate::{Event, Progress, QueryState, SearchError, Stats, Uncovered};
 
 /// Dropping it cancels the query. Not reading it holds the query back.
 pub type Events = BoxStream<'static, Event>;
@@ -34,7 +34,6 @@ pub struct Outlet {
     listing: Listing,
     /// For a confined caller, who is also not told what the query cost. See [`Stats::withheld`].
     cover: Option<Cover>,
-    hold: Hold,
     sender: mpsc::Sender<Result<Vec<Event>, SearchError>>,
     /// Whether the reader has been sent anything. Until then the query can be refused.
     has_begun: bool,
@@ -54,7 +53,6 @@ impl Outlet {
         ticket: Ticket,
         listing: Listing,
         cover: Option<Cover>,
-        hold: Hold,
         query: impl FnOnce(&mut Self) -> BoxFuture<'_, Result<Event, SearchError>> + Send + 'static,
     ) -> Result<Events, SearchError> {
         let (sender, mut receiver) = mpsc::channel(BATCHES_AHEAD);
@@ -63,7 +61,6 @@ impl Outlet {
             ticket,
             listing,
             cover,
-            hold,
             sender,
             has_begun: false,
             batch,
@@ -103,7 +100,7 @@ impl Outlet {
 
     pub fn report(&mut self, mut progress: Progress, spent: Stats) {
         self.spent = spent;
-        if self.is_covered() || self.hold.lasts() {
+        if self.is_covered() {
             return;
         }
         if self.cover.is_some() {
@@ -125,7 +122,6 @@ impl Outlet {
         }
         while !self.batch.is_empty() {
             if timeout(CHECK_READER_EVERY, self.flush_patiently()).await.is_err()
-                && !self.hold.lasts()
                 && self.ticket.is_in_the_way(CHECK_READER_EVERY, uses)
             {
                 return Err(NotRead);

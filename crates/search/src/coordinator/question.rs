@@ -5,12 +5,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use spoor_catalog::{Segment, Snapshot, SourceState};
+use spoor_catalog::{Snapshot, SourceState};
 use spoor_model::{FileId, SegmentMeta, SourceId, TimeRange, Timestamp};
 use spoor_query::{
     Aggregate, Expr, Function, Indicator, Input, Key, MAX_REGEX_BYTES, Matcher, Pipeline, Query,
 };
-use spoor_records::FieldNames;
 use spoor_segment::Plan;
 
 use super::repeats;
@@ -22,8 +21,7 @@ use crate::piece::{LOOKUP_WEIGHT, probe_weight};
 use crate::position::Cursor;
 use crate::protocol::Lane;
 use crate::schedule::pace::Demand;
-use crate::segment_groups::{Groups, KnownGroups};
-use crate::{ContextRequest, Hold, SearchError, SearchRequest, SweepRequest, Tuning};
+use crate::{ContextRequest, SearchError, SearchRequest, SweepRequest, Tuning};
 
 /// Regular expressions that take more are bulk work, which has few processes to compile them in.
 const MOST_REGEX_BYTES_OF_A_HUNT: usize = 2 << 20;
@@ -33,8 +31,6 @@ const MOST_LOOKUPS_OF_A_HUNT: usize = 1000;
 const MOST_INDICATORS_OF_A_HUNT: usize = 100;
 /// In a plan, with the term of the filter that it comes from.
 const LOOKUP_BYTES: usize = 256;
-/// Adding up every field of a segment is as much work as scanning this.
-const WEIGHT_OF_ALL_SUMMARIES: u64 = 6 << 20;
 const MOST_LINES_OF_A_HUNT: u64 = 10_000;
 
 #[derive(Clone)]
@@ -45,10 +41,6 @@ pub struct Question {
     pub cursor: Option<Cursor>,
     /// Confirmed already, by a caller that has looked something up in it.
     pub snapshot: Option<Arc<Snapshot>>,
-    /// It holds what was looked up in that snapshot, so it cannot start again on another.
-    pub is_bound: bool,
-    /// As [`Job::probes_singly`].
-    pub probes_singly: bool,
     /// Of an aggregate.
     pub most_rows: Option<u64>,
     pub must_scan: bool,
@@ -62,9 +54,7 @@ pub struct Question {
     pub probe_weight: u64,
     pub tuning: Tuning,
     pub principal: String,
-    pub hold: Hold,
     scope: Scope,
-    not_before: BTreeMap<SourceId, Timestamp>,
     /// The conditions on `@source` and `@file`.
     origins: Vec<Expr>,
     /// Each once.
@@ -74,7 +64,6 @@ pub struct Question {
     /// None if the first filter applies to every source.
     filter_of_source: Option<BTreeMap<SourceId, usize>>,
     pub index_url: String,
-    groups: Arc<KnownGroups>,
 }
 
 /// What a question selects of one snapshot.
@@ -84,7 +73,7 @@ pub struct Selection {
     /// The query's range, of which retention may leave a source less.
     pub time: TimeRange,
     /// Those to probe.
-    pub segments: Groups,
+    pub segments: Vec<Arc<SegmentMeta>>,
     /// Those that have lines in range, and nothing to probe.
     pub lost: Vec<Arc<SegmentMeta>>,
     pub job: Bytes,
@@ -99,8 +88,6 @@ impl Question {
             goal,
             cursor: None,
             snapshot: None,
-            is_bound: false,
-            probes_singly: false,
             most_rows: None,
             must_scan: false,
             skipped: Vec::new(),
@@ -110,15 +97,12 @@ impl Question {
             probe_weight: LOOKUP_WEIGHT,
             tuning: Tuning::default(),
             principal,
-            hold: Hold::default(),
             scope,
-            not_before: BTreeMap::new(),
             origins: Vec::new(),
             filters: Vec::new(),
             plans: Arc::default(),
             filter_of_source: None,
             index_url: local.index_url.clone(),
-            groups: local.groups.clone(),
         }
     }
 
@@ -126,11 +110,7 @@ impl Question {
     pub fn search(local: &LocalNode, request: SearchRequest) -> Result<(Self, Query), SearchError> {
         let invalid = |message: &str| Err(SearchError::Invalid(message.into()));
         let is_blank = request.filters.is_some() && request.query.trim().is_empty();
-        let query = spoor_query::parse_bound(if is_blank { "*" } else { &request.query }, &request.bindings)?;
-        // A rule's search goes on with nulls, as the rule does.
-        if request.filters.is_none() {
-            query.check_lookups().map_err(SearchError::Invalid)?;
-        }
+        let query = spoor_query::parse(if is_blank { "*" } else { &request.query })?;
         if request.limit == Some(0) {
             return invalid("`limit` must be at least 1; leave it out to get every line");
         }
@@ -161,42 +141,27 @@ impl Question {
                     [filter] if needs_no_lines(pipeline) => single_address(filter),
                     _ => None,
                 },
-                uses_summaries: request.tuning.summaries
-                    && filters == [Expr::TRUE]
-                    && fits_summaries(pipeline, &query.origins),
             },
         };
         // The newest lines of all are found in the first blocks read.
-        let is_glance = matches!(&filters[..], [filter] if filter.has_no_condition())
+        let is_glance = filters == [Expr::TRUE]
             && matches!(goal, Goal::Lines(LineGoal { limit: Some(..=MOST_LINES_OF_A_HUNT), .. }));
         let regex_bytes = regex_bytes(&filters)?;
         let plans: Arc<[Plan]> = Plan::of_each(&filters).into();
         let must_scan = !is_glance && plans.iter().any(Plan::must_scan);
         let lookups: usize = plans.iter().map(Plan::lookups).sum();
         let has_many_lookups = lookups > MOST_LOOKUPS_OF_A_HUNT;
-        // It goes on as a scan if they turn out to leave much to read.
-        let uses_summaries = matches!(goal, Goal::Aggregate { uses_summaries: true, .. });
-        let is_bulk =
-            must_scan && !uses_summaries || has_many_lookups || regex_bytes > MOST_REGEX_BYTES_OF_A_HUNT;
-        let is_bound = !request.bindings.is_empty();
+        let is_bulk = must_scan || has_many_lookups || regex_bytes > MOST_REGEX_BYTES_OF_A_HUNT;
         let question = Self {
-            is_bound,
-            probes_singly: is_bound && matches!(&filters[..], [filter] if is_wide_choice(filter)),
             text: request.query,
             origins: query.origins.clone(),
             snapshot: request.snapshot,
-            not_before: request.not_before,
             most_rows: request.limit,
             must_scan,
             scan_limit: request.max_scan_bytes.unwrap_or(local.config.scan_limit_bytes),
             lane: if is_bulk { Lane::Background } else { Lane::Quick },
-            probe_weight: match query.pipeline {
-                Pipeline::FieldSummary { .. } if uses_summaries => WEIGHT_OF_ALL_SUMMARIES,
-                _ if has_many_lookups => probe_weight(lookups),
-                _ => LOOKUP_WEIGHT,
-            },
+            probe_weight: if has_many_lookups { probe_weight(lookups) } else { LOOKUP_WEIGHT },
             tuning: request.tuning,
-            hold: request.hold,
             filters,
             plans,
             filter_of_source,
@@ -226,7 +191,6 @@ impl Question {
             },
             probe_weight: probe_weight(indicators.len()),
             tuning: request.tuning,
-            hold: request.hold.clone(),
             ..Self::new(local, scope.clone(), Goal::Sweep(indicators), request.principal.clone())
         };
         let scans: Vec<bool> =
@@ -305,11 +269,6 @@ impl Question {
         }
     }
 
-    /// It then scans only what the segments' summaries leave, which is not known before they are read.
-    pub fn uses_summaries(&self) -> bool {
-        matches!(self.goal, Goal::Aggregate { uses_summaries: true, .. })
-    }
-
     pub fn first_demand(&self) -> Demand {
         match self.goal {
             Goal::Lines(LineGoal { limit: Some(limit), .. }) => Demand::Lines(limit),
@@ -335,11 +294,7 @@ impl Question {
             let source = &state.source;
             let filter =
                 self.filter_of_source.as_ref().map_or(Some(0), |filters| filters.get(&source.id).copied())?;
-            let from = self
-                .not_before
-                .get(&source.id)
-                .map_or(state.retained_from, |&it| it.max(state.retained_from));
-            let time = self.scope.time.intersect(TimeRange { from, to: Timestamp::MAX });
+            let time = self.scope.time.intersect(TimeRange { from: state.retained_from, to: Timestamp::MAX });
             let only_guesses = state.only_guesses_before.map(|to| time.intersect(TimeRange { to, ..time }));
             Some((
                 source.id,
@@ -357,14 +312,23 @@ impl Question {
         let mut sources: BTreeMap<_, _> = states.into_iter().filter_map(job_source).collect();
         repeats::divide(&snapshot, &mut sources);
 
-        let (segments, lost) = self.select_segments(&snapshot, &sources);
+        let (mut segments, mut lost) = (Vec::new(), Vec::new());
+        for segment in snapshot.segments().filter(|segment| segment.meta.time.overlaps(self.scope.time)) {
+            let (meta, unrebuilt) = (&segment.meta, snapshot.unrebuilt(segment));
+            let has_lines = |id: &SourceId| {
+                let wanted = sources.get(id).map_or(TimeRange::EMPTY, |it| it.time.intersect(meta.time));
+                unrebuilt.times(*id).any(|time| time.overlaps(wanted))
+            };
+            if unrebuilt.sources_among(&meta.sources).any(has_lines) {
+                if segment.is_lost() { &mut lost } else { &mut segments }.push(meta.clone());
+            }
+        }
         let mut job = Job {
             index_url: self.index_url.clone(),
             filters: self.filters.clone(),
             sources,
             files,
             goal: self.goal.clone(),
-            probes_singly: self.probes_singly,
         };
         if let (false, Goal::Aggregate { counted_address, .. }) = (job.is_counted_by_index(), &mut job.goal) {
             *counted_address = None;
@@ -380,47 +344,12 @@ impl Question {
             confined: self.is_confined(),
         })
     }
-
-    /// Those to probe, and those that are lost.
-    fn select_segments(
-        &self,
-        snapshot: &Arc<Snapshot>,
-        sources: &BTreeMap<SourceId, JobSource>,
-    ) -> (Groups, Vec<Arc<SegmentMeta>>) {
-        let wanted = |id| sources.get(&id).map_or(TimeRange::EMPTY, |source| source.time);
-        let has_lines = |segment: &Segment| {
-            let (meta, unrebuilt) = (&segment.meta, snapshot.unrebuilt(segment));
-            let has_lines_of = |&id: &SourceId| {
-                unrebuilt.times(id).any(|time| time.overlaps(wanted(id).intersect(meta.time)))
-            };
-            meta.time.overlaps(self.scope.time) && unrebuilt.sources_among(&meta.sources).any(has_lines_of)
-        };
-        let (mut selected, mut lost) = (Vec::new(), Vec::new());
-        for group in self.groups.of(snapshot).groups().filter(|group| group.time.overlaps(self.scope.time)) {
-            if group.is_all_wanted(wanted) {
-                selected.push(group.clone());
-                continue;
-            }
-            let group = group.only(has_lines);
-            let segments = group.members.iter().map(|member| &member.segment);
-            lost.extend(segments.filter(|segment| segment.is_lost()).map(|segment| segment.meta.clone()));
-            selected.push(group.only(|segment| !segment.is_lost()));
-        }
-        (selected.into_iter().collect(), lost)
-    }
 }
 
 pub fn source_named<'a>(snapshot: &'a Snapshot, name: &str) -> Result<&'a SourceState, SearchError> {
     snapshot
         .source_named(name)
         .ok_or_else(|| SearchError::NotFound(format!("there is no source named `{name}`")))
-}
-
-/// Whether the filter has many alternatives, each of which the index narrows.
-fn is_wide_choice(filter: &Expr) -> bool {
-    filter.widest_choice().is_some_and(|(each, _)| {
-        each.len() > MOST_INDICATORS_OF_A_HUNT && each.iter().all(|it| !Plan::new(it).must_scan())
-    })
 }
 
 fn regex_bytes(filters: &[Expr]) -> Result<usize, SearchError> {
@@ -462,19 +391,6 @@ fn needs_no_lines(pipeline: &Pipeline) -> bool {
     }
     by.iter().all(|key| matches!(key, Key::Bucket(_) | Key::Value(Input::Source)))
         && measures.iter().all(|measure| measure.function == Function::Count)
-}
-
-/// Summaries know one field at a time, and no files.
-fn fits_summaries(pipeline: &Pipeline, origins: &[Expr]) -> bool {
-    let [_, files] = Origins::by_source_and_by_file(origins);
-    let fits = match pipeline {
-        Pipeline::Aggregate { aggregate, .. } => {
-            aggregate.takes_counts() && aggregate.counted_field().is_none_or(FieldNames::covers)
-        }
-        Pipeline::FieldSummary { .. } => true,
-        Pipeline::Lines { .. } | Pipeline::Sorted { .. } => false,
-    };
-    fits && files.are_all()
 }
 
 impl Selection {

@@ -204,7 +204,7 @@ impl<'a> Session<'a> {
                 if !retired.any(|it| it.meta.id == segment && it.damaged.is_some()) {
                     return Err(Halt::Refused(SearchError::CursorExpired));
                 }
-            } else if self.sent == 0 && self.tries < MOST_TRIES && !self.question.is_bound {
+            } else if self.sent == 0 && self.tries < MOST_TRIES {
                 return Err(Halt::StartAgain);
             } else {
                 // Its lines can be read, so they are no gap. But a newer snapshot may have other versions of the
@@ -226,12 +226,7 @@ impl<'a> Session<'a> {
             raw_bytes: stats.raw_bytes,
             elapsed_seconds: stats.elapsed_seconds,
         };
-        // Any event would turn a refusal into an answer that ends with an error.
-        if done.segments >= progress.segments
-            || !self.question.may_yet_be_refused(&self.gather.selection, self.local.neighbours().cores)
-        {
-            self.outlet.report(progress, stats);
-        }
+        self.outlet.report(progress, stats);
         self.next_progress = Instant::now() + PROGRESS_EVERY;
     }
 

@@ -13,7 +13,6 @@ use crate::job::Goal;
 
 /// Of one source. With more, its whole range is named.
 const MOST_FILES_READ: usize = 10_000;
-const UNLISTED: &str = "some text could not be decoded; mend its files, or dismiss them";
 
 /// The ledger may be later than the selection's snapshot.
 pub async fn gaps(
@@ -33,7 +32,7 @@ pub async fn gaps(
         let mut unseen = match harmless {
             Undecoded::Nothing => totals.files_undecoded,
             Undecoded::BeyondAscii | Undecoded::Values => totals.files_hiding_ascii,
-            Undecoded::Lines | Undecoded::Unknown | Undecoded::Outdated => break,
+            Undecoded::Lines | Undecoded::Unknown => break,
         };
         if has_unlisted {
             gaps.push((id, TimeRange::ALL, reason(Undecoded::Unknown)));
@@ -52,7 +51,11 @@ pub async fn gaps(
         }
         // There are too many, the ledger cannot be read, or one has changed since the snapshot.
         if unseen > 0 {
-            gaps.push((id, TimeRange::ALL, UNLISTED));
+            gaps.push((
+                id,
+                TimeRange::ALL,
+                "some text could not be decoded; mend its files, or dismiss them",
+            ));
         }
     }
     gaps
@@ -62,7 +65,7 @@ pub async fn gaps(
 fn harmless_to(question: &Question) -> Undecoded {
     let seeks_only_ascii = match &question.goal {
         // Records that are asked for by number are shown as they are.
-        Goal::Lines(goal) if goal.within.is_some() => return Undecoded::Outdated,
+        Goal::Lines(goal) if goal.within.is_some() => return Undecoded::Unknown,
         Goal::Lines(_) if question.filters == [Expr::TRUE] => return Undecoded::Values,
         Goal::Aggregate { .. } if !question.reads_all_it_finds() => return Undecoded::Values,
         Goal::Sweep(indicators) => indicators.iter().all(|it| it.to_index_expr().tests_only_ascii()),
@@ -70,20 +73,6 @@ fn harmless_to(question: &Question) -> Undecoded {
         _ => question.text.is_ascii() && question.filters.iter().all(|it| it.tests_only_ascii()),
     };
     if seeks_only_ascii { Undecoded::BeyondAscii } else { Undecoded::Nothing }
-}
-
-/// Whether a gap has one of this module's reasons.
-pub fn is_undecoded(gap: &str) -> bool {
-    gap == UNLISTED
-        || [
-            Undecoded::BeyondAscii,
-            Undecoded::Values,
-            Undecoded::Lines,
-            Undecoded::Unknown,
-            Undecoded::Outdated,
-        ]
-        .map(reason)
-        .contains(&gap)
 }
 
 fn reason(undecoded: Undecoded) -> &'static str {
@@ -96,9 +85,6 @@ fn reason(undecoded: Undecoded) -> &'static str {
         }
         Undecoded::Unknown => {
             "some text could not be decoded by an earlier release; reindex the source, or dismiss its files"
-        }
-        Undecoded::Outdated => {
-            "some files keep an earlier reading, which may miss matches; see `spoor files --state kept`, or dismiss them"
         }
         Undecoded::Lines => {
             "lines that are compressed or in another encoding could not be decoded; save their files as UTF-8, or dismiss them"

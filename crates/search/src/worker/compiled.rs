@@ -1,22 +1,19 @@
 //! A job made ready to run. Each half is made when first needed, as many workers only probe or only read.
 
 use std::borrow::Cow;
-use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use spoor_query::text::Address;
-use spoor_query::{Expr, Indicator, IndicatorMatcher, Leaf, Scan, Target, Test};
+use spoor_query::{Indicator, IndicatorMatcher, Scan, Target};
 use spoor_segment::Plan;
 
 use crate::job::{Goal, Job, single_address};
 
 pub struct Compiled {
-    encoded: Bytes,
+    pub encoded: Bytes,
     pub job: Job,
     plans: OnceLock<Vec<Plan>>,
-    plan_of_the_rest: OnceLock<Option<Plan>>,
     scans: OnceLock<Result<Vec<Scan>, String>>,
     indicator_matcher: OnceLock<IndicatorMatcher>,
 }
@@ -30,59 +27,25 @@ pub struct SweepPlans<'a> {
     pub address_indicators: Vec<u32>,
 }
 
-/// The latest jobs, so that a query's slices in one process share the work of making theirs ready.
-pub struct CompiledJobs {
-    latest: Mutex<VecDeque<Arc<Compiled>>>,
-    most: usize,
-}
-
-impl CompiledJobs {
-    pub fn keeping(most: usize) -> Arc<Self> {
-        Arc::new(Self { latest: Mutex::default(), most })
-    }
-
-    pub fn get(&self, encoded: &Bytes) -> Result<Arc<Compiled>, String> {
-        let mut latest = self.latest.lock();
-        let known = latest.iter().position(|it| it.encoded == encoded).and_then(|place| latest.remove(place));
-        latest.truncate(self.most - 1);
-        let compiled = known.map_or_else(|| Compiled::new(encoded.clone()).map(Arc::new), Ok)?;
-        latest.push_front(compiled.clone());
-        Ok(compiled)
-    }
-}
-
 impl Compiled {
-    fn new(encoded: Bytes) -> Result<Self, String> {
+    pub fn new(encoded: Bytes) -> Result<Self, String> {
         let job = postcard::from_bytes(&encoded)
             .map_err(|error| format!("a worker cannot read the query; is it of another version? {error}"))?;
         Ok(Self {
             encoded,
             job,
             plans: OnceLock::new(),
-            plan_of_the_rest: OnceLock::new(),
             scans: OnceLock::new(),
             indicator_matcher: OnceLock::new(),
         })
     }
 
-    /// One for each filter, or for each indicator of a sweep, or for each value that is probed singly.
+    /// One for each filter, or in a sweep for each indicator.
     pub fn plans(&self) -> &[Plan] {
         self.plans.get_or_init(|| match &self.job.goal {
             Goal::Sweep(indicators) => indicators.iter().map(|it| Plan::new(&it.to_index_expr())).collect(),
-            _ => match self.choice() {
-                Some((values, _)) => values.iter().map(Plan::new).collect(),
-                None => Plan::of_each(&self.job.filters),
-            },
+            _ => Plan::of_each(&self.job.filters),
         })
-    }
-
-    /// If values are probed singly, what the filter asks besides.
-    pub fn plan_of_the_rest(&self) -> Option<&Plan> {
-        self.plan_of_the_rest.get_or_init(|| self.choice().map(|(_, rest)| Plan::new(&rest))).as_ref()
-    }
-
-    fn choice(&self) -> Option<(Vec<Expr>, Expr)> {
-        self.job.filters.first().filter(|_| self.job.probes_singly)?.widest_choice()
     }
 
     /// For these indicators, or for all.
@@ -116,10 +79,7 @@ impl Compiled {
     }
 
     pub fn indicator_matcher(&self) -> &IndicatorMatcher {
-        self.indicator_matcher.get_or_init(|| match &self.job.filters[..] {
-            [Expr::Leaf(Leaf { test: Test::Indicators(targets), .. })] => IndicatorMatcher::new(targets),
-            _ => IndicatorMatcher::new(self.indicators()),
-        })
+        self.indicator_matcher.get_or_init(|| IndicatorMatcher::new(self.indicators()))
     }
 
     pub fn is_address(&self, indicator: u32) -> bool {

@@ -12,7 +12,6 @@ use spoor_store::Reader;
 
 use super::compiled::{Compiled, SweepPlans};
 use super::sighting_reads::SightingReads;
-use super::summaries::summarise;
 use crate::job::{Goal, JobSource, takes_unread};
 use crate::outcome::Outcome;
 use crate::piece::{FEW_BLOCKS, LOOKUP_WEIGHT, Piece, Witness, Work};
@@ -65,8 +64,7 @@ impl<'a> Lookup<'a> {
             Work::List(ref blocks) => lookup.outcome.next = lookup.list(blocks).await?,
             Work::Scan(ref blocks) => lookup.to_read_here = lookup.list(blocks).await?,
             Work::Older { batch, .. } => {
-                let mut zones =
-                    lookup.segment.zones(&lookup.candidates(None).await?, &lookup.scope()).await?;
+                let mut zones = lookup.segment.zones(&lookup.candidates().await?, &lookup.scope()).await?;
                 zones.retain(|zone| zone.time.to <= piece.time.to);
                 lookup.hand_out(zones, batch).await?;
             }
@@ -79,19 +77,14 @@ impl<'a> Lookup<'a> {
 
     async fn probe(&mut self, indicators: Option<&[u32]>) -> Result<(), SegmentError> {
         match self.compiled.job.goal {
-            Goal::Aggregate { uses_summaries: true, ref pipeline, .. } => {
-                let unread;
-                (self.outcome, unread) = self.summarise(pipeline).await?;
-                self.schedule(&unread).await?
-            }
-            Goal::Aggregate { counted_address: Some(address), ref pipeline, .. } => match pipeline {
+            Goal::Aggregate { counted_address: Some(address), ref pipeline } => match pipeline {
                 Pipeline::Aggregate { aggregate, .. } if !self.is_one_group(&aggregate.by, pipeline) => {
                     self.count_in_groups(address, pipeline).await?
                 }
                 _ => self.count(address, pipeline).await?,
             },
             Goal::Sweep(_) => self.sweep(self.compiled.sweep_plans(indicators)).await?,
-            _ => self.schedule(&self.candidates(indicators).await?).await?,
+            _ => self.schedule(&self.candidates().await?).await?,
         }
         self.outcome.done.segments = 1;
         self.outcome.done.blocks_probed = self.meta.blocks.into();
@@ -113,28 +106,10 @@ impl<'a> Lookup<'a> {
         (self.meta.log_bytes as f64 * blocks / f64::from(self.meta.blocks)) as u64
     }
 
-    /// `named` are the plans that a router has not ruled out.
-    async fn candidates(&self, named: Option<&[u32]>) -> Result<BlockSet, SegmentError> {
-        if let Goal::Aggregate { uses_summaries: true, pipeline, .. } = &self.compiled.job.goal {
-            return Ok(self.summarise(pipeline).await?.1);
-        }
-        if let Some(rest) = self.compiled.plan_of_the_rest() {
-            let (all, scope) = (self.compiled.plans(), self.scope());
-            let of_named = |named: &[u32]| named.iter().map(|&at| &all[at as usize]).collect();
-            let plans: Vec<_> = named.map_or_else(|| all.iter().collect(), of_named);
-            let blocks = BlockSet::union_of(self.segment.probe_many(&plans, &scope).await?);
-            if blocks.is_empty() || rest.must_scan() {
-                return Ok(blocks);
-            }
-            return Ok(blocks.intersection(&self.segment.probe(rest, &scope).await?));
-        }
+    async fn candidates(&self) -> Result<BlockSet, SegmentError> {
         let (plans, scopes) = (self.compiled.plans(), self.scopes(|source| source.filter));
         let probes = scopes.iter().map(|(filter, scope)| self.segment.probe(&plans[*filter], scope));
         try_join_all(probes).await.map(BlockSet::union_of)
-    }
-
-    async fn summarise(&self, pipeline: &Pipeline) -> Result<(Outcome, BlockSet), SegmentError> {
-        summarise(&self.compiled.job, pipeline, (self.meta.id, &self.segment), &self.scope()).await
     }
 
     /// Whether all the segment's lines belong to the same row.

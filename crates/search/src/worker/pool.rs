@@ -19,7 +19,6 @@ use super::resident::Resident;
 use crate::metrics::Counters;
 use crate::protocol::{Lane, Order, Reply, Task, Terms, Vitals};
 use crate::schedule::fair::{FairQueue, Limits, QueueFull, Slot};
-use crate::schedule::giving_way::GivingWay;
 use crate::schedule::right_of_way::RightOfWay;
 use crate::{Config, Stats};
 
@@ -42,7 +41,6 @@ pub struct Pool {
     /// Longer than any parent waits for a silent worker, unless its hedge is stuck in the queue.
     pub(super) longest_silence: Duration,
     right_of_way: Mutex<RightOfWay>,
-    pub(super) giving_way: GivingWay,
     /// Makes this node's worker IDs differ from other nodes'.
     first_id: u64,
     pub(super) counters: Arc<Counters>,
@@ -62,12 +60,12 @@ struct Line {
 }
 
 /// A running slice's slots: its own, or once it has long been silent, some of those set aside.
-pub struct Reservation<'a> {
+pub struct Place<'a> {
     workers: &'a Workers,
     held: Either<Slot, SemaphorePermit<'a>>,
 }
 
-impl Reservation<'_> {
+impl Place<'_> {
     pub fn set_aside(&mut self) {
         if let Either::Left(slot) = &self.held
             && let Ok(aside) = self.workers.aside.try_acquire_many(slot.size() as u32)
@@ -131,7 +129,6 @@ impl Pool {
             least_requests: config.hunt_requests_per_core.div_ceil(config.hunt_workers_per_core),
             longest_silence: config.patience * 2,
             right_of_way: Mutex::new(RightOfWay::new(cores, background_workers)),
-            giving_way: GivingWay::start(),
             first_id,
             counters,
         });
@@ -162,7 +159,6 @@ impl Pool {
         let Ok(slot) = self.lane(lane).line.wait_for(&task.terms.principal, slots, &vitals).await else {
             return refused();
         };
-        let _precedence = (lane == Lane::Large).then(|| self.giving_way.precedence());
         if let Some(resident) = resident {
             vitals.set_queued(false);
             let Some((outcome, spent)) = resident.run(task, slot, vitals).await else {
@@ -175,8 +171,8 @@ impl Pool {
                 workers: vec![self.first_id.wrapping_sub(1)],
             };
         }
-        let reservation = Reservation { workers: self.lane(lane), held: Either::Left(slot) };
-        self.run_in_process(task, reservation, &vitals).await.unwrap_or_else(Reply::Refused)
+        let place = Place { workers: self.lane(lane), held: Either::Left(slot) };
+        self.run_in_process(task, place, &vitals).await.unwrap_or_else(Reply::Refused)
     }
 
     /// Only the node can tell a stuck worker from a slow one, so it replaces those itself, and sooner than
@@ -184,7 +180,7 @@ impl Pool {
     async fn run_in_process(
         self: &Arc<Self>,
         task: Task,
-        mut reservation: Reservation<'_>,
+        mut place: Place<'_>,
         vitals: &Vitals,
     ) -> Result<Reply, String> {
         let Terms { lane, wave, hedging, .. } = task.terms;
@@ -210,7 +206,7 @@ impl Pool {
             let may_replace = hedging && spent.retries < MOST_REPLACEMENTS;
             let mut busy =
                 Busy { pool: self.clone(), lane, window, is_reusable, has_large_job, worker: Some(worker) };
-            match busy.follow(&mut reservation, vitals, &mut spent, may_replace).await {
+            match busy.follow(&mut place, vitals, &mut spent, may_replace).await {
                 Ending::Done { outcome, worker } => {
                     return Ok(Reply::Done { outcome, spent, workers: vec![worker] });
                 }
@@ -249,9 +245,6 @@ impl Pool {
     /// The bytes that one background slice may have under way.
     pub(super) fn window_after(&self, readings: &[Reading]) -> u64 {
         self.pace_background(|right_of_way| right_of_way.hear(readings));
-        if *self.giving_way.is_held().borrow() {
-            return 0;
-        }
         self.right_of_way.lock().bytes_for_each_of(self.lane(Lane::Background).line.slots.holders())
     }
 

@@ -10,7 +10,6 @@ use spoor_store::{Cloud, Window};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
-use super::compiled::CompiledJobs;
 use super::launch::{Duplex, Link};
 use super::slice::{Host, SliceRunner};
 use super::stores::{Opener, Stores, real_stores};
@@ -41,7 +40,7 @@ pub async fn serve_worker(stream: Box<dyn Duplex>, opener: Opener) {
     let mut worker = Worker {
         link: Link::new(stream),
         stores: Stores::new(opener, None),
-        runner: SliceRunner::new(CompiledJobs::keeping(1)),
+        runner: SliceRunner::default(),
         cpu_reported: Duration::ZERO,
     };
     while worker.obey().await.is_ok() {}

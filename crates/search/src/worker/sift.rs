@@ -2,14 +2,13 @@
 
 use spoor_model::{BlockInfo, SegmentId, TimeRange};
 use spoor_query::{
-    Expr, LineContext, MEMORY_LIMIT, Origin, Partial, Pipeline, ScanBuffers, SweepBuffers, TooLarge, project,
-    project_exactly,
+    Expr, MEMORY_LIMIT, Origin, Partial, Pipeline, ScanBuffers, SweepBuffers, project, project_exactly,
 };
 use spoor_records::{Block, Parser, Record, is_asides, own_records};
 
 use super::compiled::Compiled;
 use crate::job::{Fields, Goal, JobSource, LineGoal};
-use crate::lines::{BlockLinesBuilder, HeldIndicators, all_fields};
+use crate::lines::{BlockLinesBuilder, all_fields};
 use crate::outcome::Outcome;
 use crate::piece::BlockRead;
 use crate::position::version_of;
@@ -72,9 +71,12 @@ impl<'a> Sifter<'a> {
             Goal::Lines(goal) => self.lines(segment, block, info, source, goal, outcome),
             Goal::Aggregate { pipeline, .. } => {
                 let (partial, origin) = (self.partial(outcome, pipeline)?, origin(source, info));
-                self.each_match(block, info, source, |record, context| match read.times_only {
-                    true => partial.add_unread(0, TimeRange::at(record.time()), origin).map(drop),
-                    false => partial.add(record, context),
+                self.each_match(block, info, source, |record| {
+                    let added = match read.times_only {
+                        true => partial.add_unread(0, TimeRange::at(record.time()), origin).map(drop),
+                        false => partial.add(record, origin),
+                    };
+                    added.map_err(|error| error.to_string())
                 })
             }
             Goal::Sweep(_) => {
@@ -95,14 +97,12 @@ impl<'a> Sifter<'a> {
         block: &Block<'_>,
         info: &BlockInfo,
         source: &JobSource,
-        mut visit: impl FnMut(&Record<'_>, LineContext<'_>) -> Result<(), TooLarge>,
+        mut visit: impl FnMut(&Record<'_>) -> Result<(), String>,
     ) -> Result<(), String> {
         let gives = giving(source, info);
-        let scan = &self.compiled.scans()?[source.filter];
-        scan.each_match(block, origin(source, info), &mut self.buffers.scan, |record, context| {
-            if gives(record) { visit(record, context) } else { Ok(()) }
+        self.compiled.scans()?[source.filter].each_match(block, &mut self.buffers.scan, |record| {
+            if gives(record) { visit(record) } else { Ok(()) }
         })
-        .map_err(|error| error.to_string())
     }
 
     fn lines(
@@ -114,10 +114,8 @@ impl<'a> Sifter<'a> {
         goal: &LineGoal,
         outcome: &mut Outcome,
     ) -> Result<(), String> {
-        let (compiled, mut sweep) = (self.compiled, SweepBuffers::default());
         let mut lines = BlockLinesBuilder::default();
-        let computed = self.compiled.scans()?[source.filter].computed_fields();
-        self.each_match(block, info, source, |record, context| {
+        self.each_match(block, info, source, |record| {
             let position = (
                 record.time(),
                 info.file.source,
@@ -130,19 +128,12 @@ impl<'a> Sifter<'a> {
             }) && goal.within.as_ref().is_none_or(|(_, records)| records.contains(&record.number()))
             {
                 let (fields, are_cut) = match &goal.fields {
-                    Fields::HeldIndicators => {
-                        let indicators = compiled.indicator_matcher().find(record, &mut sweep).to_vec();
-                        Some((HeldIndicators { file: info.file.clone(), indicators }.to_fields(), false))
+                    Fields::None => None,
+                    Fields::All => Some(all_fields(record)),
+                    Fields::Exactly(inputs) => {
+                        Some((project_exactly(inputs, record, origin(source, info)), false))
                     }
-                    Fields::None if computed.is_empty() => None,
-                    Fields::None => Some((project(computed, record, context), false)),
-                    Fields::All => {
-                        let (mut fields, are_cut) = all_fields(record);
-                        fields.extend(project(computed, record, context));
-                        Some((fields, are_cut))
-                    }
-                    Fields::Exactly(inputs) => Some((project_exactly(inputs, record, context), false)),
-                    Fields::Only(inputs) => Some((project(inputs, record, context), false)),
+                    Fields::Only(inputs) => Some((project(inputs, record, origin(source, info)), false)),
                 }
                 .unzip();
                 lines.push(record, fields.as_ref(), are_cut == Some(true));

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use spoor_store::Window;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
-use super::compiled::CompiledJobs;
+use super::compiled::Compiled;
 use super::execute::{Execution, Tools};
 use super::stores::Stores;
 use crate::Stats;
@@ -25,16 +25,14 @@ pub enum Host {
 }
 
 /// What is worth keeping from one slice to the next.
+#[derive(Default)]
 pub struct SliceRunner {
-    jobs: Arc<CompiledJobs>,
+    /// The last job, since a query's next slice often comes to the same place.
+    compiled: Option<Compiled>,
     tools: Tools,
 }
 
 impl SliceRunner {
-    pub fn new(jobs: Arc<CompiledJobs>) -> Self {
-        Self { jobs, tools: Tools::default() }
-    }
-
     /// `report` is told, whenever there is news, what has been spent and whether the slice has progressed.
     /// Processor time is the caller's to measure.
     pub async fn run(
@@ -48,8 +46,9 @@ impl SliceRunner {
             Host::Node(slot) => (Some(slot), None),
             Host::Process(window) => (None, window),
         };
-        let compiled = match self.jobs.get(&task.terms.job) {
-            Ok(compiled) => compiled,
+        let known = self.compiled.take().filter(|compiled| compiled.encoded == task.terms.job);
+        let compiled = match known.map_or_else(|| Compiled::new(task.terms.job.clone()), Ok) {
+            Ok(compiled) => self.compiled.insert(compiled),
             Err(refusal) => {
                 return (Outcome { refusal: Some(refusal), ..Outcome::default() }, Stats::default());
             }
@@ -60,7 +59,7 @@ impl SliceRunner {
         };
 
         let steps = AtomicU64::new(0);
-        let work = Execution::new(&compiled, &reads, &task, &steps, slot, &mut self.tools).run();
+        let work = Execution::new(compiled, &reads, &task, &steps, slot, &mut self.tools).run();
         let mut work = std::pin::pin!(match &window {
             Some(window) => window.run(work).left_future(),
             None => work.right_future(),
@@ -71,19 +70,18 @@ impl SliceRunner {
         let (mut reported_progress, mut reported_requests) = ((0, 0, 0), 0);
         loop {
             tokio::select! {
-                           biased;
-                           _ = checks.tick() => {
-                               let spent = reads.spent();
-                               let progress = (steps.load(Relaxed), spent.index_bytes, spent.raw_bytes);
-                               let progressed = std::mem::replace(&mut reported_progress, progress) != progress
-                                   || reads.is_held_back()
-            || window.as_deref().is_some_and(Window::is_shut);
-                               if std::mem::replace(&mut reported_requests, spent.store_requests) != spent.store_requests || progressed {
-                                   report(spent, progressed);
-                               }
-                           }
-                           outcome = &mut work => return (outcome, reads.spent()),
-                       }
+                biased;
+                _ = checks.tick() => {
+                    let spent = reads.spent();
+                    let progress = (steps.load(Relaxed), spent.index_bytes, spent.raw_bytes);
+                    let progressed = std::mem::replace(&mut reported_progress, progress) != progress
+                        || reads.is_held_back();
+                    if std::mem::replace(&mut reported_requests, spent.store_requests) != spent.store_requests || progressed {
+                        report(spent, progressed);
+                    }
+                }
+                outcome = &mut work => return (outcome, reads.spent()),
+            }
         }
     }
 }

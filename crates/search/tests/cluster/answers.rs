@@ -195,15 +195,14 @@ async fn aggregates_merge_through_relays() {
     let rig = mixed(Config::default()).await;
     let mut expected = BTreeMap::<_, u64>::new();
     rig.entries.iter().for_each(|entry| *expected.entry(entry.user.clone()).or_default() += 1);
-    let tuning = Tuning { workers: Some(150), summaries: false, ..Tuning::default() };
+    let tuning = Tuning { workers: Some(150), hedging: true, ..Tuning::default() };
     let answer = rig.search(SearchRequest { tuning, ..request("* | count by user") }).await;
     let count =
         |row: &serde_json::Value| (row["user"].as_str().unwrap().to_owned(), row["count"].as_u64().unwrap());
     assert_eq!(answer.rows.iter().map(count).collect::<BTreeMap<_, _>>(), expected);
     assert!(matches!(answer.events[0], Event::Scan(Cost { segments: 7, .. })));
     // Only a relay sends slices from a node that was not asked, and it answers for all of them at once.
-    let calls = rig.nodes[..2].iter().flat_map(|node| node.calls.lock().clone());
-    let relayed = calls.filter(|(service, _)| service.starts_with("search.slice")).count();
+    let relayed: usize = rig.nodes[..2].iter().map(|node| node.calls.lock().len()).sum();
     assert!(
         relayed >= 20 && answer.summary.stats.slices > 150,
         "{relayed} relayed: {:?}",

@@ -96,7 +96,7 @@ async fn giant_records_are_read_only_as_many_at_once_as_the_budget_allows() {
     let mut rig = Rig::with(1, Config { memory_bytes: 64 << 20, ..Config::default() }).await;
     let giant = |seed| vec![Entry { user: "u ".repeat(2_200_000), ..file(seed, 1, 0..1).remove(0) }];
     rig.publish(vec![(0..4).map(giant).collect()]).await;
-    let tuning = Tuning { workers: Some(4), summaries: false, ..Tuning::default() };
+    let tuning = Tuning { workers: Some(4), ..Tuning::default() };
     let count = async {
         let answer = rig.search(SearchRequest { tuning, ..request("* | stats count(ip) as count") }).await;
         assert_eq!(answer.rows[0]["count"], 4);

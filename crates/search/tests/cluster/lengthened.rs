@@ -72,16 +72,6 @@ async fn the_range_that_a_limit_leaves_out_includes_the_gaps_in_it() {
     assert_eq!(starts, [(at(100), Uncovered::LIMIT)]);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_later_page_is_not_partial_for_having_passed_one_sources_retention() {
-    let mut rig = with_a_bound().await;
-    rig.publish(vec![vec![file(1, 200, 0..500)]]).await;
-    let limit = scan(&rig.entries, |entry| entry.second >= 800).len() + 1;
-    let first = rig.search(SearchRequest { limit: Some(limit as u64), ..request("*") }).await.summary;
-    let rest = rig.search(SearchRequest { cursor: first.cursor, ..request("*") }).await.summary;
-    assert_eq!((rest.lines, gaps(&rest)), (199, vec![]));
-}
-
 async fn expire(rig: &mut Rig, second: i64) {
     rig.commit(Command::Retain { source: rig.source("auth"), from: at(second) }).await;
     rig.entries.retain(|entry| entry.source != "auth" || entry.second >= second);

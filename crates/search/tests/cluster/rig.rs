@@ -50,7 +50,7 @@ pub struct Node {
     pub searcher: Searcher,
     /// Its catalog's way to the bucket.
     pub catalog_store: FaultyStore,
-    /// Its slices' way to `Rig::faulty`.
+    /// Its workers' way to `Rig::faulty`.
     pub worker_store: FaultyStore,
     /// The service and the size of each call that it has made to another node.
     pub calls: Calls,
@@ -190,7 +190,7 @@ impl Rig {
     }
 
     pub async fn with(nodes: usize, config: Config) -> Self {
-        Self::configured(nodes, |_| config.clone()).await
+        Self::configured(nodes, |_| config).await
     }
 
     /// Nodes do small slices themselves, and remember hunts.
@@ -205,10 +205,11 @@ impl Rig {
         .await
     }
 
-    async fn configured(nodes: usize, config: impl Fn(Opener) -> Config) -> Self {
+    async fn configured(nodes: usize, config: impl FnOnce(Opener) -> Config) -> Self {
         let (bucket, network): (Store, _) = (Arc::new(InMemory::new()), Network::default());
         network.set_delay(Duration::from_millis(1));
         let faulty = FaultyStore::new(bucket.clone(), 1, Faults::s3());
+        let config = config(opener(faulty.clone()));
         let mishaps = Arc::new(Mutex::new(Mishaps {
             killed: 0.0,
             paused: 0.0,
@@ -220,7 +221,8 @@ impl Rig {
         let start = async |number: usize| {
             let (address, services) = (format!("node{number:04}"), Services::default());
             let transport = network.join(&address, services.clone());
-            let (index, me) = (PrefixStore::new(bucket.clone(), "index"), Member::new(&address, 2));
+            let (index, me) =
+                (PrefixStore::new(bucket.clone(), "index"), Member { address: address.clone(), cores: 2 });
             let catalog_store = FaultyStore::new(Arc::new(index), number as u64, Faults::s3());
             let catalog = Catalog::start(
                 Arc::new(catalog_store.clone()),
@@ -235,8 +237,8 @@ impl Rig {
             let launcher = Arc::new(Tasks { store: worker_store.clone(), mishaps: mishaps.clone() });
             let calls = Arc::<Mutex<_>>::default();
             let transport = Arc::new(Tap(transport, calls.clone()));
-            let config = config(opener(worker_store.clone()));
-            let searcher = Searcher::start(catalog.clone(), transport, &services, "index", launcher, config);
+            let searcher =
+                Searcher::start(catalog.clone(), transport, &services, "index", launcher, config.clone());
             Node { address, catalog, searcher, catalog_store, worker_store, calls }
         };
         let mut started = vec![start(0).await];

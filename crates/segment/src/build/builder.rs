@@ -11,7 +11,6 @@ use spoor_records::{Block, Record, Sections};
 
 use crate::key::{Key, Table};
 use crate::lists::postings::Seen;
-use crate::summary::{BlockSummary, Collector, presence_keys};
 use crate::terms::TERM_BITS;
 use crate::terms::addresses::address_key;
 use crate::terms::chunks::Chunker;
@@ -19,7 +18,6 @@ use crate::terms::dotted::stray_terms;
 use crate::terms::emit::Emitter;
 use crate::terms::numbers::NumberCollector;
 use crate::terms::recent::BlockTerms;
-use crate::terms::values::field_hash;
 
 /// A term and its place are sorted as one word.
 pub(super) const PLACE_BITS: u32 = 64 - TERM_BITS;
@@ -30,7 +28,7 @@ const BYTES_PER_PLACE_MIN: usize = (512 << 20) >> PLACE_BITS;
 
 /// The lines of one block that hold one address.
 #[derive(Clone, Copy)]
-pub(crate) struct Sighting<K> {
+pub(super) struct Sighting<K> {
     pub key: K,
     pub lines: u32,
     pub seen: Seen,
@@ -40,30 +38,25 @@ pub(crate) struct Sighting<K> {
 type Sightings<K> = Box<[Sighting<K>]>;
 
 /// A block's keys may repeat, and are in no order.
-pub(crate) struct IndexedBlock {
+pub(super) struct IndexedBlock {
     pub info: BlockInfo,
     pub sidecar: Box<[u8]>,
-    pub last_section: u8,
+    pub has_sections: bool,
     /// These may be anywhere in the block.
     pub terms: Box<[u64]>,
-    /// Terms, each with the number of the first or the last section that holds it in its low bits.
+    /// Terms, each with the number of a section that holds it in its low bits.
     pub identifiers: Box<[u64]>,
     pub short_terms: Box<[u32]>,
     pub short_ids: Box<[u32]>,
     pub numbers: Box<[u64]>,
     pub ipv4: Sightings<u32>,
     pub ipv6: Sightings<Key>,
-    pub summary: Option<BlockSummary>,
 }
 
 impl IndexedBlock {
     /// One for all of it, and one for each section if it has several.
     pub fn places(&self) -> usize {
-        1 + usize::from(self.has_sections()) + usize::from(self.last_section)
-    }
-
-    pub fn has_sections(&self) -> bool {
-        self.last_section > 0
+        1 + usize::from(self.has_sections) * Sections::MOST
     }
 }
 
@@ -92,10 +85,6 @@ impl IndexedBlocks {
         self.log_bytes
     }
 
-    pub(crate) fn blocks(&self) -> &[IndexedBlock] {
-        &self.blocks
-    }
-
     fn push(&mut self, block: IndexedBlock) {
         self.log_bytes += u64::from(block.info.bytes);
         let bytes = size_of_val(&block)
@@ -107,8 +96,7 @@ impl IndexedBlocks {
             + size_of_val(&*block.short_ids)
             + size_of_val(&*block.numbers)
             + size_of_val(&*block.ipv4)
-            + size_of_val(&*block.ipv6)
-            + block.summary.as_ref().map_or(0, BlockSummary::memory_bytes);
+            + size_of_val(&*block.ipv6);
         self.memory_bytes += bytes.max(block.places() * BYTES_PER_PLACE_MIN);
         self.blocks.push(block);
     }
@@ -121,7 +109,6 @@ pub struct Builder {
     terms: Emitter,
     numbers: NumberCollector,
     addresses: AddressCollector,
-    values: Collector,
     section: u8,
     /// The number of the first record of each section, from the last back to the next.
     section_starts: Vec<u64>,
@@ -142,38 +129,27 @@ impl Builder {
         let text = record.text();
         self.addresses.add(text, record.time(), Sections::only(self.section), &mut self.terms.terms);
         self.chunker.add(text, &mut self.terms);
-        let (numbers, terms) = (&mut self.numbers, &mut self.terms.terms);
-        self.values.add(
-            record,
-            #[inline(always)]
-            |field, value| numbers.add(field, value, text, terms),
-        );
-        record
-            .decoded_fields()
-            .for_each(|it| numbers.add(field_hash(it.name()), it.value.bytes, text, terms));
+        self.numbers.add(record, &mut self.terms.terms);
     }
 
     fn end_section(&mut self) {
-        self.chunker.next_section(&mut self.terms);
+        self.chunker.end_section(&mut self.terms);
         self.section += 1;
     }
 
     /// Closes the block that holds the records added since the last call.
     pub fn end_block(&mut self, info: BlockInfo, sidecar: &[u8]) {
-        self.chunker.end_block(&mut self.terms);
+        self.end_section();
         let (ipv4, ipv6) = self.addresses.take();
         let mut numbers = Vec::new();
         self.numbers.drain_into(&mut numbers);
-        let summary = self.values.summary(&info);
-        numbers.extend(presence_keys(&info, summary.as_ref()));
         let found = &self.terms.terms;
         self.closed.push(IndexedBlock {
-            summary,
             info,
             sidecar: sidecar.into(),
-            last_section: self.section,
+            has_sections: self.section > 1,
             terms: found.long[..].into(),
-            identifiers: found.located[..].into(),
+            identifiers: found.identifiers[..].into(),
             short_terms: found.short[..].into(),
             short_ids: found.short_ids[..].into(),
             numbers: numbers.into(),
@@ -186,10 +162,10 @@ impl Builder {
     fn forget_block(&mut self) {
         self.section_starts.clear();
         self.section = 0;
+        self.chunker.reset();
         self.terms.reset();
         self.numbers.drain_into(&mut Vec::new());
         self.addresses.take();
-        self.values.forget_block();
     }
 
     /// What `take` would return holds about this much.
@@ -200,7 +176,6 @@ impl Builder {
     /// The closed blocks since the last call. Records of an unclosed block are forgotten, so dropping the
     /// result abandons a file that failed midway.
     pub fn take(&mut self) -> IndexedBlocks {
-        self.chunker.end_block(&mut self.terms);
         self.forget_block();
         mem::take(&mut self.closed)
     }

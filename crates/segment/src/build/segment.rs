@@ -11,14 +11,13 @@ use super::builder::{IndexedBlock, IndexedBlocks, PLACE_BITS, Sighting};
 use super::sort::sort_in_pieces;
 use crate::Generation;
 use crate::key::{Key, Table};
-use crate::lists::cover::SECTION_BITS;
 use crate::lists::postings::{Coding, ListCodec, Postings};
 use crate::names::Names;
 use crate::output::{Output, PostingsOutput, Written};
-use crate::summary::write_summaries;
 use crate::table::{PART_BYTES_MAX, Share};
 use crate::terms::addresses::{IPV4_NETWORK_KEY_MAX, ipv4_network_keys, ipv6_network_key, key_address};
 use crate::terms::numbers::NUMBER_KEY_BITS;
+use crate::terms::recent::SECTION_BITS;
 use crate::terms::{SHORT_TERM_BITS, TERM_BITS, file_key, source_key};
 
 /// A segment whose objects are still to be uploaded, each to `id.key(ObjectKind::Segment)`.
@@ -44,8 +43,7 @@ pub fn build_segment(
     assert!(places <= 1 << PLACE_BITS, "callers cut a segment long before it holds 512 MiB");
     let span = blocks.iter().fold(TimeRange::EMPTY, |span, block| span.hull(block.info.time));
     let count = blocks.len() as u32;
-    let coding =
-        Coding::of_format(Generation::Current.format(), blocks.iter().any(IndexedBlock::has_sections));
+    let coding = Coding::current(blocks.iter().any(|block| block.has_sections));
     let mut output = Output::new(Names::fresh(environment, born), PART_BYTES_MAX);
 
     for table in Table::OF_POSTINGS {
@@ -64,7 +62,6 @@ pub fn build_segment(
         }
         writer.finish();
     }
-    write_summaries(blocks.iter_mut().map(|block| (&block.info, block.summary.take())), output.packer());
     let mut writer = output.blocks(Share::WHOLE);
     blocks.into_iter().for_each(|block| writer.push(block.info, &block.sidecar));
     writer.finish();
@@ -127,16 +124,14 @@ fn invert_terms_and_identifiers(blocks: &[IndexedBlock], output: &mut PostingsOu
     let (mut places, mut first_places) = (Vec::new(), Vec::new());
     for (block, number) in numbered(blocks) {
         first_places.push(places.len() as u64);
-        let sections = (0..=block.last_section).filter(|_| block.has_sections()).map(Sections::only);
+        let sections = (0..Sections::MOST as u8).filter(|_| block.has_sections).map(Sections::only);
         places.extend([Sections::ALL].into_iter().chain(sections).map(|sections| (number, sections)));
     }
     let words = || {
         blocks.iter().zip(&first_places).flat_map(|(block, &whole)| {
-            let first_section = whole + u64::from(block.has_sections());
+            let first_section = whole + u64::from(block.has_sections);
             let locate = move |word: &u64| {
-                // A cover may reach past the end of a short block.
-                let section = (word % (1 << SECTION_BITS)).min(block.last_section.into());
-                word >> SECTION_BITS << PLACE_BITS | (first_section + section)
+                word >> SECTION_BITS << PLACE_BITS | (first_section + word % (1 << SECTION_BITS))
             };
             let anywhere = block.terms.iter().map(move |term| term << PLACE_BITS | whole);
             anywhere.chain(block.identifiers.iter().map(locate))
@@ -173,7 +168,7 @@ fn all_sightings<K: Copy>(
 ) -> Vec<(u32, Sighting<K>)> {
     let mut all = Vec::with_capacity(blocks.iter().map(|block| sightings_of(block).len()).sum());
     for (block, number) in numbered(blocks) {
-        let widen = if block.has_sections() { Sections::NONE } else { Sections::ALL };
+        let widen = if block.has_sections { Sections::NONE } else { Sections::ALL };
         all.extend(
             sightings_of(block)
                 .iter()

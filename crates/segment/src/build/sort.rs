@@ -6,7 +6,6 @@ const BUCKET_BITS_MAX: u32 = 11;
 const DIGIT_BITS: u32 = 11;
 /// Below this, counting digits costs more than comparing.
 const RADIX_ITEMS_MIN: usize = 384;
-const NEARBY_ITEMS: usize = 16;
 
 /// Gives `visit` the sorted values in pieces, each with all that share some top bits (at most 11).
 ///
@@ -67,7 +66,7 @@ fn sort_bucket(bucket: &mut [u64], scratch: &mut [u64], end: u32) {
 
     let mut at = 1;
     while at < bucket.len() {
-        if bucket[at - 1] > bucket[at] && !settle_nearby(&mut bucket[..=at]) {
+        if bucket[at - 1] > bucket[at] {
             let same = |value: &&u64| prefix(**value) == prefix(bucket[at]);
             let run = at - bucket[..at].iter().rev().take_while(same).count()
                 ..at + bucket[at..].iter().take_while(same).count();
@@ -76,21 +75,6 @@ fn sort_bucket(bucket: &mut [u64], scratch: &mut [u64], end: u32) {
         }
         at += 1;
     }
-}
-
-/// Moves the last value to its place among the sorted others, if that is near, as for a term's sections in one block.
-#[inline(always)]
-fn settle_nearby(values: &mut [u64]) -> bool {
-    let (mut at, value) = (values.len() - 1, values[values.len() - 1]);
-    if at > NEARBY_ITEMS && values[at - NEARBY_ITEMS] > value {
-        return false;
-    }
-    while at > 0 && values[at - 1] > value {
-        values[at] = values[at - 1];
-        at -= 1;
-    }
-    values[at] = value;
-    true
 }
 
 #[cfg(test)]

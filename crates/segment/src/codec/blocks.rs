@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use spoor_model::{BlockInfo, FileRef, SourceId, TimeRange, Timestamp};
 
-use super::candidate::SidecarLocation;
+use super::candidate::Place;
 use super::sidecars::{BESIDE_BYTES_MAX, Sizes, WINDOW_BYTES, arrange};
 use super::times::{self, ZONE_BLOCKS};
 use crate::error::{Malformed, ensure};
@@ -277,10 +277,10 @@ pub fn read_blocks(frame: &Frame) -> Result<Vec<Candidate>, Malformed> {
         let room = if beside.is_empty() { frame.heap.len() } else { beside.len() as u64 };
         ensure(heap_used <= room, "a sidecar lies outside its heap")?;
         let place = match beside.is_empty() || within.is_empty() {
-            true => SidecarLocation::Heap(frame.heap.slice(within)),
+            true => Place::Heap(frame.heap.slice(within)),
             false => {
                 let held = beside.slice(within.start as usize..within.end as usize);
-                SidecarLocation::BesideRow { number, window: frame.heap.clone(), held }
+                Place::BesideRow { number, window: frame.heap.clone(), held }
             }
         };
         let sidecar = Sidecar { place, bytes: row.sidecar_bytes, checksum: row.sidecar_checksum };

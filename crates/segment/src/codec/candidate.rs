@@ -8,13 +8,13 @@ use crate::table::Extent;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sidecar {
-    pub(crate) place: SidecarLocation,
+    pub(crate) place: Place,
     pub(crate) bytes: u32,
     pub(crate) checksum: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum SidecarLocation {
+pub(crate) enum Place {
     Heap(Extent),
     BesideRow {
         number: u32,

@@ -41,8 +41,7 @@ fn entries_of_junk_are_refused_or_valid() {
         let span = TimeRange { from: Timestamp(random.random()), to: Timestamp(random.random()) };
         let table = if random.random() { Table::Terms } else { Table::Ipv4 };
         let coding =
-            [Coding::Format1, Coding::WithoutSections, Coding::WithEightSections, Coding::WithSections]
-                [random.random_range(0..4)];
+            [Coding::Format1, Coding::WithoutSections, Coding::WithSections][random.random_range(0..3)];
         let codec = ListCodec::new(table, random.random::<u32>() >> random.random_range(7..32), span, coding);
 
         let mut entries = EntryReader::default();
@@ -70,7 +69,7 @@ fn blocks_and_zones_of_junk_are_refused_or_valid() {
         let plain = [vec![1, 1], junk(&mut random)].concat();
         for block in read_blocks(&frame(0, &zstd::bulk::compress(&plain, 1).unwrap())).unwrap_or_default() {
             assert!(
-                !matches!(&block.sidecar.place, super::candidate::SidecarLocation::Heap(extent) if extent.len() > 0 && extent.range.end > HEAP.range.end)
+                !matches!(&block.sidecar.place, super::candidate::Place::Heap(extent) if extent.len() > 0 && extent.range.end > HEAP.range.end)
                     && block.info.raw.start <= block.info.raw.end
             );
             decoded += 1;

@@ -5,7 +5,6 @@ mod blocks;
 mod plan;
 mod postings;
 mod renumber;
-mod summaries;
 mod tournament;
 
 pub use plan::{MAX_BLOCKS, MergeInput, MergePlan};

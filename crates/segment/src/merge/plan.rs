@@ -8,7 +8,6 @@ use spoor_store::Reader;
 use super::blocks::copy_blocks;
 use super::postings::merge_postings;
 use super::renumber::Renumbering;
-use super::summaries::merge_summaries;
 use super::{OpenInput, upload};
 use crate::codec::times::ZONE_BLOCKS;
 use crate::key::{Key, Table};
@@ -91,8 +90,7 @@ impl MergePlan {
         let job_bytes = task_bytes.clamp(1, JOB_BYTES_MAX);
         let jobs = jobs(&layouts, generation, blocks, job_bytes);
         let part_bytes = PART_BYTES_MAX.min(2 * job_bytes as usize);
-        let coding =
-            Coding::of_format(generation.format(), layouts.iter().any(|it| it.coding.has_sections()));
+        let coding = Coding::current(layouts.iter().any(|layout| layout.coding == Coding::WithSections));
         Ok(Self { inputs, blocks, generation, coding, tasks: into_tasks(jobs, task_bytes), part_bytes, born })
     }
 
@@ -135,8 +133,6 @@ impl MergePlan {
             if table == Table::Blocks {
                 let numbers = *keys.start() as u32..*keys.end() as u32 + 1;
                 copy_blocks(&inputs, numbers, output.blocks(share), store).await?;
-            } else if table == Table::GroupSummaries {
-                merge_summaries(&inputs, self.blocks, share, &mut output, store).await?;
             } else {
                 let codec = ListCodec::new(table, self.blocks, self.span(), self.coding);
                 merge_postings(&inputs, table, keys, output.postings(table, codec, share), store).await?;
@@ -199,7 +195,7 @@ async fn dropped_blocks(
 /// Each table in key order, cut into even ranges.
 fn jobs(inputs: &[Layout], generation: Generation, blocks: u32, job_bytes: u64) -> Vec<Job> {
     let mut jobs = Vec::new();
-    for table in [Table::Blocks, Table::GroupSummaries].into_iter().chain(Table::OF_POSTINGS) {
+    for table in [Table::Blocks].into_iter().chain(Table::OF_POSTINGS) {
         let bytes: u64 = inputs.iter().map(|layout| layout.table_bytes(table)).sum();
         let (last_key, alignment) = match table {
             _ if bytes == 0 => continue,

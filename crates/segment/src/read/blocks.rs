@@ -10,7 +10,7 @@ use spoor_records::narrow;
 
 use super::{Scope, SegmentReader};
 use crate::codec::blocks::{Totals, read_blocks, read_zones};
-use crate::codec::candidate::{Candidate, SidecarLocation};
+use crate::codec::candidate::{Candidate, Place};
 use crate::codec::times::{self, ZONE_BLOCKS};
 use crate::error::{Malformed, ensure};
 use crate::key::{Key, Keys, Table};
@@ -82,7 +82,7 @@ impl SegmentReader {
                 ranges[indices.clone()].iter().any(|keys| keys.contains(&block.number.into()))
             };
             for mut block in read_blocks(frame)?.into_iter().filter(wanted) {
-                if let SidecarLocation::BesideRow { number, window, .. } = &mut block.sidecar.place {
+                if let Place::BesideRow { number, window, .. } = &mut block.sidecar.place {
                     let own = self.tables.extent_of(Table::Blocks, (*number).into());
                     *window = own.ok_or(Malformed("a block lies outside its table"))?;
                 }

@@ -6,7 +6,6 @@ mod lookup;
 mod probe;
 mod sidecar;
 mod sightings;
-mod summaries;
 mod verify;
 
 pub use blocks::Zone;
@@ -58,7 +57,7 @@ impl SegmentReader {
 
     /// What the index's bytes are spent on. `Blocks` includes the sidecars.
     pub fn bytes_by_table(&self) -> Vec<(String, u64)> {
-        let tables = [Table::Blocks].into_iter().chain(Table::OF_POSTINGS).chain(Table::OF_SUMMARIES);
+        let tables = [Table::Blocks].into_iter().chain(Table::OF_POSTINGS);
         tables.map(|table| (format!("{table:?}"), self.tables.layout.table_bytes(table))).collect()
     }
 

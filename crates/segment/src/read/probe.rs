@@ -11,8 +11,7 @@ use super::lookup::LongList;
 use super::{Scope, SegmentReader};
 use crate::key::{Key, Keys, Table};
 use crate::lists::postings::Postings;
-use crate::terms::need::{Lookup, Need, Rarity};
-use crate::terms::numbers::NAMES_ITS_FIELDS;
+use crate::terms::need::Lookup;
 use crate::{BlockSet, Plan, SegmentError};
 
 /// Up to this many candidates, the block table sorts out sources and files with no extra round trip.
@@ -20,9 +19,6 @@ const UNNARROWED_MAX: usize = 256;
 /// Small networks are looked up address by address only if they have so many in all. Otherwise the blocks of their
 /// neighbours are read too.
 const MEMBER_KEYS_MAX: usize = 2048;
-
-static NAMES_FIELDS: Need =
-    Need::Lookup(Lookup::Numbers(NAMES_ITS_FIELDS as Key, NAMES_ITS_FIELDS as Key), Rarity::Numbers);
 
 impl SegmentReader {
     /// The blocks that may hold a match: one round trip for an indicator, none for a scan.
@@ -41,16 +37,7 @@ impl SegmentReader {
         if self.is_outside(scope) {
             return Ok(vec![BlockSet::default(); plans.len()]);
         }
-        let plans = || {
-            plans
-                .iter()
-                .map(|plan| (plan.borrow().need(self.tables.layout.generation), plan.borrow().fields()))
-        };
-        let needs = || {
-            plans().flat_map(|(need, fields)| {
-                [need].into_iter().chain(fields).chain(fields.map(|_| &NAMES_FIELDS))
-            })
-        };
+        let needs = || plans.iter().map(|plan| plan.borrow().need(self.tables.layout.generation));
         let mut answers = Answers::default();
         let mut lookups = Vec::new();
         needs().for_each(|need| need.first_lookups(&mut lookups));
@@ -66,28 +53,13 @@ impl SegmentReader {
         }
 
         let every_block = || BlockSet::from(0..self.tables.meta.blocks);
-        let blocks = |(need, fields): (&Need, Option<&Need>)| {
-            let blocks = answers.blocks(need).unwrap_or_else(every_block);
-            match fields.and_then(|fields| answers.blocks(fields).zip(answers.blocks(&NAMES_FIELDS))) {
-                Some((with_fields, known)) => blocks.difference(&known.difference(&with_fields)),
-                None => blocks,
-            }
-        };
-        let mut sets: Vec<BlockSet> = plans().map(blocks).collect();
-        self.narrow_if_large(&mut sets, scope).await.map(|()| sets)
-    }
-
-    /// To the scope's sources and files.
-    pub(super) async fn narrow_if_large(
-        &self,
-        sets: &mut [BlockSet],
-        scope: &Scope,
-    ) -> Result<(), SegmentError> {
+        let mut sets: Vec<BlockSet> =
+            needs().map(|need| answers.blocks(need).unwrap_or_else(every_block)).collect();
         if sets.iter().any(|set| set.len() > UNNARROWED_MAX) {
             let excluded = self.excluded(scope).await?;
             sets.iter_mut().for_each(|set| *set = set.difference(&excluded));
         }
-        Ok(())
+        Ok(sets)
     }
 
     /// One round trip, which gives the short lists and the lengths of the long ones.

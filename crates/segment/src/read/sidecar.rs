@@ -5,7 +5,7 @@ use spoor_store::Reader;
 
 use crate::SegmentError;
 use crate::codec::blocks::read_blocks;
-use crate::codec::candidate::{Sidecar, SidecarLocation};
+use crate::codec::candidate::{Place, Sidecar};
 use crate::error::{Malformed, ensure};
 use crate::table::{Extent, Fetcher, Frame, FrameParser};
 
@@ -37,25 +37,25 @@ impl Sidecar {
     /// Of one of the frame's blocks, given the frame's heap.
     pub(crate) fn within<'a>(&'a self, frame: &Frame, heap: &'a [u8]) -> Result<&'a [u8], Malformed> {
         let bytes = match &self.place {
-            SidecarLocation::Heap(extent) if extent.len() > 0 => frame.heap.cut(heap, extent),
-            SidecarLocation::Heap(_) => &[],
-            SidecarLocation::BesideRow { held, .. } => held,
+            Place::Heap(extent) if extent.len() > 0 => frame.heap.cut(heap, extent),
+            Place::Heap(_) => &[],
+            Place::BesideRow { held, .. } => held,
         };
         self.check(bytes).map(|()| bytes)
     }
 
     /// The checksums of its sectors have covered it.
     fn held(&self) -> Bytes {
-        if let SidecarLocation::BesideRow { held, .. } = &self.place { held.clone() } else { Bytes::new() }
+        if let Place::BesideRow { held, .. } = &self.place { held.clone() } else { Bytes::new() }
     }
 
     fn extent(&self) -> &Extent {
-        let (SidecarLocation::Heap(extent) | SidecarLocation::BesideRow { window: extent, .. }) = &self.place;
+        let (Place::Heap(extent) | Place::BesideRow { window: extent, .. }) = &self.place;
         extent
     }
 
     fn take_from(&self, mut bytes: Bytes) -> Result<Bytes, Malformed> {
-        if let SidecarLocation::BesideRow { number, window, .. } = &self.place {
+        if let Place::BesideRow { number, window, .. } = &self.place {
             let any_heap = Extent { range: 0..u32::MAX.into(), ..*window };
             let frames = FrameParser::default().feed(&bytes, window.range.start, &any_heap)?;
             let own = frames.iter().find(|frame| frame.keys.contains(&(*number).into()));

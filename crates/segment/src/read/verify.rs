@@ -8,7 +8,6 @@ use crate::codec::times;
 use crate::error::Malformed;
 use crate::key::{Key, Table};
 use crate::lists::postings::Postings;
-use crate::summary;
 use crate::table::Frame;
 
 const READ_BYTES: u64 = 8 << 20;
@@ -16,9 +15,7 @@ const READ_BYTES: u64 = 8 << 20;
 impl SegmentReader {
     /// Succeeds only if every checksum holds and everything decodes. It yields every few milliseconds.
     pub async fn verify(&self) -> Result<(), SegmentError> {
-        for table in
-            [Table::Blocks, Table::Zones].into_iter().chain(Table::OF_POSTINGS).chain(Table::OF_SUMMARIES)
-        {
+        for table in [Table::Blocks, Table::Zones].into_iter().chain(Table::OF_POSTINGS) {
             let mut scan = self.tables.scan(table, 0..=Key::MAX);
             while !scan.has_ended() {
                 scan.fill(READ_BYTES).await?;
@@ -38,7 +35,6 @@ impl SegmentReader {
             }
             Table::Zones => (read_zones(frame)?.zip(heap.chunks(times::ZONE_BYTES as usize)))
                 .try_for_each(|((zone, _), stored)| times::read(stored, zone).map(drop)),
-            Table::GroupSummaries | Table::SourceSummaries => summary::verify_frame(frame, heap),
             _ => {
                 let (codec, mut entries, mut postings) =
                     (self.tables.codec(table), EntryReader::default(), Postings::default());

@@ -162,13 +162,11 @@ impl ColumnReader<'_> {
     }
 
     fn take_layout(&mut self, version: u8, meta: &SegmentMeta) -> Option<Layout> {
-        let coding = Coding::of_format(version, version != FIRST_VERSION && self.bits.take(1) == 1);
+        let coding =
+            if version == FIRST_VERSION { Coding::Format1 } else { Coding::current(self.bits.take(1) == 1) };
         let [from, to] = [(); 2].map(|()| self.take::<u64>(Column::Time).map(|time| Timestamp(time as i64)));
-        let stored = match version {
-            ..=2 => Table::ShortIds as usize,
-            3 => Table::GroupSummaries as usize,
-            _ => Table::COUNT,
-        };
+        let stored =
+            if Generation::of(meta) == Generation::First { Table::ShortIds as usize } else { Table::COUNT };
         let table = |at| if at < stored { self.take_table(meta.objects.len()) } else { Some(Vec::new()) };
         let tables: Vec<Vec<Part>> = (0..Table::COUNT).map(table).collect::<Option<_>>()?;
         Some(Layout {
@@ -183,7 +181,7 @@ impl ColumnReader<'_> {
 impl Layout {
     pub fn encode(&self) -> Vec<u8> {
         let mut columns = ColumnWriter::default();
-        columns.bits.put(self.coding.has_sections().into(), 1);
+        columns.bits.put((self.coding == Coding::WithSections).into(), 1);
         columns.put(Column::Time, self.span.from.0 as u64);
         columns.put(Column::Time, self.span.to.0 as u64);
         self.parts.iter().for_each(|parts| columns.put_table(parts));

@@ -8,7 +8,7 @@ mod placement;
 mod reader;
 mod writer;
 
-use crate::key::{Key, SUMMARY_KEY_MAX, Table};
+use crate::key::{Key, Table};
 use crate::terms::addresses::IPV4_NETWORK_KEY_MAX;
 use crate::terms::numbers::NUMBER_KEY_BITS;
 use crate::terms::{SHORT_TERM_BITS, SOURCE_KEYS, TERM_BITS};
@@ -24,8 +24,7 @@ pub use reader::{Scan, Tables};
 pub use writer::{PART_BYTES_MAX, Packer, Share, TableWriter};
 
 impl Table {
-    pub const COUNT: usize = 13;
-    pub const OF_SUMMARIES: [Self; 2] = [Self::GroupSummaries, Self::SourceSummaries];
+    pub const COUNT: usize = 11;
     pub const OF_POSTINGS: [Self; 9] = [
         Self::Owners,
         Self::Terms,
@@ -50,7 +49,6 @@ impl Table {
             Self::Terms => (1 << TERM_BITS) - 1,
             Self::Numbers => (1 << NUMBER_KEY_BITS) - 1,
             Self::ShortTerms => (1 << SHORT_TERM_BITS) - 1,
-            Self::GroupSummaries | Self::SourceSummaries => SUMMARY_KEY_MAX,
             Self::Ipv6 => Key::MAX,
             Self::Ipv4Networks => IPV4_NETWORK_KEY_MAX,
             Self::Ipv6Networks => u64::MAX.into(),
@@ -69,7 +67,6 @@ impl Table {
             | Self::Ipv4
             | Self::Ipv6
             | Self::ShortIds => 4,
-            Self::GroupSummaries | Self::SourceSummaries => 1,
         }
     }
 }

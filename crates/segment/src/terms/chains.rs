@@ -208,14 +208,6 @@ impl Chain {
         self.last_joint == Joint::Slash
     }
 
-    /// Whether a hunt for a host, a domain, a file or a URL may depend on this term of its own, so that it is worth its
-    /// sections. Giving them to every chain would cost 1% more of the index.
-    #[inline(always)]
-    pub fn is_name(self, term: u64) -> bool {
-        let is = |joint| self.last_joint == joint;
-        is(Joint::Dash) | (is(Joint::Dot) | is(Joint::Slash)) & (term & STANDS_ALONE != 0)
-    }
-
     /// Its term, and whether it has one. Addresses, times, decimals and the groups of UUIDs do not, as they are new in
     /// every line. `555-0100` and `db-01` do.
     #[inline(always)]

@@ -12,12 +12,10 @@ mod hex;
 mod list;
 pub mod need;
 pub mod numbers;
-mod pending;
 pub mod recent;
 pub mod require;
 mod rules;
 mod seen;
-mod sieve;
 #[cfg(test)]
 mod tests;
 mod text;

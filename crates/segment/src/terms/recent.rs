@@ -1,18 +1,17 @@
 //! Gathers a block's terms, less most repeats.
 
-use std::hint::select_unpredictable;
 use std::mem;
 
 use super::list::List;
 use super::{SHORT_TERM_BITS, TERM_BITS, is_short_term};
-use crate::lists::cover::{Cover, SECTION_BITS};
 
+pub const SECTION_BITS: u32 = spoor_records::Sections::MOST.ilog2();
 const LONG_SLOTS: usize = 1 << 12;
 const SHORT_SLOT_BITS: u32 = 14;
 
 /// Both filters overwrite on a collision, which only lets a repeat through.
 pub struct BlockTerms {
-    /// Terms, with the epoch above them and a byte below them, of the cover that is listed for them already.
+    /// Terms, with the epoch above them.
     recent_long: Box<[u64; LONG_SLOTS]>,
     /// The low byte of a term, whose other bits are the index, with the epoch above it.
     recent_short: Box<[u16; 1 << SHORT_SLOT_BITS]>,
@@ -22,8 +21,9 @@ pub struct BlockTerms {
     pub long: List<u64>,
     pub short: List<u32>,
     pub short_ids: List<u32>,
-    /// Long terms, each with a section in its low bits. One stands nowhere before its first or after its last.
-    pub located: List<u64>,
+    /// Each with a section in its low bits.
+    pub identifiers: List<u64>,
+    pub section: u8,
 }
 
 const _: () = assert!(SHORT_TERM_BITS - SHORT_SLOT_BITS <= u8::BITS);
@@ -37,7 +37,8 @@ impl Default for BlockTerms {
             long: List::default(),
             short: List::default(),
             short_ids: List::default(),
-            located: List::default(),
+            identifiers: List::default(),
+            section: 0,
         }
     }
 }
@@ -47,7 +48,8 @@ impl BlockTerms {
         self.long.clear();
         self.short.clear();
         self.short_ids.clear();
-        self.located.clear();
+        self.identifiers.clear();
+        self.section = 0;
         self.epoch = self.epoch.checked_add(1).unwrap_or_else(|| {
             self.recent_long.fill(0);
             self.recent_short.fill(0);
@@ -55,36 +57,25 @@ impl BlockTerms {
         });
     }
 
-    /// For terms that stand for the whole block.
     #[inline(always)]
     pub fn add_long(&mut self, terms: &[u64]) {
-        let mut long = self.long.writer(terms.len());
-        let add = |is_new, term| long.push_if(is_new, term);
-        sift(&mut self.recent_long, self.epoch, terms, Cover::WHOLE, &mut self.short, add);
+        let stamp = u64::from(self.epoch) << TERM_BITS;
+        add_unless_recent(&mut self.recent_long, stamp, terms, &mut self.short, &mut self.long, |term| term);
     }
 
-    /// As [`Self::add_long`], for one that is nearly always a repeat.
     #[inline(always)]
-    pub fn add_common(&mut self, term: u64) {
-        let listed = stamped(term, self.epoch) << u8::BITS | Cover::WHOLE.code() as u64;
-        if self.recent_long[term as usize % LONG_SLOTS] != listed {
-            std::hint::cold_path();
-            self.add_long(&[term]);
-        }
-    }
-
-    /// For terms that stand only in these sections.
-    #[inline(always)]
-    pub fn add_within(&mut self, terms: &[u64], cover: Cover) {
-        if cover == Cover::WHOLE {
-            return self.add_long(terms);
-        }
-        let ([first, last], mut located) = (cover.ends(), self.located.writer(2 * terms.len()));
-        let count = 1 + usize::from(!cover.is_single());
-        sift(&mut self.recent_long, self.epoch, terms, cover, &mut self.short, |is_new, term| {
-            let ends = [first, last].map(|section| term << SECTION_BITS | u64::from(section));
-            located.push_first(select_unpredictable(is_new, count, 0), &ends);
-        });
+    pub fn add_identifiers(&mut self, terms: &[u64]) {
+        let section = u64::from(self.section);
+        let stamp = ((section + 1) << u8::BITS | u64::from(self.epoch)) << TERM_BITS;
+        let with_section = |term| term << SECTION_BITS | section;
+        add_unless_recent(
+            &mut self.recent_long,
+            stamp,
+            terms,
+            &mut self.short,
+            &mut self.identifiers,
+            with_section,
+        );
     }
 
     #[inline(always)]
@@ -100,30 +91,22 @@ impl BlockTerms {
 }
 
 #[inline(always)]
-fn stamped(term: u64, epoch: u8) -> u64 {
-    u64::from(epoch) << TERM_BITS | term
-}
-
-/// Gives `add` each long term, and whether any of the sections is new for it.
-#[inline(always)]
-fn sift(
+fn add_unless_recent(
     recent: &mut [u64; LONG_SLOTS],
-    epoch: u8,
+    stamp: u64,
     terms: &[u64],
-    cover: Cover,
     short: &mut List<u32>,
-    mut add: impl FnMut(bool, u64),
+    long: &mut List<u64>,
+    entry: impl Fn(u64) -> u64,
 ) {
+    let mut long = long.writer(terms.len());
     for &term in terms {
         // A hash may be small by chance.
         if is_short_term(term) {
             short.push(term as u32);
         } else {
-            let (slot, key) = (&mut recent[term as usize % LONG_SLOTS], stamped(term, epoch));
-            let joined =
-                select_unpredictable(*slot >> u8::BITS == key, cover.join(Cover::from_code(*slot)), cover);
-            let listed = key << u8::BITS | joined.code() as u64;
-            add(mem::replace(slot, listed) != listed, term);
+            let is_new = mem::replace(&mut recent[term as usize % LONG_SLOTS], term | stamp) != term | stamp;
+            long.push_if(is_new, entry(term));
         }
     }
 }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::text::{Shape, Token};
+use super::text::{Shape, Token, runs_of};
 use super::{SHORT_TERM_BITS, TERM_BITS};
 
 /// Joined tokens are indexed together, so they must be in one chunk.
@@ -14,6 +14,8 @@ pub const JOINERS: &[u8; 6] = b".-_@\\/";
 pub const DIGITS_MIN: usize = 6;
 /// No rule here tells longer tokens apart by their length.
 pub const LENGTH_JUDGED_MAX: usize = 25;
+/// For a token with a digit, and for one without.
+pub const IDENTIFIER_BYTES_MIN: [usize; 2] = [10, 16];
 /// Shorter hex tokens are the groups of UUIDs and the like, whose beginnings nobody searches for.
 const HEX_HEAD_TOKEN_BYTES: usize = 13;
 
@@ -49,10 +51,23 @@ impl Shape {
         self.starts_with_digit && self.length <= 10 && (is_long_number || !self.is_hex)
     }
 
+    /// Whether it is likely rare enough that the index should say in which sections of a block it stands.
+    pub const fn is_identifier(self) -> bool {
+        self.length >= IDENTIFIER_BYTES_MIN[!self.has_digit as usize]
+    }
+
     /// Whether its first four bytes are a term. If they are for the start of a token, they are for the token.
     pub const fn has_head(self) -> bool {
         self.length >= 4 && !self.is_hex && !self.starts_with_digit || self.length >= HEX_HEAD_TOKEN_BYTES
     }
+}
+
+/// False if no token in the ASCII text with these digits and letters [`Shape::is_identifier`].
+#[inline(always)]
+pub fn may_hold_identifier(digits: u64, letters: u64) -> bool {
+    let [with_digit, without] = IDENTIFIER_BYTES_MIN.map(|length| runs_of(length, digits | letters));
+    // A token that is too short to count without its digit has one in some run of letters and digits.
+    (with_digit & !runs_of(IDENTIFIER_BYTES_MIN[0], letters)) | without != 0
 }
 
 impl Token<'_> {
@@ -189,12 +204,7 @@ pub fn noise_term() -> u64 {
 
 #[inline(always)]
 pub fn fraction_term(token: &Token<'_>) -> u64 {
-    term_of_fractions(token.text().ends_with(b"z"))
-}
-
-#[inline(always)]
-pub fn term_of_fractions(has_zone: bool) -> u64 {
-    term(Kind::Fraction, has_zone.into())
+    term(Kind::Fraction, token.text().ends_with(b"z").into())
 }
 
 /// The key of a token whose treatment is [`Treatment::ShortId`].

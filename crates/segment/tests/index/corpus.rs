@@ -10,8 +10,8 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use spoor_model::{
-    BlockInfo, CopyPolicy, Environment, FileId, FileRef, FileVersion, ObjectKind, ReadSettings, SegmentMeta,
-    SourceId, SystemClock, TimeRange, Timestamp,
+    CopyPolicy, Environment, FileId, FileRef, FileVersion, ObjectKind, ReadSettings, SegmentMeta, SourceId,
+    SystemClock, TimeRange, Timestamp,
 };
 use spoor_query::{Expr, Matcher};
 use spoor_records::{Block, Parser, ReadOptions, Record, read_file};
@@ -98,8 +98,6 @@ pub fn scan(files: &[LogFile], filters: &[Expr], scope: &Scope) -> Vec<BTreeSet<
 pub struct Bucket {
     pub store: Store,
     pub reader: Reader,
-    /// Blocks claim to be so many times their size, which gives a small segment the groups of a large one.
-    pub size_factor: u32,
     environment: Environment,
     builder: Builder,
 }
@@ -108,7 +106,7 @@ impl Bucket {
     pub fn new(seed: u64) -> Self {
         let store: Store = Arc::new(InMemory::new());
         let environment = Environment::seeded(seed, Arc::new(SystemClock));
-        Self { reader: store.clone().into(), store, size_factor: 1, environment, builder: Builder::default() }
+        Self { reader: store.clone().into(), store, environment, builder: Builder::default() }
     }
 
     pub async fn index(&mut self, files: &[LogFile]) -> SegmentMeta {
@@ -122,8 +120,7 @@ impl Bucket {
                     time = time.hull(TimeRange::at(record.time()));
                     self.builder.add_record(&record);
                 }
-                let bytes = block.info(time).bytes.saturating_mul(self.size_factor);
-                self.builder.end_block(BlockInfo { bytes, ..block.info(time) }, block.sidecar());
+                self.builder.end_block(block.info(time), block.sidecar());
             });
             indexed.push(self.builder.take());
         }

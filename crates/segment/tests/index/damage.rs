@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use rand::RngExt;
 use spoor_model::{ObjectKind, SegmentMeta};
-use spoor_query::FieldCounts;
 use spoor_query::text::Network;
 use spoor_segment::{Plan, Scope, SegmentError, SegmentReader, Sidecar};
 use spoor_store::{object_path, put_immutable};
@@ -21,13 +20,9 @@ async fn answers(bucket: &Bucket, meta: &SegmentMeta) -> Result<String, SegmentE
     let sidecars =
         Sidecar::read_all(&bucket.reader, &Vec::from_iter(blocks.iter().map(|block| &block.sidecar))).await?;
     let sightings = segment.sightings(&[Network::parse("10.1.0.1").unwrap().first()], &Scope::ALL).await?;
-    let mut counts = Vec::new();
-    let keep = |_, it: &FieldCounts<'_>| counts.push(format!("{:?}", it.values));
-    segment.count_values(Some(&"n.x".into()), &Scope::ALL, |_, _| true, keep).await?;
-    counts.sort();
     let sets: Vec<Vec<u32>> = sets.iter().map(|set| set.iter().collect()).collect();
     let infos: Vec<_> = blocks.iter().map(|block| &block.info).collect();
-    Ok(format!("{:?}", (sets, zones.len(), infos, sidecars, sightings, counts)))
+    Ok(format!("{:?}", (sets, zones.len(), infos, sidecars, sightings)))
 }
 
 async fn sample(seed: u64) -> (Texts, Bucket, SegmentMeta) {

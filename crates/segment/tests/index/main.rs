@@ -2,13 +2,10 @@
 
 mod corpus;
 mod damage;
-mod filter;
 mod indicators;
 mod never_too_few;
-mod presence;
 mod requests;
 mod router;
 mod sections;
 mod sightings;
-mod summaries;
 mod traps;

@@ -101,7 +101,7 @@ async fn stored_segments_still_answer_and_merge_only_with_their_like() {
     assert_eq!([0, 1].map(|member| named.plans_of(member)), [[0, 1, 2, 3]; 2]);
 }
 
-pub async fn restore(bucket: &Bucket, stored: &'static [u8]) -> SegmentMeta {
+async fn restore(bucket: &Bucket, stored: &'static [u8]) -> SegmentMeta {
     let (meta, object): (SegmentMeta, &[u8]) = postcard::from_bytes(stored).unwrap();
     let path = object_path(&meta.id.key(ObjectKind::Segment));
     put_immutable(&bucket.store, &path, object.into()).await.unwrap();

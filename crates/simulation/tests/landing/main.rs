@@ -1,9 +1,8 @@
 //! How long a file takes from landing to its delivered alert, on simulated time, with S3's latency and 1% errors.
-//! Outside `peak`, computing takes no time, so these are the waits of the protocols alone. `--nocapture` shows the figures.
+//! Computing takes no time here, so these are the waits of the protocols alone. `--nocapture` shows the figures.
 
 mod bucket;
 mod cluster;
-mod peak;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -72,7 +71,7 @@ fn waits_after(what: &str, outage: &[(Faults, u64)]) -> Samples {
         for &(faults, seconds) in
             [(Link::usual_faults(), 5)].iter().chain(outage).chain(&[(Link::usual_faults(), 10)])
         {
-            set_faults(&cluster, faults);
+            cluster.nodes.iter().flat_map(|node| &node.links).for_each(|link| link.set_faults(faults));
             since = Instant::now();
             cluster.land_for(seconds).await;
         }
@@ -86,72 +85,13 @@ fn waits_after(what: &str, outage: &[(Faults, u64)]) -> Samples {
 #[test]
 fn a_file_alerts_within_ten_seconds_once_the_store_is_back_after_minutes() {
     let down = Faults { cut_off: true, ..Link::usual_faults() };
-    let read_only = failing(Verb::Put, SECOND / 10);
+    let broken = Some(Broken { verb: Verb::Put, keys: "", after: SECOND / 10 });
+    let read_only = Faults { broken, ..Link::usual_faults() };
     let all = [
         waits_after("the store was down", &[(down, 180)]),
         waits_after("reads came back before writes", &[(down, 120), (read_only, 60)]),
-        waits_after("reads hung", &[(failing(Verb::Get, SECOND * 30), 70)]),
     ];
     assert!(all.iter().all(|waits| longest(waits) < SECOND * 10));
-}
-
-fn set_faults(cluster: &Cluster, faults: Faults) {
-    cluster.nodes.iter().flat_map(|node| &node.links).for_each(|link| link.set_faults(faults));
-}
-
-fn failing(verb: Verb, after: Duration) -> Faults {
-    Faults { broken: Some(Broken { verb, keys: "", after }), ..Link::usual_faults() }
-}
-
-/// Whether the leader stayed, and the fewest members, through these faults and the time after each.
-fn standing_through(seed: u64, outage: &[Faults]) -> (bool, usize) {
-    simulate(async {
-        let cluster = Cluster::start(seed, 6, vec![Bucket::empty()], |_| {}).await;
-        cluster.land_for(3).await;
-        let (catalog, mut fewest) = (&cluster.nodes[1].catalog, usize::MAX);
-        let leaders = catalog.leader_changes();
-        for &faults in outage.iter().chain(&[Link::usual_faults()]) {
-            set_faults(&cluster, faults);
-            for _ in 0..400 + seed * 13 {
-                sleep(SECOND / 10).await;
-                assert!(catalog.declined().iter().all(|it| it.duty != "all"), "seed {seed}");
-                fewest = fewest.min(catalog.members().len());
-            }
-        }
-        (!leaders.has_changed().unwrap(), fewest)
-    })
-}
-
-#[test]
-fn an_outage_of_the_store_costs_no_node_its_duties_or_the_lead() {
-    let outage = [Verb::Get, Verb::Put].map(|verb| failing(verb, SECOND / 10));
-    seeds(6).for_each(|seed| assert_eq!(standing_through(seed, &outage), (true, 6), "seed {seed}"));
-}
-
-/// A leader whose own request still hangs is rightly replaced.
-#[test]
-fn requests_that_hang_on_after_an_outage_put_no_follower_off_the_member_list() {
-    seeds(6).for_each(|seed| assert!(standing_through(seed, &[failing(Verb::Get, SECOND * 30)]).1 >= 5));
-}
-
-#[test]
-fn new_files_alert_ahead_of_a_backlog_that_has_filled_their_sources_queue() {
-    for seed in seeds(2) {
-        simulate(async {
-            let small_queue =
-                |it: &mut spoor_indexer::Config| (it.queued_files_max, it.queued_files_min) = (60, 60);
-            let cluster = Cluster::start(seed, 3, vec![Bucket::empty()], small_queue).await;
-            cluster.land_for(5).await;
-            set_faults(&cluster, failing(Verb::Put, SECOND / 10));
-            cluster.land_for(80).await;
-            set_faults(&cluster, Link::usual_faults());
-            let since = Instant::now();
-            cluster.land_for(20).await;
-            let waits = cluster.waits(since).await;
-            println!("behind a full queue: {waits}");
-            assert!(longest(&waits) < SECOND * 10);
-        });
-    }
 }
 
 #[test]

@@ -10,8 +10,6 @@ use super::sts::{Keys, Proof, Sts};
 use super::{Cloud, Refusal};
 
 const WEB_IDENTITY: &str = "AWS_WEB_IDENTITY_TOKEN_FILE";
-const TASK: &str = "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI";
-const AGENT: &str = "AWS_CONTAINER_CREDENTIALS_FULL_URI";
 
 impl Cloud {
     pub(super) async fn machine_keys(&self) -> Fetched<Keys> {
@@ -21,30 +19,14 @@ impl Cloud {
             let session_name = self.variable("AWS_ROLE_SESSION_NAME").map(str::to_owned);
             return self.own_sts()?.assume(role, Proof::WebIdentity { token, session_name }).await;
         }
-        if self.variable(TASK).or(self.variable(AGENT)).is_some() {
-            return self.container_keys().await;
+        if self.variable("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI").is_none()
+            && let Some(url) = self.variable("AWS_CONTAINER_CREDENTIALS_FULL_URI")
+        {
+            let in_file = self.file_named_by("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE")?;
+            let token = in_file.as_deref().or(self.variable("AWS_CONTAINER_AUTHORIZATION_TOKEN"));
+            return Keys::from_container_agent(url, token).await;
         }
-        self.instance_keys().await
-    }
-
-    pub(super) async fn container_keys(&self) -> Fetched<Keys> {
-        if self.variable(TASK).is_some() {
-            return self.keys_from_library(&[TASK]).await;
-        }
-        let url = self.variable(AGENT);
-        let url =
-            url.ok_or_else(|| Refusal::lasting(format!("a container's role needs {TASK} or {AGENT}")))?;
-        let in_file = self.file_named_by("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE")?;
-        let token = in_file.as_deref().or(self.variable("AWS_CONTAINER_AUTHORIZATION_TOKEN"));
-        Keys::from_container_agent(url, token).await
-    }
-
-    pub(super) async fn instance_keys(&self) -> Fetched<Keys> {
-        self.keys_from_library(&["AWS_METADATA_ENDPOINT", "AWS_IMDSV1_FALLBACK"]).await
-    }
-
-    async fn keys_from_library(&self, variables: &[&'static str]) -> Fetched<Keys> {
-        match self.provider(variables)?.get_credential().await {
+        match self.task_or_instance()?.get_credential().await {
             Ok(keys) => Ok((Keys::from(&*keys), KEYS_GOOD_FOR)),
             Err(error) => Err(Refusal::passing(format!("cannot get this machine's role: {error}"))),
         }
@@ -63,16 +45,14 @@ impl Cloud {
         std::fs::read_to_string(file).map(Some).map_err(unreadable)
     }
 
-    /// Only a whole client of the library gives its provider away. It would choose among all that it is told of, so it
-    /// is told only these variables.
-    fn provider(&self, variables: &[&'static str]) -> Result<AwsCredentialProvider, Refusal> {
-        let mut known = self.machine_roles.lock();
-        if let Some(provider) = known.get(variables[0]) {
+    /// Only a whole client of the library gives its provider away.
+    fn task_or_instance(&self) -> Result<AwsCredentialProvider, Refusal> {
+        let mut known = self.machine_role.lock();
+        if let Some(provider) = &*known {
             return Ok(provider.clone());
         }
-        let builder = self.builder_with(|name| variables.contains(&name)).with_bucket_name("unused");
-        let provider = builder.build().map_err(Refusal::lasting)?.credentials().clone();
-        Ok(known.entry(variables[0]).or_insert(provider).clone())
+        let client = self.builder().with_bucket_name("unused").build().map_err(Refusal::lasting)?;
+        Ok(known.insert(client.credentials().clone()).clone())
     }
 }
 

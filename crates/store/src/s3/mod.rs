@@ -1,42 +1,30 @@
 //! S3 as it is: accounts, regions, throttling and its reasons for refusing.
 //!
-//! `object_store` makes the requests and reads the replies, except those for `ranges`. Between them and the network,
-//! `service` addresses, signs and sends them, with what `cloud` grants. Requests to Azure and Google take the same way,
-//! and `crate::azure` and `crate::google` have only what differs.
+//! `object_store` makes the requests and reads the replies. Between it and the network, `service` addresses,
+//! signs and sends them, with what `cloud` grants.
 
 mod access_point;
 mod broker;
-mod classes;
 mod client;
 mod cloud;
-mod connection;
 mod endpoint;
 mod machine_role;
 mod marks;
 mod overtake;
 mod pool;
 mod profile;
-mod ranges;
 mod refusal;
 mod renewed;
-mod secret;
 mod service;
 mod sign;
 mod silence;
-mod socket;
 mod sts;
 mod uploads;
 
 pub(crate) use access_point::AccessPoint;
 pub use client::http_client;
 pub use cloud::{Cloud, Grant};
-pub(crate) use cloud::{INSTANCE_CREDENTIALS, untrusted};
-pub(crate) use endpoint::origin_of;
-pub(crate) use marks::{RESERVED, RESERVED_IN_PATHS, respell};
-pub(crate) use ranges::Ranges;
 pub(crate) use refusal::causes;
 pub use refusal::{Refusal, RefusalKind};
-pub(crate) use renewed::Fetched;
-pub(crate) use secret::{Secret, TokenConnector, token_from};
-pub(crate) use service::{Cold, no_retries};
+pub(crate) use service::Cold;
 pub(crate) use silence::Sending;

@@ -2,15 +2,14 @@
 
 use std::borrow::Cow;
 use std::fmt;
-use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use http::header::{CONTENT_LENGTH, DATE, ETAG, HOST, RANGE, USER_AGENT};
 use http::{HeaderMap, HeaderValue, Method, Uri};
 use hyper_util::client::proxy::matcher::Matcher;
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
+use object_store::aws::{AmazonS3, AmazonS3ConfigKey, AwsCredential};
 use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
 use object_store::{ClientOptions, RetryConfig, StaticCredentialProvider};
 use parking_lot::Mutex;
@@ -24,13 +23,12 @@ use super::endpoint::origin_of;
 use super::marks::{mark_listing, unmark_target};
 use super::overtake::Scouts;
 use super::pool::Pool;
-use super::ranges::{Connector, Ranges};
 use super::refusal::{Complaint, Deed};
 use super::silence::{send_unmetered, until_stalled};
 use super::{AccessPoint, Cloud, Grant, Refusal, http_client};
 use crate::keys::mark;
 use crate::traffic::SentOnce;
-use crate::{OpenError, Provider, Retry, azure, google};
+use crate::{OpenError, Retry};
 
 /// Only a last resort: requests are timed by their progress.
 const LONGEST_PROXIED: Duration = Duration::from_secs(86_400);
@@ -38,15 +36,14 @@ const LONGEST_PROXIED: Duration = Duration::from_secs(86_400);
 const REPEATED_BYTES_MAX: usize = 64 << 10;
 /// The host, the agent, the payer, and four for the signature.
 const OWN_HEADERS: usize = 7;
-const CHARGED_CLASSES: [&str; 6] =
-    ["STANDARD_IA", "ONEZONE_IA", "GLACIER_IR", "NEARLINE", "COLDLINE", "ARCHIVE"];
+const CHARGED_CLASSES: [&str; 3] = ["STANDARD_IA", "ONEZONE_IA", "GLACIER_IR"];
 
 /// Marks a reply from a storage class that charges for each byte read.
 #[derive(Clone)]
 pub(crate) struct Cold;
 
 #[derive(Clone)]
-pub(crate) struct Service {
+struct Service {
     bucket: String,
     access_point: Option<AccessPoint>,
     grants: Grants,
@@ -56,7 +53,6 @@ pub(crate) struct Service {
     /// As the source or its ARN gives it.
     region: Option<String>,
     route: Arc<Mutex<Option<Arc<Route>>>>,
-    pub(super) keeps_connections_ready: Arc<AtomicBool>,
 }
 
 /// The way to the bucket at an endpoint or in a region.
@@ -78,25 +74,21 @@ enum Way {
 
 impl Route {
     async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        // A copy takes the store seconds, and each is charged.
-        if request.body().content_length() > REPEATED_BYTES_MAX
-            || request.method() == Method::PUT && request.headers().contains_key("x-amz-copy-source")
-        {
-            return self.send_once(&request).await;
+        if request.body().content_length() > REPEATED_BYTES_MAX {
+            return self.send_once(request).await;
         }
         let is_answer = |reply: &Result<HttpResponse, _>| {
             reply.as_ref().is_ok_and(|reply| !reply.status().is_server_error())
         };
-        self.scouts.run(|| self.send_once(&request), is_answer, || self.close_idle_connections()).await
+        self.scouts.run(|| self.send_once(request.clone()), is_answer, || self.close_idle_connections()).await
     }
 
-    async fn send_once(&self, request: &HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn send_once(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         match &self.way {
             Way::Direct(pool) => pool.send(request).await,
             Way::Proxied(client) => {
                 let client = client.lock().clone();
-                let reply = Box::pin(send_unmetered(&client, with_origin(request.clone(), &self.base)?));
-                Ok(reply.await?.map(until_stalled))
+                send_unmetered(&client, with_origin(request, &self.base)?).await
             }
         }
     }
@@ -109,11 +101,6 @@ impl Route {
     }
 }
 
-/// For the library, since requests are sent again here.
-pub(crate) fn no_retries() -> RetryConfig {
-    RetryConfig { max_retries: 0, ..RetryConfig::default() }
-}
-
 impl Cloud {
     /// Paths for it come from [`crate::object_path`], and will start with `prefix`. It makes no request.
     pub(crate) fn bucket(
@@ -122,24 +109,15 @@ impl Cloud {
         prefix: &str,
         access: &Access,
         retries: bool,
-    ) -> Result<(AmazonS3, Weak<Ranges>), OpenError> {
-        let ranges = Ranges::new(self.service(Provider::Aws, name, access, retries)?, prefix);
-        let builder = match mark(prefix) == prefix {
-            true => self.client_builder(name),
-            // A batch names its keys in its body, under checksums, where marks cannot be taken out.
-            false => self.client_builder(name).with_disable_bulk_delete(true),
-        };
-        // Only the library knows the headers with which a key of the customer's own is sent.
-        let own_key =
-            "aws_sse_customer_key_base64".parse().ok().and_then(|key| builder.get_config_value(&key));
-        let shortcut = if own_key.is_some() { Weak::new() } else { Arc::downgrade(&ranges) };
-        Ok((builder.with_http_connector(Connector(ranges)).build()?, shortcut))
-    }
-
-    /// For a client that leaves addressing, signing and retrying to its connector.
-    pub(super) fn client_builder(&self, name: &str) -> AmazonS3Builder {
+    ) -> Result<AmazonS3, OpenError> {
+        let service = self.service(name, access, retries)?;
         let nobody = AwsCredential { key_id: String::new(), secret_key: String::new(), token: None };
-        self.builder()
+        let builder = match mark(prefix) == prefix {
+            true => self.builder(),
+            // A batch names its keys in its body, under checksums, where marks cannot be taken out.
+            false => self.builder().with_disable_bulk_delete(true),
+        };
+        builder
             .with_bucket_name(name)
             // Where the library thinks that it sends to, and says so in its errors.
             .with_config(AmazonS3ConfigKey::S3Endpoint, format!("s3://{}", name.replace([':', '/'], "-")))
@@ -147,22 +125,18 @@ impl Cloud {
             .with_s3_express(false)
             .with_credentials(Arc::new(StaticCredentialProvider::new(nobody)))
             .with_skip_signature(true)
-            .with_retry(no_retries())
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            .with_http_connector(service)
+            .build()
+            .map_err(OpenError::from)
     }
 
     /// For requests that the library cannot make. Their paths start at the bucket.
     pub(super) fn client(self: &Arc<Self>, bucket: &str, access: &Access) -> Result<HttpClient, Refusal> {
-        self.service(Provider::Aws, bucket, access, true).map(HttpClient::new)
+        self.service(bucket, access, true).map(HttpClient::new)
     }
 
-    /// Outside AWS, the paths that it is given start with the bucket's name.
-    pub(crate) fn service(
-        self: &Arc<Self>,
-        provider: Provider,
-        name: &str,
-        access: &Access,
-        retries: bool,
-    ) -> Result<Service, Refusal> {
+    fn service(self: &Arc<Self>, name: &str, access: &Access, retries: bool) -> Result<Service, Refusal> {
         let access_point = AccessPoint::parse(name)?;
         if let (Some(point), Some(given)) = (&access_point, &access.region)
             && point.region != *given
@@ -171,8 +145,8 @@ impl Cloud {
         }
         Ok(Service {
             bucket: name.to_owned(),
-            grants: self.grants(provider, access),
-            learnt: self.learnt(provider, name, access),
+            grants: self.grants(access),
+            learnt: self.learnt(name, access),
             retries,
             // The variable is `Access::requester_pays` for every bucket, and off by default for the same reason.
             requester_pays: access.requester_pays
@@ -183,14 +157,13 @@ impl Cloud {
             region: access_point.as_ref().map(|it| it.region.clone()).or(access.region.clone()),
             access_point,
             route: Arc::default(),
-            keeps_connections_ready: Arc::default(),
         })
     }
 }
 
 impl fmt::Debug for Service {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}://{}", self.grants.provider.scheme(), self.bucket)
+        write!(f, "s3://{}", self.bucket)
     }
 }
 
@@ -215,10 +188,7 @@ impl HttpService for Service {
 }
 
 fn is_listing(request: &HttpRequest) -> bool {
-    request
-        .uri()
-        .query()
-        .is_some_and(|query| query.split('&').any(|pair| matches!(pair, "list-type=2" | "comp=list")))
+    request.uri().query().is_some_and(|query| query.split('&').any(|pair| pair == "list-type=2"))
 }
 
 fn names_a_version(request: &HttpRequest) -> bool {
@@ -232,7 +202,7 @@ fn lists_uploads(request: &HttpRequest) -> bool {
 
 /// The library takes any XML, such as a gateway's page, for a listing of nothing.
 fn holds_a_listing(body: &[u8]) -> bool {
-    has_root(body, &["ListBucketResult", "ListObjectsV2Result", "EnumerationResults"])
+    has_root(body, &["ListBucketResult", "ListObjectsV2Result"])
 }
 
 /// The library takes any reply with an ETag for one, and web servers give that to their pages too.
@@ -265,9 +235,8 @@ fn drop_unreadable(headers: &mut HeaderMap) {
 impl Service {
     fn not_from_the_store(&self, status: http::StatusCode) -> Refusal {
         Refusal::passing(format!(
-            "{} for {self:?}, but not as {} answers. Check the endpoint, and any gateway before it",
-            status.as_u16(),
-            self.grants.provider.store_name()
+            "{} for {self:?}, but not as S3 answers. Check the endpoint, and any gateway before it",
+            status.as_u16()
         ))
     }
 
@@ -295,7 +264,7 @@ impl Service {
     }
 
     /// What only says how things stand, such as NoSuchKey and 412, is left for the library to read.
-    pub(super) async fn send(&self, request: &HttpRequest) -> Result<HttpResponse, Refusal> {
+    async fn send(&self, request: &HttpRequest) -> Result<HttpResponse, Refusal> {
         let (grant, _) = self.grants.current().await?;
         let (mut has_moved, mut has_set_clock) = (false, false);
         loop {
@@ -309,14 +278,7 @@ impl Service {
                 return Err(self.not_from_the_store(response.status()));
             }
             if matches!(response.status().as_u16(), 200..300 | 304 | 412 | 416) {
-                let class = match self.grants.provider {
-                    Provider::Aws => response.headers().get("x-amz-storage-class"),
-                    Provider::Google => response.headers().get("x-goog-storage-class"),
-                    Provider::Azure => {
-                        azure::note_append_blob(&mut response);
-                        None
-                    }
-                };
+                let class = response.headers().get("x-amz-storage-class");
                 if class.is_some_and(|class| CHARGED_CLASSES.iter().any(|charged| class == charged)) {
                     response.extensions_mut().insert(Cold);
                 }
@@ -325,16 +287,10 @@ impl Service {
             }
             let (head, body) = response.into_parts();
             let complaint = Complaint::read(head.status, body).await;
-            if complaint.code == "BlobAlreadyExists" {
-                return Ok(HttpResponse::from_parts(head, complaint.code.into()));
-            }
-            if head.status == 404 && !matches!(&*complaint.code, "NoSuchBucket" | "ContainerNotFound") {
+            if head.status == 404 && complaint.code != "NoSuchBucket" {
                 let is_missing = match *request.method() {
                     Method::HEAD => Box::pin(self.get_finds_nothing(request)).await?,
-                    _ => {
-                        matches!(&*complaint.code, "NoSuchKey" | "NoSuchVersion" | "BlobNotFound")
-                            && !is_listing(request)
-                    }
+                    _ => matches!(&*complaint.code, "NoSuchKey" | "NoSuchVersion") && !is_listing(request),
                 };
                 return match is_missing {
                     true => Ok(HttpResponse::from_parts(head, complaint.code.into())),
@@ -357,12 +313,7 @@ impl Service {
                     if complaint.blames_the_token() {
                         self.grants.discard();
                     }
-                    return Err(match self.grants.provider {
-                        Provider::Aws => complaint.refusal(&self.deed(request, &grant)),
-                        Provider::Azure => complaint
-                            .refusal_with(azure::advice(&complaint.code, !request.method().is_safe())),
-                        Provider::Google => complaint.refusal_with(google::advice(&complaint.code)),
-                    });
+                    return Err(complaint.refusal(&self.deed(request, &grant)));
                 }
             }
         }
@@ -388,8 +339,7 @@ impl Service {
         region: &str,
     ) -> Result<HttpResponse, Refusal> {
         let (route, mut target) = (self.route(grant, region)?, unmark_target(made.uri()));
-        let provider = self.grants.provider;
-        if provider == Provider::Aws && is_listing(made) {
+        if is_listing(made) {
             // XML cannot hold every character that a key can.
             target += "&encoding-type=url";
         }
@@ -405,15 +355,14 @@ impl Service {
         headers.extend(made.headers().iter().map(|(name, value)| (name.clone(), value.clone())));
         headers.insert(HOST, route.host.clone());
         headers.insert(USER_AGENT, HeaderValue::from_static(AGENT));
-        if provider == Provider::Aws && self.requester_pays {
+        if self.requester_pays {
             headers.insert("x-amz-request-payer", HeaderValue::from_static("requester"));
         }
-        match provider {
-            Provider::Aws => grant.sign(&mut request, "s3", region).await?,
-            Provider::Azure => azure::sign(&mut request, grant.secret.as_ref())?,
-            Provider::Google => google::sign(&mut request, grant.secret.as_ref())?,
-        }
-        route.send(request).await.map_err(|error| Refusal::unreachable(&route.base.to_string(), &error))
+        grant.sign(&mut request, "s3", region).await?;
+        let reply = route.send(request).await;
+        reply
+            .map(|reply| reply.map(until_stalled))
+            .map_err(|error| Refusal::unreachable(&route.base.to_string(), &error))
     }
 
     /// The last one serves, with its connections, for as long as it leads to the same place.
@@ -429,7 +378,7 @@ impl Service {
         let host = origin.split_once("://").unwrap_or_default().1.try_into().map_err(Refusal::lasting)?;
         let way = match Matcher::from_env().intercept(&base) {
             Some(_) => Way::Proxied(http_client(&url, LONGEST_PROXIED).into()),
-            None => Way::Direct(Pool::start(base.clone(), self.keeps_connections_ready.clone())),
+            None => Way::Direct(Pool::start(base.clone())),
         };
         let (endpoint, prefix) = (grant.endpoint.clone(), base.path().trim_end_matches('/').to_owned());
         let (region, scouts) = (region.to_owned(), Scouts::new(self.grants.cloud.silences.clone()));
@@ -440,13 +389,12 @@ impl Service {
         if let Some(point) = &self.access_point {
             return point.url(grant.endpoint.as_deref(), grant.variant);
         }
-        let (Grants { cloud, provider, access, .. }, bucket) = (&self.grants, &self.bucket);
+        let (Grants { cloud, access, .. }, bucket) = (&self.grants, &self.bucket);
         // Off by default, because a bucket's name in the host needs DNS and a certificate for it. It gains only
         // access, so nothing was measured. Turn it on for a server that takes no bucket in the path.
         // journal/accounts.md covers addressing, but not this switch.
         let host_names_bucket = cloud.is_on("AWS_VIRTUAL_HOSTED_STYLE_REQUEST");
         Ok(match &grant.endpoint {
-            Some(endpoint) if *provider != Provider::Aws => endpoint.clone(),
             Some(endpoint) if host_names_bucket && access.endpoint.is_none() => endpoint.clone(),
             Some(endpoint) => format!("{endpoint}/{bucket}"),
             None if grant.variant.fips && bucket.contains('.') => {
@@ -503,9 +451,8 @@ mod tests {
         let own = [("AWS_SKIP_SIGNATURE", "true"), ("AWS_REGION", "us-east-2")];
         let cloud = Cloud::new(own.iter().chain(variables).copied());
         cloud.open(url, access)?;
-        let Location::Bucket { bucket, .. } = Location::parse(url)? else { unreachable!() };
-        let (service, grant) =
-            (cloud.service(Provider::Aws, &bucket, access, false)?, cloud.grant(access).await?);
+        let Location::S3 { bucket, .. } = Location::parse(url)? else { unreachable!() };
+        let (service, grant) = (cloud.service(&bucket, access, false)?, cloud.grant(access).await?);
         let region = service.region(&grant);
         Ok(format!("{} {region}", service.base_url(&grant, &region)?))
     }

@@ -10,9 +10,8 @@ use crate::batch::{RuleKey, SectionRef};
 use crate::counting::policy::{Load, MOST_PARTITIONS, to_detach};
 use crate::counting::shard::{PARTITIONS_REGISTER, Shard};
 use crate::counting::state::{Commit, ShardState};
-use crate::counting::threads::compute;
 use crate::error::Result;
-use crate::stored::encode;
+use crate::stored::{compute, encode};
 
 pub enum Division {
     Rules(Vec<Family>),

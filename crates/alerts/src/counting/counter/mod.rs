@@ -16,7 +16,6 @@ use tokio::time::Instant;
 use super::log::WindowLog;
 use super::policy::{MemoryShare, Pace};
 use super::progress::{self, ERROR_REGISTER, Progress, RECOVERY_REGISTER};
-use super::read_ahead::ReadAhead;
 use super::reading::Reading;
 use super::shard::{Assignment, PARTITIONS_REGISTER, Shard};
 use super::state::{Commit, ShardState};
@@ -226,7 +225,11 @@ impl<'a> Counter<'a> {
         self.assign(snapshot).await?;
         // They may be of a later snapshot than this one.
         let [version, _] = Assignment::versions_in(&self.backend.catalog.latest());
-        self.state.windows.follow_rules(&self.assignment.rules, version.unwrap_or_default());
+        self.state.windows.follow_rules(
+            &self.assignment.rules,
+            version.unwrap_or_default(),
+            self.backend.environment.now(),
+        );
         if let Some(partition) = self.assignment.partitions.all.get(&self.state.shard.partition) {
             self.state.windows.confine(self.range(), &partition.rules);
         }
@@ -268,16 +271,13 @@ impl<'a> Counter<'a> {
         horizon: Horizon,
     ) -> Result<bool> {
         self.follow_rules(ledger.snapshot()).await?;
-        self.state.windows.follow_older_lines(&self.assignment.rules, &horizon);
         let is_replay = self.state.progress.replay_through.is_some();
         let (backend, config) = (&self.backend.with_one_wait(), self.config);
         let memory = self.memory.allowance(self.state.windows.bytes(), config.counting_bytes);
-        let read_ahead = &ReadAhead::for_one_of(self.memory.shards());
         let mut reading = Reading {
             duty: &self.duty,
             backend,
             backend_for_pages: &self.backend_for_windows(),
-            read_ahead,
             ledger,
             search: &config.search,
             search_until: self.can_detach().then(|| Instant::now() + SHARED_SEARCH_TIME),
@@ -289,9 +289,7 @@ impl<'a> Counter<'a> {
             largest_group: config.counting_group_bytes.max(memory),
             now: self.stopwatch.read(),
             windows: std::mem::take(&mut self.state.windows),
-            is_replay,
             verdicts: Vec::new(),
-            passed_on: Vec::new(),
             unreadable: Vec::new(),
             slow_rules: &mut self.slow_rules,
         };
@@ -306,7 +304,7 @@ impl<'a> Counter<'a> {
             }
             outcome => outcome?,
         }
-        let Reading { windows, verdicts, passed_on, unreadable, rules, .. } = reading;
+        let Reading { windows, verdicts, unreadable, .. } = reading;
         self.memory.allowance(windows.bytes(), config.counting_bytes);
         (self.state.windows, self.all_read) = (windows, horizon);
         if let Some((_, error)) = unreadable.last() {
@@ -318,11 +316,8 @@ impl<'a> Counter<'a> {
         self.state.progress.replay_through.take_if(|last| *last <= self.state.progress.counted_through);
 
         let mut commit = Commit::after(ledger.snapshot());
-        let mut alerts = backend
-            .catalog
-            .attend(&self.duty, lines::write_alerts(backend, read_ahead, ledger, &rules, verdicts))
-            .await?;
-        passed_on.iter().flat_map(|it| it.findings(&rules)).for_each(|it| alerts.push_finding(it));
+        let mut alerts =
+            backend.catalog.attend(&self.duty, lines::write_alerts(backend, ledger, verdicts)).await?;
         alerts.finish(backend.new_object()).into_iter().for_each(|batch| commit.record(batch));
         // Were a rule to come back with batches unread, both its old shards and the root would count those.
         if let Some(pruned) = self.assignment.pruned.as_ref().filter(|_| is_complete) {

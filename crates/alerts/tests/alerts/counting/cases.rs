@@ -627,49 +627,6 @@ async fn a_line_with_the_time_and_text_of_a_gone_one_is_new_unless_its_source_me
     }
 }
 
-/// In one history the second file is the first, read again, and ann has two events. In the other it is a new log that
-/// says the same, and she has four. Names, numbers, times and texts are the same in both.
-#[tokio::test(start_paused = true)]
-async fn a_file_that_repeats_a_removed_sources_is_a_copy_unless_its_source_is_all_new() {
-    let returns = [("old.json", false), ("old.json", true), ("new.json", false), ("new.json", true)];
-    for (all_new, events) in [(false, 2), (true, 4)] {
-        for (key, historical) in returns {
-            for then in ["none", "restart", "lost windows", "added again"] {
-                let mut rig = Rig::new(&count("< 9")).await;
-                rig.node.land("old.json", &a("ann", 0..2)).await;
-                seconds(10.0).await;
-                add_the_source_again(&rig, SourceSettings { all_new, ..Default::default() }).await;
-                rig.node.land_in("logs", key, &a("ann", 0..2), historical).await;
-                seconds(10.0).await;
-                if then == "added again" {
-                    add_the_source_again(&rig, Default::default()).await;
-                    rig.node.land_in("logs", key, &a("ann", 0..2), true).await;
-                    seconds(10.0).await;
-                    rig.lose_windows().await;
-                } else {
-                    rig.suffer(then).await;
-                }
-                assert_eq!(rig.outcome().await, [format!("ann {events}")], "{key} {historical} {then}");
-            }
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn lines_are_all_new_though_their_source_came_and_went_while_counting_was_down() {
-    for (all_new, expected) in [(false, "ann 2"), (true, "ann 4")] {
-        let mut rig = Rig::new(&count("< 9")).await;
-        rig.node.land("old.json", &a("ann", 0..2)).await;
-        seconds(10.0).await;
-        rig.stop().await;
-        add_the_source_again(&rig, SourceSettings { all_new, ..Default::default() }).await;
-        rig.node.land("old.json", &a("ann", 0..2)).await;
-        remove_the_source(&rig).await;
-        rig.start().await;
-        assert_eq!(rig.outcome().await, [expected]);
-    }
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_log_that_was_rotated_before_its_source_was_added_again_counts_once() {
     let rig = Rig::new(&count(">= 2")).await;

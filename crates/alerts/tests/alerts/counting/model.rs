@@ -456,38 +456,12 @@ fn the_same_holds_for_windows_that_do_not_fit() {
     try_each(seeds(), |seed| try_rule(seed, true, Twist::GroupsDoNotFit, rule(seed), files));
 }
 
-/// These scan each window hundreds of times, so the seeds are dealt out to tests that run side by side.
-mod the_same_holds_for_refunds_and_repeats_that_do_not_fit {
-    use super::*;
-
-    fn try_quarter(quarter: u64) {
-        let Range { start, end } = seeds();
-        let [from, to] = [quarter, quarter + 1].map(|it| start + (end - start) * it / 4);
-        try_each(from..to, |seed| match seed as usize % 4 {
-            0 | 1 => try_rule(seed, true, Twist::GroupsDoNotFit, RULES[1], repeats),
-            sum => try_rule(seed, true, Twist::GroupsDoNotFit, RULES[sum], refunds),
-        });
-    }
-
-    #[test]
-    fn first_quarter() {
-        try_quarter(0);
-    }
-
-    #[test]
-    fn second_quarter() {
-        try_quarter(1);
-    }
-
-    #[test]
-    fn third_quarter() {
-        try_quarter(2);
-    }
-
-    #[test]
-    fn fourth_quarter() {
-        try_quarter(3);
-    }
+#[test]
+fn the_same_holds_for_refunds_and_repeats_that_do_not_fit() {
+    try_each(seeds(), |seed| match seed as usize % 4 {
+        0 | 1 => try_rule(seed, true, Twist::GroupsDoNotFit, RULES[1], repeats),
+        sum => try_rule(seed, true, Twist::GroupsDoNotFit, RULES[sum], refunds),
+    });
 }
 
 #[test]

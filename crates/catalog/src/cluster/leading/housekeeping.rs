@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use spoor_model::Seq;
 use spoor_store::Path;
@@ -13,9 +12,9 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::cluster::Node;
-use crate::log::{CheckpointRef, ChunkRef, Compaction, Compactions, Group, Head, Layout, Name, RunRef};
+use crate::log::{CheckpointRef, ChunkRef, Group, Head, Layout, Name, RunRef};
 use crate::replica::{Replica, View};
-use crate::runs::{RunWriter, Series, Step, choose_compaction, compact};
+use crate::runs::{RunWriter, choose_compaction, compact};
 use crate::{CatalogError, Config, RegisterUpdate, Snapshot, codec};
 
 const COMPACTIONS_AT_ONCE: usize = 3;
@@ -32,15 +31,14 @@ enum Job {
     Chunk,
     /// It writes a run too, of this name.
     Checkpoint(Name),
-    /// One step of it.
-    Compaction(Compaction),
+    Compaction(Vec<RunRef>),
     Sweep,
 }
 
 enum Product {
     Chunk(ChunkRef),
     Checkpoint(CheckpointRef, Option<RunRef>),
-    Compaction(Compaction, Step),
+    Compaction(Vec<RunRef>, Option<RunRef>),
     Listing(Vec<(Name, Path)>),
 }
 
@@ -66,8 +64,8 @@ impl Housekeeping {
 
     /// The layout with the finished jobs' objects, if there are any. The caller must write it, or stop
     /// leading, before it calls [`Self::start_work`].
-    pub fn finished_work(&mut self, current: &Head) -> Option<(Layout, Compactions)> {
-        let (mut layout, mut compactions) = (current.layout.clone(), current.compactions.clone());
+    pub fn finished_work(&mut self, current: &Layout) -> Option<Layout> {
+        let mut layout = current.clone();
         while let Some(ended) = self.tasks.try_join_next() {
             let (name, product) = ended.ok()?;
             self.jobs.remove(&name);
@@ -77,8 +75,10 @@ impl Housekeeping {
                     layout.checkpoint = Some(checkpoint);
                     layout.runs.extend(run);
                 }
-                Some(Product::Compaction(compaction, step)) => {
-                    step.record(compaction, &mut layout.runs, &mut compactions);
+                Some(Product::Compaction(inputs, output)) => {
+                    if let Some(start) = layout.runs.iter().position(|run| *run == inputs[0]) {
+                        layout.runs.splice(start..start + inputs.len(), output);
+                    }
                 }
                 Some(Product::Listing(unnamed)) => self.condemned = unnamed,
                 None => {}
@@ -86,7 +86,7 @@ impl Housekeeping {
         }
         let checkpointed = layout.checkpoint_seq();
         layout.chunks.retain(|chunk| chunk.last > checkpointed);
-        (layout != current.layout || compactions != current.compactions).then_some((layout, compactions))
+        Some(layout).filter(|layout| layout != current)
     }
 
     pub fn trim_tail(&self, head: &mut Head, purge_through: Seq) {
@@ -124,7 +124,7 @@ impl Housekeeping {
             let run = Name::new(&node.environment, self.epoch);
             self.start(Job::Checkpoint(run), |node, name| write_checkpoint(node, name, run, view.clone()));
         }
-        self.start_compactions(view);
+        self.start_compaction(view);
         let hurried =
             self.hurried_sweeps > 0 && !purging && !self.is_running(|job| matches!(job, Job::Chunk));
         if (hurried || self.last_sweep.elapsed() >= node.config.sweep_interval)
@@ -143,38 +143,27 @@ impl Housekeeping {
         }
     }
 
-    fn start_compactions(&mut self, view: &Arc<View>) {
-        let Head { layout: Layout { runs, .. }, compactions, .. } = &view.head;
-        for unfinished in &compactions.unfinished {
-            if !self.is_running(|job| matches!(job, Job::Compaction(running) if running == unfinished)) {
-                self.start_step(unfinished.clone(), view.clone());
-            }
-        }
-        let busy_until = Vec::from_iter(self.jobs.values().filter_map(|job| match job {
-            Job::Compaction(running) => Some(running.inputs_among(runs).end + running.outputs),
-            _ => None,
-        }));
-        let idle = Series::among(&view.runs[*busy_until.iter().max().unwrap_or(&0)..], compactions);
-        if busy_until.len() < COMPACTIONS_AT_ONCE
-            && let Some(chosen) = choose_compaction(&Vec::from_iter(idle.iter().map(|series| series.rows())))
-        {
-            let first_input = idle[chosen.start].0[0].reference.name;
-            let inputs = idle[chosen].iter().map(|series| series.0.len()).sum();
-            self.start_step(
-                Compaction { first_input, inputs, outputs: 0, next_key: Bytes::new() },
-                view.clone(),
-            );
-        }
-    }
-
-    fn start_step(&mut self, compaction: Compaction, view: Arc<View>) {
-        self.start(Job::Compaction(compaction.clone()), |node, name| async move {
-            let positions = compaction.inputs_among(&view.head.layout.runs);
-            let inputs = Series::among(&view.runs[positions.clone()], &view.head.compactions);
-            let rows = (compaction.next_key.clone(), node.config.rows_per_compaction_step);
+    fn start_compaction(&mut self, view: &Arc<View>) {
+        let busy = self
+            .jobs
+            .values()
+            .filter_map(|job| if let Job::Compaction(inputs) = job { Some(inputs) } else { None });
+        let busy: Vec<_> = busy.collect();
+        let runs = &view.head.layout.runs;
+        let idle_from = runs
+            .iter()
+            .rposition(|run| busy.iter().any(|inputs| inputs.contains(run)))
+            .map_or(0, |last| last + 1);
+        let rows: Vec<_> = runs[idle_from..].iter().map(|run| run.rows).collect();
+        let Some(chosen) = choose_compaction(&rows).filter(|_| busy.len() < COMPACTIONS_AT_ONCE) else {
+            return;
+        };
+        let chosen = idle_from + chosen.start..idle_from + chosen.end;
+        let (inputs, open) = (runs[chosen.clone()].to_vec(), view.runs[chosen.clone()].to_vec());
+        let snapshot = view.state.snapshot.clone();
+        self.start(Job::Compaction(inputs.clone()), |node, name| async move {
             let writer = RunWriter::new(&node.replica.bucket, name, node.config.ledger_block_bytes);
-            let step = compact(&inputs, rows, positions.start == 0, &view.state.snapshot, writer).await?;
-            Ok(Product::Compaction(compaction, step))
+            Ok(Product::Compaction(inputs, compact(open, chosen.start == 0, &snapshot, writer).await?))
         });
     }
 

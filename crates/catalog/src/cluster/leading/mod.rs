@@ -19,10 +19,11 @@ use crate::log::StoredHead;
 pub async fn lead(node: &Arc<Node>, won: StoredHead, inherited: Vec<Member>) -> Result<(), CatalogError> {
     let epoch = won.head.leadership.epoch;
     let (proposals, queue) = mpsc::channel(PROPOSALS_WAITING_MAX);
-    let mut roster = Roster::new(inherited.clone(), epoch == 1, node.config.pin_lease, Instant::now());
+    let ousted = node.members().iter().find(|member| !inherited.contains(member)).cloned();
+    let mut roster = Roster::new(inherited, epoch == 1, node.config.pin_lease, Instant::now());
     roster.inherit(&node.declined.lock());
-    for lost in node.members().iter().filter(|member| !inherited.contains(member)) {
-        roster.note_lost_in_failover(lost.address.clone(), Instant::now());
+    if let Some(member) = ousted {
+        roster.note_silent(member.address, Instant::now());
     }
     let leader = Arc::new(Leader {
         epoch,

@@ -91,7 +91,7 @@ impl Sequencer<'_> {
         let (commits, waiting) = self.decide_waiting(&view, first);
         let resigning = self.leader.resign.is_cancelled();
         let leadership = self.leadership(&view.head.leadership, support, resigning);
-        let layout = self.housekeeping.finished_work(&view.head);
+        let layout = self.housekeeping.finished_work(&view.head.layout);
         let overdue = self.last_exchange.elapsed() >= RENEWAL_INTERVAL;
         let renewal = overdue && self.node.has_peers();
         let format =
@@ -100,9 +100,7 @@ impl Sequencer<'_> {
 
         if !commits.is_empty() || layout.is_some() || renewal || has_news {
             let mut head = Head { leadership, format, ..view.head.successor(&self.node.environment) };
-            if let Some(layout) = layout {
-                (head.layout, head.compactions) = layout;
-            }
+            head.layout = layout.unwrap_or(head.layout);
             head.seq += commits.len() as u64;
             head.tail.extend(Group::of(&commits));
             self.housekeeping.trim_tail(&mut head, purge_through(&view.state.snapshot));

@@ -84,17 +84,12 @@ impl Draft<'_> {
         for (new, earlier_alerts) in files.iter().zip(earlier_alerts) {
             let in_commit = |object: &ObjectId| alerts.iter().any(|batch| batch.object == *object);
             require(new.alerts.iter().all(in_commit), "a file names an alert batch of another commit")?;
-            let kept = entries.kept_segments.remove(&new.file.id);
-            require(
-                kept.is_some() == new.facts.extends.is_some(),
-                "a file extends blocks that are not its own",
-            )?;
             entries.put(FileEntry {
                 file: new.file.clone(),
                 outcome: new.outcome.clone(),
                 facts: new.facts.clone(),
                 seq: self.seq,
-                segments: [kept.unwrap_or_default(), segments_of(new.file.source, &new.facts)].concat(),
+                segments: segments_of(new.file.source, &new.facts),
                 alerts: [earlier_alerts, new.alerts.clone()].concat(),
             });
         }
@@ -106,7 +101,7 @@ impl Draft<'_> {
         let entries = self.entries(files.iter().map(|file| (source, file.key.as_str())))?;
         let (retained_from, mut replaced, mut forgotten) =
             (self.source(source)?.expired_by(), Vec::new(), Vec::new());
-        let (mut clues, mut dismisses) = (Vec::new(), false);
+        let mut clues = Vec::new();
         for (Amendment { id, change, .. }, entry) in files.iter().zip(entries) {
             let Some(old) = entry.filter(|entry| entry.file.id == *id && self.amended.insert((source, *id)))
             else {
@@ -124,11 +119,6 @@ impl Draft<'_> {
             if new.as_ref() != Some(&old) {
                 let forgets = matches!(change, Amend::Forget | Amend::ForgetIfGone);
                 forgotten.extend(forgets.then(|| old.clone()));
-                if *change == Amend::ForgetIfGone && (old.records() > 0 || old.is_gap()) {
-                    let (key, value) = old.row_once_dismissed();
-                    self.write(key, value);
-                }
-                dismisses |= matches!(change, Amend::Dismiss | Amend::ForgetIfGone);
                 replaced.push((Some(old), new));
             }
         }
@@ -136,13 +126,10 @@ impl Draft<'_> {
             clues.iter().map(|(file, stream, hash)| (file, *stream, Clue::unguarded(*hash))),
         ))?;
         self.hide(forgotten.iter())?;
-        if dismisses {
-            self.change_source(source, |state, seq| state.last_dismissal = seq)?;
-        }
         self.replace(source, &replaced, None)
     }
 
-    pub(super) fn replace(
+    fn replace(
         &mut self,
         source: SourceId,
         entries: &[Replacement],
@@ -174,23 +161,12 @@ impl Draft<'_> {
 
     /// Hides the files wherever merges have taken them.
     fn hide<'e>(&mut self, entries: impl Iterator<Item = &'e FileEntry>) -> Result<(), Stop> {
-        let holders = self.holders_of(entries)?;
-        self.changes.extend(holders.into_iter().map(|(id, files)| Change::Hide(id, Vec::from_iter(files))));
-        Ok(())
-    }
-
-    /// The segments that have the files' blocks now, each with the IDs of those blocks.
-    pub(super) fn holders_of<'e>(
-        &self,
-        entries: impl Iterator<Item = &'e FileEntry>,
-    ) -> Result<BTreeMap<SegmentId, BTreeSet<FileId>>, Stop> {
-        let places =
-            entries.flat_map(|entry| entry.segments.iter().map(|segment| (*segment, entry.id_of_blocks())));
+        let places = entries.flat_map(|entry| entry.segments.iter().map(|segment| (*segment, entry.file.id)));
         let mut places: Vec<_> = places.collect();
-        let mut holders = BTreeMap::<SegmentId, BTreeSet<FileId>>::new();
+        let mut hidden = BTreeMap::<SegmentId, BTreeSet<FileId>>::new();
         while !places.is_empty() {
             for (segment, file) in places.extract_if(.., |(id, _)| self.snapshot.segment(*id).is_some()) {
-                holders.entry(segment).or_default().insert(file);
+                hidden.entry(segment).or_default().insert(file);
             }
             let keys: Vec<_> =
                 places.iter().map(|(segment, _)| Table::Forwards.object_key(*segment)).collect();
@@ -201,7 +177,8 @@ impl Draft<'_> {
             }
             places = onward;
         }
-        Ok(holders)
+        self.changes.extend(hidden.into_iter().map(|(id, files)| Change::Hide(id, Vec::from_iter(files))));
+        Ok(())
     }
 }
 
@@ -218,9 +195,6 @@ pub(super) fn memory(entry: FileEntry, outcome: FileOutcome) -> FileEntry {
         overwritten,
         checksums,
         given,
-        lists_version: entry.facts.lists_version,
-        hunted: entry.facts.hunted,
-        read_as_historical: entry.facts.read_as_historical,
         ..FileFacts::default()
     };
     FileEntry { outcome, facts, segments: Vec::new(), ..entry }
@@ -241,19 +215,16 @@ fn amended(mut entry: FileEntry, change: &Amend, retained_from: Timestamp, seq: 
             return amended(entry, &Amend::Forget, retained_from, seq);
         }
         Amend::Gone(gone) => entry.facts.gone = *gone && is_indexed,
-        Amend::Keep { kept, gone, is_outdated } if is_indexed => {
-            entry.facts.keep(kept.clone(), *is_outdated);
-            (entry.facts.gone, entry.seq) = (*gone, seq);
+        Amend::Keep { kept, gone } if is_indexed => {
+            (entry.facts.kept, entry.facts.gone, entry.seq) = (Some(kept.clone()), *gone, seq);
         }
         Amend::Dismiss => {
             entry.facts.dismissed |= entry.is_unread() || entry.facts.excused;
             entry.facts.undecoded_is_dismissed |= entry.is_undecoded();
         }
         Amend::ReadsAlike { reading, as_of } => {
-            entry.facts.read_as_historical = entry.read_as_historical();
             (entry.facts.reading, entry.seq) = (*reading, entry.seq.max(*as_of))
         }
-        Amend::CloseGap => return Some(entry).filter(|it| !it.is_gap()),
         Amend::Excuse(excused) => entry.facts.excused = *excused,
         // No search or merge looks at blocks that old, so they need not be hidden.
         Amend::Expire if entry.is_listed() && entry.time().to <= retained_from => {

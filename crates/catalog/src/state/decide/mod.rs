@@ -6,7 +6,6 @@ mod files;
 mod ownership;
 mod registers;
 mod succession;
-mod watched;
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -21,7 +20,7 @@ use spoor_model::{
 use super::change::Change;
 use super::rows::{self, Key, RequestId, Table};
 use super::{
-    Command, Commit, Committed, ExpiredBatch, Holder, Precondition, RecordedBatch, Refusal, RegisterUpdate,
+    Command, Commit, Committed, ExpiredBatch, Holder, Proviso, RecordedBatch, Refusal, RegisterUpdate,
     Reindexing, RestorationStep, Segment, Snapshot, SourceState, SourceTotals, State, Unread,
 };
 use crate::{CatalogError, codec};
@@ -34,7 +33,7 @@ pub struct Request {
     /// An earlier copy may still be on its way.
     pub resent: bool,
     pub command: Arc<Command>,
-    pub preconditions: Vec<Precondition>,
+    pub proviso: Option<Proviso>,
 }
 
 pub type Verdict = Result<Committed, Refusal>;
@@ -154,7 +153,7 @@ impl<'a> Draft<'a> {
     }
 
     fn request(&mut self, request: &Request) -> Result<(), Stop> {
-        request.preconditions.iter().try_for_each(|precondition| precondition.check(self.snapshot))?;
+        request.proviso.iter().try_for_each(|proviso| proviso.check(self.snapshot))?;
         self.command(&request.command)
     }
 
@@ -168,7 +167,6 @@ impl<'a> Draft<'a> {
                     return Ok(());
                 }
                 self.note_coverage(files)?;
-                self.require_fenced_lists(files)?;
                 return self.require_present_settings(files);
             }
             Command::Amend { source, files } => {
@@ -187,9 +185,6 @@ impl<'a> Draft<'a> {
             &Command::CountReindexing { source, as_of, files } => {
                 return self.change_source(source, |state, _| state.reindexing.counted(as_of, files));
             }
-            &Command::BoundAwaited { source, as_of, time } => {
-                return self.change_source(source, |state, _| state.reindexing.bound_awaited(as_of, time));
-            }
             &Command::BoundUnread { source, as_of, time } => {
                 return self.change_source(source, |SourceState { unread, .. }, _| {
                     if unread.grown <= as_of {
@@ -201,7 +196,6 @@ impl<'a> Draft<'a> {
             Command::Merge { inputs, output, dropped } => {
                 return self.merge(inputs, output.as_ref(), dropped);
             }
-            Command::RecordHunt { files, alerts, rule } => return self.record_hunt(files, alerts, *rule),
             Command::Transact { registers, alerts } => return self.transact(registers, alerts),
             Command::ExpireAlerts { register, batches } => {
                 self.transact(std::slice::from_ref(register), &[])?;
@@ -338,14 +332,12 @@ impl<'a> Draft<'a> {
             restoration: None,
             bound_moved_back: 0,
             once_retained_from: None,
-            former_globs: Vec::new(),
             allows_for_guesses: false,
             only_guesses_before: None,
             has_divided: false,
             dividing_since: None,
             no_logs: Default::default(),
             is_migrated: true,
-            last_dismissal: 0,
         };
         let retained_from = state.bound_at(added_at.min(self.now));
         Ok(Change::PutSource(Box::new(SourceState { retained_from, ..state })))
@@ -360,9 +352,6 @@ impl<'a> Draft<'a> {
         let mut state = before.clone();
         state.reindexing.catch_up(self.seq);
         change(&mut state, self.seq);
-        if state.totals.files_indexed > 0 && state.source.settings.read != before.source.settings.read {
-            state.note_new_settings(&before.source.settings.read, self.seq);
-        }
         self.sources.insert(id, state.clone());
         if state != (SourceState { totals: state.totals, ..before.clone() }) {
             self.changes.push(Change::PutSource(state.into()));

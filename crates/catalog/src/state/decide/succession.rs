@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use spoor_model::{FileId, FileRef, Overwrites, SegmentId, SourceId, Tag, TimeRange};
 
 use super::files::{Replacement, memory};
-use super::watched::knew_hunts;
 use super::{DROPS_A_LINE, Draft, Stop, require};
 use crate::state::succession::{Original, Rest, Share, Take, displaced_key};
 use crate::state::{FileEntry, FileFacts, FileOutcome, PublishedFile, Refusal, SourceState};
@@ -20,8 +19,6 @@ pub(super) struct Entries<'a> {
     rows: BTreeMap<(SourceId, String), Replacement>,
     /// Those whose lines are to be hidden, as they were.
     pub hidden: Vec<FileEntry>,
-    /// For each new file that [extends](FileFacts::extends) earlier blocks, where those are.
-    pub kept_segments: BTreeMap<FileId, Vec<SegmentId>>,
     /// The commit's segments that may hold lines of a source's file.
     segments_of: &'a dyn Fn(SourceId, &FileFacts) -> Vec<SegmentId>,
 }
@@ -67,7 +64,7 @@ impl Entries<'_> {
                 let rest = rest_of(&old, rest);
                 Some(gone(FileEntry { segments: (self.segments_of)(old.file.source, &rest.facts), ..rest }))
             }
-            Share::Unknown { checksums, given } => Some(gone(gap_of(&old, checksums, given, new))),
+            Share::Unknown { checksums, given } => Some(gone(gap_of(&old, checksums, given))),
             Share::Dismissed if !old.is_listed() && old.is_displaced() => None,
             Share::Nothing if old.alerts.is_empty() && old.outcome != FileOutcome::Forgotten => None,
             Share::Nothing | Share::Dismissed => Some(displaced(memory(old.clone(), FileOutcome::Forgotten))),
@@ -103,13 +100,6 @@ fn is_accounted_for(old: &FileEntry, share: &Share, new: &PublishedFile, source:
     }
 }
 
-/// Whether the new file leaves the entry's blocks where they are, as its own.
-fn extends(new: &PublishedFile, old: &FileEntry, share: &Share) -> bool {
-    matches!(share, Share::Whole)
-        && new.replaces == Some(old.file.id)
-        && new.facts.extends == Some(old.id_of_blocks())
-}
-
 fn keys_of(take: &Take) -> [String; 2] {
     [take.name.clone(), displaced_key(&take.name, take.stream)]
 }
@@ -129,13 +119,10 @@ fn rest_of(old: &FileEntry, rest: &Rest) -> FileEntry {
     let mut entry = old.clone();
     entry.file.id = id;
     entry.outcome = FileOutcome::Indexed { records, log_bytes, time, warning: None };
-    // Only its own history keeps a hunt that is tried again from repeating itself.
-    if old.facts.hunted == 0 {
-        entry.alerts.drain(..old.alerts.len().saturating_sub(ALERT_BATCHES_OF_A_REST));
-    }
+    entry.alerts.drain(..old.alerts.len().saturating_sub(ALERT_BATCHES_OF_A_REST));
     let facts = &mut entry.facts;
     (facts.copied, facts.digest, facts.guessed_times) = (true, None, guessed_times);
-    (facts.copy_is_apart, facts.extends, facts.checkpoint) = (true, None, Vec::new());
+    facts.copy_is_apart = true;
     facts.records_without_fields = facts.records_without_fields.min(records);
     facts.records_read_in_part = facts.records_read_in_part.min(records);
     if let Some(stream) = &mut facts.stream {
@@ -144,7 +131,7 @@ fn rest_of(old: &FileEntry, rest: &Rest) -> FileEntry {
     entry
 }
 
-fn gap_of(old: &FileEntry, checksums: &[u8], given: &[u64], new: &PublishedFile) -> FileEntry {
+fn gap_of(old: &FileEntry, checksums: &[u8], given: &[u64]) -> FileEntry {
     let mut gap = old.clone();
     if old.is_gap() {
         // Another version that means to take the same lines must be refused.
@@ -155,8 +142,6 @@ fn gap_of(old: &FileEntry, checksums: &[u8], given: &[u64], new: &PublishedFile)
     }
     gap.facts.given.extend(given);
     gap.facts.given.sort_unstable();
-    let log = new.facts.stream.as_ref().map(|it| it.log).filter(|log| !gap.facts.successors.contains(log));
-    gap.facts.successors.extend(log);
     gap
 }
 
@@ -202,36 +187,22 @@ impl Draft<'_> {
         let found = self.entries(others.iter().map(|(source, key)| (*source, key.as_str())))?;
         let own = files.iter().map(|new| (new.file.source, new.file.key.clone())).zip(own);
         let rows = others.into_iter().zip(found).chain(own).map(|(key, entry)| (key, (entry.clone(), entry)));
-        let mut entries =
-            Entries { rows: rows.collect(), hidden: Vec::new(), kept_segments: BTreeMap::new(), segments_of };
+        let mut entries = Entries { rows: rows.collect(), hidden: Vec::new(), segments_of };
 
         let mut overtaken = self.leave_clues(files)?;
         overtaken.extend(self.with_unseen_namesakes(files)?);
         for new in files {
-            let overwrites = self.source(new.file.source)?.source.settings.overwrites;
-            let (mut lines_taken, mut starts) = (0, Vec::new());
+            let mut lines_taken = 0;
             for take in takes_of(new) {
-                let Some(old) = entries.remove(take, &new.file).filter(|old| knew_hunts(new, old)) else {
+                let Some(old) = entries.remove(take, &new.file) else {
                     overtaken.push(new.file.id);
                     break;
                 };
                 if let Share::Lines { taken, .. } = take.share {
                     lines_taken += taken;
                 }
-                // Each whole text is the new file's start, so the sums alone would let its lines stand for two texts'.
-                if matches!(take.share, Share::Whole) {
-                    require(!starts.iter().any(|it| old.shows_other_events(it, overwrites)), DROPS_A_LINE)?;
-                    starts.push(old.clone());
-                }
                 require(is_accounted_for(&old, &take.share, new, self.source(take.source)?), DROPS_A_LINE)?;
-                if !extends(new, &old, &take.share) {
-                    entries.divide(old, &take.share, new);
-                } else if let Some(segments) = self.segments_to_keep(&old)? {
-                    require(new.outcome.records() >= old.records(), DROPS_A_LINE)?;
-                    entries.kept_segments.insert(new.file.id, segments);
-                } else {
-                    overtaken.push(new.file.id);
-                }
+                entries.divide(old, &take.share, new);
             }
             require(lines_taken <= new.outcome.records(), DROPS_A_LINE)?;
         }
@@ -240,9 +211,6 @@ impl Draft<'_> {
         }
         for new in files {
             let Some(old) = entries.slot(new.file.source, &new.file.key).take() else { continue };
-            if !knew_hunts(new, &old) {
-                return Err(Refusal::FilesChanged(vec![new.file.id]).into());
-            }
             if new.log.is_some() {
                 entries.divide(old, &Share::Nothing, new);
                 continue;
@@ -254,30 +222,5 @@ impl Draft<'_> {
             entries.hidden.push(old);
         }
         Ok(entries)
-    }
-
-    /// `None` if its blocks are to be replaced. An order to index again and a rebuild both take any later version for
-    /// a sign that this has been done.
-    fn segments_to_keep(&self, old: &FileEntry) -> Result<Option<Vec<SegmentId>>, Stop> {
-        let segments = Vec::from_iter(self.holders_of([old].into_iter())?.into_keys());
-        let is_damaged =
-            segments.iter().filter_map(|id| self.snapshot.segment(*id)).any(|it| it.damaged.is_some());
-        let is_due = old.facts.kept.is_some() || self.source(old.file.source)?.must_reindex(old);
-        Ok((old.records() > 0 && !is_damaged && !is_due).then_some(segments))
-    }
-}
-
-impl FileEntry {
-    /// Whether both show records, and equal ones among them are two events that no one line may stand for.
-    ///
-    /// Earlier releases read one file under each of its names and in each of two nested sources.
-    pub fn shows_other_events(&self, other: &Self, overwrites: Overwrites) -> bool {
-        let inode = self.file.version.etag.inode();
-        let is_link = inode.is_some()
-            && inode == other.file.version.etag.inode()
-            && !self.facts.gone
-            && !other.facts.gone;
-        let is_one_file = is_link || self.file.source != other.file.source;
-        overwrites == Overwrites::Keep && self.records() > 0 && other.records() > 0 && !is_one_file
     }
 }

@@ -176,13 +176,7 @@ async fn deleted_and_replaced_objects_are_searched_until_their_versions_expire_o
     site.assert_finds(0..1_600, 1_000).await;
     assert_eq!(site.user.json(&["alerts", "--limit=5000"]).await.len(), 1_600);
 
-    let unreadable = async || {
-        let files = site.user.json(&["files", "--state=gone"]).await.into_iter();
-        Value::from_iter(files.filter(|it| it["unreadable"].is_object()).map(|it| it["file"].clone()))
-    };
-    assert_eq!(unreadable().await, json!([]));
     site.administer(Method::DELETE, &format!("/app/a%20b%2B.gz?versionId={deleted}"), "").await;
-    assert_eq!(unreadable().await, json!(["a b+.gz"]));
     let answer = site.user.cluster.client(0).search("event").await.unwrap();
     assert_eq!((&*answer.summary.status, answer.lines.len()), ("partial", 1_100));
     let gaps = Value::from(answer.summary.uncovered).to_string();

@@ -46,8 +46,6 @@ pub(super) struct Earlier {
     pub is_compared: bool,
     /// The subject has its inode, and another text.
     pub is_overwritten: bool,
-    /// It and the subject are named after one log, which starts as they do.
-    pub is_sibling: bool,
 }
 
 impl Earlier {
@@ -169,7 +167,6 @@ impl<'a> Search<'a> {
             has_given_start,
             is_compared,
             is_overwritten,
-            is_sibling: false,
         });
     }
 

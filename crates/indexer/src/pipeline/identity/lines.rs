@@ -7,13 +7,11 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use spoor_catalog::Mark;
-use spoor_model::{CopyPolicy, FIRST_ASIDE, FileRef, Overwrites, ReadSettings, TimeRange, Timestamp};
+use spoor_model::{CopyPolicy, FIRST_ASIDE, FileRef, ReadSettings, TimeRange, Timestamp};
 use spoor_records::{Block, Following, Parser, Record, TimeDoubt, follow_file};
-use spoor_store::ReadError;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::pipeline::text::decoding::unless_undecodable;
-use crate::pipeline::text::marks::Marker;
+use crate::pipeline::marks::Marker;
 
 /// Whether the record's time comes from its text, and not from its file's date.
 pub fn has_own_time(record: &Record<'_>, file: &FileRef) -> bool {
@@ -31,12 +29,6 @@ pub(super) enum Equality {
     /// Their bytes. One that states no time must also follow a line of the same time, or else have the same number.
     TextAndPlace,
     Text,
-}
-
-impl Equality {
-    pub fn under(overwrites: Overwrites) -> Self {
-        if overwrites == Overwrites::Keep { Self::TextAndPlace } else { Self::Text }
-    }
 }
 
 #[derive(Clone, Copy)]
@@ -116,8 +108,8 @@ pub(super) struct Surveyor {
 }
 
 impl Surveyor {
-    /// Damage is for indexing to report.
-    pub fn read(mut self, stored: &mut dyn Read) -> Result<Survey, ReadError> {
+    /// What cannot be read is for indexing to report.
+    pub fn read(mut self, stored: &mut dyn Read) -> Survey {
         self.settings.copy = CopyPolicy::Auto;
         let (marker, mut parser) = (RefCell::new(Marker::stopping_at([])), Parser::default());
         let (mut survey, mut asides) = (Survey::default(), Vec::new());
@@ -149,12 +141,12 @@ impl Surveyor {
         let following = Following { is_open: self.is_open, on_text, earlier_asides: None };
         let read =
             follow_file(stored, self.file.clone(), &self.settings, Default::default(), following, &mut sink);
-        let Some(summary) = unless_undecodable(read)? else { return Ok(Survey::default()) };
+        let Ok(summary) = read else { return Survey::default() };
         survey.lines.extend(asides);
         survey.is_taken = vec![false; survey.lines.len()];
         (survey.records, survey.is_unfinished) = (summary.records, summary.is_unfinished);
         survey.is_cut_short = summary.unreadable.is_some();
-        Ok(Survey { mark: marker.into_inner().mark_before_fill(), ..survey })
+        Survey { mark: marker.into_inner().mark_before_fill(), ..survey }
     }
 }
 
@@ -183,11 +175,6 @@ impl Shared {
 }
 
 impl Survey {
-    /// Of saved lines, which have no places in a text, and can only be [shared](Self::share).
-    pub fn of(lines: Vec<Line>) -> Self {
-        Self { is_taken: vec![false; lines.len()], lines, ..Self::default() }
-    }
-
     pub fn has_free_records(&self) -> bool {
         self.is_taken[..self.ends.len()].contains(&false)
     }
@@ -244,45 +231,5 @@ impl Survey {
     /// How many records lie in so much of the text.
     pub fn records_in(&self, bytes: u64) -> u64 {
         self.records - (self.ends.len() - self.ends.partition_point(|end| *end <= bytes)) as u64
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::io;
-
-    use super::*;
-    use crate::pipeline::text::marks::{Marker, try_head};
-
-    /// Gives the error that the spool of a Parquet file does.
-    struct FullDisk;
-
-    impl Read for FullDisk {
-        fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
-            Err(io::ErrorKind::StorageFull.into())
-        }
-    }
-
-    #[test]
-    fn a_failure_of_the_node_is_an_error_and_damage_is_the_end_of_a_text() {
-        let surveyor = Surveyor {
-            file: spoor_records::loose_file("a", Timestamp(0)),
-            settings: ReadSettings::default(),
-            equality: Equality::Text,
-            is_open: false,
-            from: 0,
-            only_times: false,
-        };
-        let marker = || Marker::stopping_at([u64::MAX]);
-        let parquet = [&b"PAR1\x15\x00\x15"[..], &vec![0; 1 << 20]].concat();
-        for stored in [&parquet[..], "a line\n".repeat(300_000).as_bytes()] {
-            assert!(marker().read(&mut stored.chain(FullDisk)).is_err());
-            assert!(surveyor.clone().read(&mut stored.chain(FullDisk)).is_err());
-        }
-        assert!(try_head(&mut parquet.chain(FullDisk)).is_err());
-
-        assert_eq!(marker().read(&mut &parquet[..]).unwrap().bytes(), 0);
-        assert_eq!(surveyor.read(&mut &parquet[..]).unwrap().records, 0);
-        assert_eq!(try_head(&mut &parquet[..]).unwrap(), b"");
     }
 }

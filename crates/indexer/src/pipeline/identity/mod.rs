@@ -16,9 +16,7 @@
 mod comparison;
 mod earlier;
 mod evidence;
-mod gap;
 mod lines;
-pub(super) mod past;
 mod plan;
 mod presence;
 mod rest;
@@ -30,7 +28,6 @@ mod unmarked;
 pub(super) use comparison::compare;
 pub(crate) use earlier::next_generation;
 pub(crate) use earlier::{clue_of_name, clues_of_removed};
-pub(super) use gap::{Taken, successors_of, taken_from};
 pub(super) use lines::has_own_time;
 pub(crate) use plan::names_from_outside;
 pub(super) use plan::{Plan, Text, Verdict, leave_out_rivals};

@@ -12,7 +12,7 @@ use spoor_model::{FileRef, Reading, TimeRange};
 use spoor_segment::Candidate;
 use spoor_store::OldVersion;
 
-use super::past::{Past, Review};
+use crate::pipeline::past::{Past, Review};
 
 pub enum Verdict {
     Index(Plan),
@@ -49,8 +49,6 @@ pub struct Plan {
     pub has_saved_tail: bool,
     /// It is the text of its key's entry, perhaps with more.
     pub continues_own: bool,
-    /// It holds only if reading the [tail](crate::pipeline::tail) proves that. Nothing else of the text has been compared.
-    pub is_for_tail: bool,
     pub generation: u32,
     /// The batches and names of the givers' matches.
     pub(super) lineage: Lineage,
@@ -128,7 +126,7 @@ pub(super) async fn add_matches_of(
 
 impl Plan {
     /// The entries that it has lines of.
-    pub fn sources(&self) -> impl Iterator<Item = &FileEntry> {
+    pub(super) fn sources(&self) -> impl Iterator<Item = &FileEntry> {
         self.givers.iter().filter(|it| !matches!(it.gift, Gift::None(_))).map(|it| &it.entry)
     }
 

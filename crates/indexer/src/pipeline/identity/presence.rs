@@ -2,15 +2,16 @@
 
 use object_store::ObjectStoreExt;
 use spoor_catalog::{FileOutcome, Mark};
-use spoor_store::{ReadError, object_path, version_of};
+use spoor_model::{FileVersion, Timestamp};
+use spoor_store::{ReadError, object_path};
 
 use super::earlier::Earlier;
 use super::sections::lengths_in;
 use super::subject::{Context, Seen, Subject, blocking};
-use crate::pipeline::fetch::origin::Origin;
-use crate::pipeline::local::folder::Stat;
-use crate::pipeline::local::old_logs::has_drafts_name;
-use crate::pipeline::text::marks::Marker;
+use crate::pipeline::folder::Stat;
+use crate::pipeline::marks::Marker;
+use crate::pipeline::old_logs::has_drafts_name;
+use crate::pipeline::origin::Origin;
 
 /// How much of a changed file is compared.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,7 +42,11 @@ pub(super) async fn look(subject: &Subject<'_>, key: &str) -> Result<Option<Seen
         }
         (Origin::Bucket(reader), None) => {
             match reader.store().head(&object_path(&key)).await.map_err(ReadError::from) {
-                Ok(meta) => Ok(Some(Seen { key, version: version_of(&meta), stat: None })),
+                Ok(meta) => {
+                    let modified = Timestamp(meta.last_modified.timestamp_nanos_opt().unwrap_or_default());
+                    let version = FileVersion::new(meta.e_tag.unwrap_or_default(), meta.size, modified);
+                    Ok(Some(Seen { key, version, stat: None }))
+                }
                 Err(ReadError::Missing) => Ok(None),
                 Err(error) => Err(error),
             }

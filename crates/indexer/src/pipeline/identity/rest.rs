@@ -109,7 +109,7 @@ impl Sieve {
             }
         }
         if !kept.is_empty() {
-            let info = BlockInfo { file: self.file.dated_as(block.file()), ..block.info_of(&kept, time) };
+            let info = BlockInfo { file: self.file.clone(), ..block.info_of(&kept, time) };
             let (info, copy) = if block.is_copied() { (info, sidecar.to_vec()) } else { block.as_copy(info) };
             builder.end_block(info, &copy);
             self.blocks.add(

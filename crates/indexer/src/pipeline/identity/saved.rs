@@ -12,8 +12,8 @@ use spoor_store::{OldVersion, ReadError, Reader};
 use super::lines::{Equality, Line};
 use super::plan::add_matches_of;
 use super::subject::{Context, unavailable};
-use crate::pipeline::fetch::held_blocks::HeldBlocks;
-use crate::pipeline::fetch::index_copy::unless_damaged;
+use crate::pipeline::held_blocks::HeldBlocks;
+use crate::pipeline::index_copy::unless_damaged;
 
 #[derive(Default)]
 pub(super) struct Saved {
@@ -60,11 +60,7 @@ pub(super) async fn in_alerts(context: &Context<'_>, entry: &FileEntry) -> Resul
         .flat_map(|it| &it.lines)
         .filter(|it| times.contains(it.time) && entry.facts.given.binary_search(&it.record).is_err());
     let lines = lines.flat_map(|it| Line::of_alert(it.text.as_bytes(), it.record, it.time));
-    // Two alerts may date one record differently, as after a change of zone. It still stands for only one new line.
-    let mut lines = Vec::from_iter(lines);
-    lines.sort_by_key(|it| (it.number, it.hash));
-    lines.dedup_by_key(|it| (it.number, it.hash));
-    Ok(Saved { lines, ..Saved::default() })
+    Ok(Saved { lines: lines.collect(), ..Saved::default() })
 }
 
 /// `read` is given each row with its sidecar, on a thread that may block. `None` if one is damaged. Those that are no copies

@@ -2,22 +2,17 @@
 
 use std::io::Read;
 use std::sync::Arc;
-use std::time::Duration;
 
 use spoor_catalog::{FileEntry, Ledger, Overlap};
-use spoor_model::rotation::split;
 use spoor_model::{FileRef, FileVersion, Source};
-use spoor_store::{Abilities, ReadError, Reader};
+use spoor_records::text_in;
+use spoor_store::{ReadError, Reader};
 
 use crate::exclusions::Exclusions;
 use crate::node::Node;
-use crate::pipeline::fetch::origin::Origin;
-use crate::pipeline::fetch::tools::Tools;
-use crate::pipeline::local::folder::{Folder, Stat};
-use crate::pipeline::text::decoding::with_text;
-
-/// A blob that has stood still for so long is not expected to grow. Only cost depends on that.
-const BLOB_ENDED_AFTER: Duration = Duration::from_hours(1);
+use crate::pipeline::folder::{Folder, Stat};
+use crate::pipeline::origin::Origin;
+use crate::pipeline::tools::Tools;
 
 /// What the files of one batch share.
 pub struct Context<'a> {
@@ -43,8 +38,6 @@ pub struct Subject<'a> {
     pub own: Option<&'a FileEntry>,
     /// This version is indexed already.
     pub is_redone: bool,
-    /// It seems to have only grown, and its [tail](crate::pipeline::tail) could be read alone.
-    pub has_tail: bool,
     /// It was there when its source was added.
     pub is_old: bool,
     /// Its writer may be in the middle of a record.
@@ -63,17 +56,6 @@ pub(super) struct Seen {
 }
 
 impl Subject<'_> {
-    /// Its cloud writes it, and only ever adds records.
-    pub(super) fn is_hourly_log(&self) -> bool {
-        Abilities::of(&self.source.url).hourly_log_name == Some(split(&self.file.key).1)
-    }
-
-    pub(super) fn is_likely_to_grow(&self) -> bool {
-        let version = &self.file.version;
-        let has_ended = self.source.added_at.since(version.modified) >= BLOB_ENDED_AFTER;
-        self.folder.is_some() || (!has_ended && (version.etag.is_of_append_blob() || self.is_hourly_log()))
-    }
-
     /// `None` if decoding panics. It will again when the file is indexed, which blames the file.
     pub(super) async fn read<T: Send + 'static>(
         &self,
@@ -93,8 +75,9 @@ impl Subject<'_> {
         read: impl FnOnce(&mut dyn Read) -> T + Send + 'static,
     ) -> Result<Option<T>, ReadError> {
         let source = self.source.clone();
-        let decode = move |stored: &mut dyn Read| with_text(stored, &source.settings.read, read);
-        Ok(self.read(tools, file, decode).await?.transpose()?.flatten())
+        let decode =
+            move |stored: &mut dyn Read| Some(read(&mut text_in(stored, &source.settings.read).ok()?));
+        Ok(self.read(tools, file, decode).await?.flatten())
     }
 }
 

@@ -9,8 +9,8 @@ use spoor_store::ReadError;
 use super::earlier::Earlier;
 use super::sections::{Checksums, lengths_in};
 use super::subject::{Context, Seen, Subject, unavailable};
-use crate::pipeline::fetch::held_blocks::HeldBlocks;
-use crate::pipeline::text::marks::Marker;
+use crate::pipeline::held_blocks::HeldBlocks;
+use crate::pipeline::marks::Marker;
 
 /// Fills in their checksums, whether they are copied, and whether the subject starts with them.
 pub(super) async fn compare(
@@ -58,7 +58,7 @@ async fn length_as_stored(
     let found = subject.read(context.tools, file, |stored| lengths_in(stored, &[Some(checksums)])[0]).await?;
     let Some(bytes) = found.flatten() else { return Ok(None) };
     let decode = move |stored: &mut dyn Read| Marker::stopping_at([u64::MAX]).read(&mut stored.take(bytes));
-    Ok(subject.read(context.tools, file, decode).await?.transpose()?.map(|text| text.mark().bytes))
+    Ok(subject.read(context.tools, file, decode).await?.map(|text| text.mark().bytes))
 }
 
 /// For a gap to keep, since it has no rows.

@@ -51,25 +51,15 @@ async fn any_of_thousands_of_files_that_were_listed_as_pending_is_a_gap_after_tw
     assert_eq!(failed_after_all_go_down(cluster, &deleted).await, deleted);
 }
 
-/// Both histories leave the same catalog and the same bucket, which is all that a new node has. With notifications, the
-/// first test here applies.
-#[tokio::test(start_paused = true)]
-async fn a_found_file_that_nobody_was_told_of_looks_like_one_that_no_listing_saw() {
-    for is_found in [false, true] {
-        let mut cluster = Cluster::of(0).await;
-        cluster.add_node(|config| config.threads = 0).await;
-        cluster.add_source().await;
-        cluster.settle().await;
-        let before = cluster.node().catalog.latest().seq();
-        cluster.put("a", "x\n").await;
-        if is_found {
-            eventually(async || cluster.node().indexer.sources()[0].oldest_pending_seconds.is_some()).await;
-        }
-        assert_eq!(cluster.node().catalog.confirmed().await.unwrap().seq(), before);
-        cluster.kill(0);
-        cluster.bucket.delete(&"logs/a".into()).await.unwrap();
-        cluster.add_node(|config| config.threads = 0).await;
-        cluster.settle().await;
-        assert_eq!(failed_files(&cluster).await, [""; 0]);
+/// The limit: a file that finds no room is counted, but its name is kept nowhere.
+#[tokio::test(flavor = "multi_thread")]
+async fn files_beyond_the_queue_are_counted_but_only_a_queued_one_is_a_gap_if_it_goes() {
+    let cluster = with_idle_discoverer(|config| config.queued_files_max = 1_000).await;
+    for n in 0..1_100 {
+        cluster.put(&format!("{n:04}"), format!("line {n}\n")).await;
     }
+    cluster.add_source().await;
+    eventually(async || cluster.node().indexer.status().await.files_pending() == 1_100).await;
+    eventually(async || cluster.node().indexer.pending_files().await.unwrap().len() == 1_000).await;
+    assert_eq!(failed_after_all_go_down(cluster, &["0000", "1099"]).await, ["0000"]);
 }

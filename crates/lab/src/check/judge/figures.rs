@@ -7,7 +7,7 @@ use super::world::World;
 use super::{Promise, Verdict};
 use crate::check::coverage::{COLLECTED, Coverage};
 use crate::check::history::{Entry, Event, Page, Question, Seconds, Shape};
-use crate::check::logs::{COUNTING_RULE, PARQUET, Term, digest};
+use crate::check::logs::{COUNTING_RULE, Term, digest};
 use crate::report::percentile;
 
 /// A run with none of any of these has proved nothing about it.
@@ -26,16 +26,6 @@ pub fn count(world: &World, history: &[Entry], verdict: &mut Verdict) {
     let mut add = |name: &str, count: usize| *tally.entry(name.into()).or_default() += count;
     add("files", world.files.len());
     add("files, large", world.files.iter().filter(|file| file.last().content.wide).count());
-    add("files, in Parquet", world.files.iter().filter(|file| file.name.ends_with(PARQUET)).count());
-    for file in world.files.iter().filter(|file| file.is_in_azure) {
-        add("files, in Azure", 1);
-        add("files, in Parquet in Azure", file.name.ends_with(PARQUET).into());
-        // Only an append blob starts empty.
-        add(
-            "appends to blobs",
-            if file.versions[0].content.records == 0 { file.versions.len() - 1 } else { 0 },
-        );
-    }
     add("alerts delivered", first_deliveries(history).len());
     let (mut counted, mut asked, mut coverage) = (0, HashSet::new(), Coverage::default());
     for entry in history {

@@ -9,7 +9,6 @@ use crate::check::logs::{Content, Line};
 pub struct File {
     pub source: String,
     pub name: String,
-    pub is_in_azure: bool,
     pub versions: Vec<Version>,
     pub deleted: Option<Seconds>,
     /// When the next file of its name was sent.
@@ -21,12 +20,9 @@ impl File {
         &self.versions[self.versions.len() - 1]
     }
 
-    /// The last version is among them if it has had two ETags. Under one ETag, a second upload is no news.
+    /// The last version is among them if it was uploaded more than once.
     pub fn versions_before_last_upload(&self) -> &[Version] {
-        let Version { uploads, uploads_in_parts, .. } = self.last();
-        let has_one_tag =
-            if self.is_in_azure { uploads.len() == 1 } else { [0, uploads.len()].contains(uploads_in_parts) };
-        &self.versions[..self.versions.len() - usize::from(has_one_tag)]
+        &self.versions[..self.versions.len() - usize::from(self.last().uploads.len() == 1)]
     }
 
     pub fn lasts(&self) -> bool {
@@ -63,7 +59,6 @@ pub struct Version {
     pub lines: Vec<(Line, u32)>,
     /// The same bytes may be uploaded many times.
     pub uploads: Vec<Range<Seconds>>,
-    pub uploads_in_parts: usize,
     /// When a client first heard, by any call, that this version was indexed. Infinite if never.
     pub known_saved: Seconds,
 }

@@ -5,7 +5,9 @@ use super::answers::{Unsaved, describe};
 use super::world::World;
 use super::{Promise, Verdict};
 use crate::check::history::{Entry, Event, Seconds};
-use crate::judging::LAG_SLACK;
+
+/// For figures that travel between nodes, and a store that dates objects in whole seconds.
+const SLACK: Seconds = 2.0;
 
 /// Gives how many reports could be compared with a file that had waited longer than the slack.
 pub fn judge(unsaved: &[Unsaved], history: &[Entry], world: &World, verdict: &mut Verdict) -> usize {
@@ -40,10 +42,10 @@ pub fn judge(unsaved: &[Unsaved], history: &[Entry], world: &World, verdict: &mu
         }));
         for (kind, node, asked, lag, is_old) in reports {
             let waited = asked - landed;
-            if waited > LAG_SLACK {
+            if waited > SLACK {
                 compared.insert(asked.to_bits());
             }
-            if lag + LAG_SLACK < waited {
+            if lag + SLACK < waited {
                 let evidence = format!(
                     "the {kind} of node {node} gave {lag:.1} s after a wait of {waited:.1} s; a search at {:.3} lacked {}",
                     page.start,
@@ -64,7 +66,7 @@ fn broken(is_old: bool) -> Promise {
 fn judge_excess(history: &[Entry], world: &World, verdict: &mut Verdict) {
     let mut check = |kind, node: usize, start, end: Seconds, lag: Option<f64>, is_old| {
         let fault = match lag {
-            Some(lag) if lag > end + LAG_SLACK => format!("gave {lag:.1} s, only {end:.1} s into the run"),
+            Some(lag) if lag > end + SLACK => format!("gave {lag:.1} s, only {end:.1} s into the run"),
             None if start > world.settled => "still does not know the lag".to_owned(),
             _ => return,
         };

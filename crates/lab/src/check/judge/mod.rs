@@ -11,14 +11,89 @@ mod routing;
 mod tests;
 mod world;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::fmt;
 
 use rayon::prelude::*;
 
 use super::history::{Entry, Event, FileRow, Seconds};
-use crate::judging::{Promise, Verdict, Violation};
 use answers::{Answer, describe};
 use world::World;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Promise {
+    /// A query sees every matching line of every file saved before it began, or names what it lacks.
+    SavedIsVisible,
+    NeverTwice,
+    OnlyRealLines,
+    /// A line says so once it is no longer in its file, and not before.
+    GoneIsMarked,
+    /// Order, limits and the summary agree with the lines.
+    WellFormed,
+    NothingDeletedEarly,
+    RoutersChangeNothing,
+    OneAlertPerMatch,
+    AlertsDelivered,
+    LagReported,
+    /// After the faults, every node is up, every file is accounted for and answers are complete.
+    Converges,
+    /// Of the run, not the product: it did enough to mean something.
+    Exercised,
+    /// Not held against the program under test: before an upgrade, release 0.2.0 showed a fault that it is known for.
+    /// Those are a gap wider than its cause, and a wrong lag.
+    KnownOfOldRelease,
+}
+
+struct Violation {
+    promise: Promise,
+    at: Seconds,
+    evidence: String,
+}
+
+#[derive(Default)]
+pub struct Verdict {
+    violations: Vec<Violation>,
+    figures: Vec<(String, String)>,
+}
+
+impl Verdict {
+    pub fn is_clean(&self) -> bool {
+        self.count() == 0
+    }
+
+    fn count(&self) -> usize {
+        self.violations.iter().filter(|violation| violation.promise != Promise::KnownOfOldRelease).count()
+    }
+
+    fn accuse(&mut self, promise: Promise, at: Seconds, evidence: String) {
+        self.violations.push(Violation { promise, at, evidence });
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        const SHOWN: usize = 8;
+        for (name, figure) in &self.figures {
+            writeln!(f, "{name:<52} {figure}")?;
+        }
+        let mut by_promise = BTreeMap::<_, Vec<_>>::new();
+        self.violations
+            .iter()
+            .for_each(|violation| by_promise.entry(violation.promise).or_default().push(violation));
+        for (promise, violations) in by_promise {
+            let heading = match promise {
+                Promise::KnownOfOldRelease => "Known faults of 0.2.0, before the upgrade".into(),
+                _ => format!("BROKEN {promise:?}"),
+            };
+            writeln!(f, "\n{heading}, {} times", violations.len())?;
+            for Violation { at, evidence, .. } in violations.iter().step_by(violations.len().div_ceil(SHOWN))
+            {
+                writeln!(f, "  at {at:.3}: {evidence}")?;
+            }
+        }
+        write!(f, "\n{} violations", self.count())
+    }
+}
 
 pub fn judge(history: &[Entry]) -> Verdict {
     let (world, mut verdict) = (World::new(history), Verdict::default());
@@ -96,7 +171,7 @@ fn check_bookkeeping(world: &World, entry: &Entry, verdict: &mut Verdict) {
     }
 }
 
-/// Whether the row is of a name's last upload, deleted unread, and stands beside the row of an earlier one with another ETag.
+/// Whether the row is of a name's last upload, deleted unread, and stands beside the row of an upload before it.
 fn is_lost_later_upload(world: &World, row: &FileRow, rows: &[FileRow], listed: Seconds) -> bool {
     let Some(file) = world.file(&row.file) else { return false };
     if (row.state.as_str(), row.records) != ("failed", 0) || !file.may_be_lost_unread(listed) {

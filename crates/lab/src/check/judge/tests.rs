@@ -27,7 +27,7 @@ fn at(start: Seconds, event: Event) -> Entry {
 }
 
 fn upload(content: Content) -> Event {
-    Event::Uploaded { source: "s".into(), file: "f".into(), content, in_parts: false }
+    Event::Uploaded { source: "s".into(), file: "f".into(), content }
 }
 
 fn listed(content: Content) -> Event {
@@ -95,8 +95,7 @@ fn either_state_is_right_until_the_newer_is_known_to_be_saved() {
 fn a_rewritten_file_keeps_its_saved_lines_and_marks_them_unless_its_source_replaces() {
     let rewritten = Content { batch: 9_000, start_ms: 1_000_000, ..GROWN };
     let with = |source: &str, shown: &[Content], marked: std::ops::Range<usize>| {
-        let upload =
-            |content| Event::Uploaded { source: source.into(), file: "f".into(), content, in_parts: false };
+        let upload = |content| Event::Uploaded { source: source.into(), file: "f".into(), content };
         let lines =
             shown.iter().flat_map(|it| lines_of(*it)).map(|it| SeenLine { source: source.into(), ..it });
         let mut asked = answer(35.0, lines.collect(), |_| {});
@@ -122,26 +121,14 @@ fn a_rewritten_file_keeps_its_saved_lines_and_marks_them_unless_its_source_repla
 
 #[test]
 fn only_expired_times_may_be_called_past_the_retention() {
-    let with = |asked, to_ms| {
-        let mut entry = answer(45.0, vec![], partial(-9_000, to_ms, "past the source's retention"));
-        let Event::Asked { pages, question } = &mut entry.event else { unreachable!() };
-        (question.source, question.range_ms) = (Some(EXPIRING.into()), asked);
+    let with = |to_ms| {
+        let mut entry = answer(45.0, lines_of(GROWN), partial(-9_000, to_ms, "past the source's retention"));
+        let Event::Asked { pages, .. } = &mut entry.event else { unreachable!() };
         pages[0].summary.as_mut().unwrap().uncovered[0].source = EXPIRING.into();
         broken([at(2.0, Event::RetentionSet { bound_ms: -6_000..-5_000 }), entry])
     };
-    assert_eq!(with(Some((-9_000, -5_000)), -5_000), []);
-    assert_eq!(with(Some((-9_000, -4_999)), -4_999), [Promise::WellFormed]);
-    for reaching_further in [None, Some((-9_000, 0))] {
-        assert_eq!(with(reaching_further, -5_000), [Promise::WellFormed]);
-    }
-}
-
-#[test]
-fn a_gap_for_an_earlier_reading_needs_an_upgrade_and_excuses_no_line() {
-    let entry =
-        answer(35.0, vec![], partial(i64::from(i32::MIN), 1 << 41, "some files keep an earlier reading"));
-    let broken = broken([entry]);
-    assert!(broken.contains(&Promise::WellFormed) && broken.contains(&Promise::SavedIsVisible), "{broken:?}");
+    assert_eq!(with(-5_000), []);
+    assert_eq!(with(-4_999), [Promise::WellFormed]);
 }
 
 #[test]
@@ -195,7 +182,7 @@ fn a_failed_file_is_no_excuse_in_a_source_that_had_none() {
 fn a_damaged_file_excuses_no_other() {
     let content = Content { batch: 8, damaged: true, ..SHORT };
     let with = |lines| {
-        let damaged = Event::Uploaded { source: "s".into(), file: "cut".into(), content, in_parts: false };
+        let damaged = Event::Uploaded { source: "s".into(), file: "cut".into(), content };
         broken([at(2.0, damaged), answer(15.0, lines, partial(0, 1_000_000, "1 file could not be indexed"))])
     };
     assert_eq!(with(lines_of(SHORT)), []);
@@ -204,12 +191,7 @@ fn a_damaged_file_excuses_no_other() {
 
 #[test]
 fn a_file_that_was_deleted_unread_is_failed_and_excuses_no_other() {
-    let lands = |file: &str| Event::Uploaded {
-        source: VANISHING.into(),
-        file: file.into(),
-        content: SHORT,
-        in_parts: false,
-    };
+    let lands = |file: &str| Event::Uploaded { source: VANISHING.into(), file: file.into(), content: SHORT };
     let row = |file: &str, state: &str, records| Event::Files {
         node: 0,
         rows: vec![FileRow { file: file.into(), state: state.into(), records }],
@@ -231,18 +213,13 @@ fn a_file_that_was_deleted_unread_is_failed_and_excuses_no_other() {
     assert_eq!(after(vec![at(2.0, lands("kept")), saved("kept"), gap()]), [Promise::SavedIsVisible]);
 }
 
-/// "lost" is uploaded with each of these contents in turn, in parts or not, perhaps deleted, and in the end listed with these rows.
-fn listed_at_last(
-    source: &str,
-    uploads: &[(Content, bool)],
-    is_deleted: bool,
-    rows: &[(&str, u32)],
-) -> Vec<Promise> {
+/// "lost" is uploaded with each of these contents in turn, perhaps deleted, and in the end listed with these rows.
+fn listed_at_last(source: &str, uploads: &[Content], is_deleted: bool, rows: &[(&str, u32)]) -> Vec<Promise> {
     let row = |file: &str, state: &str, records| FileRow { file: file.into(), state: state.into(), records };
     let rows = rows.iter().map(|&(state, records)| row("lost", state, records));
     let rows = rows.chain([row("f", "indexed", GROWN.records)]).collect();
-    let uploads = uploads.iter().zip([2.0, 6.0]).map(|(&(content, in_parts), start)| {
-        at(start, Event::Uploaded { source: source.into(), file: "lost".into(), content, in_parts })
+    let uploads = uploads.iter().zip([2.0, 6.0]).map(|(&content, start)| {
+        at(start, Event::Uploaded { source: source.into(), file: "lost".into(), content })
     });
     // In the source that keeps old lines, the first file of the name is deleted, and the next one lives on.
     let deleted = at(if source == KEPT { 4.0 } else { 12.0 }, Event::Deleted { file: "lost".into() });
@@ -252,13 +229,7 @@ fn listed_at_last(
 #[test]
 fn a_lost_upload_is_listed_only_beside_an_upload_before_it() {
     let (failed, short, grown) = (("failed", 0), ("indexed", SHORT.records), ("indexed", GROWN.records));
-    for in_parts in [false, true] {
-        let under_one_tag = listed_at_last(VANISHING, &[(SHORT, in_parts); 2], true, &[short, failed]);
-        assert_eq!(under_one_tag, [Promise::NeverTwice]);
-    }
-    let with = |uploads: &[Content], rows: &[(&str, u32)]| {
-        listed_at_last(VANISHING, &Vec::from_iter(uploads.iter().copied().zip([false, true])), true, rows)
-    };
+    let with = |uploads: &[Content], rows: &[(&str, u32)]| listed_at_last(VANISHING, uploads, true, rows);
     assert_eq!(with(&[SHORT], &[failed]), []);
     assert_eq!(with(&[SHORT, SHORT], &[short, failed]), []);
     assert_eq!(with(&[SHORT, GROWN], &[short, failed]), []);
@@ -276,7 +247,7 @@ fn a_lost_upload_is_listed_only_beside_an_upload_before_it() {
 
 #[test]
 fn a_lost_upload_does_not_take_the_row_of_a_damaged_file_of_its_name() {
-    let uploads = [SHORT, Content { batch: 8, damaged: true, ..GROWN }].map(|it| (it, false));
+    let uploads = [SHORT, Content { batch: 8, damaged: true, ..GROWN }];
     for is_deleted in [false, true] {
         assert_eq!(listed_at_last(KEPT, &uploads, is_deleted, &[("failed", 0)]), []);
         assert_eq!(listed_at_last(KEPT, &uploads, is_deleted, &[]), [Promise::Converges]);
@@ -288,12 +259,7 @@ fn lines_of_equal_time_come_from_the_last_added_source_first() {
     let content = Content { records: 1, ..SHORT };
     let with = |order: [usize; 2]| {
         let [first, second] = order.map(|source| SOURCES[source].to_string());
-        let upload = |name: &String| Event::Uploaded {
-            source: name.clone(),
-            file: name.clone(),
-            content,
-            in_parts: false,
-        };
+        let upload = |name: &String| Event::Uploaded { source: name.clone(), file: name.clone(), content };
         let line = |name: &String| SeenLine {
             source: name.clone(),
             file: name.clone(),
@@ -537,7 +503,7 @@ fn retention_takes_only_old_lines_and_takes_them_for_good() {
             entry
         });
         let before = [
-            at(2.0, Event::Uploaded { source: source.clone(), file: file.clone(), content, in_parts: false }),
+            at(2.0, Event::Uploaded { source: source.clone(), file: file.clone(), content }),
             at(3.0, Event::Files { node: 0, rows: vec![row] }),
             at(12.0, Event::RetentionSet { bound_ms: 20_000..60_000 }),
         ];

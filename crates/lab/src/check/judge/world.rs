@@ -17,7 +17,6 @@ pub struct World {
     by_term: HashMap<Term, Vec<usize>>,
     pub retired_grace: Seconds,
     pub beside: bool,
-    sources_in_azure: Vec<String>,
     /// When the checker first damaged the index.
     pub index_damaged: Option<Seconds>,
     /// When files were first to be indexed again.
@@ -41,10 +40,7 @@ impl World {
                     world.upgrade = upgrading.then_some(0.0..f64::INFINITY);
                     (world.retired_grace, world.beside, world.destroyed) = (retired_grace, beside, destroyed)
                 }
-                Event::Uploaded { source, file, content, in_parts } => {
-                    world.add_upload(source, file, content, *in_parts, entry)
-                }
-                Event::SourceInAzure { source } => world.sources_in_azure.push(source.clone()),
+                Event::Uploaded { source, file, content } => world.add_upload(source, file, content, entry),
                 Event::Deleted { file } => world.files[world.by_name[file][0]].deleted = Some(entry.start),
                 Event::IndexDamaged { .. } => world.index_damaged = world.index_damaged.or(Some(entry.start)),
                 Event::Reindexing => world.reindexing = world.reindexing.or(Some(entry.start)),
@@ -110,7 +106,7 @@ impl World {
         self.by_term.get(&term.meaning()).into_iter().flatten().map(|&number| &self.files[number])
     }
 
-    fn add_upload(&mut self, source: &str, name: &str, content: &Content, in_parts: bool, entry: &Entry) {
+    fn add_upload(&mut self, source: &str, name: &str, content: &Content, entry: &Entry) {
         let numbers = self.by_name.entry(name.into()).or_default();
         let is_overwritten =
             |number: usize| source == KEPT && self.files[number].last().content.batch != content.batch;
@@ -119,29 +115,17 @@ impl World {
             last => {
                 last.into_iter().for_each(|&last| self.files[last].overwritten = Some(entry.start));
                 let (source, name) = (source.into(), name.into());
-                let is_in_azure = self.sources_in_azure.contains(&source);
-                self.files.push(File {
-                    source,
-                    name,
-                    is_in_azure,
-                    versions: vec![],
-                    deleted: None,
-                    overwritten: None,
-                });
+                self.files.push(File { source, name, versions: vec![], deleted: None, overwritten: None });
                 *numbers.push_mut(self.files.len() - 1)
             }
         };
         let (versions, upload) = (&mut self.files[number].versions, entry.start..entry.end);
         match versions.last_mut().filter(|last| last.content == *content) {
-            Some(same) => {
-                same.uploads.push(upload);
-                same.uploads_in_parts += usize::from(in_parts);
-            }
+            Some(same) => same.uploads.push(upload),
             None => versions.push(Version {
                 content: *content,
                 lines: content.lines().map(|line| (line, digest(&line.text(content.format)))).collect(),
                 uploads: vec![upload],
-                uploads_in_parts: in_parts.into(),
                 known_saved: f64::INFINITY,
             }),
         }

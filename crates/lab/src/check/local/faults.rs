@@ -170,9 +170,9 @@ impl Cluster {
                 ..healthy_store()
             };
             let start = self.recorder.now();
-            self.change_store_faults(|old| Faults { withhold: old.withhold, ..faults.clone() }).await?;
+            self.store.admin().set_faults(&faults).await?;
             pause(random.random_range(2.0..6.0), ended).await;
-            self.change_store_faults(|old| Faults { withhold: old.withhold, ..healthy_store() }).await?;
+            self.store.admin().set_faults(&healthy_store()).await?;
             self.recorder.record(start, Event::Fault { what: format!("{faults:?}") });
         }
         Ok(())

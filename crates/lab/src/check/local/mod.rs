@@ -3,14 +3,14 @@
 mod faults;
 mod upgrade;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{OptionFuture, try_join_all};
+use futures::future::try_join_all;
 use nix::unistd::Pid;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -19,16 +19,12 @@ use super::Args;
 use super::history::Event;
 use super::recorder::Recorder;
 use crate::harness::proxy::{self, Proxy, Route};
-use crate::harness::{Azurite, Client, Node, Setup, wait_for};
+use crate::harness::{Client, Node, Setup, wait_for};
 use crate::store::{self, Faults, Latency};
 
 pub struct Cluster {
     machines: Vec<Machine>,
     store: store::Server,
-    /// With the server through which the nodes reach it, and meet its faults.
-    azure: Option<(Arc<Azurite>, store::Server)>,
-    /// Those in force. A spell of faults and an upgrade each change a part.
-    store_faults: tokio::sync::Mutex<Faults>,
     recorder: Arc<Recorder>,
     /// The longest fault, which outlasts the grace for retired segments and uncommitted uploads.
     longest_fault: f64,
@@ -61,17 +57,10 @@ struct Machine {
     /// Never cut, so that a node that is cut off still has to answer. It also outlives restarts.
     for_clients: Proxy,
     _to_store: Proxy,
-    to_azure: Option<Proxy>,
 }
 
 impl Machine {
-    async fn new(
-        own: usize,
-        hosts: &[Arc<Host>],
-        store: &str,
-        azure: Option<&str>,
-        args: &Args,
-    ) -> anyhow::Result<Machine> {
+    async fn new(own: usize, hosts: &[Arc<Host>], store: &str, args: &Args) -> anyhow::Result<Machine> {
         let (host, hosts) = (hosts[own].clone(), hosts.to_vec());
         let for_peers = Proxy::start(move |from, to| {
             let hosts = hosts.clone();
@@ -87,17 +76,12 @@ impl Machine {
         })
         .await?;
         let for_clients = Proxy::start_with(Route::default()).await?;
-        let link_to = async |store| {
-            let cuts = vec![host.cut_from_store.subscribe()];
-            let proxy = Proxy::start_with(Route { cuts, ..Route::default() }).await?;
-            proxy.lead_to(store)?;
-            anyhow::Ok(proxy)
-        };
-        let (to_store, to_azure) =
-            (link_to(store).await?, OptionFuture::from(azure.map(link_to)).await.transpose()?);
+        let cuts = vec![host.cut_from_store.subscribe()];
+        let to_store = Proxy::start_with(Route { cuts, ..Route::default() }).await?;
+        to_store.lead_to(store)?;
         let mut setup = Setup {
             spoor: args.upgrade_from.clone().unwrap_or_default(),
-            index: if args.index_in_azure { "az://index/spoor" } else { "s3://index/spoor" }.into(),
+            index: "s3://index/spoor".into(),
             s3_endpoint: Some(format!("http://{}", to_store.address)),
             node_args: vec![
                 format!("--advertise={}", for_peers.address),
@@ -113,8 +97,7 @@ impl Machine {
             install_current(&mut setup, args)?;
         }
         let (setup, boots, faketime) = (Mutex::new(setup), AtomicUsize::new(0), args.faketime.clone());
-        let machine =
-            Machine { host, setup, boots, faketime, for_peers, for_clients, _to_store: to_store, to_azure };
+        let machine = Machine { host, setup, boots, faketime, for_peers, for_clients, _to_store: to_store };
         machine.set_clock_ahead(0)?;
         Ok(machine)
     }
@@ -148,9 +131,6 @@ impl Machine {
         let start = || {
             let mut command = setup.command();
             command.envs(["HOME", "TMPDIR", "XDG_STATE_HOME"].map(|name| (name, &disk)));
-            command.envs(
-                self.to_azure.iter().flat_map(|it| Azurite::variables(&format!("http://{}", it.address))),
-            );
             if let Some(library) = &self.faketime {
                 command.env("LD_PRELOAD", library).env("FAKETIME_TIMESTAMP_FILE", self.clock_file());
                 command.env("FAKETIME_CACHE_DURATION", "1").env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
@@ -193,20 +173,6 @@ fn healthy_store() -> Faults {
     Faults { latency: Latency::S3, ..Faults::default() }
 }
 
-async fn start_azure(
-    program: &Path,
-    out: &Path,
-    scratch: &Path,
-) -> anyhow::Result<(Arc<Azurite>, store::Server)> {
-    let azurite = Azurite::start(program, out, &["logs", "index"]).await?;
-    let (upstream, local) =
-        (Some(azurite.origin.clone()), store::Args::local(scratch.join("before-azurite")));
-    Ok((
-        azurite.into(),
-        store::Server::start(store::Args { upstream, faults: healthy_store(), ..local }).await?,
-    ))
-}
-
 impl Cluster {
     pub async fn start(args: &Args, recorder: &Arc<Recorder>) -> anyhow::Result<Cluster> {
         let objects = tempfile::tempdir_in(&args.out)?;
@@ -216,21 +182,14 @@ impl Cluster {
             ..store::Args::local(objects.path().into())
         };
         let store = store::Server::start(settings).await?;
-        let azure = args.azurite.as_ref().map(|program| start_azure(program, &args.out, objects.path()));
-        let azure = OptionFuture::from(azure).await.transpose()?;
-        let front = azure.as_ref().map(|(_, front)| front.endpoint());
         let (hosts, endpoint) =
             ((0..args.nodes).map(|_| Arc::default()).collect::<Vec<_>>(), store.endpoint());
-        let machines = try_join_all(
-            (0..args.nodes).map(|own| Machine::new(own, &hosts, &endpoint, front.as_deref(), args)),
-        )
-        .await?;
+        let machines =
+            try_join_all((0..args.nodes).map(|own| Machine::new(own, &hosts, &endpoint, args))).await?;
         let longest_fault = 2.5 * f64::from(args.retired_grace);
         let cluster = Cluster {
             machines,
             store,
-            azure,
-            store_faults: healthy_store().into(),
             recorder: recorder.clone(),
             longest_fault,
             handling_nodes: Default::default(),
@@ -247,19 +206,6 @@ impl Cluster {
 
     pub fn store(&self) -> String {
         self.store.endpoint()
-    }
-
-    pub fn azure(&self) -> Option<Arc<Azurite>> {
-        self.azure.as_ref().map(|(azurite, _)| azurite.clone())
-    }
-
-    async fn change_store_faults(&self, change: impl FnOnce(Faults) -> Faults) -> anyhow::Result<()> {
-        let mut faults = self.store_faults.lock().await;
-        *faults = change(faults.clone());
-        if let Some((_, front)) = &self.azure {
-            front.admin().set_faults(&faults).await?;
-        }
-        self.store.admin().set_faults(&faults).await
     }
 
     /// In the first node's opinion.

@@ -2,11 +2,10 @@
 
 mod analysts;
 mod api;
-mod azure;
 mod decay;
-mod deliveries;
 mod operators;
 mod producers;
+mod receiver;
 mod retention;
 mod scope;
 mod settle;
@@ -25,15 +24,15 @@ use reqwest::Method;
 use serde_json::json;
 use spoor_store::Store;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use super::history::{Event, Seconds};
 use super::recorder::Recorder;
 use super::{Args, logs, pause};
-use crate::harness::{self, Azurite};
-use crate::judging::Receiver;
+use crate::harness;
 use api::Api;
-use producers::{Action, Family, LogFile, Producers};
+use producers::{Action, LogFile, Producers};
+use receiver::Receiver;
 use scope::Scope;
 
 /// An empty source, whose settings are changed to see how long commits stall.
@@ -43,9 +42,6 @@ const DESTINATION: &str = "checker";
 /// Where every node would be asked, a larger cluster has this many asked.
 const WITNESSES: usize = 8;
 const STANDING_HUNTS_PER_SECOND: f64 = 6.0;
-/// Of the rate of the other files.
-const KEPT_SHARE: f64 = 0.125;
-const JOBS_PER_SECOND: f64 = 1.0;
 const TWINS_PER_SECOND: f64 = 4.0;
 const ROUTERS_DAMAGED_PER_SECOND: f64 = 0.15;
 
@@ -59,15 +55,13 @@ pub struct Session {
     nodes: Mutex<Vec<usize>>,
     recorder: Arc<Recorder>,
     logs: Store,
-    azure: Option<Arc<Azurite>>,
-    logs_in_azure: Option<Store>,
     index: Store,
     producers: Mutex<Producers>,
     saved_rules: Mutex<Vec<String>>,
     /// As in the last `Event::RetentionSet`.
     retention_bound_ms: Mutex<Range<i64>>,
-    receiver: Receiver,
-    delivered: deliveries::Ids,
+    receiver: Arc<Receiver>,
+    _receiving: AbortOnDropHandle<()>,
     calls: TaskTracker,
 }
 
@@ -77,14 +71,13 @@ impl Session {
         args: &Args,
         servers: Vec<String>,
         store: &str,
-        azure: Option<Arc<Azurite>>,
         recorder: &Arc<Recorder>,
     ) -> anyhow::Result<Arc<Session>> {
         let listener = tokio::net::TcpListener::bind(args.webhook_listen).await?;
+        let webhook = args.webhook_url.clone().unwrap_or(format!("http://{}/", listener.local_addr()?));
         let scope =
             if args.beside { Scope::Prefix(format!("check{}-", args.seed)) } else { Scope::WholeCluster };
-        let (receiver, delivered) = deliveries::receive(listener, recorder.clone(), scope.clone())?;
-        let webhook = args.webhook_url.clone().unwrap_or(receiver.url.clone());
+        let receiver = Arc::new(Receiver::new(recorder.clone(), scope.clone()));
         let session = Session {
             load_ended: CancellationToken::new(),
             is_current: CancellationToken::new(),
@@ -93,16 +86,11 @@ impl Session {
             api: Api::new(servers, args.token.clone(), scope),
             recorder: recorder.clone(),
             logs: harness::bucket(store, "logs")?,
-            logs_in_azure: azure.as_ref().map(|azure| azure.container("logs")).transpose()?,
-            index: match azure.as_ref().filter(|_| args.index_in_azure) {
-                Some(azure) => azure.container("index")?,
-                None => harness::bucket(store, "index")?,
-            },
-            azure,
+            index: harness::bucket(store, "index")?,
             producers: Mutex::new(Producers::new(args)),
             saved_rules: Mutex::default(),
             retention_bound_ms: Mutex::default(),
-            delivered,
+            _receiving: AbortOnDropHandle::new(tokio::spawn(receiver.clone().serve(listener))),
             receiver,
             calls: TaskTracker::new(),
         };
@@ -111,10 +99,6 @@ impl Session {
         }
         for name in session.sources() {
             let mut source = json!({ "name": name, "url": format!("s3://logs/{name}") });
-            if session.azure_of(&name).is_some() {
-                source["url"] = format!("az://logs/{name}").into();
-                recorder.record(recorder.now(), Event::SourceInAzure { source: name.clone() });
-            }
             // With copies, a file that we change or delete makes nobody else's answer partial.
             let is_changing = logs::CHANGING.iter().any(|changing| name.ends_with(changing));
             if name.ends_with(logs::KEPT) || (args.beside && is_changing) {
@@ -123,7 +107,7 @@ impl Session {
             session.api.send(0, Method::POST, "sources", &source).await.context("adding a source")?;
         }
         if !args.has_upgrade() {
-            session.set_old_lines_to_go().await?;
+            session.begin_rewriting(0).await.context("changing a source")?;
         }
         let destination =
             json!({ "name": session.api.scope.full_name(DESTINATION), "kind": "webhook", "url": webhook });
@@ -133,34 +117,43 @@ impl Session {
         Ok(Arc::new(session))
     }
 
-    /// Earlier releases do not know the setting, and refuse it.
-    pub async fn set_old_lines_to_go(&self) -> anyhow::Result<()> {
-        let call = &format!("sources/{}", self.api.scope.full_name(logs::REWRITTEN));
-        let (change, mut random) =
-            (&json!({ "overwrites": "replace" }), SmallRng::seed_from_u64(self.args.seed));
-        let attempt = || {
-            let node = self.any_node(&mut random);
-            async move { Ok(self.api.send(node, Method::PATCH, call, change).await.ok()) }
-        };
-        let patience = Duration::from_secs_f64(self.args.seconds + self.args.patience);
-        harness::wait_for("a source to be set to replace", patience, attempt).await?;
-        self.producers.lock().old_lines_go = true;
+    /// Earlier releases do not know the setting.
+    async fn begin_rewriting(&self, node: usize) -> anyhow::Result<()> {
+        let call = format!("sources/{}", self.api.scope.full_name(logs::REWRITTEN));
+        self.api.send(node, Method::PATCH, &call, &json!({ "overwrites": "replace" })).await?;
+        let producers = &mut *self.producers.lock();
+        (producers.old_lines_go, producers.old_lines_stay) = (true, true);
         Ok(())
     }
 
-    pub fn note_old_release_has_stopped(&self) {
-        self.producers.lock().is_upgraded = true;
-    }
-
-    /// When someone else upgrades the nodes, only their taking the new setting shows it.
-    async fn follow_outside_upgrade(&self) -> anyhow::Result<()> {
-        if self.args.upgrading {
-            let seen = self.load_ended.run_until_cancelled(self.is_current.cancelled()).await;
-            seen.context("the nodes were not upgraded during the load")?;
-            self.set_old_lines_to_go().await?;
-            self.note_old_release_has_stopped();
+    async fn begin_rewriting_after_upgrade(&self, mut random: SmallRng) {
+        while self.args.has_upgrade() && pause(1.0, &self.load_ended).await {
+            let may_know_it = self.args.upgrade_from.is_none() || self.producers.lock().old_lines_stay;
+            if may_know_it
+                && self.is_current.is_cancelled()
+                && self.begin_rewriting(self.any_node(&mut random)).await.is_ok()
+            {
+                return;
+            }
         }
-        Ok(())
+    }
+
+    /// Earlier releases always replace. The next does so only once it is set to, so it must find no rewrite waiting.
+    pub async fn finish_rewriting(&self) {
+        self.producers.lock().old_lines_go = false;
+        let mut random = SmallRng::seed_from_u64(self.args.seed);
+        // The pause lets the uploads end that are under way.
+        while pause(2.0, &self.load_ended).await {
+            let node = self.any_node(&mut random);
+            if self.api.send(node, Method::GET, "status?wait=true", &json!({})).await.is_ok() {
+                return;
+            }
+        }
+    }
+
+    /// From now on no earlier release reads a file.
+    pub fn begin_rewriting_kept_files(&self) {
+        self.producers.lock().old_lines_stay = true;
     }
 
     fn sources(&self) -> impl Iterator<Item = String> {
@@ -170,7 +163,10 @@ impl Session {
     /// Returns once every call has ended.
     pub async fn load(self: &Arc<Self>) -> anyhow::Result<()> {
         let seeds = &mut SmallRng::seed_from_u64(self.args.seed);
-        let landing = self.land(Family::Text, 1.0, fork(seeds));
+        let landing = self.keep_calling(self.args.files_per_second, fork(seeds), |session, mut random| {
+            let action = session.producers.lock().next(session.recorder.now(), &mut random);
+            async move { session.produce(action, random).await }
+        });
         let asking =
             self.keep_calling(self.args.queries_per_second, fork(seeds), |session, mut random| async move {
                 session.ask(session.any_node(&mut random), session.draw_question(&mut random), random).await;
@@ -182,7 +178,11 @@ impl Session {
                     .ask(session.any_node(&mut random), analysts::standing_hunt(&mut random), random)
                     .await;
             });
-        let large = self.land_large(Family::Text, 1.0, fork(seeds));
+        let large =
+            self.keep_calling(self.args.large_files_per_second, fork(seeds), |session, mut random| {
+                let action = session.producers.lock().next_large(session.recorder.now(), &mut random);
+                async move { session.produce(action, random).await }
+            });
         let needles =
             self.keep_calling(self.args.needles_per_second, fork(seeds), |session, random| async move {
                 session.follow_needle(random).await;
@@ -202,17 +202,7 @@ impl Session {
             let _ = session.damage_router(random).await;
         });
         let expiring = self.shorten_retention(fork(seeds));
-        let further =
-            [(Family::Parquet, self.args.parquet_percent as f64 / 100.0), (Family::Kept, KEPT_SHARE)];
-        let further = futures::future::join_all(further.map(|(family, share)| {
-            futures::future::join(
-                self.land(family, share, fork(seeds)),
-                self.land_large(family, share, fork(seeds)),
-            )
-        }));
-        let jobs = self.keep_calling(JOBS_PER_SECOND, fork(seeds), |session, random| async move {
-            session.ask_detached(random).await;
-        });
+        let upgraded = self.begin_rewriting_after_upgrade(fork(seeds));
         let ending = async {
             pause(self.args.seconds, &self.load_ended).await;
             let latest = self.recorder.now() + self.args.overtime;
@@ -221,38 +211,21 @@ impl Session {
             }
             self.load_ended.cancel();
         };
-        let searching = async { tokio::join!(asking, repeating, needles, twins, jobs, stampedes) };
-        let (.., upgraded, expired, operated) = tokio::join!(
+        let searching = async { tokio::join!(asking, repeating, needles, twins, stampedes) };
+        let (.., expired, operated) = tokio::join!(
             landing,
             large,
             searching,
             decay,
             router_decay,
-            further,
+            upgraded,
             ending,
-            self.follow_outside_upgrade(),
             expiring,
             operating
         );
         self.calls.close();
         self.calls.wait().await;
-        operated.and(expired).and(upgraded)
-    }
-
-    async fn land(self: &Arc<Self>, family: Family, share: f64, random: SmallRng) {
-        self.keep_calling(share * self.args.files_per_second, random, |session, mut random| {
-            let action = session.producers.lock().next(family, session.recorder.now(), &mut random);
-            async move { session.produce(action, random).await }
-        })
-        .await
-    }
-
-    async fn land_large(self: &Arc<Self>, family: Family, share: f64, random: SmallRng) {
-        self.keep_calling(share * self.args.large_files_per_second, random, |session, mut random| {
-            let action = session.producers.lock().next_large(family, session.recorder.now(), &mut random);
-            async move { session.produce(action, random).await }
-        })
-        .await
+        operated.and(expired)
     }
 
     /// Open loop: a call that hangs on a paused node holds up no other.
@@ -271,50 +244,37 @@ impl Session {
         *self.nodes.lock().choose(random).expect("it is never emptied")
     }
 
-    fn logs_of(&self, source: &str) -> &Store {
-        self.azure_of(source).and(self.logs_in_azure.as_ref()).unwrap_or(&self.logs)
-    }
-
-    async fn produce(&self, action: Option<Action>, mut random: SmallRng) {
-        let Some(action) = action else { return };
+    async fn produce(&self, action: Action, mut random: SmallRng) {
         let start = self.recorder.now();
         let (Action::Upload(file) | Action::Delete(file)) = &action;
         let LogFile { source, name, content } = file.clone();
         let key = format!("{}/{name}", self.api.scope.full_name(source));
-        let (path, logs, azure) = (key.as_str().into(), self.logs_of(source), self.azure_of(source));
+        let path = key.as_str().into();
         let Action::Upload(file) = action else {
-            until_done(|| logs.delete(&path)).await;
+            until_done(|| self.logs.delete(&path)).await;
             return self.recorder.record(start, Event::Deleted { file: name });
         };
         let written = tokio::task::block_in_place(|| content.bytes(&name));
         let bytes = bytes::Bytes::from(written.expect("it is written to memory"));
         // The same bytes then get another ETag, which 0.2.0 takes for a change.
-        let in_parts =
-            !content.damaged && !self.args.has_upgrade() && azure.is_none() && random.random_ratio(1, 3);
-        let appended_in = azure.filter(|_| file.can_be_appended_to());
-        if let Some(azure) = appended_in {
-            self.append(azure, &file, bytes.clone(), &mut random).await;
-        } else if in_parts {
+        let in_parts = !content.damaged && !self.args.has_upgrade() && random.random_ratio(1, 3);
+        if in_parts {
             until_done(|| self.put_in_parts(&path, bytes.clone())).await;
         } else {
-            until_done(|| logs.put(&path, bytes.clone().into())).await;
+            until_done(|| self.logs.put(&path, bytes.clone().into())).await;
         }
         if content.damaged || source == logs::VANISHING {
             // An upload in parts is dated when it began, and Spoor allows it a day.
             let allowed_ms = if in_parts { 86_400_000 } else { 0 };
-            let dated = until_done(|| logs.head(&path)).await.last_modified.timestamp_millis() + allowed_ms;
+            let dated =
+                until_done(|| self.logs.head(&path)).await.last_modified.timestamp_millis() + allowed_ms;
             self.recorder
                 .record(start, Event::DamageLanded { source: source.into(), at: logs::timestamp(dated) });
         }
-        if appended_in.is_none() {
-            self.recorder.record(
-                start,
-                Event::Uploaded { source: source.into(), file: name.clone(), content, in_parts },
-            );
-        }
+        self.recorder.record(start, Event::Uploaded { source: source.into(), file: name.clone(), content });
         self.producers.lock().resting.insert(name, file);
 
-        // As on S3, a notification may be lost or repeated. One about a blob in Azure names no source.
+        // As on S3, a notification may be lost or repeated.
         let object = json!({ "bucket": { "name": "logs" }, "object": { "key": key, "size": bytes.len() } });
         let event = json!({ "eventSource": "aws:s3", "eventName": "ObjectCreated:Put", "s3": object });
         let message = json!({ "Records": [event] });
@@ -340,7 +300,9 @@ fn fork(random: &mut SmallRng) -> SmallRng {
     SmallRng::seed_from_u64(random.random())
 }
 
-async fn until_done<T, E, Attempt: Future<Output = Result<T, E>>>(attempt: impl Fn() -> Attempt) -> T {
+async fn until_done<T, Attempt: Future<Output = object_store::Result<T>>>(
+    attempt: impl Fn() -> Attempt,
+) -> T {
     loop {
         match attempt().await {
             Ok(done) => return done,

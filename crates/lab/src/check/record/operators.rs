@@ -13,11 +13,11 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde_json::json;
 
+use super::receiver::Outage;
 use super::{PROBE_SOURCE, SEGMENTS, Session, fork};
 use crate::check::history::{Event, FileRow};
 use crate::check::{logs, pause};
 use crate::harness::wait_for;
-use crate::judging::Outage;
 
 impl Session {
     /// Calls that fail are not recorded: under faults a node may refuse, as long as it does not lie.
@@ -141,9 +141,9 @@ impl Session {
         let period = (self.args.seconds / 3.0).min(120.0);
         while pause(period * random.random_range(0.7..1.3), &self.load_ended).await {
             let start = self.recorder.now();
-            self.receiver.set_outage(Some(outages[random.random_range(0..outages.len())]));
+            *self.receiver.outage.lock() = Some(outages[random.random_range(0..outages.len())]);
             pause(period * random.random_range(0.1..0.3), &self.load_ended).await;
-            self.receiver.set_outage(None);
+            *self.receiver.outage.lock() = None;
             self.recorder.record(start, Event::ReceiverDown);
         }
     }

@@ -26,25 +26,6 @@ pub struct LogFile {
     pub content: Content,
 }
 
-/// Each has a rate of its own, so that one never thins out another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Family {
-    Text,
-    Parquet,
-    /// The files of [`KEPT`], of either kind.
-    Kept,
-}
-
-impl LogFile {
-    fn family(&self) -> Family {
-        match self.source {
-            KEPT => Family::Kept,
-            _ if self.name.ends_with(PARQUET) => Family::Parquet,
-            _ => Family::Text,
-        }
-    }
-}
-
 pub enum Action {
     Upload(LogFile),
     Delete(LogFile),
@@ -60,10 +41,9 @@ pub struct Producers {
     pub full_groups: usize,
     /// Every large file, as it was made.
     pub large: Vec<Content>,
-    /// Whether the running release replaces the old lines of [`REWRITTEN`].
+    /// Whether the running release replaces the old lines of [`REWRITTEN`], and whether it keeps those of [`KEPT`].
     pub old_lines_go: bool,
-    /// No earlier release will read a file. Those neither read Parquet nor keep the old lines of [`KEPT`].
-    pub is_upgraded: bool,
+    pub old_lines_stay: bool,
     damages_files: bool,
     deletes_files: bool,
     parquet_percent: u64,
@@ -78,48 +58,49 @@ impl Producers {
         let deletes_files = args.damage_index == 0;
         // 0.2.0 reads nothing of a damaged file.
         let damages_files = deletes_files && !args.beside && !args.has_upgrade();
+        // Nor does any release before 0.4.0 read Parquet.
+        let parquet_percent = if args.has_upgrade() { 0 } else { args.parquet_percent };
         Producers {
             damages_files,
             deletes_files,
-            parquet_percent: args.parquet_percent,
-            old_lines_go: !args.upgrading,
-            is_upgraded: !args.has_upgrade(),
+            parquet_percent,
+            old_lines_go: args.upgrade_from.is_some(),
             ..Producers::default()
         }
     }
 
-    pub fn next_large(&mut self, family: Family, now: Seconds, random: &mut SmallRng) -> Option<Action> {
-        let mut file = self.new_file(family, now, true, random)?;
+    pub fn next_large(&mut self, now: Seconds, random: &mut SmallRng) -> Action {
+        let mut file = self.new_file(now, true, random);
         file.content.records = random.random_range(4_000..16_000);
         file.content.count_readable(&file.name);
         self.large.push(file.content);
-        Some(Action::Upload(file))
+        Action::Upload(file)
     }
 
     /// Give an uploaded file back to `resting` when it has landed.
-    pub fn next(&mut self, family: Family, now: Seconds, random: &mut SmallRng) -> Option<Action> {
+    pub fn next(&mut self, now: Seconds, random: &mut SmallRng) -> Action {
         let change = match random.random_range(0..100) {
-            0..10 => self.take(family, random, |_| true).map(Action::Upload),
-            10..24 => self.take(family, random, |file| file.source == GROWING).map(|mut file| {
+            0..10 => self.take(random, |_| true).map(Action::Upload),
+            10..24 => self.take(random, |file| file.source == GROWING).map(|mut file| {
                 file.content.records += random.random_range(1..40);
                 Action::Upload(file)
             }),
-            24..28 if self.old_lines_go => self.rewrite(family, REWRITTEN, random),
-            28..30 => self.take(family, random, |file| file.content.damaged).map(|mut file| {
+            24..28 if self.old_lines_go => self.rewrite(REWRITTEN, random),
+            28..30 => self.take(random, |file| file.content.damaged).map(|mut file| {
                 file.content.damaged = false;
                 Action::Upload(file)
             }),
             30..33 if self.deletes_files => {
-                self.take(family, random, |file| file.source == VANISHING).map(Action::Delete)
+                self.take(random, |file| file.source == VANISHING).map(Action::Delete)
             }
-            33..66 if self.is_upgraded => self.rewrite(family, KEPT, random),
+            33..37 if self.old_lines_stay => self.rewrite(KEPT, random),
             _ => None,
         };
-        change.or_else(|| self.new_file(family, now, false, random).map(Action::Upload))
+        change.unwrap_or_else(|| Action::Upload(self.new_file(now, false, random)))
     }
 
-    fn rewrite(&mut self, family: Family, source: &str, random: &mut SmallRng) -> Option<Action> {
-        let mut file = self.take(family, random, |file| file.source == source)?;
+    fn rewrite(&mut self, source: &str, random: &mut SmallRng) -> Option<Action> {
+        let mut file = self.take(random, |file| file.source == source)?;
         // The count of records tells the judge which version `/files` speaks of.
         file.content.records += 1;
         file.content.batch = self.new_batch(random);
@@ -127,20 +108,9 @@ impl Producers {
     }
 
     /// Half the time one of the newest, which may still be on its way into the index.
-    fn take(
-        &mut self,
-        family: Family,
-        random: &mut SmallRng,
-        suits: impl Fn(&LogFile) -> bool,
-    ) -> Option<LogFile> {
+    fn take(&mut self, random: &mut SmallRng, suits: impl Fn(&LogFile) -> bool) -> Option<LogFile> {
         let among = if random.random() { 3 } else { usize::MAX };
-        let suitable: Vec<_> = self
-            .resting
-            .values()
-            .rev()
-            .filter(|file| file.family() == family && suits(file))
-            .take(among)
-            .collect();
+        let suitable: Vec<_> = self.resting.values().rev().filter(|file| suits(file)).take(among).collect();
         let name = suitable.choose(random)?.name.clone();
         self.resting.remove(&name)
     }
@@ -149,18 +119,8 @@ impl Producers {
         *self.batches.push_mut(random.random())
     }
 
-    fn new_file(
-        &mut self,
-        family: Family,
-        now: Seconds,
-        wide: bool,
-        random: &mut SmallRng,
-    ) -> Option<LogFile> {
-        let source = match family {
-            Family::Parquet if !self.is_upgraded => return None,
-            Family::Kept => KEPT,
-            _ => SOURCES[[0, 0, 0, 0, 0, 1, 1, 2, 3, 4, 5, 6][random.random_range(0..12)]],
-        };
+    fn new_file(&mut self, now: Seconds, wide: bool, random: &mut SmallRng) -> LogFile {
+        let source = SOURCES[[0, 0, 0, 0, 0, 1, 1, 2, 3, 4, 5, 6, 7][random.random_range(0..13)]];
         let damaged = source == DAMAGED && random.random() && self.damages_files;
         let lateness = if random.random_ratio(1, 10) { random.random_range(2..2_000) * HOUR_MS } else { 0 };
         let start_ms =
@@ -181,16 +141,12 @@ impl Producers {
         self.batches.push(content.batch);
         let folder = timestamp(start_ms).strftime("%Y/%m/%d/%H");
         let mut ending = format!(".{extension}{compression}");
-        let is_parquet = match family {
-            Family::Kept => self.is_upgraded && content.batch % 100 < self.parquet_percent,
-            _ => family == Family::Parquet,
-        };
-        if is_parquet {
+        if content.batch % 100 < self.parquet_percent {
             (content.format, ending) = (Format::Json, PARQUET.into());
         }
         let name = format!("{folder}/{:06}{ending}", self.batches.len());
         content.count_readable(&name);
-        Some(LogFile { source, name, content })
+        LogFile { source, name, content }
     }
 
     /// Groups alternately stop one short of the threshold and just reach it, so that a line counted twice
@@ -205,22 +161,5 @@ impl Producers {
         self.burst_lines += 1;
         self.full_groups += usize::from(self.burst_lines == BURST_THRESHOLD);
         Burst { time_ms: burst.time_ms - 7_000 * self.burst_lines as i64, ..burst }
-    }
-}
-
-#[test]
-fn each_family_makes_and_changes_only_its_own_files_and_parquet_begins_with_the_upgrade() {
-    let random = &mut rand::SeedableRng::seed_from_u64(1);
-    let mut producers = Producers { parquet_percent: 20, old_lines_go: true, ..Producers::default() };
-    for is_upgraded in [false, true] {
-        producers.is_upgraded = is_upgraded;
-        for family in [Family::Text, Family::Parquet, Family::Kept].repeat(200) {
-            let Some(Action::Upload(file)) = producers.next(family, 0.0, random) else {
-                assert_eq!((family, is_upgraded), (Family::Parquet, false));
-                continue;
-            };
-            assert!(file.family() == family && (is_upgraded || !file.name.ends_with(PARQUET)));
-            producers.resting.insert(file.name.clone(), file);
-        }
     }
 }

@@ -91,7 +91,7 @@ impl Session {
         ensure!(unlisted.iter().all(|name| alerted.contains(name)));
         let counted = alerts.iter().filter(|alert| alert.rule == COUNTING_RULE).count();
         ensure!(counted >= self.producers.lock().full_groups);
-        let acknowledged = self.delivered.lock();
+        let acknowledged = self.receiver.acknowledged.lock();
         ensure!(alerts.iter().all(|alert| alert.historical || acknowledged.contains(&alert.id)));
         Ok(())
     }

@@ -3,8 +3,8 @@
 //! Whoever can put such a value into a record must not be able to hide its other fields by that.
 
 use super::structure::any_scalar;
-use crate::table::Fields;
-use crate::text::escapes::unescape;
+use super::unescape;
+use crate::fields::Fields;
 
 /// Longer paths would let a record of many values take memory without bound.
 const PATH_BYTES_MAX: usize = 128;
@@ -59,7 +59,7 @@ pub(crate) fn add_fields(mut rest: &[u8], fields: &mut Fields<'_>) {
 fn string_length(text: &[u8]) -> usize {
     let ends = |&at: &usize| {
         let (is_escaped, after) =
-            (crate::text::split::is_escaped(text, at), text[at + 1..].trim_ascii_start());
+            (super::super::split::is_escaped(text, at), text[at + 1..].trim_ascii_start());
         match after {
             [b',', b'"', ..] | [b',', b' ', b'"', ..] | [b'}'] => true,
             [] | [b',' | b':' | b'}' | b']', ..] => !is_escaped,

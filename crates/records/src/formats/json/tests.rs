@@ -6,9 +6,8 @@ use rand::{RngExt, SeedableRng};
 
 use super::structure::any_scalar;
 use super::*;
-use crate::table::nodes::signature_of;
-use crate::text::escapes::unescape;
-use crate::text::vector::levels;
+use crate::nodes::signature_of;
+use crate::vector::levels;
 
 /// A path, and what stands there. Objects are as written.
 type Entry = (Vec<u8>, Kind, Vec<u8>);
@@ -32,13 +31,9 @@ fn plain_value(rest: &mut &[u8], path: Option<&[u8]>, out: &mut Vec<Entry>) -> O
     if take(rest, b'{') {
         while !take(rest, b'}') {
             let key = plain_string(rest)?;
-            if !take(rest, b':') {
-                return None;
-            }
+            take(rest, b':').then_some(())?;
             plain_value(rest, Some(&path.map_or(key.clone(), |path| [path, b".", &key].concat())), out)?;
-            if !take(rest, b',') && !rest.trim_ascii_start().starts_with(b"}") {
-                return None;
-            }
+            (take(rest, b',') || rest.trim_ascii_start().starts_with(b"}")).then_some(())?;
         }
     } else if take(rest, b'[') {
         if !take(rest, b']') {
@@ -64,9 +59,7 @@ fn plain_value(rest: &mut &[u8], path: Option<&[u8]>, out: &mut Vec<Entry>) -> O
 }
 
 fn parse_plainly(mut document: &[u8]) -> Option<Vec<Entry>> {
-    if !matches!(document.trim_ascii_start(), [b'{', ..] | [b'[', b'"' | b'{' | b'[', ..]) {
-        return None;
-    }
+    matches!(document.trim_ascii_start(), [b'{', ..] | [b'[', b'"' | b'{' | b'[', ..]).then_some(())?;
     let mut entries = Vec::new();
     plain_value(&mut document, None, &mut entries)?;
     document.trim_ascii().is_empty().then_some(entries)

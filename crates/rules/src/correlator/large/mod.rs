@@ -10,10 +10,9 @@ mod sliding;
 mod waiting;
 mod witnesses;
 
-use std::collections::HashSet;
 use std::time::Duration;
 
-use spoor_model::{SourceId, TimeRange, Timestamp};
+use spoor_model::{ObjectId, TimeRange, Timestamp};
 
 use self::retiring::Retiring;
 use self::sliding::LargeSlide;
@@ -23,9 +22,7 @@ use super::group::{Finding, Group, Stretches};
 use super::judge::{Judge, Lines, TooLarge};
 use super::older::without_twins;
 use super::pages::Pages;
-use super::payments::Chunk;
 use super::ranges::widened;
-use super::spilled::PageName;
 use crate::counting::{Counting, stable_hash};
 
 /// What a task asks of the next scan.
@@ -62,8 +59,6 @@ pub struct LargeGroup {
     /// With the task's need, which waits for it.
     retiring: Option<(Retiring, Need)>,
     retired: TimeRange,
-    /// Their new selves may be at any time.
-    may_have_moved_lines: bool,
     scan: Scan,
 }
 
@@ -74,18 +69,14 @@ struct Scan {
     /// Zero if no two matches can be one line.
     shares: u64,
     share: u64,
-    pages: Vec<PageName>,
-    unread: Vec<PageName>,
+    pages: Vec<ObjectId>,
+    unread: Vec<ObjectId>,
     gathered: Vec<Event>,
-    /// These two are shared out by instant, since no more is known of a packed payment.
-    packed: Vec<Chunk>,
-    searched: HashSet<(Option<SourceId>, Timestamp)>,
 }
 
 impl LargeGroup {
     pub fn new(judge: &mut Judge<'_>, key: &[String], resident: Group, window: TooLarge) -> Self {
-        // With less, most shares would be empty, and still cost a scan each.
-        let room = (judge.session.largest_group / 2).max(2 * size_of::<Event>());
+        let room = judge.session.largest_group / 2;
         // A value in a gauge, and a match that is being sorted, take about twice a match's room.
         let most_kept = (room / size_of::<Event>() / 2).max(2);
         let rule = judge.session.rule;
@@ -95,12 +86,12 @@ impl LargeGroup {
                 (Task::Waiting(task), need)
             }
             TooLarge::Sliding => {
-                let (task, need) = LargeSlide::new(rule, &resident, judge.older.unknown.clone(), most_kept);
+                let (task, need) = LargeSlide::new(rule, &resident, most_kept);
                 (Task::Sliding(task), need)
             }
         };
-        let (pages, unread, gathered, packed, searched, alerted) = Default::default();
-        let scan = Scan { need, shares: 0, share: 0, pages, unread, gathered, packed, searched };
+        let (pages, unread, gathered, alerted) = Default::default();
+        let scan = Scan { need, shares: 0, share: 0, pages, unread, gathered };
         let has_searched_matches = judge.older.has_searched();
         let mut large = Self {
             key: key.to_vec(),
@@ -112,7 +103,6 @@ impl LargeGroup {
             has_searched_matches,
             retiring: None,
             retired: TimeRange::EMPTY,
-            may_have_moved_lines: false,
             scan,
         };
         large.begin_scan(judge.session.lines(), judge.pages);
@@ -121,22 +111,18 @@ impl LargeGroup {
 
     fn begin_scan(&mut self, lines: Lines<'_>, pages: &mut Pages) {
         let scan = &mut self.scan;
-        let shares = |paged: usize| ((paged + size_of_val(&self.resident.events[..])) / self.room + 1) as u64;
-        let settles_findings = !lines.reach_of_findings().is_zero()
-            && (self.has_searched_matches || !lines.rule.measure.is_temporal());
+        let shares =
+            |paged: usize| ((paged + size_of_val(&self.resident.events[..])) / self.room.max(1) + 1) as u64;
         if let Need::Matches(time) = scan.need
-            && (lines.sources.has_removed() || settles_findings)
+            && lines.sources.has_removed()
             && !time.is_empty()
             && !self.retired.covers(time)
         {
             // Enough for the next strides too.
-            let strides = if lines.rule.is_threshold() { lines.rule.span } else { Duration::ZERO };
-            let near = widened(time, strides + lines.reach_of_findings());
-            let times = if self.may_have_moved_lines { TimeRange::ALL } else { near };
-            self.retired = if self.may_have_moved_lines { times } else { widened(time, strides) };
-            let shares = shares(pages.holding(&self.key, &[times], false).1);
-            let retiring = Retiring::new(lines, times, shares, settles_findings, self.now);
-            self.retiring = Some((retiring, std::mem::replace(&mut scan.need, Need::Twins(times))));
+            self.retired = if lines.rule.is_threshold() { widened(time, lines.rule.span) } else { time };
+            let retiring =
+                Retiring::new(self.retired, shares(pages.holding(&self.key, &[self.retired], false).1));
+            self.retiring = Some((retiring, std::mem::replace(&mut scan.need, Need::Twins(self.retired))));
         }
         (scan.shares, scan.share) = (0, 0);
         scan.pages = match scan.need {
@@ -163,7 +149,7 @@ impl LargeGroup {
         scan.unread.clone_from(&scan.pages);
     }
 
-    pub fn wanted_pages(&self) -> &[PageName] {
+    pub fn wanted_pages(&self) -> &[ObjectId] {
         &self.scan.unread
     }
 
@@ -172,14 +158,14 @@ impl LargeGroup {
         matches!(self.scan.need, Need::Rewrite(_))
     }
 
-    pub fn note_read(&mut self, page: PageName) {
+    pub fn note_read(&mut self, page: ObjectId) {
         self.scan.unread.retain(|it| *it != page);
     }
 
-    pub fn rewrite(&mut self, lines @ Lines { rule, .. }: Lines<'_>, piece: &mut Group) {
+    pub fn rewrite(&mut self, Lines { rule, sources, .. }: Lines<'_>, piece: &mut Group) {
         if let Some((retiring, _)) = &self.retiring {
             piece.changed = false;
-            return retiring.edit(lines, piece);
+            return retiring.edit(sources, piece);
         }
         match &mut self.task {
             Task::Sliding(task) => task.mark(rule, piece),
@@ -189,9 +175,9 @@ impl LargeGroup {
 
     pub fn look_at(&mut self, lines: Lines<'_>, piece: &Group) {
         if let Some((retiring, _)) = &mut self.retiring {
-            return retiring.look_at(lines, piece);
+            return retiring.look_at(piece);
         }
-        let Scan { need, shares, share, gathered, packed, searched, .. } = &mut self.scan;
+        let Scan { need, shares, share, gathered, .. } = &mut self.scan;
         if let Need::Pieces { .. } = need {
             piece.alerted.0.iter().for_each(|stretch| self.alerted.add(*stretch));
             match &mut self.task {
@@ -200,17 +186,17 @@ impl LargeGroup {
             }
             return;
         }
-        // The twin of a finding has its group, and not its start.
-        let line = |it: &Event| (if it.origin.is_finding() { it.file } else { it.record }, it.value);
+        // A finding that supersedes another has its group, and not its start.
+        let line = |it: &Event| (if it.origin == Origin::Finding { it.file } else { it.record }, it.value);
         let is_in_share = |it: &Event| *shares <= 1 || stable_hash(&line(it)) % *shares == *share;
-        let counts = |it: &&Event| it.origin != Origin::Marker && !lines.is_stale(it) && is_in_share(it);
-        gathered.extend(piece.events.iter().filter(counts).cloned());
-        let has_instant = |time: Timestamp| *shares <= 1 || stable_hash(&time.0) % *shares == *share;
-        packed.extend(piece.packed_payments().iter().filter_map(|chunk| chunk.only(has_instant)));
-        let found = piece.events.iter().filter(|it| it.origin == Origin::Searched && !lines.is_stale(it));
-        searched.extend(found.filter(|it| has_instant(it.time)).map(|it| (it.source, it.time)));
-        if let (0, Task::Sliding(task), Some(packed)) = (*share, &mut self.task, &piece.packed) {
-            task.take_repeats(&packed.repeats);
+        gathered
+            .extend(piece.events.iter().filter(|it| it.origin != Origin::Marker && is_in_share(it)).cloned());
+        if *share == 0 {
+            let packed = piece.packed_payments().iter().flat_map(|chunk| chunk.events());
+            packed.for_each(|event| self.take(lines.rule, &event));
+            if let (Task::Sliding(task), Some(packed)) = (&mut self.task, &piece.packed) {
+                task.take_repeats(&packed.repeats);
+            }
         }
         if self.scan.shares == 0 {
             self.take_gathered(lines);
@@ -221,13 +207,8 @@ impl LargeGroup {
         let events = std::mem::take(&mut self.scan.gathered);
         let mut share = Group { events, changed: self.scan.shares > 0, ..Group::default() };
         share.put_in_order(rule);
-        without_twins(&share.events, input_spans).into_iter().for_each(|event| self.take(rule, event));
-        // A search finds all the lines of an instant, and so those that had been packed.
-        let (packed, searched) =
-            (std::mem::take(&mut self.scan.packed), std::mem::take(&mut self.scan.searched));
-        let unfound =
-            packed.iter().flat_map(Chunk::events).filter(|it| !searched.contains(&(it.source, it.time)));
-        unfound.for_each(|event| self.take(rule, &event));
+        share.drop_superseded(rule, input_spans);
+        without_twins(&share.events).into_iter().for_each(|event| self.take(rule, event));
     }
 
     fn take(&mut self, rule: &Counting, event: &Event) {
@@ -262,21 +243,10 @@ impl LargeGroup {
                 continue;
             }
             if let Some((mut retiring, then)) = self.retiring.take() {
-                if retiring.may_have_moved_lines && !self.may_have_moved_lines {
-                    (self.may_have_moved_lines, self.retired, self.scan.need) =
-                        (true, TimeRange::EMPTY, then);
-                    self.begin_scan(lines, judge.pages);
-                    continue;
-                }
                 let need = match self.rewrites() {
                     true => retiring.next_scan(),
-                    false => retiring.after_scan(lines, &mut self.resident),
+                    false => retiring.after_scan(lines.sources, &mut self.resident),
                 };
-                // The window may start elsewhere now, so it is judged from the beginning.
-                if need.is_none() && retiring.has_edited && matches!(self.task, Task::Waiting(_)) {
-                    self.resident.changed = true;
-                    return true;
-                }
                 self.retiring = need.is_some().then(|| (retiring, then.clone()));
                 self.scan.need = need.unwrap_or(then);
                 self.begin_scan(lines, judge.pages);

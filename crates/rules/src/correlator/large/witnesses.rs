@@ -15,8 +15,7 @@ struct Sort {
     kind: Kind,
     origin: Origin,
     progress: Progress,
-    /// The only one, which needs no allocation, or else all.
-    sources: Result<SourceId, Vec<SourceId>>,
+    source: Option<SourceId>,
     is_time_guessed: bool,
     is_doubted: bool,
     is_refund: bool,
@@ -48,7 +47,7 @@ impl Witnesses {
             kind,
             origin,
             progress,
-            sources: source.ok_or_else(|| event.sources().to_vec()),
+            source,
             is_time_guessed,
             is_doubted,
             is_refund: event.is_refund(rule),

@@ -34,7 +34,6 @@ pub async fn run(Args { files, segments, model }: Args) -> Result<()> {
     let mut rig = Rig::new(1);
     if model {
         rig.config.ledger_block_bytes /= 100;
-        rig.config.rows_per_compaction_step /= 1_000;
     }
     rig.config.sweep_interval = Duration::from_secs(3);
     let loader = rig.start_all(1).await?.remove(0);

@@ -70,11 +70,7 @@ pub async fn check_others_carry_on(
         }
     };
     let outcome = timeout(ALERT_LIMIT, alerted).await.map_err(|_| unmet);
-    outcome.with_context(|| {
-        let cluster =
-            sound_node().map(|node| (node.catalog.leader(), node.catalog.members(), node.catalog.declined()));
-        format!("two minutes passed with {} broken, {broken}, in {cluster:?}", victim.address)
-    })?;
+    outcome.with_context(|| format!("two minutes passed with {} broken, {broken}", victim.address))?;
 
     if let Some(name) = doomed.filter(|name| panics::has_panicked(&victim.address, name)) {
         sleep(NEWS_LIMIT).await;

@@ -27,8 +27,6 @@ pub struct History {
     /// Registers that were to be created, by whether that was acknowledged or refused.
     pub marks: BTreeMap<String, bool>,
     pub delivered: BTreeSet<String>,
-    /// The watched list's entries, each with what had landed when it was acknowledged.
-    pub listed: BTreeMap<String, Versions>,
     snapshots: BTreeMap<Seq, Arc<Snapshot>>,
 }
 

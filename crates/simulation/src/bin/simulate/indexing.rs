@@ -23,11 +23,6 @@ pub fn config(world: &Arc<World>, address: &str, store: &Store) -> Config {
         threads: 2,
         // To all nodes but one a source is large, so they cut it into ranges, save those and go on from each other's.
         bucket_page_files: if address == "node2" { 1_000 } else { 5 },
-        // While this one leads, files overflow the queue.
-        queued_files_max: if address == "node1" { 3 } else { 400_000 },
-        queued_files_min: 3,
-        // While one of these leads, every new file that is leased alone is shared out in stripes.
-        file_work_per_thread: if matches!(address, "node0" | "node3") { 1 } else { 1 << 20 },
         block_bytes: BLOCK_BYTES,
         scheduler: Arc::new(Lockstep),
         publish: Arc::new(move |catalog, command| publish(world.clone(), catalog, command).boxed()),
@@ -68,13 +63,8 @@ async fn publish(
     commit(&world, &catalog, command).await
 }
 
-async fn commit(world: &World, catalog: &Catalog, mut command: Command) -> Result<Committed, CommitError> {
-    let Command::Publish { files, .. } = &mut command else { unreachable!("jobs only publish") };
-    if world.plant == Some(Plant::PassListFence) {
-        files
-            .iter_mut()
-            .for_each(|file| file.facts.lists_version = spoor_lists::version_in(&catalog.latest()));
-    }
+async fn commit(world: &World, catalog: &Catalog, command: Command) -> Result<Committed, CommitError> {
+    let Command::Publish { files, .. } = &command else { unreachable!("jobs only publish") };
     let ids: Vec<_> = files.iter().map(|published| published.file.id).collect();
     let answer = catalog.commit(command).await;
     match &answer {

@@ -4,7 +4,6 @@
 //! network and the store are stand-ins.
 
 mod backups;
-mod cold;
 mod copies;
 mod crews;
 mod determinism;
@@ -13,7 +12,6 @@ mod excuses;
 mod half_broken;
 mod history;
 mod indexing;
-mod lists;
 mod logs;
 mod nemesis;
 mod panics;
@@ -39,8 +37,6 @@ pub enum Plant {
     NoFence,
     /// The ledger forgets what has been judged of a file, and the alerts that it has had.
     AlertAgain,
-    /// A job claims to know the latest lists, and so passes the fence of their hunts.
-    PassListFence,
 }
 
 #[derive(Parser)]
@@ -55,39 +51,20 @@ struct Options {
     /// Ends with this loop panicking for good on the leader, which few seeds do by themselves.
     #[arg(long, value_name = "LOOP")]
     doom: Option<String>,
-    #[command(flatten)]
-    extras: Extras,
-    /// Prints every event.
-    #[arg(long)]
-    trace: bool,
-    /// Prints the nodes' own logs too, for one seed.
-    #[arg(long, requires = "trace")]
-    logs: bool,
-}
-
-/// What only some runs do.
-#[derive(Clone, Copy, clap::Args)]
-pub struct Extras {
     /// Backs up through the faults, and ends by deleting the index and restoring it.
     #[arg(long)]
     restore: bool,
-    /// Watches a list that grows meanwhile, and has sources indexed again.
+    /// Prints every event.
     #[arg(long)]
-    lists: bool,
-    /// Makes small segments final, and moves them to a cold storage class.
-    #[arg(long)]
-    cold: bool,
+    trace: bool,
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Options { seed, count, plant, doom, extras, trace, logs } = Options::parse();
-    if logs {
-        tracing_subscriber::fmt().without_time().with_ansi(false).init();
-    }
+    let Options { seed, count, plant, doom, restore, trace } = Options::parse();
     let failures = if count == 1 {
-        run_one(seed, plant, doom, extras, trace)?
+        run_one(seed, plant, doom, restore, trace)?
     } else {
-        run_many(seed..seed + count, plant, doom, extras)?
+        run_many(seed..seed + count, plant, doom, restore)?
     };
     Ok(if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
@@ -96,7 +73,7 @@ fn run_one(
     seed: u64,
     plant: Option<Plant>,
     doom: Option<String>,
-    extras: Extras,
+    restore: bool,
     trace: bool,
 ) -> anyhow::Result<usize> {
     // Tokio would otherwise swallow a panic in a background task.
@@ -106,7 +83,7 @@ fn run_one(
     }));
     // Never dropped, because that would wait for a blocking thread whose turn no longer comes.
     let runtime = std::mem::ManuallyDrop::new(determinism::runtime()?);
-    let outcome = runtime.block_on(scenario::run(seed, plant, doom, extras, trace));
+    let outcome = runtime.block_on(scenario::run(seed, plant, doom, restore, trace));
     match &outcome {
         Ok(summary) => println!("seed {seed}: {summary}"),
         Err(violation) => println!("seed {seed}: FAILED: {violation:#}"),
@@ -118,7 +95,7 @@ fn run_many(
     seeds: std::ops::Range<u64>,
     plant: Option<Plant>,
     doom: Option<String>,
-    extras: Extras,
+    restore: bool,
 ) -> anyhow::Result<usize> {
     let (program, count) = (std::env::current_exe()?, seeds.end - seeds.start);
     let plant =
@@ -129,9 +106,7 @@ fn run_many(
             .arg(format!("--seed={seed}"))
             .args(&plant)
             .args(&doom)
-            .args(extras.restore.then_some("--restore"))
-            .args(extras.lists.then_some("--lists"))
-            .args(extras.cold.then_some("--cold"))
+            .args(restore.then_some("--restore"))
             .status()
     };
     let statuses: Vec<_> = seeds.into_par_iter().map(run).collect::<Result<_, _>>()?;

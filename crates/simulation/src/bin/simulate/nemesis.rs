@@ -69,7 +69,7 @@ fn strike(world: &Arc<World>, heads: &mut Heads) {
     let (Some(victim), alive) = (victim(world), world.alive()) else { return };
     let (usual, address) = (world.usual_faults(), &victim.address);
     let for_all = |faults| alive.iter().for_each(|machine| machine.link.set_faults(faults));
-    let fault = world.below(30);
+    let fault = world.below(27);
     // A node that starts takes whatever head it finds for its own.
     let is_starting = alive.iter().any(|machine| machine.node.borrow().is_none());
     if heads.is_displaced() && matches!(fault, 18 | 23 | 24) || is_starting && matches!(fault, 23 | 24) {
@@ -78,8 +78,8 @@ fn strike(world: &Arc<World>, heads: &mut Heads) {
     match fault {
         6..=9 | 13 | 15 | 16 | 21 | 22 => world.outages.lock().begin(Outage::Store),
         23 | 24 => world.outages.lock().begin(Outage::Displaced),
-        2 | 3 | 28 => world.outages.lock().begin(Outage::Pause),
-        0 | 1 | 4 | 5 | 10 | 12 | 20 | 27 | 29 => world.outages.lock().begin(Outage::Peers),
+        2 | 3 => world.outages.lock().begin(Outage::Pause),
+        0 | 1 | 4 | 5 | 10 | 12 | 20 => world.outages.lock().begin(Outage::Peers),
         _ => {}
     }
     if let 2..=4 = fault {
@@ -197,26 +197,6 @@ fn strike(world: &Arc<World>, heads: &mut Heads) {
             world.note("doomed loops", format_args!("{:?}", panics::doom_any(world, address)));
             "has a loop that keeps panicking"
         }
-        27 => {
-            victim.process.set_slow_link(true);
-            "has a slow link"
-        }
-        28 => {
-            for machine in alive.iter().filter(|machine| machine.zone() == victim.zone()) {
-                world.outages.lock().silence(&machine.address);
-                machine.process.set(Status::Paused);
-            }
-            "and its zone go silent"
-        }
-        29 => {
-            for (from, to) in alive.iter().flat_map(|from| alive.iter().map(move |to| (from, to))) {
-                if from.zone() != to.zone() {
-                    world.network.cut(&from.address, &to.address);
-                    note_cut(world, from, to);
-                }
-            }
-            "and its zone are cut off from the other"
-        }
         _ => {
             alive
                 .iter()
@@ -255,7 +235,6 @@ async fn mend(world: &Arc<World>, size: usize) {
         machine.process.set_message_fault_rate(0.0);
         machine.link.set_faults(world.usual_faults());
         machine.link.deny_existence(None);
-        machine.process.set_slow_link(false);
     }
     // A crashed machine gives up its address first.
     sleep(Duration::from_millis(1)).await;

@@ -18,7 +18,7 @@ use crate::displacing::Heads;
 use crate::logs::{FileName, RULES, START, Version, overwrites, source_name, source_url};
 use crate::workload::{every_file, every_line};
 use crate::world::{Machine, Node, World};
-use crate::{Extras, Plant, cold, crews, half_broken, lists, nemesis, searching};
+use crate::{Plant, crews, half_broken, nemesis, searching};
 
 const EPISODES: usize = 10;
 /// The last is removed midway.
@@ -33,10 +33,10 @@ pub async fn run(
     seed: u64,
     plant: Option<Plant>,
     doom: Option<String>,
-    Extras { restore, lists: has_list, cold }: Extras,
+    restore: bool,
     trace: bool,
 ) -> Result<String> {
-    let world = World::new(seed, plant, has_list.then(lists::hunt_limits), cold, trace);
+    let world = World::new(seed, plant, trace);
     let mut violation = world.violation.subscribe();
     tokio::select! {
         biased;
@@ -54,9 +54,6 @@ async fn play(world: &Arc<World>, doom: Option<String>, restore: bool) -> Result
         Heads::collect(&world.bucket, Environment::seeded(world.below(u64::MAX), machines[0].clock.clone()))
             .await?;
     set_up(&first).await?;
-    if world.has_cold_storage {
-        cold::turn_on(&first).await?;
-    }
     drop(first);
     // So that no replica is still without the rules.
     sleep(Duration::from_secs(3)).await;
@@ -74,7 +71,6 @@ async fn play(world: &Arc<World>, doom: Option<String>, restore: bool) -> Result
         biased;
         () = faults => {}
         () = land_files(world) => {}
-        () = lists::keep_feeding(world), if world.hunts.is_some() => {}
         () = backups.keep_making(world), if restore => {}
     }
     if restore {
@@ -188,7 +184,6 @@ async fn land_files(world: &World) {
 
 /// Everything that landed is indexed, alerted on and delivered, and nothing else is left in the bucket.
 async fn settled(world: &World, node: &Node, windows_have_closed: bool) -> Result<()> {
-    let listed = if world.hunts.is_some() { lists::hunted_entries(node).await? } else { BTreeSet::new() };
     let mut landed = world.history.lock().owed_in_the_end();
     let ledger = node.catalog.confirmed_ledger().await?;
     let snapshot = ledger.snapshot();
@@ -196,7 +191,6 @@ async fn settled(world: &World, node: &Node, windows_have_closed: bool) -> Resul
     landed.retain(|name, _| snapshot.source(name.source).is_some());
     let (blocks, entries) = (every_line(node, snapshot).await?, every_file(&ledger).await?);
     let alerts: Vec<_> = node.alerts.list(Default::default()).await?.try_collect().await?;
-    let (of_list, alerts): (Vec<_>, Vec<_>) = alerts.into_iter().partition(lists::is_ours);
     let newest = node.catalog.confirmed().await?;
     {
         let history = world.history.lock();
@@ -204,8 +198,6 @@ async fn settled(world: &World, node: &Node, windows_have_closed: bool) -> Resul
         history.check_ledger(&entries, &visible)?;
         history.check_alerts(&alerts, &visible)?;
         history.check_crews(&alerts, &visible, windows_have_closed)?;
-        lists::check(&history, &listed, &of_list, &visible)?;
-        lists::check_live(&history, &listed, &of_list)?;
         history.check_marks(&newest)?;
     }
     searching::check_finds_exactly(world, node, &landed).await?;
@@ -222,13 +214,6 @@ async fn settled(world: &World, node: &Node, windows_have_closed: bool) -> Resul
             listing.map_ok(|object| ObjectId::from_key(object.location.as_ref())).try_collect().await?;
         let named: BTreeSet<_> = named.into_iter().map(Some).collect();
         ensure!(stored == named, "{} {kind:?} objects are stored and {} named", stored.len(), named.len());
-    }
-    if world.has_cold_storage {
-        cold::check(world, snapshot).await?;
-    }
-    for alert in of_list {
-        let old = if alert.flood.is_some() { "floods" } else { "hunted lines" };
-        world.note(if alert.historical { old } else { "watched lines" }, alert.raw);
     }
     Ok(())
 }

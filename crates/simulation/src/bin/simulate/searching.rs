@@ -5,15 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt};
 use spoor_catalog::Catalog;
 use spoor_model::TimeRange;
 use spoor_net::{Services, Transport};
-use spoor_query::Row;
-use spoor_search::{Config, Event, Line, Opener, OwnReads, SearchError, SearchRequest, Searcher, Uncovered};
-use spoor_simulation::WorkerTasks;
+use spoor_search::{
+    Config, Event, Lane, Launched, Launcher, Line, Opener, OwnReads, Process, SearchError, SearchRequest,
+    Searcher, Uncovered, serve_worker,
+};
 use spoor_store::Store;
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::excuses::{COLLECTED, Objects, Outage};
 use crate::history::{History, Versions};
@@ -22,9 +25,6 @@ use crate::world::{Node, World};
 
 /// For a page on a node that reaches the store, whatever has become of its peers.
 const PAGE_TIME_MAX: Duration = Duration::from_secs(15);
-
-/// Each text of a file has a user of its own. The segments' summaries answer this.
-const COUNT_OF_EACH_FILE: &str = "* | stats count, min(@time) as first by @source, user";
 
 pub fn start(
     world: &World,
@@ -37,9 +37,29 @@ pub fn start(
     let threads = [(); 2].map(|()| vec![tokio::runtime::Handle::current()]);
     // Without them, even slices as small as these go to workers.
     let own_reads = world.one_in(2).then(|| OwnReads { opener: opener.clone(), threads });
-    // Merges and routers come so soon here that few segments are left to filters.
-    let config = Config { own_reads, filtered_segments_min: 1, ..Config::default() };
+    let config = Config { own_reads, ..Config::default() };
     Searcher::start(catalog, transport, services, INDEX_URL, Arc::new(WorkerTasks(opener)), config)
+}
+
+struct WorkerTasks(Opener);
+
+struct WorkerTask {
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Process for WorkerTask {
+    fn wants_processor(&self) -> bool {
+        false
+    }
+}
+
+impl Launcher for WorkerTasks {
+    fn launch(&self, _: Lane) -> BoxFuture<'static, std::io::Result<Launched>> {
+        let (ours, theirs) = tokio::io::duplex(1 << 16);
+        let _task = AbortOnDropHandle::new(tokio::spawn(serve_worker(Box::new(theirs), self.0.clone())));
+        std::future::ready(Ok(Launched { stream: Box::new(ours), process: Box::new(WorkerTask { _task }) }))
+            .boxed()
+    }
 }
 
 #[derive(Default)]
@@ -48,29 +68,12 @@ struct Answer {
     gaps: Vec<Uncovered>,
 }
 
-/// For every line, at times in pages, or for the user of one file. The lines of all are then counted too.
+/// For every line, at times in pages, or for the user of one file.
 pub async fn search(world: &World, node: &Node) -> Result<()> {
-    let saved = world.history.lock().saved.clone();
+    let (mut saved, began) = (world.history.lock().saved.clone(), Instant::now());
     let hunted = world.pick(&Vec::from_iter(saved.clone())).filter(|_| !world.one_in(4));
     let query = hunted.map_or(COMMON_WORD.into(), |(name, version)| name.user(version.generation));
     let limit = world.one_in(3).then(|| if hunted.is_some() { 3 } else { 100 + world.below(200) });
-    check_answer(world, node, saved.clone(), hunted, (query, limit)).await?;
-    if hunted.is_none() {
-        check_answer(world, node, saved, None, (COUNT_OF_EACH_FILE.into(), None)).await?;
-    }
-    Ok(())
-}
-
-async fn check_answer(
-    world: &World,
-    node: &Node,
-    mut saved: Versions,
-    hunted: Option<(FileName, Version)>,
-    (query, limit): (String, Option<u64>),
-) -> Result<()> {
-    let began = Instant::now();
-    let probes_saved = || node.searcher.metrics().filters.probes_saved;
-    let saved_before = probes_saved();
     let Some(mut answer) = ask(world, node, query, limit).await? else {
         world.note("unanswered", &node.catalog.me().address);
         return Ok(());
@@ -86,9 +89,6 @@ async fn check_answer(
     answer.lines.retain(|line| latest.source_named(&line.source).is_some());
     answer.gaps.retain(|gap| latest.source_named(&gap.source).is_some());
     judge(world, &saved, &answer, began)?;
-    if probes_saved() > saved_before {
-        world.note("filters used", probes_saved() - saved_before);
-    }
     let kind = if answer.gaps.is_empty() { "complete answers" } else { "partial answers" };
     world.note(kind, format_args!("{} lines, {:?}", answer.lines.len(), answer.gaps.first()));
     Ok(())
@@ -104,9 +104,6 @@ pub async fn check_finds_exactly(world: &World, node: &Node, landed: &Versions) 
         ask(world, node, COMMON_WORD.into(), None).await?.context("the last search got no answer")?;
     ensure!(answer.gaps.iter().all(is_for_lost_files), "the last search left out {:?}", answer.gaps);
     let found = judge(world, landed, &answer, Instant::now())?;
-    let counts =
-        ask(world, node, COUNT_OF_EACH_FILE.into(), None).await?.context("the last count got no answer")?;
-    ensure!(judge(world, landed, &counts, Instant::now())? == found, "the last count is of other lines");
     let history = world.history.lock();
     let present =
         |files: &Versions| Vec::from_iter(files.clone().into_iter().filter(|it| !history.is_succeeded(it.0)));
@@ -149,7 +146,6 @@ async fn ask(world: &World, node: &Node, query: String, limit: Option<u64>) -> R
         let summary = loop {
             match events.next().await.context("an answer ended without a summary")? {
                 Event::Line(line) => answer.lines.push(line),
-                Event::Row { values } => answer.lines.extend(counted_lines(&world.history.lock(), &values)?),
                 Event::Summary(summary) => break summary,
                 // Once a first page has begun, only a missing segment can end it, whatever the error says.
                 Event::Error { .. } if request.cursor.is_none() => return lost_snapshot(&answer.lines),
@@ -157,9 +153,6 @@ async fn ask(world: &World, node: &Node, query: String, limit: Option<u64>) -> R
                 _ => {}
             }
         };
-        if request.query == COUNT_OF_EACH_FILE && summary.lines > 0 && summary.stats.blocks == 0 {
-            world.note("counts from summaries", summary.lines);
-        }
         let was_at_work = |outage| world.outages.lock().was_at_work(outage, began);
         let is_collected = summary.uncovered.iter().any(|gap| gap.reason == COLLECTED)
             && !was_at_work(Outage::Lies(Objects::Segments));
@@ -179,31 +172,6 @@ async fn ask(world: &World, node: &Node, query: String, limit: Option<u64>) -> R
             return Ok(Some(answer));
         }
     }
-}
-
-/// Those that a row of [`COUNT_OF_EACH_FILE`] stands for, so that a count is judged as a search for them is.
-fn counted_lines(history: &History, row: &Row) -> Result<Vec<Line>> {
-    let mut texts = (history.landed.iter())
-        .flat_map(|(&name, last)| (name.successor..=last.generation).map(move |it| (name, it)));
-    let is_it = |(name, generation): &(FileName, u32)| {
-        row["user"] == name.user(*generation)
-            && row["@source"] == source_name(name.source)
-            && row["first"] == name.time().to_string()
-    };
-    let (name, generation) = texts.find(is_it).with_context(|| format!("no such lines: {row:?}"))?;
-    let line = |record| Line {
-        source: source_name(name.source).into(),
-        file: name.key().into(),
-        record,
-        time: name.time(),
-        time_guessed: false,
-        gone: false,
-        raw: name.line(generation, record as u32),
-        raw_base64: None,
-        fields: None,
-        fields_cut: false,
-    };
-    Ok((1..=row["count"].as_u64().context("a row has no count")?).map(line).collect())
 }
 
 /// The file and the generation that wrote it.

@@ -44,9 +44,6 @@ pub struct World {
     pub is_restored: AtomicBool,
     pub network: Network,
     pub plant: Option<Plant>,
-    /// Set if the run has a watched list.
-    pub hunts: Option<spoor_alerts::HuntLimits>,
-    pub has_cold_storage: bool,
     pub history: Mutex<History>,
     /// By address. A crashed one stays until another takes its address.
     pub machines: Mutex<BTreeMap<String, Arc<Machine>>>,
@@ -95,13 +92,7 @@ impl Clock for SkewedClock {
 }
 
 impl World {
-    pub fn new(
-        seed: u64,
-        plant: Option<Plant>,
-        hunts: Option<spoor_alerts::HuntLimits>,
-        has_cold_storage: bool,
-        trace: bool,
-    ) -> Arc<Self> {
+    pub fn new(seed: u64, plant: Option<Plant>, trace: bool) -> Arc<Self> {
         let began = Instant::now();
         Arc::new(Self {
             bucket: Arc::new(InMemory::new()),
@@ -109,8 +100,6 @@ impl World {
             is_restored: false.into(),
             network: Network::default(),
             plant,
-            hunts,
-            has_cold_storage,
             history: Mutex::default(),
             machines: Mutex::default(),
             pins_excused_until: Mutex::default(),
@@ -216,7 +205,7 @@ impl World {
         let (world, network) = (self.clone(), self.network.join(&machine.address, services.clone()));
         let find = move |address: &String| Some(world.machines.lock().get(address)?.process.clone());
         let transport = machine.process.transport(network, find, environment.clone());
-        let me = Member { zone: Some(machine.zone()), ..Member::new(&machine.address, 2) };
+        let me = Member { address: machine.address.clone(), cores: 2 };
         let latest_format = machine.latest_format;
         let starting = Catalog::start(
             store.clone(),
@@ -239,10 +228,7 @@ impl World {
             transport.clone(),
             &services,
             environment.clone(),
-            match self.has_cold_storage {
-                true => crate::cold::configure(upkeep_config(), Arc::new(machine.link.clone())),
-                false => upkeep_config(),
-            },
+            upkeep_config(),
         );
         let sender = Arc::new(Receiver { world: self.clone(), process: machine.process.clone() });
         let config = spoor_alerts::Config { sender, ..crate::crews::config(self.seed) };
@@ -255,9 +241,6 @@ impl World {
             Indexer::start(catalog.clone(), rules, transport.clone(), &services, environment.clone(), config);
         let searcher =
             searching::start(self, catalog.clone(), transport, &services, Arc::new(machine.link.clone()));
-        if let Some(limits) = self.hunts {
-            alerts.start_hunting(searcher.clone(), limits);
-        }
         let node = Node { catalog, alerts, indexer, searcher, store, environment };
         machine.node.send_replace(Some(node.clone()));
         if is_restored {
@@ -329,7 +312,6 @@ fn catalog_config() -> spoor_catalog::Config {
         chunks_per_checkpoint: 3,
         ledger_block_bytes: 200,
         ledger_cache_bytes: 20_000,
-        rows_per_compaction_step: 100,
         before_step: panics::before_step,
         ..Default::default()
     }
@@ -373,12 +355,5 @@ impl Sender for Receiver {
             }
         };
         exchange.boxed()
-    }
-}
-
-impl Machine {
-    /// There are two, so that even a small cluster loses several nodes with one.
-    pub fn zone(&self) -> String {
-        format!("zone{}", self.address.bytes().last().unwrap_or_default() % 2)
     }
 }

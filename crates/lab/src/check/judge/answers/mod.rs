@@ -12,12 +12,6 @@ use crate::check::history::{Page, Question, Seconds, SeenLine, Shape, Uncovered}
 use crate::check::logs::{EXPIRING, SOURCES, Term, timestamp};
 
 const PAST_RETENTION: &str = "past the source's retention";
-/// Words of the reasons for files that an upgrade has not read again. Every release reads the checker's files alike.
-const OF_AN_UPGRADE: [&str; 2] = ["await a new reading", "keep an earlier reading"];
-
-fn is_of_an_upgrade(gap: &Uncovered) -> bool {
-    OF_AN_UPGRADE.iter().any(|words| gap.reason.contains(words))
-}
 
 /// Proof that a file's versions from `version` on were not yet indexed when a query began.
 pub struct Unsaved<'a> {
@@ -132,11 +126,9 @@ impl<'a> Answer<'a> {
         for gap in summary.uncovered.iter().filter(|gap| gap.reason != "limit") {
             let blames_index = gap.reason.starts_with("part of the index");
             if gap.reason == PAST_RETENTION {
-                if !self.is_wholly_expired(gap) {
-                    self.accuse(Promise::WellFormed, format!("not all that was asked has expired: {gap:?}"));
+                if gap.to.as_millisecond() > self.retention_bound(&gap.source).end {
+                    self.accuse(Promise::WellFormed, format!("these times cannot have expired: {gap:?}"));
                 }
-            } else if is_of_an_upgrade(gap) && self.world.upgrade.is_none() {
-                self.accuse(Promise::WellFormed, format!("there was no upgrade: {gap:?}"));
             } else if blames_index && self.world.index_damaged.is_some_and(|damaged| damaged < page.end) {
                 // What a read of every line needs was given time to be mended. Other damage may be met only now.
                 if is_final
@@ -170,15 +162,6 @@ impl<'a> Answer<'a> {
         }
     }
 
-    /// Expired lines cause no gap, unless the whole range of the question is past the bound. The gap is then that range.
-    fn is_wholly_expired(&self, gap: &Uncovered) -> bool {
-        self.question.source.as_ref().is_none_or(|source| *source == gap.source)
-            && self.question.range_ms.is_some_and(|(from, to)| {
-                (gap.from, gap.to) == (timestamp(from), timestamp(to))
-                    && to <= self.retention_bound(&gap.source).end
-            })
-    }
-
     /// An upgrade ends cursors. The page that was refused is the last.
     fn is_cursor_of_old_release(&self, refused: &Page) -> bool {
         self.world.is_old_page(&self.pages[self.pages.len() - 2])
@@ -208,8 +191,8 @@ impl<'a> Answer<'a> {
     /// The gap for a failed file has no start and ends in the future, but it is no reason to lack another file's lines.
     fn excuses(&self, gap: &Uncovered, file: &File, time_ms: i64) -> bool {
         let is_for_failed_files = gap.reason.contains("could not be indexed");
-        gap.holds(&file.source, timestamp(time_ms))
-            && !is_of_an_upgrade(gap)
+        gap.source == file.source
+            && (gap.from..gap.to).contains(&timestamp(time_ms))
             && (!is_for_failed_files || file.may_have_failed(self.pages[self.pages.len() - 1].end))
     }
 

@@ -1,0 +1,323 @@
+//! `spoor rule`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde_json::{Value, json};
+use spoor_node::{RuleTrial, load_rules};
+use walkdir::WalkDir;
+
+use super::ListArgs;
+use super::scope::Scope;
+use super::search::Shown;
+use super::source::Settings;
+use crate::client::Client;
+use crate::output::{EXIT_NO_MATCH, EXIT_PARTIAL, Format, Printer, cell, note, print_list, say, show_answer};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Save Sigma or native rules from files and folders. Exits with 3 if some were refused, 2 if all were
+    Add {
+        #[arg(required = true)]
+        paths: Vec<PathBuf>,
+        /// If the saved rules cannot be read any more, give them up for these
+        #[arg(long)]
+        replace_lost: bool,
+    },
+    /// List the saved rules, and the sources that feed each
+    List(ListArgs),
+    /// Print a saved rule
+    Show { id: String },
+    /// Stop running a rule. Its alerts stay
+    Remove { id: String },
+    /// Run a rule file, or a folder of them, on log files. Needs no node. Exits with 0 on a match, 1 on none, and 3
+    /// if some rules were refused
+    Test {
+        rule: PathBuf,
+        #[arg(required = true)]
+        logs: Vec<PathBuf>,
+        /// The source that the files count as coming from [default: the first that the rule names]
+        #[arg(long, value_name = "NAME")]
+        source: Option<String>,
+        #[command(flatten)]
+        settings: Box<Settings>,
+        #[command(flatten)]
+        list: ListArgs,
+    },
+    /// Find what a rule would have matched in the indexed logs
+    Backtest {
+        /// A rule file, or the ID of a saved rule
+        rule: String,
+        /// Which rule of the file to run [default: all that no other counts]
+        #[arg(long)]
+        id: Option<String>,
+        /// Aggregate the matches: '| count by Computer'
+        pipeline: Option<String>,
+        #[command(flatten)]
+        scope: Scope,
+        #[arg(long, value_name = "N")]
+        limit: Option<u64>,
+        /// Go on where a backtest with --limit stopped
+        #[arg(long, allow_hyphen_values = true)]
+        cursor: Option<String>,
+        #[command(flatten)]
+        shown: Shown,
+    },
+}
+
+pub async fn run(command: Command, client: Client) -> Result<ExitCode> {
+    match command {
+        Command::Add { paths, replace_lost } => return add(&paths, replace_lost, &client).await,
+        Command::Test { rule, logs, source, settings, list } => {
+            return test(&rule, &logs, source, &settings, &list);
+        }
+        Command::Backtest { rule, id, pipeline, scope, limit, cursor, shown } => {
+            let mut request =
+                scope.apply(json!({ "pipeline": pipeline, "limit": limit, "cursor": cursor, "id": id }));
+            if Path::new(&rule).is_file() {
+                request["text"] = read_text(rule.as_ref())?.into();
+            } else {
+                request["id"] = rule.into();
+            }
+            return show_answer(
+                client.post(&["backtests"], &request).lines().await?,
+                &format!("* | {}", pipeline.unwrap_or_default().trim().trim_start_matches('|')),
+                shown.output,
+                shown.stats,
+            )
+            .await;
+        }
+        Command::List(list) => {
+            let rules = client.get(&["rules"]).list().await?;
+            let mut columns = vec!["id", "version", "enabled", "level", "fed_by", "title", "error"];
+            if rules.iter().any(|rule| rule["expires"].is_string()) {
+                columns.push("expires");
+            }
+            print_list(list.output, &columns, &rules)?;
+            let unfed = Vec::from_iter(rules.iter().filter(|rule| is_unfed(rule)));
+            note(&format!("{} rules; no source feeds {} of them", rules.len(), unfed.len()));
+            note_missing_logsources(&unfed);
+            rules.iter().for_each(note_hints);
+        }
+        Command::Show { id } => {
+            let rule = client.get(&["rules", &id]).json().await?;
+            let mut printer = Printer::new(Format::Raw);
+            cell(&rule["text"]).lines().try_for_each(|line| printer.raw(line.as_bytes()))?;
+            printer.flush()?;
+        }
+        Command::Remove { id } => remove(&id, &client).await?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn remove(id: &str, client: &Client) -> Result<()> {
+    let request = json!({ "remove": [id] });
+    // The removal gives any reason for a refusal itself.
+    let plan = client.post(&["rule-plans"], &request).json().await.unwrap_or_default();
+    // No URL can name these, which releases before 0.3.0 saved.
+    if matches!(id, "." | "..") {
+        client.post(&["rules"], &request).list().await?;
+    } else {
+        client.delete(&["rules", id]).json().await?;
+    }
+    note_side_effects(&plan);
+    Ok(())
+}
+
+async fn add(paths: &[PathBuf], replace_lost: bool, client: &Client) -> Result<ExitCode> {
+    let (mut files, mut outcomes) = (Vec::new(), Vec::new());
+    for path in rule_files(paths)? {
+        match read_text(&path) {
+            Ok(text) => files.push(json!({ "name": path.to_string_lossy(), "text": text })),
+            Err(error) => outcomes.push(json!({
+                "file": path.to_string_lossy(),
+                "status": "refused",
+                "reason": format!("{error:#}"),
+            })),
+        }
+    }
+    let texts = Vec::from_iter(files.iter().map(|file| &file["text"]));
+    let draft = json!({ "texts": texts, "skip_unreadable": true });
+    // The save gives any reason for a refusal itself, and can replace lost rules, of which there is no plan.
+    let plan = client.post(&["rule-plans"], &draft).json().await.unwrap_or_default();
+    let request = json!({ "files": files, "replace_lost": replace_lost });
+    outcomes.extend(client.post(&["rules"], &request).list().await?);
+    let mut counts = BTreeMap::<_, usize>::new();
+    for outcome in &outcomes {
+        *counts.entry(cell(&outcome["status"])).or_default() += 1;
+        if outcome["status"] == "refused" {
+            note(&format!("refused {}: {}", cell(&outcome["file"]), cell(&outcome["reason"])));
+        } else if outcome["status"] == "updated" {
+            let [file, id, title] = ["file", "id", "replaced"].map(|key| cell(&outcome[key]));
+            note(&format!("{file} replaced the saved rule {id}, \"{title}\""));
+        }
+    }
+    let refused = counts.get("refused").copied().unwrap_or(0);
+    ensure!(refused < outcomes.len(), "no rule was saved");
+    say(&counts.iter().map(|(status, count)| format!("{count} {status}")).collect::<Vec<_>>().join(", "))?;
+    note_side_effects(&plan);
+    remove_retitled(&plan, &outcomes, client).await;
+    let ids: BTreeSet<_> = outcomes.iter().map(|outcome| cell(&outcome["id"])).collect();
+    let rules = client.get(&["rules"]).list().await?;
+    let offered = || rules.iter().filter(|rule| ids.contains(&cell(&rule["id"])));
+    offered().for_each(note_hints);
+    let unfed = Vec::from_iter(offered().filter(|rule| is_unfed(rule)));
+    if !unfed.is_empty() {
+        note(&format!("No source feeds {} of them yet; `spoor rule list` shows which.", unfed.len()));
+        note_missing_logsources(&unfed);
+    }
+    Ok(if refused > 0 { EXIT_PARTIAL.into() } else { ExitCode::SUCCESS })
+}
+
+fn note_side_effects(plan: &Value) {
+    for id in plan["silenced"].as_array().into_iter().flatten().map(cell) {
+        note(&format!(
+            "As the input of a correlation, {id} raises no alerts of its own. To keep them, add `generate: true` to the correlation."
+        ));
+    }
+    for id in plan["unsilenced"].as_array().into_iter().flatten().map(cell) {
+        note(&format!(
+            "{id} only fed a correlation, and now alerts on every match. To stop that, remove it or give it `enabled: false`."
+        ));
+    }
+    for id in plan["unmapped"].as_array().into_iter().flatten().map(cell) {
+        note(&format!(
+            "With its new query, {id} no longer reads a source's field map. Write the log's own field names in it."
+        ));
+    }
+}
+
+/// A rule that states no ID has that of its title, so under a new title it would alert beside its old self.
+async fn remove_retitled(plan: &Value, outcomes: &[Value], client: &Client) {
+    let added = outcomes.iter().filter(|it| it["status"] == "added");
+    let added = BTreeSet::from_iter(added.map(|it| cell(&it["id"])));
+    let pairs = plan["doubled"].as_array().into_iter().flatten().map(|pair| (cell(&pair[1]), cell(&pair[0])));
+    for (old, new) in BTreeMap::from_iter(pairs.filter(|(_, new)| added.contains(new))) {
+        let outcome = match client.delete(&["rules", &old]).json().await {
+            Ok(_) => "and has taken its place".to_owned(),
+            Err(error) => format!("so lines alert twice until that is removed ({error:#})"),
+        };
+        note(&format!(
+            "{new} differs from the saved rule {old} in its title alone, {outcome}. A rule that states an `id` keeps it, and its open windows, under any title."
+        ));
+    }
+}
+
+fn note_hints(rule: &Value) {
+    let expires = rule["expires"].as_str().and_then(|time| time.parse::<jiff::Timestamp>().ok());
+    if let Some(time) = expires.filter(|&time| time <= jiff::Timestamp::now()) {
+        note(&format!("{} has expired: it has no effect on lines from {time} on", cell(&rule["id"])));
+    }
+    for hint in rule["hints"].as_array().into_iter().flatten() {
+        note(&format!("hint for {}: {}", cell(&rule["id"]), cell(hint)));
+    }
+}
+
+fn is_unfed(rule: &Value) -> bool {
+    rule["fed_by"] == json!([]) && rule["enabled"] == true
+}
+
+fn note_missing_logsources(unfed: &[&Value]) {
+    let mut counts = BTreeMap::<_, usize>::new();
+    for rule in unfed.iter().filter(|rule| rule["needs_logsource"] == true) {
+        let pair = |key| Some(format!("{key}={}", rule["logsource"][key].as_str()?));
+        let pairs = Vec::from_iter(["product", "category", "service"].into_iter().filter_map(pair));
+        // A correlation has none of its own.
+        if !pairs.is_empty() {
+            *counts.entry(pairs.join(",")).or_default() += 1;
+        }
+    }
+    for (pairs, count) in counts {
+        note(&format!("{count} cannot fire until a source is given `--logsource {pairs}`"));
+    }
+}
+
+fn test(
+    rule: &Path,
+    logs: &[PathBuf],
+    source: Option<String>,
+    settings: &Settings,
+    list: &ListArgs,
+) -> Result<ExitCode> {
+    let (files, mut rules) = (rule_files(&[rule.to_owned()])?, Vec::new());
+    let mut is_any_refused = false;
+    for path in &files {
+        match read_text(path).and_then(|text| load_rules(text.as_bytes())) {
+            Ok(loaded) => rules.extend(loaded),
+            Err(error) if files.len() > 1 => {
+                is_any_refused = true;
+                note(&format!("refused {}: {error:#}", path.display()));
+            }
+            Err(error) => return Err(error.context(path.display().to_string())),
+        }
+    }
+    ensure!(!rules.is_empty(), "every rule was refused");
+    let mut trial = RuleTrial::new(rules, source, serde_json::from_value(settings.to_json()?)?)?;
+    let (mut printer, mut matches, mut printed) = (Printer::new(list.output), 0, Ok(()));
+    let mut show = |found: Value| {
+        matches += 1;
+        if printed.is_ok() {
+            printed = printer.row(&["time", "rule", "file", "record", "raw"], &found);
+        }
+    };
+    for path in files_under(logs, |_| true)? {
+        let file = File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let modified = jiff::Timestamp::try_from(file.metadata()?.modified()?)?;
+        trial.read(&path.to_string_lossy(), modified.into(), file, &mut show)?;
+    }
+    let unfed = trial.unfed();
+    trial.notes().iter().for_each(|it| note(it));
+    trial.finish()?.for_each(show);
+    printed?;
+    printer.flush()?;
+    note(&format!("{matches} match{}", if matches == 1 { "" } else { "es" }));
+    if !unfed.is_empty() {
+        note(&format!(
+            "No record is of the log source that {} of the rules ask for; --logsource sets it.",
+            unfed.len()
+        ));
+    }
+    if is_any_refused {
+        return Ok(EXIT_PARTIAL.into());
+    }
+    Ok(if matches == 0 { EXIT_NO_MATCH.into() } else { ExitCode::SUCCESS })
+}
+
+fn rule_files(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
+    let is_yaml = |path: &Path| {
+        path.extension()
+            .is_some_and(|end| end.eq_ignore_ascii_case("yml") || end.eq_ignore_ascii_case("yaml"))
+    };
+    let files = files_under(paths, is_yaml)?;
+    ensure!(!files.is_empty(), "there are no .yml or .yaml files there");
+    Ok(files)
+}
+
+/// The files that are named, and the wanted ones in the folders that are, hidden ones aside.
+fn files_under(paths: &[PathBuf], wanted: impl Fn(&Path) -> bool) -> Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for path in paths {
+        let shown = |entry: &walkdir::DirEntry| {
+            entry.depth() == 0 || !entry.file_name().as_encoded_bytes().starts_with(b".")
+        };
+        for entry in WalkDir::new(path).follow_links(true).sort_by_file_name().into_iter().filter_entry(shown)
+        {
+            // The error's text already holds its cause, which would otherwise be printed twice.
+            let entry = entry.map_err(|error| anyhow!("{error}"))?;
+            if !entry.file_type().is_dir() && (entry.depth() == 0 || wanted(entry.path())) {
+                files.push(entry.into_path());
+            }
+        }
+    }
+    Ok(files)
+}
+
+fn read_text(path: &Path) -> Result<String> {
+    let bytes = std::fs::read(path)?;
+    let (text, _, malformed) = encoding_rs::UTF_8.decode(&bytes);
+    ensure!(!malformed, "it is neither UTF-8 nor UTF-16");
+    Ok(text.into_owned())
+}

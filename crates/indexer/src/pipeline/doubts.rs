@@ -1,0 +1,84 @@
+//! What was guessed or given up on in reading a file's records, which the user must be told.
+
+use spoor_catalog::Undecoded;
+use spoor_records::{FileSummary, Record, TimeDoubt};
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Doubts {
+    pub guessed_times: u64,
+    pub without_fields: u64,
+    past_limits: u64,
+    zone: Option<TimeDoubt>,
+}
+
+impl Doubts {
+    #[inline]
+    pub fn note(&mut self, record: &Record<'_>) {
+        if record.is_aside() {
+            return;
+        }
+        if let Some(doubt) = record.time_doubt() {
+            self.guessed_times += 1;
+            if doubt != TimeDoubt::FromFile {
+                self.zone = Some(doubt);
+            }
+        }
+        self.without_fields += u64::from(record.lacks_fields());
+        self.past_limits += u64::from(record.is_past_limits());
+    }
+
+    pub fn add(&mut self, more: Self) {
+        self.guessed_times += more.guessed_times;
+        self.without_fields += more.without_fields;
+        self.past_limits += more.past_limits;
+        self.zone = self.zone.max(more.zone);
+    }
+
+    /// The records that may say more than can be found.
+    pub fn read_in_part(&self, summary: &FileSummary) -> u64 {
+        (self.past_limits + summary.garbled_records + u64::from(summary.ends_in_list)).min(summary.records)
+    }
+
+    /// A list that breaks off hides nothing: all that the file holds was read.
+    pub fn undecoded(&self, summary: &FileSummary) -> Undecoded {
+        if summary.may_hide_lines {
+            Undecoded::Lines
+        } else if self.past_limits > 0 {
+            Undecoded::Values
+        } else if summary.garbled_records > 0 {
+            Undecoded::BeyondAscii
+        } else {
+            Undecoded::Nothing
+        }
+    }
+
+    /// Goes on from what reading the file had to say.
+    pub fn warning(&self, summary: &FileSummary) -> Option<String> {
+        let of_reading = summary.warning.clone();
+        let zone = self.zone.map(|doubt| doubt.to_string());
+        let Self { guessed_times, without_fields, .. } = self;
+        let times = (*guessed_times > 0)
+            .then(|| format!("{guessed_times} of its records have a guessed time; set the source's time_field or time_format"));
+        let fields = (*without_fields > 0).then(|| {
+            format!(
+                "{without_fields} of its records are malformed or in no known format, so they have no fields"
+            )
+        });
+        let unexplained =
+            [zone.is_none().then_some(times).flatten(), fields].map(|it| it.filter(|_| of_reading.is_none()));
+        let (past_limits, garbled) = (self.past_limits, summary.garbled_records);
+        let in_part = [
+            (past_limits > 0).then(|| format!("{past_limits} of its records are encoded past the limits of decoding")),
+            (garbled > 0).then(|| {
+                format!(
+                    "{garbled} of its records hold binary data, or text in another encoding than the file starts in; \
+                     if it is all in one other encoding, set the source's encoding"
+                )
+            }),
+            summary.ends_in_list.then(|| "it ends inside a list of records, so it may have been cut short".into()),
+        ];
+        let all: Vec<_> =
+            [of_reading, zone].into_iter().chain(unexplained).chain(in_part).flatten().collect();
+        (!all.is_empty()).then(|| all.join(". "))
+    }
+}

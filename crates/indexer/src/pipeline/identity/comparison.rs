@@ -1,0 +1,804 @@
+//! Compares one version with the texts before it: first its own last one, then its namesakes', then those that are gone.
+//!
+//! Growth, a rename and compression are settled by marks alone. Records are hashed only when a gone text is in reach.
+
+use std::cmp::Reverse;
+use std::io::Read;
+use std::time::Duration;
+
+use spoor_alerts::Lineage;
+use spoor_catalog::{FileOutcome, Mark, Original, Share};
+use spoor_model::rotation::{earlier_keys, uncompressed};
+use spoor_model::{BlockInfo, FIRST_ASIDE, Overwrites, Reading, SourceId, TimeRange, Timestamp};
+use spoor_store::ReadError;
+
+use super::earlier::{Earlier, Found, Search, has_text, next_generation};
+use super::evidence::{Copying, Pair, Relation, SharedStart};
+use super::lines::{Equality, Line, Survey, Surveyor, times_of};
+use super::plan::{Gift, Giver, Plan, Verdict, add_matches_of};
+use super::presence::{Proof, has_inode_of, holder_of, look, starts_with};
+use super::subject::{Context, Seen, Subject, blocking, unavailable};
+use super::{saved, unmarked};
+use crate::failure::facts_under;
+use crate::pipeline::local::explain;
+use crate::pipeline::marks::{HEAD_BYTES, Marker, has_hole};
+use crate::pipeline::origin::Origin;
+use crate::readable::old_version_of;
+
+/// Other settings can move a time by as much as the zones differ.
+const ZONES_APART: Duration = Duration::from_hours(26);
+/// A file that is never still stops being waited for at this multiple of the patience, so that it alerts in time.
+const PATIENCES_OF_A_BUSY_FILE: u32 = 3;
+/// Under `replace`, so many earlier versions of a key are remembered for their alerts.
+const MEMORIES_KEPT: usize = 4;
+
+pub async fn compare(context: &Context<'_>, subject: &Subject<'_>) -> Result<Verdict, ReadError> {
+    let search = Search::new(context, subject);
+    let found = search.by_name().await.map_err(unavailable)?;
+    let file = Seen { key: subject.file.key.clone(), version: subject.file.version.clone(), stat: None };
+    let mut comparison = Comparison {
+        context,
+        subject,
+        search,
+        found,
+        file,
+        reading: facts_under(&subject.source.settings.read).reading,
+        text: None,
+        log: None,
+        plan: Plan::default(),
+    };
+    Ok(match comparison.run().await? {
+        Outcome::Wait => Verdict::Wait,
+        // A copy has no text to be found by, so it leaves no clues, and need not take turns with others that have them.
+        Outcome::Copy(original) => {
+            Verdict::Copy(original, Plan { clues: Vec::new(), ..comparison.into_plan().await? })
+        }
+        Outcome::Index => Verdict::Index(comparison.into_plan().await?),
+    })
+}
+
+#[derive(PartialEq)]
+enum Outcome {
+    Index,
+    Copy(Original),
+    Wait,
+}
+
+struct Comparison<'a> {
+    context: &'a Context<'a>,
+    subject: &'a Subject<'a>,
+    search: Search<'a>,
+    /// An entry leaves it when it becomes a giver.
+    found: Found,
+    file: Seen,
+    reading: Reading,
+    /// Of all the subject's text, once that has been read.
+    text: Option<Mark>,
+    /// That of the first text that it has taken lines from.
+    log: Option<u64>,
+    plan: Plan,
+}
+
+/// A survey, and what a writer may have broken off at its end.
+struct Lines {
+    survey: Survey,
+    /// Of the text before that piece.
+    whole: (u64, Mark),
+    tail: Vec<u8>,
+}
+
+impl Comparison<'_> {
+    async fn run(&mut self) -> Result<Outcome, ReadError> {
+        let subject = self.subject;
+        if let Some(at) = self.position(|it| subject.is_redone && Some(&it.entry) == subject.own) {
+            self.give(at, Gift::Whole(u64::MAX));
+        }
+        self.plan.can_change = subject.folder.is_some() || self.found.has_kin;
+        if !subject.origin.is_current() || !self.plan.can_change {
+            return Ok(Outcome::Index);
+        }
+        self.open().await?;
+        self.search
+            .by_clues(&mut self.found, &self.plan.head, &self.plan.links)
+            .await
+            .map_err(unavailable)?;
+        self.compare_starts().await?;
+        if let Some(original) = self.take_own_text().await? {
+            return Ok(Outcome::Copy(original));
+        }
+        self.take_second_reading().await?;
+        if subject.is_redone {
+            return Ok(Outcome::Index);
+        }
+        if self.is_being_filled().await? {
+            return Ok(Outcome::Wait);
+        }
+        let mut outcome = self.settle_copies().await?;
+        if outcome == Outcome::Index {
+            outcome = self.take_gone_lines().await?;
+        }
+        if outcome != Outcome::Wait && subject.source.settings.overwrites == Overwrites::Replace {
+            self.dismiss_earlier_versions().await?;
+        }
+        Ok(outcome)
+    }
+
+    fn position(&self, is_it: impl Fn(&Earlier) -> bool) -> Option<usize> {
+        self.found.entries.iter().position(is_it)
+    }
+
+    fn give(&mut self, at: usize, gift: Gift) {
+        let earlier = self.found.entries.remove(at);
+        self.found.given.push(earlier.entry.file.id);
+        let is_own = Some(earlier.entry.file.id) == self.subject.own.map(|own| own.file.id);
+        if let Gift::Whole(bytes) = gift {
+            self.plan.old_bytes = self.plan.old_bytes.max(bytes);
+            self.plan.marks.extend(earlier.stream().map(|it| it.mark).filter(|_| bytes < u64::MAX));
+            self.plan.continues_own |= is_own;
+        }
+        if !matches!(gift, Gift::None(_)) {
+            // A file that is indexed again keeps its copy only if it needs one.
+            self.plan.needs_copy |= match earlier.stream() {
+                stream if is_own && self.subject.is_redone => stream.is_some_and(|it| it.needs_copy),
+                _ => earlier.is_copied,
+            };
+            if !matches!(earlier.entry.outcome, FileOutcome::Indexed { records: 0, .. }) {
+                self.log.get_or_insert(earlier.log());
+            }
+        }
+        self.plan.givers.push(Giver { entry: earlier.entry, gift });
+    }
+
+    async fn open(&mut self) -> Result<(), ReadError> {
+        if let Some(folder) = self.subject.folder.clone() {
+            let (key, is_old) = (self.file.key.clone(), self.subject.is_old);
+            let look = move || {
+                let stat = folder.stat(&key)?;
+                Ok((if is_old { Vec::new() } else { folder.links_of(&key, &stat) }, stat))
+            };
+            let (links, stat) = blocking(look).await?.map_err(explain)?;
+            self.plan.links = links;
+            if stat.version.etag != self.file.version.etag
+                && !self.file.version.etag.has_grown_to(&stat.version.etag)
+            {
+                return Err(ReadError::Changed);
+            }
+            (self.plan.identity, self.file.stat) = (Some(stat.identity), Some(stat));
+        }
+        self.plan.head = self.read_text(|text| bytes_of(text, 0, HEAD_BYTES)).await?;
+        Ok(())
+    }
+
+    async fn read_text<T: Default + Send + 'static>(
+        &self,
+        read: impl FnOnce(&mut dyn Read) -> T + Send + 'static,
+    ) -> Result<T, ReadError> {
+        Ok(self.subject.read_text(self.context.tools, &self.file, read).await?.unwrap_or_default())
+    }
+
+    /// Finds which of the entries' texts the subject starts with.
+    async fn compare_starts(&mut self) -> Result<(), ReadError> {
+        unmarked::compare(self.context, self.subject, &self.file, &mut self.found.entries).await?;
+        let head = &self.plan.head;
+        let is_open = |it: &Earlier| !it.is_compared && it.may_start_like(head);
+        if self.found.entries.iter().any(is_open) {
+            let streams = self.found.entries.iter().filter(|it| is_open(it)).filter_map(Earlier::stream);
+            let marks = streams.flat_map(|it| it.given_start.into_iter().chain([it.mark]));
+            let marker = Marker::stopping_at(marks.map(|it| it.bytes).chain([u64::MAX]));
+            let text = self.read_text(|text| marker.read_text(text)).await?;
+            self.text = Some(text.mark_before_fill());
+            for earlier in self.found.entries.iter_mut().filter(|it| is_open(it)) {
+                if let Some((mark, given)) = earlier.stream().map(|it| (it.mark, it.given_start)) {
+                    earlier.whole = text.has_passed(mark).then_some(mark.bytes);
+                    earlier.has_given_start = given.is_some_and(|it| text.has_passed(it));
+                }
+            }
+        }
+        self.found.entries.iter_mut().for_each(|it| it.is_compared = true);
+        Ok(())
+    }
+
+    fn relation(&self, earlier: &Earlier) -> Relation {
+        let is_same_inode = self.file.stat.as_ref().is_some_and(|stat| has_inode_of(earlier, stat));
+        Relation { is_same_inode, ..Relation::of(&self.file.key, &earlier.name, earlier) }
+    }
+
+    async fn holder_of(&self, at: usize) -> Result<Option<Seen>, ReadError> {
+        let earlier = &self.found.entries[at];
+        let proof = if earlier.may_start_like(&self.plan.head) { Proof::WholeText } else { Proof::Head };
+        holder_of(self.context, self.subject, earlier, proof).await
+    }
+
+    /// Takes the last text of its inode, or else of its key, if it starts with that. Gives the original of a link.
+    async fn take_own_text(&mut self) -> Result<Option<Original>, ReadError> {
+        let source = self.subject.file.source;
+        // Earlier releases indexed each name of an inode.
+        let has_own_inode = self.subject.own.is_some_and(|own| {
+            own.records() > 0 && own.file.version.etag.inode() == self.file.version.etag.inode()
+        });
+        self.found.entries.sort_by_key(|it| (it.entry.is_displaced(), Reverse(it.entry.seq)));
+        let mut at = 0;
+        while let Some(earlier) = self.found.entries.get(at) {
+            let (entry, relation) = (&earlier.entry, self.relation(earlier));
+            if !relation.is_same_inode || entry.facts.overwritten || earlier.is_rest() {
+                at += 1;
+                continue;
+            }
+            let is_shown =
+                entry.outcome != FileOutcome::Forgotten && !entry.facts.gone && !entry.is_displaced();
+            let other_name = match is_shown && !relation.is_same_key && entry.file.source == source {
+                true => look(self.subject, &earlier.name).await?,
+                false => None,
+            };
+            let link = other_name.and_then(|it| it.stat).filter(|it| Some(it.identity) == self.plan.identity);
+            match (link, earlier.whole) {
+                // The logs of cloned hosts have one identity on their several file systems.
+                (Some(link), _) if Some(link.device) != self.file.stat.as_ref().map(|it| it.device) => {
+                    self.found.entries.remove(at);
+                }
+                (Some(link), _) if !has_own_inode => {
+                    return Ok(Some(Original { key: earlier.name.clone(), etag: link.version.etag }));
+                }
+                // A forgotten one may be the memory of a removed source, which had read further.
+                (_, Some(bytes))
+                    if !self.has_giver_in(entry.file.source)
+                        || is_shown
+                        || entry.file.source != source
+                        || entry.outcome == FileOutcome::Forgotten =>
+                {
+                    self.give(at, Gift::Whole(bytes))
+                }
+                (_, whole) => {
+                    self.found.entries[at].is_overwritten = whole.is_none();
+                    at += 1;
+                }
+            }
+        }
+        let was_unread =
+            self.subject.own.is_some_and(|own| matches!(own.outcome, FileOutcome::Failed { .. }));
+        let mut is_first_of_key = true;
+        at = 0;
+        while let Some(earlier) = self.found.entries.get(at) {
+            let (entry, has_key) = (&earlier.entry, earlier.name == self.file.key);
+            let is_last = match entry.is_displaced() {
+                true => was_unread && is_first_of_key && !entry.facts.overwritten,
+                false => !entry.facts.gone,
+            };
+            is_first_of_key &= !(has_key && entry.is_displaced());
+            // Two sources of an earlier release may both have indexed it.
+            let is_wanted = self.plan.givers.is_empty() || entry.file.source != source;
+            let holder = || holder_of(self.context, self.subject, earlier, Proof::HeadOrDraft);
+            match earlier.whole.filter(|_| has_key && is_last && is_wanted && !earlier.is_rest()) {
+                Some(bytes) if holder().await?.is_none() => self.give(at, Gift::Whole(bytes)),
+                _ => at += 1,
+            }
+        }
+        Ok(None)
+    }
+
+    fn has_giver_in(&self, source: SourceId) -> bool {
+        self.plan.sources().any(|entry| entry.file.source == source)
+    }
+
+    /// Nested sources of an earlier release both indexed a log. Once it is rotated they know its text by different names, and
+    /// a version that goes on with one's entry must take the other's too.
+    async fn take_second_reading(&mut self) -> Result<(), ReadError> {
+        let mut at = 0;
+        while let Some(earlier) = self.found.entries.get(at).filter(|_| self.plan.continued().is_some()) {
+            let (entry, pair) = (&earlier.entry, Pair { is_same_log: Some(false), ..self.pair(earlier) });
+            let start = SharedStart { times: entry.stated(), is_whole: true };
+            let is_twin = !self.has_giver_in(entry.file.source)
+                && entry.records() > 0
+                && !earlier.is_rest()
+                && pair.is_shown_by_start(start);
+            match earlier.whole.filter(|_| is_twin) {
+                Some(bytes) if self.holder_of(at).await?.is_none() => self.give(at, Gift::Whole(bytes)),
+                _ => at += 1,
+            }
+        }
+        Ok(())
+    }
+
+    fn may_wait(&self) -> bool {
+        !self.subject.is_still && !self.subject.is_old
+    }
+
+    /// Lines of one instant soon end, or go on to another. Those without times may repeat all day.
+    fn may_wait_with(&self, shared: TimeRange) -> bool {
+        self.may_wait() && (!shared.is_empty() || self.is_young())
+    }
+
+    fn is_young(&self) -> bool {
+        let age_max =
+            self.context.node.config.writer_patience_for(&self.subject.source) * PATIENCES_OF_A_BUSY_FILE;
+        self.file.stat.as_ref().is_none_or(|it| it.born.is_some_and(|born| it.changed.since(born) < age_max))
+    }
+
+    /// A download in parts has zeros where a part is still to come.
+    async fn is_being_filled(&self) -> Result<bool, ReadError> {
+        let (is_plain, from) = (uncompressed(&self.file.key) == self.file.key, self.plan.old_bytes);
+        // A log that is emptied while its writer goes on at the old place starts with zeros for good.
+        let is_emptied = self.subject.own.is_some_and(|own| {
+            let has_had_text =
+                if has_text(own) { !self.plan.continues_own } else { own.facts.generation > 0 };
+            has_had_text && own.file.version.etag.inode() == self.file.version.etag.inode()
+        });
+        if self.file.stat.is_none() || is_emptied || !is_plain || !self.may_wait() || !self.is_young() {
+            return Ok(false);
+        }
+        self.read_text(move |text| has_hole(text, from)).await
+    }
+
+    fn surveyor(&self) -> Surveyor {
+        let settings = &self.subject.source.settings;
+        Surveyor {
+            file: self.subject.file.clone(),
+            settings: settings.read.clone(),
+            equality: if settings.overwrites == Overwrites::Keep {
+                Equality::TextAndPlace
+            } else {
+                Equality::Text
+            },
+            is_open: self.subject.is_open,
+            from: 0,
+            only_times: false,
+        }
+    }
+
+    async fn survey(&self, surveyor: Surveyor) -> Result<Survey, ReadError> {
+        let read = self.subject.read(self.context.tools, &self.file, |stored| surveyor.read(stored));
+        Ok(read.await?.unwrap_or_default())
+    }
+
+    /// Of two namesakes of which the one starts with the other, only the longer shows its lines.
+    async fn settle_copies(&mut self) -> Result<Outcome, ReadError> {
+        let Some(text) = self.text.filter(|it| it.bytes > 0) else { return Ok(Outcome::Index) };
+        let (has_own_lines, mut times, mut shorter) = (self.log.is_some(), None, Vec::new());
+        for at in 0..self.found.entries.len() {
+            let earlier = &self.found.entries[at];
+            let may_be_longer = earlier.may_start_like(&self.plan.head)
+                && earlier.stream().is_none_or(|it| it.mark.bytes > text.bytes);
+            let is_alike = earlier.whole.is_some() || (may_be_longer && !has_own_lines);
+            let has_lines = earlier.entry.records() > 0 || earlier.entry.outcome == FileOutcome::Expired;
+            if !is_alike || !has_lines || !self.relation(earlier).is_namesake {
+                continue;
+            }
+            let Some(other) = self.holder_of(at).await? else { continue };
+            let relation =
+                Relation { is_namesake: true, ..Relation::of(&self.file.key, &other.key, earlier) };
+            let pair = Pair { relation, ..self.pair(earlier) };
+            let is_younger = birth(&self.file) >= birth(&other);
+            let is_its_start = earlier.whole == Some(text.bytes)
+                || starts_with(self.context, self.subject, &other, text).await? == Some(true);
+            if !is_its_start {
+                let Some(bytes) = earlier.whole else { continue };
+                match pair.copying(earlier.entry.stated(), is_younger) {
+                    Copying::Sure => shorter.push((at, bytes)),
+                    _ if has_own_lines || self.subject.is_old || !shorter.is_empty() => {}
+                    // The other is looked at again, and shows its lines if it stays.
+                    Copying::Likely if !is_younger && earlier.first_name() == earlier.name => {
+                        shorter.push((at, bytes))
+                    }
+                    Copying::Likely
+                        if is_younger && relation.follows && !was_written_after(&other, &self.file) =>
+                    {
+                        // Lines from before the source would be history again, were they given back.
+                        let is_history =
+                            other.stat.is_some() && other.version.modified < self.subject.source.added_at;
+                        if self.may_wait_with(TimeRange::EMPTY)
+                            && (is_history || self.may_be_undated_download(&other).await?)
+                        {
+                            return Ok(Outcome::Wait);
+                        }
+                        shorter.extend((!is_history).then_some((at, bytes)));
+                    }
+                    Copying::Likely | Copying::No => {}
+                }
+                continue;
+            }
+            if has_own_lines {
+                continue;
+            }
+            if times.is_none() {
+                let survey = self.survey(Surveyor { only_times: true, ..self.surveyor() }).await?;
+                times = Some((survey.records > 0).then(|| times_of(&survey.lines)));
+            }
+            let Some(times) = times.flatten() else { break };
+            // A mirror writes over old files, whose births then say nothing.
+            let is_rewritten =
+                !times.is_empty() && relation.follows && self.file.version.modified >= birth(&other);
+            match pair.copying(times, is_younger || is_rewritten) {
+                Copying::Sure => {
+                    return Ok(Outcome::Copy(Original { key: other.key, etag: other.version.etag }));
+                }
+                Copying::Likely if relation.is_followed && was_written_after(&self.file, &other) => {}
+                Copying::Likely if self.found.entries.iter().any(|it| self.has_all_of_gone(it)) => {}
+                Copying::Likely if self.may_wait_with(times) => return Ok(Outcome::Wait),
+                Copying::Likely | Copying::No => {}
+            }
+        }
+        shorter.into_iter().rev().for_each(|(at, bytes)| self.give(at, Gift::Whole(bytes)));
+        Ok(Outcome::Index)
+    }
+
+    /// Were it given up half way, nothing would show that the next attempt has its lines.
+    async fn may_be_undated_download(&self, log: &Seen) -> Result<bool, ReadError> {
+        if self.file.stat.is_none() || earlier_keys(&self.file.key).contains(&log.key) {
+            return Ok(false);
+        }
+        let survey = self.survey(Surveyor { only_times: true, ..self.surveyor() }).await?;
+        Ok(times_of(&survey.lines).is_empty())
+    }
+
+    /// Whether the subject is exactly a gone text whose name it follows, and so no copy that is still being written.
+    fn has_all_of_gone(&self, earlier: &Earlier) -> bool {
+        let is_gone = earlier.entry.facts.gone || earlier.entry.is_displaced();
+        let is_all = earlier.whole.is_some() && earlier.whole == self.text.map(|text| text.bytes);
+        is_gone && is_all && self.pair(earlier).is_next_part()
+    }
+
+    fn pair(&self, earlier: &Earlier) -> Pair {
+        Pair {
+            relation: self.relation(earlier),
+            is_same_log: self.log.map(|log| log == earlier.log()),
+            is_local: self.file.stat.is_some(),
+            is_old: self.subject.is_old,
+            may_be_archive: earlier.is_overwritten
+                || earlier.entry.facts.overwritten
+                || self.text.is_some_and(|text| text.bytes != self.file.version.size),
+            overwrites: self.subject.source.settings.overwrites,
+        }
+    }
+
+    /// Whether the subject may start with its text, or be the start of that.
+    fn may_share_start(&self, earlier: &Earlier) -> bool {
+        let is_longer = earlier.stream().zip(self.text).is_none_or(|(it, text)| it.mark.bytes > text.bytes);
+        match earlier.is_rest() {
+            _ if earlier.whole.is_some() => true,
+            true => earlier.has_given_start,
+            false => is_longer && earlier.may_start_like(&self.plan.head),
+        }
+    }
+
+    /// The times that its lines may have as the subject is read.
+    fn reach(&self, earlier: &Earlier, times: TimeRange) -> TimeRange {
+        match earlier.entry.facts.reading == self.reading || times.is_empty() {
+            true => times,
+            false => TimeRange { from: times.from.minus(ZONES_APART), to: times.to.plus(ZONES_APART) },
+        }
+    }
+
+    async fn take_gone_lines(&mut self) -> Result<Outcome, ReadError> {
+        let mut at = 0;
+        while let Some(earlier) = self.found.entries.get(at) {
+            let pair = self.pair(earlier);
+            let may_start = self.may_share_start(earlier)
+                && (earlier.whole.is_some() || pair.relation.is_namesake || pair.is_next_part());
+            // Looking for an inode reads folders, so an entry that seems gone is asked after only if it would give.
+            let seems_gone = earlier.entry.facts.gone || earlier.entry.is_displaced();
+            if (may_start || pair.relation.is_near()) && (seems_gone || self.holder_of(at).await?.is_none()) {
+                at += 1;
+            } else {
+                self.found.present.push(self.found.entries.remove(at));
+            }
+        }
+        let is_all = |it: &Earlier| it.whole.is_some() && it.whole == self.text.map(|text| text.bytes);
+        let is_plain_move = |it: &Earlier| {
+            let start = SharedStart { times: it.entry.stated(), is_whole: true };
+            is_all(it)
+                && self.log.is_none()
+                && !it.is_rest()
+                && !it.entry.is_gap()
+                && self.pair(it).is_shown_by_start(start)
+        };
+        if let Some(at) = self.position(is_plain_move)
+            && self.holder_of(at).await?.is_none()
+        {
+            self.give(at, Gift::Whole(self.text.unwrap_or_default().bytes));
+        }
+        let has_more = self.text.is_none_or(|text| text.bytes > self.plan.old_bytes);
+        let may_find_more = self.found.has_kin && !self.subject.is_old && self.search.may_have_gone_texts();
+        if self.plan.head.is_empty() || !has_more || (self.found.entries.is_empty() && !may_find_more) {
+            return Ok(Outcome::Index);
+        }
+        let mut lines = self.lines().await?;
+        lines.survey.take_start(self.plan.old_bytes, &[]);
+        let times = times_of(&lines.survey.lines);
+        if !times.is_empty() && self.search.may_have_gone_texts() {
+            self.find_by_time(times).await?;
+        }
+        self.find_old_versions().await?;
+        // The longest shared start first, and then the latest. Those with no copy give last, and a gap even if it is
+        // all there, since the versions after it may have saved its lines.
+        let survey = &lines.survey;
+        let shared = |it: &Earlier| match it.whole {
+            Some(bytes) => survey.records_in(bytes),
+            None if self.may_share_start(it) => survey.records,
+            None => 0,
+        };
+        let shared = |it: &Earlier| {
+            (it.has_lines_at_hand() || (it.whole.is_some() && !it.entry.is_gap())).then(|| shared(it))
+        };
+        let mut order =
+            Vec::from_iter(self.found.entries.iter().map(|it| (shared(it), it.entry.seq, it.entry.file.id)));
+        order.sort_unstable();
+        let mut outcome = Outcome::Index;
+        for (.., id) in order.into_iter().rev() {
+            let Some(at) = self.position(|it| it.entry.file.id == id) else { continue };
+            if self.take_from(at, &mut lines, times).await? == Outcome::Wait {
+                outcome = Outcome::Wait;
+            }
+        }
+        let (survey, (records, mark)) = (&lines.survey, lines.whole);
+        self.plan.taken.sort_unstable();
+        self.plan.renewed.sort_unstable();
+        self.plan.has_saved_tail &= self.plan.taken.binary_search(&(records + 1)).is_err();
+        self.plan.marks.extend(
+            Some(if self.plan.has_saved_tail { mark } else { survey.mark }).filter(|it| it.bytes > 0),
+        );
+        Ok(if self.log.is_some() { Outcome::Index } else { outcome })
+    }
+
+    async fn lines(&self) -> Result<Lines, ReadError> {
+        // Replaced versions are compared with all of it.
+        let is_replacing = self.subject.source.settings.overwrites == Overwrites::Replace;
+        let surveyor =
+            Surveyor { from: if is_replacing { 0 } else { self.plan.old_bytes }, ..self.surveyor() };
+        let open = self.survey(Surveyor { is_open: true, ..surveyor.clone() }).await?;
+        let whole = (open.records, open.mark);
+        if surveyor.is_open || !open.is_unfinished {
+            return Ok(Lines { survey: open, whole, tail: Vec::new() });
+        }
+        drop(open);
+        let survey = self.survey(surveyor).await?;
+        let limit = if survey.is_cut_short { 0 } else { spoor_records::limits::RECORD_BYTES as u64 };
+        let tail = self.read_text(move |text| bytes_of(text, whole.1.bytes, limit)).await?;
+        Ok(Lines { survey, whole, tail: tail.trim_ascii().to_vec() })
+    }
+
+    async fn find_by_time(&mut self, times: TimeRange) -> Result<(), ReadError> {
+        let others =
+            self.found.entries.iter().map(|it| &it.entry).chain(self.plan.givers.iter().map(|it| &it.entry));
+        let is_redated = others.into_iter().any(|entry| entry.facts.reading != self.reading);
+        let from = if is_redated { times.from.minus(ZONES_APART) } else { times.from };
+        let mut found = std::mem::take(&mut self.found);
+        let is_wanted =
+            |it: &Earlier| self.relation(it).is_near() && self.reach(it, it.entry.stated()).overlaps(times);
+        self.search.by_time(&mut found, from, is_wanted).await.map_err(unavailable)?;
+        self.found = found;
+        self.compare_starts().await
+    }
+
+    async fn find_old_versions(&mut self) -> Result<(), ReadError> {
+        let Origin::Bucket(logs) = &self.subject.origin else { return Ok(()) };
+        for earlier in self.found.entries.iter_mut().filter(|it| !it.is_copied && !it.name.starts_with("../"))
+        {
+            earlier.old_version = old_version_of(logs, &earlier.name, &earlier.entry).await?.map(Into::into);
+        }
+        Ok(())
+    }
+
+    /// `times` are those of the subject's lines that were surveyed.
+    async fn take_from(
+        &mut self,
+        at: usize,
+        lines: &mut Lines,
+        times: TimeRange,
+    ) -> Result<Outcome, ReadError> {
+        let earlier = &self.found.entries[at];
+        let (entry, pair, may_start) = (&earlier.entry, self.pair(earlier), self.may_share_start(earlier));
+        let whole = earlier.whole.map(|_| SharedStart { times: stated_in_all(earlier), is_whole: true });
+        let has_lines = earlier.has_lines_at_hand();
+        // Lines of a copy that the subject has already are further events, so they are taken one by one.
+        let is_all_free = !earlier.is_rest() && (!has_lines || self.log.is_none());
+        if let Some(bytes) =
+            earlier.whole.filter(|_| is_all_free && whole.is_some_and(|it| pair.is_shown_by_start(it)))
+        {
+            if self.holder_of(at).await?.is_none() {
+                self.plan.renewed.extend(lines.survey.take_start(bytes, &entry.facts.given));
+                self.give(at, Gift::Whole(bytes));
+            }
+            return Ok(Outcome::Index);
+        }
+        let meets = self.reach(earlier, entry.stated()).overlaps(times);
+        let is_in_reach = pair.needs_no_evidence()
+            || (meets && (pair.relation.is_near() || may_start))
+            || (may_start && (pair.is_next_part() || !lines.tail.is_empty() || lines.survey.is_cut_short));
+        if !is_in_reach
+            || (has_lines && !lines.survey.has_free_records())
+            || self.holder_of(at).await?.is_some()
+        {
+            return Ok(Outcome::Index);
+        }
+        let records = lines.survey.records;
+        let is_wanted = |row: &BlockInfo| {
+            let may_be_start = may_start && (earlier.whole.is_some() || row.first_record <= records + 1);
+            let is_aside = row.first_record >= FIRST_ASIDE;
+            is_aside
+                || may_be_start
+                || pair.needs_no_evidence()
+                || self.reach(earlier, row.time).overlaps(times)
+        };
+        let saved = match has_lines {
+            true => {
+                let old = earlier.old_version.as_deref();
+                saved::in_rows(
+                    self.context,
+                    entry,
+                    old,
+                    self.surveyor().equality,
+                    lines.tail.clone(),
+                    is_wanted,
+                )
+                .await?
+            }
+            false => Some(saved::in_alerts(self.context, entry).await?),
+        };
+        let Some(saved) = saved else {
+            // An old version is of no use without its rows.
+            return match self.found.entries[at].old_version.take() {
+                Some(_) => Box::pin(self.take_from(at, lines, times)).await,
+                None => Ok(Outcome::Index),
+            };
+        };
+        let start =
+            whole.or_else(|| self.shared_start(lines, &saved.lines).filter(|_| may_start && has_lines));
+        // A replaced version is remembered with all its alerts, also of the lines that the later ones have carried on.
+        let is_memory = pair.overwrites == Overwrites::Replace && !entry.is_listed();
+        let shared = lines.survey.share(&saved.lines, is_memory);
+        // The version that left this rest was waiting for the end of its last line.
+        let is_resumed = earlier.is_rest()
+            && self.plan.continued().is_some_and(|it| {
+                it.facts.unfinished && it.seq == entry.seq && self.log == Some(earlier.log())
+            });
+        // A compressed text that breaks off is no finished log, but a transfer that has failed.
+        let is_broken_off = lines.survey.is_cut_short && pair.relation.is_same_key && start.is_some();
+        let has_evidence = is_resumed
+            || (!has_lines && pair.is_shown_by_overlap(&lines.survey.lines, entry.stated()))
+            || is_broken_off
+            || start.is_some_and(|start| pair.is_shown_by_start(start))
+            || pair.is_shown_by_line(&shared, stated_in_all(earlier));
+        self.plan.has_saved_tail |= has_evidence && saved.completes_tail;
+        let is_taken = has_evidence && shared.records() > 0;
+        if is_taken {
+            self.plan.taken.extend(lines.survey.take(&shared));
+        }
+        let mut numbers = Vec::from_iter(shared.given.iter().map(|line| line.number).filter(|_| is_taken));
+        numbers.sort_unstable();
+        if has_lines {
+            if is_taken {
+                let start = start.filter(|it| !it.is_whole).map(|_| lines.whole.1);
+                let old = earlier.old_version.clone();
+                self.give(at, Gift::Lines { rows: saved.rows, old, numbers, start });
+                return Ok(Outcome::Index);
+            }
+            // It may be a copy that has only got as far as its first instant.
+            let is_related = pair.relation.is_namesake || pair.relation.is_same_inode;
+            let is_begun = start.is_some_and(|it| !it.is_whole && !it.times.is_empty());
+            return Ok(if is_begun && is_related && self.may_wait() {
+                Outcome::Wait
+            } else {
+                Outcome::Index
+            });
+        }
+        // Without a copy nothing tells which of its other lines the subject has, so it must not be counted too.
+        let Relation { is_same_key, is_same_inode, .. } = pair.relation;
+        let is_in_doubt = is_taken || is_same_key || is_same_inode || may_start;
+        let becomes_gap = entry.records() > 0 && is_in_doubt && (meets || pair.needs_no_evidence());
+        let share = match becomes_gap || (entry.is_gap() && is_taken) {
+            true => Some(Share::Unknown { checksums: unmarked::checksums_of(earlier), given: numbers }),
+            false => None,
+        };
+        match (is_taken, share) {
+            (true, share) => self.give(at, Gift::Matches(share.unwrap_or(Share::Nothing))),
+            (false, Some(share)) => self.give(at, Gift::None(share)),
+            (false, None) => {}
+        }
+        Ok(Outcome::Index)
+    }
+
+    /// If the subject's records stand in the same places in a copy, as far as both go.
+    fn shared_start(&self, lines: &Lines, saved: &[Line]) -> Option<SharedStart> {
+        let (survey, (records, _)) = (&lines.survey, lines.whole);
+        let pairs = saved
+            .iter()
+            .filter(|it| it.number <= records)
+            .filter_map(|it| Some((it, survey.record(it.number)?)));
+        let mut last = None;
+        for (old, new) in pairs {
+            if old.hash != new.hash {
+                return None;
+            }
+            last = last.max(Some(new.number));
+        }
+        let last = last.or((!lines.tail.is_empty()).then_some(records))?;
+        let before = self.plan.continued().map_or(TimeRange::EMPTY, |entry| entry.stated());
+        let times = times_of(survey.lines.iter().filter(|it| it.number <= last));
+        Some(SharedStart { times: before.hull(times), is_whole: false })
+    }
+
+    async fn dismiss_earlier_versions(&mut self) -> Result<(), ReadError> {
+        let key = &self.file.key;
+        for giver in self.plan.givers.iter_mut().filter(|it| it.entry.name() == key && it.entry.is_listed()) {
+            giver.gift = match std::mem::replace(&mut giver.gift, Gift::None(Share::Dismissed)) {
+                whole @ Gift::Whole(_) => whole,
+                Gift::Lines { .. } | Gift::Matches(_) => Gift::Matches(Share::Dismissed),
+                Gift::None(_) => Gift::None(Share::Dismissed),
+            };
+        }
+        self.found.entries.sort_by_key(|it| Reverse(it.entry.seq));
+        let (mut at, mut memories) = (0, 0);
+        while let Some(Earlier { entry, name, .. }) = self.found.entries.get(at) {
+            let is_version = *name == self.file.key && entry.file.source == self.subject.file.source;
+            memories += usize::from(is_version && !entry.is_listed());
+            if is_version
+                && (entry.is_listed() || memories > MEMORIES_KEPT)
+                && self.holder_of(at).await?.is_none()
+            {
+                self.give(at, Gift::None(Share::Dismissed));
+            } else {
+                at += 1;
+            }
+        }
+        Ok(())
+    }
+
+    async fn into_plan(mut self) -> Result<Plan, ReadError> {
+        let Subject { file, source, own, folder, is_redone, .. } = self.subject;
+        // No listing will tell these that their files have another text now. The catalog sees to the subject's own.
+        let is_stale = |it: &Earlier| {
+            let is_given_up =
+                it.entry.file.source != file.source && it.name == file.key && !it.entry.is_displaced();
+            let is_own = Some(it.entry.file.id) == own.map(|own| own.file.id);
+            !is_own && it.entry.is_listed() && (it.is_overwritten || is_given_up)
+        };
+        self.found.entries.append(&mut self.found.present);
+        while let Some(at) = self.position(is_stale) {
+            self.give(at, Gift::None(Share::Nothing));
+        }
+        let mut lineage = Lineage { source: source.name.clone(), ..Lineage::default() };
+        for entry in self.plan.sources() {
+            add_matches_of(self.context.ledger, entry, &mut lineage).await.map_err(unavailable)?;
+        }
+        let has_changed = own.is_some_and(|own| {
+            !own.file.version.same_content(&file.version) && (has_text(own) || own.facts.generation > 0)
+        });
+        let is_plain_and_local = folder.is_some() && uncompressed(&file.key) == file.key;
+        let Found { clues, absent, absent_clues, is_inode_new, .. } = self.found;
+        let continues_own = self.plan.continues_own || *is_redone;
+        Ok(Plan {
+            clues,
+            absent,
+            absent_clues,
+            is_inode_new,
+            needs_copy: self.plan.needs_copy || has_changed || is_plain_and_local,
+            generation: own
+                .filter(|_| continues_own)
+                .map_or(next_generation(*own), |own| own.facts.generation),
+            lineage,
+            ..self.plan
+        })
+    }
+}
+
+/// The times of the text that the entry holds some or all of.
+fn stated_in_all(earlier: &Earlier) -> TimeRange {
+    earlier.stream().map_or_else(|| earlier.entry.stated(), |it| it.stated)
+}
+
+/// A copy has nothing that its log was given later. An object's date is only that of its upload.
+fn was_written_after(log: &Seen, copy: &Seen) -> bool {
+    log.stat.is_some() && log.version.modified > copy.version.modified
+}
+
+fn birth(file: &Seen) -> Timestamp {
+    file.stat.as_ref().and_then(|it| it.born).unwrap_or(file.version.modified)
+}
+
+/// As far as the text can be decoded.
+fn bytes_of(text: &mut dyn Read, from: u64, most: u64) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    let _ = std::io::copy(&mut text.take(from), &mut std::io::sink());
+    let _ = text.take(most).read_to_end(&mut bytes);
+    bytes
+}

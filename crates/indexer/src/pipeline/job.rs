@@ -1,0 +1,621 @@
+//! One lease from start to commit.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use spoor_catalog::{
+    Amend, Amendment, Command, CommitError, FileEntry, FileOutcome, Kept, Ledger, Original, PublishedFile,
+    Refusal, Snapshot,
+};
+use spoor_model::rotation::former_names;
+use spoor_model::{AlertBatchMeta, FileId, FileRef, ObjectId, ObjectKind, SegmentMeta, Seq, SourceId};
+use spoor_records::ReadOptions;
+use spoor_rules::RuleSet;
+use spoor_store::{ReadError, object_path, put_immutable};
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+
+use super::admit::{Admitted, admit, trouble};
+use super::crew::{self, Fault, FileResult, Plan, Product, ReadResults};
+use super::folder::Folder;
+use super::from_old_version::use_old_versions;
+use super::identity::{self, Context, Verdict as Identity};
+use super::input::FileInput;
+use super::old_logs::OldLogs;
+use super::origin::Origin;
+use super::past::Review;
+use super::published::{duplicate, failed, indexed};
+use super::stall_detector::StallDetector;
+use super::tools::Tools;
+use super::trial::{Setup, Trial, Verdict};
+use super::{from_copy, old_text, older_files, recut, unchanged};
+use crate::exclusions::divisions;
+use crate::failure::{CRASHES, Failure, facts_under};
+use crate::node::Node;
+use crate::protocol::LeasedFile;
+use crate::task::{Outcome, Reason};
+
+const UPLOADS_AT_ONCE: usize = 2;
+/// Each local one keeps a file open.
+const COMPARISONS_AT_ONCE: usize = 16;
+/// A denial may be one node's, or a credential that is being renewed.
+const TROUBLES_UNTIL_DENIED: u8 = 3;
+/// Whoever kills processes may hit a child too, but hardly this often on one file.
+const DEATHS_UNTIL_GUILTY: usize = 3;
+
+pub(super) struct Job {
+    node: Arc<Node>,
+    tools: Tools,
+    /// The commit whose settings and rules it reads with.
+    as_of: Option<Seq>,
+    /// Given up once the threads are done, so that the next job starts while this one commits.
+    turn: Option<OwnedSemaphorePermit>,
+    /// By position in the lease. `None` while a file is undecided.
+    outcomes: Vec<Option<Outcome>>,
+    to_read: Vec<Admitted>,
+    /// To be published with no lines, as failed or as duplicates, with their positions.
+    failed: Vec<(usize, PublishedFile)>,
+    /// The local files that failed for their content, with their positions and paths.
+    damaged: Vec<(usize, PathBuf, FileRef)>,
+    /// For files whose lines stay as they are, with their positions and outcomes.
+    amendments: BTreeMap<SourceId, Vec<(usize, Amendment, Outcome)>>,
+}
+
+#[derive(Default)]
+struct Uploaded {
+    segments: Vec<SegmentMeta>,
+    alerts: Vec<AlertBatchMeta>,
+    alerts_of: HashMap<FileId, Vec<ObjectId>>,
+}
+
+impl Job {
+    /// One outcome for each file.
+    pub async fn run(
+        node: Arc<Node>,
+        tools: Tools,
+        files: Vec<LeasedFile>,
+        turn: OwnedSemaphorePermit,
+    ) -> Vec<Outcome> {
+        let outcomes = vec![None; files.len()];
+        let (to_read, failed, damaged, amendments) = Default::default();
+        let mut job = Self {
+            node,
+            tools,
+            as_of: None,
+            turn: Some(turn),
+            outcomes,
+            to_read,
+            failed,
+            damaged,
+            amendments,
+        };
+        let (worked, amended) = (job.work(files).await, job.commit_amendments().await);
+        let rest = worked.and(amended).err().unwrap_or(Outcome::Again);
+        if let Outcome::Trouble(cause) = &rest {
+            tracing::warn!(cause, "a batch of files was put back");
+        }
+        job.outcomes.into_iter().map(|outcome| outcome.unwrap_or_else(|| rest.clone())).collect()
+    }
+
+    /// An error is the outcome of every file that is still undecided.
+    async fn work(&mut self, files: Vec<LeasedFile>) -> Result<(), Outcome> {
+        // Confirmed after the files were seen, so it has every rule that was saved before they landed.
+        let ledger = self.node.catalog.confirmed_ledger().await.map_err(trouble)?;
+        self.as_of = Some(ledger.snapshot().seq());
+        let mut rules = self.node.rules.for_snapshot(ledger.snapshot()).await.map_err(trouble)?;
+        for (position, admitted) in admit(&self.node, &ledger, files).await.into_iter().enumerate() {
+            match admitted {
+                Ok(admitted) if admitted.item.is_leaving => {
+                    let kept =
+                        Kept { cause: "it is no longer one of this source's files".into(), may_pass: false };
+                    self.amend(&admitted, Amend::Keep { kept, gone: false }, Outcome::Done);
+                }
+                Ok(admitted) => self.to_read.push(admitted),
+                Err(outcome) => self.outcomes[position] = Some(outcome),
+            }
+        }
+        // A local log is read as it is by now, and its last lines may have landed after another rule was saved.
+        if self.to_read.iter().any(|it| it.folder.is_some() && it.item.file.version != it.leased.task.version)
+        {
+            let snapshot = self.node.catalog.confirmed().await.map_err(trouble)?;
+            rules = self.node.rules.for_snapshot(&snapshot).await.map_err(trouble)?;
+        }
+        from_copy::use_copies(&self.node, &ledger, &mut self.to_read).await?;
+        use_old_versions(&mut self.to_read).await.map_err(trouble)?;
+        let is_lost = |it: &mut Admitted| it.is_displaced() && it.origin.is_current();
+        for admitted in Vec::from_iter(self.to_read.extract_if(.., is_lost)) {
+            let kept = Kept { cause: "replaced".into(), may_pass: false };
+            self.amend(&admitted, Amend::Keep { kept, gone: true }, Outcome::Done);
+        }
+        self.pass_over_repeats(|file| file.folder.is_none()).await?;
+        self.try_suspects(ledger.snapshot()).await?;
+        let originals = self.compare(&ledger).await?;
+        // A log without times may say the same in its next generation, which only the comparison tells.
+        self.pass_over_repeats(|file| file.folder.is_some() && file.plan.only_continues_own()).await?;
+        for admitted in unchanged::take(&self.node, &ledger, (&self.tools, &rules), &mut self.to_read).await?
+        {
+            let (reading, as_of) =
+                (facts_under(&admitted.item.source.settings.read).reading, ledger.snapshot().seq());
+            self.amend(&admitted, Amend::ReadsAlike { reading, as_of }, Outcome::Done);
+        }
+        older_files::recognise(&self.node, &ledger, &self.tools, &mut self.to_read).await?;
+        recall(&self.node, &ledger, self.to_read.iter_mut().collect()).await?;
+        drop(ledger);
+        let mut tried_all = false;
+        // Segments and alert batches mix files, so leaving one out means reading the others again.
+        // Each round decides at least one file, or how one is to be judged.
+        while !self.to_read.is_empty() || !self.failed.is_empty() {
+            match self.read(rules.clone()).await? {
+                Some((results, uploaded)) => self.conclude(results, uploaded).await?,
+                None if tried_all || self.node.config.trial_command.is_none() => {
+                    return Err(trouble("indexing hung or panicked"));
+                }
+                None => {
+                    tried_all = true;
+                    self.to_read.iter_mut().for_each(|admitted| admitted.leased.suspect = true);
+                    self.try_suspects(&self.node.catalog.latest()).await?;
+                }
+            }
+        }
+        // A listing may have seen the original change before there was a duplicate to look at again.
+        for (position, folder, Original { key, etag }) in originals {
+            let is_as_seen = move || {
+                folder
+                    .find(&key)
+                    .is_some_and(|now| now.version.etag == etag || etag.has_grown_to(&now.version.etag))
+            };
+            if !tokio::task::spawn_blocking(is_as_seen).await.map_err(trouble)? {
+                self.outcomes[position] = None;
+            }
+        }
+        self.forget_failures_that_left().await;
+        Ok(())
+    }
+
+    /// Gives each file its plan, and sets aside those that are copies, must wait, or have a rival in the batch. Gives the
+    /// originals of the local copies.
+    async fn compare(&mut self, ledger: &Ledger) -> Result<Vec<(usize, Folder, Original)>, Outcome> {
+        let (node, tools, files) = (self.node.clone(), self.tools.clone(), std::mem::take(&mut self.to_read));
+        let context =
+            &Context { node: &node, ledger, tools: &tools, divisions: divisions(&node, ledger.snapshot()) };
+        let compare = |file: Admitted| async move {
+            let verdict = identity::compare(
+                context,
+                &file.subject(context.node.config.writer_patience_for(&file.item.source)),
+            )
+            .await;
+            (file, verdict)
+        };
+        let verdicts: Vec<_> = stream::iter(files).map(compare).buffered(COMPARISONS_AT_ONCE).collect().await;
+        let (mut planned, mut old_logs, mut originals) = (Vec::new(), HashMap::new(), Vec::new());
+        for (mut file, verdict) in verdicts {
+            match verdict {
+                Err(error) => self.give_up(file, Fault::Store(error)),
+                // A new version is offered afresh, and so waits from now.
+                Ok(Identity::Wait) if !file.item.file.version.same_content(&file.leased.task.version) => {
+                    self.outcomes[file.position] = Some(Outcome::Stale);
+                }
+                Ok(Identity::Wait) => self.outcomes[file.position] = Some(Outcome::Unfinished),
+                Ok(Identity::Copy(original, plan)) => {
+                    planned.push((Admitted { plan, ..file }, Some(original)))
+                }
+                Ok(Identity::Index(plan)) => {
+                    let item = Arc::make_mut(&mut file.item);
+                    item.needs_copy = plan.needs_copy || matches!(file.origin, Origin::Copy(_));
+                    item.is_open |= plan.has_saved_tail;
+                    let of_source = || OldLogs::of(ledger.snapshot(), &item.source);
+                    let old_logs = old_logs.entry(item.source.id).or_insert_with(of_source);
+                    file.plan = plan;
+                    old_text::note(ledger, old_logs, &mut file).await.map_err(trouble)?;
+                    planned.push((file, None));
+                }
+            }
+        }
+        identity::leave_out_rivals(&mut planned, |(file, _)| (&file.item.file, &file.plan));
+        for (file, original) in planned {
+            let Some(original) = original else {
+                self.to_read.push(file);
+                continue;
+            };
+            originals.extend(file.folder.clone().map(|folder| (file.position, folder, original.clone())));
+            self.failed.push((file.position, duplicate(&file, original)));
+        }
+        Ok(originals)
+    }
+
+    /// A file that failed half written may have been renamed since, and a listing may have passed before there was a
+    /// failure to forget.
+    async fn forget_failures_that_left(&mut self) {
+        for (position, path, FileRef { source, key, id, .. }) in std::mem::take(&mut self.damaged) {
+            if self.outcomes[position] == Some(Outcome::Done)
+                && tokio::fs::try_exists(path).await.is_ok_and(|is| !is)
+            {
+                let forget = Amendment { key, id, change: Amend::Forget };
+                self.amendments.entry(source).or_default().push((position, forget, Outcome::Done));
+            }
+        }
+    }
+
+    /// The same bytes under another ETag are no change. A file of the same size is read twice if they differ.
+    async fn pass_over_repeats(&mut self, among: impl Fn(&Admitted) -> bool) -> Result<(), Outcome> {
+        let known = |Admitted { replaces, item, .. }: &Admitted| {
+            let entry = replaces.as_ref().filter(|entry| entry.is_listed())?;
+            let (old, new) = (&entry.file.version, &item.file.version);
+            entry
+                .facts
+                .digest
+                .filter(|_| !entry.facts.unfinished && old.size == new.size && old.etag != new.etag)
+        };
+        let alike: Vec<_> =
+            self.to_read.extract_if(.., |file| among(file) && known(file).is_some()).collect();
+        if alike.is_empty() {
+            return Ok(());
+        }
+        let inputs = self.tools.fetcher.start(alike.iter().map(Admitted::input));
+        let digests =
+            self.tools.pool.run(move || Vec::from_iter(inputs.into_iter().map(FileInput::read_digest)));
+        for (admitted, digest) in alike.into_iter().zip(digests.await.ok_or(Outcome::Again)?) {
+            match digest {
+                Ok(digest) if digest == known(&admitted) => self.retag(&admitted),
+                Ok(_) => self.to_read.push(admitted),
+                Err(error) => self.give_up(admitted, Fault::Store(error)),
+            }
+        }
+        Ok(())
+    }
+
+    fn retag(&mut self, admitted: &Admitted) {
+        let etag = admitted.item.file.version.etag.clone();
+        self.amend(admitted, Amend::Retag { etag, identity: admitted.plan.identity }, Outcome::Done);
+    }
+
+    fn amend(&mut self, admitted: &Admitted, change: Amend, outcome: Outcome) {
+        if let Some(entry) = &admitted.replaces {
+            self.amendments.entry(entry.file.source).or_default().push((
+                admitted.position,
+                entry.amend(change),
+                outcome,
+            ));
+        }
+    }
+
+    async fn commit_amendments(&mut self) -> Result<(), Outcome> {
+        for (source, amendments) in std::mem::take(&mut self.amendments) {
+            let files = amendments.iter().map(|(_, amendment, _)| amendment.clone()).collect();
+            self.node.catalog.commit(Command::Amend { source, files }).await.map_err(trouble)?;
+            amendments.into_iter().for_each(|(position, _, outcome)| self.outcomes[position] = Some(outcome));
+        }
+        Ok(())
+    }
+
+    async fn try_suspects(&mut self, snapshot: &Snapshot) -> Result<(), Outcome> {
+        let node = self.node.clone();
+        let Some(command) = &node.config.trial_command else { return Ok(()) };
+        let mut suspects: Vec<_> = self.to_read.extract_if(.., |admitted| admitted.leased.suspect).collect();
+        let mut deaths: HashMap<usize, usize> = HashMap::new();
+        while !suspects.is_empty() {
+            let setup = Setup {
+                rules: node.rules.encoded(snapshot).await.map_err(trouble)?,
+                block_bytes: node.config.block_bytes,
+                segment_memory_bytes: node.config.segment_memory_bytes,
+                stall_limit: node.config.stall_limit,
+            };
+            let items: Vec<_> = suspects.iter().map(|admitted| admitted.item.clone()).collect();
+            let (command, inputs) =
+                (command.clone(), self.tools.fetcher.start(suspects.iter().map(Admitted::input)));
+            let until_one_fails = move || {
+                let mut trial = Trial::start(&command, &setup)?;
+                let mut verdicts =
+                    items.iter().zip(inputs).map(|(item, input)| trial.read(item, input)).enumerate();
+                std::io::Result::Ok(verdicts.find(|(_, verdict)| !matches!(verdict, Verdict::Survived)))
+            };
+            let tried = self.tools.pool.run(until_one_fails).await.ok_or(Outcome::Again)?;
+            let failure = tried.map_err(|error| trouble(format!("cannot start a trial process: {error}")))?;
+            self.to_read.extend(suspects.drain(..failure.as_ref().map_or(suspects.len(), |(at, _)| *at)));
+            match failure {
+                Some((_, Verdict::Died(how))) => {
+                    let deaths = deaths.entry(suspects[0].position).or_default();
+                    *deaths += 1;
+                    if *deaths == DEATHS_UNTIL_GUILTY {
+                        self.give_up(suspects.remove(0), Fault::Content(format!("{CRASHES}: {how}")));
+                    }
+                }
+                Some((_, Verdict::Unread(error))) => self.give_up(suspects.remove(0), Fault::Store(error)),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` if a thread hung or panicked, and no file is known to be the cause.
+    async fn read(&mut self, rules: RuleSet) -> Result<Option<(ReadResults, Uploaded)>, Outcome> {
+        if self.to_read.is_empty() {
+            return Ok(Some(Default::default()));
+        }
+        let (node, catalog) = (&self.node, self.node.catalog.clone());
+        let (products, receiver) = mpsc::channel(1);
+        let (stall_detector, pool) = (StallDetector::default(), &self.tools.pool);
+        let plan = Plan {
+            stall_detector: stall_detector.clone(),
+            items: self.to_read.iter().map(|admitted| admitted.item.clone()).collect(),
+            rules,
+            options: ReadOptions { block_bytes: node.config.block_bytes },
+            segment_memory_bytes: node.config.segment_memory_bytes,
+            environment: node.environment.clone(),
+            born: Box::new(move || catalog.latest().seq()),
+            products,
+            pool: self.tools.pool.clone(),
+        };
+        let (inputs, turn) =
+            (self.tools.fetcher.start(self.to_read.iter().map(Admitted::input)), self.turn.take());
+        let inputs =
+            inputs.into_iter().zip(&self.to_read).map(|(it, file)| it.starting_with(&file.plan.head));
+        let (inputs, started) =
+            (inputs.map(|it| it.watched_by(&stall_detector)).collect(), stall_detector.clone());
+        let work = move || {
+            started.beat();
+            crew::index(plan, inputs)
+        };
+        let index = async {
+            let _turn = turn;
+            pool.run_until(stall_detector.stalled(node.config.stall_limit), work).await.ok_or(())
+        };
+        let Ok((results, uploaded)) = tokio::try_join!(index, upload(node, receiver).map(Ok)) else {
+            return Ok(None);
+        };
+        let uploaded = uploaded.map_err(|error| trouble(format!("cannot write to the index: {error}")))?;
+        let explained = !results.spoiled || results.files.iter().any(|file| file.read.is_err());
+        Ok(explained.then_some((results, uploaded)))
+    }
+
+    /// Publishes what was read, unless a file that failed midway has spoilt it.
+    async fn conclude(&mut self, results: ReadResults, mut uploaded: Uploaded) -> Result<(), Outcome> {
+        assert_eq!(results.files.len(), self.to_read.len(), "each file that was read has a result");
+        let mut pairs = self.to_read.iter().zip(&results.files);
+        if let Some(at) = pairs.position(|(admitted, result)| from_copy::reads_worse(admitted, result)) {
+            let admitted = self.to_read.remove(at);
+            self.give_up(
+                admitted,
+                Fault::Content("what is left of its copy lacks what its records are read by".into()),
+            );
+            return Ok(());
+        }
+        let mut misjudged = Vec::new();
+        for (admitted, result) in self.to_read.iter_mut().zip(&results.files) {
+            if !results.spoiled && note_misjudgement(&self.tools, admitted, result).await {
+                misjudged.push(admitted);
+            }
+        }
+        if !misjudged.is_empty() {
+            return recall(&self.node, &self.node.catalog.ledger(), misjudged).await;
+        }
+        let mut files = Vec::new();
+        for (admitted, result) in std::mem::take(&mut self.to_read).into_iter().zip(results.files) {
+            match result.read.clone() {
+                Err(fault) => {
+                    let position = admitted.position;
+                    self.give_up(admitted, fault);
+                    if let Some((_, failed)) = self.failed.last_mut().filter(|(at, _)| *at == position) {
+                        failed.facts.digest = result.digest;
+                    }
+                }
+                Ok(summary) => {
+                    let alerts = uploaded.alerts_of.remove(&admitted.item.file.id).unwrap_or_default();
+                    files.push((admitted.position, indexed(&admitted, summary, result, alerts)));
+                    self.to_read.push(admitted);
+                }
+            }
+        }
+        if results.spoiled {
+            return Ok(());
+        }
+        assert!(uploaded.alerts_of.is_empty(), "alerts would be committed without their file");
+        let node = self.node.clone();
+        let note = |(source, kinds)| {
+            let (rules, kinds) = (&node.rules, Vec::from_iter(kinds));
+            // Best effort, since the source's next file tells the same.
+            async move { rules.note_recognised(source, &kinds).await.ok() }
+        };
+        tokio::join!(self.publish(files, uploaded), join_all(results.recognised.into_iter().map(note))).0
+    }
+
+    async fn publish(
+        &mut self,
+        indexed: Vec<(usize, PublishedFile)>,
+        uploaded: Uploaded,
+    ) -> Result<(), Outcome> {
+        let Uploaded { mut segments, alerts, .. } = uploaded;
+        let totals = crate::Totals {
+            files: indexed.len() as u64,
+            records: segments.iter().map(|meta| meta.records).sum(),
+            log_bytes: segments.iter().map(|meta| meta.log_bytes).sum(),
+            segments: segments.len() as u64,
+            alerts: alerts.iter().map(|meta| meta.alerts).sum(),
+            unknown_notifications: 0,
+        };
+        let (positions, mut files): (Vec<_>, Vec<_>) = indexed.into_iter().chain(self.failed.clone()).unzip();
+        if files.is_empty() {
+            return Ok(());
+        }
+        files.iter_mut().for_each(|file| file.facts.read_as_of = self.as_of);
+        // A later version than its task's has a task of its own, which does the waiting.
+        let is_as_leased = |it: &&Admitted| it.leased.task.version.same_content(&it.item.file.version);
+        let leased: HashSet<_> = self.to_read.iter().filter(is_as_leased).map(|it| it.item.file.id).collect();
+        let done = |file: &PublishedFile| match file.facts.unfinished && leased.contains(&file.file.id) {
+            true => Outcome::Unfinished,
+            false => Outcome::Done,
+        };
+        let outcomes = Vec::from_iter(files.iter().map(done));
+        for (admitted, file) in self.to_read.iter().zip(&mut files) {
+            let rests =
+                identity::write_rests(&self.node, &admitted.plan, &admitted.item.source, &mut segments);
+            let takes = rests.await.map_err(trouble)?;
+            file.log.iter_mut().for_each(|log| log.takes.extend(takes.clone()));
+        }
+        let command = Command::Publish { files, segments, alerts };
+        match (self.node.config.publish)(self.node.catalog.clone(), command).await {
+            Ok(_) => {
+                for (at, outcome) in positions.into_iter().zip(outcomes) {
+                    self.outcomes[at] = Some(outcome);
+                }
+                self.to_read.clear();
+                self.failed.clear();
+                self.node.totals.lock().add(totals);
+                Ok(())
+            }
+            // The next lease of those finds out whether the ledger now has their version.
+            Err(CommitError::Refused(Refusal::FilesChanged(refused))) if !refused.is_empty() => {
+                let refused = HashSet::<FileId>::from_iter(refused);
+                self.to_read.retain(|admitted| !refused.contains(&admitted.item.file.id));
+                self.failed.retain(|(_, failed)| !refused.contains(&failed.file.id));
+                Ok(())
+            }
+            Err(CommitError::Refused(Refusal::UnknownSource(_) | Refusal::Fenced(_))) => Err(Outcome::Again),
+            Err(error) => Err(trouble(error)),
+        }
+    }
+
+    fn give_up(&mut self, admitted: Admitted, fault: Fault) {
+        let LeasedFile { task, troubles, .. } = &admitted.leased;
+        let is_missing = matches!(fault, Fault::Store(ReadError::Missing));
+        // Another file under its key does not bring it back. A source that has taken that over would erase this one.
+        let gone = is_missing || admitted.replaces.as_ref().is_some_and(|it| it.facts.gone);
+        let is_reindexed = matches!(task.reason, Reason::Reindex { .. });
+        match judge(fault, *troubles) {
+            // The lines that it has are worth more than an entry that says it failed.
+            Ok(failure) if is_reindexed => {
+                self.amend(&admitted, Amend::Keep { kept: failure.into_kept(), gone }, Outcome::Done)
+            }
+            Err(Outcome::Stale) if is_reindexed => {
+                let kept =
+                    Failure::Unreadable(if is_missing { "deleted" } else { "changed" }.into()).into_kept();
+                self.amend(&admitted, Amend::Keep { kept, gone }, Outcome::Stale)
+            }
+            Ok(_) if task.reason.redoes().is_some() => self.outcomes[admitted.position] = Some(Outcome::Done),
+            Ok(failure) => {
+                let (source, file) = (admitted.item.source.name.as_str(), &*task.key);
+                tracing::warn!(source, file, cause = failure.cause(), "cannot index a file");
+                if let (Failure::Content(_), Some(folder)) = (&failure, &admitted.folder) {
+                    self.damaged.push((
+                        admitted.position,
+                        folder.root.join(file),
+                        (*admitted.item.file).clone(),
+                    ));
+                }
+                let outcome = failure.into_outcome(&admitted.item.source.settings.read);
+                self.failed.push((admitted.position, failed(&admitted, outcome)));
+            }
+            Err(outcome) => self.outcomes[admitted.position] = Some(outcome),
+        }
+    }
+}
+
+/// Gives each file the past that it is to be judged by.
+async fn recall(node: &Node, ledger: &Ledger, mut files: Vec<&mut Admitted>) -> Result<(), Outcome> {
+    let recall_one = |file: &&mut Admitted| {
+        let Admitted { item, plan, .. } = &**file;
+        let state = ledger.snapshot().source(item.source.id);
+        // An order that could not be carried out is still owed. Rules that read only this source have not met the lines
+        // of another.
+        let is_due = |entry: &FileEntry| {
+            item.is_redone
+                || entry.facts.kept.is_some()
+                || entry.file.source != item.source.id
+                || state.is_some_and(|it| it.must_reindex(entry))
+        };
+        let (mut past, mut lineage) = plan.past(facts_under(&item.source.settings.read).reading, is_due);
+        // One that expired unread could have had any of its lines.
+        let unread = file.replaces.iter().filter(|it| !it.knows_a_text());
+        let has_expired = unread.chain(plan.continued()).any(|it| it.outcome == FileOutcome::Expired);
+        past.expired_before = state.filter(|_| has_expired).map(|it| it.retained_from);
+        past.historical_bytes = file.historical_bytes;
+        if let Some(cuts) = &file.old_cuts {
+            past.old_cuts = cuts.clone();
+            (past.review, past.cut, lineage.is_reframed) = (Review::Live, None, true);
+        }
+        lineage.batches.retain(|_| item.runs_rules && past.review != Review::None);
+        (past, lineage)
+    };
+    let (pasts, lineages): (Vec<_>, Vec<_>) = files.iter().map(recall_one).unzip();
+    let recorded = node.rules.recorded(&lineages, former_names).await.map_err(trouble)?;
+    for ((file, mut past), recorded) in files.iter_mut().zip(pasts).zip(recorded) {
+        past.recorded = recorded;
+        Arc::make_mut(&mut file.item).past = Arc::new(past);
+    }
+    Ok(())
+}
+
+/// True if reading the file has shown that it must be read in another way.
+async fn note_misjudgement(
+    tools: &Tools,
+    admitted: &mut Admitted,
+    FileResult { read, mark, findings, .. }: &FileResult,
+) -> bool {
+    let (Ok(summary), past) = (read, admitted.item.past.clone()) else { return false };
+    // A line that was saved when half written must stay, though its writer has still not finished it.
+    if admitted.item.is_open
+        && summary.is_unfinished
+        && mark.bytes < past.old_bytes
+        && past.old_bytes < u64::MAX
+    {
+        Arc::make_mut(&mut admitted.item).is_open = false;
+        return true;
+    }
+    let is_recut = admitted.item.runs_rules && past.cut.is_some_and(|cut| !findings.was_cut_as(cut));
+    if is_recut {
+        admitted.old_cuts = Some(recut::old_cuts(tools, admitted).await);
+    }
+    is_recut
+}
+
+/// Whether the fault is the file's to bear, or else what to tell the dispatcher.
+fn judge(fault: Fault, troubles: u8) -> Result<Failure, Outcome> {
+    match fault {
+        Fault::Content(cause) => Ok(Failure::Content(cause)),
+        Fault::Store(ReadError::Missing | ReadError::Changed) => Err(Outcome::Stale),
+        Fault::Store(ReadError::Archived) => {
+            Ok(Failure::Unreadable("archived: restore it to have it indexed".into()))
+        }
+        Fault::Store(error @ ReadError::Denied(_)) if troubles >= TROUBLES_UNTIL_DENIED => {
+            Ok(Failure::Unreadable(error.to_string()))
+        }
+        Fault::Store(error) => Err(trouble(error)),
+    }
+}
+
+async fn upload(node: &Node, mut products: mpsc::Receiver<Product>) -> object_store::Result<Uploaded> {
+    let put = |key: String, bytes: Bytes| async move {
+        put_immutable(&node.config.index, &object_path(&key), bytes).await
+    };
+    let upload = |mut product| async move {
+        match &mut product {
+            Product::Segment(segment) => {
+                let objects = segment.objects.drain(..);
+                try_join_all(objects.map(|(id, bytes)| put(id.key(ObjectKind::Segment), bytes))).await?;
+            }
+            Product::Alerts(batch) => {
+                put(batch.meta.object.key(ObjectKind::Alerts), std::mem::take(&mut batch.bytes)).await?
+            }
+        }
+        object_store::Result::<_>::Ok(product)
+    };
+    let mut uploads =
+        stream::poll_fn(|context| products.poll_recv(context)).map(upload).buffer_unordered(UPLOADS_AT_ONCE);
+    let mut uploaded = Uploaded::default();
+    while let Some(product) = uploads.try_next().await? {
+        match product {
+            Product::Segment(segment) => uploaded.segments.push(segment.meta),
+            Product::Alerts(batch) => {
+                batch
+                    .files
+                    .iter()
+                    .for_each(|&file| uploaded.alerts_of.entry(file).or_default().push(batch.meta.object));
+                uploaded.alerts.push(batch.meta);
+            }
+        }
+    }
+    Ok(uploaded)
+}

@@ -1,0 +1,258 @@
+//! One thread's single pass over blocks: each record is parsed once, for the index and for the rules.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::OnceLock;
+
+use spoor_alerts::{BatchWriter, MatchedLine};
+use spoor_model::{SourceId, TimeRange, Timestamp};
+use spoor_records::{Block, Parser, RawRecord};
+use spoor_rules::{Detector, Match, RuleSet, Tally};
+use spoor_segment::Builder;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::admit::Item;
+use super::doubts::Doubts;
+use super::identity::has_own_time;
+use super::past::{Line, rule_hash};
+use super::pending_blocks::Row;
+use super::strays;
+
+/// Given each block's file key. Tests set it to stand for a record that panics or hangs.
+#[doc(hidden)]
+pub static BEFORE_EACH_BLOCK: OnceLock<fn(&str)> = OnceLock::new();
+
+/// What a block has shown about its file.
+pub(super) struct Findings {
+    pub doubts: Doubts,
+    /// Of the records that state their own time.
+    pub stated: TimeRange,
+    pub asides: u64,
+    pub matched: BTreeSet<u32>,
+    /// Sums of a hash of each record's place and format: of all, and of those that had been judged.
+    pub cut: u64,
+    old_cut: u64,
+    /// That hash for the judged beginning of a record that has gone on since.
+    begun_cut: u64,
+}
+
+impl Default for Findings {
+    fn default() -> Self {
+        Self {
+            doubts: Doubts::default(),
+            stated: TimeRange::EMPTY,
+            asides: 0,
+            matched: BTreeSet::new(),
+            cut: 0,
+            old_cut: 0,
+            begun_cut: 0,
+        }
+    }
+}
+
+impl Findings {
+    /// Whether the part that had been judged has the records that it had. Its half last line may have been one.
+    pub fn was_cut_as(&self, cut: u64) -> bool {
+        cut == self.old_cut || cut == self.old_cut.wrapping_add(self.begun_cut)
+    }
+
+    pub fn add(&mut self, more: Self) {
+        self.doubts.add(more.doubts);
+        self.stated = self.stated.hull(more.stated);
+        self.asides += more.asides;
+        self.begun_cut = self.begun_cut.wrapping_add(more.begun_cut);
+        self.matched.extend(more.matched);
+        (self.cut, self.old_cut) = (self.cut.wrapping_add(more.cut), self.old_cut.wrapping_add(more.old_cut));
+    }
+}
+
+pub(super) struct Pass {
+    rules: RuleSet,
+    parser: Parser,
+    builder: Builder,
+    times: Vec<Timestamp>,
+    /// The indexes of the records that the builder has.
+    added: Vec<u32>,
+    pub detectors: HashMap<SourceId, Detector>,
+    pub alerts: BatchWriter,
+}
+
+impl Pass {
+    pub fn new(rules: RuleSet) -> Self {
+        let (parser, builder, times, added, detectors, alerts) = Default::default();
+        Self { rules, parser, builder, times, added, detectors, alerts }
+    }
+
+    /// `offset` is where the block starts in its file's text.
+    pub fn index(
+        &mut self,
+        item: &Item,
+        block: &Block<'_>,
+        offset: u64,
+        is_alive: &dyn Fn(),
+    ) -> (Vec<Row>, Findings) {
+        let Self { rules, parser, builder, times, added, detectors, alerts } = self;
+        let Item { file, source, also_in, historical, past, .. } = item;
+        BEFORE_EACH_BLOCK.get().inspect(|trap| trap(&file.key));
+        let mut detector = item
+            .runs_rules
+            .then(|| detectors.entry(source.id).or_insert_with(|| Detector::new(rules, source)));
+        let (mut range, mut findings) = (TimeRange::EMPTY, Findings::default());
+        times.clear();
+        added.clear();
+        builder.start_block(block);
+        for raw in block.records() {
+            // Slow rules can take minutes over a block, which is no hang.
+            is_alive();
+            let end = offset + raw.range().end as u64;
+            let old_part = past.old_part(raw.number, offset + raw.offset as u64, raw.bytes.len());
+            let is_old = old_part == raw.bytes.len();
+            let earlier = match &mut detector {
+                Some(detector) if old_part > 0 && !is_old => {
+                    let beginning = RawRecord { bytes: &raw.bytes[..old_part], ..raw };
+                    findings.begun_cut =
+                        cut_of(parser.parse(block, beginning).format(), past.old_bytes, old_part);
+                    matches_of(beginning, block, parser, detector)
+                }
+                _ => Vec::new(),
+            };
+            let record = parser.parse(block, raw);
+            let time = record.time();
+            findings.doubts.note(&record);
+            if record.is_aside() {
+                findings.asides += 1;
+            } else if past.notes_cut {
+                let cut = cut_of(record.format(), end, raw.bytes.len());
+                findings.cut = findings.cut.wrapping_add(cut);
+                findings.old_cut = findings.old_cut.wrapping_add(if end <= past.old_bytes { cut } else { 0 });
+            }
+            let is_dated = has_own_time(&record, file);
+            if is_dated {
+                findings.stated = findings.stated.hull(TimeRange::at(time));
+            }
+            // A record that may be a stray waits until the times of all are known.
+            if added.is_empty() || (range.from.minus(strays::GAP)..range.to.plus(strays::GAP)).contains(&time)
+            {
+                range = range.hull(TimeRange::at(time));
+                added.push(times.len() as u32);
+                builder.add_record(&record);
+            }
+            times.push(time);
+            let is_judged = !is_old || past.reviews(|| cut_of(record.format(), end, raw.bytes.len()));
+            let Some(detector) = detector.as_mut().filter(|_| is_judged) else { continue };
+            let line = Line { number: raw.number, text: raw.bytes, is_old, time: is_dated.then_some(time) };
+            detector.detect(&record, |matched| {
+                let rule = &matched.rule.id;
+                if also_in.iter().any(|other| rules.get(rule).is_some_and(|rule| rule.reads(other))) {
+                    return;
+                }
+                findings.matched.insert(rule_hash(rule));
+                let Some(mut matched) = past.sift(matched, &line) else { return };
+                for (_, counted) in earlier.iter().filter(|(earlier, _)| earlier == rule) {
+                    matched.alerts = false;
+                    // The writer may have paused inside the value that the line is counted under.
+                    matched.tallies.retain(|tally| !counted.contains(tally));
+                }
+                let (generation, historical) =
+                    (past.generation, *historical || past.is_historical(&line, end));
+                let (record, raw) = (raw.number, raw.bytes);
+                alerts.push(matched, MatchedLine { source, file, generation, record, time, historical, raw });
+            });
+        }
+        if added.len() < times.len() {
+            return (self.index_by_time(block), findings);
+        }
+        builder.end_block(block.info(range), block.sidecar());
+        (vec![Row { blocks: builder.take(), time: range, is_stray: false }], findings)
+    }
+
+    fn index_by_time(&mut self, block: &Block<'_>) -> Vec<Row> {
+        let Self { parser, builder, times, added, .. } = self;
+        let rows = strays::rows(times);
+        let index_row = |(position, indexes): (usize, &Vec<u32>)| {
+            let instants = indexes.iter().map(|&index| TimeRange::at(times[index as usize]));
+            let time = instants.fold(TimeRange::EMPTY, TimeRange::hull);
+            if position == 0 && indexes == added {
+                builder.end_block(block.info_of(indexes, time), block.sidecar());
+            } else {
+                let part = (indexes.len() < times.len()).then(|| block.part(indexes));
+                let part = part.as_ref().map(|part| part.as_block());
+                let part = part.as_ref().unwrap_or(block);
+                builder.take();
+                builder.start_block(part);
+                part.records().for_each(|raw| builder.add_record(&parser.parse(part, raw)));
+                builder.end_block(part.info(time), part.sidecar());
+            }
+            Row { blocks: builder.take(), time, is_stray: position > 0 }
+        };
+        rows.iter().enumerate().map(index_row).collect()
+    }
+}
+
+pub(super) fn cut_of(format: &str, end: u64, length: usize) -> u64 {
+    xxh3_64_with_seed(format.as_bytes(), end.rotate_left(32) ^ length as u64)
+}
+
+/// What the beginning of a record matched when it was all that had been written. One of several lines was then read
+/// line by line.
+fn matches_of(
+    beginning: RawRecord<'_>,
+    block: &Block<'_>,
+    parser: &mut Parser,
+    detector: &mut Detector,
+) -> Vec<(String, Vec<Tally>)> {
+    let mut matches = Vec::new();
+    let mut note = |matched: Match<'_>| matches.push((matched.rule.id.clone(), matched.tallies));
+    if beginning.bytes.contains(&b'\n') {
+        let lines = beginning.bytes.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii_end);
+        lines
+            .filter(|line| !line.is_empty())
+            .for_each(|it| detector.detect(&parser.parse_line(it), &mut note));
+    } else {
+        detector.detect(&parser.parse(block, beginning), note);
+    }
+    matches
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::ControlFlow;
+    use std::time::Duration;
+
+    use spoor_model::Source;
+    use spoor_records::{loose_file, read_file};
+
+    use super::*;
+    use crate::pipeline::stall_detector::StallDetector;
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_records_are_no_hang_while_each_gets_done() {
+        let (file, limit) = (loose_file("a.log", Timestamp(0)), Duration::from_secs(60));
+        let source = Source {
+            id: SourceId(1),
+            name: "logs".into(),
+            url: "/logs".into(),
+            added_at: Timestamp(0),
+            settings: Default::default(),
+        };
+        let item = Item::alone(file.clone(), source.into());
+        let signs = std::cell::Cell::new(0);
+        let index = |block: &Block<'_>| {
+            Pass::new(RuleSet::default()).index(&item, block, 0, &|| signs.update(|signs| signs + 1));
+            ControlFlow::Continue(())
+        };
+        let (records, each) = (32, Duration::from_secs(50));
+        let text = "a line\n".repeat(records as usize);
+        read_file(text.as_bytes(), file, &Default::default(), Default::default(), index).unwrap();
+
+        let detector = StallDetector::default();
+        detector.beat();
+        let work = async {
+            for _ in 0..signs.get() {
+                detector.progress();
+                tokio::time::sleep(each * records / signs.get()).await;
+            }
+        };
+        tokio::select! { () = work => {}, _ = detector.stalled(limit) => panic!("it is taken to hang") }
+        detector.stalled(limit).await;
+    }
+}

@@ -1,0 +1,117 @@
+//! Which of a version's matches are new, so that each line of a log is judged once.
+
+use spoor_alerts::{MatchedText, Recorded};
+use spoor_catalog::Mark;
+use spoor_model::{FIRST_ASIDE, Timestamp};
+use spoor_rules::Match;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Whether the lines that have been judged are judged again, and what is made of a match that is only then found.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Review {
+    #[default]
+    None,
+    /// It has been ordered, or the reading has changed.
+    Historical,
+    /// Only more text has shown what its records are, as in a document that was half written.
+    Live,
+}
+
+#[derive(Default)]
+pub(super) struct Past {
+    /// What the text must start with for the rest of this to hold.
+    pub marks: Vec<Mark>,
+    /// This much of the text has been judged.
+    pub old_bytes: u64,
+    pub old_asides: u64,
+    /// The numbers of the further records that have been judged, sorted.
+    pub taken: Vec<u64>,
+    /// Likewise, of those in the old bytes that count as new.
+    pub renewed: Vec<u64>,
+    /// Whether to note how it is cut into records, for a later version's sake.
+    pub notes_cut: bool,
+    /// How the old bytes were cut, unless they are judged again anyway.
+    pub cut: Option<u64>,
+    pub review: Review,
+    /// For a live review, the hashes of how the old bytes' records were cut, sorted.
+    pub old_cuts: Vec<u64>,
+    /// This much was there when the source was added.
+    pub historical_bytes: u64,
+    /// Lines that state an earlier time had expired in an earlier version.
+    pub expired_before: Option<Timestamp>,
+    pub recorded: Recorded,
+    /// The rules that have matched in the judged lines, if that is known.
+    pub matched: Option<Vec<u32>>,
+    pub generation: u32,
+}
+
+/// A record that is to be judged.
+pub(super) struct Line<'a> {
+    pub number: u64,
+    pub text: &'a [u8],
+    pub is_old: bool,
+    /// If it has one of its own.
+    pub time: Option<Timestamp>,
+}
+
+pub(super) fn rule_hash(rule: &str) -> u32 {
+    xxh3_64(rule.as_bytes()) as u32
+}
+
+impl Past {
+    /// How many bytes of a record at this offset in the text have been judged.
+    #[inline]
+    pub fn old_part(&self, number: u64, offset: u64, length: usize) -> usize {
+        match number.checked_sub(FIRST_ASIDE) {
+            _ if self.taken.binary_search(&number).is_ok() => length,
+            _ if self.renewed.binary_search(&number).is_ok() => 0,
+            Some(aside) if aside < self.old_asides => length,
+            Some(_) => 0,
+            None => self.old_bytes.saturating_sub(offset).min(length as u64) as usize,
+        }
+    }
+
+    /// Whether a record that has been judged is judged again.
+    #[inline]
+    pub fn reviews(&self, cut: impl FnOnce() -> u64) -> bool {
+        match self.review {
+            Review::None => false,
+            Review::Historical => true,
+            Review::Live => self.old_cuts.binary_search(&cut()).is_err(),
+        }
+    }
+
+    /// `end` is where the record ends in the text.
+    pub fn is_historical(&self, line: &Line<'_>, end: u64) -> bool {
+        let is_before_source =
+            self.historical_bytes > 0 && (end <= self.historical_bytes || line.number >= FIRST_ASIDE);
+        let had_expired = line.time.is_some_and(|time| Some(time) < self.expired_before);
+        is_before_source || had_expired || (line.is_old && self.review == Review::Historical)
+    }
+
+    /// Leaves of a match what has not been recorded.
+    pub fn sift<'a>(&self, matched: Match<'a>, line: &Line<'_>) -> Option<Match<'a>> {
+        if !line.is_old {
+            return Some(matched);
+        }
+        let rule = &matched.rule.id;
+        let may_have_expired = self.recorded.is_incomplete
+            && self.matched.as_ref().is_none_or(|rules| rules.contains(&rule_hash(rule)));
+        if may_have_expired {
+            return None;
+        }
+        let text = String::from_utf8_lossy(line.text);
+        if self.recorded.count(MatchedText::of(rule, &text)) > 0 {
+            let mut tallies = matched.tallies;
+            tallies.retain(|tally| {
+                self.review == Review::Historical && !self.recorded.has_counted(rule, &text, tally)
+            });
+            (!tallies.is_empty()).then_some(Match { alerts: false, tallies, ..matched })
+        } else if self.recorded.has_reframed(rule, &text) {
+            // It is recorded, since later versions know a match only by its new text.
+            Some(Match { alerts: false, tallies: Vec::new(), ..matched })
+        } else {
+            Some(matched)
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! What the ledger is to say of a file once it has been read, has failed, or has turned out to be a copy.
+
+use spoor_catalog::{FileFacts, FileOutcome, Original, PublishedFile, Stream, Succession};
+use spoor_model::{FileRef, ObjectId, TimeRange};
+use spoor_records::FileSummary;
+
+use super::admit::Admitted;
+use super::crew::FileResult;
+use super::identity::{Text, next_generation};
+use super::origin::Origin;
+use super::pass::Findings;
+use crate::failure::{damage_is_dismissed, facts_under};
+
+/// It takes no lines, so an earlier version stays.
+pub(super) fn failed(admitted: &Admitted, outcome: FileOutcome) -> PublishedFile {
+    let mut file = published(admitted, outcome, Succession::default());
+    file.facts.generation = next_generation(admitted.replaces.as_ref());
+    file
+}
+
+pub(super) fn duplicate(admitted: &Admitted, original: Original) -> PublishedFile {
+    let outcome = FileOutcome::Indexed { records: 0, log_bytes: 0, time: TimeRange::EMPTY, warning: None };
+    let succession = Succession { takes: admitted.plan.succession().takes, ..Succession::default() };
+    let mut file = published(admitted, outcome, succession);
+    file.facts.duplicate_of = Some(original);
+    file
+}
+
+pub(super) fn indexed(
+    admitted: &Admitted,
+    summary: FileSummary,
+    result: FileResult,
+    alerts: Vec<ObjectId>,
+) -> PublishedFile {
+    let Admitted { item, plan, replaces, origin, .. } = admitted;
+    let FileResult {
+        time, findings: Findings { doubts, asides, matched, cut, stated, .. }, mark, head, ..
+    } = result;
+    let (records, log_bytes, warning) = (summary.records, summary.bytes, doubts.warning(&summary));
+    let cut = item.past.notes_cut.then_some(cut);
+    let stream = plan.stream(
+        &item.file,
+        Text { mark, head, cut, asides, stated, matched, has_alerts: !alerts.is_empty() },
+    );
+    let outcome = FileOutcome::Indexed { records, log_bytes, time, warning };
+    let mut file = PublishedFile { alerts, ..published(admitted, outcome, plan.succession()) };
+    file.file.version.id = result.version_id;
+    file.facts = FileFacts {
+        guessed_times: doubts.guessed_times,
+        records_without_fields: doubts.without_fields,
+        records_read_in_part: doubts.read_in_part(&summary),
+        undecoded: doubts.undecoded(&summary),
+        unfinished: summary.is_unfinished && summary.unreadable.is_none() && !plan.has_saved_tail,
+        digest: result.digest.filter(|_| !summary.is_unfinished || summary.has_fill),
+        cut_short: summary.unreadable,
+        copied: !result.in_place,
+        copy_is_apart: !result.starts_in_place,
+        stream: Some(stream.clone()),
+        ..file.facts
+    };
+    // Or a live log would have to be dismissed again each time that it grows.
+    file.facts.undecoded_is_dismissed = replaces.as_ref().is_some_and(|old| {
+        old.facts.undecoded_is_dismissed
+            && old.stream_id() == stream.id
+            && old.facts.undecoded >= file.facts.undecoded
+            && old.facts.records_read_in_part >= file.facts.records_read_in_part
+    });
+    // A copy or an old version says nothing of the file, which is still known as it was.
+    if let Some(old) = replaces.as_ref().filter(|_| !origin.is_current()) {
+        let Stream { stated, matched, alerted_as, .. } = stream;
+        let known = |old: Stream| {
+            let stated = if old.is_rest { old.stated.hull(stated) } else { stated };
+            Stream { stated, matched, alerted_as, cut: None, ..old }
+        };
+        let facts = &mut file.facts;
+        (facts.stream, facts.digest) = (old.facts.stream.clone().map(known), old.facts.digest);
+        (facts.gone, facts.overwritten, facts.unfinished) = (old.facts.gone, old.facts.overwritten, false);
+        if let Origin::Copy(_) = origin {
+            facts.cut_short = old.facts.cut_short.clone();
+        }
+        file.file = FileRef { key: old.file.key.clone(), ..file.file };
+        file.log = None;
+    }
+    file
+}
+
+fn published(admitted: &Admitted, outcome: FileOutcome, succession: Succession) -> PublishedFile {
+    let Admitted { item, replaces, plan, .. } = admitted;
+    let same_bytes = replaces.as_ref().filter(|entry| entry.file.version.same_content(&item.file.version));
+    PublishedFile {
+        file: (*item.file).clone(),
+        replaces: replaces.as_ref().map(|entry| entry.file.id),
+        outcome,
+        facts: FileFacts {
+            dismissed: same_bytes.is_some_and(damage_is_dismissed),
+            generation: plan.generation,
+            ..facts_under(&item.source.settings.read)
+        },
+        alerts: Vec::new(),
+        log: Some(succession),
+    }
+}
