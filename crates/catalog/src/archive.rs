@@ -111,7 +111,10 @@ pub async fn import(
     let missing = take_stock(&bucket, &mut snapshot).await?;
     let checkpoint = bucket.put_checkpoint(Name::new(environment, 0), snapshot.into()).await?;
     let (seq, layout) = (checkpoint.seq, Layout { checkpoint: Some(checkpoint), chunks: Vec::new(), runs });
-    match bucket.create_head(&Head { seq, tail_after: seq, layout, ..Head::first(environment) }).await? {
+    match bucket
+        .create_head(&Head { seq, tail_after: seq, layout, ..Head::first(environment, bucket.latest_format) })
+        .await?
+    {
         Swap::Won(_) => Ok(Imported { seq, missing }),
         Swap::Lost => Err(CatalogError::AlreadyExists),
     }

@@ -10,11 +10,13 @@ use std::hint::black_box;
 
 use serde::{Deserialize, Serialize};
 
-/// That of 0.4.0. Earlier releases could not be mixed, and their heads name no format.
+/// Earlier releases could not be mixed, and their heads name no format.
 pub(crate) const FIRST: u16 = 4;
+/// That of 0.4.0. What the nodes of format 4 cannot read waits for it.
+pub const FIFTH: u16 = 5;
 
 /// It is text so that `grep` can tell a program's format, and a test can make the next release out of this one.
-static LATEST: [u8; 25] = *b"spoor cluster format 0004";
+static LATEST: [u8; 25] = *b"spoor cluster format 0005";
 
 /// The latest format that this program knows.
 pub fn latest_format() -> u16 {

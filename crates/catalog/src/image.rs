@@ -147,7 +147,7 @@ impl Revival {
         }
         let runs = old.layout.runs.iter().copied().chain(writer.finish().await?).collect();
         let checkpoint = Some(index.put_checkpoint(name(), self.snapshot.into()).await?);
-        let Head { identity, write, nonce, terms, .. } = Head::first(environment);
+        let Head { identity, write, nonce, terms, .. } = Head::first(environment, old.format);
         let mut head = Head { identity, write, nonce, terms, ..old.clone() };
         (head.tail_after, head.tail) = (head.seq, Vec::new());
         head.leadership = Leadership { epoch, holder: None };

@@ -67,7 +67,8 @@ impl Replica {
         // An empty catalog beside existing objects would have the collector delete them all.
         if stored.is_none()
             && !bucket.holds_objects().await?
-            && let Swap::Won(created) = bucket.create_head(&Head::first(environment)).await?
+            && let Swap::Won(created) =
+                bucket.create_head(&Head::first(environment, bucket.latest_format)).await?
         {
             stored = Some(*created);
         }

@@ -6,7 +6,7 @@ use spoor_model::{Environment, Seq};
 use spoor_net::NodeAddress;
 
 use crate::state::Commit;
-use crate::{CatalogError, codec, format};
+use crate::{CatalogError, codec};
 
 /// A node that sleeps through more changes of leader than this can no longer tell a fork.
 const TERMS_KEPT: usize = 32;
@@ -111,10 +111,10 @@ pub struct Group {
 }
 
 impl Head {
-    pub fn first(environment: &Environment) -> Self {
+    pub fn first(environment: &Environment, format: u16) -> Self {
         let (identity, nonce) = (environment.random(), environment.random());
         let terms = vec![Term { first_write: 0, first_nonce: nonce }];
-        Self { identity, nonce, terms, format: format::FIRST, ..Self::default() }
+        Self { identity, nonce, terms, format, ..Self::default() }
     }
 
     /// A copy to change and swap in.
