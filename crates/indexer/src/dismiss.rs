@@ -10,17 +10,17 @@ use std::path::Path;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use spoor_catalog::{Amend, Amendment, Command, FileEntry, FileOutcome, Ledger, Undecoded};
+use spoor_catalog::{Amend, Command, FileEntry, FileOutcome, Lead, Ledger, Undecoded};
 use spoor_model::{FileVersion, Source};
-use spoor_store::{Abilities, Reader};
+use spoor_store::Abilities;
 use tokio::time::timeout;
 
 use crate::discovery::Lister;
 use crate::exclusions::Exclusions;
 use crate::node::Place;
-use crate::pipeline::{HeldBlocks, digest_and_end, open};
-use crate::readable::old_version_of;
+use crate::pipeline::{digest_and_end, open};
 use crate::recheck::tighten_gap;
+use crate::remains::Remains;
 use crate::{Error, Indexer};
 
 const FILES_PER_COMMIT: usize = 1_000;
@@ -37,6 +37,26 @@ async fn has_indexed_bytes(source: &Source, entry: &FileEntry) -> Option<bool> {
     Some(digest == indexed)
 }
 
+type Change = (FileEntry, Amend);
+
+/// The entry that stands for the same text, if any is listed.
+async fn as_it_is_now(ledger: &Ledger, old: &FileEntry) -> Result<Option<FileEntry>, Error> {
+    let (source, lead) = (old.file.source, Lead { name: old.name().to_owned(), stream: old.stream_id() });
+    let is_it = |now: &FileEntry| now.is_listed() && now.file.version.same_content(&old.file.version);
+    match ledger.file(source, &old.file.key).await?.filter(is_it) {
+        None => Ok(ledger.follow(source, &lead).await?.filter(is_it)),
+        found => Ok(found),
+    }
+}
+
+fn has_had(entry: &FileEntry, change: &Amend) -> bool {
+    match change {
+        Amend::Dismiss => !entry.is_unread() && !entry.is_undecoded(),
+        Amend::Gone(gone) => entry.facts.gone == *gone,
+        _ => false,
+    }
+}
+
 impl Indexer {
     /// All that failed, were cut short, are gone and have no copy, or have undecoded text. Gives how many there were.
     pub async fn dismiss_lost_files(&self, source: &Source) -> Result<usize, Error> {
@@ -44,20 +64,22 @@ impl Indexer {
         self.note_excluded_losses(source).await?;
         let ledger = &self.node.catalog.confirmed_ledger().await?;
         let unread = ledger.troubled_files(source.id).err_into().try_filter_map(|entry| {
-            ready(Ok((entry.is_unread() && !entry.facts.gone).then(|| entry.amend(Amend::Dismiss))))
+            ready(Ok((entry.is_unread() && !entry.facts.gone).then_some((entry, Amend::Dismiss))))
         });
         let mut count = self.amend(source, unread).await?;
         let mut groups = ledger.gone_files(source.id).try_chunks(FILES_PER_COMMIT);
         while let Some(gone) = groups.try_next().await.map_err(|failed| failed.1)? {
-            let (mut copied, lost) = self.split_by_copy(ledger, source, gone).await?;
-            copied.retain(FileEntry::is_unread);
-            let mut amendments = Vec::from_iter(copied.iter().map(|entry| entry.amend(Amend::Dismiss)));
-            amendments.extend(lost.iter().map(|entry| entry.amend(Amend::ForgetIfGone)));
+            let if_lost = |(entry, remains): (FileEntry, Remains)| match remains {
+                Remains::Nothing => Some((entry, Amend::ForgetIfGone)),
+                _ => entry.is_unread().then_some((entry, Amend::Dismiss)),
+            };
+            let amendments =
+                Vec::from_iter(self.remains_of(ledger, source, gone).await?.into_iter().filter_map(if_lost));
             count += self.amend(source, stream::iter(amendments).map(Ok)).await?;
         }
         // Those that were dismissed above are no longer among them.
         let undecoded = self.node.catalog.confirmed_ledger().await?.undecoded_files(source.id);
-        let undecoded = undecoded.err_into().map_ok(|entry| entry.amend(Amend::Dismiss));
+        let undecoded = undecoded.err_into().map_ok(|entry| (entry, Amend::Dismiss));
         Ok(count + self.amend(source, undecoded).await?)
     }
 
@@ -84,36 +106,12 @@ impl Indexer {
                 }
                 _ => false,
             };
-            Ok(is_lost.then(|| entry.amend(Amend::Gone(true))))
+            Ok(is_lost.then_some((entry, Amend::Gone(true))))
         };
         let files = ledger.files(source.id, (Unbounded, Unbounded)).err_into();
         let excluded = files.try_filter(|it| ready(!it.facts.gone && exclusions.contain(&it.file.key)));
         let lost = excluded.map_ok(if_lost).try_buffered(REQUESTS_AT_ONCE).try_filter_map(|it| ready(Ok(it)));
         self.amend(source, lost).await.map(drop)
-    }
-
-    /// Those of which the index may have a copy or the bucket has an old version, and the others. It asks the index itself,
-    /// since neither an entry nor an attempt that failed proves that there is none.
-    async fn split_by_copy(
-        &self,
-        ledger: &Ledger,
-        source: &Source,
-        entries: Vec<FileEntry>,
-    ) -> Result<(Vec<FileEntry>, Vec<FileEntry>), Error> {
-        let unsure = entries.iter().filter(|entry| !entry.facts.copied).collect();
-        let held = HeldBlocks::of(ledger, &Reader::from(self.node.config.index.clone()), unsure).await?;
-        let (mut copied, others): (Vec<_>, Vec<_>) =
-            entries.into_iter().partition(|it| held.may_have_copy(it));
-        let Ok(logs) = &self.node.reader(Place::of(source)) else { return Ok((copied, others)) };
-        let ask = |entry: FileEntry| async move { (old_version_of(logs, entry.name(), &entry).await, entry) };
-        let (mut asked, mut lost) = (stream::iter(others).map(ask).buffered(REQUESTS_AT_ONCE), Vec::new());
-        while let Some((old, entry)) = asked.next().await {
-            match old.map_err(Error::unavailable)? {
-                Some(_) => copied.push(entry),
-                None => lost.push(entry),
-            }
-        }
-        Ok((copied, lost))
     }
 
     /// Each must have failed, be cut short, have undecoded text, or be indexed and gone from the source, as are the earlier
@@ -140,9 +138,9 @@ impl Indexer {
                             && !old.etag.has_grown_to(&now.etag)
                     };
                     if matches!(entry.outcome, FileOutcome::Failed { .. }) {
-                        amendments.push(entry.amend(Amend::Dismiss));
+                        amendments.push((entry, Amend::Dismiss));
                     } else if lister
-                        .file(&key)
+                        .file_even_if_denied(&key)
                         .await
                         .map_err(Error::unavailable)?
                         .is_none_or(|it| is_another(&it.version))
@@ -150,7 +148,7 @@ impl Indexer {
                     {
                         gone.push(entry);
                     } else if entry.facts.cut_short.is_some() || entry.facts.undecoded != Undecoded::Nothing {
-                        amendments.push(entry.amend(Amend::Dismiss));
+                        amendments.push((entry, Amend::Dismiss));
                     }
                     format!("`{key}` is indexed, and still there")
                 }
@@ -165,14 +163,23 @@ impl Indexer {
         let judged: Vec<_> = judged.try_collect().await?;
         // Asking the index takes a while, and a listing can then say that a file is back.
         let unnoted = judged.iter().flat_map(|(_, gone)| gone).filter(|it| !it.facts.gone);
-        let unnoted = Vec::from_iter(unnoted.map(|entry| Ok(entry.amend(Amend::Gone(true)))));
+        let unnoted = Vec::from_iter(unnoted.map(|entry| Ok((entry.clone(), Amend::Gone(true)))));
         self.amend(source, stream::iter(unnoted)).await?;
-        let choose = |(mut amendments, gone): (Vec<Amendment>, Vec<FileEntry>)| async move {
-            let (copied, lost) = self.split_by_copy(ledger, source, gone).await?;
-            let undecoded = copied.iter().filter(|entry| entry.is_undecoded());
-            amendments.extend(undecoded.map(|entry| entry.amend(Amend::Dismiss)));
-            let forgotten = if lost.is_empty() && amendments.is_empty() { copied } else { lost };
-            amendments.extend(forgotten.iter().map(|entry| entry.amend(Amend::ForgetIfGone)));
+        let choose = |(mut amendments, gone): (Vec<Change>, Vec<FileEntry>)| async move {
+            let gone = self.remains_of(ledger, source, gone).await?;
+            if let [_, _, ..] = &gone[..]
+                && let Some((entry, _)) = gone.iter().find(|(_, remains)| *remains == Remains::Unknown)
+            {
+                let name = entry.name();
+                return Err(Error::Unavailable(format!(
+                    "the index is still being checked for what it has of `{name}`"
+                )));
+            }
+            let (sound, lost): (Vec<_>, Vec<_>) = gone.into_iter().partition(|(_, it)| *it == Remains::Sound);
+            let undecoded = sound.iter().filter(|(entry, _)| entry.is_undecoded());
+            amendments.extend(undecoded.map(|(entry, _)| (entry.clone(), Amend::Dismiss)));
+            let forgotten = if lost.is_empty() && amendments.is_empty() { sound } else { lost };
+            amendments.extend(forgotten.into_iter().map(|(entry, _)| (entry, Amend::ForgetIfGone)));
             Ok::<_, Error>(amendments)
         };
         let amendments: Vec<_> =
@@ -180,15 +187,34 @@ impl Indexer {
         self.amend(source, stream::iter(amendments).map(Ok)).await
     }
 
+    /// Gives how many took effect.
     async fn amend(
         &self,
         source: &Source,
-        amendments: impl Stream<Item = Result<Amendment, Error>>,
+        amendments: impl Stream<Item = Result<Change, Error>>,
     ) -> Result<usize, Error> {
         let (mut groups, mut count) = (std::pin::pin!(amendments.try_chunks(FILES_PER_COMMIT)), 0);
-        while let Some(files) = groups.try_next().await.map_err(|failed| failed.1)? {
-            count += files.len();
-            self.node.catalog.commit(Command::Amend { source: source.id, files }).await?;
+        while let Some(mut changes) = groups.try_next().await.map_err(|failed| failed.1)? {
+            // The catalog passes over an entry that has been indexed again meanwhile, so the ledger is asked what came of each.
+            while !changes.is_empty() {
+                let files = changes.iter().map(|(entry, change)| entry.amend(change.clone())).collect();
+                self.node.catalog.commit(Command::Amend { source: source.id, files }).await?;
+                let ledger = &self.node.catalog.confirmed_ledger().await?;
+                let look = |(old, change): Change| async move {
+                    Ok::<_, Error>((as_it_is_now(ledger, &old).await?, old, change))
+                };
+                let looked = stream::iter(std::mem::take(&mut changes)).map(look).buffered(REQUESTS_AT_ONCE);
+                for (now, old, change) in looked.try_collect::<Vec<_>>().await? {
+                    match now.filter(|now| !has_had(now, &change)) {
+                        None => count += 1,
+                        Some(now) if (now.file.id, &now.file.key) != (old.file.id, &old.file.key) => {
+                            changes.push((now, change))
+                        }
+                        // Its file has come back.
+                        Some(_) => {}
+                    }
+                }
+            }
         }
         tighten_gap(&self.node, source.id).await?;
         Ok(count)

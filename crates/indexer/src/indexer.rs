@@ -97,6 +97,7 @@ impl Indexer {
         tokio::spawn(loops.supervised("dispatch", dispatch::run));
         tokio::spawn(loops.supervised("discovery", discovery::run));
         tokio::spawn(loops.supervised("rebuild", |node, _| rebuild::run(node)));
+        tokio::spawn(loops.supervised("damage", |node, _| rebuild::lasting::run(node)));
         tokio::spawn(loops.supervised("recheck", |node, _| recheck::run(node)));
         tokio::spawn(loops.supervised("reindex", |node, _| reindex::run(node)));
         tokio::spawn(loops.supervised("restore", |node, _| transitions::run(node)));

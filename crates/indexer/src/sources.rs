@@ -4,8 +4,8 @@ use std::ops::Bound::Unbounded;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
-use spoor_catalog::{Command, CommitError, FileOutcome, Refusal, RegisterUpdate, Snapshot};
+use futures::{StreamExt, TryStreamExt, stream};
+use spoor_catalog::{Command, CommitError, FileEntry, FileOutcome, Refusal, RegisterUpdate, Snapshot};
 use spoor_model::{Source, SourceSettings};
 use spoor_store::Location;
 use tokio::time::{Instant, timeout};
@@ -15,6 +15,7 @@ use crate::discovery::{
     watermark_register,
 };
 use crate::node::Place;
+use crate::old_versions::{OldVersions, VersionState};
 use crate::pipeline::{HeldBlocks, OldLogs};
 use crate::placement::{check_is_apart, check_is_folder, check_settings};
 use crate::{Error, Indexer, bequest, former_index};
@@ -22,6 +23,7 @@ use crate::{Error, Indexer, bequest, former_index};
 /// A large source, or one with a backlog, is judged by what its last listings found.
 const LISTING_PATIENCE: Duration = Duration::from_secs(5);
 const FILES_AT_ONCE: usize = 1_000;
+const REQUESTS_AT_ONCE: usize = 64;
 const GROUPS_SEARCHED: usize = 20;
 
 /// A source that has passed its checks, and is not added yet.
@@ -160,7 +162,12 @@ impl Indexer {
         Ok(())
     }
 
-    /// A file of which the index may hold the only copy. Where the source cannot be listed, that is any that is copied.
+    pub fn old_versions(&self, source: &Source) -> OldVersions {
+        OldVersions::of(&self.node, source)
+    }
+
+    /// A file whose lines may be only in the index's copy, or in an old version that only the index knows of. Where the
+    /// source cannot be listed, that is any that is copied or has a version ID.
     pub async fn find_only_copy(&self, source: &Source) -> Result<Option<String>, Error> {
         let first_page = async {
             Lister::unfiltered(&self.node, Place::of(source), &source.settings)?
@@ -171,8 +178,7 @@ impl Indexer {
         if can_be_listed {
             let _ = timeout(LISTING_PATIENCE, self.catch_up(source)).await;
         }
-        let (ledger, index) =
-            (self.node.catalog.confirmed_ledger().await?, self.node.config.index.clone().into());
+        let (ledger, versions) = (self.node.catalog.confirmed_ledger().await?, &self.old_versions(source));
         let entries = match can_be_listed {
             true => ledger.gone_files(source.id),
             false => ledger.files(source.id, (Unbounded, Unbounded)),
@@ -184,10 +190,19 @@ impl Indexer {
             };
             entries.retain(|entry| matches!(entry.outcome, FileOutcome::Indexed { records: 1.., .. }));
             let held =
-                HeldBlocks::of(&ledger, &index, entries.iter().filter(|it| !it.facts.copied).collect())
+                HeldBlocks::of(&self.node, &ledger, entries.iter().filter(|it| !it.facts.copied).collect())
                     .await?;
             if let Some(entry) = entries.iter().find(|entry| held.may_have_copy(entry)) {
                 return Ok(Some(entry.name().to_owned()));
+            }
+            let ask = |entry: FileEntry| async move { (versions.state_of(&entry).await, entry) };
+            let mut asked = stream::iter(entries).map(ask).buffered(REQUESTS_AT_ONCE);
+            while let Some((state, entry)) = asked.next().await {
+                if state.map_or(entry.file.version.id.is_some() || entry.facts.gone, |it| {
+                    it != VersionState::NotKept
+                }) {
+                    return Ok(Some(entry.name().to_owned()));
+                }
             }
         }
         // Asking is cheaper than looking through them all.

@@ -14,11 +14,13 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::Error;
+use crate::certainty::report;
 use crate::discovery::{Order, order};
 use crate::node::Node;
 use crate::readable::is_damage;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 const LOOKUPS_AT_ONCE: usize = 64;
 
 /// Sees to the sources whose duty this node has. One may take days, so they run side by side.
@@ -35,6 +37,7 @@ pub(crate) async fn run(node: Arc<Node>) {
                 running.spawn(async move {
                     if let Err(error) = finish(&node, source.id).await {
                         tracing::warn!(source = source.name, %error, "cannot carry out a change of settings yet");
+                        sleep(PAUSE_AFTER_FAILURE).await;
                     }
                     source.id
                 });
@@ -75,7 +78,13 @@ async fn restore(node: &Node, source: SourceId) -> Result<(), Error> {
         let Some(state) = ledger.snapshot().source(source).cloned() else { return Ok(()) };
         let command = match state.restoration_step() {
             None | Some(RestorationStep::Done(_)) => return Ok(()),
-            Some(RestorationStep::Hiding) => hide_expired_files(node, &ledger, &state).await?,
+            Some(RestorationStep::Hiding) => match hide_expired_files(node, &ledger, &state).await? {
+                Some(command) => command,
+                None => {
+                    sleep(LOOK_EVERY).await;
+                    continue;
+                }
+            },
             Some(RestorationStep::Reading) => {
                 drop(ledger);
                 order(node, source, Order::Settle).await?;
@@ -93,24 +102,37 @@ async fn restore(node: &Node, source: SourceId) -> Result<(), Error> {
     }
 }
 
-async fn hide_expired_files(node: &Node, ledger: &Ledger, state: &SourceState) -> Result<Command, Error> {
-    let (source, mut expired, mut commands) = (state.source.id, Vec::new(), Vec::new());
+/// `None` while a segment that cannot be read is being rebuilt. It may prove sound or be put back, and would then show its
+/// expired files beside their new reading.
+async fn hide_expired_files(
+    node: &Node,
+    ledger: &Ledger,
+    state: &SourceState,
+) -> Result<Option<Command>, Error> {
+    let (source, mut expired) = (state.source.id, Vec::new());
     let may_hold_some =
         |it: &&Segment| it.meta.sources.contains(&source) && it.meta.time.from < state.retained_from;
-    for segment in ledger.snapshot().segments().filter(may_hold_some) {
+    let mut segments =
+        Vec::from_iter(ledger.snapshot().segments().filter(may_hold_some).filter(|it| !it.is_lost()));
+    segments.sort_by_key(|it| it.damaged.is_none());
+    for segment in segments {
         let reader = SegmentReader::new(Reader::from(node.config.index.clone()), &segment.meta);
         match async { reader?.files().await }.await {
             Ok(files) => expired.push((segment.meta.id, unlisted(ledger, source, segment, files).await?)),
-            // It is rebuilt from the files that the ledger lists, and so without the expired ones.
+            Err(error) if is_damage(&error) && ledger.snapshot().unrebuilt(segment).all_were_tried() => {
+                return Err(Error::Unavailable(format!(
+                    "the longer retention of `{}` waits for a damaged segment: bring back or dismiss its unreadable files",
+                    state.source.name
+                )));
+            }
             Err(error) if is_damage(&error) => {
-                commands.push(Command::MarkDamaged { segment: segment.meta.id, cause: error.to_string() })
+                return report(node, segment.meta.id, &error).await.map(|()| None);
             }
             Err(error) => return Err(Error::unavailable(error)),
         }
     }
     expired.retain(|(_, files)| !files.is_empty());
-    commands.push(Command::MoveBoundBack { source, bound_moved_back: state.bound_moved_back, expired });
-    Ok(Command::Together(commands))
+    Ok(Some(Command::MoveBoundBack { source, bound_moved_back: state.bound_moved_back, expired }))
 }
 
 /// Those of the source's files in the segment that are not hidden, yet have left the ledger's lists.

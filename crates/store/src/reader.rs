@@ -51,9 +51,13 @@ impl From<Error> for ReadError {
             (Error::Precondition { .. }, _) => Self::Changed,
             (_, RefusalKind::Archived) => Self::Archived,
             (_, RefusalKind::Lasting) => Self::Denied(Refusal::explain(&error)),
-            (_, RefusalKind::Throttled | RefusalKind::Busy | RefusalKind::Passing) => {
-                Self::Unavailable(Refusal::explain(&error))
-            }
+            (
+                _,
+                RefusalKind::Throttled
+                | RefusalKind::Busy
+                | RefusalKind::Passing
+                | RefusalKind::Misconfigured,
+            ) => Self::Unavailable(Refusal::explain(&error)),
         }
     }
 }

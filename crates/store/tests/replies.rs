@@ -368,3 +368,47 @@ async fn an_old_version_is_asked_for_by_its_id_and_only_an_outage_leaves_its_fat
     assert!(denial.contains("Allow s3:GetObjectVersion"), "{denial}");
     assert!(old(Some("outage")).can_be_read().await.is_err());
 }
+
+#[tokio::test]
+async fn only_the_stores_word_about_an_object_is_a_denial() {
+    let check = async |(status, body, is_denial): (u16, &'static str, bool)| {
+        let (store, path) =
+            (store_at("s3://b", move |_| (status, String::new(), body)).await, object_path("a"));
+        let reader = Reader::from(store.clone());
+        let (read, head) = tokio::join!(reader.whole(&path), store.head(&path));
+        for error in [read.unwrap_err(), head.unwrap_err().into()] {
+            let is_right = matches!(
+                (&error, is_denial),
+                (ReadError::Denied(_), true) | (ReadError::Unavailable(_), false)
+            );
+            assert!(is_right, "{status} {body}: {error:?}");
+        }
+    };
+    let page = "<html><head><title>Not now</title></head></html>";
+    let replies = [
+        (302, page, false),
+        (400, page, false),
+        (403, page, false),
+        (403, "<Error><Code>InvalidAccessKeyId</Code></Error>", false),
+        (403, "<Error><Code>SignatureDoesNotMatch</Code></Error>", false),
+        (400, "<Error><Code>ExpiredToken</Code></Error>", false),
+        (404, "<Error><Code>NoSuchBucket</Code></Error>", false),
+        (403, "<Error><Code>AccessDenied</Code></Error>", true),
+        (400, "<Error><Code>KMS.DisabledException</Code></Error>", true),
+    ];
+    futures::future::join_all(replies.map(check)).await;
+}
+
+#[tokio::test]
+async fn a_listing_of_uploads_that_fails_says_whether_that_may_pass() {
+    let may_pass = async |(status, body): (u16, &'static str)| {
+        let cloud = cloud_at(&server(move |_| (status, String::new(), body)).await);
+        cloud.unfinished_uploads("b", "", &Access::default()).await.unwrap_err().kind.may_pass()
+    };
+    let replies = [
+        (503, "<Error><Code>SlowDown</Code></Error>"),
+        (200, "<html>Back soon</html>"),
+        (403, "<Error><Code>AccessDenied</Code></Error>"),
+    ];
+    assert_eq!(futures::future::join_all(replies.map(may_pass)).await, [true, true, false]);
+}

@@ -49,7 +49,8 @@ pub struct FileFacts {
     pub excused: bool,
     /// Its inode has had another text since.
     pub overwritten: bool,
-    /// If it stands for lines that were saved and have no copy, their times.
+    /// If it stands for lines that were saved and have no copy, their times. An indexed file has this while it
+    /// [lacks expired lines](FileEntry::lacks_expired_lines).
     pub lost: Option<TimeRange>,
     /// What such lines' text can be known by, if it has no mark. Only `spoor-indexer` reads it.
     pub checksums: Vec<u8>,
@@ -139,7 +140,9 @@ impl FileEntry {
     /// Of its lines. For a file without any, all that it could hold.
     pub fn time(&self) -> TimeRange {
         match self.outcome {
-            FileOutcome::Indexed { time, .. } if self.facts.cut_short.is_some() => {
+            FileOutcome::Indexed { time, .. }
+                if self.facts.cut_short.is_some() && !self.lacks_expired_lines() =>
+            {
                 time.hull(self.until_landed())
             }
             FileOutcome::Indexed { time, .. } if !time.is_empty() => time,
@@ -148,6 +151,21 @@ impl FileEntry {
             }
             FileOutcome::Failed { .. } if let Some(lost) = self.facts.lost => lost,
             _ => self.until_landed(),
+        }
+    }
+
+    /// Whether a longer retention could not bring back its lines. It then counts as cut short, which every release takes
+    /// for a gap.
+    pub fn lacks_expired_lines(&self) -> bool {
+        self.records() > 0 && self.facts.lost.is_some()
+    }
+
+    pub(super) fn set_lacks_expired_lines(&mut self, lacks: bool) {
+        if lacks && self.facts.cut_short.is_none() {
+            self.facts.lost = Some(self.time());
+            self.facts.cut_short = Some("its lines that had expired could not be read again".into());
+        } else if !lacks && self.lacks_expired_lines() {
+            (self.facts.lost, self.facts.cut_short) = (None, None);
         }
     }
 

@@ -59,6 +59,13 @@ impl SourceState {
         entry.outcome == FileOutcome::Expired && entry.seq < self.bound_moved_back
     }
 
+    /// Whether merges may have dropped lines of it that are within retention again, and that its file still has.
+    pub fn lacks_lines_of(&self, entry: &FileEntry) -> bool {
+        let is_unrestored =
+            entry.seq < self.bound_moved_back && self.unrestored(Seq::MAX).overlaps(entry.time());
+        entry.records() > 0 && !entry.facts.gone && (is_unrestored || entry.lacks_expired_lines())
+    }
+
     /// Does nothing unless `from` is before the bound.
     pub(super) fn begin_restoration(&mut self, from: Timestamp) {
         if from < self.searchable_from() {

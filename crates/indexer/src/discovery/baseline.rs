@@ -15,7 +15,7 @@ use object_store::ObjectStoreExt;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{Command, CommitError, RegisterChange, RegisterUpdate, Snapshot};
 use spoor_model::{ObjectId, ObjectKind, Source, SourceSettings, Timestamp};
-use spoor_store::{Abilities, Location, ReadError, Reader, object_path, put_immutable};
+use spoor_store::{Abilities, Location, ReadError, Reader, RefusalKind, object_path, put_immutable};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -234,6 +234,9 @@ async fn note_uploads(node: &Node, place: Place<'_>) -> Result<Option<(ObjectId,
             let mut hashes = Vec::from_iter(keys.iter().map(|key| xxh3_64(key.as_bytes())));
             hashes.sort_unstable();
             put_fingerprints(node, &hashes).await.map(Some)
+        }
+        Err(cause) if cause.kind != RefusalKind::Lasting => {
+            Err(Error::Unavailable(format!("cannot list the unfinished uploads of {}: {cause}", place.url)))
         }
         Err(cause) => {
             tracing::warn!(place.url, %cause, "old objects that were uploaded in parts will page, unless live_from is set");

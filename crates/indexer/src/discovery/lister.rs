@@ -236,6 +236,16 @@ impl Lister {
         Ok(None)
     }
 
+    /// As [`Self::file`]. Some stores deny a key that does not exist, so a listing decides then.
+    pub async fn file_even_if_denied(&self, key: &str) -> Result<Option<ListedFile>, String> {
+        match self.file(key).await {
+            Err(ReadError::Denied(_) | ReadError::Archived) if self.walker.is_none() => {
+                self.listed_file(key).await
+            }
+            other => other.map_err(|error| error.to_string()),
+        }
+    }
+
     /// The file as it is now. `None` if there is none, or if listings leave it out.
     pub async fn file(&self, key: &str) -> Result<Option<ListedFile>, ReadError> {
         let path = object_path(key);

@@ -462,7 +462,8 @@ impl Reconciler {
     /// Takes each with whether the store must confirm that its file is not there.
     async fn amend(&self, amendments: Vec<(Amendment, bool)>) -> Result<(), String> {
         let confirm = |(amendment, needs_proof): (Amendment, bool)| async move {
-            (!needs_proof || matches!(self.file(&amendment.key).await, Ok(None))).then_some(amendment)
+            let now = || self.stalls.watch(self.lister.file_even_if_denied(&amendment.key));
+            (!needs_proof || matches!(now().await, Ok(None))).then_some(amendment)
         };
         let confirmed = stream::iter(amendments).map(confirm).buffered(REQUESTS_AT_ONCE);
         let files: Vec<_> = confirmed.filter_map(std::future::ready).collect().await;

@@ -9,37 +9,64 @@ use spoor_store::{ReadError, Reader};
 
 use super::admit::{Admitted, trouble};
 use super::crew::FileResult;
-use super::held_blocks::HeldBlocks;
+use super::held_blocks::{HeldBlocks, report_row};
 use super::origin::Origin;
 use super::whole_copy;
+use crate::Error;
 use crate::node::{Node, Place};
 use crate::readable::can_be_read;
 use crate::task::{Outcome, Reason};
 
 const FILES_AT_ONCE: usize = 32;
 
-pub(super) async fn use_copies(node: &Node, ledger: &Ledger, files: &mut [Admitted]) -> Result<(), Outcome> {
+/// Gives the positions of the files that must wait, since their copies cannot be read just now.
+pub(super) async fn use_copies(
+    node: &Node,
+    ledger: &Ledger,
+    files: &mut [Admitted],
+) -> Result<Vec<(usize, Outcome)>, Outcome> {
     let asked = stream::iter(0..files.len()).map(|at| needs_its_copy(node, &files[at]));
     let needs: Vec<bool> = asked.buffered(FILES_AT_ONCE).try_collect().await.map_err(trouble)?;
-    let mut files =
-        Vec::from_iter(files.iter_mut().zip(needs).filter(|(_, needs)| *needs).map(|(file, _)| file));
-    let index = &Reader::from(node.config.index.clone());
+    let files = Vec::from_iter(files.iter_mut().zip(needs).filter(|(_, needs)| *needs).map(|(file, _)| file));
     let entries = files.iter().flat_map(|file| &file.replaces).collect();
-    let mut held = HeldBlocks::of(ledger, index, entries).await.map_err(trouble)?;
-    for Admitted { replaces, item, origin, .. } in &mut files {
-        let Some(entry) = replaces else { continue };
-        // A damaged segment's rows may yet be read, and must not be given up.
-        let Some(rows) = held.take_undamaged(entry) else { continue };
-        let may_have_expired = ledger.snapshot().source(item.source.id).is_some_and(|state| {
-            Some(entry.time().from) < state.once_retained_from.max(Some(state.retained_from))
-        });
-        let assembled = whole_copy::assemble(index, entry, rows, may_have_expired).await;
-        let Some(copy) = assembled.map_err(trouble)? else { continue };
-        // 0.1.0 and 0.2.0 cut many a record into its lines.
-        let fewest_records = if entry.facts.reading == Reading::default() { 0 } else { copy.records() };
-        Arc::make_mut(item).fewest_records = Some(fewest_records);
-        *origin = Origin::Copy(Arc::new(copy));
+    let (mut held, mut waiting) = (HeldBlocks::of(node, ledger, entries).await.map_err(trouble)?, Vec::new());
+    for file in files {
+        if let Err(error) = use_copy(node, ledger, &mut held, file).await {
+            waiting.push((file.position, trouble(error)));
+        }
     }
+    Ok(waiting)
+}
+
+async fn use_copy(
+    node: &Node,
+    ledger: &Ledger,
+    held: &mut HeldBlocks,
+    Admitted { replaces, item, origin, leased, .. }: &mut Admitted,
+) -> Result<(), Error> {
+    let Some(entry) = replaces else { return Ok(()) };
+    // A rebuild comes back to a file that it could not read, but an order to index again does not.
+    if matches!(leased.task.reason, Reason::Reindex { .. }) {
+        held.require_settled(entry)?;
+    }
+    // A damaged segment's rows may yet be read, and must not be given up.
+    let Some(rows) = held.take_undamaged(entry) else { return Ok(()) };
+    let index = &Reader::from(node.config.index.clone());
+    for row in &rows {
+        if let Err(error) = row.sidecar.read(index).await {
+            return Err(report_row(node, entry, error).await);
+        }
+    }
+    let may_have_expired = ledger.snapshot().source(item.source.id).is_some_and(|state| {
+        Some(entry.time().from) < state.once_retained_from.max(Some(state.retained_from))
+            && !state.lacks_lines_of(entry)
+    });
+    let assembled = whole_copy::assemble(index, entry, rows, may_have_expired).await;
+    let Some(copy) = assembled.map_err(Error::unavailable)? else { return Ok(()) };
+    // 0.1.0 and 0.2.0 cut many a record into its lines.
+    let fewest_records = if entry.facts.reading == Reading::default() { 0 } else { copy.records() };
+    Arc::make_mut(item).fewest_records = Some(fewest_records);
+    *origin = Origin::Copy(Arc::new(copy));
     Ok(())
 }
 
@@ -59,7 +86,7 @@ async fn needs_its_copy(
 ) -> Result<bool, ReadError> {
     // 0.1.0 and 0.2.0 noted no copies in the ledger.
     let may_have_copy = |it: &&FileEntry| it.facts.copied || it.facts.reading == Reading::default();
-    let (Some(entry), Reason::Reindex { .. }) = (replaces.as_ref().filter(may_have_copy), leased.task.reason)
+    let (Some(entry), Some(_)) = (replaces.as_ref().filter(may_have_copy), leased.task.reason.redoes())
     else {
         return Ok(false);
     };

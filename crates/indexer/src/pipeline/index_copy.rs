@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use spoor_records::{Block, BlockReader, line_end_of, own_records};
-use spoor_segment::{Candidate, SegmentError};
+use spoor_segment::Candidate;
 use spoor_store::{ReadError, Reader};
 
 /// A log file's text, as the index has it.
@@ -66,15 +66,10 @@ async fn text_from(
     block: &Candidate,
     text: impl FnOnce(&Block<'_>) -> Option<Vec<u8>> + Send + 'static,
 ) -> Result<Option<Vec<u8>>, ReadError> {
-    let Some(sidecar) = unless_damaged(block.sidecar.read(index).await)? else { return Ok(None) };
+    // It could be read a moment ago. The file is not to blame, and its next attempt finds out what is wrong.
+    let sidecar =
+        block.sidecar.read(index).await.map_err(|error| ReadError::Unavailable(error.to_string()))?;
     let info = block.info.clone();
     let decode = move || text(&BlockReader::default().open(&info, &[], &sidecar).ok()?);
     Ok(tokio::task::spawn_blocking(decode).await.ok().flatten())
-}
-
-pub(super) fn unless_damaged<T>(read: Result<T, SegmentError>) -> Result<Option<T>, ReadError> {
-    match read {
-        Err(SegmentError::Corrupt { .. } | SegmentError::Read(ReadError::Missing)) => Ok(None),
-        read => read.map(Some).map_err(|error| ReadError::Unavailable(error.to_string())),
-    }
 }

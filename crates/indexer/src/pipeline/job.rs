@@ -123,7 +123,10 @@ impl Job {
             let snapshot = self.node.catalog.confirmed().await.map_err(trouble)?;
             rules = self.node.rules.for_snapshot(&snapshot).await.map_err(trouble)?;
         }
-        from_copy::use_copies(&self.node, &ledger, &mut self.to_read).await?;
+        for (position, outcome) in from_copy::use_copies(&self.node, &ledger, &mut self.to_read).await? {
+            self.outcomes[position] = Some(outcome);
+        }
+        self.to_read.retain(|file| self.outcomes[file.position].is_none());
         use_old_versions(&mut self.to_read).await.map_err(trouble)?;
         let is_lost = |it: &mut Admitted| it.is_displaced() && it.origin.is_current();
         for admitted in Vec::from_iter(self.to_read.extract_if(.., is_lost)) {

@@ -10,7 +10,6 @@ use spoor_model::BlockInfo;
 use spoor_records::{Block, ReadOptions, ReadingComparison, is_asides, own_records, read_file};
 use spoor_rules::RuleSet;
 use spoor_segment::Candidate;
-use spoor_store::Reader;
 
 use super::admit::{Admitted, Item, trouble};
 use super::held_blocks::HeldBlocks;
@@ -33,9 +32,8 @@ pub(super) async fn take(
     files: &mut Vec<Admitted>,
 ) -> Result<Vec<Admitted>, Outcome> {
     let candidates = Vec::from_iter(files.iter().filter_map(|it| Some((it, may_stay(ledger, rules, it)?))));
-    let (index, entries) =
-        (Reader::from(node.config.index.clone()), candidates.iter().map(|it| it.1).collect());
-    let mut held = HeldBlocks::of(ledger, &index, entries).await.map_err(trouble)?;
+    let mut held =
+        HeldBlocks::of(node, ledger, candidates.iter().map(|it| it.1).collect()).await.map_err(trouble)?;
     let (mut inputs, mut checks) = (Vec::new(), Vec::new());
     for (file, entry) in candidates {
         if let Some(blocks) = held.take_undamaged(entry).and_then(|rows| IndexedBlocks::of(entry, rows)) {

@@ -4,13 +4,14 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use spoor_catalog::{Command, Segment};
+use spoor_catalog::{Command, RegisterUpdate, Segment, Unrebuilt};
 use spoor_model::{FileRef, ObjectId, ObjectKind, SegmentId};
 use spoor_segment::{SegmentError, SegmentReader};
 use spoor_store::{ReadError, Reader, object_path};
 
 use super::damage::{Damaged, NamedFiles};
 use crate::Error;
+use crate::certainty::lasting_register;
 use crate::node::Node;
 use crate::readable::is_damage;
 
@@ -74,7 +75,12 @@ async fn if_damaged(node: &Node, id: SegmentId) -> Result<Option<Damaged>, Error
     let reader = || SegmentReader::new(Reader::from(node.config.index.clone()), &segment.meta);
     if unless_damaged(async { reader()?.verify().await }.await)?.is_some() {
         tracing::info!(segment = %id, "a segment that was reported as damaged is sound");
-        node.catalog.commit(Command::MarkSound { segment: id }).await?;
+        // What was found out this time must not count for the next report.
+        let (snapshot, names) = (node.catalog.latest(), [lasting_register(id), Unrebuilt::register_name(id)]);
+        let delete = |name: &String| Some(RegisterUpdate::delete(name, snapshot.register(name)?.version));
+        let forget =
+            Command::Transact { registers: names.iter().filter_map(delete).collect(), alerts: Vec::new() };
+        node.catalog.commit(Command::Together(vec![Command::MarkSound { segment: id }, forget])).await?;
         return Ok(None);
     }
     tracing::info!(segment = %id, damage = segment.damaged, "rebuilding a damaged segment from its log files");

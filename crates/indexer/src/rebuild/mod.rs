@@ -6,6 +6,7 @@
 
 mod damage;
 mod examine;
+pub(crate) mod lasting;
 mod remaining;
 mod round;
 
@@ -105,6 +106,8 @@ async fn rebuild(node: &Arc<Node>, known: &Outset, outset: &mut Outset) -> Resul
     let reported = first_objects(outset.reported.iter().filter_map(|id| snapshot.segment(*id)));
     let missing = missing_among(node, reported).await;
     if missing.iter().any(|id| !known.reported.contains(id)) {
+        // If that fails they are news again next time.
+        outset.reported.clone_from(&known.reported);
         mark_all_that_are_missing(node).await?;
         *outset = Outset::of(node);
     }

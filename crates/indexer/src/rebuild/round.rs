@@ -13,10 +13,12 @@ use spoor_catalog::{
 use spoor_model::{Reading, SegmentId, SourceId, TimeRange};
 use tokio::time::Instant;
 
+use super::SURVEY_SHARE;
 use super::damage::{Damage, Held, LOOKUPS_AT_ONCE, retained_time};
 use super::examine::{SEGMENTS_PER_COMMIT, is_missing};
 use super::remaining::{OrderId, Remaining};
 use crate::Error;
+use crate::certainty::LASTING_REGISTERS;
 use crate::node::Node;
 use crate::reindex::{ALL_KEYS, FILES_PER_STEP, Orders, Queue};
 use crate::task::{Reason, Task};
@@ -58,18 +60,24 @@ pub(super) async fn run<F: Future<Output = bool>>(
     let (remaining, partly_there) = Default::default();
     let mut round = Round { node, damage, queue, running, remaining, copies, partly_there };
     let (surveyed_in, mut reported) = (began.elapsed(), Instant::now());
+    let mut retired = reported;
     while !(round.queue.is_empty() && round.running.is_empty()) {
         round.step().await?;
         if reported.elapsed() >= REPORT_EVERY {
             if should_end(surveyed_in).await {
                 break;
             }
-            round.report().await?;
+            let done = round.report().await?;
+            if !done.is_empty() && retired.elapsed() >= surveyed_in * SURVEY_SHARE {
+                round.retire(done).await?;
+                retired = Instant::now();
+            }
             round.bound_hidden_files().await?;
             reported = Instant::now();
         }
     }
-    round.report().await.map(|()| surveyed_in)
+    let done = round.report().await?;
+    round.retire(done).await.map(|()| surveyed_in)
 }
 
 async fn survey(queue: &mut Queue<'_>, ledger: &Ledger, damage: &Damage) -> Result<(), Error> {
@@ -106,14 +114,13 @@ impl Round<'_> {
         Ok(())
     }
 
-    /// Drops the segments that are done, and narrows the gaps of the others. While one holds lines that are nowhere
-    /// else, it stays.
-    async fn report(&self) -> Result<(), Error> {
-        let (snapshot, mut done, mut narrowed) = (self.node.catalog.latest(), Vec::new(), Vec::new());
+    /// Narrows the gaps of the segments, and gives those that are done.
+    async fn report(&self) -> Result<BTreeSet<SegmentId>, Error> {
+        let (snapshot, mut done, mut narrowed) = (self.node.catalog.latest(), BTreeSet::new(), Vec::new());
         for segment in self.damage.segments.keys().filter_map(|id| snapshot.segment(*id)) {
             let (id, now) = (segment.meta.id, self.remaining.of(&segment.meta, self.queue.newest()));
             if now == Unrebuilt::NOTHING {
-                done.push(id);
+                done.insert(id);
             } else if now != Unrebuilt::ALL {
                 // An earlier round may have come further, and what it said stays true.
                 let known = snapshot.unrebuilt(segment);
@@ -121,12 +128,32 @@ impl Round<'_> {
                     .extend((now != known && now.before <= known.before).then(|| now.update(&snapshot, id)));
             }
         }
-        for inputs in done.chunks(SEGMENTS_PER_COMMIT) {
+        commit_registers(self.node, narrowed).await?;
+        Ok(done)
+    }
+
+    /// Drops those to which no entry leads any more. The catalog cannot tell what a segment holds, and the round's own
+    /// account is of a ledger that changed meanwhile, so the ledger is read once more.
+    async fn retire(&self, mut done: BTreeSet<SegmentId>) -> Result<(), Error> {
+        if done.is_empty() {
+            return forget_rebuilt(self.node).await;
+        }
+        let (ledger, damage) = (self.node.catalog.confirmed_ledger().await?, self.damage);
+        let if_due = |state: &SourceState, entry: &FileEntry| damage.may_hold_until(state, entry);
+        let mut left = Queue::new(&if_due);
+        survey(&mut left, &ledger, damage).await?;
+        let earliest = done.iter().map(|id| damage.segments[id].meta.time.from).min();
+        while left.newest() > earliest {
+            for entries in left.take(&ledger, FILES_PER_STEP, &BTreeSet::new()).await?.into_values() {
+                let held = damage.held(&ledger, entries).await?;
+                held.iter().flat_map(|file| &file.holders).for_each(|(id, _)| _ = done.remove(id));
+            }
+        }
+        for inputs in Vec::from_iter(done).chunks(SEGMENTS_PER_COMMIT) {
             let retire = Command::Merge { inputs: inputs.to_vec(), output: None, dropped: Vec::new() };
             self.node.catalog.commit(retire).await?;
             inputs.iter().for_each(|id| tracing::info!(segment = %id, "a damaged segment has been replaced"));
         }
-        commit_registers(self.node, narrowed).await?;
         forget_rebuilt(self.node).await
     }
 
@@ -187,12 +214,15 @@ async fn not_replaced(node: &Node, files: Vec<Held>) -> Result<Vec<Held>, Catalo
 pub(super) async fn forget_rebuilt(node: &Node) -> Result<(), Error> {
     let snapshot = node.catalog.latest();
     let is_gone = |name: &str| SegmentId::from_key(name).is_none_or(|id| snapshot.segment(id).is_none());
-    let outdated = snapshot.registers(Unrebuilt::REGISTERS).filter(|(name, _)| is_gone(name));
+    let outdated = snapshot
+        .registers(Unrebuilt::REGISTERS)
+        .chain(snapshot.registers(LASTING_REGISTERS))
+        .filter(|(name, _)| is_gone(name));
     let deletions = outdated.map(|(name, it)| RegisterUpdate::delete(name, it.version)).collect();
     commit_registers(node, deletions).await
 }
 
-async fn commit_registers(node: &Node, updates: Vec<RegisterUpdate>) -> Result<(), Error> {
+pub(super) async fn commit_registers(node: &Node, updates: Vec<RegisterUpdate>) -> Result<(), Error> {
     for registers in updates.chunks(SEGMENTS_PER_COMMIT) {
         node.catalog.commit(Command::Transact { registers: registers.to_vec(), alerts: Vec::new() }).await?;
     }

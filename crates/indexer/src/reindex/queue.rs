@@ -27,6 +27,7 @@ struct Stretch {
     newest: Timestamp,
     source: SourceId,
     first: String,
+    /// A name, which stands for its displaced entries too.
     last: String,
 }
 
@@ -39,11 +40,12 @@ pub(crate) struct Queue<'a> {
 
 impl Stretch {
     /// Keys must rise.
-    fn grow(stretch: &mut Option<Self>, time: Timestamp, FileEntry { file, .. }: FileEntry) {
+    fn grow(stretch: &mut Option<Self>, time: Timestamp, entry: FileEntry) {
+        let file = &entry.file;
         let first =
             || Self { newest: time, source: file.source, first: file.key.clone(), last: String::new() };
         let stretch = stretch.get_or_insert_with(first);
-        (stretch.newest, stretch.last) = (stretch.newest.max(time), file.key);
+        (stretch.newest, stretch.last) = (stretch.newest.max(time), entry.name().to_owned());
     }
 }
 
@@ -166,15 +168,45 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn each_file_comes_once_and_newest_first_whether_keys_rise_with_time_or_are_random() {
+    async fn catalog() -> Catalog {
         let (services, me) = (Services::default(), Member { address: "a".into(), cores: 1 });
         let (store, transport) = (Arc::new(InMemory::new()), Network::default().join("a", services.clone()));
-        let catalog =
-            Catalog::start(store, transport, &services, me, Environment::system(), Default::default())
+        Catalog::start(store, transport, &services, me, Environment::system(), Default::default())
+            .await
+            .unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_file_that_is_displaced_past_an_earlier_version_still_comes() {
+        let (catalog, source) = (catalog().await, SourceId(1));
+        let add = Command::AddSource {
+            name: "a".into(),
+            url: "/a".into(),
+            added_at: Timestamp(0),
+            settings: Default::default(),
+        };
+        catalog.commit(add).await.unwrap();
+        let write = async |id: u64| {
+            let mut new = PublishedFile { log: Some(Default::default()), ..file(source, 0) };
+            (new.file.id, new.replaces) = (FileId(id), id.checked_sub(1).map(FileId));
+            catalog
+                .commit(Command::Publish { files: vec![new], segments: Vec::new(), alerts: Vec::new() })
                 .await
                 .unwrap();
+        };
+        write(0).await;
+        write(1).await;
+        catalog.commit(Command::Reindex { source, time: TimeRange::ALL }).await.unwrap();
         let mut queue = Queue::new(&if_due);
+        queue.survey(&catalog.ledger(), catalog.latest().source(source).unwrap(), ALL_KEYS).await.unwrap();
+        write(2).await;
+        let taken = queue.take(&catalog.ledger(), 9, &BTreeSet::new()).await.unwrap();
+        assert_eq!(BTreeSet::from_iter(taken[&source].iter().map(|it| it.file.id.0)), [0, 1].into());
+    }
+
+    #[tokio::test]
+    async fn each_file_comes_once_and_newest_first_whether_keys_rise_with_time_or_are_random() {
+        let (catalog, mut queue) = (catalog().await, Queue::new(&if_due));
         for source in [SourceId(1), SourceId(2)] {
             let (name, url) = (source.0.to_string(), format!("/{}", source.0));
             let files = (0..FILES).map(|number| file(source, number)).collect();

@@ -160,3 +160,35 @@ async fn dismissing_a_sources_losses_spares_a_deleted_object_until_its_version_e
     assert_eq!(dismiss().await, 1);
     export.assert_shows(0..0, false).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removing_a_source_asks_while_an_old_version_may_have_lines_of_its_own() {
+    for is_deleted in [false, true] {
+        let export = Export::new().await;
+        let at_stake = async || export.cluster.node().indexer.find_only_copy(&export.source).await.unwrap();
+        export.write(0..40).await;
+        assert_eq!(at_stake().await, None);
+        if is_deleted {
+            export.delete().await
+        } else {
+            export.write(60..90).await
+        }
+        for is_denied in [true, false] {
+            export.bucket.denies_versions.store(is_denied, Relaxed);
+            assert_eq!(at_stake().await.as_deref(), Some(KEY));
+        }
+        export.bucket.expire_old_versions().await;
+        assert_eq!(at_stake().await, None);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_dismissal_by_name_erases_a_version_that_is_denied() {
+    let export = Export::new().await;
+    export.write(0..40).await;
+    export.delete().await;
+    let indexer = &export.cluster.node().indexer;
+    export.bucket.denies_versions.store(true, Relaxed);
+    assert_eq!(indexer.dismiss_lost_files(&export.source).await.unwrap(), 0);
+    assert_eq!(indexer.dismiss_files(&export.source, &[KEY.into()]).await.unwrap(), 1);
+}

@@ -10,8 +10,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use spoor_catalog::{FileEntry, FileOutcome};
-use spoor_indexer::PendingFile;
-use spoor_model::SourceId;
+use spoor_indexer::{OldVersions, PendingFile, VersionState};
+use spoor_model::{SourceId, VersionId};
 
 use super::body::{self, Params};
 use super::{Reply, Shared};
@@ -93,6 +93,10 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
             }))
         })
         .collect();
+    let versions = BTreeMap::from_iter(
+        sources.iter().map(|state| (state.source.id, Arc::new(node.indexer.old_versions(&state.source)))),
+    );
+    let has_damage = ledger.snapshot().segments().any(|it| it.damaged.is_some());
     let recorded = stream::iter(names).flat_map(move |(id, name)| {
         let entries = match params.state {
             None | Some(FileState::Indexed) => ledger.files(id, (Unbounded, Unbounded)),
@@ -112,18 +116,35 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
                     && !waiting.contains(&(id, entry.file.key.clone())),
             )
         });
-        wanted.map_ok(move |entry| describe(&name, entry))
+        let shared = Arc::new((name, versions[&id].clone(), node.clone(), ledger.clone()));
+        let row = move |entry: FileEntry| {
+            let shared = shared.clone();
+            async move {
+                let (name, versions, node, ledger) = &*shared;
+                let may_be_lost = has_damage && entry.facts.gone && entry.facts.copied;
+                let has_lost_copy =
+                    may_be_lost && node.indexer.has_lost_copy(ledger, &entry).await.unwrap_or(true);
+                Ok(describe(name, entry, versions, has_lost_copy).await)
+            }
+        };
+        wanted.map_ok(row).try_buffered(LOOKUPS_AT_ONCE)
     });
     let files = stream::iter(pending).map(Ok).chain(recorded.err_into());
     Ok(body::lines(files.take(params.limit.unwrap_or(usize::MAX))))
 }
 
-fn describe(source: &str, entry: FileEntry) -> Value {
+async fn describe(source: &str, entry: FileEntry, versions: &OldVersions, has_lost_copy: bool) -> Value {
+    let needs_version = entry.facts.gone && !entry.facts.copied;
+    // A bucket without versions is spared a request for each file that it has deleted.
+    let version_state = match needs_version && entry.file.version.id.is_some() && entry.records() > 0 {
+        true => versions.state_of(&entry).await.ok(),
+        false => Some(VersionState::NotKept),
+    };
     let state = if FileState::Failed.holds(&entry) { "failed" } else { "indexed" };
     let (name, lost) = (entry.name().to_owned(), if entry.is_displaced() { "replaced" } else { "deleted" });
     let FileEntry { file, outcome, facts, .. } = entry;
-    let version_id = file.version.id;
-    let is_lost = facts.gone && !facts.copied && version_id.is_none();
+    let version_id = file.version.id.filter(|_| outcome.records() > 0);
+    let is_lost = has_lost_copy || (needs_version && version_state != Some(VersionState::Readable));
     let unreadable = match outcome {
         FileOutcome::Indexed { time, .. } if is_lost && !time.is_empty() => Some(time),
         _ => None,
@@ -136,8 +157,16 @@ fn describe(source: &str, entry: FileEntry) -> Value {
     let mut file = json!({ "source": source, "file": name, "state": state, "records": records, "size": file.version.size });
     let dismissed = error.as_ref().filter(|_| facts.dismissed).map(|cause| format!("dismissed: {cause}"));
     let gone = match version_id {
+        _ if has_lost_copy => format!("{lost}, and the index's copy is damaged"),
         _ if facts.copied => format!("{lost}, but the index has a copy"),
-        Some(id) => format!("{lost}, and read from version {} while the bucket gives that", id.0),
+        Some(VersionId(id)) => match version_state {
+            Some(VersionState::Readable) => {
+                format!("{lost}, and read from version {id} while the bucket gives that")
+            }
+            Some(VersionState::Withheld) => format!("{lost}, and version {id} is denied or archived"),
+            Some(VersionState::NotKept) => format!("{lost}, and the bucket no longer has version {id}"),
+            None => format!("{lost}, and the bucket does not answer for version {id}"),
+        },
         None => lost.to_owned(),
     };
     let duplicate = facts.duplicate_of.map(|it| format!("its lines are shown under {}", it.key));

@@ -112,11 +112,12 @@ impl Known {
         segment.added <= self.seq
     }
 
-    /// Lines of segments that were merged away are found again in their successors.
+    /// Lines of segments that were merged away are found again in their successors. A lost one no longer says which of
+    /// its files have been replaced.
     pub fn lines_in(&self, snapshot: &Snapshot) -> Vec<BlockLines> {
         let stands = |lines: &&BlockLines| {
             let segment = snapshot.segment(lines.segment);
-            segment.is_some_and(|segment| !segment.hidden.contains(&lines.file.id))
+            segment.is_some_and(|segment| !segment.is_lost() && !segment.hidden.contains(&lines.file.id))
         };
         self.lines.iter().filter(stands).cloned().collect()
     }

@@ -25,6 +25,8 @@ pub enum RefusalKind {
     Lasting,
     /// A 503 that does not say that the rate is to blame, though it may be.
     Busy,
+    /// Of the caller's credentials, or of the bucket's address. It lasts, but says nothing of any object.
+    Misconfigured,
 }
 
 pub(crate) fn causes<'a>(
@@ -44,6 +46,11 @@ impl Refusal {
 
     pub fn lasting(text: impl ToString) -> Self {
         Self::new(RefusalKind::Lasting, text)
+    }
+
+    /// For a failure before the store was asked for any object.
+    pub(super) fn of_the_setup(self) -> Self {
+        Self { kind: if self.kind.may_pass() { self.kind } else { RefusalKind::Misconfigured }, ..self }
     }
 
     /// The innermost cause is the one that says "unknown issuer" or "connection refused".
@@ -136,6 +143,17 @@ impl Complaint {
             (_, "KMS.KMSInternalException" | "KMS.DependencyTimeoutException") => RefusalKind::Passing,
             (_, "KMS.KeyUnavailableException" | "IDPCommunicationError") => RefusalKind::Passing,
             _ if self.blames_the_token() => RefusalKind::Passing,
+            // A gateway's page. The store names what it refuses.
+            (_, "") => RefusalKind::Passing,
+            (_, code) if code == "AccessDenied" || code.starts_with("KMS.") => RefusalKind::Lasting,
+            (300..=399 | 401 | 403 | 404, _) => RefusalKind::Misconfigured,
+            (
+                _,
+                "InvalidToken"
+                | "InvalidTokenId"
+                | "AuthorizationHeaderMalformed"
+                | "IllegalLocationConstraintException",
+            ) => RefusalKind::Misconfigured,
             _ => RefusalKind::Lasting,
         }
     }
@@ -168,13 +186,16 @@ impl Complaint {
             (300..400, _) | (_, "IllegalLocationConstraintException") => {
                 "Spoor follows no redirect: give the bucket's region or endpoint".into()
             }
-            (403, "AccessDenied" | "") => {
+            (403, "AccessDenied") => {
                 let more = match *action {
                     "sts:AssumeRole" => ", in its trust policy too, which may ask for an --external-id",
                     "s3:ListBucket" => ". A requester-pays bucket needs --requester-pays",
                     _ => &format!(", and {key_actions} on its key if it is under KMS"),
                 };
                 format!("Allow {action} for {who} on {resource}{more}")
+            }
+            (400..500, "") => {
+                "That is not how S3 answers. Check the endpoint, and any gateway before it".into()
             }
             _ => return None,
         })

@@ -201,7 +201,7 @@ fn lists_uploads(request: &HttpRequest) -> bool {
 }
 
 /// The library takes any XML, such as a gateway's page, for a listing of nothing.
-fn holds_a_listing(body: &[u8]) -> bool {
+pub(super) fn holds_a_listing(body: &[u8]) -> bool {
     has_root(body, &["ListBucketResult", "ListObjectsV2Result"])
 }
 
@@ -265,7 +265,7 @@ impl Service {
 
     /// What only says how things stand, such as NoSuchKey and 412, is left for the library to read.
     async fn send(&self, request: &HttpRequest) -> Result<HttpResponse, Refusal> {
-        let (grant, _) = self.grants.current().await?;
+        let (grant, _) = self.grants.current().await.map_err(Refusal::of_the_setup)?;
         let (mut has_moved, mut has_set_clock) = (false, false);
         loop {
             let region = &*self.region(&grant);
@@ -289,7 +289,7 @@ impl Service {
             let complaint = Complaint::read(head.status, body).await;
             if head.status == 404 && complaint.code != "NoSuchBucket" {
                 let is_missing = match *request.method() {
-                    Method::HEAD => Box::pin(self.get_finds_nothing(request)).await?,
+                    Method::HEAD => Box::pin(self.ask_with_get(request)).await? == 404,
                     _ => matches!(&*complaint.code, "NoSuchKey" | "NoSuchVersion") && !is_listing(request),
                 };
                 return match is_missing {
@@ -306,9 +306,15 @@ impl Service {
                 named.or(complaint.region.as_deref()).filter(|named| *named != region && is_region(named));
             match elsewhere.filter(|_| matches!(head.status.as_u16(), 301 | 307 | 400)) {
                 Some(named) if has_moved || self.region.is_some() => {
-                    return Err(Refusal::lasting(format!("{self:?} is in {named}, not in {region}")));
+                    return Err(
+                        Refusal::lasting(format!("{self:?} is in {named}, not in {region}")).of_the_setup()
+                    );
                 }
                 Some(named) => (*self.learnt.region.lock(), has_moved) = (Some(named.to_owned()), true),
+                None if request.method() == Method::HEAD && matches!(head.status.as_u16(), 300..408) => {
+                    Box::pin(self.ask_with_get(request)).await?;
+                    return Err(self.not_from_the_store(head.status));
+                }
                 None => {
                     if complaint.blames_the_token() {
                         self.grants.discard();
@@ -324,12 +330,12 @@ impl Service {
         self.region.as_deref().map(Cow::from).or_else(learnt).unwrap_or(grant.region.as_str().into())
     }
 
-    /// The reply to a HEAD has no body to tell the store's 404 from a gateway's.
-    async fn get_finds_nothing(&self, head: &HttpRequest) -> Result<bool, Refusal> {
+    /// The reply to a HEAD has no body to tell who refuses, and why.
+    async fn ask_with_get(&self, head: &HttpRequest) -> Result<http::StatusCode, Refusal> {
         let mut get = head.clone();
         *get.method_mut() = Method::GET;
         get.headers_mut().insert(RANGE, HeaderValue::from_static("bytes=0-0"));
-        Ok(self.send(&get).await?.status() == 404)
+        Ok(self.send(&get).await?.status())
     }
 
     async fn exchange(
@@ -338,7 +344,8 @@ impl Service {
         grant: &Grant,
         region: &str,
     ) -> Result<HttpResponse, Refusal> {
-        let (route, mut target) = (self.route(grant, region)?, unmark_target(made.uri()));
+        let (route, mut target) =
+            (self.route(grant, region).map_err(Refusal::of_the_setup)?, unmark_target(made.uri()));
         if is_listing(made) {
             // XML cannot hold every character that a key can.
             target += "&encoding-type=url";

@@ -7,8 +7,8 @@ use serde::Deserialize;
 use spoor_model::Access;
 
 use super::marks::{RESERVED, decode_name, respell};
-use super::service::has_root;
-use super::{Cloud, Refusal};
+use super::service::{has_root, holds_a_listing};
+use super::{Cloud, Refusal, causes};
 
 /// Each has up to 1,000 uploads. Abandoned ones pile up in a bucket that has no rule to abort them.
 const PAGES_MAX: usize = 200;
@@ -50,9 +50,15 @@ impl Cloud {
             let request =
                 http::Request::get(target).body(HttpRequestBody::empty()).map_err(Refusal::lasting)?;
             let body = async { client.execute(request).await?.into_body().bytes().await };
-            let body = body.await.map_err(Refusal::lasting)?;
-            if !has_root(&body, &["ListMultipartUploadsResult"]) {
+            let body = body.await.map_err(|error| {
+                let refusal = causes(&error).find_map(|cause| cause.downcast_ref()).cloned();
+                refusal.unwrap_or_else(|| Refusal::passing(error))
+            })?;
+            // A server that ignores the question lists its objects.
+            if holds_a_listing(&body) {
                 return Err(Refusal::lasting(format!("s3://{bucket} does not list its uploads")));
+            } else if !has_root(&body, &["ListMultipartUploadsResult"]) {
+                return Err(Refusal::passing(format!("s3://{bucket} does not list its uploads as S3 does")));
             }
             let page: Page = quick_xml::de::from_reader(&*body).map_err(Refusal::lasting)?;
             let is_encoded = page.encoding_type.as_deref() == Some("url");

@@ -107,7 +107,11 @@ impl Draft<'_> {
             else {
                 continue;
             };
-            let new = amended(old.clone(), change, retained_from, self.seq);
+            let mut new = amended(old.clone(), change, retained_from, self.seq);
+            if let Some(new) = new.as_mut().filter(|it| it.facts.gone || matches!(change, Amend::Keep { .. }))
+            {
+                new.set_lacks_expired_lines(!new.facts.gone && self.source(source)?.lacks_lines_of(&old));
+            }
             require(*change != Amend::Forget || old.records() == 0, DROPS_A_LINE)?;
             if let (Amend::Retag { .. } | Amend::Adopt, Some(new)) = (change, &new) {
                 let inode = Clue::of_inode(&new.file.version.etag);
@@ -209,6 +213,8 @@ fn amended(mut entry: FileEntry, change: &Amend, retained_from: Timestamp, seq: 
             entry.facts.stream.iter_mut().for_each(|it| it.identity = *identity);
         }
         Amend::ForgetIfGone if entry.facts.gone || entry.is_displaced() => {
+            // A job that is indexing it again must be refused, or the lines would come back.
+            entry.file.id.0 = entry.file.id.0.wrapping_add(1);
             return amended(entry, &Amend::Forget, retained_from, seq);
         }
         Amend::Gone(true) if entry.facts.duplicate_of.is_some() => {

@@ -111,6 +111,7 @@ fn displaced(mut entry: FileEntry) -> FileEntry {
 
 fn gone(mut entry: FileEntry) -> FileEntry {
     (entry.facts.gone, entry.facts.unfinished) = (true, false);
+    entry.set_lacks_expired_lines(false);
     displaced(entry)
 }
 

@@ -635,11 +635,11 @@ impl Comparison<'_> {
             false => Some(saved::in_alerts(self.context, entry).await?),
         };
         let Some(saved) = saved else {
-            // An old version is of no use without its rows.
-            return match self.found.entries[at].old_version.take() {
-                Some(_) => Box::pin(self.take_from(at, lines, times)).await,
-                None => Ok(Outcome::Index),
-            };
+            // Neither a copy nor an old version is of use without its rows.
+            let earlier = &mut self.found.entries[at];
+            self.plan.needs_copy |= earlier.is_copied;
+            (earlier.is_copied, earlier.old_version) = (false, None);
+            return Box::pin(self.take_from(at, lines, times)).await;
         };
         let start =
             whole.or_else(|| self.shared_start(lines, &saved.lines).filter(|_| may_start && has_lines));

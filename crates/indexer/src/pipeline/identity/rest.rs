@@ -7,7 +7,7 @@ use spoor_catalog::{FileEntry, Mark, Rest, Share, Take};
 use spoor_model::{BlockInfo, FileId, FileRef, ObjectKind, SegmentMeta, Source, TimeRange, Timestamp};
 use spoor_records::{Block, Parser};
 use spoor_segment::{Builder, Candidate, build_segment};
-use spoor_store::{OldVersion, ReadError, Reader, object_path, put_immutable};
+use spoor_store::{OldVersion, ReadError, object_path, put_immutable};
 
 use super::plan::{Gift, Giver, Plan};
 use super::saved::fold;
@@ -26,7 +26,7 @@ pub async fn write_rests(
     for Giver { entry, gift } in &plan.givers {
         let Gift::Lines { rows, old, numbers, start } = gift else { continue };
         let (rest, written) =
-            Sieve::new(node, source, entry, numbers, *start).run(node, rows, old.as_deref()).await?;
+            Sieve::new(node, source, entry, numbers, *start).run(node, entry, rows, old.as_deref()).await?;
         let taken = numbers.iter().filter(|number| **number < spoor_model::FIRST_ASIDE).count() as u64;
         // Text between records is no line, and goes with the last of them.
         let rest = Some(rest).filter(|rest| rest.records > 0);
@@ -75,13 +75,13 @@ impl Sieve {
     async fn run(
         mut self,
         node: &Node,
+        entry: &FileEntry,
         rows: &[Candidate],
         old: Option<&OldVersion>,
     ) -> Result<(Rest, Vec<SegmentMeta>), ReadError> {
-        let (index, mut written) = (Reader::from(node.config.index.clone()), Vec::new());
+        let mut written = Vec::new();
         for row in rows.chunks(1) {
-            // A merge has moved it, or it is damaged. The next comparison finds out which.
-            self = fold(&index, old, row, self, Self::sift).await?.ok_or(ReadError::Changed)?;
+            self = fold((node, entry), old, row, self, Self::sift).await?.ok_or(ReadError::Changed)?;
             if self.blocks.memory_bytes() >= node.config.segment_memory_bytes {
                 written.extend(self.write(node).await?);
             }

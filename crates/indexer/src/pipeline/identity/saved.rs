@@ -12,8 +12,8 @@ use spoor_store::{OldVersion, ReadError, Reader};
 use super::lines::{Equality, Line};
 use super::plan::add_matches_of;
 use super::subject::{Context, unavailable};
-use crate::pipeline::held_blocks::HeldBlocks;
-use crate::pipeline::index_copy::unless_damaged;
+use crate::node::Node;
+use crate::pipeline::held_blocks::{HeldBlocks, report_row};
 
 #[derive(Default)]
 pub(super) struct Saved {
@@ -24,7 +24,7 @@ pub(super) struct Saved {
     pub rows: Vec<Candidate>,
 }
 
-/// Reads the rows that are `wanted`. `None` if one is damaged, which makes them no evidence.
+/// Reads the rows that are `wanted`. `None` if one is damaged for good.
 pub(super) async fn in_rows(
     context: &Context<'_>,
     entry: &FileEntry,
@@ -33,8 +33,8 @@ pub(super) async fn in_rows(
     tail: Vec<u8>,
     is_wanted: impl Fn(&BlockInfo) -> bool,
 ) -> Result<Option<Saved>, ReadError> {
-    let index = context.index();
-    let mut held = HeldBlocks::of(context.ledger, &index, vec![entry]).await.map_err(unavailable)?;
+    let mut held = HeldBlocks::of(context.node, context.ledger, vec![entry]).await.map_err(unavailable)?;
+    held.require_settled(entry).map_err(unavailable)?;
     let Some(mut rows) = held.take_undamaged(entry) else { return Ok(None) };
     rows.sort_by_key(|row| row.info.first_record);
     let wanted = Vec::from_iter(rows.iter().filter(|row| is_wanted(&row.info)).cloned());
@@ -46,7 +46,7 @@ pub(super) async fn in_rows(
                 !tail.is_empty() && raw.bytes.len() > tail.len() && raw.bytes.starts_with(&tail);
         }
     };
-    fold(&index, old, &wanted, Saved { rows, ..Saved::default() }, add).await
+    fold((context.node, entry), old, &wanted, Saved { rows, ..Saved::default() }, add).await
 }
 
 pub(super) async fn in_alerts(context: &Context<'_>, entry: &FileEntry) -> Result<Saved, ReadError> {
@@ -63,17 +63,21 @@ pub(super) async fn in_alerts(context: &Context<'_>, entry: &FileEntry) -> Resul
     Ok(Saved { lines: lines.collect(), ..Saved::default() })
 }
 
-/// `read` is given each row with its sidecar, on a thread that may block. `None` if one is damaged. Those that are no copies
+/// `read` is given each row with its sidecar, on a thread that may block. `None` if one does not decode. Those that are no copies
 /// are read from `old`.
 pub(super) async fn fold<T: Send + 'static>(
-    index: &Reader,
+    (node, entry): (&Node, &FileEntry),
     old: Option<&OldVersion>,
     rows: &[Candidate],
     mut state: T,
     read: impl Fn(&mut T, &Block<'_>, &[u8]) + Clone + Send + 'static,
 ) -> Result<Option<T>, ReadError> {
+    let index = &Reader::from(node.config.index.clone());
     for Candidate { info, sidecar, .. } in rows {
-        let Some(sidecar) = unless_damaged(sidecar.read(index).await)? else { return Ok(None) };
+        let sidecar = match sidecar.read(index).await {
+            Ok(sidecar) => sidecar,
+            Err(error) => return Err(unavailable(report_row(node, entry, error).await)),
+        };
         let raw = match old.filter(|_| !info.raw.is_empty()) {
             // It could be read a moment ago. The subject is not to blame, and its next attempt asks again.
             Some(old) => old.range(info.raw.clone()).await.map_err(unavailable)?,

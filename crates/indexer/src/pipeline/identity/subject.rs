@@ -6,7 +6,7 @@ use std::sync::Arc;
 use spoor_catalog::{FileEntry, Ledger, Overlap};
 use spoor_model::{FileRef, FileVersion, Source};
 use spoor_records::text_in;
-use spoor_store::{ReadError, Reader};
+use spoor_store::ReadError;
 
 use crate::exclusions::Exclusions;
 use crate::node::Node;
@@ -20,12 +20,6 @@ pub struct Context<'a> {
     pub ledger: &'a Ledger,
     pub tools: &'a Tools,
     pub divisions: Vec<Overlap<'a>>,
-}
-
-impl Context<'_> {
-    pub(super) fn index(&self) -> Reader {
-        self.node.config.index.clone().into()
-    }
 }
 
 pub struct Subject<'a> {

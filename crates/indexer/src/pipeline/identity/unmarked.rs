@@ -25,8 +25,9 @@ pub(super) async fn compare(
         return Ok(());
     }
     let of_rows = unmarked.iter().map(|it| &it.entry).collect();
-    let mut held = HeldBlocks::of(context.ledger, &context.index(), of_rows).await.map_err(unavailable)?;
+    let mut held = HeldBlocks::of(context.node, context.ledger, of_rows).await.map_err(unavailable)?;
     for earlier in &mut unmarked {
+        held.require_settled(&earlier.entry).map_err(unavailable)?;
         earlier.is_copied = earlier.entry.records() > 0 && held.may_have_copy(&earlier.entry);
         earlier.checksums = Checksums::of(&earlier.entry, held.take_rows(&earlier.entry)).map(Arc::new);
     }
