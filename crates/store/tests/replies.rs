@@ -412,3 +412,21 @@ async fn a_listing_of_uploads_that_fails_says_whether_that_may_pass() {
     ];
     assert_eq!(futures::future::join_all(replies.map(may_pass)).await, [true, true, false]);
 }
+
+#[tokio::test]
+async fn a_profile_takes_no_other_credential_source_than_it_names() {
+    for (source, refusal) in [
+        ("Environment", "AWS_ACCESS_KEY_ID"),
+        ("EcsContainer", "a container's role needs"),
+        ("Ec2", "is Environment"),
+    ] {
+        let config = tempfile::NamedTempFile::new().unwrap();
+        let text =
+            format!("[profile a]\nrole_arn = arn:aws:iam::123456789012:role/a\ncredential_source = {source}");
+        std::fs::write(&config, text).unwrap();
+        let file = config.path().to_str().unwrap();
+        let variables =
+            [("AWS_PROFILE", "a"), ("AWS_CONFIG_FILE", file), ("AWS_SHARED_CREDENTIALS_FILE", file)];
+        assert!(read_with_role(&variables).await.unwrap_err().contains(refusal), "{source}");
+    }
+}

@@ -45,7 +45,7 @@ pub struct Cloud {
     /// In a worker, where all grants come from.
     node: Option<tokio::sync::Mutex<Line>>,
     grants: Mutex<HashMap<Access, Renewed<Grant>>>,
-    pub(super) machine_role: Mutex<Option<AwsCredentialProvider>>,
+    pub(super) machine_roles: Mutex<HashMap<&'static str, AwsCredentialProvider>>,
     buckets: Mutex<HashMap<ServerAndName, Arc<Learnt>>>,
     pub(super) silences: Silences,
 }
@@ -188,7 +188,7 @@ impl Cloud {
         let own = ["AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL_SQS", "AWS_ENDPOINT"];
         let listed = self.variable(SOURCE_ENDPOINTS).unwrap_or_default().split([',', ' ']);
         let mut named = (own.iter().filter_map(|name| self.variable(name)).chain(listed))
-            .chain(profile.as_ref().and_then(|profile| profile.get("endpoint_url")));
+            .chain(profile.as_ref().and_then(|profile| profile.s3_endpoint()));
         let is_trusted = is_aws(&origin)
             || is_loopback(&origin) && self.trusts_loopback.load(Relaxed)
             || named.any(|url| origin_of(url).is_ok_and(|named| named == origin));
@@ -231,8 +231,11 @@ impl Cloud {
 
     /// With the settings that the library knows, such as those for encrypting what is written.
     pub(super) fn builder(&self) -> AmazonS3Builder {
-        let ours =
-            self.variables.iter().filter(|(name, value)| name.starts_with("AWS_") && !value.is_empty());
+        self.builder_with(|name| name.starts_with("AWS_"))
+    }
+
+    pub(super) fn builder_with(&self, is_told: impl Fn(&str) -> bool) -> AmazonS3Builder {
+        let ours = self.variables.iter().filter(|(name, value)| is_told(name) && !value.is_empty());
         let known = ours.filter_map(|(name, value)| Some((name.to_ascii_lowercase().parse().ok()?, value)));
         known.fold(AmazonS3Builder::new(), |builder, (key, value)| builder.with_config(key, value))
     }
@@ -320,8 +323,11 @@ impl Cloud {
         let own_store = access.endpoint.as_deref().or(profile.as_ref().and_then(|it| it.get("endpoint_url")));
         let own_store = own_store.filter(|url| !origin_of(url).is_ok_and(|origin| is_aws(&origin)));
         let sts = || {
-            let named =
-                self.variable("AWS_ENDPOINT_URL_STS").or(own_store).or(self.variable("AWS_ENDPOINT_URL"));
+            let named = self
+                .variable("AWS_ENDPOINT_URL_STS")
+                .or(profile.as_ref().and_then(|it| it.get("sts.endpoint_url")))
+                .or(own_store)
+                .or(self.variable("AWS_ENDPOINT_URL"));
             // The node's own region is the nearest, and what its STS gives is good in all others.
             let region = self.variable("AWS_REGION").filter(|_| own_store.is_none()).unwrap_or(&region);
             self.sts(named, region, variant)
@@ -354,6 +360,25 @@ impl Cloud {
         Ok(Identity { who: THE_NODE.into(), keys, good_for: KEYS_GOOD_FOR })
     }
 
+    /// Exactly the one that a profile names, since another of the machine's identities may have other rights.
+    async fn credential_source(&self, source: &str) -> Result<Identity, Refusal> {
+        let (keys, good_for) = match source {
+            "Environment" => {
+                let missing = || Refusal::lasting("credential_source = Environment needs AWS_ACCESS_KEY_ID");
+                (keys_in(|name| self.variable(&name.to_uppercase())).ok_or_else(missing)?, KEYS_GOOD_FOR)
+            }
+            _ if !self.is_on(INSTANCE_CREDENTIALS) => return Err(no_credentials()),
+            "EcsContainer" => self.container_keys().await?,
+            "Ec2InstanceMetadata" => self.instance_keys().await?,
+            _ => {
+                return Err(Refusal::lasting(
+                    "a credential_source is Environment, EcsContainer or Ec2InstanceMetadata",
+                ));
+            }
+        };
+        Ok(Identity { who: THE_NODE.into(), keys: Some(keys), good_for })
+    }
+
     async fn identity_of(
         &self,
         name: &str,
@@ -384,7 +409,7 @@ impl Cloud {
             }
             (Some(_), _) if depth_left == 0 => return Err(unusable("is in a circle of source_profile")),
             (Some(source), _) => Box::pin(self.identity_of(source, sts, depth_left - 1)).await?,
-            (None, Some(_)) => self.own_identity().await?,
+            (None, Some(source)) => self.credential_source(source).await?,
             (None, None) => {
                 return Err(unusable("has a role_arn, but no source_profile or credential_source"));
             }
@@ -423,4 +448,22 @@ fn no_credentials() -> Refusal {
 
 fn environment() -> impl Iterator<Item = (String, String)> {
     std::env::vars_os().filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()))
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_profiles_keys_go_to_the_endpoint_that_it_gives_for_s3() {
+    let (keys, url) =
+        ("[profile a]\naws_access_key_id = id\naws_secret_access_key = secret", "http://127.0.0.1:9000");
+    for between in ["", "services = own\n[services own]"] {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, format!("{keys}\n{between}\ns3 =\n  endpoint_url = {url}\n")).unwrap();
+        let path = file.path().to_str().unwrap();
+        let cloud = Cloud::new([
+            ("AWS_CONFIG_FILE", path),
+            ("AWS_SHARED_CREDENTIALS_FILE", path),
+            ("AWS_PROFILE", "a"),
+        ]);
+        assert_eq!(cloud.fetch(&Access::default()).await.unwrap().0.endpoint.as_deref(), Some(url));
+    }
 }

@@ -28,7 +28,14 @@ impl Profile {
                 "the node has no profile `{name}` in {config} or {credentials}"
             )));
         }
+        if let Some(services) = settings.get("services").cloned() {
+            settings.extend(section(&text(&config)?, &["services", &services]));
+        }
         Ok(Self(settings))
+    }
+
+    pub fn s3_endpoint(&self) -> Option<&str> {
+        self.get("s3.endpoint_url").or(self.get("endpoint_url"))
     }
 
     pub fn get(&self, setting: &str) -> Option<&str> {
@@ -36,23 +43,25 @@ impl Profile {
     }
 }
 
-/// Settings that are nested under another, such as those for one service, are passed over.
+/// Settings that are nested under another, such as those for one service, are named as in `s3.endpoint_url`.
 fn section(text: &str, heading: &[&str]) -> Vec<(String, String)> {
-    let (mut settings, mut is_wanted, mut parent_indent) = (Vec::new(), false, None);
+    let (mut settings, mut is_wanted, mut parent) = (Vec::new(), false, None::<(usize, String)>);
     for line in text.trim_start_matches('\u{feff}').lines() {
         let (indent, line) = (line.len() - line.trim_start().len(), line.trim());
         if let Some((name, _)) = line.strip_prefix('[').and_then(|rest| rest.split_once(']')) {
             let words = name.split_whitespace().map(|word| word.trim_matches('"'));
             is_wanted = words.eq(heading.iter().flat_map(|part| part.split_whitespace()));
-            parent_indent = None;
-        } else if let Some((name, value)) = line.split_once('=').filter(|_| !line.starts_with(['#', ';']))
-            && parent_indent.is_none_or(|parent| indent <= parent)
-        {
+            parent = None;
+        } else if let Some((name, value)) = line.split_once('=').filter(|_| !line.starts_with(['#', ';'])) {
             let value =
                 [" #", " ;"].iter().fold(value, |value, mark| value.split(mark).next().unwrap_or(value));
-            parent_indent = value.trim().is_empty().then_some(indent);
-            if is_wanted && parent_indent.is_none() {
-                settings.push((name.trim().to_lowercase(), value.trim().to_owned()));
+            let (name, value) = (name.trim().to_lowercase(), value.trim().to_owned());
+            parent.take_if(|(outer, _)| indent <= *outer);
+            match &parent {
+                None if value.is_empty() => parent = Some((indent, name)),
+                _ if !is_wanted || value.is_empty() => {}
+                None => settings.push((name, value)),
+                Some((_, parent)) => settings.push((format!("{parent}.{name}"), value)),
             }
         }
     }
@@ -67,8 +76,8 @@ mod tests {
     fn a_section_is_read_as_people_write_it() {
         let text = "\u{feff}[profile  a] # ours\r\n  Region=eu-west-1 # Dublin\r\n; x = 1\r\ndynamodb =\r\n  \
                     endpoint_url = no\r\n\r\nkey = b=\r\n[profile ab]\r\nother = 1";
-        let expected =
-            [("region", "eu-west-1"), ("key", "b=")].map(|(name, value)| (name.into(), value.into()));
+        let expected = [("region", "eu-west-1"), ("dynamodb.endpoint_url", "no"), ("key", "b=")]
+            .map(|(name, value)| (name.into(), value.into()));
         assert_eq!(section(text, &["profile", "a"]), expected);
         assert_eq!(section(text, &["a"]), []);
     }
