@@ -36,10 +36,28 @@ joined as in a binary counter. Up to 32 files stay in the register itself. A bac
 A discoverer writes only over the version that it wrote or took over. Before, it wrote over whichever was there, so a successor could erase what a predecessor had just promised.
 It takes over beside its first listing, and vouches for no lag until that is done.
 
-Files of a backfill that find no room in the queue are counted but never named, and have no note. One that is deleted meanwhile leaves no gap, even if no node
-restarts. That can be mended, and is not yet: write each listed page that has such files to a blob, and when its range is queued, fail the names that are neither listed
-nor in the ledger. By calculation that is 146 GB before compression for 730 million files. A count for each range would be cheaper, but a new file would hide a lost one.
-
 **Tests.** `vanishing/told.rs`, and in `indexer/tests/indexing/vanishing.rs`: `a_file_that_has_waited_and_is_deleted_while_every_node_is_down_is_a_gap` and
 `an_outdated_note_of_waiting_files_makes_no_gap`. The first also fills the queue with inherited files. A newer version of one used to need room of its own, so
 a queue that was full of stale versions could never move.
+
+## Twins that excused each other
+
+Of two waiting files with the same bytes, the one found later is the heir, and is a gap for both. If the heir vanished while the first was still there, it was no gap,
+and neither was the first when it went too. An inherited file is always found later, though it may be long gone. The twin that excuses a file now takes that duty back.
+
+## Beyond the queue
+
+Files that found no room in the queue were counted but never named, so one that was deleted meanwhile left no gap, even if no node restarted.
+
+| Option | Why not |
+|---|---|
+| A count or digest for each range | A new file hides a lost one or looks like one, and the gap would name nothing to dismiss |
+| A blob for each listed page | 811,000 names in every node's snapshot at 730 million files, and a restart cuts other pages |
+| **Batches of about 200,000 files, in runs of neighbouring keys** | By calculation, 3,650 registers and 100,000 runs at that size. Not run at that size |
+
+A listing's files are written unless a run over the same keys has them, so sweeps and restarts read but do not write. Small batches are joined as in a binary counter.
+Once a run's keys are all queued, it is walked beside the ledger. Files that are missing wait until the whole source is queued, since they may have been moved,
+and one walk of the ledger for each 200,000 looks for their ETags. The rest vanish like any waiting file.
+
+29,000 keys like CloudTrail's took 20 bytes each. Their ETags were counters; real ones add about 17, which makes 27 GB at 730 million files, until they are indexed.
+The tests are in `vanishing/overflow.rs`.

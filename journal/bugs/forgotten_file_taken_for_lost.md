@@ -12,4 +12,6 @@ ended before a note was due. A trace of offers and outcomes showed the cause.
 
 **Test.** `an_object_that_is_read_deleted_and_forgotten_while_it_is_still_on_offer_is_no_gap` in `indexer/tests/indexing/vanishing.rs`.
 
-**Left.** A file that never alerted leaves no entry when it is forgotten, so the same race still records a gap for it. No line is lost, and the gap can be dismissed.
+**Files that never alerted** left no entry when they were forgotten, so the race still made a gap of them. Asking who holds an offer cannot be exact, as a discoverer may be cut off.
+So an expired object's entry now stays until the object's own date is past retention, and an offer that old is no gap. That is mostly one day more.
+Local files were thought to share the fault, but their expired entries stay for good. Only a forgotten one did not account for its offer, and now does.

@@ -37,6 +37,8 @@ pub struct Config {
     pub segment_memory_bytes: usize,
     /// Bounds the leader's memory. Sources with a backlog share it, and count the rest of their files.
     pub queued_files_max: u64,
+    /// The least that is left to one source.
+    pub queued_files_min: u64,
     /// Bounds every node's memory while missing segments are rebuilt.
     pub hidden_files_max: usize,
     /// Dollars a month for polling busy buckets, in the whole cluster. The leader's applies.
@@ -93,6 +95,7 @@ impl Config {
             block_bytes: ReadOptions::default().block_bytes,
             segment_memory_bytes: 96 << 20,
             queued_files_max: 400_000,
+            queued_files_min: 1_000,
             hidden_files_max: spoor_catalog::Segment::HIDDEN_FILES_IN_ALL,
             polling_budget: 6_500,
             bucket_page_files: 1_000,

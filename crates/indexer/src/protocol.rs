@@ -117,7 +117,7 @@ impl Ages {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Health {
     pub ages: Ages,
-    /// Its discoverer has listed all of it. Until then `files_pending` has only what that has found so far.
+    /// Its discoverer has listed all of it, and noted what found no room. Until then `files_pending` has only what that has found so far.
     pub is_counted: bool,
     pub files_pending: u64,
     /// Those of them that the catalog has no note of.

@@ -11,8 +11,8 @@ use spoor_store::Location;
 use tokio::time::{Instant, timeout};
 
 use crate::discovery::{
-    Lister, baseline_register, inherit_baseline, note_baseline, ranges_register, waiting_register,
-    watermark_register,
+    Lister, baseline_register, inherit_baseline, note_baseline, overflow_registers, ranges_register,
+    waiting_register, watermark_register,
 };
 use crate::node::Place;
 use crate::old_versions::{OldVersions, VersionState};
@@ -225,7 +225,9 @@ impl Indexer {
         let by_name = [baseline_register(name), OldLogs::register_name(name)].map(|it| delete(&snapshot, it));
         let by_id = [waiting_register, watermark_register, ranges_register]
             .map(|name| delete(&latest, name(source.id)));
-        let registers = Vec::from_iter(by_name.into_iter().chain(by_id).flatten());
+        let prefix = overflow_registers(source.id);
+        let overflow = latest.registers(&prefix).map(|(name, _)| delete(&latest, name.to_owned()));
+        let registers = Vec::from_iter(by_name.into_iter().chain(by_id).chain(overflow).flatten());
         if !registers.is_empty() {
             // If they are left behind, they only take a little room.
             let _ = catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await;

@@ -1,5 +1,7 @@
 //! One source's discovery: runs listings, offers what they find, and follows it until it is committed.
 
+mod overflow_work;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +12,8 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
+use self::overflow_work::{OverflowEvent, OverflowWork};
+use super::overflow::Overflow;
 use super::pace::{Arrivals, BucketSources, Kind, POLL};
 use super::pending::{Lost, Pending, Serial};
 use super::ranges::{Listed, Ranges, Scan, Unqueued};
@@ -19,7 +23,7 @@ use super::saved_ranges::{self, SaveSchedule};
 use super::session::{self, SessionEvent};
 use super::sqs::{self, QueueHealth};
 use super::stalls::Stalls;
-use super::waiting::{self, Note};
+use super::waiting::{self, Note, Noted};
 use super::watermark;
 use crate::age::{Age, UNKNOWN};
 use crate::node::{Node, Place, RETRY_PAUSE};
@@ -49,7 +53,9 @@ enum Event {
         missing: Result<Missing, String>,
         asker: Option<(Reply, bool)>,
     },
-    RecordedLost(Vec<Lost>),
+    /// With the twins that have the lines of some.
+    RecordedLost(Vec<Lost>, Vec<Task>),
+    Overflow(OverflowEvent),
     Noted(Option<Note>),
     Marked,
 }
@@ -84,6 +90,8 @@ struct Discoverer {
     note_waiters: Vec<(Serial, Reply)>,
     /// Keys from another discoverer that are yet to be looked at. Of a large backlog, listings get to most first.
     inherited_keys: Vec<Arc<str>>,
+    overflow: Overflow,
+    overflow_work: OverflowWork,
     allowance: u64,
     work: JoinSet<Event>,
     waiters: Vec<Waiter>,
@@ -145,6 +153,7 @@ pub(super) async fn run(
             },
         }
         discoverer.tend_note(Instant::now());
+        discoverer.write_overflow();
         discoverer.start_scans();
         discoverer.report(Instant::now());
     }
@@ -188,6 +197,8 @@ impl Discoverer {
             note_work: NoteWork::None,
             note_waiters: Vec::new(),
             inherited_keys: Vec::new(),
+            overflow: Overflow::default(),
+            overflow_work: OverflowWork::default(),
             work: JoinSet::new(),
             waiters: Vec::new(),
             early_orders: Vec::new(),
@@ -243,6 +254,7 @@ impl Discoverer {
         if self.has_taken_over() && self.note.is_due(&self.pending, now) {
             self.renew_note(now);
         }
+        self.tend_overflow();
         self.advance_watermark(now);
         self.report_due = true;
     }
@@ -315,13 +327,17 @@ impl Discoverer {
             return self.note = Note::taken_over(None, now);
         };
         let Some((reconciler, _)) = &self.listing else { return };
-        let reconciler = reconciler.clone();
+        let (reconciler, stalls) = (reconciler.clone(), self.stalls.clone());
         self.note_work = NoteWork::Inheriting;
         self.work.spawn(async move {
+            let mut _failure;
             loop {
                 match reconciler.inherited(&register, now.elapsed()).await {
                     Ok(tasks) => return Event::Inherited(tasks, register.version),
-                    Err(cause) => tracing::warn!(cause, "cannot take over the waiting files yet"),
+                    Err(cause) => {
+                        tracing::warn!(cause, "cannot take over the waiting files yet");
+                        _failure = stalls.report_failure(cause);
+                    }
                 }
                 sleep(POLL).await;
             }
@@ -470,18 +486,24 @@ impl Discoverer {
             (reconciler.clone(), self.pending.take_lost(if is_local { listed_at } else { Some(now + POLL) }));
         if !lost.is_empty() {
             self.work.spawn(async move {
-                while let Err(cause) = reconciler.record_lost(&lost).await {
-                    tracing::warn!(cause, "cannot record yet that files were deleted unread");
+                loop {
+                    match reconciler.record_lost(&lost).await {
+                        Ok(twins) => return Event::RecordedLost(lost, twins),
+                        Err(cause) => {
+                            tracing::warn!(cause, "cannot record yet that files were deleted unread")
+                        }
+                    }
                     sleep(POLL).await;
                 }
-                Event::RecordedLost(lost)
             });
         }
     }
 
     fn start_scans(&mut self) {
         let Some((reconciler, ranges)) = &mut self.listing else { return };
-        while let Some(scan) = ranges.next_scan() {
+        while !self.overflow.is_full()
+            && let Some(scan) = ranges.next_scan()
+        {
             let reconciler = reconciler.clone();
             self.work.spawn(async move {
                 let scanned = reconciler.scan(&scan).await.map(Box::new);
@@ -529,7 +551,13 @@ impl Discoverer {
                 }
             }
             Event::Marked => {}
-            Event::RecordedLost(lost) => lost.iter().for_each(|it| self.pending.recorded(&it.task.key)),
+            Event::Overflow(event) => self.on_overflow(event, now),
+            Event::RecordedLost(lost, twins) => {
+                lost.iter().for_each(|it| self.pending.recorded(&it.task.key));
+                twins.iter().for_each(|twin| self.pending.disown_heir(twin));
+                // One may have gone, and been dropped, since it was seen.
+                self.inherit(twins, now);
+            }
             Event::Inspected { keys, missing: Err(_), asker: None } => self.inspect(keys, POLL, None),
             Event::Inspected { missing: Err(cause), asker: Some((reply, _)), .. } => {
                 drop(reply.send(Err(cause)))
@@ -552,7 +580,8 @@ impl Discoverer {
             landed = true;
         }
         let unlisted_for = self.unlisted_for(now);
-        let unqueued = self.admit(scanned.missing, unlisted_for, scan.landed_since, now);
+        let (unqueued, overflow) = self.admit(scanned.missing, unlisted_for, scan.landed_since, now);
+        self.add_overflow(&scan.after, scanned.rest_after.as_deref().or(scan.through.as_deref()), overflow);
         self.last_file_at = self.last_file_at.max(scanned.newest);
         let idle = scanned.newest.map(|newest| self.node.time_at(Place::of(&self.source)).from.since(newest));
         let listed = Listed {
@@ -589,7 +618,7 @@ impl Discoverer {
         // Notifications that are relied on would have told of an earlier upload too.
         let unlisted_for =
             if self.arrivals.is_notified(now) { Duration::ZERO } else { self.unlisted_for(now) };
-        if self.admit(missing, unlisted_for, None, now).files > 0 {
+        if self.admit(missing, unlisted_for, None, now).0.files > 0 {
             match asker {
                 Some((reply, _)) => drop(reply.send(Err("too many files are waiting to be indexed".into()))),
                 None => self.inspect(keys, POLL, None),
@@ -617,22 +646,28 @@ impl Discoverer {
         }
     }
 
-    /// Queues as many as there is room for, and gives what is left.
+    /// Queues as many as there is room for, and gives what is left, with those of them whose lines would be lost.
     fn admit(
         &mut self,
         missing: Missing,
         unlisted_for: Duration,
         landed_since: Option<Instant>,
         now: Instant,
-    ) -> Unqueued {
-        let (store_time, mut unqueued) = (self.node.time_at(Place::of(&self.source)).to, Unqueued::default());
+    ) -> (Unqueued, Vec<Noted>) {
+        let store_time = self.node.time_at(Place::of(&self.source));
+        let (mut unqueued, mut overflow) = (Unqueued::default(), Vec::new());
+        let is_just_upgraded = watermark::of(&self.node.catalog.latest(), &self.source).is_none();
         let source_age = self.node.catalog.added_within(self.source.id);
         for task in missing.tasks {
             if !self.pending.lacks(&task, missing.as_of) {
                 continue;
             }
             let (fresh, room) = (task.reason == Reason::Fresh, self.pending.room(self.allowance));
-            let mut age = age_by_dates(&task, self.source.added_at, store_time);
+            let mut age = age_by_dates(&task, self.source.added_at, store_time.to);
+            // A backfill waits from when its source was added, which an earlier release may have taken from a node's clock.
+            if is_just_upgraded && matches!(task.reason, Reason::Historical | Reason::Doubtful) {
+                age = UNKNOWN;
+            }
             if task.reason != Reason::Historical {
                 age = age.max(unlisted_for);
             }
@@ -647,6 +682,9 @@ impl Discoverer {
             if (if fresh { room.fresh } else { room.backfill }) > 0 || self.pending.has(&task.key) {
                 self.pending.add_seen(task, age, missing.as_of, now);
             } else {
+                if task.reason.redoes().is_none() && task.rechecks.is_none() {
+                    overflow.push(Noted::of(&task, store_time.from.minus(age)));
+                }
                 let oldest = Some(Age::new(age, now));
                 unqueued.add(
                     Unqueued { files: 1, bytes: task.version.size, fresh, newest_day: task.day(), oldest },
@@ -654,7 +692,7 @@ impl Discoverer {
                 );
             }
         }
-        unqueued
+        (unqueued, overflow)
     }
 
     fn report(&mut self, now: Instant) {
@@ -664,7 +702,7 @@ impl Discoverer {
         let Some(ready) = self.ready_to_report.take() else { return };
         let mut summary = self.listing.as_ref().map(|(_, ranges)| ranges.summary(now));
         // No listing shows the files that waited under another discoverer and are gone.
-        if let Some(summary) = summary.as_mut().filter(|_| !self.has_taken_over()) {
+        if let Some(summary) = summary.as_mut().filter(|_| !self.has_taken_over() || !self.knows_overflow()) {
             (summary.everything, summary.latest) = (None, None);
         }
         let (everything, unqueued) = summary.map(|it| (it.everything, it.unqueued)).unwrap_or_default();
@@ -673,7 +711,8 @@ impl Discoverer {
         }
         let all_queued_at = everything.filter(|_| unqueued.files == 0);
         self.all_listed_at = self.all_listed_at.max(everything.filter(|_| !unqueued.fresh));
-        self.release_waiters(all_queued_at, now);
+        let unaudited = self.overflow.oldest().filter(|_| everything.is_some());
+        self.release_waiters(all_queued_at.filter(|_| unaudited.is_none()), now);
         self.pending.hand_on_ages(summary.and_then(|it| it.latest), now);
         self.record_lost(all_queued_at, now);
         let stall = self.listing.as_ref().is_some_and(|(it, _)| it.is_stalled()).then_some(STALLED);
@@ -683,7 +722,11 @@ impl Discoverer {
         }
 
         let (totals, queue) = (self.pending.totals(now), self.queue_health.lock().clone());
-        let oldest_pending = totals.oldest.max(unqueued.oldest.map(|age| age.at(now)));
+        let unaudited = unaudited.map(|since| match since {
+            Timestamp::MIN => UNKNOWN,
+            since => self.node.time_at(Place::of(&self.source)).to.since(since),
+        });
+        let oldest_pending = totals.oldest.max(unqueued.oldest.map(|age| age.at(now))).max(unaudited);
         let latest = summary.and_then(|it| it.latest);
         let (files_pending, bytes_pending) = (totals.files + unqueued.files, totals.bytes + unqueued.bytes);
         if let Some(listed) = latest {
@@ -695,6 +738,7 @@ impl Discoverer {
         // A first listing may take an hour, and until then what its predecessors knew still holds.
         let is_large = self.listing.as_ref().is_some_and(|(_, ranges)| !ranges.is_small());
         let inherited = self.unlisted_for.filter(|_| is_large).map(|age| age.at(now));
+        let failure = self.failing.as_ref().map(|(cause, _)| cause.clone()).or(self.stalls.failure());
         let health = Health {
             ages: Ages {
                 listing: latest.map(|at| now - at).or(inherited),
@@ -703,14 +747,14 @@ impl Discoverer {
                 source: latest.and_then(|_| self.source_age(now)),
                 found: done.map(|state| Found::of(&state.totals).plus(files_pending, bytes_pending)),
             },
-            is_counted: everything.is_some(),
+            is_counted: everything.is_some() && !self.has_unwritten_overflow(),
             files_pending,
             unnoted: self.unnoted().fold(Found::default(), |sum, (_, task)| sum.plus(1, task.version.size)),
             files_skipped: summary.map_or(0, |it| it.skipped),
             skipped_names: self.listing.as_ref().map_or_else(Vec::new, |(_, ranges)| ranges.drafts()),
             bytes_pending,
             last_file_at: self.last_file_at,
-            listing_error: self.failing.as_ref().map(|(cause, _)| cause.as_str()).or(stall).map(Into::into),
+            listing_error: failure.or(stall.map(Into::into)),
             indexing_error: totals.trouble,
             polling: self.polling,
             queue_error: queue.error,

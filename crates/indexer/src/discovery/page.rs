@@ -27,6 +27,25 @@ pub(crate) struct ListedFile {
     pub obstacle: Option<String>,
 }
 
+/// Of a key and its content. Baselines store these, so it must not change.
+pub(super) fn fingerprint(key: &str, version: &FileVersion) -> u64 {
+    xxh3_64_with_seed(key.as_bytes(), xxh3_64(&content_hash(version).to_le_bytes()))
+}
+
+/// An object keeps it when it is copied, and a local file when it is renamed or linked.
+pub(super) fn content_hash(version: &FileVersion) -> u64 {
+    xxh3_64_with_seed(version.etag.text().as_bytes(), version.size)
+}
+
+/// [`ListedFile::landed_by`], for an object.
+pub(super) fn uploaded_by(version: &FileVersion) -> Timestamp {
+    version.modified.plus(if version.etag.is_of_multipart_upload() {
+        MULTIPART_UPLOAD_TIME
+    } else {
+        UPLOAD_TIME
+    })
+}
+
 impl ListedFile {
     pub fn unreadable(key: String, obstacle: String) -> Self {
         let version = FileVersion::new(Tag::Unknown, 0, Timestamp::default());
@@ -45,10 +64,8 @@ impl ListedFile {
             .filter(|_| self.version.size <= INDEX_HEAD_BYTES_MAX)
     }
 
-    /// Of the key and its content. Baselines store these, so it must not change.
     pub fn fingerprint(&self) -> u64 {
-        let content = xxh3_64_with_seed(self.version.etag.text().as_bytes(), self.version.size);
-        xxh3_64_with_seed(self.key.as_bytes(), xxh3_64(&content.to_le_bytes()))
+        fingerprint(&self.key, &self.version)
     }
 
     /// Of a local file's inode, date and size. Baselines store these too.
@@ -61,8 +78,7 @@ impl From<ObjectMeta> for ListedFile {
     fn from(meta: ObjectMeta) -> Self {
         let modified = Timestamp(meta.last_modified.timestamp_nanos_opt().unwrap_or_default());
         let version = FileVersion::new(meta.e_tag.unwrap_or_default(), meta.size, modified);
-        let (key, in_parts) = (object_key(&meta.location), version.etag.is_of_multipart_upload());
-        let landed_by = modified.plus(if in_parts { MULTIPART_UPLOAD_TIME } else { UPLOAD_TIME });
+        let (key, landed_by) = (object_key(&meta.location), uploaded_by(&version));
         let obstacle =
             (!is_addressable(&key)).then(|| "no URL can name a key with a `.` or `..` folder".into());
         Self { key, version, landed_by, obstacle }

@@ -233,6 +233,15 @@ impl Pending {
         due.map(take).collect()
     }
 
+    /// A vanished file was no gap because this one has its bytes, so it can no longer count on that as its heir.
+    pub fn disown_heir(&mut self, task: &Task) {
+        if let Some(entry) = self.entries.get_mut(&task.key).filter(|it| it.has_heir) {
+            // So that it is noted again.
+            self.last_serial += 1;
+            (entry.has_heir, entry.serial) = (false, self.last_serial);
+        }
+    }
+
     pub fn recorded(&mut self, key: &str) {
         if self.vanished.get(key).is_some_and(|it| it.is_being_recorded) {
             self.forget_vanished(key);
@@ -250,6 +259,16 @@ impl Pending {
             entry.age = entry.age.or_older(Age::new(age, now), now);
         }
         is_new
+    }
+
+    /// Whether a file with its bytes waits.
+    pub fn has_heir_of(&self, task: &Task) -> bool {
+        self.heirs.has(task)
+    }
+
+    /// How many files are being looked for.
+    pub fn in_doubt(&self) -> usize {
+        self.entries.values().filter(|entry| entry.stale).count() + self.vanished.len()
     }
 
     pub fn has_any_in(&self, after: &str, through: Option<&str>) -> bool {

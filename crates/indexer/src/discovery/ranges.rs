@@ -5,7 +5,7 @@
 //! whatever the layout. A slower sweep lists every range, and the ranges let that run in parallel.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -268,6 +268,14 @@ impl Ranges {
     pub fn has_only_new_files_at(&self, key: &str) -> bool {
         let range = self.ranges.range::<str, _>((Unbounded, Excluded(key))).next_back();
         range.is_some_and(|(_, range)| range.has_only_new_files())
+    }
+
+    /// Whether those keys have all been listed, and every file among them has found room.
+    pub fn is_queued(&self, after: &str, through: Option<&str>) -> bool {
+        let first = self.ranges.range::<str, _>((Unbounded, Included(after))).next_back();
+        let others = self.ranges.range::<str, _>((Excluded(after), Unbounded));
+        let others = others.take_while(|(start, _)| through.is_none_or(|through| start.as_str() < through));
+        first.into_iter().chain(others).all(|(_, range)| range.has_only_new_files())
     }
 
     /// A notification told of a file here, so more may follow.

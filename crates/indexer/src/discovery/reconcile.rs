@@ -1,8 +1,7 @@
 //! Compares what the store has with what the ledger has.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Bound;
 use std::path::Path;
 use std::sync::Arc;
@@ -26,7 +25,8 @@ use super::given_up::twins_of;
 use super::lister::Lister;
 use super::mapped::MappedLogs;
 use super::migration::migrate;
-use super::page::ListedFile;
+use super::overflow_store::Run;
+use super::page::{ListedFile, content_hash};
 use super::pending::Lost;
 use super::ranges::{Ranges, Scan};
 use super::remote::{Order, order};
@@ -89,10 +89,24 @@ pub(super) struct Scanned {
     pub outlook: Outlook,
 }
 
+/// What became of the lines of a file that has vanished.
+enum Fate {
+    AccountedFor,
+    InTwin(Task),
+    /// With its key's entry.
+    Unknown(Task, Box<Option<FileEntry>>),
+}
+
 type Pair = (ListedFile, Option<FileEntry>);
 
 fn text(error: impl ToString) -> String {
     error.to_string()
+}
+
+/// Takes a file that waited as of the commit `noted`, and its key's entry.
+fn is_done(task: &Task, noted: Seq, FileEntry { file, seq, facts, .. }: &FileEntry) -> bool {
+    let is_later = *seq > noted && file.version.modified >= task.version.modified;
+    !facts.unfinished && (is_later || file.version.same_content(&task.version))
 }
 
 impl Reconciler {
@@ -254,11 +268,7 @@ impl Reconciler {
         let ledger = &self.ledger().await?;
         let if_waiting = |(noted, task): (Seq, Task)| async move {
             let entry = self.stalls.watch(ledger.file(self.source.id, &task.key)).await.map_err(text)?;
-            let is_done = |FileEntry { file, seq, facts, .. }: FileEntry| {
-                let is_later = seq > noted && file.version.modified >= task.version.modified;
-                !facts.unfinished && (is_later || file.version.same_content(&task.version))
-            };
-            Ok::<_, String>((!entry.is_some_and(is_done)).then_some(task))
+            Ok::<_, String>((!entry.is_some_and(|it| is_done(&task, noted, &it))).then_some(task))
         };
         let tasks: Vec<_> =
             stream::iter(tasks).map(if_waiting).buffered(REQUESTS_AT_ONCE).try_collect().await?;
@@ -268,6 +278,25 @@ impl Reconciler {
             let _ = timeout(CLOCK_PATIENCE, self.file(&first.key)).await;
         }
         Ok(tasks)
+    }
+
+    /// The run's files that are still wanted, and have not been indexed since.
+    pub async fn not_in_ledger(&self, run: &Run) -> Result<Vec<Task>, String> {
+        let (review, mut tasks) = (self.review(), BTreeMap::<_, Vec<_>>::new());
+        for file in run.files(&self.node, &self.stalls).await {
+            let task = file.into_task(self.source.id);
+            if !self.lister.excludes(&task.key) && !review.was_too_old(&task.version) {
+                tasks.entry(task.key.clone()).or_default().push(task);
+            }
+        }
+        let keys = (Bound::Excluded(&*run.extent.after), Bound::Included(&*run.extent.through));
+        let mut entries = self.ledger().await?.entries(self.source.id, keys);
+        while let Some(entry) = self.stalls.watch(entries.try_next()).await.map_err(text)? {
+            if let Some(versions) = tasks.get_mut(&*entry.file.key) {
+                versions.retain(|task| !is_done(task, run.extent.as_of, &entry));
+            }
+        }
+        Ok(tasks.into_values().flatten().collect())
     }
 
     /// Looks at these keys alone.
@@ -530,28 +559,38 @@ impl Reconciler {
     }
 
     /// A file that was deleted while it waited is a failed one, like one that was denied until it went.
-    pub async fn record_lost(&self, lost: &[Lost]) -> Result<(), String> {
+    /// Gives the twins that have the lines of others, and so must be read or be gaps themselves.
+    pub async fn record_lost(&self, lost: &[Lost]) -> Result<Vec<Task>, String> {
+        let mut twins = Vec::new();
         for lost in lost.chunks(AMENDMENTS_PER_COMMIT).filter(|_| !self.source.is_internal()) {
             let ledger = self.ledger().await?;
-            let lost = stream::iter(lost.to_vec()).map(|lost| self.if_unaccounted_for(&ledger, lost));
-            let lost: Vec<_> = lost.buffered(REQUESTS_AT_ONCE).try_collect().await?;
-            let (tasks, mut entries): (Vec<_>, HashMap<_, _>) =
-                lost.into_iter().flatten().map(|(task, entry)| (task.clone(), (task.key, entry))).unzip();
+            let fates = stream::iter(lost.to_vec()).map(|lost| self.fate_of(&ledger, lost));
+            let (mut tasks, mut entries) = (Vec::new(), HashMap::new());
+            for fate in fates.buffered(REQUESTS_AT_ONCE).try_collect::<Vec<_>>().await? {
+                match fate {
+                    Fate::AccountedFor => {}
+                    Fate::InTwin(twin) => twins.push(twin),
+                    Fate::Unknown(task, entry) => {
+                        entries.insert(task.key.clone(), *entry);
+                        tasks.push(task);
+                    }
+                }
+            }
             let as_lost = |task: Task| self.as_lost(entries.remove(&task.key).flatten(), task);
-            let tasks = self.never_read(&ledger, self.without_heirs(&ledger, tasks).await?).await?;
+            let tasks = match self.is_local() {
+                true => self.never_read(self.without_heirs(&ledger, tasks).await?).await?,
+                false => tasks,
+            };
             let files = Vec::from_iter(tasks.into_iter().map(as_lost));
             if !files.is_empty() {
                 let publish = Command::Publish { files, segments: Vec::new(), alerts: Vec::new() };
                 self.stalls.watch(self.node.catalog.commit(publish)).await.map_err(text)?;
             }
         }
-        Ok(())
+        Ok(twins)
     }
 
     async fn without_heirs(&self, ledger: &Ledger, tasks: Vec<Task>) -> Result<Vec<Task>, String> {
-        if !self.is_local() {
-            return Ok(tasks);
-        }
         let exclusions = Exclusions::of(&self.node, ledger.snapshot(), &self.source).map_err(text)?;
         let (source, all) = (self.source.clone(), tasks.clone());
         let is_skipped = self.lister.skipped_keys();
@@ -560,29 +599,25 @@ impl Reconciler {
         Ok(self.stalls.watch(tokio::task::spawn_blocking(sift)).await.unwrap_or(all))
     }
 
-    /// Leaves out the local files that were read under another name. logrotate renames a generation before it deletes it.
-    async fn never_read(&self, ledger: &Ledger, mut tasks: Vec<Task>) -> Result<Vec<Task>, String> {
-        if !self.is_local() {
-            return Ok(tasks);
-        }
-        let mut entries = ledger.entries(self.source.id, (Bound::Unbounded, Bound::Unbounded));
-        while !tasks.is_empty()
+    /// Leaves out the files that were read under another name. logrotate renames a generation before it deletes it.
+    pub async fn never_read(&self, mut tasks: Vec<Task>) -> Result<Vec<Task>, String> {
+        let mut unread = BTreeSet::from_iter(tasks.iter().map(|task| content_hash(&task.version)));
+        let mut entries = self.ledger().await?.entries(self.source.id, (Bound::Unbounded, Bound::Unbounded));
+        while !unread.is_empty()
             && let Some(entry) = self.stalls.watch(entries.try_next()).await.map_err(text)?
         {
             let was_read = matches!(entry.outcome, FileOutcome::Indexed { .. } | FileOutcome::Expired);
             if was_read && !entry.facts.unfinished {
-                tasks.retain(|task| !task.version.same_content(&entry.file.version));
+                unread.remove(&content_hash(&entry.file.version));
             }
         }
+        tasks.retain(|task| {
+            task.version.etag == Tag::Unknown || unread.contains(&content_hash(&task.version))
+        });
         Ok(tasks)
     }
 
-    /// Gives it with its key's entry.
-    async fn if_unaccounted_for(
-        &self,
-        ledger: &Ledger,
-        Lost { task, twin }: Lost,
-    ) -> Result<Option<(Task, Option<FileEntry>)>, String> {
+    async fn fate_of(&self, ledger: &Ledger, Lost { task, twin }: Lost) -> Result<Fate, String> {
         let Task { key, version, rechecks, .. } = &task;
         let entry = self.stalls.watch(ledger.file(self.source.id, key)).await.map_err(text)?;
         // A discoverer that was cut off has not seen what came after. S3 dates to the second, and logs grow.
@@ -600,10 +635,9 @@ impl Reconciler {
         };
         let is_accounted_for = |entry: &FileEntry| match entry.outcome {
             _ if is_later(&entry.file.version) || was_read_later(entry) => true,
-            // It was read under another offer. A local log may have grown, and what a removed source left has no digest.
+            // It was read under another offer. What a removed source left has no digest.
             FileOutcome::Forgotten => {
-                !self.is_local()
-                    && entry.facts.digest.is_some()
+                entry.facts.digest.is_some()
                     && entry.seq > task.found_by
                     && entry.file.version.same_content(version)
             }
@@ -615,18 +649,17 @@ impl Reconciler {
         let is_no_log = version.size == 0 || has_drafts_name(key) || self.lister.excludes(key);
         if is_no_log
             || rechecks.is_some()
+            || self.review().was_too_old(version)
             || entry.as_ref().is_some_and(is_accounted_for)
             || self.current_version(key.to_string()).await?.is_some()
         {
-            return Ok(None);
+            return Ok(Fate::AccountedFor);
         }
-        if let Some(twin) = twin
-            && self
-                .current_version(twin.to_string())
-                .await?
-                .is_some_and(|it| it.version.same_content(version))
+        if let Some(key) = twin
+            && let Some(twin) = self.current_version(key.to_string()).await?
+            && twin.version.same_content(version)
         {
-            return Ok(None);
+            return Ok(Fate::InTwin(Task { key, version: twin.version, reason: Reason::Doubtful, ..task }));
         }
         // An object's text is not known before it is indexed, so its name must do.
         for packed in COMPRESSIONS.iter().filter(|_| !self.is_local()).map(|suffix| format!("{key}{suffix}"))
@@ -636,10 +669,10 @@ impl Reconciler {
                 .await?
                 .is_some_and(|it| it.version.written_by() >= version.modified)
             {
-                return Ok(None);
+                return Ok(Fate::AccountedFor);
             }
         }
-        Ok(Some((task, entry)))
+        Ok(Fate::Unknown(task, Box::new(entry)))
     }
 
     fn as_lost(&self, entry: Option<FileEntry>, Task { key, version, start, .. }: Task) -> PublishedFile {

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use spoor_catalog::{Amend, FileEntry, FileOutcome};
-use spoor_model::{Seq, Timestamp};
+use spoor_model::{FileVersion, Seq, Timestamp};
 
-use super::page::ListedFile;
+use super::page::{ListedFile, uploaded_by};
 
 /// A line may seem later than its file by a time zone that was not written down.
 const ZONE_MARGIN: Duration = Duration::from_hours(24);
@@ -22,7 +22,16 @@ pub(super) struct Review {
 impl Review {
     /// Whether its date alone shows that it holds nothing within retention, so that it need not be read.
     pub fn is_too_old(self, file: &ListedFile) -> bool {
-        self.dates_hold && file.landed_by.plus(ZONE_MARGIN) < self.retained_from
+        self.is_past_retention(file.landed_by)
+    }
+
+    /// The same for an object that is no longer listed.
+    pub fn was_too_old(self, version: &FileVersion) -> bool {
+        self.is_past_retention(uploaded_by(version))
+    }
+
+    fn is_past_retention(self, landed_by: Timestamp) -> bool {
+        self.dates_hold && landed_by.plus(ZONE_MARGIN) < self.retained_from
     }
 
     pub fn of(self, entry: &FileEntry, listed: Option<&ListedFile>) -> Option<Amend> {
@@ -31,7 +40,8 @@ impl Review {
             _ if gone && entry.seq > self.listed_after => None,
             FileOutcome::Forgotten => None,
             // A local log may turn up under another name at any time, and an object be written again.
-            FileOutcome::Expired => (gone && self.dates_hold).then_some(Amend::Forget),
+            // Until its date shows that nothing is lost, only the entry can tell a late offer that it was read.
+            FileOutcome::Expired => (gone && self.was_too_old(&entry.file.version)).then_some(Amend::Forget),
             _ if entry.time().to <= self.retained_from => Some(Amend::Expire),
             FileOutcome::Failed { .. } if entry.is_displaced() => None,
             FileOutcome::Failed { .. } => gone.then_some(Amend::Forget),

@@ -1,8 +1,9 @@
-//! Notices when a request of a discoverer gets no reply, though the store answers others.
+//! Notices when a request of a discoverer gets no reply, though the store answers others, or fails and is being retried.
 
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use spoor_catalog::Catalog;
 
 #[derive(Clone)]
@@ -10,15 +11,27 @@ pub(super) struct Stalls {
     catalog: Catalog,
     /// Each stalled request holds a weak reference, so that one which is dropped stops counting too.
     stalled: Arc<()>,
+    failure: Arc<Mutex<Weak<String>>>,
 }
 
 impl Stalls {
     pub fn new(catalog: Catalog) -> Self {
-        Self { catalog, stalled: Arc::default() }
+        Self { catalog, stalled: Arc::default(), failure: Arc::default() }
     }
 
     pub fn any(&self) -> bool {
         Arc::weak_count(&self.stalled) > 0
+    }
+
+    /// For a step that retries by itself. The cause is shown until the result is dropped.
+    pub fn report_failure(&self, cause: String) -> Arc<String> {
+        let cause = Arc::new(cause);
+        *self.failure.lock() = Arc::downgrade(&cause);
+        cause
+    }
+
+    pub fn failure(&self) -> Option<String> {
+        self.failure.lock().upgrade().as_deref().cloned()
     }
 
     /// For one step that takes a few requests at most. A long job is watched step by step.

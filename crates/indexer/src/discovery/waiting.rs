@@ -14,6 +14,7 @@ use spoor_store::{ReadError, Reader, object_path};
 use tokio::time::Instant;
 
 use super::baseline::put_blob;
+use super::page::fingerprint;
 use super::pending::{Pending, Serial, Waiting};
 use crate::node::Node;
 use crate::task::{Reason, Task};
@@ -25,13 +26,30 @@ const PAUSE: Duration = Duration::from_secs(5);
 const FILES_IN_REGISTER: usize = 32;
 const FILES_IN_BLOB: usize = 20_000;
 
-#[derive(Serialize, Deserialize)]
-struct Noted {
-    key: String,
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Noted {
+    pub key: String,
     version: FileVersion,
     /// By the store's clock.
-    since: Timestamp,
+    pub since: Timestamp,
     start: Option<Mark>,
+}
+
+impl Noted {
+    pub fn of(task: &Task, since: Timestamp) -> Self {
+        Self { key: task.key.to_string(), version: task.version.clone(), since, start: task.start }
+    }
+
+    pub fn fingerprint(&self) -> u64 {
+        fingerprint(&self.key, &self.version)
+    }
+
+    /// It is never offered: a new look at its key replaces it.
+    pub fn into_task(self, source: SourceId) -> Task {
+        let Self { key, version, since, start } = self;
+        let file = FileRef { id: FileId(0), source, key, version };
+        Task { waits_from: since, start, ..Task::of(file, Reason::Doubtful) }
+    }
 }
 
 /// What the register and each of its blobs hold, in JSON: the last commit that the writer had seen, and files.
@@ -41,7 +59,7 @@ pub(crate) fn register_name(source: SourceId) -> String {
     format!("waiting/{}", source.0)
 }
 
-/// Each with the commit as of which it waited. The tasks are never offered: a new look at their keys replaces them.
+/// Each with the commit as of which it waited.
 /// A blob that is missing or damaged is an error, unless it has been so for long enough to `give_up`.
 pub(super) async fn read(
     node: &Node,
@@ -62,12 +80,7 @@ pub(super) async fn read(
             Err(error) => return Err(format!("cannot read the note of waiting files: {error}")),
         }
     }
-    let as_task = |Noted { key, version, since, start }| Task {
-        waits_from: since,
-        start,
-        ..Task::of(FileRef { id: FileId(0), source, key, version }, Reason::Doubtful)
-    };
-    let tasks = |(as_of, files): List| files.into_iter().map(move |file| (as_of, as_task(file)));
+    let tasks = |(as_of, files): List| files.into_iter().map(move |file| (as_of, file.into_task(source)));
     Ok(lists.into_iter().flat_map(tasks).collect())
 }
 
@@ -132,12 +145,9 @@ impl Note {
             first_new -= live;
         }
         let noted = |files: &[Waiting]| {
-            Vec::from_iter(files.iter().map(|Waiting { task, age, .. }| Noted {
-                key: task.key.to_string(),
-                version: task.version.clone(),
-                since: store_time.minus(age.at(now)),
-                start: task.start,
-            }))
+            Vec::from_iter(
+                files.iter().map(|Waiting { task, age, .. }| Noted::of(task, store_time.minus(age.at(now)))),
+            )
         };
         let new = &waiting[first_new..];
         let (in_blobs, in_register) = new.split_at(if new.len() > FILES_IN_REGISTER { new.len() } else { 0 });

@@ -44,6 +44,7 @@ struct Waiter {
 struct Dispatcher {
     environment: Environment,
     queued_files_max: u64,
+    queued_files_min: u64,
     polling_budget: u32,
     /// As of the last tick.
     polling_demand: u64,
@@ -154,6 +155,7 @@ impl Dispatcher {
         Self {
             environment: node.environment.clone(),
             queued_files_max: node.config.queued_files_max,
+            queued_files_min: node.config.queued_files_min,
             polling_budget: node.config.polling_budget,
             lease_queue: LeaseQueue::after(snapshot.seq()),
             deadlines: Deadlines::default(),
@@ -277,7 +279,7 @@ impl Dispatcher {
         self.hand_out(now);
         let backlogs = self.health.values().filter(|(health, _)| health.files_pending > BACKLOG_FILES);
         Some(Shares {
-            allowance: (self.queued_files_max / backlogs.count().max(1) as u64).max(BACKLOG_FILES),
+            allowance: (self.queued_files_max / backlogs.count().max(1) as u64).max(self.queued_files_min),
             busy_poll: busy_poll(self.polling_demand, self.polling_budget),
         })
     }

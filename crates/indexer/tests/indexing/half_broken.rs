@@ -274,3 +274,26 @@ async fn after_an_upgrade_the_lag_is_not_the_sources_age_and_is_known_once_what_
     let watermark = || cluster.node().catalog.latest().register("watermark/1").unwrap().value.clone();
     eventually(async || serde_json::from_slice::<Timestamp>(&watermark()).is_ok()).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_lag_of_a_backfill_from_an_earlier_release_does_not_go_by_the_clock_of_the_node_that_added_it() {
+    let mut cluster = only_discovering(1).await;
+    cluster.put("old.log", "first\n").await;
+    let (name, url, source) = ("logs".into(), crate::cluster::LOGS.into(), spoor_model::SourceId(1));
+    let added_at = spoor_model::Environment::system().now().minus(Duration::from_mins(5));
+    let baseline =
+        serde_json::json!({"written_before_v1": added_at.plus(Duration::from_hours(1))}).to_string();
+    let registers = vec![spoor_catalog::RegisterUpdate::set("baseline/logs", None, baseline)];
+    cluster.node().indexer.abort();
+    for command in [
+        Command::Transact { registers, alerts: Vec::new() },
+        Command::AddSource { name, url, added_at, settings: Default::default() },
+        Command::SetMigrated { source, is_migrated: false },
+    ] {
+        cluster.node().catalog.commit(command).await.unwrap();
+    }
+    cluster.kill(0);
+    cluster.add_node(|config| config.threads = 0).await;
+    crate::vanishing::until_counted(&cluster, 1).await;
+    assert_eq!(cluster.node().indexer.status().await.lag().seconds, None);
+}

@@ -1,5 +1,6 @@
 //! Files that leave their names while they wait. Only those whose lines are lost are gaps.
 
+mod overflow;
 mod told;
 
 use std::fs;
@@ -455,4 +456,93 @@ async fn a_compressed_log_that_was_found_after_its_first_byte_and_is_renamed_is_
     fs::write(path("next.tmp"), &packed).unwrap();
     fs::rename(path("next.tmp"), path("app.log.2.gz")).unwrap();
     assert_eq!(failed_once_indexed(&mut cluster).await, [""; 0]);
+}
+
+/// Until `status` gives that count for the only source, and it is no estimate.
+pub async fn until_counted(cluster: &Cluster, files: u64) {
+    eventually(async || {
+        let status = cluster.node().indexer.status().await;
+        status.files_pending() == files && !status.sources[0].files_pending_is_estimate
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_without_alerts_that_expires_and_is_deleted_before_its_second_offer_is_no_gap() {
+    let check = async |is_local: bool| {
+        let (mut cluster, folder) = (Cluster::of(0).await, tempfile::tempdir().unwrap());
+        let (log, line) = (folder.path().join("log"), "2020-03-01T10:00:00Z quiet\n");
+        cluster.add_node(|config| config.threads = 0).await;
+        match is_local {
+            true => add_folder(&cluster, folder.path()).await,
+            false => drop(cluster.add_source().await),
+        }
+        land(&log, line);
+        cluster.put("log", line).await;
+        until_noted(&cluster, true).await;
+        let snapshot = cluster.node().catalog.latest();
+        let (name, note) = snapshot.registers("waiting/").next().unwrap();
+        assert_eq!(failed_once_indexed(&mut cluster).await, [""; 0]);
+        let (node, source) = (cluster.node(), snapshot.source_named("logs").unwrap().source.id);
+        node.indexer.update_source("logs", crate::retention::keeping(7)).await.unwrap();
+        let from = spoor_model::Environment::system().now().minus(Duration::from_hours(7 * 24));
+        node.catalog.commit(Command::Retain { source, from }).await.unwrap();
+        cluster.settle().await;
+        assert_eq!(cluster.files_indexed().await, 0);
+        fs::remove_file(&log).unwrap();
+        cluster.bucket.delete(&"logs/log".into()).await.unwrap();
+        cluster.settle().await;
+        until_noted(&cluster, false).await;
+        // As a second discoverer would that had not heard of the commit.
+        cluster.nodes.iter().for_each(|node| node.indexer.abort());
+        let registers = vec![RegisterUpdate::set(name, None, note.value.clone())];
+        node.catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await.unwrap();
+        (0..2).for_each(|node| cluster.kill(node));
+        cluster.add_node(|_| {}).await;
+        cluster.settle().await;
+        cluster.node().catalog.latest().source(source).unwrap().totals.files_failed
+    };
+    assert_eq!(tokio::join!(check(false), check(true)), (0, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_local_file_that_is_read_deleted_and_forgotten_while_it_is_still_on_offer_is_no_gap() {
+    let (mut cluster, folder) = (with_idle_discoverer(|_| {}).await, tempfile::tempdir().unwrap());
+    add_folder(&cluster, folder.path()).await;
+    land(&folder.path().join("log"), "x\n");
+    until_pending(&cluster, 1).await;
+    let waiting = cluster.node().indexer.pending_files().await.unwrap().remove(0);
+    fs::remove_file(folder.path().join("log")).unwrap();
+    let version = FileVersion::new(waiting.etag, waiting.size, Timestamp(0));
+    let file = PublishedFile {
+        file: FileRef { id: FileId(0), source: waiting.source, key: waiting.key, version },
+        replaces: None,
+        outcome: FileOutcome::Forgotten,
+        facts: spoor_catalog::FileFacts { digest: Some(1), ..Default::default() },
+        alerts: Vec::new(),
+        log: None,
+    };
+    let publish = Command::Publish { files: vec![file], segments: Vec::new(), alerts: Vec::new() };
+    cluster.node().catalog.commit(publish).await.unwrap();
+    assert_eq!(failed_once_indexed(&mut cluster).await, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_waiting_twin_that_excused_a_vanished_file_is_a_gap_if_it_goes_too() {
+    let mut cluster = with_idle_discoverer(|_| {}).await;
+    let name = format!("waiting/{}", cluster.add_source().await.id.0);
+    cluster.put("first", "a line\n").await;
+    let note = || cluster.node().catalog.latest().register(&name).cloned();
+    eventually(async || note().is_some()).await;
+    let own = note().unwrap();
+    // As a discoverer that was cut off would leave it, had the file been moved.
+    let value = String::from_utf8_lossy(&own.value).replace("\"first\"", "\"vanished\"");
+    let registers = vec![RegisterUpdate::set(name.clone(), Some(own.version), value)];
+    let foreign = cluster.node().catalog.commit(Command::Transact { registers, alerts: Vec::new() });
+    foreign.await.unwrap();
+    cluster.node().catalog.confirmed().await.unwrap();
+    eventually(async || note().is_none_or(|it| !String::from_utf8_lossy(&it.value).contains("vanished")))
+        .await;
+    cluster.bucket.delete(&"logs/first".into()).await.unwrap();
+    assert_eq!(failed_once_indexed(&mut cluster).await, ["first"]);
 }

@@ -50,16 +50,3 @@ async fn any_of_thousands_of_files_that_were_listed_as_pending_is_a_gap_after_tw
     let deleted = ["0000", "1999", "2050", "2139", "2140", "2182"];
     assert_eq!(failed_after_all_go_down(cluster, &deleted).await, deleted);
 }
-
-/// The limit: a file that finds no room is counted, but its name is kept nowhere.
-#[tokio::test(flavor = "multi_thread")]
-async fn files_beyond_the_queue_are_counted_but_only_a_queued_one_is_a_gap_if_it_goes() {
-    let cluster = with_idle_discoverer(|config| config.queued_files_max = 1_000).await;
-    for n in 0..1_100 {
-        cluster.put(&format!("{n:04}"), format!("line {n}\n")).await;
-    }
-    cluster.add_source().await;
-    eventually(async || cluster.node().indexer.status().await.files_pending() == 1_100).await;
-    eventually(async || cluster.node().indexer.pending_files().await.unwrap().len() == 1_000).await;
-    assert_eq!(failed_after_all_go_down(cluster, &["0000", "1099"]).await, ["0000"]);
-}
