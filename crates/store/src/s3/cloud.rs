@@ -188,7 +188,7 @@ impl Cloud {
         let own = ["AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL_SQS", "AWS_ENDPOINT"];
         let listed = self.variable(SOURCE_ENDPOINTS).unwrap_or_default().split([',', ' ']);
         let mut named = (own.iter().filter_map(|name| self.variable(name)).chain(listed))
-            .chain(profile.as_ref().and_then(|profile| profile.s3_endpoint()));
+            .chain(profile.as_ref().and_then(Profile::s3_endpoint));
         let is_trusted = is_aws(&origin)
             || is_loopback(&origin) && self.trusts_loopback.load(Relaxed)
             || named.any(|url| origin_of(url).is_ok_and(|named| named == origin));
@@ -302,7 +302,7 @@ impl Cloud {
     }
 
     fn endpoint<'a>(&'a self, access: &'a Access, profile: Option<&'a Profile>) -> Option<&'a str> {
-        let in_profile = (access, profile.and_then(|profile| profile.get("endpoint_url")));
+        let in_profile = (access, profile.and_then(Profile::s3_endpoint));
         let variables = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
         self.setting(access.endpoint.as_deref(), in_profile, &variables)
     }
