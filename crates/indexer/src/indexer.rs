@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use parking_lot::Mutex;
 use spoor_alerts::RuleBook;
 use spoor_catalog::Catalog;
 use spoor_model::{Environment, Source, SourceId, SourceSettings, TimeRange};
@@ -18,7 +17,6 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 use crate::discovery::{self, Order};
-use crate::lag::LagView;
 use crate::node::{Node, Place};
 use crate::pipeline::Worker;
 use crate::placement::{check_is_folder, check_settings, overlap_notes};
@@ -75,8 +73,18 @@ impl Indexer {
         environment: Environment,
         config: Config,
     ) -> Self {
-        let (lag, totals, readers) = (LagView::default(), Mutex::default(), Mutex::default());
-        let node = Arc::new(Node { catalog, rules, transport, environment, config, lag, totals, readers });
+        let (lag, totals, readers, sightings) = Default::default();
+        let node = Arc::new(Node {
+            catalog,
+            rules,
+            transport,
+            environment,
+            config,
+            lag,
+            totals,
+            readers,
+            sightings,
+        });
         let (draining, stopped) = (CancellationToken::new(), Arc::new(CancellationToken::new().drop_guard()));
         Self { worker: Worker::new(node.clone()), node, draining, stopped, working: TaskTracker::new() }
     }

@@ -39,6 +39,7 @@ mod recheck;
 mod reindex;
 mod remains;
 mod scheduler;
+mod sightings;
 mod sources;
 mod status;
 mod stepper;

@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::lag::LagView;
 use crate::protocol::Request;
+use crate::sightings::Sightings;
 use crate::{Config, Totals};
 
 /// Before asking again a node that failed or did not lead.
@@ -29,6 +30,7 @@ pub(crate) struct Node {
     pub totals: Mutex<Totals>,
     /// By place, so that connections and what hedging has learnt outlive a batch.
     pub readers: Mutex<HashMap<(String, Access), Reader>>,
+    pub sightings: Sightings,
 }
 
 /// Where a source's files are, or would be.

@@ -56,7 +56,8 @@ pub struct FileFacts {
     pub checksums: Vec<u8>,
     /// For a gap, the numbers of the alerted lines that other files have taken, sorted.
     pub given: Vec<u64>,
-    /// For a local file that was deleted before it was read, how its text began.
+    /// For a local file that was deleted before it was read, how its text began. For an indexed object, a mark of no bytes
+    /// whose hash is the clue that its opening left.
     pub start: Option<Mark>,
     pub undecoded: Undecoded,
     /// Its owner has accepted that.
@@ -107,6 +108,10 @@ impl FileEntry {
     pub fn stream_id(&self) -> u64 {
         let in_key = || u64::from_str_radix(self.file.key.split_once(DISPLACED)?.1, 16).ok();
         self.facts.stream.as_ref().map(|stream| stream.id).or_else(in_key).unwrap_or(self.file.id.0)
+    }
+
+    pub(crate) fn opening_clue(&self) -> Option<u64> {
+        self.facts.start.filter(|it| it.bytes == 0).map(|it| it.hash)
     }
 
     pub fn take(&self, share: Share) -> Take {

@@ -50,6 +50,8 @@ pub(super) struct Item {
     pub past: Arc<Past>,
     /// If it is read from its only copy, the fewest records and asides that may replace that.
     pub fewest_records: Option<u64>,
+    /// If it is compressed and has a hole, where that begins.
+    pub readable_bytes: Option<u64>,
 }
 
 impl Item {
@@ -68,6 +70,7 @@ impl Item {
             needs_copy: false,
             past,
             fewest_records: None,
+            readable_bytes: None,
         }
     }
 
@@ -100,8 +103,10 @@ pub(super) struct Admitted {
 }
 
 impl Admitted {
-    pub fn subject(&self, patience: Duration) -> Subject<'_> {
+    pub fn subject(&self, node: &Node) -> Subject<'_> {
         let Self { item, leased, .. } = self;
+        let patience = node.config.writer_patience_for(&item.source);
+        let is_as_leased = item.file.version.same_content(&leased.task.version);
         Subject {
             file: item.file.clone(),
             source: item.source.clone(),
@@ -113,7 +118,14 @@ impl Admitted {
             is_old: item.historical,
             is_open: item.is_open,
             is_still: if self.folder.is_some() { !item.is_open } else { leased.known_for >= patience },
+            still_for: if is_as_leased { leased.known_for } else { Duration::ZERO },
+            has_kin: node.sightings.contain(self.with_kin()),
         }
+    }
+
+    /// The state of an object that was found to open like another.
+    pub fn with_kin(&self) -> (SourceId, &str) {
+        (self.item.file.source, &self.item.file.key)
     }
 
     /// It is to be indexed again, and another file has had its key since.

@@ -20,6 +20,7 @@ use spoor_store::ReadError;
 use tokio::sync::mpsc;
 
 use super::admit::Item;
+use super::identity::Opening;
 use super::input::FileInput;
 use super::marks::{HEAD_BYTES, Marker};
 use super::pass::{Findings, Pass};
@@ -65,6 +66,7 @@ pub(super) struct FileResult {
     pub findings: Findings,
     pub mark: Mark,
     pub head: Mark,
+    pub opening: Option<Opening>,
     pub digest: Option<u64>,
     pub version_id: Option<VersionId>,
     /// Some block has no copy.
@@ -126,6 +128,7 @@ pub(super) fn index(plan: Plan, inputs: Vec<FileInput>) -> ReadResults {
         findings: Findings::default(),
         mark: Mark::default(),
         head: Mark::default(),
+        opening: None,
     };
     let results = ReadResults { files: plan.items.iter().map(unread).collect(), ..ReadResults::default() };
     let crew = Arc::new(Crew {
@@ -214,7 +217,9 @@ impl Crew {
             records += block.record_count() as u64;
             in_place |= !block.is_copied();
             if blocks == 1 {
-                self.state.lock().results.files[at].starts_in_place = in_place;
+                let opening = Opening::of(block);
+                let file = &mut self.state.lock().results.files[at];
+                (file.starts_in_place, file.opening) = (in_place, opening);
             }
             *bytes_read += block.bytes().len() as u64;
             // The reader learns of ambiguous dates only from blocks that it indexes itself.
@@ -238,7 +243,8 @@ impl Crew {
         let (settings, following) =
             (&item.settings(), Following { is_open: item.is_open, on_text, earlier_asides });
         let read = contain(|| {
-            follow_file(&mut input, file.clone(), settings, self.plan.options, following, &mut sink)
+            let mut stored = std::io::Read::take(&mut input, item.readable_bytes.unwrap_or(u64::MAX));
+            follow_file(&mut stored, file.clone(), settings, self.plan.options, following, &mut sink)
         });
         let is_refused = matches!(read, Ok(Err(_))) && item.file.version.size <= MOST_BYTES_READ_IN_VAIN;
         if is_refused || matches!(read, Ok(Ok(FileSummary { unreadable: Some(_), .. }))) {

@@ -24,6 +24,7 @@ use super::folder::Folder;
 use super::from_old_version::use_old_versions;
 use super::identity::{self, Context, Verdict as Identity};
 use super::input::FileInput;
+use super::kin::{self, Kin};
 use super::old_logs::OldLogs;
 use super::origin::Origin;
 use super::past::Review;
@@ -185,11 +186,7 @@ impl Job {
         let context =
             &Context { node: &node, ledger, tools: &tools, divisions: divisions(&node, ledger.snapshot()) };
         let compare = |file: Admitted| async move {
-            let verdict = identity::compare(
-                context,
-                &file.subject(context.node.config.writer_patience_for(&file.item.source)),
-            )
-            .await;
+            let verdict = identity::compare(context, &file.subject(context.node)).await;
             (file, verdict)
         };
         let verdicts: Vec<_> = stream::iter(files).map(compare).buffered(COMPARISONS_AT_ONCE).collect().await;
@@ -209,6 +206,7 @@ impl Job {
                     let item = Arc::make_mut(&mut file.item);
                     item.needs_copy = plan.needs_copy || matches!(file.origin, Origin::Copy(_));
                     item.is_open |= plan.has_saved_tail;
+                    item.readable_bytes = plan.readable_bytes;
                     let of_source = || OldLogs::of(ledger.snapshot(), &item.source);
                     let old_logs = old_logs.entry(item.source.id).or_insert_with(of_source);
                     file.plan = plan;
@@ -386,6 +384,14 @@ impl Job {
             );
             return Ok(());
         }
+        if let Some(at) = self.to_read.iter().zip(&results.files).position(has_gone_on_unseen) {
+            let admitted = self.to_read.remove(at);
+            self.give_up(admitted, Fault::Store(ReadError::Changed));
+            return Ok(());
+        }
+        if self.compare_with_kin(&results.files).await? {
+            return Ok(());
+        }
         let mut misjudged = Vec::new();
         for (admitted, result) in self.to_read.iter_mut().zip(&results.files) {
             if !results.spoiled && note_misjudgement(&self.tools, admitted, result).await {
@@ -423,6 +429,28 @@ impl Job {
             async move { rules.note_recognised(source, &kinds).await.ok() }
         };
         tokio::join!(self.publish(files, uploaded), join_all(results.recognised.into_iter().map(note))).0
+    }
+
+    /// True if some object has turned out to need a comparison, so that what was read is of no use.
+    async fn compare_with_kin(&mut self, results: &[FileResult]) -> Result<bool, Outcome> {
+        let ledger = self.node.catalog.ledger();
+        let found = kin::find(&ledger, &mut self.to_read, results).await.map_err(trouble)?;
+        if found.iter().all(|kin| *kin == Kin::None) {
+            return Ok(false);
+        }
+        let mut others = Vec::new();
+        for (file, kin) in std::mem::take(&mut self.to_read).into_iter().zip(found) {
+            if kin == Kin::None {
+                others.push(file);
+            } else {
+                self.node.sightings.note(file.with_kin());
+                self.to_read.extend((kin == Kin::InLedger).then_some(file));
+            }
+        }
+        self.compare(&ledger).await?;
+        recall(&self.node, &ledger, self.to_read.iter_mut().collect()).await?;
+        self.to_read.append(&mut others);
+        Ok(true)
     }
 
     async fn publish(
@@ -549,6 +577,14 @@ async fn recall(node: &Node, ledger: &Ledger, mut files: Vec<&mut Admitted>) -> 
         Arc::make_mut(&mut file.item).past = Arc::new(past);
     }
     Ok(())
+}
+
+/// A mapped log gains lines under one version. They are news, and must not be taken for lines that are indexed again.
+fn has_gone_on_unseen((file, result): (&Admitted, &FileResult)) -> bool {
+    let digests = file.replaces.as_ref().and_then(|entry| entry.facts.digest).zip(result.digest);
+    file.item.is_redone
+        && matches!(file.origin, Origin::Directory(_))
+        && digests.is_some_and(|(old, new)| old != new)
 }
 
 /// True if reading the file has shown that it must be read in another way.

@@ -99,20 +99,20 @@ pub(crate) fn head(stored: &mut dyn Read) -> Vec<u8> {
     head
 }
 
-/// Whether a run of zeros beyond this place in the text has more text after it.
-pub(super) fn has_hole(text: &mut dyn Read, from: u64) -> bool {
-    let (mut buffer, mut zeros) = (vec![0; READ_BYTES], 0);
+/// Where the first run of so many zeros begins that lies beyond `from`, and has more bytes after it.
+pub(super) fn first_hole(text: &mut dyn Read, from: u64, least: usize) -> Option<u64> {
+    let (mut buffer, mut zeros, mut start) = (vec![0; READ_BYTES], 0, from);
     let _ = io::copy(&mut text.take(from), &mut io::sink());
     while let Ok(length @ 1..) = text.read(&mut buffer) {
-        if zeros == 0 && !buffer[..length].contains(&0) {
-            continue;
-        }
-        for &byte in &buffer[..length] {
-            if byte != 0 && zeros >= FILL_BYTES_MIN {
-                return true;
+        if zeros > 0 || buffer[..length].contains(&0) {
+            for (at, &byte) in (start..).zip(&buffer[..length]) {
+                if byte != 0 && zeros >= least {
+                    return Some(at - zeros as u64);
+                }
+                zeros = if byte == 0 { zeros + 1 } else { 0 };
             }
-            zeros = if byte == 0 { zeros + 1 } else { 0 };
         }
+        start += length as u64;
     }
-    false
+    None
 }

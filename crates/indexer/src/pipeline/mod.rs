@@ -18,6 +18,7 @@ mod identity;
 mod index_copy;
 mod input;
 mod job;
+mod kin;
 mod local;
 mod marks;
 mod neighbours;

@@ -10,7 +10,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{FileEntry, Snapshot};
 use spoor_model::{Source, Timestamp};
-use spoor_records::text_of;
+use spoor_records::{FILL_BYTES_MIN, text_of};
 use spoor_store::is_draft;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -29,7 +29,7 @@ pub(super) struct OldLog {
     identity: u64,
     modified: Timestamp,
     is_plain: bool,
-    /// As it is stored.
+    /// As it is stored, without the zeros that its writer has yet to fill.
     bytes: u64,
     /// A hash, which shows that it has not been emptied and filled anew.
     end: u64,
@@ -48,6 +48,20 @@ fn hash_of_end(file: &File, bytes: u64) -> Option<u64> {
     let mut end = vec![0; bytes.min(END_BYTES) as usize];
     let start = bytes - end.len() as u64;
     file.read_exact_at(&mut end, start).ok().map(|()| xxh3_64(&end))
+}
+
+fn bytes_before_fill(file: &File, size: u64) -> Option<u64> {
+    let (mut end, mut chunk) = (size, Vec::new());
+    while end > 0 {
+        chunk.resize(end.min((size - end).clamp(END_BYTES, 1 << 20)) as usize, 0);
+        end -= chunk.len() as u64;
+        file.read_exact_at(&mut chunk, end).ok()?;
+        if let Some(last) = chunk.iter().rposition(|byte| *byte != 0) {
+            end += last as u64 + 1;
+            break;
+        }
+    }
+    Some(if size - end >= FILL_BYTES_MIN as u64 { end } else { size })
 }
 
 /// Whether a place in the file is the same place in its text.
@@ -70,8 +84,8 @@ impl OldLogs {
         let note = |key: String| {
             let file = open(&root.join(&key)).ok()?;
             let Stat { identity, version, .. } = Stat::of(&file.metadata().ok()?).ok()?;
-            let (bytes, is_plain) = (version.size, is_plain(&file) == Some(true));
-            let end = hash_of_end(&file, bytes).filter(|_| bytes > 0)?;
+            let (bytes, is_plain) = (bytes_before_fill(&file, version.size)?, is_plain(&file) == Some(true));
+            let end = hash_of_end(&file, bytes).filter(|_| version.size > 0)?;
             let key = if key.len() <= KEY_BYTES_MAX { key } else { String::new() };
             Some(OldLog { key, identity, modified: version.modified, is_plain, bytes, end })
         };
@@ -116,6 +130,11 @@ impl OldLog {
     /// Whether the entry, which has this text, may have left out its last line.
     pub fn goes_beyond(&self, entry: &FileEntry) -> bool {
         entry.facts.unfinished || entry.facts.stream.as_ref().is_some_and(|it| it.mark.bytes < self.bytes)
+    }
+
+    /// Whether the file had room for more lines, which would change neither its size nor its date.
+    pub fn has_room_in(&self, file: &Stat) -> bool {
+        self.is_file(file) && self.bytes < file.version.size
     }
 
     pub fn was_emptied(&self, later: &FileEntry) -> bool {

@@ -1,5 +1,7 @@
 //! Finds how much of a local file's text was there when its source was added, so that those lines do not page.
 
+use std::sync::Arc;
+
 use spoor_catalog::{CatalogError, Clue, FileEntry, FileOutcome, Guard, Ledger};
 use spoor_model::rotation::uncompressed;
 use spoor_model::{Overwrites, Reading};
@@ -51,9 +53,10 @@ pub(super) async fn note(
             logs.extend((holder == continued.map(FileEntry::stream_id)).then(|| log.clone()));
         }
     }
+    let may_have_gone_on = logs.first().is_some_and(|log| log.has_room_in(&stat));
     let found = match logs.first() {
         None => None,
-        Some(log) if item.historical => Some((log.clue(), 0)),
+        Some(log) if item.historical && !may_have_gone_on => Some((log.clue(), 0)),
         Some(_) => {
             let folder = folder.clone();
             let find = move || {
@@ -65,6 +68,9 @@ pub(super) async fn note(
     };
     if let Some((hash, bytes)) = found {
         *historical_bytes = bytes;
+        if may_have_gone_on {
+            Arc::make_mut(item).historical = false;
+        }
         if continued.is_none() {
             plan.clues.push(Clue { hash, guard: Guard::Any(0) });
         }

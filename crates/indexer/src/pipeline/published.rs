@@ -1,6 +1,6 @@
 //! What the ledger is to say of a file once it has been read, has failed, or has turned out to be a copy.
 
-use spoor_catalog::{FileFacts, FileOutcome, Original, PublishedFile, Stream, Succession};
+use spoor_catalog::{FileFacts, FileOutcome, Mark, Original, PublishedFile, Stream, Succession};
 use spoor_model::{FileRef, ObjectId, TimeRange};
 use spoor_records::FileSummary;
 
@@ -45,6 +45,7 @@ pub(super) fn indexed(
     let outcome = FileOutcome::Indexed { records, log_bytes, time, warning };
     let mut file = PublishedFile { alerts, ..published(admitted, outcome, plan.succession()) };
     file.file.version.id = result.version_id;
+    let opening = result.opening.filter(|_| admitted.folder.is_none());
     file.facts = FileFacts {
         guessed_times: doubts.guessed_times,
         records_without_fields: doubts.without_fields,
@@ -56,6 +57,7 @@ pub(super) fn indexed(
         copied: !result.in_place,
         copy_is_apart: !result.starts_in_place,
         stream: Some(stream.clone()),
+        start: opening.map(|it| Mark { bytes: 0, hash: it.clue() }),
         ..file.facts
     };
     // Or a live log would have to be dismissed again each time that it grows.

@@ -62,6 +62,13 @@ impl Logs {
         self.files = files.clone();
     }
 
+    /// What changes next gets a later date.
+    pub async fn tick(&self) {
+        if let Some(directory) = &self.directory {
+            directory.tick().await;
+        }
+    }
+
     /// The block's bytes in the version that was indexed, if the store has that.
     pub async fn by_version(&self, block: &BlockInfo) -> Option<Vec<u8>> {
         let old =
@@ -70,8 +77,9 @@ impl Logs {
     }
 
     /// Empty if there is no such file.
-    pub fn bytes(&self, key: &str) -> Vec<u8> {
-        self.files.get(key).map_or_else(Vec::new, |file| bytes_of(key, file))
+    pub async fn bytes(&self, key: &str) -> Vec<u8> {
+        let Ok(file) = self.store.get(&object_path(key)).await else { return Vec::new() };
+        file.bytes().await.unwrap().into()
     }
 }
 

@@ -12,7 +12,10 @@
 mod history;
 mod judge;
 mod logs;
+mod relatives;
+mod scene;
 mod spoor;
+mod transfers;
 mod writer;
 
 use std::collections::BTreeMap;

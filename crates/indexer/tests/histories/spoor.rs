@@ -18,9 +18,9 @@ use crate::logs::Logs;
 
 pub struct Spoor {
     pub stepper: Stepper,
-    source: SourceId,
-    catalog: Catalog,
-    alerts: Alerts,
+    pub source: SourceId,
+    pub catalog: Catalog,
+    pub alerts: Alerts,
     index: Store,
 }
 
@@ -79,7 +79,7 @@ impl Spoor {
                 reader.blocks_of(|id| !segment.hidden.contains(&id), segment.meta.time).await.unwrap();
             for block in blocks.into_iter().filter(|block| block.info.first_record < FIRST_ASIDE) {
                 let (info, sidecar) = (&block.info, block.sidecar.read(&index).await.unwrap());
-                let (file, records) = (logs.bytes(&info.file.key), own_records(info).unwrap() as usize);
+                let (file, records) = (logs.bytes(&info.file.key).await, own_records(info).unwrap() as usize);
                 let raw = file.get(info.raw.start as usize..info.raw.end as usize).unwrap_or_default();
                 answers.count = answers.count.map(|count| count + records);
                 let old = logs.by_version(info).await;

@@ -7,9 +7,9 @@ use spoor_model::{FileId, FileRef};
 
 use super::{Draft, Stop};
 use crate::codec;
-use crate::state::PublishedFile;
 use crate::state::rows::{Table, clue_key};
 use crate::state::succession::{Clue, Guard, Lead, Succession, name_in};
+use crate::state::{FileEntry, PublishedFile};
 
 /// Many logs start alike, and the newest streams are the ones that get rotated.
 const LEADS_PER_CLUE: usize = 16;
@@ -66,6 +66,31 @@ impl Draft<'_> {
             self.write(key, Some(codec::encode(&leads)));
         }
         Ok(overtaken)
+    }
+
+    /// Every object leaves a clue, which must not outlast its lines. It takes entries before and after a change.
+    pub(super) fn remove_openings(
+        &mut self,
+        entries: &[(Option<FileEntry>, Option<FileEntry>)],
+    ) -> Result<(), Stop> {
+        let mut ended = BTreeMap::<_, Vec<u64>>::new();
+        for (old, new) in entries {
+            if let Some(old) = old
+                && let Some(clue) = old.opening_clue()
+                && new.as_ref().and_then(FileEntry::opening_clue).is_none()
+            {
+                ended.entry(clue_key(old.file.source, clue)).or_default().push(old.stream_id());
+            }
+        }
+        let keys = Vec::from_iter(ended.keys().cloned());
+        let decode =
+            |row: Option<_>| row.map_or(Ok(Vec::<Lead>::new()), |row: &bytes::Bytes| codec::decode(row));
+        let lists: Vec<_> = self.read(&keys)?.into_iter().map(decode).collect::<Result<_, _>>()?;
+        for ((key, streams), mut leads) in ended.into_iter().zip(lists) {
+            leads.retain(|lead| !streams.contains(&lead.stream));
+            self.write(key, (!leads.is_empty()).then(|| codec::encode(&leads)));
+        }
+        Ok(())
     }
 
     /// The files that name a key or a clue as absent which has a row by now.

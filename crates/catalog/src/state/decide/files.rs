@@ -129,6 +129,7 @@ impl Draft<'_> {
         self.leave(Vec::from_iter(
             clues.iter().map(|(file, stream, hash)| (file, *stream, Clue::unguarded(*hash))),
         ))?;
+        self.remove_openings(&replaced)?;
         self.hide(forgotten.iter())?;
         self.replace(source, &replaced, None)
     }

@@ -2,40 +2,41 @@
 //!
 //! Growth, a rename and compression are settled by marks alone. Records are hashed only when a gone text is in reach.
 
+mod waiting;
+
 use std::cmp::Reverse;
 use std::io::Read;
 use std::time::Duration;
 
 use spoor_alerts::Lineage;
 use spoor_catalog::{FileOutcome, Mark, Original, Share};
-use spoor_model::rotation::{earlier_keys, uncompressed};
-use spoor_model::{BlockInfo, FIRST_ASIDE, Overwrites, Reading, SourceId, TimeRange, Timestamp};
+use spoor_model::rotation::{earlier_keys, follows, split, uncompressed};
+use spoor_model::{BlockInfo, FIRST_ASIDE, FileId, Overwrites, Reading, SourceId, TimeRange, Timestamp};
 use spoor_store::ReadError;
 
 use super::earlier::{Earlier, Found, Search, has_text, next_generation};
 use super::evidence::{Copying, Pair, Relation, SharedStart};
-use super::lines::{Equality, Line, Survey, Surveyor, times_of};
+use super::lines::{Equality, Line, Survey, Surveyor, has_two_times, times_of};
 use super::plan::{Gift, Giver, Plan, Verdict, add_matches_of};
-use super::presence::{Proof, has_inode_of, holder_of, look, starts_with};
+use super::presence::{Proof, has_inode_of, holder_of, look, starts_with, unless_unreadable};
+use super::samples::{Sample, Samples};
 use super::subject::{Context, Seen, Subject, blocking, unavailable};
 use super::{saved, unmarked};
 use crate::failure::facts_under;
 use crate::pipeline::local::explain;
-use crate::pipeline::marks::{HEAD_BYTES, Marker, has_hole};
+use crate::pipeline::marks::{HEAD_BYTES, Marker};
 use crate::pipeline::origin::Origin;
 use crate::readable::old_version_of;
 
 /// Other settings can move a time by as much as the zones differ.
 const ZONES_APART: Duration = Duration::from_hours(26);
-/// A file that is never still stops being waited for at this multiple of the patience, so that it alerts in time.
-const PATIENCES_OF_A_BUSY_FILE: u32 = 3;
 /// Under `replace`, so many earlier versions of a key are remembered for their alerts.
 const MEMORIES_KEPT: usize = 4;
 
 pub async fn compare(context: &Context<'_>, subject: &Subject<'_>) -> Result<Verdict, ReadError> {
     let search = Search::new(context, subject);
     let found = search.by_name().await.map_err(unavailable)?;
-    let file = Seen { key: subject.file.key.clone(), version: subject.file.version.clone(), stat: None };
+    let file = Seen::object(subject.file.key.clone(), subject.file.version.clone());
     let mut comparison = Comparison {
         context,
         subject,
@@ -45,6 +46,7 @@ pub async fn compare(context: &Context<'_>, subject: &Subject<'_>) -> Result<Ver
         reading: facts_under(&subject.source.settings.read).reading,
         text: None,
         log: None,
+        samples: Vec::new(),
         plan: Plan::default(),
     };
     Ok(match comparison.run().await? {
@@ -76,6 +78,8 @@ struct Comparison<'a> {
     text: Option<Mark>,
     /// That of the first text that it has taken lines from.
     log: Option<u64>,
+    /// Some of its new lines, each with the entries that have an equal one.
+    samples: Vec<(Sample, Vec<FileId>)>,
     plan: Plan,
 }
 
@@ -110,12 +114,17 @@ impl Comparison<'_> {
         if subject.is_redone {
             return Ok(Outcome::Index);
         }
-        if self.is_being_filled().await? {
+        if self.is_being_filled().await? || self.is_being_overwritten().await? {
             return Ok(Outcome::Wait);
         }
+        self.find_by_lines().await?;
+        self.note_strangers().await?;
         let mut outcome = self.settle_copies().await?;
         if outcome == Outcome::Index {
             outcome = self.take_gone_lines().await?;
+        }
+        if outcome == Outcome::Index && self.repeats_another_text() {
+            outcome = Outcome::Wait;
         }
         if outcome != Outcome::Wait && subject.source.settings.overwrites == Overwrites::Replace {
             self.dismiss_earlier_versions().await?;
@@ -166,7 +175,7 @@ impl Comparison<'_> {
             (self.plan.identity, self.file.stat) = (Some(stat.identity), Some(stat));
         }
         self.plan.head = self.read_text(|text| bytes_of(text, 0, HEAD_BYTES)).await?;
-        Ok(())
+        self.end_at_packed_hole().await
     }
 
     async fn read_text<T: Default + Send + 'static>(
@@ -299,34 +308,74 @@ impl Comparison<'_> {
         Ok(())
     }
 
-    fn may_wait(&self) -> bool {
-        !self.subject.is_still && !self.subject.is_old
-    }
-
     /// Lines of one instant soon end, or go on to another. Those without times may repeat all day.
     fn may_wait_with(&self, shared: TimeRange) -> bool {
         self.may_wait() && (!shared.is_empty() || self.is_young())
     }
 
-    fn is_young(&self) -> bool {
-        let age_max =
-            self.context.node.config.writer_patience_for(&self.subject.source) * PATIENCES_OF_A_BUSY_FILE;
-        self.file.stat.as_ref().is_none_or(|it| it.born.is_some_and(|born| it.changed.since(born) < age_max))
+    /// Finds the texts that share lines with a file that is new, or has a new text.
+    async fn find_by_lines(&mut self) -> Result<(), ReadError> {
+        let (is_local, is_new) = (self.file.stat.is_some(), self.log.is_none());
+        let has_more = self.text.is_none_or(|text| text.bytes > self.plan.old_bytes);
+        let is_wanted = match is_local {
+            true => !self.subject.is_old && (is_new || (has_more && self.may_wait() && self.is_young())),
+            false => is_new,
+        };
+        if !is_wanted || self.plan.head.is_empty() {
+            return Ok(());
+        }
+        let surveyor = Surveyor { from: self.plan.old_bytes, ..self.surveyor() };
+        let read = move |stored: &mut dyn Read| Samples::read(surveyor, !is_local, stored);
+        let samples = self.subject.read(self.context.tools, &self.file, read).await?.unwrap_or_default();
+        if let Some(opening) = samples.opening.filter(|_| !is_local) {
+            self.search.by_opening(&mut self.found, opening).await.map_err(unavailable)?;
+        }
+        // An object matters only to the texts that it starts like.
+        let hunted = if is_local { usize::MAX } else { usize::from(!self.subject.is_old) };
+        for sample in samples.lines.into_iter().take(hunted) {
+            let holders = sample.holders(self.context, self.subject).await?;
+            self.samples.push((sample, holders.iter().map(|it| it.file.id).collect()));
+            self.search.add_own(&mut self.found, holders);
+        }
+        self.compare_starts().await
     }
 
-    /// A download in parts has zeros where a part is still to come.
-    async fn is_being_filled(&self) -> Result<bool, ReadError> {
-        let (is_plain, from) = (uncompressed(&self.file.key) == self.file.key, self.plan.old_bytes);
-        // A log that is emptied while its writer goes on at the old place starts with zeros for good.
-        let is_emptied = self.subject.own.is_some_and(|own| {
-            let has_had_text =
-                if has_text(own) { !self.plan.continues_own } else { own.facts.generation > 0 };
-            has_had_text && own.file.version.etag.inode() == self.file.version.etag.inode()
-        });
-        if self.file.stat.is_none() || is_emptied || !is_plain || !self.may_wait() || !self.is_young() {
-            return Ok(false);
+    /// A name is made from the nearest that fits. So `web1/app.log.1` is no namesake of `web2/app.log` if there has been a
+    /// `web1/app.log`.
+    async fn note_strangers(&mut self) -> Result<(), ReadError> {
+        for at in 0..self.found.entries.len() {
+            let (earlier, key) = (&self.found.entries[at], &*self.file.key);
+            let relation = self.relation(earlier);
+            if relation.is_same_folder
+                || relation.is_same_inode
+                || relation.has_draft
+                || !self.may_share_start(earlier)
+            {
+                continue;
+            }
+            let is_in_its_folder = |name: &str| split(name).0 == split(key).0;
+            if is_in_its_folder(earlier.first_name()) || earlier.links().iter().any(|it| is_in_its_folder(it))
+            {
+                continue;
+            }
+            let mut is_stranger = split(key).1 == split(&earlier.name).1
+                && self.subject.own.is_some_and(|own| has_text(own) || own.facts.generation > 0);
+            let names = [(key, &*earlier.name), (key, earlier.first_name()), (&*earlier.name, key)];
+            for (later, former) in names.into_iter().filter(|(later, former)| follows(later, former)) {
+                let nearer = [split(later).0, split(former).1].concat();
+                is_stranger = is_stranger
+                    || self
+                        .context
+                        .ledger
+                        .file(self.subject.file.source, &nearer)
+                        .await
+                        .map_err(unavailable)?
+                        .is_some()
+                    || unless_unreadable(look(self.subject, &nearer).await)?.is_some();
+            }
+            self.found.entries[at].is_stranger = is_stranger;
         }
-        self.read_text(move |text| has_hole(text, from)).await
+        Ok(())
     }
 
     fn surveyor(&self) -> Surveyor {
@@ -360,7 +409,15 @@ impl Comparison<'_> {
                 && earlier.stream().is_none_or(|it| it.mark.bytes > text.bytes);
             let is_alike = earlier.whole.is_some() || (may_be_longer && !has_own_lines);
             let has_lines = earlier.entry.records() > 0 || earlier.entry.outcome == FileOutcome::Expired;
-            if !is_alike || !has_lines || !self.relation(earlier).is_namesake {
+            if !is_alike || !has_lines {
+                continue;
+            }
+            let is_namesake = self.relation(earlier).is_namesake;
+            let may_be_its_archive =
+                self.has_sample_of(earlier) && self.file.stat.is_some() && !earlier.is_stranger;
+            if !(is_namesake
+                || (may_be_its_archive && earlier.whole.is_none() && self.is_broken_off().await?))
+            {
                 continue;
             }
             let Some(other) = self.holder_of(at).await? else { continue };
@@ -373,6 +430,10 @@ impl Comparison<'_> {
             if !is_its_start {
                 let Some(bytes) = earlier.whole else { continue };
                 match pair.copying(earlier.entry.stated(), is_younger) {
+                    // Its start stands for one text only, unless the other is a copy beside it that was read too early.
+                    _ if (has_own_lines || !shorter.is_empty())
+                        && !relation.is_near()
+                        && !relation.has_draft => {}
                     Copying::Sure => shorter.push((at, bytes)),
                     _ if has_own_lines || self.subject.is_old || !shorter.is_empty() => {}
                     // The other is looked at again, and shows its lines if it stays.
@@ -407,18 +468,35 @@ impl Comparison<'_> {
             // A mirror writes over old files, whose births then say nothing.
             let is_rewritten =
                 !times.is_empty() && relation.follows && self.file.version.modified >= birth(&other);
-            match pair.copying(times, is_younger || is_rewritten) {
+            // All of a dated text under the next name, however short it is.
+            let is_rotated = earlier.whole == Some(text.bytes)
+                && !times.is_empty()
+                && relation.follows
+                && !self.subject.is_old
+                && !was_written_after(&other, &self.file);
+            let copying = match pair.copying(times, is_younger || is_rewritten) {
+                _ if !is_namesake && !has_two_times(times) => Copying::No,
+                Copying::Likely if self.found.entries.iter().any(|it| self.has_all_of_gone(it)) => {
+                    Copying::No
+                }
+                Copying::Likely if is_rotated => Copying::Sure,
+                copying => copying,
+            };
+            match copying {
                 Copying::Sure => {
                     return Ok(Outcome::Copy(Original { key: other.key, etag: other.version.etag }));
                 }
                 Copying::Likely if relation.is_followed && was_written_after(&self.file, &other) => {}
-                Copying::Likely if self.found.entries.iter().any(|it| self.has_all_of_gone(it)) => {}
                 Copying::Likely if self.may_wait_with(times) => return Ok(Outcome::Wait),
                 Copying::Likely | Copying::No => {}
             }
         }
         shorter.into_iter().rev().for_each(|(at, bytes)| self.give(at, Gift::Whole(bytes)));
         Ok(Outcome::Index)
+    }
+
+    fn has_sample_of(&self, earlier: &Earlier) -> bool {
+        self.samples.iter().any(|(_, holders)| holders.contains(&earlier.entry.file.id))
     }
 
     /// Were it given up half way, nothing would show that the next attempt has its lines.
@@ -432,9 +510,11 @@ impl Comparison<'_> {
 
     /// Whether the subject is exactly a gone text whose name it follows, and so no copy that is still being written.
     fn has_all_of_gone(&self, earlier: &Earlier) -> bool {
-        let is_gone = earlier.entry.facts.gone || earlier.entry.is_displaced();
-        let is_all = earlier.whole.is_some() && earlier.whole == self.text.map(|text| text.bytes);
-        is_gone && is_all && self.pair(earlier).is_next_part()
+        earlier.seems_gone() && self.is_exactly(earlier) && self.pair(earlier).is_next_part()
+    }
+
+    fn is_exactly(&self, earlier: &Earlier) -> bool {
+        earlier.whole.is_some() && earlier.whole == self.text.map(|text| text.bytes)
     }
 
     fn pair(&self, earlier: &Earlier) -> Pair {
@@ -473,19 +553,25 @@ impl Comparison<'_> {
         while let Some(earlier) = self.found.entries.get(at) {
             let pair = self.pair(earlier);
             let may_start = self.may_share_start(earlier)
-                && (earlier.whole.is_some() || pair.relation.is_namesake || pair.is_next_part());
+                && (earlier.whole.is_some()
+                    || pair.relation.is_namesake
+                    || pair.is_next_part()
+                    || self.has_sample_of(earlier))
+                && (!earlier.is_stranger || self.is_exactly(earlier));
             // Looking for an inode reads folders, so an entry that seems gone is asked after only if it would give.
-            let seems_gone = earlier.entry.facts.gone || earlier.entry.is_displaced();
-            if (may_start || pair.relation.is_near()) && (seems_gone || self.holder_of(at).await?.is_none()) {
+            if (may_start || pair.relation.is_near())
+                && (earlier.seems_gone() || self.holder_of(at).await?.is_none())
+            {
                 at += 1;
             } else {
                 self.found.present.push(self.found.entries.remove(at));
             }
         }
-        let is_all = |it: &Earlier| it.whole.is_some() && it.whole == self.text.map(|text| text.bytes);
+        self.take_from_replaced().await?;
+        self.found.entries.sort_by_key(|it| it.is_stranger);
         let is_plain_move = |it: &Earlier| {
             let start = SharedStart { times: it.entry.stated(), is_whole: true };
-            is_all(it)
+            self.is_exactly(it)
                 && self.log.is_none()
                 && !it.is_rest()
                 && !it.entry.is_gap()
@@ -501,8 +587,11 @@ impl Comparison<'_> {
         if self.plan.head.is_empty() || !has_more || (self.found.entries.is_empty() && !may_find_more) {
             return Ok(Outcome::Index);
         }
-        let mut lines = self.lines().await?;
+        // Replaced versions are compared with all of it.
+        let is_replacing = self.subject.source.settings.overwrites == Overwrites::Replace;
+        let mut lines = self.lines(if is_replacing { 0 } else { self.plan.old_bytes }).await?;
         lines.survey.take_start(self.plan.old_bytes, &[]);
+        lines.survey.take_numbers(&self.plan.taken);
         let times = times_of(&lines.survey.lines);
         if !times.is_empty() && self.search.may_have_gone_texts() {
             self.find_by_time(times).await?;
@@ -539,11 +628,30 @@ impl Comparison<'_> {
         Ok(if self.log.is_some() { Outcome::Index } else { outcome })
     }
 
-    async fn lines(&self) -> Result<Lines, ReadError> {
-        // Replaced versions are compared with all of it.
-        let is_replacing = self.subject.source.settings.overwrites == Overwrites::Replace;
-        let surveyor =
-            Surveyor { from: if is_replacing { 0 } else { self.plan.old_bytes }, ..self.surveyor() };
+    /// A file that was read under a passing name, and has then been renamed over another, is compared with that in full.
+    async fn take_from_replaced(&mut self) -> Result<(), ReadError> {
+        let is_renamed =
+            |it: &spoor_catalog::FileEntry| it.name() != self.file.key && !follows(&self.file.key, it.name());
+        let Some(own) =
+            self.subject.own.filter(|_| self.log.is_some() && self.plan.continued().is_some_and(is_renamed))
+        else {
+            return Ok(());
+        };
+        let Some(at) = self.position(|it| it.entry.file.id == own.file.id && has_two_times(own.stated()))
+        else {
+            return Ok(());
+        };
+        let mut lines = self.lines(0).await?;
+        let times = times_of(&lines.survey.lines);
+        self.take_from(at, &mut lines, times).await?;
+        self.plan.taken.sort_unstable();
+        self.plan.has_saved_tail &= lines.whole.1.bytes >= self.plan.old_bytes;
+        self.plan.marks.extend(Some(lines.whole.1).filter(|it| it.bytes > 0));
+        Ok(())
+    }
+
+    async fn lines(&self, from: u64) -> Result<Lines, ReadError> {
+        let surveyor = Surveyor { from, ..self.surveyor() };
         let open = self.survey(Surveyor { is_open: true, ..surveyor.clone() }).await?;
         let whole = (open.records, open.mark);
         if surveyor.is_open || !open.is_unfinished {
@@ -590,7 +698,8 @@ impl Comparison<'_> {
         let whole = earlier.whole.map(|_| SharedStart { times: stated_in_all(earlier), is_whole: true });
         let has_lines = earlier.has_lines_at_hand();
         // Lines of a copy that the subject has already are further events, so they are taken one by one.
-        let is_all_free = !earlier.is_rest() && (!has_lines || self.log.is_none());
+        let is_all_free = !earlier.is_rest()
+            && (self.log.is_none() || (!has_lines && (pair.relation.is_near() || pair.is_next_part())));
         if let Some(bytes) =
             earlier.whole.filter(|_| is_all_free && whole.is_some_and(|it| pair.is_shown_by_start(it)))
         {
@@ -652,7 +761,9 @@ impl Comparison<'_> {
                 it.facts.unfinished && it.seq == entry.seq && self.log == Some(earlier.log())
             });
         // A compressed text that breaks off is no finished log, but a transfer that has failed.
-        let is_broken_off = lines.survey.is_cut_short && pair.relation.is_same_key && start.is_some();
+        let is_broken_off = lines.survey.is_cut_short
+            && start
+                .is_some_and(|it| pair.relation.is_same_key || (pair.is_local && has_two_times(it.times)));
         let has_evidence = is_resumed
             || (!has_lines && pair.is_shown_by_overlap(&lines.survey.lines, entry.stated()))
             || is_broken_off
@@ -682,8 +793,9 @@ impl Comparison<'_> {
             });
         }
         // Without a copy nothing tells which of its other lines the subject has, so it must not be counted too.
-        let Relation { is_same_key, is_same_inode, .. } = pair.relation;
-        let is_in_doubt = is_taken || is_same_key || is_same_inode || may_start;
+        let Relation { is_same_key, is_same_inode, is_namesake, .. } = pair.relation;
+        let is_of_its_log = whole.is_some() || is_namesake || pair.is_next_part();
+        let is_in_doubt = is_taken || is_same_key || is_same_inode || (may_start && is_of_its_log);
         let becomes_gap = entry.records() > 0 && is_in_doubt && (meets || pair.needs_no_evidence());
         let share = match becomes_gap || (entry.is_gap() && is_taken) {
             true => Some(Share::Unknown { checksums: unmarked::checksums_of(earlier), given: numbers }),

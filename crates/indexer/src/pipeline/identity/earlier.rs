@@ -16,6 +16,7 @@ use spoor_model::{FileId, FileRef, Overwrites, SourceId, Timestamp};
 use spoor_store::OldVersion;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::opening::Opening;
 use super::sections::Checksums;
 use super::subject::{Context, Subject};
 use crate::exclusions::Exclusions;
@@ -46,9 +47,16 @@ pub(super) struct Earlier {
     pub is_compared: bool,
     /// The subject has its inode, and another text.
     pub is_overwritten: bool,
+    /// It is of another folder's log, whose names only resemble the subject's.
+    pub is_stranger: bool,
 }
 
 impl Earlier {
+    /// By the ledger, which lags behind the store.
+    pub fn seems_gone(&self) -> bool {
+        self.entry.facts.gone || self.entry.is_displaced()
+    }
+
     pub fn stream(&self) -> Option<&Stream> {
         self.entry.facts.stream.as_ref()
     }
@@ -167,12 +175,14 @@ impl<'a> Search<'a> {
             has_given_start,
             is_compared,
             is_overwritten,
+            is_stranger: false,
         });
     }
 
     /// By its key and the names that go with that.
     pub async fn by_name(&self) -> Result<Found, CatalogError> {
-        let (mut found, subject) = (Found::default(), self.subject);
+        let (mut found, subject) =
+            (Found { has_kin: self.subject.has_kin, ..Found::default() }, self.subject);
         for scope in &self.scopes {
             let own = match scope.other {
                 None => subject.own.cloned(),
@@ -306,6 +316,21 @@ impl<'a> Search<'a> {
             }
         }
         Ok(())
+    }
+
+    /// The objects that open as it does, under any key.
+    pub async fn by_opening(&self, found: &mut Found, opening: Opening) -> Result<(), CatalogError> {
+        for hash in opening.clues() {
+            let leads = self.follow(found, &self.scopes[0], hash).await?;
+            let guard = Guard::Namesakes(leads.first().map_or(0, |lead| lead.stream));
+            found.clues.extend((hash == opening.clue()).then_some(Clue { hash, guard }));
+        }
+        Ok(())
+    }
+
+    /// Entries of the subject's own source.
+    pub fn add_own(&self, found: &mut Found, entries: Vec<FileEntry>) {
+        entries.into_iter().for_each(|entry| self.add(found, &self.scopes[0], entry));
     }
 
     /// The gone texts of its family of names whose lines reach to this time or later, if `is_wanted`.

@@ -5,7 +5,7 @@
 
 use spoor_model::rotation::{are_namesakes, follows, split, uncompressed};
 use spoor_model::{Overwrites, TimeRange};
-use spoor_store::without_draft_suffix;
+use spoor_store::{is_draft, without_draft_suffix};
 
 use super::earlier::Earlier;
 use super::lines::{Line, Shared, has_two_times, times_of};
@@ -31,6 +31,9 @@ impl Relation {
     pub fn of(key: &str, name: &str, earlier: &Earlier) -> Self {
         let names = || earlier.links().iter().map(String::as_str).chain([name]);
         let has_draft = is_draft_of(name, key) || is_draft_of(key, name);
+        if earlier.is_stranger {
+            return Self::default();
+        }
         Self {
             has_draft,
             is_same_key: key == name,
@@ -51,9 +54,11 @@ impl Relation {
 }
 
 fn is_draft_of(draft: &str, key: &str) -> bool {
-    let ((folder, draft), key) = (split(draft), split(key));
-    let shown = draft.trim_start_matches('.');
-    draft != key.1 && (folder, without_draft_suffix(shown).unwrap_or(shown)) == key
+    let ((folder, name), (final_folder, final_name)) = (split(draft), split(key));
+    let shown = name.trim_start_matches('.');
+    let is_beside =
+        folder.strip_prefix(final_folder).is_some_and(|below| below.split_terminator('/').all(is_draft));
+    draft != key && is_beside && without_draft_suffix(shown).unwrap_or(shown) == final_name
 }
 
 /// One of two texts starts with the other.
@@ -119,10 +124,17 @@ impl Pair {
 
     pub fn is_shown_by_start(self, start: SharedStart) -> bool {
         let Relation { is_same_key, is_namesake, .. } = self.relation;
-        // A file in a directory can be moved anywhere. Two objects under unrelated keys are two deliveries.
-        let may_be_it = is_same_key || is_namesake || (start.is_whole && self.is_local);
-        let is_archived = self.may_be_archive && start.is_whole && !is_same_key && !start.times.is_empty();
-        let is_telling = has_two_times(start.times) || is_archived || self.overwrites != Overwrites::Keep;
+        let is_related = is_same_key || is_namesake;
+        // A file can be moved anywhere.
+        let may_be_it = is_related || start.is_whole;
+        // Most objects are compressed from the start.
+        let is_archived = self.may_be_archive
+            && (self.is_local || is_namesake)
+            && start.is_whole
+            && !is_same_key
+            && !start.times.is_empty();
+        let is_telling =
+            has_two_times(start.times) || is_archived || (is_related && self.overwrites != Overwrites::Keep);
         self.needs_no_evidence() || self.is_next_part() || (may_be_it && is_telling)
     }
 

@@ -74,7 +74,7 @@ pub(super) fn times_of<'a>(lines: impl IntoIterator<Item = &'a Line>) -> TimeRan
     lines.into_iter().filter_map(Line::time).map(TimeRange::at).fold(TimeRange::EMPTY, TimeRange::hull)
 }
 
-pub(super) fn has_two_times(times: TimeRange) -> bool {
+pub fn has_two_times(times: TimeRange) -> bool {
     !times.is_empty() && times != TimeRange::at(times.from)
 }
 
@@ -216,6 +216,13 @@ impl Survey {
     pub fn take(&mut self, shared: &Shared) -> Vec<u64> {
         shared.taken.iter().for_each(|&at| self.is_taken[at] = true);
         shared.taken.iter().map(|&at| self.lines[at].number).collect()
+    }
+
+    /// They are sorted.
+    pub fn take_numbers(&mut self, numbers: &[u64]) {
+        for (line, is_taken) in self.lines.iter().zip(&mut self.is_taken) {
+            *is_taken |= numbers.binary_search(&line.number).is_ok();
+        }
     }
 
     /// Takes the records in so much of the text, but for those with these sorted numbers. Gives those that it leaves.

@@ -35,6 +35,8 @@ pub struct Plan {
     /// The numbers of the lines in the old bytes that another file had taken, and which are thus further events.
     pub(super) renewed: Vec<u64>,
     pub head: Vec<u8>,
+    /// If it is compressed and has a hole, where that begins.
+    pub readable_bytes: Option<u64>,
     pub(super) links: Vec<String>,
     pub clues: Vec<Clue>,
     pub(super) absent: Vec<String>,

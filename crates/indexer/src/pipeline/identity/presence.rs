@@ -37,7 +37,12 @@ pub(super) async fn look(subject: &Subject<'_>, key: &str) -> Result<Option<Seen
     let key = key.to_owned();
     match (&subject.origin, subject.folder.clone()) {
         (_, Some(folder)) => {
-            let seen = |stat: Stat, key| Seen { key, version: stat.version.clone(), stat: Some(stat) };
+            let seen = |stat: Stat, key| Seen {
+                key,
+                version: stat.version.clone(),
+                stat: Some(stat),
+                readable_bytes: None,
+            };
             blocking(move || folder.stat(&key).ok().map(|stat| seen(stat, key))).await
         }
         (Origin::Bucket(reader), None) => {
@@ -45,7 +50,7 @@ pub(super) async fn look(subject: &Subject<'_>, key: &str) -> Result<Option<Seen
                 Ok(meta) => {
                     let modified = Timestamp(meta.last_modified.timestamp_nanos_opt().unwrap_or_default());
                     let version = FileVersion::new(meta.e_tag.unwrap_or_default(), meta.size, modified);
-                    Ok(Some(Seen { key, version, stat: None }))
+                    Ok(Some(Seen::object(key, version)))
                 }
                 Err(ReadError::Missing) => Ok(None),
                 Err(error) => Err(error),
@@ -73,11 +78,7 @@ pub(super) async fn holder_of(
     let named = match look(subject, &earlier.name).await {
         // What cannot be looked at has not been seen to leave.
         Err(ReadError::Denied(_) | ReadError::Archived) if has_its_key => {
-            return Ok(Some(Seen {
-                key: earlier.name.clone(),
-                version: entry.file.version.clone(),
-                stat: None,
-            }));
+            return Ok(Some(Seen::object(earlier.name.clone(), entry.file.version.clone())));
         }
         Err(ReadError::Denied(_) | ReadError::Archived) => None,
         named => named?,
@@ -147,7 +148,7 @@ pub(super) async fn starts_with(
 }
 
 /// Another file's troubles must not fail the subject. One that changes meanwhile has the subject looked at again.
-fn unless_unreadable<T>(read: Result<Option<T>, ReadError>) -> Result<Option<T>, ReadError> {
+pub(super) fn unless_unreadable<T>(read: Result<Option<T>, ReadError>) -> Result<Option<T>, ReadError> {
     match read {
         Err(ReadError::Denied(_) | ReadError::Archived) => Ok(None),
         Err(ReadError::Missing) => Err(ReadError::Changed),

@@ -49,6 +49,24 @@ pub(super) async fn in_rows(
     fold((context.node, entry), old, &wanted, Saved { rows, ..Saved::default() }, add).await
 }
 
+/// `None` unless the index has a copy of it.
+pub(super) async fn last_record(
+    context: &Context<'_>,
+    entry: &FileEntry,
+) -> Result<Option<Vec<u8>>, ReadError> {
+    let (index, number) = (context.index(), entry.records());
+    let mut held = HeldBlocks::of(context.ledger, &index, vec![entry]).await.map_err(unavailable)?;
+    let mut rows = held.take_rows(entry);
+    rows.retain(|Candidate { info, .. }| {
+        info.raw.is_empty()
+            && (info.first_record..info.first_record + u64::from(info.records)).contains(&number)
+    });
+    let find = move |found: &mut Vec<u8>, block: &Block<'_>, _: &[u8]| {
+        block.records().filter(|raw| raw.number == number).for_each(|raw| *found = raw.bytes.to_vec());
+    };
+    Ok(fold(&index, None, &rows, Vec::new(), find).await?.filter(|it| !it.is_empty()))
+}
+
 pub(super) async fn in_alerts(context: &Context<'_>, entry: &FileEntry) -> Result<Saved, ReadError> {
     let mut lineage = Lineage { lists_lines: true, ..Lineage::default() };
     add_matches_of(context.ledger, entry, &mut lineage).await.map_err(unavailable)?;

@@ -2,6 +2,7 @@
 
 use std::io::Read;
 use std::sync::Arc;
+use std::time::Duration;
 
 use spoor_catalog::{FileEntry, Ledger, Overlap};
 use spoor_model::{FileRef, FileVersion, Source};
@@ -38,6 +39,10 @@ pub struct Subject<'a> {
     pub is_open: bool,
     /// It has not changed for as long as a writer is waited for.
     pub is_still: bool,
+    /// How long this version has been known.
+    pub still_for: Duration,
+    /// Reading it has shown that it opens like another object.
+    pub has_kin: bool,
 }
 
 /// A file of the subject's source, as it is now.
@@ -47,6 +52,14 @@ pub(super) struct Seen {
     pub version: FileVersion,
     /// If it is in a directory.
     pub stat: Option<Stat>,
+    /// If it is compressed and has a hole, where that begins.
+    pub readable_bytes: Option<u64>,
+}
+
+impl Seen {
+    pub fn object(key: String, version: FileVersion) -> Self {
+        Self { key, version, stat: None, readable_bytes: None }
+    }
 }
 
 impl Subject<'_> {
@@ -57,6 +70,8 @@ impl Subject<'_> {
         file: &Seen,
         read: impl FnOnce(&mut dyn Read) -> T + Send + 'static,
     ) -> Result<Option<T>, ReadError> {
+        let bytes = file.readable_bytes.unwrap_or(u64::MAX);
+        let read = move |stored: &mut dyn Read| read(&mut stored.take(bytes));
         let file = FileRef { key: file.key.clone(), version: file.version.clone(), ..*self.file };
         tools.read((self.origin.clone(), file.into()), read).await
     }

@@ -1,0 +1,159 @@
+//! Finds the texts that have some of a version's dated lines, by hunting a few of those in the index. No name is needed.
+
+use std::cell::Cell;
+use std::cmp::Reverse;
+use std::io::Read;
+use std::ops::ControlFlow;
+use std::os::unix::fs::FileExt;
+
+use spoor_catalog::FileEntry;
+use spoor_model::{CopyPolicy, FIRST_ASIDE, TimeRange, Timestamp};
+use spoor_query::{Expr, Pattern, Test};
+use spoor_records::{Block, BlockReader, Following, Parser, RawRecord, follow_file};
+use spoor_segment::{Candidate, Plan, Scope, SegmentReader};
+use spoor_store::ReadError;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::lines::{Surveyor, has_own_time};
+use super::opening::Opening;
+use super::subject::{Context, Subject, blocking, unavailable};
+use crate::pipeline::index_copy::unless_damaged;
+
+/// At each end of a block.
+const RECORDS_SEARCHED: usize = 16;
+const BYTES_HUNTED: usize = 4 << 10;
+const WORDS_HUNTED: usize = 6;
+/// For one line. It takes as many logs with its words at its time to hide the one that has it.
+const BLOCKS_MAX: usize = 64;
+
+/// A dated record.
+#[derive(Clone)]
+pub(super) struct Sample {
+    pub number: u64,
+    /// Where it ends in the text.
+    pub end: u64,
+    time: Timestamp,
+    hash: u64,
+    words: Vec<String>,
+}
+
+#[derive(Default)]
+pub(super) struct Samples {
+    pub opening: Option<Opening>,
+    /// From the start, the middle and the end, since an edit or a window may leave out any of those.
+    pub lines: Vec<Sample>,
+}
+
+/// Identifiers and numbers first, and then the longest.
+fn rarest_words(record: &[u8]) -> Vec<String> {
+    let text = String::from_utf8_lossy(&record[..record.len().min(BYTES_HUNTED)]);
+    let mut words = Vec::from_iter(text.split(|it: char| it.is_ascii() && !it.is_ascii_alphanumeric()));
+    words.truncate(words.len() - usize::from(record.len() > BYTES_HUNTED));
+    words.retain(|word| !word.is_empty() && word.is_ascii());
+    words.sort_by_key(|word| {
+        Reverse((word.len() > 2, word.contains(|it: char| it.is_ascii_digit()), word.len()))
+    });
+    words.into_iter().take(WORDS_HUNTED).map(str::to_owned).collect()
+}
+
+impl Samples {
+    /// With `is_start_enough` it reads only the first block.
+    pub fn read(mut of: Surveyor, is_start_enough: bool, stored: &mut dyn Read) -> Self {
+        of.settings.copy = CopyPolicy::Auto;
+        let (offset, mut parser, mut opening, mut all) = (Cell::new(0), Parser::default(), None, Vec::new());
+        let mut sink = |block: &Block<'_>| {
+            opening = opening.or_else(|| Opening::of(block));
+            let is_new =
+                |raw: &RawRecord<'_>| raw.number < FIRST_ASIDE && offset.get() + raw.offset as u64 >= of.from;
+            let mut sample = |raw: RawRecord<'_>| {
+                let record = parser.parse(block, raw);
+                has_own_time(&record, &of.file).then(|| Sample {
+                    number: raw.number,
+                    end: offset.get() + raw.range().end as u64,
+                    time: record.time(),
+                    hash: xxh3_64(raw.bytes),
+                    words: rarest_words(raw.bytes),
+                })
+            };
+            let records = Vec::from_iter(block.records().filter(is_new));
+            for from in [0, records.len() / 2] {
+                all.extend(records[from..].iter().copied().take(RECORDS_SEARCHED).find_map(&mut sample));
+            }
+            all.extend(records.into_iter().rev().take(RECORDS_SEARCHED).find_map(sample));
+            if is_start_enough { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        let on_text = &mut |text: &[u8]| offset.update(|it| it + text.len() as u64);
+        let following = Following { is_open: of.is_open, on_text, earlier_asides: None };
+        // What cannot be read is for indexing to report.
+        let _ = follow_file(stored, of.file.clone(), &of.settings, Default::default(), following, &mut sink);
+        let places = [0, all.len() / 2, all.len().saturating_sub(1)];
+        let mut lines = Vec::from_iter(places.into_iter().filter_map(|at| all.get(at).cloned()));
+        lines.dedup_by_key(|it| it.number);
+        Self { opening, lines }
+    }
+}
+
+impl Sample {
+    /// The entries of the subject's source that have an equal line, or may have if that cannot be read.
+    pub async fn holders(
+        &self,
+        context: &Context<'_>,
+        subject: &Subject<'_>,
+    ) -> Result<Vec<FileEntry>, ReadError> {
+        let mut holders: Vec<FileEntry> = Vec::new();
+        for row in self.rows(context, subject).await? {
+            let file = row.info.file.clone();
+            if holders.iter().all(|it| it.file.id != file.id) && self.may_be_in(context, subject, row).await?
+            {
+                holders.extend(context.ledger.entry_of(&file).await.map_err(unavailable)?);
+            }
+        }
+        Ok(holders)
+    }
+
+    async fn rows(&self, context: &Context<'_>, subject: &Subject<'_>) -> Result<Vec<Candidate>, ReadError> {
+        let words = self.words.iter().map(|word| Expr::anywhere(Test::Pattern(Pattern::word(word))));
+        let (plan, time, source) =
+            (Plan::new(&Expr::all(words)), TimeRange::at(self.time), subject.file.source);
+        let mut rows = Vec::new();
+        for segment in context.ledger.snapshot().segments() {
+            let meta = &segment.meta;
+            let may_have_it =
+                meta.time.overlaps(time) && meta.sources.contains(&source) && !meta.objects.is_empty();
+            if may_have_it && rows.len() < BLOCKS_MAX {
+                let scope = Scope { time, sources: Some(vec![source]), hidden: segment.hidden.clone() };
+                let read = async {
+                    let reader = SegmentReader::new(context.index(), meta)?;
+                    reader.blocks(&reader.probe(&plan, &scope).await?, &scope).await
+                };
+                rows.extend(unless_damaged(read.await)?.unwrap_or_default());
+            }
+        }
+        rows.truncate(BLOCKS_MAX);
+        Ok(rows)
+    }
+
+    async fn may_be_in(
+        &self,
+        context: &Context<'_>,
+        subject: &Subject<'_>,
+        row: Candidate,
+    ) -> Result<bool, ReadError> {
+        // An object is written whole, so marks tell all that matters.
+        let Some(folder) = subject.folder.clone() else { return Ok(true) };
+        let Some(sidecar) = unless_damaged(row.sidecar.read(&context.index()).await)? else {
+            return Ok(true);
+        };
+        let (info, hash) = (row.info, self.hash);
+        let has_it = move || {
+            let mut raw = vec![0; (info.raw.end - info.raw.start) as usize];
+            if !raw.is_empty() {
+                folder.open(&info.file.key).ok()?.0.read_exact_at(&mut raw, info.raw.start).ok()?;
+            }
+            let mut reader = BlockReader::default();
+            let block = reader.open(&info, &raw, &sidecar).ok()?;
+            Some(block.records().any(|it| xxh3_64(it.bytes) == hash))
+        };
+        Ok(blocking(has_it).await?.unwrap_or(true))
+    }
+}
