@@ -539,10 +539,10 @@ async fn an_expired_log_of_any_release_comes_back_once_if_it_grows_or_is_renamed
     assert_eq!(futures::future::join_all(cases.map(lines_shown)).await, [4, 3, 4, 3]);
 }
 
-/// A quiet log whose rotation is uploaded oldest first, or two generations that each had that event in that instant.
+/// A quiet log whose rotation is uploaded oldest first.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_log_of_one_instant_and_its_equal_generation_both_count_unless_they_are_merged() {
-    for (overwrites, expected) in [(Keep, (3, 1, 3)), (Merge, (2, 0, 2))] {
+async fn a_log_of_one_instant_and_its_equal_generation_count_once() {
+    for overwrites in [Keep, Merge] {
         let cluster = Cluster::of(1).await;
         cluster.add_rule("evil").await;
         cluster.node().indexer.add_source("logs", LOGS, set_to(overwrites, CopyPolicy::Auto)).await.unwrap();
@@ -550,7 +550,7 @@ async fn a_log_of_one_instant_and_its_equal_generation_both_count_unless_they_ar
             cluster.put(key, dated(minute, "evil")).await;
             cluster.settle().await;
         }
-        assert_eq!(outcome(&cluster).await, expected, "{overwrites:?}");
+        assert_eq!(outcome(&cluster).await, (2, 0, 2), "{overwrites:?}");
     }
 }
 

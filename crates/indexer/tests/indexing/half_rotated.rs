@@ -100,7 +100,7 @@ async fn an_undated_hidden_log_stays_beside_its_longer_copy_unless_it_is_merged(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_mirrored_generation_that_is_seen_as_a_draft_with_an_old_date_counts_once() {
-    for (overwrites, more) in ONE_LINE_OR_TWO {
+    for (overwrites, more) in ONE_LINE_OR_TWO.into_iter().chain([(Keep, 0)]) {
         let (site, now) = (Site::set_to(overwrites).await, SystemTime::now());
         land(&site.path("app.log"), "");
         let (old, new) = ("app.log.9", "app.log.10");

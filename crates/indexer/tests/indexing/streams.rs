@@ -1006,7 +1006,7 @@ async fn two_generations_with_one_text_that_are_deleted_together_are_not_forgott
     let mut cluster = Cluster::of(1).await;
     cluster.add_source().await;
     for key in ["app.log", "app.log.1", "app.log.2"] {
-        cluster.put(key, dated(u32::from(key == "app.log"), "line")).await;
+        cluster.put(key, if key == "app.log" { "live\n" } else { "rotated\n" }).await;
         cluster.settle().await;
     }
     cluster.kill(0);

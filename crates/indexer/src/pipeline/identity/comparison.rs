@@ -11,7 +11,7 @@ use std::time::Duration;
 use spoor_alerts::Lineage;
 use spoor_catalog::{FileOutcome, Mark, Original, Share};
 use spoor_model::rotation::{earlier_keys, follows, split, uncompressed};
-use spoor_model::{BlockInfo, FIRST_ASIDE, FileId, Overwrites, Reading, SourceId, TimeRange, Timestamp};
+use spoor_model::{BlockInfo, FIRST_ASIDE, Overwrites, Reading, SourceId, TimeRange, Timestamp};
 use spoor_store::ReadError;
 
 use super::earlier::{Earlier, Found, Search, has_text, next_generation};
@@ -19,7 +19,7 @@ use super::evidence::{Copying, Pair, Relation, SharedStart};
 use super::lines::{Equality, Line, Survey, Surveyor, has_two_times, times_of};
 use super::plan::{Gift, Giver, Plan, Verdict, add_matches_of};
 use super::presence::{Proof, has_inode_of, holder_of, look, starts_with, unless_unreadable};
-use super::samples::{Sample, Samples};
+use super::samples::{Hunted, Samples};
 use super::subject::{Context, Seen, Subject, blocking, unavailable};
 use super::{saved, unmarked};
 use crate::failure::facts_under;
@@ -47,6 +47,7 @@ pub async fn compare(context: &Context<'_>, subject: &Subject<'_>) -> Result<Ver
         text: None,
         log: None,
         samples: Vec::new(),
+        ends_in_a_record: false,
         plan: Plan::default(),
     };
     Ok(match comparison.run().await? {
@@ -78,8 +79,9 @@ struct Comparison<'a> {
     text: Option<Mark>,
     /// That of the first text that it has taken lines from.
     log: Option<u64>,
-    /// Some of its new lines, each with the entries that have an equal one.
-    samples: Vec<(Sample, Vec<FileId>)>,
+    /// Some of its new lines.
+    samples: Vec<Hunted>,
+    ends_in_a_record: bool,
     plan: Plan,
 }
 
@@ -330,11 +332,12 @@ impl Comparison<'_> {
         if let Some(opening) = samples.opening.filter(|_| !is_local) {
             self.search.by_opening(&mut self.found, opening).await.map_err(unavailable)?;
         }
+        self.ends_in_a_record = samples.is_unfinished;
         // An object matters only to the texts that it starts like.
         let hunted = if is_local { usize::MAX } else { usize::from(!self.subject.is_old) };
         for sample in samples.lines.into_iter().take(hunted) {
             let holders = sample.holders(self.context, self.subject).await?;
-            self.samples.push((sample, holders.iter().map(|it| it.file.id).collect()));
+            self.samples.push(Hunted { sample, holders: holders.iter().map(|it| it.file.id).collect() });
             self.search.add_own(&mut self.found, holders);
         }
         self.compare_starts().await
@@ -496,7 +499,7 @@ impl Comparison<'_> {
     }
 
     fn has_sample_of(&self, earlier: &Earlier) -> bool {
-        self.samples.iter().any(|(_, holders)| holders.contains(&earlier.entry.file.id))
+        self.samples.iter().any(|it| it.holders.contains(&earlier.entry.file.id))
     }
 
     /// Were it given up half way, nothing would show that the next attempt has its lines.

@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use std::os::unix::fs::FileExt;
 
 use spoor_catalog::FileEntry;
-use spoor_model::{CopyPolicy, FIRST_ASIDE, TimeRange, Timestamp};
+use spoor_model::{CopyPolicy, FIRST_ASIDE, FileId, TimeRange, Timestamp};
 use spoor_query::{Expr, Pattern, Test};
 use spoor_records::{Block, BlockReader, Following, Parser, RawRecord, follow_file};
 use spoor_segment::{Candidate, Plan, Scope, SegmentReader};
@@ -32,13 +32,21 @@ pub(super) struct Sample {
     pub number: u64,
     /// Where it ends in the text.
     pub end: u64,
-    time: Timestamp,
+    pub time: Timestamp,
     hash: u64,
     words: Vec<String>,
 }
 
+pub(super) struct Hunted {
+    pub sample: Sample,
+    /// The entries that have an equal line.
+    pub holders: Vec<FileId>,
+}
+
 #[derive(Default)]
 pub(super) struct Samples {
+    /// The text ends in the middle of a record, or of its compression.
+    pub is_unfinished: bool,
     pub opening: Option<Opening>,
     /// From the start, the middle and the end, since an edit or a window may leave out any of those.
     pub lines: Vec<Sample>,
@@ -85,11 +93,16 @@ impl Samples {
         let on_text = &mut |text: &[u8]| offset.update(|it| it + text.len() as u64);
         let following = Following { is_open: of.is_open, on_text, earlier_asides: None };
         // What cannot be read is for indexing to report.
-        let _ = follow_file(stored, of.file.clone(), &of.settings, Default::default(), following, &mut sink);
+        let read =
+            follow_file(stored, of.file.clone(), &of.settings, Default::default(), following, &mut sink);
         let places = [0, all.len() / 2, all.len().saturating_sub(1)];
         let mut lines = Vec::from_iter(places.into_iter().filter_map(|at| all.get(at).cloned()));
         lines.dedup_by_key(|it| it.number);
-        Self { opening, lines }
+        Self {
+            is_unfinished: read.is_ok_and(|it| it.is_unfinished || it.unreadable.is_some()),
+            opening,
+            lines,
+        }
     }
 }
 

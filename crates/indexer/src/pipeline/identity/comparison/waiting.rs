@@ -6,10 +6,12 @@
 use std::io::Read;
 use std::time::Duration;
 
+use spoor_model::TimeRange;
 use spoor_store::ReadError;
 
 use super::super::earlier::{Earlier, has_text};
 use super::super::lines::{Surveyor, has_two_times, times_of};
+use super::super::samples::Hunted;
 use super::super::saved;
 use super::{Comparison, bytes_of};
 use crate::pipeline::marks::{HEAD_BYTES, first_hole};
@@ -144,22 +146,27 @@ impl Comparison<'_> {
         };
         // Two live logs can say the same for ever, but a text that has stood still runs out.
         let is_older = |it: &Earlier| stat.born.is_none_or(|born| it.entry.file.version.modified <= born);
+        let is_free = |it: &&Hunted| {
+            it.sample.end > self.plan.old_bytes && self.plan.taken.binary_search(&it.sample.number).is_err()
+        };
         let (mut repeats, mut only_repeats) = (false, false);
-        for (at, (sample, holders)) in self.samples.iter().enumerate() {
-            let is_taken =
-                sample.end <= self.plan.old_bytes || self.plan.taken.binary_search(&sample.number).is_ok();
-            let is_its_next_log = |it: &Earlier| {
-                let relation = self.relation(it);
-                relation.is_followed && relation.is_same_folder
-            };
-            for other in
-                others().filter(|it| !is_taken && holders.contains(&it.entry.file.id) && !is_its_next_log(it))
-            {
+        for other in others() {
+            let (relation, stated) = (self.relation(other), other.entry.stated());
+            let is_held = |it: &&Hunted| it.holders.contains(&other.entry.file.id);
+            let shared =
+                self.samples.iter().filter(is_free).filter(is_held).map(|it| TimeRange::at(it.sample.time));
+            let shared = shared.fold(TimeRange::EMPTY, TimeRange::hull);
+            // Generations may say the same at the instant where they meet.
+            let is_within = !shared.is_empty()
+                && shared.to < stated.to
+                && (shared.from > stated.from || (self.ends_in_a_record && !relation.is_namesake));
+            let is_its_next_log = relation.is_followed && relation.is_same_folder;
+            if (has_two_times(shared) || is_within) && !is_its_next_log {
+                let last = self.samples.last().filter(is_held);
                 repeats |= !self.plan.continues_own || is_older(other);
-                only_repeats |= at + 1 == self.samples.len()
-                    && stat.born.is_some()
+                only_repeats |= stat.born.is_some()
                     && is_older(other)
-                    && sample.number <= other.entry.records();
+                    && last.is_some_and(|it| it.sample.number <= other.entry.records());
             }
         }
         repeats
