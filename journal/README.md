@@ -16,6 +16,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [third-edition](third-edition.md) | Mending times and fields while old blocks read as before |
 | [layouts](layouts.md) | Deciding a file's layout once, and the settings that overrule it |
 | [nested-text](nested-text.md) | One parser for a line, whatever wraps it |
+| [unfinished-files](unfinished-files.md) | Finding the relatives of a file by its lines, and waiting for one that is half written |
 | [line-identity](line-identity.md) | Which line is which when files change, with no guess at corrections |
 | [streams](streams.md), [overwrites](overwrites.md) | The designs before that: marks, and telling a correction from another file |
 | [object-versions](object-versions.md) | Reading an object by its version: where the ID comes from, and when it is used |
