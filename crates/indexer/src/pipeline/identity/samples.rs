@@ -10,14 +10,14 @@ use spoor_catalog::FileEntry;
 use spoor_model::{CopyPolicy, FIRST_ASIDE, FileId, TimeRange, Timestamp};
 use spoor_query::{Expr, Pattern, Test};
 use spoor_records::{Block, BlockReader, Following, Parser, RawRecord, follow_file};
-use spoor_segment::{Candidate, Plan, Scope, SegmentReader};
+use spoor_segment::{Candidate, Plan, Scope, SegmentError, SegmentReader};
 use spoor_store::ReadError;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::lines::{Surveyor, has_own_time};
 use super::opening::Opening;
 use super::subject::{Context, Subject, blocking, unavailable};
-use crate::pipeline::index_copy::unless_damaged;
+use crate::readable::is_damage;
 
 /// At each end of a block.
 const RECORDS_SEARCHED: usize = 16;
@@ -106,6 +106,11 @@ impl Samples {
     }
 }
 
+/// A damaged segment must not hold up every new file of its times. Clues and names still lead to its entries.
+fn unless_damaged<T>(read: Result<T, SegmentError>) -> Result<Option<T>, ReadError> {
+    read.map(Some).or_else(|error| if is_damage(&error) { Ok(None) } else { Err(unavailable(error)) })
+}
+
 impl Sample {
     /// The entries of the subject's source that have an equal line, or may have if that cannot be read.
     pub async fn holders(
@@ -136,7 +141,7 @@ impl Sample {
             if may_have_it && rows.len() < BLOCKS_MAX {
                 let scope = Scope { time, sources: Some(vec![source]), hidden: segment.hidden.clone() };
                 let read = async {
-                    let reader = SegmentReader::new(context.index(), meta)?;
+                    let reader = SegmentReader::new(context.node.config.index.clone().into(), meta)?;
                     reader.blocks(&reader.probe(&plan, &scope).await?, &scope).await
                 };
                 rows.extend(unless_damaged(read.await)?.unwrap_or_default());
@@ -154,7 +159,9 @@ impl Sample {
     ) -> Result<bool, ReadError> {
         // An object is written whole, so marks tell all that matters.
         let Some(folder) = subject.folder.clone() else { return Ok(true) };
-        let Some(sidecar) = unless_damaged(row.sidecar.read(&context.index()).await)? else {
+        let Some(sidecar) =
+            unless_damaged(row.sidecar.read(&context.node.config.index.clone().into()).await)?
+        else {
             return Ok(true);
         };
         let (info, hash) = (row.info, self.hash);

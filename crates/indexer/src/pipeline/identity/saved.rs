@@ -54,8 +54,8 @@ pub(super) async fn last_record(
     context: &Context<'_>,
     entry: &FileEntry,
 ) -> Result<Option<Vec<u8>>, ReadError> {
-    let (index, number) = (context.index(), entry.records());
-    let mut held = HeldBlocks::of(context.ledger, &index, vec![entry]).await.map_err(unavailable)?;
+    let number = entry.records();
+    let mut held = HeldBlocks::of(context.node, context.ledger, vec![entry]).await.map_err(unavailable)?;
     let mut rows = held.take_rows(entry);
     rows.retain(|Candidate { info, .. }| {
         info.raw.is_empty()
@@ -64,7 +64,7 @@ pub(super) async fn last_record(
     let find = move |found: &mut Vec<u8>, block: &Block<'_>, _: &[u8]| {
         block.records().filter(|raw| raw.number == number).for_each(|raw| *found = raw.bytes.to_vec());
     };
-    Ok(fold(&index, None, &rows, Vec::new(), find).await?.filter(|it| !it.is_empty()))
+    Ok(fold((context.node, entry), None, &rows, Vec::new(), find).await?.filter(|it| !it.is_empty()))
 }
 
 pub(super) async fn in_alerts(context: &Context<'_>, entry: &FileEntry) -> Result<Saved, ReadError> {
