@@ -5,6 +5,7 @@
 
 mod batch;
 mod book;
+mod checksums;
 mod counting;
 mod delivery;
 mod destination;
@@ -32,6 +33,7 @@ use tokio_util::task::TaskTracker;
 
 pub use crate::batch::{Batch, BatchWriter, FormerNames, Lineage, MatchedLine, MatchedText, Recorded};
 pub use crate::book::{ListedRule, RuleBook, RuleFile, SaveOutcome, SavedRule, Saving};
+pub use crate::checksums::{batch_is_corrupt, blob_is_corrupt};
 pub use crate::counting::{CountingStatus, IndexingLag, LineSearch, Searched};
 pub use crate::delivery::{HttpSender, Outcome, Request, Sender};
 pub use crate::destination::cursor::DeliveryState;

@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStoreExt;
+use object_store::{ObjectMeta, ObjectStoreExt};
 use serde::Serialize;
 use spoor_store::{Path, Priority, ReadError, Reader, Retry, Store, put_immutable};
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
 
 use crate::Error;
 use crate::listing::{children, keys_in};
@@ -18,6 +20,12 @@ const OBJECTS_AT_ONCE: usize = 128;
 /// Most objects are smaller, and take one read. Of a larger one the size is asked, and room is waited for.
 const SMALL_BYTES: u64 = 256 << 10;
 const LARGE_MIB_AT_ONCE: u64 = 256;
+/// How long a store may deny having an object that it lists.
+const PATIENCE: Duration = Duration::from_secs(45);
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// Whether the second object can stand as the copy of the first, which has its key.
+pub(crate) type IsCopy = fn(&ObjectMeta, &ObjectMeta) -> bool;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Copied {
@@ -41,16 +49,16 @@ impl Counter {
 }
 
 pub(crate) struct Copier {
-    from: Reader,
-    to: Store,
+    pub from: Reader,
+    pub copies: Reader,
     room: Semaphore,
     counter: Counter,
 }
 
 impl Copier {
     pub fn new(from: Store, to: Store, counter: Counter) -> Self {
-        let from = Reader::from(from).with_priority(Priority::Background);
-        Self { from, to, room: Semaphore::new(LARGE_MIB_AT_ONCE as usize), counter }
+        let [from, copies] = [from, to].map(|it| Reader::from(it).with_priority(Priority::Background));
+        Self { from, copies, room: Semaphore::new(LARGE_MIB_AT_ONCE as usize), counter }
     }
 
     /// False if the origin lacks it.
@@ -71,10 +79,40 @@ impl Copier {
             read => read.map_err(|error| Error::cannot("read", key, error))?,
         };
         let size = bytes.len() as u64;
-        let written = put_immutable(&self.to, new_key, bytes).await;
+        let written = put_immutable(self.copies.store(), new_key, bytes).await;
         written.map_err(|error| Error::cannot("write", new_key, ReadError::from(error)))?;
         self.counter.add(size);
         Ok(true)
+    }
+
+    /// For an object that a listing has shown. False only once a listing no longer does.
+    pub async fn copy_listed(&self, key: &Path, new_key: &Path) -> Result<bool, Error> {
+        let (folder, deadline) = (key.parent().unwrap_or_default(), Instant::now() + PATIENCE);
+        while !self.copy(key, new_key).await? {
+            sleep(LOOK_AGAIN_AFTER).await;
+            if !keys_in(self.from.store(), &folder).await?.contains(key) {
+                return self.copy(key, new_key).await;
+            }
+            if Instant::now() >= deadline {
+                return Err(Error::cannot("read", key, "the store lists it, but says that it is missing"));
+            }
+        }
+        Ok(true)
+    }
+
+    /// Copies the `listed` objects of which none that is `held` is a copy, the last first. Gives those that have gone.
+    pub async fn copy_lacking(
+        &self,
+        listed: &[ObjectMeta],
+        held: &[ObjectMeta],
+        is_copy: IsCopy,
+    ) -> Result<Vec<Path>, Error> {
+        let held = BTreeMap::from_iter(held.iter().map(|it| (&it.location, it)));
+        let lacking = listed.iter().filter(|it| held.get(&it.location).is_none_or(|held| !is_copy(it, held)));
+        let lacking = BTreeSet::from_iter(lacking.map(|it| it.location.clone()));
+        let if_gone = |key: Path| async move { Ok((!self.copy_listed(&key, &key).await?).then_some(key)) };
+        let copies = stream::iter(lacking.into_iter().rev()).map(if_gone).buffer_unordered(OBJECTS_AT_ONCE);
+        copies.try_filter_map(|gone| std::future::ready(Ok(gone))).try_collect().await
     }
 
     /// Begins with the first. Gives those that the origin lacks.
@@ -86,18 +124,23 @@ impl Copier {
 
     /// Copies what the other store lacks below `root`, one folder at a time and the last first. It passes over the folders
     /// that sort before `first`, unless they are `known`: each of those comes with a key that its listing should have.
+    /// `note` is given each key that both stores then have.
     pub async fn mirror_tree(
         &self,
         root: &str,
         first: &Path,
         known: &BTreeMap<Path, Path>,
+        is_copy: IsCopy,
+        mut note: impl FnMut(&Path),
     ) -> Result<(), Error> {
         let mut folders = BTreeSet::from_iter(known.keys().cloned().chain([root.into()]));
         while let Some(folder) = folders.pop_last() {
             let (listed, held) =
-                try_join(children(self.from.store(), &folder), keys_in(&self.to, &folder)).await?;
+                try_join(children(self.from.store(), &folder), children(self.copies.store(), &folder))
+                    .await?;
+            let gone = self.copy_lacking(&listed.objects, &held.objects, is_copy).await?;
             let keys = BTreeSet::from_iter(listed.objects.into_iter().map(|object| object.location));
-            self.copy_all(keys.difference(&held).cloned().collect()).await?;
+            keys.iter().filter(|key| !gone.contains(key)).for_each(&mut note);
             if let Some(unlisted) = known.get(&folder).filter(|key| !keys.contains(*key))
                 && self.copy(unlisted, unlisted).await?
             {

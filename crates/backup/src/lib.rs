@@ -8,20 +8,26 @@
 //! be rebuilt from log files, so whatever a feature stores is backed up without its doing anything.
 
 mod changes;
+mod checker;
 mod copier;
 mod error;
+mod filling;
 mod listing;
 mod manifest;
 mod prune;
 mod records;
 mod restore;
 mod restoring;
+mod revocations;
 mod save;
 
+pub use checker::Checks;
 pub use copier::{Copied, Counter};
 pub use error::Error;
+pub use filling::Filling;
 pub use manifest::Segments;
 pub use records::{LastBackup, Restored};
-pub use restore::{Filling, Gap, Plan, Restore};
+pub use restore::{Gap, Plan, Restore};
 pub use restoring::Restoring;
+pub use revocations::note_revocations;
 pub use save::{Options, Report, Session};

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ListResult, ObjectMeta};
 use spoor_model::ObjectKind;
-use spoor_store::{Path, ReadError, RefusalKind, Retry, Store};
+use spoor_store::{Path, ReadError, RefusalKind, Retry, Store, object_key};
 
 use crate::Error;
 
@@ -29,7 +29,24 @@ where
 
 /// Its own objects, and the folders in it.
 pub(crate) async fn children(store: &Store, folder: &Path) -> Result<ListResult, Error> {
-    retried(folder, || store.list_with_delimiter(Some(folder))).await
+    let mut listed = retried(folder, || store.list_with_delimiter(Some(folder))).await?;
+    listed.objects.retain(|object| !is_folder_marker(object));
+    Ok(listed)
+}
+
+/// As a console leaves when it creates a folder.
+fn is_folder_marker(object: &ObjectMeta) -> bool {
+    object.size == 0 && is_folder(&object_key(&object.location))
+}
+
+pub(crate) fn is_folder(key: &str) -> bool {
+    key.is_empty() || key.ends_with('/')
+}
+
+/// It asks for no folders, since some stores list those that hold only old versions.
+pub(crate) async fn is_empty(store: &Store) -> Result<bool, Error> {
+    let all_are_markers = || store.list(None).try_all(|it| std::future::ready(is_folder_marker(&it)));
+    retried(&Path::default(), all_are_markers).await
 }
 
 /// A listing gives one page after another, so a large folder is listed by its own folders, many at once.
@@ -51,9 +68,13 @@ pub(crate) async fn keys_in(store: &Store, folder: &Path) -> Result<BTreeSet<Pat
 }
 
 pub(crate) async fn replaced_objects(store: &Store) -> Result<BTreeSet<Path>, Error> {
+    Ok(list_replaced(store).await?.into_iter().map(|object| object.location).collect())
+}
+
+pub(crate) async fn list_replaced(store: &Store) -> Result<Vec<ObjectMeta>, Error> {
     let folders = REPLACED.map(Path::from);
     let listed = futures::future::try_join_all(folders.iter().map(|folder| all_below(store, folder))).await?;
-    Ok(listed.into_iter().flatten().map(|object| object.location).collect())
+    Ok(listed.concat())
 }
 
 /// All of an index that the catalog does not name and that is no audit record, such as the nodes' sealed key. Nothing is
@@ -64,5 +85,6 @@ pub(crate) async fn loose_objects(index: &Store) -> Result<Vec<ObjectMeta>, Erro
     for folder in common_prefixes.iter().filter(|folder| !known.contains(&folder.as_ref())) {
         objects.extend(all_below(index, folder).await?);
     }
+    objects.retain(|object| !is_folder_marker(object));
     Ok(objects)
 }

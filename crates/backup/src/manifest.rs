@@ -1,12 +1,13 @@
 //! The one object of a backup that is ever replaced. It is JSON, so that an operator can see what a folder holds.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use object_store::{ObjectStoreExt, PutMode, UpdateVersion};
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{AlertPosition, BACKUP_MANIFEST, Image};
-use spoor_model::{Environment, SegmentId, Timestamp};
+use spoor_model::{Environment, ObjectId, SegmentId, Timestamp};
 use spoor_store::{ReadError, RefusalKind, Retry, Store};
 
 use crate::Error;
@@ -36,6 +37,12 @@ pub(crate) struct Manifest {
     pub segments: Segments,
     /// The expired alerts up to here have been deleted from the backup.
     pub alerts_pruned_through: AlertPosition,
+    /// But for those of these stretches, which had not expired then.
+    #[serde(default)]
+    pub alerts_passed_over: Vec<RangeInclusive<AlertPosition>>,
+    /// The segments and blobs whose copies have passed their checks.
+    #[serde(default)]
+    pub checked: BTreeSet<ObjectId>,
     /// Oldest first.
     pub backups: Vec<Backup>,
     /// How far a backup had come that did not finish, so that the next goes on from there.
@@ -58,12 +65,21 @@ pub(crate) struct Backup {
     pub number: u64,
     /// It holds every commit from before this, by the clock of the node that made it.
     pub taken_at: Timestamp,
-    /// The keys that the catalog named, and the index lacked.
+    /// The keys that the catalog named, and that were missing or corrupt in the index.
     pub missing: BTreeSet<String>,
+    /// Its index notes each later revocation beside it. Those of format 4 did not.
+    #[serde(default)]
+    pub hears_of_revocations: bool,
     pub alerts_through: AlertPosition,
+    /// The last batch that has expired.
+    #[serde(default)]
+    pub last_expired: Option<AlertPosition>,
     /// The folder of the audit record that had been indexed last.
     pub audit_folder: String,
     pub segments_with_copies: BTreeSet<SegmentId>,
+    /// Those include the segments of files that are copied only in part. In format 4 they did not.
+    #[serde(default)]
+    pub has_partial_copies: bool,
     /// By their keys in the index.
     pub loose_objects: BTreeMap<String, LooseObject>,
     #[serde(with = "as_base64")]
@@ -81,7 +97,19 @@ impl Manifest {
     pub fn empty() -> Self {
         let (nonce, segments, alerts_pruned_through, backups, unfinished, version) = Default::default();
         let (format, keep) = (FORMAT, KEPT_BY_DEFAULT);
-        Self { format, nonce, keep, segments, alerts_pruned_through, backups, unfinished, version }
+        let (alerts_passed_over, checked) = Default::default();
+        Self {
+            format,
+            nonce,
+            keep,
+            segments,
+            alerts_pruned_through,
+            alerts_passed_over,
+            checked,
+            backups,
+            unfinished,
+            version,
+        }
     }
 
     pub async fn load(store: &Store) -> Result<Option<Self>, Error> {

@@ -4,6 +4,7 @@
 //! and whatever other backups have run meanwhile.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use spoor_catalog::{AlertPosition, Ledger};
@@ -28,32 +29,44 @@ pub(crate) async fn prune(
         let ledger = backup.catalog.open(target.clone(), latest_format).await?;
         let loose = backup.loose_objects.values().map(|copy| copy.key.as_str().into());
         ledger.named_objects().into_iter().chain(loose).for_each(|key| _ = listed.remove(&key));
-        oldest = Some(ledger);
+        oldest = Some((ledger, backup.last_expired.unwrap_or(0)));
     }
     for step in Vec::from_iter(listed).chunks(DELETIONS_PER_STEP) {
         delete(target, step).await?;
     }
-    let (Some(oldest), before) = (oldest, manifest.alerts_pruned_through) else { return Ok(()) };
-    let pruned = prune_alerts(target, &oldest, &mut manifest.alerts_pruned_through).await;
-    if manifest.alerts_pruned_through > before {
-        manifest.save(target, environment).await?;
+    let Some((oldest, last_expired)) = oldest else { return Ok(()) };
+    let (through, mut passed_over) = (last_expired.max(manifest.alerts_pruned_through), Vec::new());
+    let new = manifest.alerts_pruned_through + 1..=through;
+    for stretch in [manifest.alerts_passed_over.clone(), vec![new]].concat() {
+        prune_alerts(target, &oldest, stretch, &mut passed_over).await?;
     }
-    pruned
+    if (through, &passed_over) == (manifest.alerts_pruned_through, &manifest.alerts_passed_over) {
+        return Ok(());
+    }
+    (manifest.alerts_pruned_through, manifest.alerts_passed_over) = (through, passed_over);
+    manifest.save(target, environment).await
 }
 
-/// It stops at the first batch that has not expired, so one that a destination waits for keeps the later ones too.
-async fn prune_alerts(target: &Store, ledger: &Ledger, through: &mut AlertPosition) -> Result<(), Error> {
-    let expired = ledger.alert_batches(*through).try_take_while(|it| std::future::ready(Ok(it.is_expired())));
-    let mut steps = expired.try_chunks(DELETIONS_PER_STEP).boxed();
+/// A batch that a destination waits for outlives later ones, and is looked at again each time.
+async fn prune_alerts(
+    target: &Store,
+    ledger: &Ledger,
+    stretch: RangeInclusive<AlertPosition>,
+    passed_over: &mut Vec<RangeInclusive<AlertPosition>>,
+) -> Result<(), Error> {
+    let mut steps =
+        ledger.alert_batches(stretch.start() - 1).take(stretch.count()).try_chunks(DELETIONS_PER_STEP);
     while let Some(batches) = steps.try_next().await.map_err(|failed| failed.1)? {
         let mut keys = Vec::new();
         for batch in &batches {
-            if !ledger.keeps_alerts(batch.meta.object).await? {
+            if !batch.is_expired() {
+                let before = passed_over.pop_if(|last| last.end() + 1 == batch.position);
+                passed_over.push(before.map_or(batch.position, |it| *it.start())..=batch.position);
+            } else if !ledger.keeps_alerts(batch.meta.object).await? {
                 keys.push(batch.meta.object.key(ObjectKind::Alerts).into());
             }
         }
         delete(target, &keys).await?;
-        *through = batches.last().map_or(*through, |last| last.position);
     }
     Ok(())
 }

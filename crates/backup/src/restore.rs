@@ -2,24 +2,26 @@
 //! the copying of all else while they run.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use spoor_catalog::{CatalogError, Revival, Snapshot};
 use spoor_model::{Environment, ObjectKind, SourceId, TimeRange, Timestamp};
-use spoor_store::{Path, ReadError, Store, object_path, put_immutable};
+use spoor_store::{ReadError, Store, object_path, put_immutable};
 
 use crate::Error;
 use crate::copier::{Copier, Counter};
-use crate::listing::{AUDIT, loose_objects, replaced_objects};
+use crate::filling::Filling;
+use crate::listing::{is_folder, list_replaced, loose_objects};
 use crate::manifest::{Backup, Manifest};
-use crate::prune::delete;
 use crate::records::{LastBackup, Restored, encode};
 use crate::restoring::{MARKER, marker};
+use crate::revocations;
 
 pub enum Restore {
     New(Box<Plan>),
-    /// One that was cut short has made the catalog already.
-    Begun(Box<Filling>),
+    /// One that was cut short has made the catalog already, which is now as given.
+    Begun(Box<Filling>, Arc<Snapshot>),
 }
 
 pub struct Plan {
@@ -28,6 +30,8 @@ pub struct Plan {
     pub others: BTreeMap<u64, Timestamp>,
     /// What the catalog needs, cannot derive, and will not have.
     pub missing: BTreeSet<String>,
+    /// The hashes that were [noted](crate::note_revocations) as revoked.
+    pub revoked: BTreeSet<String>,
     backup: Backup,
     revival: Revival,
     filling: Filling,
@@ -40,15 +44,6 @@ pub struct Gap {
     pub time: TimeRange,
 }
 
-/// An index that has its catalog, and still reads from the backup.
-pub struct Filling {
-    index: Store,
-    counter: Counter,
-    copier: Copier,
-    /// What the catalog names and the backup has, but for alerts.
-    objects: BTreeSet<Path>,
-}
-
 impl Restore {
     /// Writes nothing. It takes the newest backup, unless `number` names another.
     pub async fn open(
@@ -57,14 +52,12 @@ impl Restore {
         number: Option<u64>,
         latest_format: u16,
     ) -> Result<Self, Error> {
-        let begun = match Revival::has_catalog(index.clone()).await? {
+        let existing = match Revival::has_catalog(index.clone()).await? {
             true if marker(&index).await?.is_none() => return Err(has_a_catalog()),
-            true => Some(
-                Restored::of(&*Revival::existing(index.clone(), latest_format).await?)
-                    .ok_or_else(has_a_catalog)?,
-            ),
+            true => Some(Revival::existing(index.clone(), latest_format).await?),
             false => None,
         };
+        let begun = existing.as_ref().map(|it| Restored::of(it).ok_or_else(has_a_catalog)).transpose()?;
         let backups = Manifest::load(&source).await?.map(|manifest| manifest.backups).unwrap_or_default();
         let mut others = BTreeMap::from_iter(backups.iter().map(|it| (it.number, it.taken_at)));
         let backup = choose(&url, backups, number.or(begun.as_ref().map(|it| it.number)))?;
@@ -73,25 +66,37 @@ impl Restore {
             return Err(has_a_catalog());
         }
 
-        let held = replaced_objects(&source).await?;
+        let mut objects = list_replaced(&source).await?;
+        let held = BTreeSet::from_iter(objects.iter().map(|it| it.location.clone()));
         if let Some(key) = backup.catalog.objects().iter().find(|key| !held.contains(key)) {
             return Err(Error::Refused(format!("backup {} is damaged: {key} is missing", backup.number)));
         }
         let ledger = backup.catalog.open(source.clone(), latest_format).await?;
-        let (objects, counter) = (&ledger.named_objects() & &held, Counter::default());
-        let copier = Copier::new(source, index.clone(), counter.clone());
-        let filling = Filling { index: index.clone(), counter, copier, objects };
-        if begun.is_some() {
-            return Ok(Self::Begun(filling.into()));
+        let (will_come, counter) = (&ledger.named_objects() & &held, Counter::default());
+        objects.retain(|it| will_come.contains(&it.location));
+        let blobs = ledger.snapshot().vital_blobs().into_iter().map(|id| id.key(ObjectKind::Blob));
+        let copies = backup.segments_with_copies.iter().filter_map(|id| ledger.snapshot().segment(*id));
+        let copies = copies.flat_map(|it| &it.meta.objects).map(|id| id.key(ObjectKind::Segment));
+        let mut missing = backup.missing.clone();
+        missing.extend(blobs.chain(copies).filter(|key| !held.contains(&key.as_str().into())));
+        let revoked = revocations::noted(&source).await?;
+        let filling = Filling {
+            copier: Copier::new(source, index.clone(), counter.clone()),
+            index: index.clone(),
+            counter,
+            objects,
+            ledger: ledger.clone(),
+            missing: missing.clone(),
+            checks: None,
+        };
+        if let Some(snapshot) = existing {
+            return Ok(Self::Begun(filling.into(), snapshot));
         }
 
-        let blobs = ledger.snapshot().vital_blobs().into_iter().map(|id| id.key(ObjectKind::Blob));
-        let mut missing = backup.missing.clone();
-        missing.extend(blobs.filter(|key| !held.contains(&key.as_str().into())));
-        let revival = Revival::plan(ledger, index, &filling.objects).await?;
+        let revival = Revival::plan(ledger, index, &will_come).await?;
         let Backup { number, taken_at, .. } = backup;
         let restored = Restored { url, number, taken_at, image: backup.catalog.id() };
-        Ok(Self::New(Plan { restored, others, missing, backup, revival, filling }.into()))
+        Ok(Self::New(Plan { restored, others, missing, revoked, backup, revival, filling }.into()))
     }
 }
 
@@ -112,6 +117,11 @@ impl Plan {
     /// As the new index will have it.
     pub fn snapshot(&self) -> &Snapshot {
         self.revival.snapshot()
+    }
+
+    /// If not, [`Self::revoked`] may lack some.
+    pub fn has_heard_of_revocations(&self) -> bool {
+        self.backup.hears_of_revocations
     }
 
     pub fn index(&self) -> &Store {
@@ -138,16 +148,24 @@ impl Plan {
         times.into_iter().filter_map(gap).collect()
     }
 
+    /// Comes before any other write, so that no source around the index takes its objects for logs.
+    pub async fn mark_index(&self) -> Result<(), Error> {
+        let marked = put_immutable(&self.filling.index, &MARKER.into(), encode(&self.restored)).await;
+        marked.map_err(|error| Error::cannot("write", MARKER, ReadError::from(error)))
+    }
+
     /// Makes the catalog, in a time that grows only with the snapshot. Nodes may start once this returns.
     pub async fn begin(mut self, environment: &Environment) -> Result<Filling, Error> {
+        self.mark_index().await?;
         let (index, restored) = (&self.filling.index, encode(&self.restored));
-        let marked = put_immutable(index, &MARKER.into(), restored.clone()).await;
-        marked.map_err(|error| Error::cannot("write", MARKER, ReadError::from(error)))?;
         // One that has survived is no older than its copy.
-        let left = BTreeSet::from_iter(loose_objects(index).await?.into_iter().map(|it| it.location));
-        for (name, copy) in &self.backup.loose_objects {
+        let left = loose_objects(index).await?.into_iter().filter(|it| it.size > 0);
+        let left = BTreeSet::from_iter(left.map(|it| it.location));
+        for (name, copy) in self.backup.loose_objects.iter().filter(|(name, _)| !is_folder(name)) {
             let key = object_path(name);
-            if !left.contains(&key) && !self.filling.copier.copy(&copy.key.as_str().into(), &key).await? {
+            if !left.contains(&key)
+                && !self.filling.copier.copy_listed(&copy.key.as_str().into(), &key).await?
+            {
                 return Err(Error::Refused(format!("the backup is damaged: its copy of {name} is missing")));
             }
         }
@@ -160,25 +178,5 @@ impl Plan {
             Err(CatalogError::AlreadyExists) => Err(has_a_catalog()),
             created => Ok(created.map(|()| self.filling)?),
         }
-    }
-}
-
-impl Filling {
-    pub fn counter(&self) -> Counter {
-        self.counter.clone()
-    }
-
-    /// Once it returns, the index needs nothing of the backup. What nodes have meanwhile deleted and this brings back,
-    /// they delete again.
-    pub async fn finish(self) -> Result<(), Error> {
-        // Segments come first, which sort last: searches read them only from the index itself.
-        let lacking = &self.objects - &replaced_objects(&self.index).await?;
-        if let Some(key) = self.copier.copy_all(lacking.into_iter().rev().collect()).await?.first() {
-            return Err(Error::Refused(format!("{key} has left the backup, which later ones have replaced")));
-        }
-        for folder in [ObjectKind::Alerts.folder(), AUDIT] {
-            self.copier.mirror_tree(folder, &folder.into(), &BTreeMap::new()).await?;
-        }
-        delete(&self.index, &[MARKER.into()]).await
     }
 }

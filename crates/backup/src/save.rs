@@ -16,8 +16,9 @@ use tokio::time::Instant;
 
 use crate::Error;
 use crate::changes::Changes;
+use crate::checker::{Checker, Checks, Item};
 use crate::copier::{Copied, Copier, Counter};
-use crate::listing::{AUDIT, LOOSE, children, loose_objects, replaced_objects};
+use crate::listing::{AUDIT, LOOSE, is_empty, loose_objects, replaced_objects};
 use crate::manifest::{Alerts, Backup, LooseObject, Manifest, Segments};
 use crate::prune::prune;
 use crate::records::{LastBackup, Restored, encode};
@@ -43,7 +44,7 @@ pub struct Report {
     pub taken_at: Timestamp,
     pub commit: Seq,
     pub copied: Copied,
-    /// What the index itself lacked.
+    /// What was missing or corrupt in the index. What is corrupt is copied too, since the rest of it may be nowhere else.
     pub missing: BTreeSet<String>,
     /// Why what only older backups needed is still there.
     pub cleanup_error: Option<String>,
@@ -60,6 +61,7 @@ pub struct Session {
     alerts: Alerts,
     counter: Counter,
     copier: Copier,
+    checks: Option<Checks>,
     /// Of the target's [`replaced_objects`].
     held: BTreeSet<Path>,
 }
@@ -88,10 +90,10 @@ impl Session {
         if options.keep.is_some_and(|keep| !(1..=KEPT_MAX).contains(&keep)) {
             return Err(Error::Refused(format!("`keep` must be from 1 to {KEPT_MAX}")));
         }
-        let listed = children(&target, &Path::default()).await?;
+        let is_empty = is_empty(&target).await?;
         let mut manifest = match Manifest::load(&target).await? {
             Some(manifest) => manifest,
-            None if listed.objects.is_empty() && listed.common_prefixes.is_empty() => Manifest::empty(),
+            None if is_empty => Manifest::empty(),
             None => return Err(Error::Refused(format!("{url} is neither empty nor a backup"))),
         };
         manifest.keep = options.keep.unwrap_or(manifest.keep);
@@ -105,7 +107,24 @@ impl Session {
         })?;
         let (counter, held) = (Counter::default(), BTreeSet::new());
         let copier = Copier::new(index.clone(), target.clone(), counter.clone());
-        Ok(Self { catalog, index, url, target, environment, manifest, alerts, counter, copier, held })
+        Ok(Self {
+            catalog,
+            index,
+            url,
+            target,
+            environment,
+            manifest,
+            alerts,
+            counter,
+            copier,
+            checks: None,
+            held,
+        })
+    }
+
+    /// Has blobs and alerts checked too.
+    pub fn checking(self, checks: Checks) -> Self {
+        Self { checks: Some(checks), ..self }
     }
 
     pub fn counter(&self) -> Counter {
@@ -164,19 +183,29 @@ impl Session {
             catalog.open(self.target.clone(), self.catalog.latest_format()).await?,
             self.manifest.backups.last().cloned(),
         );
-        let changes = Changes::since(last.as_ref(), &ledger).await?;
-        let named =
-            ObjectKind::ALL.map(|kind| self.needed(ledger.snapshot(), kind, &changes.segments_with_copies));
-        let mut missing = self.copy_named(named.concat()).await?;
+        let changes = Changes::since(last.as_ref(), &ledger, &self.copier.from).await?;
+        let mut missing =
+            self.copy_items(self.needed(ledger.snapshot(), &changes.segments_with_copies)).await?;
+        // An earlier backup may still have its copies.
+        let is_lost = |id: &&SegmentId| {
+            ledger.snapshot().segment(**id).is_some_and(|it| it.is_lost() && it.meta.holds_only_copies())
+        };
+        missing.extend(
+            changes.segments_with_copies.iter().filter(is_lost).map(|id| id.key(ObjectKind::Segment)),
+        );
         drop(pin);
 
         self.copy_alerts(&ledger).await?;
         missing.extend(self.alerts.missing.iter().cloned());
         check_count(&missing)?;
+        let (since, known) = last.as_ref().and_then(|it| Some((&it.catalog, it.last_expired?))).unzip();
         Ok(Backup {
+            last_expired: known.max(Some(ledger.last_batch_expired_since(since).await?)),
             number: last.as_ref().map_or(1, |last| last.number + 1),
             taken_at,
             missing,
+            hears_of_revocations: true,
+            has_partial_copies: true,
             alerts_through: self.alerts.through,
             audit_folder: self.copy_audit(last.as_ref(), &changes).await?,
             loose_objects: self.copy_loose_objects(last.as_ref()).await?,
@@ -186,18 +215,40 @@ impl Session {
     }
 
     /// What the snapshot names, but for what can be derived again.
-    fn needed(&self, snapshot: &Snapshot, kind: ObjectKind, with_copies: &BTreeSet<SegmentId>) -> Vec<Path> {
-        let objects = match kind {
-            ObjectKind::Segment => (snapshot.segments())
-                .filter(|it| self.manifest.segments == Segments::All || with_copies.contains(&it.meta.id))
-                .flat_map(|it| it.meta.objects.iter().copied())
-                .collect(),
-            ObjectKind::Blob if self.manifest.segments == Segments::All => snapshot.live_objects(kind),
-            ObjectKind::Blob => snapshot.vital_blobs(),
-            // The ledger names those.
-            ObjectKind::Alerts => BTreeSet::new(),
-        };
-        objects.iter().map(|id| id.key(kind).into()).collect()
+    fn needed(&self, snapshot: &Snapshot, with_copies: &BTreeSet<SegmentId>) -> Vec<Item> {
+        let takes_all = self.manifest.segments == Segments::All;
+        let segments = snapshot.segments().filter(|it| takes_all || with_copies.contains(&it.meta.id));
+        let blobs = if takes_all { snapshot.live_objects(ObjectKind::Blob) } else { snapshot.vital_blobs() };
+        let segments = segments.filter(|it| !it.is_lost()).map(|it| Item::Segment(it.meta.clone()));
+        segments.chain(Item::blobs(snapshot, blobs)).collect()
+    }
+
+    /// Gives the keys of those that are missing or corrupt. They are tried each time, since someone may put them right.
+    async fn copy_items(&mut self, mut items: Vec<Item>) -> Result<BTreeSet<String>, Stop> {
+        let is_held = |item: &&Item| item.keys().iter().all(|key| self.held.contains(key));
+        self.manifest.checked =
+            &self.manifest.checked & &items.iter().filter(is_held).map(Item::id).collect();
+        let mut missing = self.copy_named(items.iter().flat_map(Item::keys).collect()).await?;
+        items.retain(|item| {
+            !self.manifest.checked.contains(&item.id())
+                && item.keys().iter().all(|key| self.held.contains(key))
+        });
+        let unsound = self.checker().mend(items.clone()).await?;
+        self.manifest.checked.extend(items.iter().map(Item::id));
+        for item in unsound {
+            self.manifest.checked.remove(&item.id());
+            missing.extend(item.keys().iter().map(Path::to_string));
+            if let Item::Segment(meta) = item {
+                // So that it is rebuilt while its files exist. If this fails, the next backup does it.
+                let cause = "a backup found it corrupt".into();
+                let _ = self.catalog.commit(Command::MarkDamaged { segment: meta.id, cause }).await;
+            }
+        }
+        Ok(missing)
+    }
+
+    fn checker(&self) -> Checker<'_> {
+        Checker { copier: &self.copier, checks: self.checks }
     }
 
     /// Gives those that the index lacks although its catalog still names them.
@@ -241,10 +292,13 @@ impl Session {
         Ok(())
     }
 
-    /// As [`Self::copy_named`].
+    /// As [`Self::copy_items`].
     async fn copy_batches(&self, objects: Vec<ObjectId>) -> Result<BTreeSet<String>, Stop> {
         let keys = objects.iter().map(|id| id.key(ObjectKind::Alerts).into()).collect();
-        let missing = self.copier.copy_all(keys).await?;
+        let mut missing = BTreeSet::from_iter(self.copier.copy_all(keys).await?);
+        let mut copied = Vec::from_iter(objects.into_iter().map(Item::Alerts));
+        copied.retain(|item| !missing.contains(&item.keys()[0]));
+        missing.extend(self.checker().mend(copied).await?.iter().flat_map(Item::keys));
         if !missing.is_empty() {
             let now = self.catalog.confirmed_ledger().await?;
             for object in Vec::from_iter(missing.iter().filter_map(|key| ObjectId::from_key(key.as_ref()))) {
@@ -260,7 +314,7 @@ impl Session {
     /// backup is to begin.
     async fn copy_audit(&self, last: Option<&Backup>, changes: &Changes) -> Result<String, Error> {
         let first = object_path(last.map_or(AUDIT, |last| &last.audit_folder));
-        self.copier.mirror_tree(AUDIT, &first, &changes.audit_folders).await?;
+        self.copier.mirror_tree(AUDIT, &first, &changes.audit_folders, |_, _| true, |_| {}).await?;
         Ok(object_key(changes.last_audit_folder.as_ref().map_or(&first, |(_, folder)| folder)))
     }
 
@@ -279,7 +333,7 @@ impl Session {
                 continue;
             }
             let key = format!("{LOOSE}/{:016x}", self.environment.random());
-            if self.copier.copy(&object.location, &key.as_str().into()).await? {
+            if self.copier.copy_listed(&object.location, &key.as_str().into()).await? {
                 copies.insert(name, LooseObject { etag: object.e_tag, key });
             }
         }
@@ -305,6 +359,8 @@ impl Session {
 /// `None` unless the backups there are of this catalog's own past.
 fn alerts_copied(manifest: &Manifest, ledger: &Ledger) -> Option<Alerts> {
     let (now, restored) = (Image::of(ledger), Restored::of(ledger.snapshot()));
+    // Or the original would be refused its own place.
+    let restored = restored.filter(|_| !ledger.snapshot().is_trial());
     if let Some(own) = manifest.unfinished.as_ref().filter(|it| now.descends_from(&it.catalog)) {
         return Some(own.clone());
     }

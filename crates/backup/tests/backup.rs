@@ -13,21 +13,23 @@ use spoor_backup::{
     Error, Filling, LastBackup, Options, Plan, Report, Restore, Restoring, Segments, Session,
 };
 use spoor_catalog::{
-    Amend, Catalog, Command, Config, ExpiredBatch, FileFacts, FileOutcome, Member, PublishedFile,
-    RegisterChange, RegisterUpdate,
+    Catalog, Command, Config, ExpiredBatch, FileFacts, FileOutcome, Member, PublishedFile, RegisterChange,
+    RegisterUpdate,
 };
 use spoor_model::{
-    AlertBatchMeta, Environment, FileId, FileRef, FileVersion, ObjectId, ObjectKind, Reading, SegmentMeta,
-    SourceId, TimeRange, Timestamp,
+    AlertBatchMeta, BlockInfo, Environment, FileId, FileRef, FileVersion, ObjectId, ObjectKind, Reading,
+    SegmentMeta, SourceId, TimeRange, Timestamp,
 };
 use spoor_net::Services;
 use spoor_net::memory::Network;
+use spoor_segment::{Builder, build_segment};
 use spoor_store::Store;
 use spoor_store::testing::{Faults, FaultyStore};
 use tokio::time::{Instant, sleep, timeout};
 
 const SOURCE: SourceId = SourceId(1);
 const AUDIT: SourceId = SourceId(2);
+const COPY: &[u8] = b"a copied line";
 
 #[derive(Clone)]
 struct Bucket {
@@ -50,6 +52,19 @@ impl Bucket {
 
     async fn put(&self, key: &str) {
         self.direct.put(&key.into(), key.to_owned().into()).await.unwrap();
+    }
+
+    async fn get(&self, key: &str) -> Vec<u8> {
+        self.direct.get(&key.into()).await.unwrap().bytes().await.unwrap().into()
+    }
+
+    /// Changes a bit of a segment's copied line, and gives the bytes as they were.
+    async fn corrupt(&self, key: &str) -> Vec<u8> {
+        let sound = self.get(key).await;
+        let mut corrupt = sound.clone();
+        corrupt[sound.windows(COPY.len()).position(|it| it == COPY).unwrap()] ^= 1;
+        self.direct.put(&key.into(), corrupt.into()).await.unwrap();
+        sound
     }
 
     async fn delete(&self, key: &str) {
@@ -188,6 +203,32 @@ impl Index {
         id
     }
 
+    /// A real segment of one file, as 0.2.0 noted it. Each block is a copy or not. Gives its keys.
+    async fn publish_blocks(&self, key: &str, copies: &[bool]) -> BTreeSet<String> {
+        let published = PublishedFile { facts: FileFacts::default(), ..file(SOURCE, key.into(), false) };
+        let mut builder = Builder::default();
+        for (&is_copy, first_record) in copies.iter().zip(1..) {
+            let (file, time, raw) =
+                (published.file.clone().into(), TimeRange::at(Timestamp(5)), 0..u64::from(!is_copy));
+            let info = BlockInfo { file, first_record, records: 1, bytes: 1, time, raw, resume: Vec::new() };
+            builder.end_block(info, if is_copy { COPY } else { b"" });
+        }
+        let built =
+            build_segment(vec![builder.take()], &Environment::system(), self.catalog.latest().seq()).unwrap();
+        let mut keys = BTreeSet::new();
+        for (id, bytes) in built.objects {
+            self.bucket.direct.put(&id.key(ObjectKind::Segment).into(), bytes.into()).await.unwrap();
+            keys.insert(id.key(ObjectKind::Segment));
+        }
+        self.commit(Command::Publish {
+            files: vec![published],
+            segments: vec![built.meta],
+            alerts: Vec::new(),
+        })
+        .await;
+        keys
+    }
+
     /// The inputs are deleted at once, as if every pin had lapsed.
     async fn merge(&self, inputs: Vec<ObjectId>) -> ObjectId {
         let id = self.upload(ObjectKind::Segment).await;
@@ -287,17 +328,43 @@ async fn copies_are_followed_through_merges_and_what_no_kept_backup_needs_is_del
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_segment_of_an_early_release_is_copied_once_one_of_its_files_has_gone() {
+async fn the_copies_of_early_releases_are_backed_up_while_their_files_exist() {
     let (index, backup) = (Index::new(restless()).await, Bucket::new());
-    let files = vec![PublishedFile { facts: FileFacts::default(), ..file(SOURCE, "a".into(), false) }];
-    let segments = vec![segment(index.upload(ObjectKind::Segment).await)];
-    index.commit(Command::Publish { files, segments, alerts: Vec::new() }).await;
+    index.publish_blocks("in place", &[false, false]).await;
+    let mut copies = index.publish_blocks("copied", &[true]).await;
     index.back_up(&backup).await;
-    assert_eq!(backup.keys("segments").await.len(), 0);
-    let entry = index.catalog.ledger().file(SOURCE, "a").await.unwrap().unwrap();
-    index.commit(Command::Amend { source: SOURCE, files: vec![entry.amend(Amend::Gone(true))] }).await;
+    assert_eq!(backup.keys("segments").await, copies);
+    copies.extend(
+        index.publish_blocks("only its end", &Vec::from_iter((0..=3_000).map(|at| at == 3_000))).await,
+    );
+    for _ in 0..3 {
+        assert!(index.back_up(&backup).await.missing.is_empty());
+        assert_eq!(backup.keys("segments").await, copies);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_corrupt_segment_is_copied_and_named_until_it_is_mended_though_backups_are_cut_short() {
+    let (index, backup) = (Index::new(restless()).await, Bucket::new());
     index.back_up(&backup).await;
-    assert_eq!(backup.keys("segments").await.len(), 1);
+    let keys = index.publish_blocks("copied", &[true]).await;
+    let key = keys.first().unwrap().as_str();
+    let sound = index.bucket.corrupt(key).await;
+    let corrupt = index.bucket.get(key).await;
+    let until_copied = async {
+        while backup.keys("segments").await.is_empty() {
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! { _ = index.back_up(&backup) => panic!("it was not cut short"), () = until_copied => {} }
+    for _ in 0..3 {
+        assert_eq!(index.back_up(&backup).await.missing, keys);
+    }
+    let plan = backup.plan(&Bucket::new()).await;
+    assert!(plan.missing == keys && plan.others.contains_key(&1) && backup.get(key).await == corrupt);
+
+    index.bucket.direct.put(&key.into(), sound.clone().into()).await.unwrap();
+    assert!(index.back_up(&backup).await.missing.is_empty() && backup.get(key).await == sound);
 }
 
 #[tokio::test(start_paused = true)]
@@ -481,4 +548,64 @@ async fn thousands_of_blobs_and_a_large_one_are_copied_once_and_whole() {
     index.back_up(&backup).await;
     assert!(index.back_up(&backup).await.copied.objects < 5);
     assert!(backup.restore().await.bucket.direct.get(&key).await.unwrap().bytes().await.unwrap() == large);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_leaves_nothing_out_while_the_store_denies_having_what_it_lists() {
+    let (index, backup, bucket) = (Index::new(restless()).await, Bucket::new(), Bucket::new());
+    index.publish(0..1, false).await;
+    index.bucket.put("audit/2026/a").await;
+    index.back_up(&backup).await;
+    let filling = backup.plan(&bucket).await.begin(&Environment::system()).await.unwrap();
+    backup.distant.set_faults(Faults { misses_reads: true, ..Faults::s3() });
+    let recover = async {
+        sleep(Duration::from_secs(10)).await;
+        backup.distant.set_faults(Faults::s3());
+    };
+    tokio::join!(filling.finish(), recover).0.unwrap();
+    for folder in ["alerts", "audit"] {
+        assert_eq!(bucket.keys(folder).await, index.bucket.keys(folder).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_in_place_replaces_what_has_been_emptied_or_changed() {
+    let (index, backup) = (Index::new(restless()).await, Bucket::new());
+    let segment = index.publish_blocks("copied", &[true]).await.pop_first().unwrap();
+    index.publish(0..1, false).await;
+    let mut emptied = index.bucket.keys("alerts").await;
+    emptied.extend([index.replace_blob("rules").await, "audit/2026/a".into(), "cluster/key".into()]);
+    for key in &emptied {
+        index.bucket.put(key).await;
+    }
+    index.back_up(&backup).await;
+    index.catalog.abort();
+    sleep(Duration::from_secs(5)).await;
+    index.bucket.delete("catalog/head").await;
+    let sound = index.bucket.corrupt(&segment).await;
+    for key in &emptied {
+        index.bucket.direct.put(&key.as_str().into(), "".into()).await.unwrap();
+    }
+    backup.plan(&index.bucket).await.begin(&Environment::system()).await.unwrap().finish().await.unwrap();
+    assert!(index.bucket.get(&segment).await == sound);
+    for key in emptied {
+        assert_eq!(index.bucket.get(&key).await, key.as_bytes());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_that_does_not_expire_keeps_no_later_one_in_the_backup() {
+    let (index, backup) = (Index::new(restless()).await, Bucket::new());
+    for number in 0..3 {
+        index.publish(number..number + 1, false).await;
+    }
+    index.back_up(&backup).await;
+    for (position, left) in [(2, 2), (1, 1)] {
+        let register = RegisterUpdate::set(format!("expiry{position}"), None, "");
+        let batches = vec![ExpiredBatch { position, keep_object: false }];
+        index.commit(Command::ExpireAlerts { register, batches }).await;
+        index.back_up(&backup).await;
+        index.back_up(&backup).await;
+        assert_eq!(backup.keys("alerts").await.len(), left);
+    }
 }

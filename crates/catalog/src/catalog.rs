@@ -55,6 +55,16 @@ impl Catalog {
         Ok(catalog)
     }
 
+    /// Whether another cluster is seen to run on that index area. It may take some seconds.
+    pub async fn sees_a_cluster_on(&self, area: Store) -> Result<bool, CatalogError> {
+        cluster::runs_elsewhere(&self.node, area).await
+    }
+
+    /// Returns once this index is no [trial](Snapshot::is_trial).
+    pub async fn end_of_trial(&self) {
+        drop(self.changes().wait_for(|snapshot| !snapshot.is_trial()).await);
+    }
+
     /// No I/O, and so possibly stale. It holds every commit that `commit` returned on this node.
     pub fn latest(&self) -> Arc<Snapshot> {
         self.node.replica.view().state.snapshot.clone()

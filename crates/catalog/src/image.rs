@@ -12,11 +12,11 @@ use futures::{StreamExt, TryStreamExt};
 use spoor_model::{Environment, ObjectKind, Seq};
 use spoor_store::{Path, Store};
 
-use crate::log::{Bucket, Head, Layout, Leadership, Name, StoredHead, Swap};
+use crate::log::{Bucket, Head, Layout, Leadership, Name, RunRef, StoredHead, Swap};
 use crate::replica::Replica;
 use crate::runs::RunWriter;
-use crate::state::rows::Row;
-use crate::{CatalogError, Config, FileEntry, Ledger, Snapshot, codec};
+use crate::state::rows::{self, Row};
+use crate::{AlertPosition, CatalogError, Config, FileEntry, Ledger, RecordedBatch, Snapshot, codec};
 
 /// Marks a folder as a backup, as the head marks an index.
 pub const BACKUP_MANIFEST: &str = "spoor-backup.json";
@@ -65,6 +65,10 @@ impl Image {
     }
 }
 
+fn runs_of(image: Option<&Image>) -> &[RunRef] {
+    image.map_or(&[], |image| &image.0.layout.runs)
+}
+
 fn bucket(store: Store) -> Bucket {
     Bucket::new(store, Config::default().read_timeout)
 }
@@ -75,6 +79,26 @@ fn bucket_knowing(store: Store, latest_format: u16) -> Bucket {
     bucket
 }
 
+impl Snapshot {
+    /// The register that makes an index a *trial*. It has no value.
+    pub const TRIAL: &str = "trial";
+
+    /// The register of [`Self::other_areas`], in JSON.
+    pub const OTHER_AREAS: &str = "former-indexes";
+
+    /// The URLs at which the index has been, or has been backed up.
+    pub fn other_areas(&self) -> Vec<String> {
+        self.register(Self::OTHER_AREAS)
+            .and_then(|it| serde_json::from_slice(&it.value).ok())
+            .unwrap_or_default()
+    }
+
+    /// Whether this is a copy of an index that runs elsewhere. It leaves destinations, queues and backups to that one.
+    pub fn is_trial(&self) -> bool {
+        self.register(Self::TRIAL).is_some()
+    }
+}
+
 impl Ledger {
     /// Every entry that differs from the one in an earlier image, and others that compactions have rewritten, some of
     /// them outdated. It reads, and so checks, every run that the image lacks, and no other.
@@ -82,9 +106,24 @@ impl Ledger {
         &self,
         earlier: Option<&Image>,
     ) -> BoxStream<'static, Result<FileEntry, CatalogError>> {
-        let known = earlier.map_or(&[][..], |image| &image.0.layout.runs);
         let entries = |block: Vec<Row>| stream::iter(block.into_iter().filter_map(FileEntry::of_row));
-        self.rows_outside(known).map_ok(entries).try_flatten().boxed()
+        self.rows_outside(runs_of(earlier), rows::all_keys()).map_ok(entries).try_flatten().boxed()
+    }
+
+    /// No batch of alerts after this one has expired since the earlier image.
+    pub async fn last_batch_expired_since(
+        &self,
+        earlier: Option<&Image>,
+    ) -> Result<AlertPosition, CatalogError> {
+        let keys = rows::alert_batch_key(0)..rows::alert_batch_key(AlertPosition::MAX);
+        let (mut blocks, mut last) = (self.rows_outside(runs_of(earlier), keys), 0);
+        while let Some(block) = blocks.try_next().await? {
+            for value in block.into_iter().filter_map(|(_, value)| value) {
+                let batch: RecordedBatch = codec::decode(&value)?;
+                last = if batch.is_expired() { batch.position } else { last };
+            }
+        }
+        Ok(last)
     }
 }
 

@@ -228,9 +228,9 @@ impl Ledger {
     }
 
     /// The rows in memory and in all runs but these.
-    pub(crate) fn rows_outside(&self, runs: &[RunRef]) -> Blocks {
+    pub(crate) fn rows_outside(&self, runs: &[RunRef], keys: Range<Key>) -> Blocks {
         let others = self.view.runs.iter().filter(|run| !runs.contains(&run.reference)).cloned().collect();
-        scan(&View { runs: others, ..View::clone(&self.view) }, rows::all_keys())
+        scan(&View { runs: others, ..View::clone(&self.view) }, keys)
     }
 
     fn values<T: Send + 'static>(

@@ -73,6 +73,8 @@ enum Command {
     Backup(backup::Args),
     /// Make an index from a backup, with no node
     Restore(restore::Args),
+    /// Let a trial copy of an index send its alerts and read its queues
+    TakeOver,
     /// Work on an index directly, with no node
     #[command(subcommand)]
     Catalog(catalog::Command),
@@ -121,7 +123,8 @@ fn run(Cli { connection, command }: Cli) -> Result<ExitCode> {
         Command::Up(args) => block_on(up::run(args, &connection))?,
         Command::Demo(args) => block_on(demo::run(args, &connection))?,
         Command::Catalog(command) => block_on(catalog::run(command))?,
-        Command::Restore(args) => block_on(restore::run(args))?,
+        Command::Restore(args) => return block_on(restore::run(args)),
+        Command::TakeOver => block_on(backup::take_over(client()?))?,
         Command::Source(command) => block_on(source::run(command, client()?))?,
         Command::Explain(args) => block_on(search::explain(args, client()?))?,
         Command::Status(args) => block_on(status::run(args, client()?))?,

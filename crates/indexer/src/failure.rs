@@ -41,7 +41,7 @@ pub(crate) fn facts_under(settings: &ReadSettings) -> FileFacts {
     FileFacts { reading, ..FileFacts::default() }
 }
 
-fn settings_tag(settings: &ReadSettings) -> u64 {
+pub(crate) fn settings_tag(settings: &ReadSettings) -> u64 {
     xxh3_64(&serde_json::to_vec(settings).unwrap_or_default()).max(UNREADABLE + 1)
 }
 

@@ -9,9 +9,6 @@ use crate::Error;
 use crate::discovery::{INDEX_HEAD, Lister};
 use crate::node::{Node, Place};
 
-/// The URLs at which the index has been, or has been backed up.
-const REGISTER: &str = "former-indexes";
-
 /// Adds an exclusion to each source that holds the area, and notes it for later ones. Call it before the indexer starts.
 pub async fn exclude_former_index(catalog: &Catalog, cloud: &Cloud, area: &str) -> Result<(), Error> {
     loop {
@@ -27,20 +24,16 @@ pub async fn exclude_former_index(catalog: &Catalog, cloud: &Cloud, area: &str) 
     }
 }
 
-fn noted(snapshot: &Snapshot) -> Vec<String> {
-    snapshot.register(REGISTER).and_then(|it| serde_json::from_slice(&it.value).ok()).unwrap_or_default()
-}
-
 fn noting(snapshot: &Snapshot, area: &str) -> Option<Command> {
-    let mut areas = noted(snapshot);
+    let mut areas = snapshot.other_areas();
     if areas.iter().any(|it| it == area) {
         return None;
     }
     areas.push(area.to_owned());
     let (version, value) =
-        (snapshot.register(REGISTER).map(|it| it.version), serde_json::to_vec(&areas).ok()?);
+        (snapshot.register(Snapshot::OTHER_AREAS).map(|it| it.version), serde_json::to_vec(&areas).ok()?);
     Some(Command::Transact {
-        registers: vec![RegisterUpdate::set(REGISTER, version, value)],
+        registers: vec![RegisterUpdate::set(Snapshot::OTHER_AREAS, version, value)],
         alerts: Vec::new(),
     })
 }
@@ -78,7 +71,7 @@ pub(crate) async fn exclude_noted(
     url: &str,
     settings: &mut SourceSettings,
 ) -> Result<(), Error> {
-    let folders = Vec::from_iter(noted(snapshot).iter().filter_map(|area| folder_in(url, area)));
+    let folders = Vec::from_iter(snapshot.other_areas().iter().filter_map(|area| folder_in(url, area)));
     exclude_indexes(node, url, folders, settings).await
 }
 

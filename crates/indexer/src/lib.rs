@@ -29,6 +29,7 @@ mod lag_relay;
 mod node;
 mod notification;
 mod old_versions;
+mod only_copies;
 mod pipeline;
 mod placement;
 mod preview;
@@ -47,6 +48,7 @@ mod task;
 mod transitions;
 
 pub use config::{Config, OpenSource, Publish};
+pub use discovery::baseline_is_corrupt;
 pub use error::Error;
 pub use expiry::Expiry;
 pub use former_index::exclude_former_index;

@@ -1,30 +1,21 @@
 //! Adding, changing and removing sources.
 
-use std::ops::Bound::Unbounded;
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use spoor_catalog::{Command, CommitError, FileEntry, FileOutcome, Refusal, RegisterUpdate, Snapshot};
+use spoor_catalog::{Command, CommitError, Refusal, RegisterUpdate, Snapshot};
 use spoor_model::{Source, SourceSettings};
 use spoor_store::Location;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::discovery::{
     Lister, baseline_register, inherit_baseline, note_baseline, overflow_registers, ranges_register,
     waiting_register, watermark_register,
 };
 use crate::node::Place;
-use crate::old_versions::{OldVersions, VersionState};
-use crate::pipeline::{HeldBlocks, OldLogs};
+use crate::old_versions::OldVersions;
+use crate::pipeline::OldLogs;
 use crate::placement::{check_is_apart, check_is_folder, check_settings};
 use crate::{Error, Indexer, bequest, former_index};
-
-/// A large source, or one with a backlog, is judged by what its last listings found.
-const LISTING_PATIENCE: Duration = Duration::from_secs(5);
-const FILES_AT_ONCE: usize = 1_000;
-const REQUESTS_AT_ONCE: usize = 64;
-const GROUPS_SEARCHED: usize = 20;
 
 /// A source that has passed its checks, and is not added yet.
 pub struct CheckedSource {
@@ -164,49 +155,6 @@ impl Indexer {
 
     pub fn old_versions(&self, source: &Source) -> OldVersions {
         OldVersions::of(&self.node, source)
-    }
-
-    /// A file whose lines may be only in the index's copy, or in an old version that only the index knows of. Where the
-    /// source cannot be listed, that is any that is copied or has a version ID.
-    pub async fn find_only_copy(&self, source: &Source) -> Result<Option<String>, Error> {
-        let first_page = async {
-            Lister::unfiltered(&self.node, Place::of(source), &source.settings)?
-                .page("", None, Instant::now())
-                .await
-        };
-        let can_be_listed = matches!(timeout(LISTING_PATIENCE, first_page).await, Ok(Ok(_)));
-        if can_be_listed {
-            let _ = timeout(LISTING_PATIENCE, self.catch_up(source)).await;
-        }
-        let (ledger, versions) = (self.node.catalog.confirmed_ledger().await?, &self.old_versions(source));
-        let entries = match can_be_listed {
-            true => ledger.gone_files(source.id),
-            false => ledger.files(source.id, (Unbounded, Unbounded)),
-        };
-        let mut groups = entries.try_chunks(FILES_AT_ONCE);
-        for _ in 0..GROUPS_SEARCHED {
-            let Some(mut entries) = groups.try_next().await.map_err(|failed| failed.1)? else {
-                return Ok(None);
-            };
-            entries.retain(|entry| matches!(entry.outcome, FileOutcome::Indexed { records: 1.., .. }));
-            let held =
-                HeldBlocks::of(&self.node, &ledger, entries.iter().filter(|it| !it.facts.copied).collect())
-                    .await?;
-            if let Some(entry) = entries.iter().find(|entry| held.may_have_copy(entry)) {
-                return Ok(Some(entry.name().to_owned()));
-            }
-            let ask = |entry: FileEntry| async move { (versions.state_of(&entry).await, entry) };
-            let mut asked = stream::iter(entries).map(ask).buffered(REQUESTS_AT_ONCE);
-            while let Some((state, entry)) = asked.next().await {
-                if state.map_or(entry.file.version.id.is_some() || entry.facts.gone, |it| {
-                    it != VersionState::NotKept
-                }) {
-                    return Ok(Some(entry.name().to_owned()));
-                }
-            }
-        }
-        // Asking is cheaper than looking through them all.
-        Ok(groups.try_next().await.map_err(|failed| failed.1)?.map(|entries| entries[0].name().to_owned()))
     }
 
     pub async fn remove_source(&self, name: &str) -> Result<(), Error> {

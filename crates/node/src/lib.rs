@@ -15,15 +15,20 @@ mod node;
 mod older_lines;
 mod page;
 mod restore;
+mod revocations;
 mod rule_scope;
 mod rule_trial;
 mod server;
 mod state;
+mod trial;
 
 pub use area::open_index;
 pub use config::Config;
 pub use identity::{Keys, authority_certificate};
 pub use names::names_like;
 pub use node::RunningNode;
-pub use restore::{begin_restore, revoke_before_restore, tokens_to_restore};
+pub use restore::{
+    CHECKS, begin_restore, restored_tokens_that_work, revoke_before_restore, revoked_since_backup,
+    tokens_to_restore,
+};
 pub use rule_trial::{RuleTrial, load_rules};

@@ -18,6 +18,7 @@ use spoor_upkeep::Upkeep;
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::access::Tokens;
 use crate::area::open_index;
@@ -38,6 +39,7 @@ pub struct RunningNode {
     node: Arc<Node>,
     server: Server,
     upkeep: Upkeep,
+    _revocations: AbortOnDropHandle<()>,
     merge_runtime: SideRuntime,
     hunt_threads: [Vec<SideRuntime>; 2],
 }
@@ -99,6 +101,15 @@ impl RunningNode {
             // Another node may be first. Until one succeeds, limited tokens only see less.
             let _ = catalog.commit(note).await;
         }
+
+        if let Some(area) = former_index(&catalog, &index_url) {
+            crate::trial::begin_if_running(&catalog, &area).await?;
+        }
+        if catalog.latest().is_trial() {
+            tracing::warn!("{}", crate::trial::NOTICE);
+        }
+        let revocations =
+            AbortOnDropHandle::new(tokio::spawn(crate::revocations::keep_telling(catalog.clone())));
 
         let started_indexer = Arc::new(OnceLock::new());
         let started_node = Arc::new(OnceLock::new());
@@ -182,7 +193,7 @@ impl RunningNode {
         started_node.get_or_init(|| Arc::downgrade(&node));
         server.open(api::router(node.clone()));
         tracing::info!(%listening, advertised = me, index = index_url, "node started");
-        Ok(Self { node, server, upkeep, merge_runtime, hunt_threads })
+        Ok(Self { _revocations: revocations, node, server, upkeep, merge_runtime, hunt_threads })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -196,7 +207,7 @@ impl RunningNode {
 
     /// Takes no new work, lets what is under way finish, and hands on the node's duties.
     pub async fn drain(self) {
-        let Self { node, server, upkeep, merge_runtime, hunt_threads: _until_drained } = self;
+        let Self { node, server, upkeep, merge_runtime, hunt_threads: _until_drained, _revocations } = self;
         tracing::info!("draining");
         node.draining.cancel();
         drop((upkeep, merge_runtime));

@@ -1,15 +1,35 @@
 //! The part of a restore that knows tokens and the audit log.
 //!
-//! Whatever was changed after a backup is lost with the index, the record of it included. So a token that was revoked
-//! since would work again, and only the operator can know. They are shown each before any node accepts one.
+//! A token that was revoked after the backup is left out, if the backup was told. The operator is shown the others before
+//! any node accepts one.
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
-use spoor_backup::{Filling, Plan};
+use spoor_backup::{Checks, Filling, Plan};
+use spoor_catalog::Snapshot;
 use spoor_model::Environment;
 
-use crate::access::{revoked_in, valid_in};
+use crate::access::{revoked_in, valid_hashes, valid_in};
 use crate::audit::store_alone;
+
+pub const CHECKS: Checks = Checks {
+    blob_is_corrupt: |register, value, bytes| {
+        spoor_alerts::blob_is_corrupt(register, bytes)
+            || spoor_indexer::baseline_is_corrupt(register, value, bytes)
+    },
+    batch_is_corrupt: spoor_alerts::batch_is_corrupt,
+};
+
+/// Their names.
+pub fn revoked_since_backup(plan: &Plan) -> Vec<String> {
+    let tokens = valid_hashes(plan.snapshot()).into_iter();
+    tokens.filter(|(_, hash)| plan.revoked.contains(hash)).map(|(name, _)| name).collect()
+}
+
+/// The names of the backup's tokens that the new index accepts.
+pub fn restored_tokens_that_work(filling: &Filling, index: &Snapshot) -> Vec<String> {
+    (&valid_hashes(filling.snapshot()) & &valid_hashes(index)).into_iter().map(|(name, _)| name).collect()
+}
 
 /// As `spoor token list` shows them.
 pub fn tokens_to_restore(plan: &Plan) -> Vec<Value> {
@@ -29,6 +49,7 @@ pub async fn begin_restore(plan: Plan, revoked: &[String]) -> Result<Filling> {
     let (environment, from) = (Environment::system(), &plan.restored);
     let details =
         json!({ "url": from.url, "number": from.number, "taken_at": from.taken_at, "revoked": revoked });
+    plan.mark_index().await?;
     store_alone(plan.index(), "restore", details, &environment).await.context("cannot write to the index")?;
     Ok(plan.begin(&environment).await?)
 }

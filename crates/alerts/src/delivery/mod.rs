@@ -46,6 +46,7 @@ pub(crate) async fn run(
     config: &Config,
     stop: &CancellationToken,
 ) -> Result<()> {
+    let Some(()) = stop.run_until_cancelled(backend.catalog.end_of_trial()).await else { return Ok(()) };
     let mut changes = backend.catalog.changes();
     let Some(stored) = Stored::find(&*backend.catalog.confirmed().await?, name)? else { return Ok(()) };
     let mut deliverer = Deliverer::new(backend, rules, config, stored);

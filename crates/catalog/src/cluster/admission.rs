@@ -18,8 +18,8 @@ const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(1);
 /// Asks a node whether its store holds the token.
 #[derive(Serialize, Deserialize)]
 pub struct Knock {
-    from: NodeAddress,
-    token: Name,
+    pub from: NodeAddress,
+    pub token: Name,
 }
 
 impl Question for Knock {

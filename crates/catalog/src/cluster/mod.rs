@@ -11,6 +11,7 @@ mod leader;
 mod leading;
 mod members;
 mod node;
+mod original;
 mod pins;
 mod roster;
 mod store_watch;
@@ -23,6 +24,7 @@ use spoor_net::Services;
 pub use failures::Declined;
 pub use members::Member;
 pub use node::Node;
+pub use original::runs_elsewhere;
 pub use pins::Pin;
 pub use roster::Roster;
 

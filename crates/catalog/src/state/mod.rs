@@ -12,6 +12,7 @@ mod no_logs;
 mod objects;
 mod overlap;
 mod proviso;
+mod read_settings;
 mod reindexing;
 mod retention;
 pub mod rows;

@@ -91,8 +91,13 @@ impl Reindexing {
 
     /// Whether nothing but an upgrade can have made the file due, so that its index may stay if it reads as it did.
     pub fn is_only_upgraded(&self, entry: &super::FileEntry) -> bool {
+        !self.is_behind() && !self.is_asked_for(entry)
+    }
+
+    /// Whether a user's order has made the file due.
+    pub fn is_asked_for(&self, entry: &super::FileEntry) -> bool {
         let mut asked = self.orders.iter().filter(|(order, _)| Some(*order) != self.upgrade);
-        !self.is_behind() && !asked.any(|(order, time)| entry.seq < *order && time.overlaps(entry.time()))
+        asked.any(|(order, time)| entry.seq < *order && time.overlaps(entry.time()))
     }
 
     pub(super) fn count(&self) -> Option<u64> {

@@ -41,7 +41,9 @@ pub async fn run(Args { url, keep, segments, json }: Args, client: Client) -> Re
     if missing.is_empty() {
         return Ok(ExitCode::SUCCESS);
     }
-    note("The index lacks these objects, and so does this backup. The last whole one is kept too.");
+    note(
+        "These objects are missing or corrupt in the index, and so in this backup. The last whole one is kept too.",
+    );
     missing.iter().for_each(|key| note(&cell(key)));
     Ok(ExitCode::from(EXIT_PARTIAL))
 }
@@ -62,4 +64,8 @@ async fn follow(client: &Client, request: &Value) -> Result<Value> {
 fn copied(event: &Value) -> String {
     let copied = &event["copied"];
     format!("{} objects ({})", copied["objects"], bytes(copied["bytes"].as_u64().unwrap_or(0)))
+}
+
+pub async fn take_over(client: Client) -> Result<()> {
+    client.post(&["take-over"], &json!({})).json().await.map(drop)
 }

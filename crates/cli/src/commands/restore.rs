@@ -1,15 +1,17 @@
 //! `spoor restore`, which needs no node.
 
 use std::io::IsTerminal;
+use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
 use spoor_backup::{Filling, Gap, Plan, Restore, Restored};
+use spoor_catalog::Snapshot;
 use spoor_model::Environment;
 use spoor_store::Location;
 
-use crate::output::{Format, ProgressLine, bytes, cell, duration, note, print_list, say};
+use crate::output::{EXIT_PARTIAL, Format, ProgressLine, bytes, cell, duration, note, print_list, say};
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(1);
 
@@ -29,6 +31,12 @@ pub struct Args {
     /// Revoke every token. Only the nodes' own SPOOR_TOKEN will work
     #[arg(long, conflicts_with = "revoke")]
     revoke_all: bool,
+    /// Say that no other token was revoked since. Only a backup that an earlier release made cannot tell
+    #[arg(long, conflicts_with = "revoke_all")]
+    keep_tokens: bool,
+    /// Send no alerts and read no queue, even if the new nodes cannot see the original run
+    #[arg(long)]
+    trial: bool,
     /// Only say what would be restored
     #[arg(long)]
     dry_run: bool,
@@ -37,7 +45,7 @@ pub struct Args {
     yes: bool,
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(args: Args) -> Result<ExitCode> {
     let (backup, index) = (Location::of_index(&args.url)?, Location::of_index(&args.index)?);
     let is_apart = backup.prefix_of(&index).or(index.prefix_of(&backup)).is_none();
     ensure!(is_apart, "the index must lie apart from its backup");
@@ -46,34 +54,60 @@ pub async fn run(args: Args) -> Result<()> {
     let filling = match Restore::open(source, store, args.number, spoor_catalog::latest_format()).await? {
         Restore::New(mut plan) => {
             let revoked = revoke(&mut plan, &args)?;
+            if args.trial {
+                plan.set_register(Snapshot::TRIAL, Default::default());
+            }
             describe(&plan)?;
             if args.dry_run {
-                return Ok(());
+                return Ok(ExitCode::SUCCESS);
             }
+            let has_chosen = args.keep_tokens || args.revoke_all || !args.revoke.is_empty();
+            ensure!(
+                has_chosen
+                    || plan.has_heard_of_revocations()
+                    || spoor_node::tokens_to_restore(&plan).is_empty(),
+                "this backup cannot tell which tokens were revoked after it: give `--revoke NAME` for each, \
+                 `--revoke-all` or `--keep-tokens`"
+            );
             ensure!(args.yes || !std::io::stdin().is_terminal() || is_confirmed()?, "nothing was restored");
             spoor_node::begin_restore(*plan, &revoked).await?
         }
-        Restore::Begun(filling) => {
-            let revokes = args.revoke_all || !args.revoke.is_empty();
+        Restore::Begun(filling, catalog) => {
+            check_was_begun_so(&filling, &catalog, &args)?;
             say("This restore has made its catalog already, and has only copying left to do.")?;
-            if revokes {
-                note(
-                    "No token is revoked this time. Check `spoor token list`, and use `spoor token revoke`.",
-                );
-            }
             if args.dry_run {
-                return Ok(());
+                return Ok(ExitCode::SUCCESS);
             }
             *filling
         }
     };
     say(&format!("Nodes may now start on {index}. They read from the backup until this command ends."))?;
-    finish(filling).await
+    finish(filling.checking(spoor_node::CHECKS)).await
+}
+
+/// Nodes may be running on the catalog, so only they can change it.
+fn check_was_begun_so(filling: &Filling, catalog: &Snapshot, args: &Args) -> Result<()> {
+    ensure!(
+        !args.trial || catalog.is_trial(),
+        "this restore was not begun as a trial; restore to another place"
+    );
+    for name in spoor_node::restored_tokens_that_work(filling, catalog) {
+        ensure!(
+            !args.revoke_all && !args.revoke.contains(&name),
+            "this restore has made its catalog already, in which token `{name}` works. Restore to another place, or \
+             run `spoor token revoke {name}` on a node and then this again"
+        );
+    }
+    Ok(())
 }
 
 fn revoke(plan: &mut Plan, args: &Args) -> Result<Vec<String>> {
     let all = spoor_node::tokens_to_restore(plan).into_iter().map(|token| cell(&token["name"]).into_owned());
-    let names = if args.revoke_all { all.collect() } else { args.revoke.clone() };
+    let names = if args.revoke_all {
+        all.collect()
+    } else {
+        [args.revoke.clone(), spoor_node::revoked_since_backup(plan)].concat()
+    };
     names.iter().try_for_each(|name| spoor_node::revoke_before_restore(plan, name))?;
     Ok(names)
 }
@@ -90,14 +124,15 @@ fn describe(plan: &Plan) -> Result<()> {
          erasure. Make those again. Alerts from after then are raised and sent again, under the same IDs."
     ))?;
     let destinations = spoor_alerts::destination_names(plan.snapshot());
-    if !destinations.is_empty() {
-        say(&format!("Alerts will go to: {}.", destinations.join(", ")))?;
+    if !destinations.is_empty() && !plan.snapshot().is_trial() {
+        say(&format!(
+            "Unless the original still runs when nodes start here, alerts will go to: {}.",
+            destinations.join(", ")
+        ))?;
     }
     let tokens = spoor_node::tokens_to_restore(plan);
     if !tokens.is_empty() {
-        say(
-            "\nThese tokens will work, even if they have been revoked since. `--revoke NAME` leaves one out.",
-        )?;
+        say("\nThese tokens will work. `--revoke NAME` leaves one out.")?;
         print_list(Format::Table, &["name", "role", "sources", "created_at"], &tokens)?;
     }
     let gap = |Gap { source, time }| json!({ "source": source, "from": time.from, "to": time.to });
@@ -107,7 +142,7 @@ fn describe(plan: &Plan) -> Result<()> {
         print_list(Format::Table, &[], &gaps)?;
     }
     if !plan.missing.is_empty() {
-        say("\nThe backup lacks these objects:")?;
+        say("\nThese objects are missing or corrupt in the backup:")?;
         plan.missing.iter().try_for_each(|key| say(key))?;
     }
     Ok(say("\n")?)
@@ -119,7 +154,7 @@ fn is_confirmed() -> Result<bool> {
     Ok(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()))
 }
 
-async fn finish(filling: Filling) -> Result<()> {
+async fn finish(filling: Filling) -> Result<ExitCode> {
     let (counter, mut line) = (filling.counter(), ProgressLine::default());
     let copied = || format!("Copied {} objects ({})", counter.read().objects, bytes(counter.read().bytes));
     let mut finished = std::pin::pin!(filling.finish());
@@ -130,6 +165,14 @@ async fn finish(filling: Filling) -> Result<()> {
         }
     };
     line.clear();
-    outcome.map_err(|error| anyhow::anyhow!("{error}. Nodes can keep running; run this again to go on"))?;
-    Ok(say(&format!("{}. The index no longer needs the backup.", copied()))?)
+    let lacking = outcome
+        .map_err(|error| anyhow::anyhow!("{error}. Nodes can keep running; run this again to go on"))?;
+    if lacking.is_empty() {
+        say(&format!("{}. The index no longer needs the backup.", copied()))?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    say(&format!("{}. The restore has ended.", copied()))?;
+    note("These objects are missing or corrupt in the backup. An older one may hold what they did.");
+    lacking.iter().for_each(|key| note(key));
+    Ok(ExitCode::from(EXIT_PARTIAL))
 }

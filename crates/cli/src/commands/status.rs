@@ -152,6 +152,7 @@ fn show(status: &Value) -> std::io::Result<()> {
     if let Some(time) = status["backed_up_at"].as_str() {
         say(&format!("The last whole backup is of {time}."))?;
     }
+    status["trial"].as_str().map(say).transpose()?;
     if status["restoring"] == true {
         say(
             "The index is still being restored, and needs its backup. If `spoor restore` has stopped, run it again.",

@@ -195,12 +195,8 @@ async fn follow_the_guide(mut site: Site) {
     site.paged.lock().unwrap().clear();
 
     let told = site.run(step("see what would come back")).await;
-    assert!(
-        ["Backup 2 ", "Every change after", "pager", "analyst", "contractor"]
-            .iter()
-            .all(|it| told.contains(it))
-    );
-    assert!(!site.run(step("restore")).await.contains("contractor"));
+    assert!(["Backup 2 ", "Every change after", "pager", "analyst"].iter().all(|it| told.contains(it)));
+    assert!(!(told + &site.run(step("restore")).await).contains("contractor"));
     site.start_restored().await;
     site.run(step("wait until all is searchable")).await;
 
@@ -225,6 +221,7 @@ async fn nodes_detect_while_a_restore_is_unfinished_and_name_what_they_cannot_se
     let mut site = Site::new(false).await;
     site.add_detection().await;
     site.run("token create contractor").await;
+    site.run("token create forgotten").await;
     site.land("app/kept.json", event(50, "sudo")).await;
     site.land("app/deleted.json", event(10, "read")).await;
     site.run("status --wait").await;
@@ -246,6 +243,7 @@ async fn nodes_detect_while_a_restore_is_unfinished_and_name_what_they_cannot_se
     }
     restore.kill().await.unwrap();
     assert!(told.contains("not searchable") && told.contains("2026-03-01T00:00:10Z"), "{told}");
+    site.refusal(&format!("{PLAIN_RESTORE} --revoke forgotten"), "`forgotten` works").await;
 
     site.start_restored().await;
     site.land("app/new.json", event(55, "sudo")).await;
@@ -334,4 +332,112 @@ async fn a_backup_goes_only_to_a_place_of_its_own_and_is_never_taken_for_logs() 
     site.lose_the_index().await;
     site.start("s3://index-bucket/spoor").await;
     site.refusal("backup s3://logs/backup", "another index").await;
+}
+
+const PLAIN_RESTORE: &str = "restore s3://backup-bucket/spoor --index s3://index-bucket/restored";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_names_corrupt_blobs_and_alerts_and_does_not_count_as_whole() {
+    let site = Site::new(false).await;
+    let index = site.bucket("index-bucket");
+    let first_in =
+        async |folder: &str| index.list(Some(&folder.into())).next().await.unwrap().unwrap().location;
+    std::fs::write(site.path("rule.yml"), "id: root\nquery: sudo\n").unwrap();
+    site.run(&format!("rule add {}", site.path("rule.yml"))).await;
+    let rules = first_in("spoor/blobs").await;
+    site.run("source add app s3://logs/app").await;
+    site.land("app/a.json", event(1, "sudo")).await;
+    site.run("status --wait").await;
+    let blobs: Vec<_> = index.list(Some(&"spoor/blobs".into())).try_collect().await.unwrap();
+    let empty_baseline = blobs.into_iter().find(|it| it.size == 0).unwrap().location;
+    let keys = [rules, empty_baseline, first_in("spoor/alerts").await];
+    for key in &keys {
+        index.put(key, "12345678".into()).await.unwrap();
+    }
+    let said = site.try_as(BOOTSTRAP, step("back up")).await.unwrap_err();
+    assert!(
+        said.contains("exit status: 3") && keys.iter().all(|it| said.contains(it.filename().unwrap())),
+        "{said}"
+    );
+    assert!(!site.run("status").await.contains("The last whole backup"));
+    site.refusal(PLAIN_RESTORE, "exit status: 3").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_that_was_revoked_after_the_backup_stays_so_and_the_others_work() {
+    let mut site = Site::new(false).await;
+    let [analyst, leaver] = [site.run("token create analyst").await, site.run("token create leaver").await];
+    site.run(step("back up")).await;
+    site.run("token revoke leaver").await;
+    site.run("token create leaver").await;
+    site.lose_the_index().await;
+    site.run(PLAIN_RESTORE).await;
+    site.start_restored().await;
+    site.try_as(&analyst, "status").await.unwrap();
+    assert!(site.try_as(&leaver, "status").await.unwrap_err().contains("revoked"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_starts_beside_its_original_pages_nobody_until_it_takes_over() {
+    let mut site = Site::new(false).await;
+    site.add_detection().await;
+    site.run("status --wait").await;
+    site.run(step("back up")).await;
+    site.run("rule remove root").await;
+    site.run(PLAIN_RESTORE).await;
+    let original = std::mem::take(&mut site.cluster.nodes);
+    site.start_restored().await;
+    drop(original);
+    site.land("app/a.json", event(1, "sudo")).await;
+    assert!(site.run("status --wait").await.contains("sends no alerts"));
+    site.refusal(step("back up"), "another index").await;
+    assert_eq!(site.run("alerts -ojsonl").await.lines().count(), 1);
+    assert!(site.paged.lock().unwrap().is_empty());
+
+    site.run(step("let a trial take over")).await;
+    site.delivered(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_can_be_a_trial_though_its_original_is_out_of_sight() {
+    let mut site = Site::new(false).await;
+    site.run(step("back up")).await;
+    site.lose_the_index().await;
+    site.run(step("try a restore")).await;
+    site.start("s3://index-bucket/trial").await;
+    assert!(site.run("status").await.contains("sends no alerts"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_copied_part_of_a_file_outlives_the_file_and_the_index() {
+    let mut site = Site::new(false).await;
+    let wide = format!("\u{feff}{}", event(2, "wide").repeat(20_000));
+    let mut bytes = event(1, "plain").repeat(40_000).into_bytes();
+    bytes.extend((wide + &event(3, "last")).encode_utf16().flat_map(u16::to_le_bytes));
+    site.bucket("logs").put(&"app/a.json".into(), bytes.into()).await.unwrap();
+    site.run("source add app s3://logs/app").await;
+    site.run("status --wait").await;
+    site.run(step("back up")).await;
+    site.lose_the_index().await;
+    site.bucket("logs").delete(&"app/a.json".into()).await.unwrap();
+
+    site.run(PLAIN_RESTORE).await;
+    site.start_restored().await;
+    assert_eq!(site.run("search action=last").await.lines().count(), 1);
+    site.refusal("search action=plain", "exit status: 3").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_copy_of_a_file_with_only_a_header_is_backed_up_into_a_folder_that_a_console_made() {
+    let mut site = Site::new(false).await;
+    site.land("app/u_ex.log", "#Software: Microsoft IIS\n#Fields: date time cs-method\n".into()).await;
+    site.run("source add app s3://logs/app --copy always").await;
+    site.run("status --wait").await;
+    site.bucket("backup-bucket").put(&object_path("spoor/"), "".into()).await.unwrap();
+    site.run(step("back up")).await;
+    site.lose_the_index().await;
+    site.bucket("logs").delete(&"app/u_ex.log".into()).await.unwrap();
+    site.run(PLAIN_RESTORE).await;
+    site.start_restored().await;
+    assert_eq!(site.run("search Microsoft").await.lines().count(), 1);
 }

@@ -78,6 +78,17 @@ pub(crate) fn register_name(source_name: &str) -> String {
     format!("baseline/{source_name}")
 }
 
+/// For a backup. False for the blobs of other registers.
+pub fn baseline_is_corrupt(register: &str, value: &[u8], blob: &[u8]) -> bool {
+    let checksum =
+        match serde_json::from_slice(value).ok().filter(|_| register.starts_with(&register_name(""))) {
+            Some(Stored::ListedV1 { checksum, .. } | Stored::InFoldersV1 { checksum, .. }) => checksum,
+            Some(Stored::InBucketV1 { uploads: Some((_, checksum)), .. }) => checksum,
+            _ => return false,
+        };
+    checksum != xxh3_64(blob)
+}
+
 impl Baseline {
     pub fn reason_for(&self, file: &ListedFile) -> Reason {
         match self {

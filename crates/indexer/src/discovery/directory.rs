@@ -188,6 +188,9 @@ impl Walker {
             } else if name.ends_with('/') {
                 self.visit(&key, moved, is_linked, walk)
             } else {
+                if is_linked && let Ok(target) = fs::canonicalize(folder.join(name)) {
+                    walk.page.targets.insert(key.clone(), target);
+                }
                 fs::metadata(folder.join(name)).and_then(|metadata| walk.add(&key, &metadata, moved))
             };
             match visited {

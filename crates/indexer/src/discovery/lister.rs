@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use super::directory::{Folders, IsListed, Walker};
 use super::drafts::is_hidden_log;
+use super::own_objects::OwnObjects;
 use super::page::{DRAFTS_NAMED, ListedFile, Page};
 use crate::exclusions::Exclusions;
 use crate::key_filter::KeyFilter;
@@ -39,6 +40,7 @@ pub(crate) struct Lister {
     /// With its slash, if it lies inside the source.
     index_area: Option<String>,
     excluded: Exclusions,
+    own_objects: Option<OwnObjects>,
     stalled: AtomicBool,
 }
 
@@ -95,7 +97,9 @@ impl Lister {
         };
         let excluded = Exclusions::by(filter);
         let is_at_aws = cloud.server_of(access).is_none();
+        let root = if let Location::Directory(root) = location { Some(root) } else { None };
         Ok(Self {
+            own_objects: Some(OwnObjects::new(store.clone(), root)),
             store,
             hedger: Hedger::default(),
             is_at_aws,
@@ -113,10 +117,14 @@ impl Lister {
         Ok(Self { excluded, ..Self::new(node, Place::of(source), &source.settings)? })
     }
 
-    /// It also finds the files that the source's globs leave out.
+    /// It also finds the files that the source's globs leave out, and those of other indexes and of backups.
     pub fn unfiltered(node: &Node, place: Place, settings: &SourceSettings) -> Result<Self, String> {
         let settings = SourceSettings { include: settings.include.clone(), ..Default::default() };
-        Ok(Self { excluded: Exclusions::by(KeyFilter::default()), ..Self::new(node, place, &settings)? })
+        Ok(Self {
+            excluded: Exclusions::by(KeyFilter::default()),
+            own_objects: None,
+            ..Self::new(node, place, &settings)?
+        })
     }
 
     pub fn page_files(&self) -> usize {
@@ -184,6 +192,9 @@ impl Lister {
         page.drafts = drafts.take(DRAFTS_NAMED).cloned().collect();
         let excluded = page.files.extract_if(.., |file| self.excluded.contain(&file.key));
         page.skipped.extend(excluded.map(|file| file.key));
+        if let Some(own_objects) = &self.own_objects {
+            own_objects.leave_out(&mut page).await.map_err(|error| error.to_string())?;
+        }
         Ok(page)
     }
 
@@ -252,6 +263,11 @@ impl Lister {
         let left_out = self.walker.as_ref().is_some_and(|walker| walker.skips(key) || walker.is_alias(key));
         let left_out = left_out || self.excluded.contain(key);
         if key.is_empty() || !is_addressable(key) || left_out || self.in_index_area(key) {
+            return Ok(None);
+        }
+        if let Some(own_objects) = &self.own_objects
+            && own_objects.contain(key).await?
+        {
             return Ok(None);
         }
         match self.hedger.run(0, |_| self.store.head(&path)).await.map_err(ReadError::from) {

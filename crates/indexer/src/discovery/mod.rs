@@ -13,6 +13,7 @@ mod migration;
 mod one_key;
 mod overflow;
 mod overflow_store;
+mod own_objects;
 mod pace;
 mod page;
 mod pending;
@@ -30,6 +31,7 @@ mod supervisor;
 mod waiting;
 mod watermark;
 
+pub use baseline::baseline_is_corrupt;
 pub(crate) use baseline::{inherit_baseline, note_baseline, register_name as baseline_register};
 pub(crate) use lister::Lister;
 pub(crate) use one_key::tasks_for_key;

@@ -1,5 +1,7 @@
 //! What a listing gives.
 
+use std::collections::HashMap;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use object_store::ObjectMeta;
@@ -15,7 +17,7 @@ const MULTIPART_UPLOAD_TIME: Duration = Duration::from_secs(24 * 3600);
 /// Every index has this object.
 pub(crate) const INDEX_HEAD: &str = "catalog/head";
 /// Far more than any has, so that no large log is read for its name.
-const INDEX_HEAD_BYTES_MAX: u64 = 64 << 20;
+pub(super) const INDEX_HEAD_BYTES_MAX: u64 = 64 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct ListedFile {
@@ -94,6 +96,8 @@ pub(crate) struct Page {
     pub skipped: Vec<String>,
     /// The first of those that are left out for looking like a draft, which nobody asked for.
     pub drafts: Vec<String>,
+    /// The real paths of the local files that are reached through a link, by their keys.
+    pub targets: HashMap<String, PathBuf>,
     /// The page was full, and ends with this key.
     pub rest_after: Option<String>,
 }

@@ -170,6 +170,7 @@ impl Queue {
 }
 
 pub(super) async fn consume(node: Arc<Node>, url: String, access: Access, health: Arc<Mutex<QueueHealth>>) {
+    node.catalog.end_of_trial().await;
     let queue = match Queue::open(&node, &url, access) {
         Ok(queue) => queue,
         Err(cause) => return health.lock().error = Some(cause.to_string()),

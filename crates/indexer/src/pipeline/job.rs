@@ -25,6 +25,7 @@ use super::from_old_version::use_old_versions;
 use super::identity::{self, Context, Verdict as Identity};
 use super::input::FileInput;
 use super::kin::{self, Kin};
+use super::lost_rows::LostRows;
 use super::old_logs::OldLogs;
 use super::origin::Origin;
 use super::past::Review;
@@ -32,7 +33,7 @@ use super::published::{duplicate, failed, indexed};
 use super::stall_detector::StallDetector;
 use super::tools::Tools;
 use super::trial::{Setup, Trial, Verdict};
-use super::{from_copy, old_text, older_files, recut, unchanged};
+use super::{earlier_settings, from_copy, old_text, older_files, recut, unchanged};
 use crate::exclusions::divisions;
 use crate::failure::{CRASHES, Failure, facts_under};
 use crate::node::Node;
@@ -54,6 +55,8 @@ pub(super) struct Job {
     as_of: Option<Seq>,
     /// Given up once the threads are done, so that the next job starts while this one commits.
     turn: Option<OwnedSemaphorePermit>,
+    /// `None` if no file is to wait for a rebuild.
+    lost_rows: Option<Arc<LostRows>>,
     /// By position in the lease. `None` while a file is undecided.
     outcomes: Vec<Option<Outcome>>,
     to_read: Vec<Admitted>,
@@ -80,13 +83,41 @@ impl Job {
         files: Vec<LeasedFile>,
         turn: OwnedSemaphorePermit,
     ) -> Vec<Outcome> {
+        let attempt =
+            |files, turn, lost_rows| Self::attempt(node.clone(), tools.clone(), files, turn, lost_rows);
+        let lost_rows = Arc::new(LostRows::default());
+        let mut outcomes = attempt(files.clone(), Some(turn), Some(lost_rows.clone())).await;
+        let rebuilds = lost_rows.take();
+        if rebuilds.is_empty() {
+            return outcomes;
+        }
+        let rebuilt = attempt(rebuilds, None, None).await;
+        let (waiting, places): (Vec<_>, Vec<_>) =
+            files.into_iter().zip(&mut outcomes).filter(|(_, it)| **it == Outcome::Unfinished).unzip();
+        // One that cannot be rebuilt must not hold up its successor.
+        let later = match rebuilt.into_iter().find(|it| matches!(it, Outcome::Again | Outcome::Trouble(_))) {
+            Some(setback) => vec![setback; waiting.len()],
+            None => attempt(waiting, None, None).await,
+        };
+        places.into_iter().zip(later).for_each(|(place, outcome)| *place = outcome);
+        outcomes
+    }
+
+    async fn attempt(
+        node: Arc<Node>,
+        tools: Tools,
+        files: Vec<LeasedFile>,
+        turn: Option<OwnedSemaphorePermit>,
+        lost_rows: Option<Arc<LostRows>>,
+    ) -> Vec<Outcome> {
         let outcomes = vec![None; files.len()];
         let (to_read, failed, damaged, amendments) = Default::default();
         let mut job = Self {
             node,
             tools,
             as_of: None,
-            turn: Some(turn),
+            turn,
+            lost_rows,
             outcomes,
             to_read,
             failed,
@@ -124,6 +155,7 @@ impl Job {
             let snapshot = self.node.catalog.confirmed().await.map_err(trouble)?;
             rules = self.node.rules.for_snapshot(&snapshot).await.map_err(trouble)?;
         }
+        earlier_settings::apply(ledger.snapshot(), &mut self.to_read);
         for (position, outcome) in from_copy::use_copies(&self.node, &ledger, &mut self.to_read).await? {
             self.outcomes[position] = Some(outcome);
         }
@@ -183,8 +215,8 @@ impl Job {
     /// originals of the local copies.
     async fn compare(&mut self, ledger: &Ledger) -> Result<Vec<(usize, Folder, Original)>, Outcome> {
         let (node, tools, files) = (self.node.clone(), self.tools.clone(), std::mem::take(&mut self.to_read));
-        let context =
-            &Context { node: &node, ledger, tools: &tools, divisions: divisions(&node, ledger.snapshot()) };
+        let (divisions, lost_rows) = (divisions(&node, ledger.snapshot()), self.lost_rows.clone());
+        let context = &Context { node: &node, ledger, tools: &tools, divisions, lost_rows };
         let compare = |file: Admitted| async move {
             let verdict = identity::compare(context, &file.subject(context.node)).await;
             (file, verdict)
@@ -390,6 +422,19 @@ impl Job {
             return Ok(());
         }
         if self.compare_with_kin(&results.files).await? {
+            return Ok(());
+        }
+        let (snapshot, mut of_file) = (self.node.catalog.latest(), results.files.iter());
+        let has_moved = |file: &mut Admitted| {
+            of_file
+                .next()
+                .is_some_and(|it| !results.spoiled && earlier_settings::has_moved_lines(&snapshot, file, it))
+        };
+        let moved = Vec::from_iter(self.to_read.extract_if(.., has_moved));
+        if let Some(Admitted { item, .. }) = moved.first() {
+            let (source, file, cause) = (&item.source.name, &item.file.key, earlier_settings::UNKNOWN);
+            tracing::warn!(source, file, cause, "a file cannot be rebuilt");
+            moved.iter().for_each(|file| self.outcomes[file.position] = Some(Outcome::Done));
             return Ok(());
         }
         let mut misjudged = Vec::new();

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use spoor_catalog::{Segment, Snapshot};
-use spoor_model::{SegmentId, SourceId};
+use spoor_model::{SegmentId, Seq, SourceId};
 use tokio::time::{Instant, sleep};
 
 use self::damage::Damage;
@@ -36,6 +36,8 @@ struct Outset {
     reported: BTreeSet<SegmentId>,
     /// Falls when files that could not be read come back or are dismissed.
     files_gone: u64,
+    /// Rises with a change of settings or an order, after which more files may be rebuilt.
+    revised: Option<Seq>,
 }
 
 impl Outset {
@@ -51,6 +53,7 @@ impl Outset {
         Self {
             reported: damaged.filter(can_begin).map(|it| it.meta.id).collect(),
             files_gone: snapshot.sources().map(|state| state.totals.files_gone).sum(),
+            revised: snapshot.sources().map(|state| state.revised).max(),
         }
     }
 
@@ -77,7 +80,8 @@ pub(crate) async fn run(node: Arc<Node>) {
             continue;
         }
         let now = Outset::of(&node);
-        let has_news = now.has_more_damage_than(&last) || now.files_gone < last.files_gone;
+        let has_news =
+            now.has_more_damage_than(&last) || now.files_gone < last.files_gone || now.revised > last.revised;
         let known = std::mem::replace(&mut last, now);
         if last.reported.is_empty() {
             // A failure leaves them to the next look.

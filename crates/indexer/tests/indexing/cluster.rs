@@ -10,9 +10,9 @@ use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use object_store::prefix::PrefixStore;
 use spoor_alerts::{Alerts, RuleFile};
-use spoor_catalog::{Catalog, FileOutcome, Member};
+use spoor_catalog::{Catalog, Command, FileOutcome, Member};
 use spoor_indexer::{Config, Indexer};
-use spoor_model::{Environment, Seq, Source};
+use spoor_model::{Environment, ObjectKind, Seq, Source};
 use spoor_net::Services;
 use spoor_net::memory::Network;
 use spoor_segment::SegmentReader;
@@ -116,6 +116,20 @@ impl Cluster {
     pub async fn add_rule(&self, word: &str) {
         let yaml = format!("id: {word}\ntitle: {word}\nquery: {word}\n");
         self.node().alerts.rules().add(vec![RuleFile { name: "rule.yml".into(), text: yaml }]).await.unwrap();
+    }
+
+    /// As a restore leaves them.
+    pub async fn lose_all_segments(&self) {
+        let catalog = &self.node().catalog;
+        let snapshot = catalog.confirmed().await.unwrap();
+        for object in snapshot.live_objects(ObjectKind::Segment) {
+            self.index.delete(&object_path(&object.key(ObjectKind::Segment))).await.unwrap();
+        }
+        for segment in snapshot.segments().map(|it| it.meta.id) {
+            // A rebuild may be quicker than this.
+            let _ = catalog.commit(Command::MarkDamaged { segment, cause: "a test".into() }).await;
+            let _ = catalog.commit(Command::MarkLost { segment }).await;
+        }
     }
 
     pub async fn settle(&self) {

@@ -17,6 +17,7 @@ mod live_logs;
 mod lookalikes;
 mod old_versions;
 mod overwrites;
+mod own_objects;
 mod passing_failures;
 mod placement;
 mod queue;

@@ -192,3 +192,32 @@ async fn only_a_dismissal_by_name_erases_a_version_that_is_denied() {
     assert_eq!(indexer.dismiss_lost_files(&export.source).await.unwrap(), 0);
     assert_eq!(indexer.dismiss_files(&export.source, &[KEY.into()]).await.unwrap(), 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_version_whose_segment_is_lost_keeps_its_lines_though_its_successor_is_read_first() {
+    let export = Export::new().await;
+    export.write(0..1_000).await;
+    export.cluster.add_rule("event").await;
+    export.cluster.lose_all_segments().await;
+    export.write(600..1_010).await;
+    let catalog = &export.cluster.node().catalog;
+    crate::cluster::eventually(async || catalog.latest().segments().all(|it| it.damaged.is_none())).await;
+    export.assert_shows(0..1_010, false).await;
+    assert_eq!(export.alerts().await, (10, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removing_a_source_asks_for_an_old_version_until_it_expires_even_if_it_is_excluded() {
+    for exclude in [vec![], vec![KEY.to_owned()]] {
+        let export = Export::new().await;
+        let indexer = &export.cluster.node().indexer;
+        export.write(0..500).await;
+        let settings = spoor_model::SourceSettings { exclude, ..Default::default() };
+        let source = indexer.update_source("logs", settings).await.unwrap();
+        assert_eq!(indexer.find_only_copy(&source).await.unwrap(), None);
+        export.delete().await;
+        assert_eq!(indexer.find_only_copy(&source).await.unwrap().as_deref(), Some(KEY));
+        export.bucket.expire_old_versions().await;
+        assert_eq!(indexer.find_only_copy(&source).await.unwrap(), None);
+    }
+}

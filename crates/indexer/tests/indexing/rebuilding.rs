@@ -7,8 +7,8 @@ use std::sync::Arc;
 use futures::{FutureExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
-use spoor_catalog::{Catalog, Command, FileEntry, Segment};
-use spoor_model::{CopyPolicy, ObjectKind, SourceId, SourceSettings, Timestamp};
+use spoor_catalog::{Catalog, Command, FileEntry, RegisterUpdate, Segment};
+use spoor_model::{CopyPolicy, ObjectKind, ReadSettings, SourceId, SourceSettings, TimeRange, Timestamp};
 use spoor_store::object_path;
 use tokio::sync::watch;
 
@@ -172,5 +172,47 @@ async fn a_copy_that_must_outlast_its_file_shares_no_segment_with_what_can_be_re
         let [id] = ledger.file(SOURCE, key).await.unwrap().unwrap().segments[..] else { panic!("{key}") };
         let meta = &ledger.snapshot().segment(id).unwrap().meta;
         assert_eq!((meta.files, meta.holds_only_copies()), (1, is_copied));
+    }
+}
+
+/// A file that was read with these settings, in a source that has the default ones by now. Gives its times too.
+async fn read_earlier_with(read: ReadSettings, is_remembered: bool) -> (Cluster, TimeRange) {
+    let cluster = Cluster::of(1).await;
+    let node = cluster.node();
+    cluster.put("a.json", r#"{"time":"2026-03-01 10:00:00","sent":"2026-02-01 10:00:00"}"#).await;
+    node.indexer.add_source("logs", LOGS, SourceSettings { read, ..Default::default() }).await.unwrap();
+    cluster.settle().await;
+    node.indexer.update_source("logs", Default::default()).await.unwrap();
+    if !is_remembered {
+        let snapshot = node.catalog.latest();
+        let notes = snapshot.registers("read-settings/");
+        let registers = notes.map(|(name, it)| RegisterUpdate::delete(name, it.version)).collect();
+        node.catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await.unwrap();
+    }
+    let (time, _) = once_settled(&cluster).await;
+    cluster.lose_all_segments().await;
+    (cluster, time)
+}
+
+/// That file's times, and whether a segment is damaged.
+async fn once_settled(cluster: &Cluster) -> (TimeRange, bool) {
+    cluster.settle().await;
+    let ledger = cluster.node().catalog.ledger();
+    let time = ledger.file(SOURCE, "a.json").await.unwrap().unwrap().time();
+    (time, ledger.snapshot().segments().any(|it| it.damaged.is_some()))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rebuild_reads_with_the_settings_of_the_first_reading_and_only_an_order_applies_new_ones() {
+    let in_tokyo = ReadSettings { timezone: Some("Asia/Tokyo".into()), ..Default::default() };
+    let by_field = ReadSettings { time_field: Some("sent".into()), ..Default::default() };
+    for (read, is_remembered, has_gap) in
+        [(by_field.clone(), true, false), (in_tokyo, false, false), (by_field, false, true)]
+    {
+        let (cluster, time) = read_earlier_with(read, is_remembered).await;
+        assert_eq!(once_settled(&cluster).await, (time, has_gap));
+        cluster.node().indexer.reindex(SOURCE, TimeRange::ALL).await.unwrap();
+        assert_ne!(once_settled(&cluster).await.0, time);
+        eventually(async || !once_settled(&cluster).await.1).await;
     }
 }

@@ -16,6 +16,7 @@ const RANDOM_DIGITS: usize = 64;
 /// The users that have no stored token, as the audit log names them.
 const BOOTSTRAP: &str = "bootstrap";
 const LOCAL: &str = "local";
+const EARLIER_KEPT: usize = 100;
 const PATIENCE_WITH_STORE: Duration = Duration::from_secs(5);
 
 /// Each may do all that those before it may.
@@ -44,6 +45,9 @@ struct Stored {
     sha256: String,
     created_at: Timestamp,
     revoked_at: Option<Timestamp>,
+    /// The hashes of the latest tokens that had its name before, newest first. A backup may not have heard of their end.
+    #[serde(default)]
+    earlier: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -79,6 +83,10 @@ impl Grant {
 impl Stored {
     fn revoked(self, now: Timestamp) -> Self {
         Self { revoked_at: self.revoked_at.or(Some(now)), ..self }
+    }
+
+    fn revoked_hashes(&self) -> Vec<String> {
+        self.revoked_at.map(|_| &self.sha256).into_iter().chain(&self.earlier).cloned().collect()
     }
 
     fn encode(&self) -> Vec<u8> {
@@ -197,8 +205,14 @@ impl Tokens {
         }
         let random = [(); 4].map(|()| format!("{:016x}", environment.random())).concat();
         let secret = format!("spoor_{}_{random}", grant.name);
-        let token =
-            Stored { grant, sha256: sha256(&secret), created_at: environment.now(), revoked_at: None };
+        let earlier = previous.iter().flat_map(|(_, it)| it.revoked_hashes()).take(EARLIER_KEPT).collect();
+        let token = Stored {
+            grant,
+            earlier,
+            sha256: sha256(&secret),
+            created_at: environment.now(),
+            revoked_at: None,
+        };
         self.save(&token, previous.map(|(version, _)| version)).await?;
         Ok(secret)
     }
@@ -221,9 +235,25 @@ impl Tokens {
     }
 }
 
+fn all_in(snapshot: &Snapshot) -> impl Iterator<Item = Stored> {
+    snapshot.registers(PREFIX).filter_map(|(_, it)| serde_json::from_slice(&it.value).ok())
+}
+
 fn listed(snapshot: &Snapshot) -> impl Iterator<Item = Listed> {
-    let tokens = snapshot.registers(PREFIX).filter_map(|(_, it)| serde_json::from_slice(&it.value).ok());
-    tokens.map(|Stored { grant, created_at, revoked_at, .. }| Listed { grant, created_at, revoked_at })
+    all_in(snapshot).map(|Stored { grant, created_at, revoked_at, .. }| Listed {
+        grant,
+        created_at,
+        revoked_at,
+    })
+}
+
+pub(crate) fn revoked_hashes(snapshot: &Snapshot) -> BTreeSet<String> {
+    all_in(snapshot).flat_map(|token| token.revoked_hashes()).collect()
+}
+
+/// The name and hash of each token that works.
+pub(crate) fn valid_hashes(snapshot: &Snapshot) -> BTreeSet<(String, String)> {
+    all_in(snapshot).filter(|it| it.revoked_at.is_none()).map(|it| (it.grant.name, it.sha256)).collect()
 }
 
 pub(crate) fn valid_in(snapshot: &Snapshot) -> impl Iterator<Item = Listed> {

@@ -77,6 +77,13 @@ pub(super) async fn create(State(node): Shared, caller: Caller, Input(request): 
     Ok(body::lines(events))
 }
 
+pub(super) async fn take_over(State(node): Shared, caller: Caller) -> Reply<axum::Json<Value>> {
+    caller.require(Role::Admin)?;
+    let change = Change::record(&node, &caller, "take-over", json!({})).await?;
+    change.make(crate::trial::end(&node.catalog), |()| json!({})).await?;
+    Ok(json!({}).into())
+}
+
 async fn open(node: &Node, &Request { ref url, keep, segments }: &Request) -> Reply<(String, Session)> {
     if node.restoring.is_under_way() {
         let message = "the index is still being restored; back it up once `spoor restore` has ended";
@@ -98,7 +105,7 @@ async fn open(node: &Node, &Request { ref url, keep, segments }: &Request) -> Re
     let (url, store) = open_index(url).map_err(|error| ApiError::invalid(format!("{error:#}")))?;
     let (catalog, index, options) = (node.catalog.clone(), node.index.clone(), Options { keep, segments });
     let session = Session::open(catalog, index, (url.clone(), store), options, node.environment.clone());
-    Ok((url, session.await?))
+    Ok((url, session.await?.checking(crate::restore::CHECKS)))
 }
 
 async fn run(node: &Arc<Node>, url: &str, session: Session) -> Reply<Report> {

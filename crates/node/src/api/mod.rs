@@ -77,6 +77,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/destinations/{name}", delete(destinations::remove))
         .route("/destinations/{name}/replay", post(destinations::replay))
         .route("/backups", post(backups::create))
+        .route("/take-over", post(backups::take_over))
         .route("/tokens", post(tokens::create))
         .route("/tokens/{name}", delete(tokens::revoke));
     let api = (reading.route_layer(reads.clone()))

@@ -68,6 +68,8 @@ pub(super) struct Status {
     pub backed_up_at: Option<Timestamp>,
     /// `spoor restore` is still copying, or was interrupted.
     restoring: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    trial: Option<&'static str>,
     /// Posted to this node since it started.
     unknown_notifications: u64,
 }
@@ -231,6 +233,7 @@ pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
         alerting: alerting.ok().filter(|_| caller.sources.is_none()),
         backed_up_at: LastBackup::of(&snapshot).map(|backup| backup.taken_at),
         restoring: node.restoring.is_under_way(),
+        trial: snapshot.is_trial().then_some(crate::trial::NOTICE),
         unknown_notifications: node.indexer.totals().unknown_notifications,
     }
 }

@@ -208,6 +208,7 @@ impl<'a> Draft<'a> {
                 self.require_settings(*id, replaces)?;
                 self.note_divisions(*id)?;
                 self.begin_dividing(*id, settings)?;
+                self.changes.extend(self.snapshot.keep_read_settings(*id, &settings.read, self.seq));
                 let now = self.now;
                 return self.change_source(*id, |state, seq| state.set(settings.clone(), seq, now));
             }
@@ -222,6 +223,7 @@ impl<'a> Draft<'a> {
                 // One that an earlier release added has not been noted yet.
                 let name = &self.source(*id)?.source.name;
                 self.changes.extend(self.snapshot.holder_of(name).map(|holder| holder.of_name(name)));
+                self.changes.extend(self.snapshot.forget_read_settings(*id));
                 Some(Change::RemoveSource(*id))
             }
             Command::MarkDamaged { segment, cause } => {

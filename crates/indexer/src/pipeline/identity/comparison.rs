@@ -599,6 +599,9 @@ impl Comparison<'_> {
         if !times.is_empty() && self.search.may_have_gone_texts() {
             self.find_by_time(times).await?;
         }
+        if self.awaits_rebuild().await? {
+            return Ok(Outcome::Wait);
+        }
         self.find_old_versions().await?;
         // The longest shared start first, and then the latest. Those with no copy give last, and a gap even if it is
         // all there, since the versions after it may have saved its lines.
@@ -678,6 +681,17 @@ impl Comparison<'_> {
         self.search.by_time(&mut found, from, is_wanted).await.map_err(unavailable)?;
         self.found = found;
         self.compare_starts().await
+    }
+
+    async fn awaits_rebuild(&self) -> Result<bool, ReadError> {
+        let (Origin::Bucket(logs), Some(lost_rows)) = (&self.subject.origin, &self.context.lost_rows) else {
+            return Ok(false);
+        };
+        let mut awaits = false;
+        for earlier in self.found.entries.iter().filter(|it| !it.is_rest() && !it.name.starts_with("../")) {
+            awaits |= lost_rows.note(self.context.ledger, logs, &earlier.name, &earlier.entry).await?;
+        }
+        Ok(awaits)
     }
 
     async fn find_old_versions(&mut self) -> Result<(), ReadError> {

@@ -12,6 +12,7 @@ use spoor_store::ReadError;
 use crate::exclusions::Exclusions;
 use crate::node::Node;
 use crate::pipeline::folder::{Folder, Stat};
+use crate::pipeline::lost_rows::LostRows;
 use crate::pipeline::origin::Origin;
 use crate::pipeline::tools::Tools;
 
@@ -21,6 +22,7 @@ pub struct Context<'a> {
     pub ledger: &'a Ledger,
     pub tools: &'a Tools,
     pub divisions: Vec<Overlap<'a>>,
+    pub lost_rows: Option<Arc<LostRows>>,
 }
 
 pub struct Subject<'a> {

@@ -119,13 +119,15 @@ impl Backups {
             let filling = match restore {
                 Restore::New(plan) if plan.restored.number < last => bail!("backup {last} is gone"),
                 Restore::New(plan) => plan.begin(&environment).await?,
-                Restore::Begun(filling) => *filling,
+                Restore::Begun(filling, _) => *filling,
             };
             if world.alive().is_empty() {
                 (0..=world.below(3)).for_each(|number| _ = world.boot(format!("restored{number}")));
                 sleep(world.up_to(20.0)).await;
             }
-            Ok(filling.finish().await?)
+            let lacking = filling.finish().await?;
+            ensure!(lacking.is_empty(), "a whole backup lacks {lacking:?}");
+            Ok(())
         };
         let is_done = async || {
             let exists = async |key: &str| world.bucket.head(&key.into()).await.is_ok();

@@ -1,0 +1,38 @@
+//! The settings that a source's files were once read with. An entry has only their fingerprint, and a rebuild needs them.
+
+use spoor_model::{ReadSettings, Seq, SourceId};
+
+use super::Snapshot;
+use super::change::Change;
+
+/// Each is followed by the commit that replaced the settings.
+fn registers_of(source: SourceId) -> String {
+    format!("read-settings/{}/", source.0)
+}
+
+impl Snapshot {
+    /// Formats before the fifth kept none.
+    pub fn earlier_read_settings(&self, source: SourceId) -> Vec<ReadSettings> {
+        let prefix = registers_of(source);
+        self.registers(&prefix).filter_map(|(_, it)| serde_json::from_slice(&it.value).ok()).collect()
+    }
+
+    /// For commit `seq`, which gives the source `new` ones.
+    pub(super) fn keep_read_settings(
+        &self,
+        source: SourceId,
+        new: &ReadSettings,
+        seq: Seq,
+    ) -> Option<Change> {
+        let old = &self.source(source)?.source.settings.read;
+        (old != new && !self.earlier_read_settings(source).contains(old)).then(|| Change::PutRegister {
+            name: format!("{}{seq}", registers_of(source)),
+            value: serde_json::to_vec(old).expect("settings have only string keys").into(),
+            blobs: Vec::new(),
+        })
+    }
+
+    pub(super) fn forget_read_settings(&self, source: SourceId) -> Vec<Change> {
+        self.registers(&registers_of(source)).map(|(name, _)| Change::RemoveRegister(name.into())).collect()
+    }
+}

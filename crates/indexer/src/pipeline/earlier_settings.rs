@@ -1,0 +1,83 @@
+//! A change of a source's settings reaches an indexed file only by a user's order. A rebuild or an upgrade reads it with
+//! those that it was read with, or its lines would move to other times.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use spoor_catalog::{FileEntry, FileOutcome, Snapshot};
+use spoor_model::{CopyPolicy, DateOrder, ReadSettings, Reading, Source};
+
+use super::admit::Admitted;
+use super::crew::FileResult;
+use crate::failure::{facts_under, settings_tag};
+use crate::task::Reason;
+
+pub(super) const UNKNOWN: &str = "it was read with settings that are no longer known: give the source those once \
+    more, or run `spoor source reindex` to apply the present ones";
+
+/// Its entry, if it is about to be read with other settings than that was, and nobody has asked for it.
+fn read_otherwise<'a>(snapshot: &Snapshot, file: &'a Admitted) -> Option<&'a FileEntry> {
+    let (entry, state) = (file.replaces.as_ref()?, snapshot.source(file.item.source.id)?);
+    // One that was kept still owes an order. 0.1.0 and 0.2.0 noted no settings.
+    let is_free = state.reindexing.is_asked_for(entry)
+        || entry.facts.kept.is_some()
+        || entry.facts.reading == Reading::default();
+    (file.item.is_redone
+        && !is_free
+        && entry.facts.reading.settings != settings_tag(&file.item.source.settings.read))
+    .then_some(entry)
+}
+
+pub(super) fn apply(snapshot: &Snapshot, files: &mut [Admitted]) {
+    let mut sources = HashMap::new();
+    for file in files {
+        let Some(entry) = read_otherwise(snapshot, file) else { continue };
+        let (id, reading) = (entry.file.source, entry.facts.reading);
+        let find = || as_it_was(snapshot, &file.item.source, reading.settings);
+        let Some(source) = sources.entry((id, reading.settings)).or_insert_with(find).clone() else {
+            continue;
+        };
+        let is_only_rebuilt = matches!(file.leased.task.reason, Reason::Rebuild { .. })
+            && reading == facts_under(&source.settings.read).reading;
+        let item = Arc::make_mut(&mut file.item);
+        (item.source, item.runs_rules) = (source, !is_only_rebuilt);
+    }
+}
+
+fn as_it_was(snapshot: &Snapshot, source: &Source, tag: u64) -> Option<Arc<Source>> {
+    let mut known = snapshot.earlier_read_settings(source.id);
+    known.extend([source.settings.read.clone(), ReadSettings::default()]);
+    let mut candidates = known.iter().cloned().chain(known.iter().flat_map(variants));
+    let mut source = source.clone();
+    source.settings.read = candidates.find(|it| settings_tag(it) == tag)?;
+    Some(source.into())
+}
+
+/// Earlier releases kept no settings. Those that have few values can be found again by their fingerprint.
+fn variants(known: &ReadSettings) -> Vec<ReadSettings> {
+    let offset = |quarters: i32| {
+        format!(
+            "{}{:02}:{:02}",
+            if quarters < 0 { '-' } else { '+' },
+            quarters.abs() / 4,
+            quarters.abs() % 4 * 15
+        )
+    };
+    let zones = jiff::tz::db().available().map(|name| name.to_string()).chain((-48..=56).map(offset));
+    let mut variants = Vec::new();
+    for timezone in zones.map(Some).chain([None, known.timezone.clone()]) {
+        for date_order in [None, Some(DateOrder::DayFirst), Some(DateOrder::MonthFirst)] {
+            for copy in [CopyPolicy::Auto, CopyPolicy::Always] {
+                variants.push(ReadSettings { timezone: timezone.clone(), date_order, copy, ..known.clone() });
+            }
+        }
+    }
+    variants
+}
+
+/// Whether a rebuild that lacked the file's own settings has found other lines or times. Then those stay a gap.
+pub(super) fn has_moved_lines(snapshot: &Snapshot, file: &Admitted, result: &FileResult) -> bool {
+    let (Reason::Rebuild { .. }, Ok(summary)) = (file.leased.task.reason, &result.read) else { return false };
+    let Some(entry) = read_otherwise(snapshot, file) else { return false };
+    !matches!(entry.outcome, FileOutcome::Indexed { records, time, .. } if (records, time) == (summary.records, result.time))
+}
