@@ -39,3 +39,12 @@ Simulated time cannot show that gain, since a backlog costs no computing there. 
 ## A wrong guess
 
 With two nodes silent, one alert seemed never to come. The test's webhook read alerts from a message's text, and a full message names the rest only by ID.
+
+## What an outage left behind
+
+**A full queue.** With room for 60 files and 800 waiting, some new files had not alerted a minute after the store was back. There were two causes. Finding files that have no room did not count as activity, so the source
+was polled as a quiet one. Mending that alone gave 16 s. And a new file had to wait for room like any other. It now has a reserve of half the queue, which is open only while files get done, or the outage would fill that too.
+With both, the longest wait is under 5 s.
+
+**Lost standing.** A node's probe of the store counted as failed if the leader had written three times meanwhile. One that hung since the outage met that at once. A probe is now sent anew every 2 s, and timed only in seconds in
+which the leader writes. And while no writes worked, every follower kept trying to swap the head, so the leader lost the race when they did. A follower now waits until a write is answered, and gives the leader as long again, up to 2 s.

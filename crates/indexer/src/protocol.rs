@@ -13,6 +13,8 @@ use spoor_net::NodeAddress;
 use self::polling::Polling;
 use crate::task::{Outcome, Task};
 
+/// A new file that has waited this long is late for its alert already, and gives way to those that are not.
+pub(crate) const LATE_AFTER: Duration = Duration::from_secs(10);
 /// The reply travels as an `Option`, which is `None` from a node that does not dispatch.
 pub(crate) trait Request: Serialize + DeserializeOwned {
     const SERVICE: &'static str;

@@ -29,6 +29,11 @@ impl OldVersion {
         Some(Self { reader: reader.clone(), path, id: id.into(), if_match })
     }
 
+    /// For a caller that checks the bytes itself. The same ones may have had a later ETag.
+    pub fn under_any_tag(self) -> Self {
+        Self { if_match: None, ..self }
+    }
+
     /// All the bytes in `range`, which must not be empty.
     pub async fn range(&self, range: Range<u64>) -> Result<Bytes, ReadError> {
         let wanted = range.end - range.start;

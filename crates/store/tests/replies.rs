@@ -340,7 +340,7 @@ async fn an_old_version_is_asked_for_by_its_id_and_only_an_outage_leaves_its_fat
         let error = |status, body| (status, String::new(), body);
         let id = request.split(' ').nth(1).and_then(|target| target.strip_prefix("/b/logs/a?versionId="));
         match (id, header(request, "if-match"), header(request, "x-amz-request-payer")) {
-            (Some("3%2FL4%2Bk"), None, Some("requester")) | (Some("null"), Some("\"1\""), _) => {
+            (Some("3%2FL4%2Bk"), None, Some("requester")) | (Some("null"), Some("\"1\"") | None, _) => {
                 (206, format!("{OBJECT}Content-Range: bytes 0-0/1\r\n"), "x")
             }
             (Some("expired"), ..) => error(404, "<Error><Code>NoSuchVersion</Code></Error>"),
@@ -361,6 +361,10 @@ async fn an_old_version_is_asked_for_by_its_id_and_only_an_outage_leaves_its_fat
     for id in [Some("3/L4+k"), Some("null"), None] {
         assert_eq!(old(id).range(0..1).await.unwrap(), "x");
     }
+    let before_a_copy = FileVersion::new("\"0\"", 1, Default::default());
+    let before_a_copy = OldVersion::of(&reader, object_path("a"), &before_a_copy).unwrap();
+    assert!(before_a_copy.range(0..1).await.is_err());
+    assert_eq!(before_a_copy.under_any_tag().range(0..1).await.unwrap(), "x");
     for id in ["expired", "marker", "unheard-of", "denied"] {
         assert_eq!(old(Some(id)).can_be_read().await, Ok(false), "{id}");
     }

@@ -15,14 +15,13 @@ use tokio::time::{Instant, sleep, timeout};
 use super::failures::Declined;
 use super::members::{Fitness, followers, owner};
 use super::node::Node;
-use super::store_watch::newest_write;
+use super::store_watch::until_leader_has_written;
 
 /// What a node that is off the member list is shown to decline.
 const EVERY_DUTY: &str = "all";
 const STALLED_AFTER: Duration = Duration::from_secs(20);
 /// The leader writes once a second if the store is quick. No step takes this many requests in a row.
 const WRITES_DURING_A_STEP_MAX: u32 = 15;
-const WRITES_COUNTED_EVERY: Duration = Duration::from_secs(1);
 const RESTART_PAUSE_FIRST: Duration = Duration::from_millis(250);
 const RESTART_PAUSE_MAX: Duration = Duration::from_secs(10);
 /// After the longest pause each. A follower is known for minutes to have panicked, though it may have recovered.
@@ -83,13 +82,7 @@ impl Node {
     }
 
     pub async fn until_overdue(&self) {
-        // A burst counts once, as does all that was written while this process was paused.
-        let (started, mut writes) = (Instant::now(), 0);
-        while started.elapsed() < STALLED_AFTER || writes <= WRITES_DURING_A_STEP_MAX {
-            let before = newest_write(self);
-            sleep(WRITES_COUNTED_EVERY).await;
-            writes += u32::from(newest_write(self) > before);
-        }
+        tokio::join!(sleep(STALLED_AFTER), until_leader_has_written(self, WRITES_DURING_A_STEP_MAX + 1));
     }
 
     pub async fn keep_running<F: Future<Output = ()> + Send>(&self, name: &str, mut run: impl FnMut() -> F) {

@@ -186,6 +186,9 @@ async fn watch_head(node: &Arc<Node>, epoch: u64, holder: &LeaderInfo) -> Option
             continue;
         };
         if unchanged.observe(view.head.write, pause, asked.elapsed(), patience + delay) {
+            if patience == PATIENCE_WITH_STORE_TROUBLE {
+                let_leader_write_first(node).await;
+            }
             return Some((view, "the leader stopped writing to the store"));
         }
         let support = view.head.leadership.holder.as_ref().map_or(0, |holder| holder.support as usize);
@@ -203,6 +206,13 @@ async fn watch_head(node: &Arc<Node>, epoch: u64, holder: &LeaderInfo) -> Option
         }
         sleep(pause).await;
     }
+}
+
+/// If the store takes no writes from anyone, the leader should not lose a race for the head when they work again.
+async fn let_leader_write_first(node: &Node) {
+    let began = Instant::now();
+    node.replica.bucket.until_writes_are_answered().await;
+    sleep(began.elapsed().min(PATIENCE)).await;
 }
 
 /// Whether a node further up the line has lost the leader too, and so will canvass. It asks only a few:

@@ -229,14 +229,28 @@ impl Bucket {
     /// version behind, and unlike a receipt it shows that the write arrived.
     pub async fn prove_writable(&self) {
         let attempt = async || {
-            let options = PutOptions { mode: PutMode::Create, extensions: sent_once(), ..Default::default() };
-            let reply = self.store().put_opts(&PROBE.into(), "x".into(), options).await;
-            matches!(reply, Err(Error::AlreadyExists { .. } | Error::Precondition { .. }))
+            matches!(self.put_probe().await, Err(Error::AlreadyExists { .. } | Error::Precondition { .. }))
         };
         // None is given up for being slow, since the store may be as slow for every node.
         let moments = stream::iter([()]).chain(stream::repeat(()).then(|()| sleep(PROBE_PAUSE)));
         let attempts = moments.map(|()| attempt()).buffer_unordered(PROBES_IN_FLIGHT);
         attempts.any(std::future::ready).await;
+    }
+
+    /// Returns once the store has answered a write. It tries as often as one that swaps the head.
+    pub async fn until_writes_are_answered(&self) {
+        let attempt = |_| async {
+            match self.put_probe().await {
+                Ok(()) | Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => Ok(()),
+                Err(error) => Err(unavailable(error)),
+            }
+        };
+        let _ = Retry::FOR_EVER.run(|| self.head_writes.run(1, attempt), may_pass).await;
+    }
+
+    async fn put_probe(&self) -> object_store::Result<()> {
+        let options = PutOptions { mode: PutMode::Create, extensions: sent_once(), ..Default::default() };
+        self.store().put_opts(&PROBE.into(), "x".into(), options).await.map(drop)
     }
 
     pub async fn discard(&self, name: Name) {

@@ -18,7 +18,7 @@ use super::pace::{Arrivals, BucketSources, Kind, POLL};
 use super::pending::{Lost, Pending, Serial};
 use super::ranges::{Listed, Ranges, Scan, Unqueued};
 use super::reconcile::{Missing, Reconciler, Scanned};
-use super::remote::{Answer, Order, duty};
+use super::remote::{Answer, NO_ROOM, Order, duty};
 use super::saved_ranges::{self, SaveSchedule};
 use super::session::{self, SessionEvent};
 use super::sqs::{self, QueueHealth};
@@ -28,7 +28,7 @@ use super::watermark;
 use crate::age::{Age, UNKNOWN};
 use crate::node::{Node, Place, RETRY_PAUSE};
 use crate::protocol::polling::Polling;
-use crate::protocol::{Ages, Found, Health, Offer};
+use crate::protocol::{Ages, Found, Health, LATE_AFTER, Offer};
 use crate::task::{Reason, Task};
 
 const OFFERS_PER_REPORT: usize = 10_000;
@@ -266,7 +266,12 @@ impl Discoverer {
             return;
         };
         if ranges.is_small()
-            || !self.saves.is_due(ranges.splits(), ranges.summary(now).everything.is_some(), sources, now)
+            || !self.saves.is_due(
+                (ranges.splits(), ranges.awakenings()),
+                ranges.summary(now).everything.is_some(),
+                sources,
+                now,
+            )
         {
             return;
         }
@@ -515,7 +520,11 @@ impl Discoverer {
     fn on_event(&mut self, event: Event, now: Instant) {
         self.report_due = true;
         match event {
-            Event::Opened(Ok((reconciler, ranges))) => {
+            Event::Opened(Ok((reconciler, mut ranges))) => {
+                // Saved ranges were listed before they began to wait.
+                if self.waiters.iter().any(|waiter| waiter.keys.is_none()) {
+                    ranges.relist(now);
+                }
                 self.listing = Some((reconciler, ranges));
                 // Those that an earlier discoverer offered, and were found stale before they could be looked at.
                 let stale = Vec::from_iter(self.pending.keys().iter().map(ToString::to_string));
@@ -527,6 +536,12 @@ impl Discoverer {
                 }
             }
             Event::Opened(Err(cause)) => {
+                // Their messages may be holding up those of other sources.
+                for (_, reply) in
+                    self.early_orders.extract_if(.., |it| matches!(it.0, Order::Announce { .. }))
+                {
+                    let _ = reply.send(Err(cause.clone()));
+                }
                 self.fail(cause, now);
                 self.open(POLL);
             }
@@ -559,7 +574,12 @@ impl Discoverer {
                 self.inherit(twins, now);
             }
             Event::Inspected { keys, missing: Err(_), asker: None } => self.inspect(keys, POLL, None),
-            Event::Inspected { missing: Err(cause), asker: Some((reply, _)), .. } => {
+            Event::Inspected { keys, missing: Err(cause), asker: Some((reply, _)) } => {
+                // Listings must make up for a notification that is not sent again.
+                self.arrivals.distrust();
+                if let Some((_, ranges)) = &mut self.listing {
+                    keys.iter().for_each(|key| ranges.touch(key, now));
+                }
                 drop(reply.send(Err(cause)))
             }
         }
@@ -578,6 +598,11 @@ impl Discoverer {
         for task in tasks.iter().filter(|task| scan.only_new_files && self.pending.lacks(task, *as_of)) {
             self.arrivals.found(&task.key, now);
             landed = true;
+        }
+        // Among files that found no room, only dates tell that the source is still busy.
+        let store_time = self.node.time_at(Place::of(&self.source)).to;
+        if scan.has_overflow && tasks.iter().any(|task| self.has_just_landed(task, store_time)) {
+            self.arrivals.landed(now);
         }
         let unlisted_for = self.unlisted_for(now);
         let (unqueued, overflow) = self.admit(scanned.missing, unlisted_for, scan.landed_since, now);
@@ -620,7 +645,7 @@ impl Discoverer {
             if self.arrivals.is_notified(now) { Duration::ZERO } else { self.unlisted_for(now) };
         if self.admit(missing, unlisted_for, None, now).0.files > 0 {
             match asker {
-                Some((reply, _)) => drop(reply.send(Err("too many files are waiting to be indexed".into()))),
+                Some((reply, _)) => drop(reply.send(Err(NO_ROOM.into()))),
                 None => self.inspect(keys, POLL, None),
             }
             return;
@@ -644,6 +669,10 @@ impl Discoverer {
                 });
             }
         }
+    }
+
+    fn has_just_landed(&self, task: &Task, store_time: Timestamp) -> bool {
+        task.reason == Reason::Fresh && age_by_dates(task, self.source.added_at, store_time) < LATE_AFTER
     }
 
     /// Queues as many as there is room for, and gives what is left, with those of them whose lines would be lost.
@@ -678,8 +707,11 @@ impl Discoverer {
             if let Some(listed) = landed_since.max(self.all_listed_at.filter(|_| fresh)) {
                 age = age.min(now - listed);
             }
+            let has_room = (if fresh { room.fresh } else { room.backfill }) > 0
+                || (self.has_just_landed(&task, store_time.to)
+                    && self.pending.has_reserve(self.allowance, now));
             // A newer version takes no more room, and in a full queue of stale ones it would wait for ever.
-            if (if fresh { room.fresh } else { room.backfill }) > 0 || self.pending.has(&task.key) {
+            if has_room || self.pending.has(&task.key) {
                 self.pending.add_seen(task, age, missing.as_of, now);
             } else {
                 if task.reason.redoes().is_none() && task.rechecks.is_none() {

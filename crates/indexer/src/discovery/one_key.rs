@@ -32,6 +32,7 @@ pub(crate) async fn tasks_for_key(
         seen: None,
         only_new_files: false,
         landed_since: None,
+        has_overflow: false,
     };
     Ok(reconciler.scan(&scan).await?.missing.tasks)
 }

@@ -119,7 +119,7 @@ impl Arrivals {
         }
     }
 
-    fn landed(&mut self, now: Instant) {
+    pub fn landed(&mut self, now: Instant) {
         let gap = self.last_landing.replace(now).map_or(Duration::ZERO, |last| now - last);
         // Files that come in one burst must not wear the memory of the gaps between bursts away.
         let remembered = self.usual_gap.saturating_sub(gap / 10);

@@ -12,7 +12,7 @@ use super::heirs::Heirs;
 use super::ranges::Room;
 use crate::age::Age;
 use crate::pipeline::earlier_keys;
-use crate::protocol::Offer;
+use crate::protocol::{LATE_AFTER, Offer};
 use crate::task::{Outcome, Reason, Task};
 
 /// Longer than a listing takes from reading the ledger to being applied.
@@ -123,6 +123,13 @@ impl Pending {
     pub fn room(&self, allowance: u64) -> Room {
         let backfill = self.entries.len() as u64 - self.fresh - self.redone;
         Room { fresh: allowance.saturating_sub(self.fresh), backfill: allowance.saturating_sub(backfill) }
+    }
+
+    /// A file that can still alert in time need not wait until a backlog leaves room. The reserve is shut while nothing
+    /// gets done, or an outage would fill that too.
+    pub fn has_reserve(&self, allowance: u64, now: Instant) -> bool {
+        self.fresh < allowance + allowance / 2
+            && self.finish_order.back().is_some_and(|(at, _)| now - *at < LATE_AFTER / 5)
     }
 
     /// Whether a task that the ledger lacked at `as_of` is news.

@@ -81,6 +81,11 @@ struct Range {
 }
 
 impl Range {
+    /// Whether a file has lately been seen to land here.
+    fn is_active(&self, now: Instant) -> bool {
+        self.series.is_none() && self.idle.is_some_and(|idle| idle.at(now) < ACTIVE_FOR)
+    }
+
     fn has_only_new_files(&self) -> bool {
         self.listed.is_some() && self.unqueued.files == 0
     }
@@ -99,6 +104,8 @@ pub(crate) struct Scan {
     pub only_new_files: bool,
     /// If so, when that was.
     pub landed_since: Option<Instant>,
+    /// It was listed before, and some files found no room.
+    pub has_overflow: bool,
 }
 
 #[derive(Debug, Default)]
@@ -164,6 +171,8 @@ pub(crate) struct Ranges {
     opened: Instant,
     relist_since: Instant,
     splits: u64,
+    /// How often files have begun to land in a range that was idle.
+    awakenings: u64,
     /// How many ranges are promising.
     promising: usize,
 }
@@ -181,6 +190,7 @@ impl Ranges {
             opened: now,
             relist_since: now,
             splits: 0,
+            awakenings: 0,
             promising: 0,
         };
         ranges.relist(now);
@@ -248,6 +258,10 @@ impl Ranges {
         self.splits
     }
 
+    pub fn awakenings(&self) -> u64 {
+        self.awakenings
+    }
+
     /// Lists everything again at full speed, and merges it with the ledger.
     pub fn relist(&mut self, now: Instant) {
         self.relist_since = now;
@@ -281,6 +295,7 @@ impl Ranges {
     /// A notification told of a file here, so more may follow.
     pub fn touch(&mut self, key: &str, now: Instant) {
         if let Some((_, range)) = self.ranges.range_mut::<str, _>((Unbounded, Excluded(key))).next_back() {
+            self.awakenings += u64::from(!range.is_active(now));
             (range.idle, range.series) = (Some(Age::new(Duration::ZERO, now)), None);
         }
     }
@@ -501,7 +516,8 @@ impl Ranges {
                 range.seen.as_ref().filter(|(_, merged)| only_new_files && *merged >= self.relist_since);
             let seen = seen.map(|(fingerprints, _)| fingerprints.clone());
             let landed_since = range.listed.filter(|_| only_new_files);
-            return Some(Scan { after, through, due, seen, only_new_files, landed_since });
+            let has_overflow = range.unqueued.files > 0;
+            return Some(Scan { after, through, due, seen, only_new_files, landed_since, has_overflow });
         }
         None
     }
@@ -542,6 +558,8 @@ impl Ranges {
             watched_since: before.watched_since,
             ..Range::default()
         };
+        self.awakenings +=
+            u64::from(range.is_active(now) && before.listed.is_some() && !before.is_active(now));
         self.promising -= usize::from(before.is_promising);
         if scan.due < self.relist_since {
             self.push(scan.after.clone(), now, false);

@@ -15,6 +15,7 @@ use crate::task::Task;
 use crate::{Error, Notified};
 
 pub(super) const SERVICE: &str = "discovery.order";
+pub(super) const NO_ROOM: &str = "too many files are waiting to be indexed";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Order {

@@ -87,22 +87,30 @@ pub(super) async fn save(
 pub(super) struct SaveSchedule {
     saved: Instant,
     splits: u64,
+    awakenings: u64,
     was_all_listed: bool,
 }
 
 impl SaveSchedule {
     pub fn new(now: Instant) -> Self {
-        Self { saved: now, splits: 0, was_all_listed: true }
+        Self { saved: now, splits: 0, awakenings: 0, was_all_listed: true }
     }
 
-    /// `splits` counts the ranges that have been made so far. If it says yes, it takes them for saved.
-    pub fn is_due(&mut self, splits: u64, is_all_listed: bool, sources: u32, now: Instant) -> bool {
-        let has_news =
-            splits >= self.splits + NEW_RANGES_WORTH_SAVING || (is_all_listed && !self.was_all_listed);
+    /// It takes how many ranges have been made so far, and how many have turned active. If it says yes, it takes them for saved.
+    pub fn is_due(
+        &mut self,
+        (splits, awakenings): (u64, u64),
+        is_all_listed: bool,
+        sources: u32,
+        now: Instant,
+    ) -> bool {
+        let has_news = splits >= self.splits + NEW_RANGES_WORTH_SAVING
+            || awakenings > self.awakenings
+            || (is_all_listed && !self.was_all_listed);
         let is_due =
             now - self.saved >= if has_news { PAUSE_MIN } else { PAUSE.max(PAUSE_PER_SOURCE * sources) };
         if is_due {
-            *self = Self { saved: now, splits, was_all_listed: is_all_listed };
+            *self = Self { saved: now, splits, awakenings, was_all_listed: is_all_listed };
         }
         is_due
     }

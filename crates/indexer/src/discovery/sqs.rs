@@ -8,26 +8,33 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::{self, select_all};
 use object_store::client::{HttpClient, HttpRequestBody};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use spoor_model::Access;
-use spoor_store::{Cloud, Refusal, http_client};
-use tokio::sync::watch;
+use spoor_store::{Cloud, Refusal, RefusalKind, http_client};
+use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinError;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::remote::announce;
+use super::absences::Absences;
+use super::remote::{NO_ROOM, announce};
 use super::sns;
+use crate::Error;
 use crate::node::Node;
-use crate::{Error, notification};
+use crate::notification::{self, Object};
 
 /// Each gets up to ten messages a round trip.
 const RECEIVERS: usize = 4;
 const BATCHES_IN_FLIGHT: usize = 1_000;
+/// So many messages that their source has refused are held, to be tried again. That leaves places for other sources'.
+const REFUSED_IN_FLIGHT: usize = BATCHES_IN_FLIGHT / 2;
+/// For so long such messages may hold up a FIFO queue.
+const REFUSAL_PATIENCE: Duration = Duration::from_secs(25);
 const LONG_POLL: Duration = Duration::from_secs(20);
 const VISIBILITY: Duration = Duration::from_secs(30);
 const RENEW_EVERY: Duration = Duration::from_secs(10);
@@ -44,11 +51,13 @@ pub(super) struct QueueHealth {
     pub unknown_messages: u64,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(rename_all = "PascalCase")]
 struct Message {
     receipt_handle: String,
     body: String,
+    #[serde(skip)]
+    objects: Arc<[Object]>,
 }
 
 struct Queue {
@@ -59,8 +68,10 @@ struct Queue {
     cloud: Arc<Cloud>,
     access: Access,
     client: HttpClient,
-    /// The last change of visibility worked, or none has been tried.
+    /// False from a change of visibility that was denied until one works.
     can_renew: AtomicBool,
+    places_for_refused: Semaphore,
+    refusals: Mutex<Absences>,
 }
 
 /// Gives the endpoint, and the region if the host names one.
@@ -85,7 +96,17 @@ impl Queue {
         let ((endpoint, region), cloud) = (check_queue_url(url)?, node.config.cloud.clone());
         cloud.check_server(url, &access)?;
         let client = http_client(&endpoint, LONG_POLL * 2);
-        Ok(Self { url: url.to_owned(), endpoint, region, cloud, access, client, can_renew: true.into() })
+        Ok(Self {
+            url: url.to_owned(),
+            endpoint,
+            region,
+            cloud,
+            access,
+            client,
+            can_renew: true.into(),
+            places_for_refused: Semaphore::new(REFUSED_IN_FLIGHT),
+            refusals: Mutex::new(Absences::new(REFUSAL_PATIENCE)),
+        })
     }
 
     fn is_in_use(&self, node: &Node) -> bool {
@@ -109,7 +130,13 @@ impl Queue {
             // After a wrong signature, SQS goes on to quote the request, with its session token.
             let text = text.split("The Canonical String").next().unwrap_or_default();
             let action = action.trim_end_matches("Batch");
-            return Err(format!("sqs:{action} for {} gave {}: {text}", grant.who, head.status).into());
+            let kind =
+                if text.contains("AccessDenied") { RefusalKind::Lasting } else { RefusalKind::Passing };
+            return Err(Refusal::new(
+                kind,
+                format!("sqs:{action} for {} gave {}: {text}", grant.who, head.status),
+            )
+            .into());
         }
         Ok(serde_json::from_slice(&body)?)
     }
@@ -131,7 +158,7 @@ impl Queue {
         action: &str,
         messages: &[Message],
         fields: Value,
-    ) -> Result<Option<Value>, String> {
+    ) -> Result<Option<Value>, AnyError> {
         let entry = |(n, message): (usize, &Message)| {
             let mut entry = fields.clone();
             (entry["Id"], entry["ReceiptHandle"]) =
@@ -139,31 +166,48 @@ impl Queue {
             entry
         };
         let entries: Value = messages.iter().enumerate().map(entry).collect();
-        let reply =
-            self.call(action, json!({"Entries": entries})).await.map_err(|error| error.to_string())?;
+        let reply = self.call(action, json!({"Entries": entries})).await?;
         Ok(reply["Failed"].get(0).cloned())
     }
 
     async fn delete(&self, messages: &[Message]) -> Result<(), String> {
-        let failed = self.call_for_each("DeleteMessageBatch", messages, json!({})).await?;
+        let failed = self
+            .call_for_each("DeleteMessageBatch", messages, json!({}))
+            .await
+            .map_err(|error| error.to_string())?;
         failed.map_or(Ok(()), |failed| Err(format!("cannot delete a message: {failed}")))
     }
 
-    /// If it fails, the messages come back sooner or later than they should, which loses nothing.
-    async fn hide_for(&self, messages: &[Message], time: Duration) -> bool {
+    /// If it fails, the messages come back sooner or later than they should, which loses nothing. Gives when to ask again,
+    /// if that is of any use.
+    async fn hide_for(&self, messages: &[Message], time: Duration) -> Option<Duration> {
         let fields = json!({"VisibilityTimeout": time.as_secs()});
-        let changed = self.call_for_each("ChangeMessageVisibilityBatch", messages, fields).await;
-        if let (true, Err(error)) = (self.can_renew.swap(changed.is_ok(), Relaxed), &changed) {
-            tracing::warn!(error, "messages whose files wait for over two minutes will be received again");
+        match self.call_for_each("ChangeMessageVisibilityBatch", messages, fields).await {
+            Ok(failed) => {
+                self.can_renew.store(true, Relaxed);
+                failed
+                    .map_or(Some(RENEW_EVERY), |it| (it["SenderFault"] == false).then_some(PAUSE_AFTER_ERROR))
+            }
+            Err(error)
+                if error.downcast_ref::<Refusal>().is_some_and(|it| it.kind == RefusalKind::Lasting) =>
+            {
+                if self.can_renew.swap(false, Relaxed) {
+                    tracing::warn!(%error, "messages whose files wait for over two minutes will be received again");
+                }
+                None
+            }
+            Err(_) => Some(PAUSE_AFTER_ERROR),
         }
-        changed == Ok(None)
     }
 
     /// Ends when the messages may be with another receiver.
-    async fn keep_hidden(&self, messages: &[Message], stop: &CancellationToken) {
+    async fn keep_hidden(&self, messages: &Mutex<Vec<Message>>, stop: &CancellationToken) {
         sleep(RENEW_EVERY).await;
-        while !stop.is_cancelled() && self.hide_for(messages, VISIBILITY).await {
-            sleep(RENEW_EVERY).await;
+        let held = || messages.lock().clone();
+        while !stop.is_cancelled()
+            && let Some(pause) = self.hide_for(&held(), VISIBILITY).await
+        {
+            sleep(pause).await;
         }
         sleep(VISIBILITY_WITHOUT_RENEWAL - RENEW_EVERY).await;
     }
@@ -224,12 +268,12 @@ async fn handle(
     health: &Mutex<QueueHealth>,
     stop: &CancellationToken,
 ) -> Result<(), String> {
-    let (mut objects, mut done, mut unconfirmed) = (Vec::new(), Vec::new(), Ok(()));
-    for message in messages {
+    let (mut done, mut unconfirmed) = (Vec::new(), Ok(()));
+    for mut message in messages {
         // A message of unknown shape is deleted too, or it would come back for ever.
         let read = notification::parse(message.body.as_bytes());
         health.lock().unknown_messages += u64::from(read.unknown);
-        objects.extend(read.objects);
+        message.objects = read.objects.into();
         if let Some(subscription) = read.subscription
             && let Err(error) = sns::confirm(node, &subscription).await
         {
@@ -244,19 +288,60 @@ async fn handle(
     if done.is_empty() {
         return unconfirmed;
     }
-    // A FIFO queue holds a group's next messages back until these are deleted. If their files are then lost
-    // with this node, the next one's first listing finds them.
-    let until_committed = !queue.url.ends_with(".fifo");
-    // A full backlog refuses them, and receiving them again would count against them.
-    let until_taken = async {
-        while let Err(error) = announce(node, &objects, None, until_committed).await {
-            health.lock().error = Some(error.to_string());
-            sleep(RENEW_EVERY).await;
-        }
-    };
+    let held = &Mutex::new(done);
     tokio::select! {
-        () = until_taken => queue.delete(&done).await.and(unconfirmed),
-        () = queue.keep_hidden(&done, stop) => unconfirmed,
+        deleted = pass_on(node, queue, held, health) => deleted.and(unconfirmed),
+        () = queue.keep_hidden(held, stop) => unconfirmed,
+    }
+}
+
+/// Deletes each message once its sources have taken it. Receiving one again would count against it, so it is held meanwhile.
+async fn pass_on(
+    node: &Node,
+    queue: &Queue,
+    held: &Mutex<Vec<Message>>,
+    health: &Mutex<QueueHealth>,
+) -> Result<(), String> {
+    // A FIFO queue holds a group's next messages back until these are deleted, so their files need only be noted.
+    let (is_fifo, mut messages) = (queue.url.ends_with(".fifo"), held.lock().clone());
+    let all = Vec::from_iter(messages.iter().flat_map(|message| message.objects.iter().cloned()));
+    if announce(node, &all, None, !is_fifo).await.is_ok() {
+        return queue.delete(&messages).await;
+    }
+    let mut place = None;
+    loop {
+        let answers = join_all(messages.iter().map(|it| announce(node, &it.objects, None, !is_fifo))).await;
+        let mut done = Vec::new();
+        for (message, answer) in std::mem::take(&mut messages).into_iter().zip(answers) {
+            let Err(cause) = answer.map_err(|error| error.to_string()) else {
+                done.push(message);
+                continue;
+            };
+            if cause.ends_with(NO_ROOM) {
+                messages.push(message);
+            } else if !is_fifo {
+                // One that is let go comes back later.
+                place = place.or_else(|| queue.places_for_refused.try_acquire().ok());
+                messages.extend(place.is_some().then_some(message));
+            } else if queue.refusals.lock().has_lasted(0, Instant::now()) {
+                tracing::warn!(
+                    cause,
+                    "a message that holds up its queue is deleted, and listings will find its files"
+                );
+                done.push(message);
+            } else {
+                messages.push(message);
+            }
+            health.lock().error = Some(cause);
+        }
+        held.lock().clone_from(&messages);
+        if !done.is_empty() {
+            queue.delete(&done).await?;
+        }
+        if messages.is_empty() {
+            return Ok(());
+        }
+        sleep(RENEW_EVERY).await;
     }
 }
 

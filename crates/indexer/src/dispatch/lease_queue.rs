@@ -11,14 +11,12 @@ use std::time::Duration;
 use spoor_model::{Seq, SourceId};
 use tokio::time::Instant;
 
-use crate::protocol::{Lane, Lease, LeaseId, LeasedFile};
+use crate::protocol::{LATE_AFTER, Lane, Lease, LeaseId, LeasedFile};
 use crate::task::{Outcome, Reason, Task};
 
 const MIB: u64 = 1 << 20;
 /// A fresh batch that is not full waits this long after the last one, which bounds segments a second.
 const GATHER: Duration = Duration::from_millis(500);
-/// A new file that has waited this long is late for its alert already, and gives way to those that are not.
-const LATE_AFTER: Duration = Duration::from_secs(10);
 /// Their queue, after those of the lanes.
 const LATE: usize = Lane::ALL.len();
 const BATCH_FILES_MAX: usize = 2_000;

@@ -26,6 +26,7 @@ mod reindexing;
 mod retention;
 mod rotated_lag;
 mod rotations;
+mod shared_queue;
 mod shown;
 mod sliding;
 mod sources;

@@ -127,7 +127,7 @@ impl Batch {
             let Some(old) = OldVersion::of(&reader, path, &file.version) else {
                 return Err(trouble(first.clone()));
             };
-            return old.range(self.raw.clone()).await.map_err(|error| match error {
+            return old.under_any_tag().range(self.raw.clone()).await.map_err(|error| match error {
                 ReadError::Unavailable(error) => store_unavailable(&error),
                 // Worth saying only of a bucket that is known to keep versions.
                 ReadError::Denied(denial) if file.version.id.is_some() => {

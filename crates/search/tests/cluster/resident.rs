@@ -111,3 +111,15 @@ async fn a_repeated_hunt_is_refused_as_soon_as_a_new_one_by_a_node_without_the_s
     let (new, repeated) = tokio::join!(refused_after("10.0.1.8"), refused_after("10.0.1.7"));
     assert!(repeated <= new, "{repeated:?} and {new:?}");
 }
+
+/// Some of its files have been rebuilt elsewhere by then, and it no longer says which.
+#[tokio::test(start_paused = true)]
+async fn a_repeated_hunt_takes_no_lines_from_a_segment_that_has_been_given_up() {
+    let rig = eight_segments().await;
+    assert!(!rig.search(request("10.0.1.7")).await.lines.is_empty());
+    for segment in rig.nodes[2].catalog.latest().segments().map(|it| it.meta.id) {
+        rig.commit(spoor_catalog::Command::MarkDamaged { segment, cause: "a test".into() }).await;
+        rig.commit(spoor_catalog::Command::MarkLost { segment }).await;
+    }
+    assert!(rig.search(request("10.0.1.7")).await.lines.is_empty());
+}

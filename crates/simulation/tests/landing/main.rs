@@ -171,3 +171,83 @@ fn a_move_after_the_first_listing_lists_only_where_files_land_whatever_their_key
         }
     });
 }
+
+fn set_faults(cluster: &Cluster, faults: Faults) {
+    cluster.nodes.iter().flat_map(|node| &node.links).for_each(|link| link.set_faults(faults));
+}
+
+fn failing(verb: Verb, after: Duration) -> Faults {
+    Faults { broken: Some(Broken { verb, keys: "", after }), ..Link::usual_faults() }
+}
+
+/// Whether the leader stayed, and the fewest members, through these faults and the time after each.
+fn standing_through(seed: u64, outage: &[Faults]) -> (bool, usize) {
+    simulate(async {
+        let cluster = Cluster::start(seed, 6, vec![Bucket::empty()], |_| {}).await;
+        cluster.land_for(3).await;
+        let (catalog, mut fewest) = (&cluster.nodes[1].catalog, usize::MAX);
+        let leaders = catalog.leader_changes();
+        for &faults in outage.iter().chain(&[Link::usual_faults()]) {
+            set_faults(&cluster, faults);
+            for _ in 0..400 + seed * 13 {
+                sleep(SECOND / 10).await;
+                assert!(catalog.declined().iter().all(|it| it.duty != "all"), "seed {seed}");
+                fewest = fewest.min(catalog.members().len());
+            }
+        }
+        (!leaders.has_changed().unwrap(), fewest)
+    })
+}
+
+#[test]
+fn an_outage_of_the_store_costs_no_node_its_duties_or_the_lead() {
+    let outage = [Verb::Get, Verb::Put].map(|verb| failing(verb, SECOND / 10));
+    seeds(6).for_each(|seed| assert_eq!(standing_through(seed, &outage), (true, 6), "seed {seed}"));
+}
+
+/// A leader whose own request still hangs is rightly replaced.
+#[test]
+fn requests_that_hang_on_after_an_outage_put_no_follower_off_the_member_list() {
+    seeds(6).for_each(|seed| assert!(standing_through(seed, &[failing(Verb::Get, SECOND * 30)]).1 >= 5));
+}
+
+#[test]
+fn new_files_alert_ahead_of_a_backlog_that_has_filled_their_sources_queue() {
+    for seed in seeds(2) {
+        simulate(async {
+            let small_queue =
+                |it: &mut spoor_indexer::Config| (it.queued_files_max, it.queued_files_min) = (60, 60);
+            let cluster = Cluster::start(seed, 3, vec![Bucket::empty()], small_queue).await;
+            cluster.land_for(5).await;
+            set_faults(&cluster, failing(Verb::Put, SECOND / 10));
+            cluster.land_for(80).await;
+            set_faults(&cluster, Link::usual_faults());
+            let since = Instant::now();
+            cluster.land_for(20).await;
+            let waits = cluster.waits(since).await;
+            println!("behind a full queue: {waits}");
+            assert!(longest(&waits) < SECOND * 10);
+        });
+    }
+}
+
+#[test]
+fn a_move_forgets_no_place_where_files_have_just_begun_to_land_and_a_wait_during_it_lists_all() {
+    const EACH: u64 = 100_000;
+    let old = |number| (format!("host-{}/a{number:07}", number / EACH), START.minus(DAY * 9));
+    simulate(async {
+        let mut cluster = Cluster::start(1, 1, vec![Bucket::new((EACH * 4, old))], |_| {}).await;
+        sleep(SECOND * 60).await;
+        let hosts = ["host-0/b", "host-2/b"].map(String::from);
+        for host in &hosts {
+            cluster.land(0, host).await;
+        }
+        cluster.kill(0);
+        cluster.add_node().await;
+        let since = Instant::now();
+        cluster.nodes[1].indexer.settle().await.unwrap();
+        assert!(since.elapsed() < SECOND * 20, "the wait took {:?}", since.elapsed());
+        sleep(SECOND * 15).await;
+        lag_after_a_move(&mut cluster, &hosts).await;
+    });
+}

@@ -1,0 +1,93 @@
+//! A queue that fails now and then, or that a failing source shares with a sound one.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::{HeaderMap, StatusCode};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use spoor_model::SourceSettings;
+use spoor_store::Cloud;
+use spoor_store::testing::{Broken, Faults, Verb};
+
+use crate::cluster::{Cluster, LOGS, eventually};
+
+/// A message is its object's key, and never comes back.
+#[derive(Default)]
+struct Queue {
+    waiting: VecDeque<String>,
+    deleted: Vec<String>,
+    /// Each fails.
+    renewals: usize,
+}
+
+impl Queue {
+    fn answer(&mut self, action: &str, request: &Value) -> (StatusCode, Value) {
+        let message = |key: String| {
+            let event = json!({"Records": [{"s3": {"bucket": {"name": "bucket"}, "object": {"key": key}}}]});
+            json!({"ReceiptHandle": key, "Body": event.to_string()})
+        };
+        match action {
+            "AmazonSQS.ReceiveMessage" => {
+                (StatusCode::OK, json!({"Messages": Vec::from_iter(self.waiting.pop_front().map(message))}))
+            }
+            "AmazonSQS.DeleteMessageBatch" => {
+                self.deleted.push(request["Entries"][0]["ReceiptHandle"].as_str().unwrap().into());
+                (StatusCode::OK, json!({}))
+            }
+            _ => {
+                self.renewals += 1;
+                (StatusCode::INTERNAL_SERVER_ERROR, json!({"__type": "InternalFailure"}))
+            }
+        }
+    }
+}
+
+async fn with_queue(name: &str, threads: usize) -> (Cluster, Arc<Mutex<Queue>>) {
+    let (queue, listener) =
+        (Arc::<Mutex<Queue>>::default(), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (endpoint, served) = (format!("http://{}", listener.local_addr().unwrap()), queue.clone());
+    let serve = async move |headers: HeaderMap, body: String| {
+        let (status, reply) =
+            served.lock().answer(headers["x-amz-target"].to_str().unwrap(), &body.parse().unwrap());
+        if reply["Messages"] == json!([]) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        (status, reply.to_string())
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(serve)).into_future());
+    let cloud = Cloud::new([
+        ("AWS_ENDPOINT_URL", &*endpoint),
+        ("AWS_ACCESS_KEY_ID", "id"),
+        ("AWS_SECRET_ACCESS_KEY", "secret"),
+    ]);
+    let mut cluster = Cluster::of(0).await;
+    cluster.add_node(|config| (config.cloud, config.threads) = (cloud, threads)).await;
+    let settings =
+        SourceSettings { sqs_queue_url: Some(format!("{endpoint}/1/{name}")), ..Default::default() };
+    cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
+    cluster.put("sound", "a line\n").await;
+    (cluster, queue)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_messages_of_a_source_that_fails_hold_up_no_others() {
+    let check = async |name, failing: usize, awaited: &str| {
+        let (cluster, queue) = with_queue(name, 2).await;
+        cluster.node().indexer.add_source("other", "s3://bucket/other", Default::default()).await.unwrap();
+        let broken = Some(Broken { verb: Verb::Get, keys: "other/", after: Duration::ZERO });
+        cluster.node().logs.set_faults(Faults { broken, ..Faults::default() });
+        queue.lock().waiting.extend((0..failing).map(|n| format!("other/{n}")).chain(["logs/sound".into()]));
+        eventually(async || queue.lock().deleted.iter().any(|key| key == awaited)).await;
+    };
+    // A FIFO queue gives no later message of a group until the first is deleted.
+    tokio::join!(check("standard", 1_010, "logs/sound"), check("ordered.fifo", 1, "other/0"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_renewal_that_fails_is_tried_again() {
+    let (_cluster, queue) = with_queue("standard", 0).await;
+    queue.lock().waiting.push_back("logs/sound".into());
+    eventually(async || queue.lock().renewals > 1).await;
+}
