@@ -9,6 +9,8 @@ mod uploads;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
 use serde_json::{Value, json};
 use spoor_catalog::Catalog;
 use spoor_model::Environment;
@@ -22,8 +24,6 @@ use crate::access::{AUDIT_SOURCE, Caller};
 use crate::error::ApiError;
 
 const FOLDER: &str = "audit";
-/// As long as a search waits for a bucket that throttles.
-const PATIENCE: Duration = Duration::from_secs(20);
 const USUAL_UPLOAD: Duration = Duration::from_millis(200);
 /// For what must go ahead without its record, or has one already.
 const SHORT_PATIENCE: Duration = Duration::from_secs(2);
@@ -40,7 +40,7 @@ pub(crate) struct Entry {
     /// What each line about the act begins with.
     head: Value,
     upload: Result<Upload, ApiError>,
-    patience: Duration,
+    is_hopeless: Shared<BoxFuture<'static, ()>>,
     catalog: Catalog,
 }
 
@@ -96,10 +96,15 @@ impl Audit {
 
     pub fn begin(&self, caller: &Caller, action: &str, details: Value) -> Entry {
         let head = self.head(caller);
+        let upload = self.uploads.add_unless_full(record::lines(&head, action, details));
+        self.entry(head, upload)
+    }
+
+    fn entry(&self, head: Value, upload: Result<Upload, ApiError>) -> Entry {
         Entry {
-            upload: self.uploads.add_unless_full(record::lines(&head, action, details)),
             head,
-            patience: self.patience(),
+            upload,
+            is_hopeless: self.uploads.hopeless().boxed().shared(),
             catalog: self.catalog.clone(),
         }
     }
@@ -114,7 +119,7 @@ impl Audit {
         let head = self.head(caller);
         let upload = self.uploads.add(record::lines(&head, action, details));
         let _ = timeout(SHORT_PATIENCE, upload.clone()).await;
-        Entry { head, upload: Ok(upload), patience: self.patience(), catalog: self.catalog.clone() }
+        self.entry(head, Ok(upload))
     }
 
     /// Adds what came of a change, and sees to it that `status --wait` from now on covers both records.
@@ -131,11 +136,6 @@ impl Audit {
     /// Returns once every record so far is stored.
     pub async fn flush(&self) {
         self.uploads.finish().await;
-    }
-
-    /// Requests share one wait for the store. In a longer outage each is refused soon, and does not hold its client as long again.
-    fn patience(&self) -> Duration {
-        PATIENCE.saturating_sub(self.uploads.stuck_for()).max(SHORT_PATIENCE)
     }
 
     fn head(&self, caller: &Caller) -> Value {
@@ -171,8 +171,61 @@ impl Entry {
         let unwritable = "the audit log cannot be written: the store does not take it from this node";
         tokio::select! {
             biased;
-            stored = timeout(self.patience, self.upload.clone()?) => stored.map_err(|_| ApiError::unavailable(unwritable)),
+            () = self.upload.clone()? => Ok(()),
+            () = self.is_hopeless.clone() => Err(ApiError::unavailable(unwritable)),
             error = store_is_lost => Err(error.into()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use spoor_catalog::Member;
+    use spoor_net::Services;
+    use spoor_net::memory::Network;
+    use spoor_store::testing::{Faults, FaultyStore};
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn after_a_long_outage_a_request_is_refused_soon_but_only_if_the_store_fails_again() {
+        let failing = Faults { cut_off: true, ..Faults::default() };
+        let hanging = Faults { stall_rate: 1.0, stall: Duration::from_secs(600), ..Faults::default() };
+        for (outage, tenths) in
+            [failing, hanging].into_iter().flat_map(|it| (0..40).step_by(7).map(move |at| (it, at)))
+        {
+            let (bucket, environment): (Store, _) = (Arc::new(InMemory::new()), Environment::system());
+            let (services, me) = (Services::default(), Member { address: "a".into(), cores: 1 });
+            let transport = Network::default().join("a", services.clone());
+            let catalog = Catalog::start(
+                bucket.clone(),
+                transport,
+                &services,
+                me,
+                environment.clone(),
+                Default::default(),
+            );
+            let store = FaultyStore::new(bucket, 1, outage);
+            let audit =
+                Audit::start(catalog.await.unwrap(), Arc::new(store.clone()), "s3://index", environment);
+            let is_stored = async || {
+                audit.entry(Value::Null, Ok(audit.uploads.add("{}\n".into()))).stored().await.is_ok()
+            };
+            assert!(!is_stored().await);
+            for _ in 0..5 {
+                let asked = Instant::now();
+                assert!(
+                    !is_stored().await && asked.elapsed() <= Duration::from_secs(3),
+                    "{:?}",
+                    asked.elapsed()
+                );
+            }
+            sleep(Duration::from_millis(100) * tenths).await;
+            // After an outage, requests to a bucket are paced slowly at first.
+            store.set_faults(Faults { stall: Duration::from_millis(1_200), ..hanging });
+            assert!(is_stored().await, "{outage:?} {tenths}");
         }
     }
 }

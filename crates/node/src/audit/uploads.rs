@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, Shared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use parking_lot::Mutex;
 use spoor_model::Environment;
@@ -27,6 +28,8 @@ const UPLOADS_AT_ONCE: usize = 4;
 const LONG_BYTES: usize = 256 << 10;
 /// For each lane.
 const WAITING_BYTES_MAX: usize = 64 << 20;
+/// As long as a search waits for a bucket that throttles.
+const PATIENCE: Duration = Duration::from_secs(20);
 const TRY_ALLOWANCE: Duration = Duration::from_secs(3);
 const SLOW_BYTES_PER_SECOND: u64 = 100_000;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -50,6 +53,8 @@ struct Lane {
     waiting_bytes: AtomicUsize,
     /// Since when uploads have been tried with no success.
     stuck_since: Mutex<Option<Instant>>,
+    /// The first file that has been tried since then.
+    stuck_file: Mutex<Option<(Path, Bytes)>>,
 }
 
 impl Uploads {
@@ -62,6 +67,7 @@ impl Uploads {
             turns: Semaphore::new(UPLOADS_AT_ONCE),
             waiting_bytes: AtomicUsize::default(),
             stuck_since: Mutex::default(),
+            stuck_file: Mutex::default(),
         };
         Self { short: Arc::new(lane()), long: Arc::new(lane()), tasks: TaskTracker::new() }
     }
@@ -101,9 +107,18 @@ impl Uploads {
         upload.clone()
     }
 
-    /// How long the store has been offered records and taken none.
-    pub fn stuck_for(&self) -> Duration {
-        self.short.stuck_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    /// Ends when a request should stop waiting for its record. In a long outage that is soon, but only if the store fails
+    /// a try of that request's own: it may have just come back, and uploads are then still paced slowly.
+    pub fn hopeless(&self) -> impl Future<Output = ()> + use<> {
+        let lane = self.short.clone();
+        let fails_again = async move {
+            let stuck_for = lane.stuck_since.lock().map_or(Duration::ZERO, |since| since.elapsed());
+            sleep(PATIENCE.saturating_sub(stuck_for)).await;
+            if !lane.fails_again().await {
+                std::future::pending().await
+            }
+        };
+        timeout(PATIENCE, fails_again).map(drop)
     }
 
     pub async fn finish(&self) {
@@ -122,10 +137,19 @@ impl Lane {
         let (lines, _) = self.open.lock().take().expect("each file has one task");
         // A file keeps its name across failed uploads, so one whose reply was lost is not written twice.
         let (lines, path) = (Bytes::from(lines), new_path(&self.environment));
+        self.stuck_file.lock().get_or_insert_with(|| (path.clone(), lines.clone()));
         store_in_the_end(&self.store, &path, &lines).await;
         self.waiting_bytes.fetch_sub(lines.len(), Relaxed);
         *self.stuck_since.lock() = None;
+        *self.stuck_file.lock() = None;
         self.source.has_files();
+    }
+
+    /// Asks the store itself, ahead of all that is paced.
+    async fn fails_again(&self) -> bool {
+        let Some((path, lines)) = self.stuck_file.lock().clone() else { return false };
+        let is_taken = matches!(timeout(TRY_ALLOWANCE, self.store.put(&path, lines.into())).await, Ok(Ok(_)));
+        !is_taken && self.stuck_file.lock().as_ref().is_some_and(|(stuck, _)| *stuck == path)
     }
 }
 
