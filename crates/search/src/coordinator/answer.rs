@@ -117,7 +117,9 @@ async fn lines(session: &mut Session<'_>, goal: &LineGoal) -> Result<Option<Stri
         match session.next(demand, merge.memory_bytes() > most_memory / 2).await? {
             Some(outcome) => {
                 if matches!(goal.fields, Fields::None | Fields::All) {
-                    session.gone.look_up(&session.gather.selection.snapshot, &outcome.lines).await;
+                    let marked =
+                        session.gone.look_up(&session.gather.selection.snapshot, &outcome.lines).await;
+                    marked.map_err(|error| Halt::Refused(error.into()))?;
                 }
                 outcome.lines.into_iter().for_each(|block| merge.push(block.into_hits()));
             }

@@ -282,7 +282,6 @@ impl<'a> Session<'a> {
                 .iter()
                 .map(warn)
                 .chain(kept)
-                .chain(self.gone.warning())
                 .chain(Coverage::retention_warnings(selection, has_shown_lines))
                 .collect(),
         }
