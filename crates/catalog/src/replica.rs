@@ -20,6 +20,8 @@ use crate::{CatalogError, Snapshot, codec};
 
 /// Further callers share the next read, so a busy node's requests stay bounded.
 const CONFIRMATIONS_IN_FLIGHT: usize = 8;
+/// Or those that hang since an outage would hold up all others after it.
+const CONFIRMATION_COUNTS_FOR: std::time::Duration = std::time::Duration::from_secs(1);
 const CHUNK_READS_IN_FLIGHT: usize = 64;
 
 /// The catalog as of one version of the head.
@@ -132,13 +134,21 @@ impl Replica {
 
     fn schedule_confirmation(self: Arc<Self>) -> Confirmation {
         let task = tokio::spawn(async move {
-            let _permit = self.confirmations.acquire().await;
+            let permit = self.confirmations.acquire().await;
             self.unsent.lock().take();
             let asked = Instant::now();
             // One stale reply from a gateway must not cost the node its duties.
-            let outcome = match self.catch_up().await {
-                Err(CatalogError::Displaced) => self.catch_up().await,
-                outcome => outcome,
+            let mut read = std::pin::pin!(async {
+                match self.catch_up().await {
+                    Err(CatalogError::Displaced) => self.catch_up().await,
+                    outcome => outcome,
+                }
+            });
+            let in_time = tokio::time::timeout(CONFIRMATION_COUNTS_FOR, &mut read).await;
+            drop(permit);
+            let outcome = match in_time {
+                Ok(outcome) => outcome,
+                Err(_) => read.await,
             };
             self.is_unreachable.store(matches!(outcome, Err(CatalogError::Unavailable(_))), Relaxed);
             if outcome.is_ok() {
@@ -210,7 +220,11 @@ impl Replica {
                     return Ok(());
                 }
                 Err(missing @ CatalogError::Missing(_)) => {
-                    stored = self.bucket.head_unless(&stored.etag).await?.ok_or(missing)?;
+                    let next = self.bucket.head_unless(&stored.etag).await?.ok_or(missing)?;
+                    if !next.head.descends_from(&stored.head) {
+                        return Err(CatalogError::Displaced);
+                    }
+                    stored = next;
                 }
                 Err(error) => return Err(error),
             }
@@ -292,4 +306,42 @@ fn apply(state: &mut State, groups: &[Group]) -> Result<(), CatalogError> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use object_store::memory::InMemory;
+    use spoor_store::testing::{Faults, FaultyStore};
+
+    use super::*;
+    use crate::log::{ChunkRef, Name};
+
+    #[tokio::test(start_paused = true)]
+    async fn confirmations_that_hang_since_an_outage_hold_up_none_after_it() {
+        let dead = Faults { stall_rate: 1.0, stall: Duration::from_secs(600), ..Faults::default() };
+        let store = FaultyStore::new(Arc::new(InMemory::new()), 1, Faults::default());
+        let bucket = Bucket::new(Arc::new(store.clone()), Duration::from_secs(15));
+        let replica = Replica::open_or_create(bucket, 1 << 20, &Environment::system()).await.unwrap();
+        store.set_faults(dead);
+        for _ in 0..50 {
+            replica.confirm_in_background();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        store.set_faults(Faults::default());
+        tokio::time::timeout(Duration::from_millis(1_100), replica.confirm()).await.unwrap().unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_head_that_goes_back_while_the_replica_catches_up_does_not_end_the_catching_up() {
+        let (store, environment) = (Arc::new(InMemory::new()), Environment::system());
+        let bucket = Bucket::new(store, Duration::from_secs(1));
+        let replica = Replica::open_or_create(bucket, 1 << 20, &environment).await.unwrap();
+        // Its chunk has been collected since, and the store shows the first head again.
+        let mut head = Head { seq: 5, tail_after: 5, ..replica.view().head.successor(&environment) };
+        head.layout.chunks.push(ChunkRef { name: Name::new(&environment, 1), last: 5, bytes: 100 });
+        let absorbed = replica.absorb(StoredHead { head, etag: "later".into() }).await;
+        assert!(matches!(absorbed, Err(CatalogError::Displaced)), "{absorbed:?}");
+    }
 }
