@@ -183,7 +183,10 @@ impl Arrivals {
         let (extra_polls, affordable) = match kind {
             // A record is named by its node's clock before its upload, so it may land pages before the end.
             Kind::Internal => (QUIET_EXTRA_POLL_BUDGET, NOTIFIED_SWEEP_SECONDS_PER_PAGE.recip()),
-            _ if notified => (0.0, NOTIFIED_SWEEP_SECONDS_PER_PAGE.recip()),
+            // A notification can be lost in any place where files land, and the sweep may take hours to get there.
+            _ if notified => {
+                (POLLS_PER_ROUND as f64 / poll.as_secs_f64(), NOTIFIED_SWEEP_SECONDS_PER_PAGE.recip())
+            }
             Kind::Directory => (f64::INFINITY, f64::INFINITY),
             _ => (
                 if keeps_its_rhythm {

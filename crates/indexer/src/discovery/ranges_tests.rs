@@ -336,3 +336,26 @@ fn a_successor_lists_what_was_pending_at_once_and_its_late_lag_covers_the_rest()
         }
     }
 }
+
+#[test]
+fn a_lost_notification_costs_one_poll_in_any_place_where_files_land() {
+    for stream in 0..8 {
+        let mut world = World { quiet_among: Some(200), ..World::new(year(8, 20)) };
+        world.list();
+        let announced = Vec::from_iter((0..8).map(|stream| format!("logs/s{stream}/2027/01/01/a.gz")));
+        for key in &announced {
+            world.bucket.insert(key.clone(), 0);
+            world.ranges.touch(key, world.now());
+        }
+        world.arrivals.announced(&announced, world.now());
+        (0..60).for_each(|_| world.round());
+        assert!(world.arrivals.is_notified(world.now()));
+        world.requests = 0;
+        let waited = world.land(&format!("logs/s{stream}/2027/01/01/b.gz"));
+        assert!(
+            waited <= 90 && world.requests <= 21,
+            "stream {stream}: {waited} s, {} requests",
+            world.requests
+        );
+    }
+}
