@@ -450,7 +450,8 @@ impl Pending {
     pub fn totals(&self, now: Instant) -> Totals {
         let left = self.departed.iter().map(|it| it.age).chain(self.vanished.values().map(|it| it.entry.age));
         let mut oldest = left.map(|age| age.at(now)).max();
-        let (mut bytes, mut troubled) = (0, false);
+        let mut bytes = self.vanished.values().map(|it| it.entry.task.version.size).sum();
+        let mut troubled = false;
         for entry in self.entries.values() {
             if entry.task.reason.redoes().is_none() {
                 bytes += entry.task.version.size;
@@ -488,6 +489,18 @@ mod tests {
         assert_eq!(pending.totals(now + SECOND * 3).oldest, Some(SECOND * 2));
         pending.hear(new, Outcome::Done, now + SECOND * 4);
         assert_eq!((pending.totals(now).files, pending.room(5).fresh), (0, 5));
+    }
+
+    #[test]
+    fn the_totals_hold_the_bytes_of_every_file_that_waits_though_it_has_vanished() {
+        let (mut pending, now, task) =
+            (Pending::default(), Instant::now(), example(1, "a", 7, Reason::Fresh));
+        pending.add(task.clone(), Duration::ZERO, now);
+        pending.take_offers(9, now);
+        pending.hear(task, Outcome::Stale, now);
+        assert!(pending.drop_if_stale("a", now));
+        let waiting = Vec::from_iter(pending.waiting().map(|it| it.task.version.size));
+        assert_eq!((waiting, pending.totals(now).files, pending.totals(now).bytes), (vec![7], 1, 7));
     }
 
     #[test]
