@@ -57,7 +57,9 @@ async fn nodes_are_upgraded_one_by_one_with_no_failed_hunt_and_an_old_one_is_ref
     // Another test's child may hold the new file open for a moment, and it cannot be run until then.
     let setup = Setup { spoor: installed.clone(), ..of_old.clone() };
     until("the program to run", async || setup.command().arg("--version").output().is_ok()).await;
-    let mut cluster = Cluster::start(setup.clone(), 3).await.unwrap();
+    let nodes = futures::future::try_join_all((0..3).map(|_| Node::start_restartable(&setup))).await.unwrap();
+    let mut cluster = Cluster { setup: setup.clone(), nodes };
+    cluster.wait_until_joined().await.unwrap();
     let logs = scratch.path().join("app");
     std::fs::create_dir(&logs).unwrap();
     add_rules(&cluster, "id: evil\nquery: evil\n").await;

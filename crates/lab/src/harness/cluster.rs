@@ -60,8 +60,17 @@ impl Node {
     }
 
     /// `command` is [`Setup::command`] with more settings.
-    pub async fn start_as(mut command: Command, setup: &Setup) -> anyhow::Result<Node> {
-        command.args(["node", "--index", &setup.index, "--listen", "127.0.0.1:0"]).args(&setup.node_args);
+    pub async fn start_as(command: Command, setup: &Setup) -> anyhow::Result<Node> {
+        Self::start_at("127.0.0.1:0", command, setup).await
+    }
+
+    /// At an address that nothing else takes while the node is down.
+    pub async fn start_restartable(setup: &Setup) -> anyhow::Result<Node> {
+        Self::start_at(&super::free_address()?.to_string(), setup.command(), setup).await
+    }
+
+    async fn start_at(address: &str, mut command: Command, setup: &Setup) -> anyhow::Result<Node> {
+        command.args(["node", "--index", &setup.index, "--listen", address]).args(&setup.node_args);
         let log = tempfile::Builder::new().prefix("node-").suffix(".log").tempfile_in(&setup.logs)?.keep()?.1;
         let process = Process::spawn(&mut command, &log)?;
         let client = Client::new(process.announced_url(PATIENCE).await?);

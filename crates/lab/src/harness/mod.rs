@@ -67,6 +67,11 @@ pub async fn wait_for<T, Attempt: Future<Output = anyhow::Result<Option<T>>>>(
 /// Below the range that the kernel hands to outgoing connections, which could take the port before the
 /// program binds it.
 pub(crate) fn free_address() -> anyhow::Result<std::net::SocketAddr> {
-    let bind = |_| std::net::TcpListener::bind(("127.0.0.1", rand::random_range(10_000..32_000))).ok();
+    let bind = |_| {
+        let address = ("127.0.0.1", rand::random_range(10_000..32_000));
+        // The UDP port stays taken until this process ends, so that no other test picks the same number meanwhile.
+        std::mem::forget(std::net::UdpSocket::bind(address).ok()?);
+        std::net::TcpListener::bind(address).ok()
+    };
     Ok((0..100).find_map(bind).context("no free port")?.local_addr()?)
 }

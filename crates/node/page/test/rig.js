@@ -88,8 +88,9 @@ export function addRules(yaml) {
   spoor("rule", "add", join(folder, "rules.yml"));
 }
 
+// Not at 127.0.0.1, where any connection could take the port while a test has the node down.
 /** @param {string} [listen] @param {string[]} options @returns {Promise<Node>} */
-export async function startNode(listen = "127.0.0.1:0", ...options) {
+export async function startNode(listen = "127.0.0.2:0", ...options) {
   const args = [
     "node",
     "--index",

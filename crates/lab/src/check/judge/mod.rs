@@ -73,9 +73,6 @@ impl Verdict {
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         const SHOWN: usize = 8;
-        for (name, figure) in &self.figures {
-            writeln!(f, "{name:<52} {figure}")?;
-        }
         let mut by_promise = BTreeMap::<_, Vec<_>>::new();
         self.violations
             .iter()
@@ -85,11 +82,14 @@ impl fmt::Display for Verdict {
                 Promise::KnownOfOldRelease => "Known faults of 0.2.0, before the upgrade".into(),
                 _ => format!("BROKEN {promise:?}"),
             };
-            writeln!(f, "\n{heading}, {} times", violations.len())?;
+            writeln!(f, "{heading}, {} times", violations.len())?;
             for Violation { at, evidence, .. } in violations.iter().step_by(violations.len().div_ceil(SHOWN))
             {
                 writeln!(f, "  at {at:.3}: {evidence}")?;
             }
+        }
+        for (name, figure) in &self.figures {
+            writeln!(f, "{name:<52} {figure}")?;
         }
         write!(f, "\n{} violations", self.count())
     }
