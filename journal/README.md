@@ -121,6 +121,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [promise-checks](promise-checks.md) | Checking the promises from outside, on ten machines |
 | [stalls-in-the-check](stalls-in-the-check.md) | Which waits were the product's, and which the check's |
 | [ci-time](ci-time.md) | All tests in one pool |
+| [unreleased-work](unreleased-work.md) | Features and speed work that are in history and not in the tree |
 | [racy-tests](racy-tests.md) | Tests that failed now and then, and why |
 | [judging-changed-files](judging-changed-files.md) | Judges that keep saved lines, real tools, and the model test |
 | [drills](drills.md) | A check in CI for each kind of fault behind the known bugs |
