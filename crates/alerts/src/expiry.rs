@@ -16,19 +16,15 @@ use crate::stored::Backend;
 use crate::{DeliveryState, counting};
 
 const INTERVAL: Duration = Duration::from_secs(600);
-/// The clock is also read so long before each round, so that no short jump of it expires anything.
-const SECOND_READING: Duration = Duration::from_secs(120);
 const DAY: Duration = Duration::from_secs(86_400);
 const BATCHES_PER_COMMIT: usize = 1_000;
 
 pub(crate) async fn run(backend: &Backend) {
     let mut expired_through = 0;
     loop {
-        tokio::time::sleep(INTERVAL - SECOND_READING).await;
-        let latest = backend.environment.now().plus(SECOND_READING);
-        tokio::time::sleep(SECOND_READING).await;
+        tokio::time::sleep(INTERVAL).await;
         if backend.catalog.owns(REGISTER)
-            && let Err(error) = expire(backend, latest, &mut expired_through).await
+            && let Err(error) = expire(backend, &mut expired_through).await
         {
             tracing::warn!(%error, "cannot expire alerts yet");
         }
@@ -36,7 +32,7 @@ pub(crate) async fn run(backend: &Backend) {
 }
 
 /// Keeps `expired_through` at a position up to which every batch is known to be expired.
-async fn expire(backend: &Backend, latest: Timestamp, expired_through: &mut AlertPosition) -> Result<()> {
+async fn expire(backend: &Backend, expired_through: &mut AlertPosition) -> Result<()> {
     let mut after = *expired_through;
     loop {
         let ledger = backend.catalog.ledger();
@@ -45,13 +41,19 @@ async fn expire(backend: &Backend, latest: Timestamp, expired_through: &mut Aler
         // One machine that is set to next year must not expire everything.
         let of_store = store_time(backend.store()).await;
         let of_store = of_store.map_err(|error| AlertsError::Unavailable(error.to_string()))?;
-        let kept_from = backend.environment.now().min(latest).min(of_store).minus(DAY * days);
+        let now = backend.environment.now().min(of_store);
+        let kept_from = snapshot.credible(now).minus(DAY * days);
         let (readers, mut due) = (Readers::of(snapshot)?, Vec::new());
         let mut batches = ledger.alert_batches(after);
         while due.len() < BATCHES_PER_COMMIT
-            && let Some(batch) = batches.try_next().await?.filter(|batch| batch.recorded_at < kept_from)
+            && let Some(batch) = batches.try_next().await?
+            && !(kept_from..=now).contains(&batch.recorded_at)
         {
             after = batch.position;
+            // A fast clock dated it, so it says nothing of those that follow.
+            if batch.recorded_at > now {
+                continue;
+            }
             if !batch.is_expired() {
                 due.extend(readers.release(&batch)?.map(|it| (it, batch.meta.object)));
             } else if batch.position == *expired_through + 1 {

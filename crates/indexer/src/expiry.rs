@@ -18,7 +18,7 @@ const COUNT_PATIENCE: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy, Debug)]
 pub struct Expiry {
     pub before: Timestamp,
-    /// An estimate. `None` if the source has too many files to count them now.
+    /// At most. `None` if the source has too many files to count them now.
     pub records: Option<u64>,
     pub of_records: u64,
 }
@@ -32,26 +32,28 @@ impl Indexer {
     ) -> Result<Option<Expiry>, Error> {
         let ledger = self.node.catalog.confirmed_ledger().await?;
         let Some(state) = ledger.snapshot().source(source) else { return Ok(None) };
-        let (now, mut changed) = (self.node.environment.now(), state.clone());
+        // This node's clock may be wrong either way.
+        let agreed = ledger.snapshot().retention_clock().map_or(Timestamp::MIN, |clock| clock.time);
+        let (now, mut changed) = (self.node.environment.now().max(agreed), state.clone());
         Arc::make_mut(&mut changed.source).settings = settings.clone();
-        let lost = TimeRange { from: state.bound_at(now), to: changed.bound_at(now) };
-        if lost.is_empty() {
+        if changed.bound_at(now) <= state.bound_at(now) {
             return Ok(None);
         }
-        let add = async |sum: u64, entry: FileEntry| Ok(sum + records_within(&entry, lost));
-        let count = ledger.files(source, (Unbounded, Unbounded)).try_fold(0, add);
-        let records = timeout(COUNT_PATIENCE, count).await.ok().transpose()?;
-        Ok(Some(Expiry { before: lost.to, records, of_records: state.totals.records }))
+        let lost = TimeRange { from: state.searchable_from(), to: changed.bound_at(now) };
+        let shown = TimeRange { to: Timestamp::MAX, ..lost };
+        let add = async |(part, whole): (u64, u64), entry: FileEntry| {
+            Ok((part + records_within(&entry, lost), whole + records_within(&entry, shown)))
+        };
+        let count = ledger.files(source, (Unbounded, Unbounded)).try_fold((0, 0), add);
+        let (records, of_records) = timeout(COUNT_PATIENCE, count).await.ok().transpose()?.unzip();
+        Ok(Some(Expiry { before: lost.to, records, of_records: of_records.unwrap_or(state.totals.records) }))
     }
 }
 
-/// As if the file's records were spread evenly over its times.
+/// All of a file's, if any may be: one stray time can stretch its range over decades.
 fn records_within(entry: &FileEntry, range: TimeRange) -> u64 {
     match entry.outcome {
-        FileOutcome::Indexed { records, time, .. } if time.overlaps(range) => {
-            let length = |time: TimeRange| time.to.since(time.from);
-            (records as f64 * length(time.intersect(range)).div_duration_f64(length(time))).round() as u64
-        }
+        FileOutcome::Indexed { records, time, .. } if time.overlaps(range) => records,
         _ => 0,
     }
 }

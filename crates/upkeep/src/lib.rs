@@ -8,7 +8,6 @@ mod merger;
 mod planner;
 pub mod policy;
 mod retention;
-mod retention_clock;
 mod router_builder;
 pub mod router_policy;
 mod slots;

@@ -5,23 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use spoor_catalog::{Command, RegisterUpdate, RestorationStep, Snapshot, SourceState};
+use spoor_catalog::{Command, RegisterUpdate, RestorationStep, RetentionClock, SourceState};
 use spoor_model::{Seq, Timestamp};
 use spoor_store::store_time;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use crate::Context;
-use crate::retention_clock::RetentionClock;
 
 const INTERVAL: Duration = Duration::from_secs(5);
 const STEP: Duration = Duration::from_secs(3600);
 /// Nodes' clocks differ, and moving a bound back is dear.
 const TOO_LATE_BY: Duration = Duration::from_hours(24);
-/// Holds the [`RetentionClock`] in JSON, while any source has a retention.
-const REGISTER: &str = "retention/clock";
-/// At most this much running time is lost when the duty moves.
-const SAVE_EVERY: Duration = Duration::from_secs(600);
 /// A step back loses nothing, so it needs only to outlast a machine's start with no time set.
 const STEP_BACK_PROOF: Duration = Duration::from_mins(5);
 
@@ -59,8 +54,12 @@ pub(crate) async fn run(context: Arc<Context>) {
 
 async fn advance(context: &Context, running: &mut Option<Running>) -> Result<()> {
     let snapshot = context.catalog.latest();
+    if snapshot.sources().next().is_none() {
+        return Ok(());
+    }
+    let stored = snapshot.retention_clock().unwrap_or(RetentionClock::at(context.environment.now()));
     // The latest time that any clock has said, since one that is behind makes every bound look too late.
-    let latest = context.environment.now().max(stored(&snapshot).time);
+    let latest = context.environment.now().max(stored.time);
     for state in snapshot.sources() {
         let (source, from) = (&state.source, state.bound_at(latest));
         if state.searchable_from().since(from) > TOO_LATE_BY {
@@ -69,20 +68,13 @@ async fn advance(context: &Context, running: &mut Option<Running>) -> Result<()>
             context.catalog.commit(Command::Together(vec![settings, restore])).await?;
         }
     }
-    let version = snapshot.register(REGISTER).map(|register| register.version);
-    if snapshot.sources().all(|state| state.source.settings.retention_days.is_none()) {
-        *running = None;
-        if let Some(version) = version {
-            context.catalog.commit(transact(RegisterUpdate::delete(REGISTER, version))).await?;
-        }
-        return Ok(());
-    }
+    let version = snapshot.register(RetentionClock::REGISTER).map(|register| register.version);
     let running = match running {
         Some(running) if running.version == version => running,
         _ => running.insert(Running {
             version,
             loaded: Instant::now(),
-            clock: stored(&snapshot),
+            clock: stored,
             ticked: Instant::now(),
             ahead_since: None,
         }),
@@ -99,12 +91,15 @@ async fn advance(context: &Context, running: &mut Option<Running>) -> Result<()>
     if let Some(time) = running.set_back_to(context, now).await? {
         tracing::warn!(from = %running.clock.time, to = %time, "retention had followed a clock that was ahead");
         let clock = serde_json::to_vec(&RetentionClock::at(time))?;
-        context.catalog.commit(transact(RegisterUpdate::set(REGISTER, version, clock))).await?;
+        context
+            .catalog
+            .commit(transact(RegisterUpdate::set(RetentionClock::REGISTER, version, clock)))
+            .await?;
         return Ok(());
     }
     let now = now.min(running.clock.time);
     let is_due = snapshot.sources().any(|state| due(state, now).is_some());
-    if !is_due && version.is_some() && running.loaded.elapsed() < SAVE_EVERY {
+    if !is_due && version.is_some() && running.loaded.elapsed() < RetentionClock::SAVE_EVERY {
         return Ok(());
     }
     // Lines that only the index has are lost when they are given up, so a node whose clock runs ahead must not set the bound alone, nor one
@@ -113,11 +108,14 @@ async fn advance(context: &Context, running: &mut Option<Running>) -> Result<()>
     let snapshot = context.catalog.confirmed().await?;
     let bounds: Vec<_> =
         snapshot.sources().filter_map(|state| Some((&state.source, due(state, now)?))).collect();
-    if bounds.is_empty() && version.is_some() && running.loaded.elapsed() < SAVE_EVERY {
+    if bounds.is_empty() && version.is_some() && running.loaded.elapsed() < RetentionClock::SAVE_EVERY {
         return Ok(());
     }
-    let mut commands =
-        vec![transact(RegisterUpdate::set(REGISTER, version, serde_json::to_vec(&running.clock)?))];
+    let mut commands = vec![transact(RegisterUpdate::set(
+        RetentionClock::REGISTER,
+        version,
+        serde_json::to_vec(&running.clock)?,
+    ))];
     for (source, from) in &bounds {
         commands.push(Command::RequireSettings { id: source.id, settings: source.settings.clone() });
         commands.push(Command::Retain { source: source.id, from: *from });
@@ -131,16 +129,6 @@ async fn advance(context: &Context, running: &mut Option<Running>) -> Result<()>
 
 fn transact(register: RegisterUpdate) -> Command {
     Command::Transact { registers: vec![register], alerts: Vec::new() }
-}
-
-/// Without a register, the last time at which the catalog is known to have been in use.
-fn stored(snapshot: &Snapshot) -> RetentionClock {
-    let times = snapshot
-        .sources()
-        .flat_map(|state| state.totals.last_published.into_iter().chain([state.source.added_at]));
-    let stored =
-        snapshot.register(REGISTER).and_then(|register| serde_json::from_slice(&register.value).ok());
-    stored.unwrap_or_else(|| RetentionClock::at(times.max().unwrap_or_default()))
 }
 
 fn due(state: &SourceState, now: Timestamp) -> Option<Timestamp> {

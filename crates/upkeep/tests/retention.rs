@@ -129,3 +129,34 @@ async fn a_bound_that_wrong_clocks_set_moves_back_once_both_are_right() {
     let bound = catalog.latest().source(SourceId(1)).unwrap().searchable_from();
     assert!(bound <= Timestamp::from_seconds(START - 29 * DAY), "{bound} at {}", clock.now());
 }
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_first_retention_nor_a_new_source_believes_a_wrong_clock() {
+    let clock = Arc::new(Stepping { started: Instant::now(), seconds_ahead: 0.into() });
+    let (environment, store) = (Environment::seeded(1, clock.clone()), Arc::new(InMemory::new()));
+    let (services, me) = (Services::default(), Member { address: "a".into(), cores: 1 });
+    let transport = Network::default().join("a", services.clone());
+    let catalog = Catalog::start(
+        store.clone(),
+        transport.clone(),
+        &services,
+        me,
+        environment.clone(),
+        Default::default(),
+    );
+    let catalog = catalog.await.unwrap();
+    let add = |name: &str, retention_days| {
+        let settings = SourceSettings { retention_days, ..Default::default() };
+        Command::AddSource { name: name.into(), url: format!("/{name}"), added_at: clock.now(), settings }
+    };
+    catalog.commit(add("early", Some(30))).await.unwrap();
+    clock.seconds_ahead.store(365 * DAY, Ordering::SeqCst);
+    catalog.commit(add("unlimited", None)).await.unwrap();
+    let _upkeep =
+        Upkeep::start(catalog.clone(), store, transport, &services, environment, Default::default());
+    sleep(Duration::from_secs(60)).await;
+    catalog.commit(add("late", Some(30))).await.unwrap();
+    for state in catalog.latest().sources() {
+        assert!(state.retained_from < Timestamp::from_seconds(START - 29 * DAY), "{}", state.source.name);
+    }
+}

@@ -2,13 +2,28 @@
 
 use spoor_alerts::AlertFilter;
 use spoor_alerts::DestinationKind::Webhook;
-use spoor_catalog::Command;
+use spoor_catalog::{Command, RegisterUpdate, RetentionClock};
 use spoor_model::{ObjectKind, Timestamp};
 
 use crate::fixture::{Cluster, Node, seconds, word_rule};
 
 const DAY: f64 = 86_400.0;
 const HOUR: f64 = 3_600.0;
+
+impl Node {
+    /// As if the retention clock, which upkeep runs, followed each step of the real ones at once.
+    pub async fn keep_alerts_for(&self, days: Option<u32>) {
+        set_retention_clock(self, Timestamp::MAX).await;
+        self.alerts.set_retention_days(days).await.unwrap();
+    }
+}
+
+async fn set_retention_clock(node: &Node, time: Timestamp) {
+    let version = node.catalog.latest().register(RetentionClock::REGISTER).map(|it| it.version);
+    let clock = serde_json::to_vec(&RetentionClock::at(time)).unwrap();
+    let registers = vec![RegisterUpdate::set(RetentionClock::REGISTER, version, clock)];
+    node.catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await.unwrap();
+}
 
 async fn files_listed(node: &Node) -> Vec<String> {
     let oldest_first = node.list(AlertFilter::default()).await;
@@ -42,7 +57,7 @@ async fn only_old_alerts_that_every_destination_has_had_expire() {
     seconds(HOUR).await;
     assert_eq!(files_listed(&node).await.len(), 5, "the default is for ever");
 
-    node.alerts.set_retention_days(Some(1)).await.unwrap();
+    node.keep_alerts_for(Some(1)).await;
     seconds(HOUR).await;
     assert_eq!(files_listed(&node).await, ["pending", "withheld", "young"]);
     assert!(
@@ -63,7 +78,7 @@ async fn a_local_log_does_not_alert_again_once_its_alerts_have_expired() {
     let (name, url, settings) = ("local".into(), "/var/log".into(), Default::default());
     node.catalog.commit(Command::AddSource { name, url, added_at: Timestamp(0), settings }).await.unwrap();
     node.add_rules([word_rule("evil")]).await;
-    node.alerts.set_retention_days(Some(1)).await.unwrap();
+    node.keep_alerts_for(Some(1)).await;
     node.land_in("local", "syslog", "evil\n", false).await;
     cluster.skip_ahead(2.0 * DAY);
     seconds(HOUR).await;
@@ -77,7 +92,7 @@ async fn a_node_whose_clock_is_centuries_ahead_expires_nothing() {
     let cluster = Cluster::new(3);
     let node = cluster.start("a").await;
     node.add_rules([word_rule("evil")]).await;
-    node.alerts.set_retention_days(Some(50 * 365)).await.unwrap();
+    node.keep_alerts_for(Some(50 * 365)).await;
     node.land("a.log", "evil").await;
     cluster.skip_ahead(200.0 * 365.0 * DAY);
     seconds(HOUR).await;
@@ -90,7 +105,7 @@ async fn alerts_recorded_by_a_slow_clock_are_as_old_as_the_store_says() {
     let cluster = Cluster::new(4);
     let node = cluster.start("a").await;
     node.add_rules([word_rule("evil")]).await;
-    node.alerts.set_retention_days(Some(1)).await.unwrap();
+    node.keep_alerts_for(Some(1)).await;
     node.land("a.log", "evil").await;
     cluster.skip_ahead(2.0 * DAY);
     seconds(HOUR).await;
@@ -102,8 +117,9 @@ async fn a_clock_that_node_and_store_share_expires_nothing_by_jumping_for_half_a
     let cluster = Cluster::with_one_clock(5);
     let node = cluster.start("a").await;
     node.add_rules([word_rule("evil")]).await;
-    node.alerts.set_retention_days(Some(1)).await.unwrap();
+    node.keep_alerts_for(Some(1)).await;
     node.land("a.log", "evil").await;
+    set_retention_clock(&node, node.environment.now()).await;
     // The jumps come at every point of the time between two rounds.
     for _ in 0..50 {
         seconds(585.0).await;
@@ -112,4 +128,36 @@ async fn a_clock_that_node_and_store_share_expires_nothing_by_jumping_for_half_a
         cluster.put_clock_right();
     }
     assert_eq!(files_listed(&node).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_node_and_store_share_expires_nothing_until_the_retention_clock_has_followed_it() {
+    let cluster = Cluster::with_one_clock(6);
+    let node = cluster.start("a").await;
+    node.add_rules([word_rule("evil")]).await;
+    node.keep_alerts_for(Some(90)).await;
+    node.land("a.log", "evil").await;
+    set_retention_clock(&node, node.environment.now()).await;
+    cluster.skip_ahead(365.0 * DAY);
+    seconds(HOUR).await;
+    assert_eq!(files_listed(&node).await.len(), 1);
+    set_retention_clock(&node, node.environment.now()).await;
+    seconds(HOUR).await;
+    assert_eq!(files_listed(&node).await.len(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_from_a_fast_clock_keeps_no_later_one_from_expiring() {
+    let cluster = Cluster::with_one_clock(7);
+    let node = cluster.start("a").await;
+    node.add_rules([word_rule("evil")]).await;
+    node.keep_alerts_for(Some(1)).await;
+    cluster.skip_ahead(365.0 * DAY);
+    node.land("misdated", "evil").await;
+    cluster.put_clock_right();
+    node.land("old", "evil").await;
+    cluster.skip_ahead(2.0 * DAY);
+    node.land("young", "evil").await;
+    seconds(HOUR).await;
+    assert_eq!(files_listed(&node).await, ["misdated", "young"]);
 }

@@ -72,7 +72,7 @@ async fn another_node_mends_the_rules_and_expires_alerts_for_one_where_that_pani
             |_, name| assert!(!name.contains("rules") && !name.contains("alert"));
         let _broken = cluster.start(broken).await;
         node.add_rules([word_rule("evil")]).await;
-        node.alerts.set_retention_days(Some(1)).await.unwrap();
+        node.keep_alerts_for(Some(1)).await;
         node.land("a.log", "evil").await;
         let copies = || node.catalog.latest().register("rules").unwrap().blobs.clone();
         let lost = copies()[0];

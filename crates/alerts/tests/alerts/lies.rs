@@ -105,7 +105,7 @@ async fn batches_that_come_back_after_days_are_delivered_by_the_next_owner() {
         let node = cluster.start("a").await;
         node.add_rules([word_rule("evil")]).await;
         node.add_destination("soc", kind).await;
-        node.alerts.set_retention_days(Some(1)).await.unwrap();
+        node.keep_alerts_for(Some(1)).await;
         node.alerts.stop().await;
         let mut lies = Vec::new();
         for number in 0..150 {

@@ -15,6 +15,7 @@ mod proviso;
 mod read_settings;
 mod reindexing;
 mod retention;
+pub mod retention_clock;
 pub mod rows;
 mod snapshot;
 mod source;

@@ -70,7 +70,7 @@ async fn a_retention_that_takes_much_of_a_source_must_be_confirmed() {
     user.land("young.log", lines("young", 0..9)).await;
     let refused = user.run(&["source", "set", "logs", "--retention=30d"]).await;
     assert_eq!(refused.code, 2);
-    assert!(refused.err.contains("about 11 of the source's 20 lines"), "{}", refused.err);
+    assert!(refused.err.contains("up to 11 of the source's 20 lines"), "{}", refused.err);
     assert_finds(&user, 20, "refused").await;
     user.ok(&["source", "set", "logs", "--retention=365d"]).await;
     eventually("the expiry", async || user.search(&["old"]).await.len() == 10).await;

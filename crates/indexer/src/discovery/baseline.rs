@@ -122,6 +122,11 @@ impl Baseline {
         own.any(|print| fingerprints.binary_search(&print).is_ok())
     }
 
+    /// Whether it is known not to have been there.
+    pub fn rules_out(&self, file: &ListedFile) -> bool {
+        matches!(self, Self::Listed(_)) && !self.names(file)
+    }
+
     /// A list that is missing or damaged is an error, unless it has been so for long enough to `give_up`.
     pub async fn load(
         node: &Node,

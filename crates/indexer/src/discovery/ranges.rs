@@ -100,6 +100,8 @@ pub(crate) struct Scan {
     pub due: Instant,
     /// Sorted fingerprints of files that need no look-up. Without them, merge with the ledger.
     pub seen: Option<Arc<[u64]>>,
+    /// The same, also if the files must all be compared with the ledger again.
+    pub last_listing: Option<Arc<[u64]>>,
     /// All that was here earlier has been queued, so what is unknown now landed since.
     pub only_new_files: bool,
     /// If so, when that was.
@@ -516,8 +518,18 @@ impl Ranges {
                 range.seen.as_ref().filter(|(_, merged)| only_new_files && *merged >= self.relist_since);
             let seen = seen.map(|(fingerprints, _)| fingerprints.clone());
             let landed_since = range.listed.filter(|_| only_new_files);
+            let last_listing = range.seen.as_ref().map(|(fingerprints, _)| fingerprints.clone());
             let has_overflow = range.unqueued.files > 0;
-            return Some(Scan { after, through, due, seen, only_new_files, landed_since, has_overflow });
+            return Some(Scan {
+                after,
+                through,
+                due,
+                seen,
+                last_listing,
+                only_new_files,
+                landed_since,
+                has_overflow,
+            });
         }
         None
     }

@@ -194,7 +194,7 @@ impl Reconciler {
         let (blocked, pairs) = pairs.into_iter().partition(|(file, _)| file.obstacle.is_some());
         self.record_obstacles(blocked).await?;
         self.record_too_old(&pairs).await?;
-        let mut tasks = self.tasks(pairs, scan.only_new_files).await;
+        let mut tasks = self.tasks(pairs, scan.only_new_files, scan.last_listing.as_deref()).await;
         tasks.extend(duplicates.into_iter().chain(filled));
         Ok(Scanned {
             missing: Missing { tasks, as_of },
@@ -314,8 +314,8 @@ impl Reconciler {
         let (blocked, pairs): (_, Vec<_>) = pairs.into_iter().partition(is_blocked);
         self.record_obstacles(blocked).await?;
         let (new, others) = pairs.into_iter().partition(|(file, _)| new_keys.contains(&file.key));
-        let mut tasks = self.tasks(new, true).await;
-        tasks.extend(self.tasks(others, false).await);
+        let mut tasks = self.tasks(new, true, Some(&[])).await;
+        tasks.extend(self.tasks(others, false, None).await);
         Ok(Missing { tasks, as_of })
     }
 
@@ -694,13 +694,15 @@ impl Reconciler {
         }
     }
 
-    async fn tasks(&self, pairs: Vec<Pair>, only_new_files: bool) -> Vec<Task> {
+    /// `seen` has the sorted fingerprints of all that an earlier listing found there.
+    async fn tasks(&self, pairs: Vec<Pair>, only_new_files: bool, seen: Option<&[u64]>) -> Vec<Task> {
         let (mut tasks, mut unreadable, snapshot) = (Vec::new(), Vec::new(), self.node.catalog.latest());
         let Some(state) = snapshot.source(self.source.id) else { return tasks };
         let under = |retained_from| Review { retained_from, ..self.review() };
         let (review, former_review) = (under(state.retained_from), state.once_retained_from.map(under));
         let store_time = self.node.time_at(Place::of(&self.source)).from;
         let rules_saved = RuleBook::version_in(&snapshot);
+        let has_baseline = snapshot.register(&super::baseline::register_name(&self.source.name)).is_some();
         for (file, entry) in pairs {
             let held = entry.as_ref().filter(|entry| entry.is_listed()).map(|entry| &entry.file.version);
             let grown = held.filter(|held| self.is_local() && held.etag.has_grown_to(&file.version.etag));
@@ -717,9 +719,18 @@ impl Reconciler {
                 Some(_) => Need::Indexing,
                 None => need(entry.as_ref(), &file.version, &self.source.settings.read),
             };
+            // Its store's clock may have been behind.
+            let is_known_new = || {
+                entry_now.is_none()
+                    && (held.is_some()
+                        || seen.is_some_and(|seen| seen.binary_search(&file.fingerprint()).is_err())
+                        || (has_baseline
+                            && self.baseline.rules_out(&file)
+                            && file.landed_by < self.source.added_at))
+            };
             let list = match need {
                 Need::Nothing => continue,
-                _ if review.is_too_old(&file) => continue,
+                _ if review.is_too_old(&file) && !is_known_new() => continue,
                 _ if has_expired && (Review { dates_hold: true, ..review }).is_too_old(&file) => continue,
                 Need::Indexing => &mut tasks,
                 Need::IndexingIfReadable => &mut unreadable,

@@ -42,7 +42,10 @@ impl Review {
             // A local log may turn up under another name at any time, and an object be written again.
             // Until its date shows that nothing is lost, only the entry can tell a late offer that it was read.
             FileOutcome::Expired => (gone && self.was_too_old(&entry.file.version)).then_some(Amend::Forget),
-            _ if entry.time().to <= self.retained_from => Some(Amend::Expire),
+            // The time of a line that still waits for its end is not known.
+            _ if entry.time().to <= self.retained_from && (gone || !entry.facts.unfinished) => {
+                Some(Amend::Expire)
+            }
             FileOutcome::Failed { .. } if entry.is_displaced() => None,
             FileOutcome::Failed { .. } => gone.then_some(Amend::Forget),
             // It stays, so that answers can name what they lack.
@@ -83,6 +86,13 @@ mod tests {
             assert_eq!(review.of(&entry, Some(&listed)), None);
             assert_eq!(review.of(&entry, None), once_gone);
         }
+    }
+
+    #[test]
+    fn a_log_whose_last_line_waits_does_not_expire_by_its_other_lines() {
+        let (mut entry, listed) = file(200, 10, 1);
+        entry.facts.unfinished = true;
+        assert_eq!((REVIEW.of(&entry, Some(&listed)), REVIEW.of(&entry, None)), (None, Some(Amend::Expire)));
     }
 
     #[test]

@@ -605,7 +605,9 @@ async fn recall(node: &Node, ledger: &Ledger, mut files: Vec<&mut Admitted>) -> 
         let (mut past, mut lineage) = plan.past(facts_under(&item.source.settings.read).reading, is_due);
         // One that expired unread could have had any of its lines.
         let unread = file.replaces.iter().filter(|it| !it.knows_a_text());
-        let has_expired = unread.chain(plan.continued()).any(|it| it.outcome == FileOutcome::Expired);
+        // A mark says exactly which lines are new, whatever their dates.
+        let unmarked = plan.continued().filter(|it| it.facts.stream.is_none());
+        let has_expired = unread.chain(unmarked).any(|it| it.outcome == FileOutcome::Expired);
         past.expired_before = state.filter(|_| has_expired).map(|it| it.retained_from);
         past.historical_bytes = file.historical_bytes;
         if let Some(cuts) = &file.old_cuts {

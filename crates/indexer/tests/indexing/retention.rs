@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, TryStreamExt};
 use object_store::ObjectStoreExt;
-use spoor_catalog::{Command, FileFacts, FileOutcome, Original};
+use spoor_catalog::{Command, FileFacts, FileOutcome, Original, RegisterUpdate, RetentionClock};
 use spoor_model::{CopyPolicy, Environment, SourceId, SourceSettings, TimeRange, Timestamp};
 
 use crate::cluster::{Cluster, LOGS, eventually};
@@ -209,4 +209,97 @@ async fn lines_that_had_expired_leave_no_gap_when_they_slide_out_of_an_export_th
         let totals = totals(&cluster).await;
         assert_eq!((totals.records, totals.files_failed), (20, 0), "{slide}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_that_is_added_to_an_expired_log_pages_whatever_its_date() {
+    let site = Site::without_source(|_| {}).await;
+    let (source, cluster, mut text) = (site.add_source(keeping(7)).await.id, &site.cluster, String::new());
+    for number in 0..3 {
+        text += &format!("2000-01-01T00:00:0{number}Z evil\n");
+        std::fs::write(site.path("a.log"), &text).unwrap();
+        eventually(async || {
+            cluster.settle().await;
+            let entry = cluster.node().catalog.ledger().file(source, "a.log").await.unwrap().unwrap();
+            (entry.outcome, entry.file.version.size) == (FileOutcome::Expired, text.len() as u64)
+        })
+        .await;
+    }
+    let historical = Vec::from_iter(cluster.alerts().await.into_iter().map(|(_, _, historical)| historical));
+    assert_eq!(historical, [false; 3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_object_that_a_slow_clock_dates_past_the_retention_is_read_and_pages() {
+    misdated_object_pages(Duration::from_secs(60), true).await;
+    misdated_object_pages(Duration::ZERO, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: with no listing to compare, a new object that is dated past the retention passes for an old one"]
+async fn known_issue_misdated_object_of_a_large_source_is_skipped_after_a_restart() {
+    misdated_object_pages(Duration::ZERO, true).await;
+}
+
+async fn misdated_object_pages(listing_limit: Duration, restarts: bool) {
+    let (mut cluster, bucket) = with_old_objects(&[3, 30]).await;
+    cluster.kill(0);
+    cluster.add_node(|config| config.baseline_listing_limit = listing_limit).await;
+    cluster.add_rule("evil").await;
+    cluster.node().indexer.add_source("logs", LOGS, keeping(7)).await.unwrap();
+    // A range's files are remembered from its second listing on.
+    cluster.settle().await;
+    cluster.settle().await;
+    if restarts {
+        cluster.kill(0);
+    }
+    let draft = bucket.path().join("draft");
+    std::fs::write(&draft, format!("{} evil\n", days_ago(0))).unwrap();
+    let written = std::time::SystemTime::now() - Duration::from_hours(24 * 365);
+    std::fs::File::open(&draft).unwrap().set_modified(written).unwrap();
+    std::fs::rename(draft, bucket.path().join("logs/new")).unwrap();
+    if restarts {
+        cluster.add_node(|_| {}).await;
+    }
+    cluster.settle().await;
+    assert_eq!(cluster.alerts().await, [("3".into(), 1, true), ("new".into(), 1, false)], "{restarts}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_stray_time_does_not_hide_what_a_shorter_retention_would_expire() {
+    let cluster = Cluster::of(1).await;
+    let indexer = &cluster.node().indexer;
+    let source = indexer.add_source("logs", LOGS, keeping(365)).await.unwrap().id;
+    let lines = format!("{} evil\n", days_ago(100)).repeat(99);
+    cluster.put("a", format!("2000-01-01T00:00:00Z boot\n{lines}")).await;
+    cluster.settle().await;
+    let expiry = indexer.expiry_under(source, &keeping(30)).await.unwrap().unwrap();
+    assert!(expiry.records.is_none_or(|records| records >= 99), "{expiry:?}");
+}
+
+async fn set_retention_clock(cluster: &Cluster, time: Timestamp) {
+    let clock = serde_json::to_vec(&RetentionClock::at(time)).unwrap();
+    let registers = vec![RegisterUpdate::set(RetentionClock::REGISTER, None, clock)];
+    cluster.node().catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_clock_is_slow_knows_what_a_shorter_retention_would_expire() {
+    let (cluster, day) = (Cluster::of(1).await, Duration::from_hours(24));
+    let (indexer, true_time) = (&cluster.node().indexer, days_ago(0).plus(day * 20));
+    let source = indexer.add_source("logs", LOGS, keeping(30)).await.unwrap().id;
+    cluster.put("a", format!("{} evil\n", days_ago(0))).await;
+    cluster.settle().await;
+    set_retention_clock(&cluster, true_time).await;
+    assert_ne!(indexer.expiry_under(source, &keeping(3)).await.unwrap().unwrap().records, Some(0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_whose_clock_is_fast_brings_back_all_of_a_longer_retention() {
+    let cluster = Cluster::of(1).await;
+    let (indexer, wanted) = (&cluster.node().indexer, days_ago(4).plus(Duration::from_hours(1)));
+    set_retention_clock(&cluster, days_ago(1)).await;
+    let source = indexer.add_source("logs", LOGS, keeping(1)).await.unwrap().id;
+    indexer.update_source("logs", keeping(3)).await.unwrap();
+    assert!(cluster.node().catalog.latest().source(source).unwrap().searchable_from() < wanted);
 }

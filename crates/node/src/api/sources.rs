@@ -116,11 +116,11 @@ pub(super) async fn update(
 fn if_large(Expiry { before, records, of_records }: Expiry) -> Option<String> {
     let amount = match records {
         Some(records) if records <= of_records / 10 => return None,
-        Some(records) => format!("about {records}"),
+        Some(records) => format!("up to {records}"),
         None => "an unknown part".to_owned(),
     };
     Some(format!(
-        "this retention would expire {amount} of the source's {of_records} lines: those before {before}. A longer one \
+        "this retention could expire {amount} of the source's {of_records} lines: those before {before}. A longer one \
          brings back only those whose log files still exist"
     ))
 }

@@ -842,7 +842,7 @@ async fn no_line_is_kept_with_the_windows() {
 #[tokio::test(start_paused = true)]
 async fn the_line_of_a_waiting_window_outlasts_the_retention_of_alerts() {
     let mut rig = Rig::new(&count("< 3").replace("1m", "26h")).await;
-    rig.node.alerts.set_retention_days(Some(1)).await.unwrap();
+    rig.node.keep_alerts_for(Some(1)).await;
     rig.land(&a("eve", [0])).await;
     rig.cluster.skip_ahead(2.0 * 86_400.0);
     assert!(rig.save(&count("< 3").replace("1m", "26h").replace("< 3", "< 2")).await);

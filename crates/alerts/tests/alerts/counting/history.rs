@@ -96,7 +96,7 @@ async fn what_has_passed_the_retention_of_alerts_is_forgotten_and_not_taken_for_
         let mut cluster = Cluster::with_one_clock(1);
         cluster.config.counting_page_bytes = 4_000;
         let mut rig = Rig::on(cluster, &(count(condition) + "---\nid: each\nquery: a=true\n")).await;
-        rig.node.alerts.set_retention_days(Some(1)).await.unwrap();
+        rig.node.keep_alerts_for(Some(1)).await;
         // The one that is dated far ahead must keep no batch from expiring.
         rig.land(&(a("busy", [0, 1]) + &a("ahead", [9_000 * DAY; 2]))).await;
         seconds(26.0 * 3600.0).await;
@@ -131,7 +131,7 @@ async fn nor_do_those_of_past_and_future_dates() {
 async fn nor_do_those_of_thousands_of_future_dates() {
     for retention in [None, Some(1)] {
         let mut rig = Rig::new(&count("< 3")).await;
-        rig.node.alerts.set_retention_days(retention).await.unwrap();
+        rig.node.keep_alerts_for(retention).await;
         let then = rig.node.environment.now().seconds() - EPOCH + 26 * 3600;
         let times = [-300, 300].into_iter().chain((1..8300).map(|at| at * 900 + 300));
         rig.land(&a("ann", times.flat_map(|time| [then + time; 3]))).await;

@@ -209,7 +209,7 @@ impl<'a> Draft<'a> {
                 self.note_divisions(*id)?;
                 self.begin_dividing(*id, settings)?;
                 self.changes.extend(self.snapshot.keep_read_settings(*id, &settings.read, self.seq));
-                let now = self.now;
+                let now = self.snapshot.credible(self.now);
                 return self.change_source(*id, |state, seq| state.set(settings.clone(), seq, now));
             }
             Command::RequireSettings { id, settings } => return Ok(self.require_settings(*id, settings)?),
@@ -250,7 +250,7 @@ impl<'a> Draft<'a> {
                 for (segment, files) in expired {
                     self.changes.push(Change::Hide(self.segment(*segment)?.meta.id, files.clone()));
                 }
-                let now = self.now;
+                let now = self.snapshot.credible(self.now);
                 return self.change_source(source, |state, seq| state.move_bound_back(seq, now));
             }
             &Command::EndRestoration { source, bound_moved_back } => {
@@ -341,7 +341,7 @@ impl<'a> Draft<'a> {
             no_logs: Default::default(),
             is_migrated: true,
         };
-        let retained_from = state.bound_at(added_at.min(self.now));
+        let retained_from = state.bound_at(self.snapshot.credible(added_at.min(self.now)));
         Ok(Change::PutSource(Box::new(SourceState { retained_from, ..state })))
     }
 

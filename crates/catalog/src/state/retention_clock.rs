@@ -1,4 +1,4 @@
-//! The time that retention goes by, as policy with no I/O.
+//! The time that every retention goes by, as policy with no I/O.
 //!
 //! A clock that is wrong for a moment must give up no line. So this one advances with the time for which nodes have
 //! run, and follows a step of the real clocks only once that has lasted.
@@ -8,18 +8,41 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use spoor_model::Timestamp;
 
+use super::Snapshot;
+
 /// A step must last for this part of its size, so that a night without power is soon made up for.
 const STEP_PER_PROOF: u32 = 24;
 const PROOF_MAX: Duration = Duration::from_hours(24);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct RetentionClock {
+pub struct RetentionClock {
     pub time: Timestamp,
     /// For how much running time the real clocks have been ahead of it.
     pub doubted_for: Duration,
 }
 
+impl Snapshot {
+    /// Until it is stored, it stands at the first source's adding: a wrong clock may have dated any later commit.
+    pub fn retention_clock(&self) -> Option<RetentionClock> {
+        let stored =
+            self.register(RetentionClock::REGISTER).and_then(|it| serde_json::from_slice(&it.value).ok());
+        // The audit log's has no date.
+        let dated = self.sources().filter(|state| state.source.added_at != Timestamp::default());
+        stored.or_else(|| dated.map(|state| state.source.added_at).min().map(RetentionClock::at))
+    }
+
+    /// What a real clock says, but no later than the retention clock allows.
+    pub fn credible(&self, now: Timestamp) -> Timestamp {
+        self.retention_clock().map_or(now, |clock| now.min(clock.time.plus(RetentionClock::SAVE_EVERY)))
+    }
+}
+
 impl RetentionClock {
+    /// Holds it in JSON.
+    pub const REGISTER: &str = "retention/clock";
+    /// At most this much running time is lost when the duty moves.
+    pub const SAVE_EVERY: Duration = Duration::from_secs(600);
+
     pub fn at(time: Timestamp) -> Self {
         Self { time, doubted_for: Duration::ZERO }
     }
