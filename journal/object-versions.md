@@ -49,3 +49,19 @@ ledger and the commits. The price is that the kind still follows from the text: 
 - The same bytes uploaded again keep the first upload's ID. Once that has expired and the object is overwritten, it is a gap, though the second upload is there.
 - A gap does not end when the permission is granted later.
 - Indexing again asks for one byte of each object that has an ID, to learn whether it is still current.
+
+## A permission that comes late
+
+**Problem.** An overwrite whose old version was denied left a gap for good, though the lines were still in the bucket. By the time that the version can be read,
+later texts show some of its lines, and may have been overwritten or moved themselves.
+
+| Option | Verdict |
+|---|---|
+| Put the old version back, then index its successors again | The shared lines are counted twice in between, and a file that is indexed again takes no lines |
+| Leave out the lines of every namesake of its times | Drops saved lines: two hosts' logs of one name may have equal ones |
+| Leave out the lines of its key's later versions | Doubles those that have moved to another key |
+| The gap notes the log of each text that may have its lines, and is indexed without theirs in one commit | Chosen. A log's number follows its lines to any key |
+
+Each such text also changes the gap's ID, so of a new version and the gap's end, whichever commits second is refused and compared again. Nothing leads from a log's number to its entries,
+so a job that ends gaps reads its source's ledger once. The options were judged on paper; only the last was built.
+The logs are kept in a field of the entry that was unused, so no shape changes. Gaps that an earlier release left name none, and stay.

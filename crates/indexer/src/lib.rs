@@ -46,6 +46,7 @@ mod status;
 mod stepper;
 mod task;
 mod transitions;
+mod version_retry;
 
 pub use config::{Config, OpenSource, Publish};
 pub use discovery::baseline_is_corrupt;

@@ -15,6 +15,7 @@ use crate::discovery::{Order, order};
 use crate::failure::was_unreadable;
 use crate::node::{Node, Place};
 use crate::readable::can_be_read;
+use crate::version_retry::VersionRetry;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const FILES_PER_STEP: usize = 1_000;
@@ -27,6 +28,7 @@ const LONGEST_PAUSE: Duration = Duration::from_hours(12);
 
 pub(crate) async fn run(node: Arc<Node>) {
     let mut next_try: HashMap<SourceId, Instant> = HashMap::new();
+    let mut versions: HashMap<SourceId, VersionRetry> = HashMap::new();
     loop {
         sleep(LOOK_EVERY).await;
         let snapshot = node.catalog.latest();
@@ -36,6 +38,8 @@ pub(crate) async fn run(node: Arc<Node>) {
             let source = &state.source;
             if next_try.get(&source.id).is_none_or(|at| *at <= Instant::now()) {
                 let files = retry_unreadable(&node, source).await.unwrap_or_default();
+                let old = versions.entry(source.id).or_default().round(&node, source).await;
+                let files = files.saturating_add(old.unwrap_or_default());
                 let pause = PAUSE_PER_FILE.saturating_mul(files).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
                 next_try.insert(source.id, Instant::now() + pause);
             }

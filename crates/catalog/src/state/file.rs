@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{FileRef, ObjectId, Reading, SegmentId, Seq, TimeRange, Timestamp};
+use spoor_model::{FileRef, FileVersion, ObjectId, Reading, SegmentId, Seq, TimeRange, Timestamp};
 
 use super::format3;
 use super::succession::{DISPLACED, Mark, Original, Share, Stream, Take, displaced_key, name_in};
@@ -43,8 +43,10 @@ pub struct FileFacts {
     pub unfinished: bool,
     /// Records that are garbled, break off, or met a limit of decoding.
     pub records_read_in_part: u64,
-    /// Unused. 0.3.0 noted here which expired lines it had left out.
-    pub expired: Vec<(u64, Timestamp)>,
+    /// For a gap, the [logs](Stream::log) of the texts that may have some of its lines, each with its file's date. It is
+    /// empty if they are not known. For an object whose bytes were uploaded again, zero and the date of the last upload.
+    /// 0.3.0 had another use for it, but neither gaps nor version IDs.
+    pub successors: Vec<(u64, Timestamp)>,
     /// It was cut short, which is no gap while its source excludes it.
     pub excused: bool,
     /// Its inode has had another text since.
@@ -172,6 +174,13 @@ impl FileEntry {
         } else if !lacks && self.lacks_expired_lines() {
             (self.facts.lost, self.facts.cut_short) = (None, None);
         }
+    }
+
+    /// Whether that version of its bytes is a later upload, with an ID that will outlast the one that the index has.
+    pub fn was_uploaded_again(&self, now: &FileVersion) -> bool {
+        let known = self.facts.successors.last().map_or(self.file.version.modified, |(_, date)| *date);
+        // Only a listing gives parts of a second.
+        self.records() > 0 && self.file.version.id.is_some() && now.modified.seconds() > known.seconds()
     }
 
     fn until_landed(&self) -> TimeRange {

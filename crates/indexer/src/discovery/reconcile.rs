@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use spoor_alerts::RuleBook;
 use spoor_catalog::{
-    Amend, Amendment, Command, CommitError, FileEntry, FileOutcome, Ledger, PublishedFile, Register,
+    Amend, Amendment, Command, CommitError, FIFTH, FileEntry, FileOutcome, Ledger, PublishedFile, Register,
     Succession,
 };
 use spoor_model::rotation::follows;
@@ -728,7 +728,12 @@ impl Reconciler {
                             && self.baseline.rules_out(&file)
                             && file.landed_by < self.source.added_at))
             };
+            let uploaded_again =
+                entry_now.filter(|it| need == Need::Nothing && it.was_uploaded_again(&file.version));
             let list = match need {
+                Need::Nothing if uploaded_again.is_some() && self.node.catalog.format() >= FIFTH => {
+                    &mut unreadable
+                }
                 Need::Nothing => continue,
                 _ if review.is_too_old(&file) && !is_known_new() => continue,
                 _ if has_expired && (Review { dates_hold: true, ..review }).is_too_old(&file) => continue,
@@ -739,6 +744,8 @@ impl Reconciler {
             let was_left_out = has_expired || former_review.is_some_and(|it| it.is_too_old(&file));
             let waits_from = if was_left_out { store_time } else { waits_from };
             let reason = match entry_now {
+                // Its rows name the version that they are read from.
+                Some(entry) if uploaded_again.is_some() => Reason::rebuild(entry),
                 _ if was_left_out => Reason::Historical,
                 Some(entry) if entry.facts.kept.is_some() => Reason::reindex(entry),
                 Some(entry) if failed_in_earlier_release(entry) => Reason::Historical,

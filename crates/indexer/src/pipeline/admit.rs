@@ -48,6 +48,8 @@ pub(super) struct Item {
     /// The index keeps a copy of it, whatever its source is set to.
     pub needs_copy: bool,
     pub past: Arc<Past>,
+    /// If it is the old version of a gap, the numbers of the records that later texts show, sorted.
+    pub left_out: Arc<[u64]>,
     /// If it is read from its only copy, the fewest records and asides that may replace that.
     pub fewest_records: Option<u64>,
     /// If it is compressed and has a hole, where that begins.
@@ -69,6 +71,7 @@ impl Item {
             runs_rules: true,
             needs_copy: false,
             past,
+            left_out: Arc::default(),
             fewest_records: None,
             readable_bytes: None,
         }
@@ -284,10 +287,14 @@ fn check_redone(
     reason: Reason,
     entry: Option<&FileEntry>,
 ) -> Result<(), Outcome> {
-    let entry = entry.filter(|it| matches!(it.outcome, FileOutcome::Indexed { .. })).ok_or(Outcome::Done)?;
+    let entry = entry
+        .filter(|it| matches!(it.outcome, FileOutcome::Indexed { .. }) || it.is_gap())
+        .ok_or(Outcome::Done)?;
     Arc::make_mut(&mut item.file).version = entry.file.version.clone();
     (item.is_redone, item.historical, item.is_open) = (true, true, entry.facts.unfinished);
+    // A gap has missed every order to index again.
     item.runs_rules = !matches!(reason, Reason::Rebuild { .. })
+        || entry.is_gap()
         || ledger.snapshot().source(item.source.id).is_some_and(|state| state.must_reindex(entry))
         || entry.facts.reading != facts_under(&item.source.settings.read).reading;
     Ok(())

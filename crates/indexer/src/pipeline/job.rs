@@ -21,6 +21,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use super::admit::{Admitted, admit, trouble};
 use super::crew::{self, Fault, FileResult, Plan, Product, ReadResults};
 use super::folder::Folder;
+use super::from_gap::use_old_versions_of_gaps;
 use super::from_old_version::use_old_versions;
 use super::identity::{self, Context, Verdict as Identity};
 use super::input::FileInput;
@@ -156,6 +157,7 @@ impl Job {
             rules = self.node.rules.for_snapshot(&snapshot).await.map_err(trouble)?;
         }
         earlier_settings::apply(ledger.snapshot(), &mut self.to_read);
+        self.compare_gaps(&ledger).await?;
         for (position, outcome) in from_copy::use_copies(&self.node, &ledger, &mut self.to_read).await? {
             self.outcomes[position] = Some(outcome);
         }
@@ -211,6 +213,26 @@ impl Job {
         Ok(())
     }
 
+    async fn compare_gaps(&mut self, ledger: &Ledger) -> Result<(), Outcome> {
+        let (node, tools) = (&self.node, &self.tools);
+        let context = Context {
+            node,
+            ledger,
+            tools,
+            divisions: divisions(node, ledger.snapshot()),
+            lost_rows: Default::default(),
+        };
+        for (gap, is_all_shown) in
+            use_old_versions_of_gaps(&context, &mut self.to_read).await.map_err(trouble)?
+        {
+            match is_all_shown {
+                true => self.amend(&gap, Amend::Forget, Outcome::Done),
+                false => self.outcomes[gap.position] = Some(Outcome::Done),
+            }
+        }
+        Ok(())
+    }
+
     /// Gives each file its plan, and sets aside those that are copies, must wait, or have a rival in the batch. Gives the
     /// originals of the local copies.
     async fn compare(&mut self, ledger: &Ledger) -> Result<Vec<(usize, Folder, Original)>, Outcome> {
@@ -236,7 +258,9 @@ impl Job {
                 }
                 Ok(Identity::Index(plan)) => {
                     let item = Arc::make_mut(&mut file.item);
-                    item.needs_copy = plan.needs_copy || matches!(file.origin, Origin::Copy(_));
+                    item.needs_copy = plan.needs_copy
+                        || !item.left_out.is_empty()
+                        || matches!(file.origin, Origin::Copy(_));
                     item.is_open |= plan.has_saved_tail;
                     item.readable_bytes = plan.readable_bytes;
                     let of_source = || OldLogs::of(ledger.snapshot(), &item.source);

@@ -13,6 +13,7 @@ mod fetch;
 mod filled;
 mod folder;
 mod from_copy;
+mod from_gap;
 mod from_old_version;
 mod held_blocks;
 mod identity;

@@ -27,6 +27,7 @@ pub(super) struct Findings {
     /// Of the records that state their own time.
     pub stated: TimeRange,
     pub asides: u64,
+    pub bytes_left_out: u64,
     pub matched: BTreeSet<u32>,
     /// Sums of a hash of each record's place and format: of all, and of those that had been judged.
     pub cut: u64,
@@ -41,6 +42,7 @@ impl Default for Findings {
             doubts: Doubts::default(),
             stated: TimeRange::EMPTY,
             asides: 0,
+            bytes_left_out: 0,
             matched: BTreeSet::new(),
             cut: 0,
             old_cut: 0,
@@ -59,6 +61,7 @@ impl Findings {
         self.doubts.add(more.doubts);
         self.stated = self.stated.hull(more.stated);
         self.asides += more.asides;
+        self.bytes_left_out += more.bytes_left_out;
         self.begun_cut = self.begun_cut.wrapping_add(more.begun_cut);
         self.matched.extend(more.matched);
         (self.cut, self.old_cut) = (self.cut.wrapping_add(more.cut), self.old_cut.wrapping_add(more.old_cut));
@@ -103,6 +106,10 @@ impl Pass {
         for raw in block.records() {
             // Slow rules can take minutes over a block, which is no hang.
             is_alive();
+            if item.left_out.binary_search(&raw.number).is_ok() {
+                findings.bytes_left_out += raw.bytes.len() as u64 + 1;
+                continue;
+            }
             let end = offset + raw.range().end as u64;
             let old_part = past.old_part(raw.number, offset + raw.offset as u64, raw.bytes.len());
             let is_old = old_part == raw.bytes.len();
@@ -158,23 +165,30 @@ impl Pass {
                 alerts.push(matched, MatchedLine { source, file, generation, record, time, historical, raw });
             });
         }
-        if added.len() < times.len() {
-            return (self.index_by_time(block), findings);
+        if added.len() < times.len() || findings.bytes_left_out > 0 {
+            return (self.index_by_time(block, &item.left_out), findings);
         }
         builder.end_block(block.info(range), block.sidecar());
         (vec![Row { blocks: builder.take(), time: range, is_stray: false }], findings)
     }
 
-    fn index_by_time(&mut self, block: &Block<'_>) -> Vec<Row> {
+    fn index_by_time(&mut self, block: &Block<'_>, left_out: &[u64]) -> Vec<Row> {
         let Self { parser, builder, times, added, .. } = self;
-        let rows = strays::rows(times);
+        if times.is_empty() {
+            builder.take();
+            return Vec::new();
+        }
+        let kept = (0..).zip(block.records()).filter(|(_, raw)| left_out.binary_search(&raw.number).is_err());
+        let (rows, kept) = (strays::rows(times), Vec::<u32>::from_iter(kept.map(|(index, _)| index)));
         let index_row = |(position, indexes): (usize, &Vec<u32>)| {
             let instants = indexes.iter().map(|&index| TimeRange::at(times[index as usize]));
             let time = instants.fold(TimeRange::EMPTY, TimeRange::hull);
-            if position == 0 && indexes == added {
+            let is_built = position == 0 && indexes == added;
+            let indexes = &Vec::from_iter(indexes.iter().map(|&index| kept[index as usize]));
+            if is_built {
                 builder.end_block(block.info_of(indexes, time), block.sidecar());
             } else {
-                let part = (indexes.len() < times.len()).then(|| block.part(indexes));
+                let part = (indexes.len() < block.record_count()).then(|| block.part(indexes));
                 let part = part.as_ref().map(|part| part.as_block());
                 let part = part.as_ref().unwrap_or(block);
                 builder.take();

@@ -1,7 +1,7 @@
 //! What the ledger is to say of a file once it has been read, has failed, or has turned out to be a copy.
 
 use spoor_catalog::{FileFacts, FileOutcome, Mark, Original, PublishedFile, Stream, Succession};
-use spoor_model::{FileRef, ObjectId, TimeRange};
+use spoor_model::{FIRST_ASIDE, FileRef, ObjectId, TimeRange};
 use spoor_records::FileSummary;
 
 use super::admit::Admitted;
@@ -34,9 +34,14 @@ pub(super) fn indexed(
 ) -> PublishedFile {
     let Admitted { item, plan, replaces, origin, .. } = admitted;
     let FileResult {
-        time, findings: Findings { doubts, asides, matched, cut, stated, .. }, mark, head, ..
+        time,
+        findings: Findings { doubts, asides, matched, cut, stated, bytes_left_out, .. },
+        mark,
+        head,
+        ..
     } = result;
-    let (records, log_bytes, warning) = (summary.records, summary.bytes, doubts.warning(&summary));
+    let records = summary.records - item.left_out.partition_point(|number| *number < FIRST_ASIDE) as u64;
+    let (log_bytes, warning) = (summary.bytes.saturating_sub(bytes_left_out), doubts.warning(&summary));
     let cut = item.past.notes_cut.then_some(cut);
     let stream = plan.stream(
         &item.file,
@@ -60,6 +65,14 @@ pub(super) fn indexed(
         start: opening.map(|it| Mark { bytes: 0, hash: it.clue() }),
         ..file.facts
     };
+    if let Some(old) =
+        replaces.as_ref().filter(|it| item.is_redone && it.file.version.id.is_some() && !it.is_gap())
+    {
+        let seen = &admitted.leased.task.version;
+        let is_later = origin.is_current() && old.was_uploaded_again(seen);
+        file.facts.successors =
+            if is_later { vec![(0, seen.modified)] } else { old.facts.successors.clone() };
+    }
     // Or a live log would have to be dismissed again each time that it grows.
     file.facts.undecoded_is_dismissed = replaces.as_ref().is_some_and(|old| {
         old.facts.undecoded_is_dismissed
@@ -71,11 +84,13 @@ pub(super) fn indexed(
     if let Some(old) = replaces.as_ref().filter(|_| !origin.is_current()) {
         let Stream { stated, matched, alerted_as, .. } = stream;
         let known = |old: Stream| {
-            let stated = if old.is_rest { old.stated.hull(stated) } else { stated };
-            Stream { stated, matched, alerted_as, cut: None, ..old }
+            let is_rest = old.is_rest || !item.left_out.is_empty();
+            let stated = if is_rest { old.stated.hull(stated) } else { stated };
+            Stream { stated, is_rest, matched, alerted_as, cut: None, ..old }
         };
         let facts = &mut file.facts;
-        (facts.stream, facts.digest) = (old.facts.stream.clone().map(known), old.facts.digest);
+        (facts.stream, facts.digest) =
+            (old.facts.stream.clone().map(known), old.facts.digest.filter(|_| item.left_out.is_empty()));
         (facts.gone, facts.overwritten, facts.unfinished) = (old.facts.gone, old.facts.overwritten, false);
         if let Origin::Copy(_) = origin {
             facts.cut_short = old.facts.cut_short.clone();

@@ -221,3 +221,73 @@ async fn removing_a_source_asks_for_an_old_version_until_it_expires_even_if_it_i
         assert_eq!(indexer.find_only_copy(&source).await.unwrap(), None);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_gap_of_a_denied_version_ends_when_it_is_allowed_and_shows_each_line_once() {
+    let one_history = async |later: &[(u32, u32)]| {
+        let export = Export::new().await;
+        export.cluster.add_rule("event").await;
+        export.bucket.denies_versions.store(true, Relaxed);
+        export.write(100..1_000).await;
+        for &(from, to) in later {
+            export.write(from..to).await;
+        }
+        let all = later.iter().fold(100..1_000, |all, it| all.start.min(it.0)..all.end.max(it.1));
+        assert_eq!(totals(&export.cluster).await.files_failed, 1, "{later:?}");
+
+        export.bucket.denies_versions.store(false, Relaxed);
+        let catalog = &export.cluster.node().catalog;
+        let has_ended = async || catalog.latest().source(export.source.id).unwrap().gap().is_none();
+        crate::cluster::eventually(has_ended).await;
+        export.assert_shows(all.clone(), false).await;
+        assert_eq!(export.alerts().await, (all.len(), 0), "{later:?}");
+
+        // It is a rest like any other: a copy, whose lines pass to a version that has them.
+        export.bucket.expire_old_versions().await;
+        export.reindex().await;
+        export.assert_shows(all.clone(), false).await;
+        export.write(150..800).await;
+        export.assert_shows(all.clone(), false).await;
+        assert_eq!(export.alerts().await, (all.len(), 0), "{later:?}");
+    };
+    let histories: [&[_]; 5] = [
+        &[(600, 1_010)],
+        &[(300, 1_010), (700, 1_020), (1_015, 1_030)],
+        &[(800, 1_010), (200, 400)],
+        &[(100, 500)],
+        &[(0, 1_010)],
+    ];
+    futures::future::join_all(histories.map(one_history)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_same_bytes_under_a_second_version_id_outlast_the_first() {
+    let export = Export::new().await;
+    export.cluster.add_rule("event").await;
+    export.write(0..40).await;
+    // Objects are dated to the second.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    export.write(0..40).await;
+    export.cluster.settle().await;
+    let read = export.cluster.records_in_segments();
+    export.cluster.settle().await;
+    assert_eq!(export.cluster.records_in_segments(), read, "it is indexed again only once");
+    export.bucket.expire_old_versions().await;
+    export.delete().await;
+    export.assert_shows(0..40, false).await;
+    assert_eq!(export.alerts().await, (40, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deleted_object_that_could_not_be_indexed_again_is_once_its_version_is_allowed() {
+    let export = Export::new().await;
+    export.write(0..40).await;
+    export.delete().await;
+    export.cluster.add_rule("event").await;
+    export.bucket.denies_versions.store(true, Relaxed);
+    export.reindex().await;
+    assert_eq!(totals(&export.cluster).await.files_kept, 1);
+    export.bucket.denies_versions.store(false, Relaxed);
+    crate::cluster::eventually(async || export.alerts().await == (0, 40)).await;
+    assert_eq!(totals(&export.cluster).await.files_kept, 0);
+}

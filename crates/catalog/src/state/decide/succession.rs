@@ -64,7 +64,7 @@ impl Entries<'_> {
                 let rest = rest_of(&old, rest);
                 Some(gone(FileEntry { segments: (self.segments_of)(old.file.source, &rest.facts), ..rest }))
             }
-            Share::Unknown { checksums, given } => Some(gone(gap_of(&old, checksums, given))),
+            Share::Unknown { checksums, given } => Some(gone(gap_of(&old, checksums, given, new))),
             Share::Dismissed if !old.is_listed() && old.is_displaced() => None,
             Share::Nothing if old.alerts.is_empty() && old.outcome != FileOutcome::Forgotten => None,
             Share::Nothing | Share::Dismissed => Some(displaced(memory(old.clone(), FileOutcome::Forgotten))),
@@ -132,7 +132,7 @@ fn rest_of(old: &FileEntry, rest: &Rest) -> FileEntry {
     entry
 }
 
-fn gap_of(old: &FileEntry, checksums: &[u8], given: &[u64]) -> FileEntry {
+fn gap_of(old: &FileEntry, checksums: &[u8], given: &[u64], new: &PublishedFile) -> FileEntry {
     let mut gap = old.clone();
     if old.is_gap() {
         // Another version that means to take the same lines must be refused.
@@ -143,6 +143,14 @@ fn gap_of(old: &FileEntry, checksums: &[u8], given: &[u64]) -> FileEntry {
     }
     gap.facts.given.extend(given);
     gap.facts.given.sort_unstable();
+    // An earlier release notes no successors, and a part of them must not pass for all.
+    let successors = &mut gap.facts.successors;
+    if let Some(log) = new.facts.stream.as_ref().map(|it| it.log)
+        && (!old.is_gap() || !successors.is_empty())
+        && successors.iter().all(|(known, _)| *known != log)
+    {
+        successors.push((log, new.file.version.modified));
+    }
     gap
 }
 

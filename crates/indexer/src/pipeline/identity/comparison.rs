@@ -29,7 +29,7 @@ use crate::pipeline::origin::Origin;
 use crate::readable::old_version_of;
 
 /// Other settings can move a time by as much as the zones differ.
-const ZONES_APART: Duration = Duration::from_hours(26);
+pub(super) const ZONES_APART: Duration = Duration::from_hours(26);
 /// Under `replace`, so many earlier versions of a key are remembered for their alerts.
 const MEMORIES_KEPT: usize = 4;
 
@@ -386,11 +386,7 @@ impl Comparison<'_> {
         Surveyor {
             file: self.subject.file.clone(),
             settings: settings.read.clone(),
-            equality: if settings.overwrites == Overwrites::Keep {
-                Equality::TextAndPlace
-            } else {
-                Equality::Text
-            },
+            equality: Equality::under(settings.overwrites),
             is_open: self.subject.is_open,
             from: 0,
             only_times: false,

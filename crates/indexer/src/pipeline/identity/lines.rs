@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use spoor_catalog::Mark;
-use spoor_model::{CopyPolicy, FIRST_ASIDE, FileRef, ReadSettings, TimeRange, Timestamp};
+use spoor_model::{CopyPolicy, FIRST_ASIDE, FileRef, Overwrites, ReadSettings, TimeRange, Timestamp};
 use spoor_records::{Block, Following, Parser, Record, TimeDoubt, follow_file};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -29,6 +29,12 @@ pub(super) enum Equality {
     /// Their bytes. One that states no time must also follow a line of the same time, or else have the same number.
     TextAndPlace,
     Text,
+}
+
+impl Equality {
+    pub fn under(overwrites: Overwrites) -> Self {
+        if overwrites == Overwrites::Keep { Self::TextAndPlace } else { Self::Text }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -175,6 +181,11 @@ impl Shared {
 }
 
 impl Survey {
+    /// Of saved lines, which have no places in a text, and can only be [shared](Self::share).
+    pub fn of(lines: Vec<Line>) -> Self {
+        Self { is_taken: vec![false; lines.len()], lines, ..Self::default() }
+    }
+
     pub fn has_free_records(&self) -> bool {
         self.is_taken[..self.ends.len()].contains(&false)
     }

@@ -16,6 +16,7 @@
 mod comparison;
 mod earlier;
 mod evidence;
+mod gap;
 mod lines;
 mod opening;
 mod plan;
@@ -30,6 +31,7 @@ mod unmarked;
 pub(super) use comparison::compare;
 pub(crate) use earlier::next_generation;
 pub(crate) use earlier::{clue_of_name, clues_of_removed};
+pub(super) use gap::{Taken, successors_of, taken_from};
 pub(super) use lines::{has_own_time, has_two_times};
 pub(super) use opening::Opening;
 pub(crate) use plan::names_from_outside;
