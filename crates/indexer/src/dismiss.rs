@@ -10,15 +10,19 @@ use std::path::Path;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use spoor_catalog::{Amend, Command, FileEntry, FileOutcome, Lead, Ledger, Undecoded};
-use spoor_model::{FileVersion, Source};
+use spoor_catalog::{
+    Amend, Command, FileEntry, FileFacts, FileOutcome, Lead, Ledger, PublishedFile, Succession, Undecoded,
+};
+use spoor_model::{FileId, FileRef, FileVersion, Source};
 use spoor_store::Abilities;
 use tokio::time::timeout;
 
 use crate::discovery::Lister;
 use crate::exclusions::Exclusions;
+use crate::failure::Failure;
 use crate::node::Place;
 use crate::pipeline::{digest_and_end, open};
+use crate::readable::can_be_read;
 use crate::recheck::tighten_gap;
 use crate::remains::Remains;
 use crate::{Error, Indexer};
@@ -114,7 +118,7 @@ impl Indexer {
         self.amend(source, lost).await.map(drop)
     }
 
-    /// Each must have failed, be cut short, have undecoded text, or be indexed and gone from the source, as are the earlier
+    /// Each must have failed, be cut short, have undecoded text, defy a rebuild, or be indexed and gone from the source, as are the earlier
     /// files of its name. Otherwise none is dismissed. Copies go only if nothing else is wrong under the name, since that is
     /// what was meant.
     pub async fn dismiss_files(&self, source: &Source, keys: &[String]) -> Result<usize, Error> {
@@ -126,7 +130,7 @@ impl Indexer {
         let judge = |key: String| async move {
             let mut gone = ledger.displaced(source.id, &key).await?;
             gone.retain(FileEntry::is_listed);
-            let mut amendments = Vec::new();
+            let (mut amendments, mut unrebuilt) = (Vec::new(), None);
             let refusal = match ledger.file(source.id, &key).await?.filter(FileEntry::is_listed) {
                 None => format!("{} has no file `{key}`", source.name),
                 Some(entry) => {
@@ -147,6 +151,11 @@ impl Indexer {
                         && has_indexed_bytes(source, &entry).await != Some(true)
                     {
                         gone.push(entry);
+                    } else if self.has_lost_rows(ledger, &entry).await?
+                        && !self.can_fetch(source, &entry).await?
+                    {
+                        unrebuilt = Some(entry.file.clone());
+                        gone.push(entry);
                     } else if entry.facts.cut_short.is_some() || entry.facts.undecoded != Undecoded::Nothing {
                         amendments.push((entry, Amend::Dismiss));
                     }
@@ -156,11 +165,11 @@ impl Indexer {
             if amendments.is_empty() && gone.is_empty() {
                 Err(Error::Invalid(refusal))
             } else {
-                Ok((amendments, gone))
+                Ok(((amendments, gone), unrebuilt))
             }
         };
         let judged = stream::iter(BTreeSet::from_iter(keys.to_vec())).map(judge).buffered(REQUESTS_AT_ONCE);
-        let judged: Vec<_> = judged.try_collect().await?;
+        let (judged, unrebuilt): (Vec<_>, Vec<_>) = judged.try_collect().await?;
         // Asking the index takes a while, and a listing can then say that a file is back.
         let unnoted = judged.iter().flat_map(|(_, gone)| gone).filter(|it| !it.facts.gone);
         let unnoted = Vec::from_iter(unnoted.map(|entry| Ok((entry.clone(), Amend::Gone(true)))));
@@ -184,7 +193,43 @@ impl Indexer {
         };
         let amendments: Vec<_> =
             stream::iter(judged).map(choose).buffered(REQUESTS_AT_ONCE).try_concat().await?;
-        self.amend(source, stream::iter(amendments).map(Ok)).await
+        let count = self.amend(source, stream::iter(amendments).map(Ok)).await?;
+        self.excuse_as_unreadable(source, unrebuilt.into_iter().flatten().collect()).await.map(|()| count)
+    }
+
+    async fn can_fetch(&self, source: &Source, FileEntry { file, .. }: &FileEntry) -> Result<bool, Error> {
+        let logs = self.node.reader(Place::of(source)).map_err(Error::unavailable)?;
+        can_be_read(&logs, &file.key, &file.version).await.map_err(Error::unavailable)
+    }
+
+    /// These have left the index but are still there, so a listing would make failed files of them.
+    async fn excuse_as_unreadable(&self, source: &Source, unrebuilt: Vec<FileRef>) -> Result<(), Error> {
+        for group in unrebuilt.chunks(FILES_PER_COMMIT) {
+            let (ledger, mut files) = (self.node.catalog.confirmed_ledger().await?, Vec::new());
+            for file in group {
+                let now = ledger.file(source.id, &file.key).await?;
+                if now.as_ref().is_some_and(|it| it.records() > 0) {
+                    continue;
+                }
+                let failure =
+                    Failure::Unreadable("its part of the index was lost, and it cannot be read".into());
+                files.push(PublishedFile {
+                    file: FileRef { id: FileId(self.node.environment.random()), ..file.clone() },
+                    replaces: now.map(|it| it.file.id),
+                    outcome: failure.into_outcome(&source.settings.read),
+                    facts: FileFacts { dismissed: true, ..FileFacts::default() },
+                    alerts: Vec::new(),
+                    log: Some(Succession::default()),
+                });
+            }
+            if !files.is_empty() {
+                self.node
+                    .catalog
+                    .commit(Command::Publish { files, segments: Vec::new(), alerts: Vec::new() })
+                    .await?;
+            }
+        }
+        Ok(())
     }
 
     /// Gives how many took effect.

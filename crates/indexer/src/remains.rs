@@ -1,7 +1,7 @@
 //! What can still be read of the lines of files that are gone.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use spoor_catalog::{FileEntry, Ledger};
+use spoor_catalog::{FileEntry, Ledger, Segment};
 use spoor_model::Source;
 
 use crate::certainty::Certainty;
@@ -59,9 +59,15 @@ impl Indexer {
         stream::iter(entries).map(judge).buffered(REQUESTS_AT_ONCE).try_collect().await
     }
 
-    /// Whether a damaged segment has taken some of the file's copy.
-    pub async fn has_lost_copy(&self, ledger: &Ledger, entry: &FileEntry) -> Result<bool, Error> {
-        Ok(may_be_damaged(ledger, entry).await?
-            && HeldBlocks::of(&self.node, ledger, vec![entry]).await?.damage(entry).is_some())
+    /// Whether a damaged segment has taken rows of it, which a rebuild has tried in vain to make again.
+    pub async fn has_lost_rows(&self, ledger: &Ledger, entry: &FileEntry) -> Result<bool, Error> {
+        let has_tried = |segment: &&Segment| {
+            let unrebuilt = ledger.snapshot().unrebuilt(segment);
+            unrebuilt.all_were_tried()
+                && unrebuilt.times(entry.file.source).any(|it| it.overlaps(entry.time()))
+        };
+        Ok(holders(ledger, entry).await?.iter().any(has_tried)
+            && HeldBlocks::of(&self.node, ledger, vec![entry]).await?.damage(entry)
+                > Some(Certainty::Suspected))
     }
 }

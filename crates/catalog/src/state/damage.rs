@@ -18,16 +18,22 @@ pub struct Unrebuilt {
     pub before: Timestamp,
     /// The times of the files that were tried, and could not be read.
     pub unreadable: BTreeMap<SourceId, TimeRange>,
+    /// The same in several ranges, for some of those sources. Nodes of format 4 pass over this.
+    pub in_detail: BTreeMap<SourceId, Vec<TimeRange>>,
 }
 
 impl Unrebuilt {
-    pub const ALL: Self = Self { before: Timestamp::MAX, unreadable: BTreeMap::new() };
-    pub const NOTHING: Self = Self { before: Timestamp::MIN, unreadable: BTreeMap::new() };
+    pub const ALL: Self =
+        Self { before: Timestamp::MAX, unreadable: BTreeMap::new(), in_detail: BTreeMap::new() };
+    pub const NOTHING: Self =
+        Self { before: Timestamp::MIN, unreadable: BTreeMap::new(), in_detail: BTreeMap::new() };
     pub const REGISTERS: &str = "unrebuilt/";
 
     pub fn times(&self, source: SourceId) -> impl Iterator<Item = TimeRange> {
         let untried = TimeRange { from: Timestamp::MIN, to: self.before };
-        [untried].into_iter().chain(self.unreadable.get(&source).copied())
+        let hull = self.unreadable.get(&source).map(std::slice::from_ref);
+        let unreadable = self.in_detail.get(&source).map(Vec::as_slice).or(hull).unwrap_or_default();
+        [untried].into_iter().chain(unreadable.iter().copied())
     }
 
     /// Those of the sorted sources that have any times left. It does not walk thousands of them to find a few.
@@ -60,7 +66,7 @@ impl Snapshot {
             segment.damaged.as_ref().and_then(|_| self.register(&Unrebuilt::register_name(segment.meta.id)));
         // A cursor's snapshot has today's registers, but not the segments that have been rebuilt since.
         let known = known.filter(|register| register.version <= self.seq);
-        known.and_then(|register| codec::decode(&register.value).ok()).unwrap_or(Unrebuilt::ALL)
+        known.and_then(|register| codec::decode_grown(&register.value).ok()).unwrap_or(Unrebuilt::ALL)
     }
 }
 

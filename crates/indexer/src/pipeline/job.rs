@@ -215,13 +215,8 @@ impl Job {
 
     async fn compare_gaps(&mut self, ledger: &Ledger) -> Result<(), Outcome> {
         let (node, tools) = (&self.node, &self.tools);
-        let context = Context {
-            node,
-            ledger,
-            tools,
-            divisions: divisions(node, ledger.snapshot()),
-            lost_rows: Default::default(),
-        };
+        let context =
+            Context { node, ledger, tools, divisions: divisions(node, ledger.snapshot()), lost_rows: None };
         for (gap, is_all_shown) in
             use_old_versions_of_gaps(&context, &mut self.to_read).await.map_err(trouble)?
         {

@@ -219,3 +219,19 @@ async fn a_file_across_the_old_bound_is_a_gap_until_it_can_be_read_again() {
     rig.cluster.settle().await;
     assert_eq!((rig.has_gap(), rig.cluster.ledger().await["across"].clone()), (false, Ok(2)));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_denied_file_of_a_lost_segment_can_be_dismissed_and_comes_back_without_alerts() {
+    let rig = Rig::new(CopyPolicy::Auto, |_| {}).await;
+    rig.write(0..5).await;
+    let node = rig.cluster.node();
+    node.logs.set_faults(Faults { denies_reads: true, ..Faults::default() });
+    let segment = rig.lose_newest_segment().await.meta.id;
+    rig.catalog().commit(Command::MarkDamaged { segment, cause: "a test".into() }).await.unwrap();
+    rig.cluster.settle().await;
+    assert_eq!(node.indexer.dismiss_files(&rig.source, &[KEY.into()]).await.unwrap(), 1);
+    eventually(async || !rig.has_damage()).await;
+    assert_eq!((totals(&rig.cluster).await.records, rig.has_gap()), (0, false));
+    node.logs.set_faults(Faults::default());
+    assert_eq!((totals(&rig.cluster).await.records, rig.cluster.alerts().await.len()), (5, 5));
+}

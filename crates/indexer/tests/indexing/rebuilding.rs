@@ -216,3 +216,24 @@ async fn a_rebuild_reads_with_the_settings_of_the_first_reading_and_only_an_orde
         eventually(async || !once_settled(&cluster).await.1).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_gaps_of_two_deleted_files_spare_the_times_between_them() {
+    let rig = Rig::indexed(20, usize::MAX, Default::default()).await;
+    for number in [3, 7] {
+        rig.cluster.bucket.delete(&object_path(&format!("logs/{}", key_of(number)))).await.unwrap();
+    }
+    rig.cluster.settle().await;
+    rig.delete_all_segments().await;
+    rig.cluster.settle().await;
+    let is_in_a_gap = |number: &i64| {
+        rig.damaged().iter().any(|it| {
+            rig.catalog()
+                .latest()
+                .unrebuilt(it)
+                .times(SOURCE)
+                .any(|gap| gap.intersect(it.meta.time).contains(time_of(*number)))
+        })
+    };
+    eventually(async || (0..20).filter(is_in_a_gap).eq([3, 7])).await;
+}

@@ -121,10 +121,10 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
             let shared = shared.clone();
             async move {
                 let (name, versions, node, ledger) = &*shared;
-                let may_be_lost = has_damage && entry.facts.gone && entry.facts.copied;
-                let has_lost_copy =
-                    may_be_lost && node.indexer.has_lost_copy(ledger, &entry).await.unwrap_or(true);
-                Ok(describe(name, entry, versions, has_lost_copy).await)
+                let may_be_lost = has_damage && entry.records() > 0;
+                let has_lost_rows =
+                    may_be_lost && node.indexer.has_lost_rows(ledger, &entry).await.unwrap_or(false);
+                Ok(describe(name, entry, versions, has_lost_rows).await)
             }
         };
         wanted.map_ok(row).try_buffered(LOOKUPS_AT_ONCE)
@@ -133,7 +133,7 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
     Ok(body::lines(files.take(params.limit.unwrap_or(usize::MAX))))
 }
 
-async fn describe(source: &str, entry: FileEntry, versions: &OldVersions, has_lost_copy: bool) -> Value {
+async fn describe(source: &str, entry: FileEntry, versions: &OldVersions, has_lost_rows: bool) -> Value {
     let needs_version = entry.facts.gone && !entry.facts.copied;
     // A bucket without versions is spared a request for each file that it has deleted.
     let version_state = match needs_version && entry.file.version.id.is_some() && entry.records() > 0 {
@@ -144,7 +144,7 @@ async fn describe(source: &str, entry: FileEntry, versions: &OldVersions, has_lo
     let (name, lost) = (entry.name().to_owned(), if entry.is_displaced() { "replaced" } else { "deleted" });
     let FileEntry { file, outcome, facts, .. } = entry;
     let version_id = file.version.id.filter(|_| outcome.records() > 0);
-    let is_lost = has_lost_copy || (needs_version && version_state != Some(VersionState::Readable));
+    let is_lost = has_lost_rows || (needs_version && version_state != Some(VersionState::Readable));
     let unreadable = match outcome {
         FileOutcome::Indexed { time, .. } if is_lost && !time.is_empty() => Some(time),
         _ => None,
@@ -157,7 +157,7 @@ async fn describe(source: &str, entry: FileEntry, versions: &OldVersions, has_lo
     let mut file = json!({ "source": source, "file": name, "state": state, "records": records, "size": file.version.size });
     let dismissed = error.as_ref().filter(|_| facts.dismissed).map(|cause| format!("dismissed: {cause}"));
     let gone = match version_id {
-        _ if has_lost_copy => format!("{lost}, and the index's copy is damaged"),
+        _ if has_lost_rows && facts.copied => format!("{lost}, and the index's copy is damaged"),
         _ if facts.copied => format!("{lost}, but the index has a copy"),
         Some(VersionId(id)) => match version_state {
             Some(VersionState::Readable) => {
@@ -171,6 +171,8 @@ async fn describe(source: &str, entry: FileEntry, versions: &OldVersions, has_lo
     };
     let duplicate = facts.duplicate_of.map(|it| format!("its lines are shown under {}", it.key));
     let kept = facts.kept.filter(|_| !facts.gone).map(|kept| format!("not indexed again: {}", kept.cause));
+    let unrebuilt = "its part of the index is damaged, and it cannot be read again";
+    let kept = kept.or((has_lost_rows && !facts.gone).then(|| unrebuilt.into()));
     let warning =
         warning.map(|it| if facts.undecoded_is_dismissed { format!("{it} (dismissed)") } else { it });
     let warnings: Vec<_> =
