@@ -105,6 +105,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [counting-spills](counting-spills.md) | Keeping idle groups in the store when memory runs out |
 | [counting-never-forgets](counting-never-forgets.md) | Keeping every match, half-read windows, and sources that are added again |
 | [counting-every-window](counting-every-window.md) | Windows larger than the memory, lines from before a rule, and equal lines of a removed source |
+| [counting-through-saves](counting-through-saves.md) | Backlogs, counts and mutes when the rules change |
 | [counting-in-shards](counting-in-shards.md) | Dividing counting, storing changes, and not reading pages |
 | [alert-delivery](alert-delivery.md) | Delivery when one rule matches a million lines |
 | [throttled-delivery](throttled-delivery.md) | Learning a receiver's limit |

@@ -47,9 +47,40 @@ The search cannot leave out what the rule has seen, so lines are paired one for 
 That also covers a later reindex. It takes in all time from the present on, where there is next to nothing, so that a rule searches only in its
 first minutes and for late files. A rebuild forgets the searches, and repeats one only before an alert.
 
-No search gives another counting rule's findings. A rule that reads one has the second option. For older lines that are dated after its save, it
-searches once from that date on, when the files from before the save are indexed, and withholds at the times that it finds. Lines that landed
-in between are found too, which can only withhold more.
+### Findings
+
+The index has no findings. A rule that reads them first withheld its verdicts near older lines, for all groups, and surveyed the future once
+to learn where those lay. A line that landed between the save and the survey was taken for an older one, and its alert was missed.
+
+| Option | Verdict |
+|---|---|
+| Tell older lines by the commit that indexed them | Mends the survey alone: true verdicts near older lines stay withheld. A search's rows carry no commit, and a file that grew has several |
+| Give the lines to the real inner rule | Its mutes would pair the findings for nothing. But an older inner rule has already muted the findings that the new reader lacks, and other readers would get new ones |
+| **Run the inner rules on the search's lines, in windows of their own** | Chosen. They spill like any others. What reaches the rule is paired with what it has, so no line need be known as older |
+
+The margins of a search may cut a burst, so their findings are dropped. Slices of a long burst would each start its findings anew, so the whole window
+is searched even if part was before. Findings ahead depend on lines to come, so the look ahead only learns where there are none, and a mistake costs a search.
+
+### Sums
+
+A sliding sum puts off a window that is met at a time of older lines, and tries it again after the search. Searching for the negative values alone
+is cheaper, and wrong: an older 50 and -50 would lower the sum and miss an alert. A sum does not wait for files, so a search can be too early for
+one that was being indexed during the save. Until those are done, a search serves one round.
+
+**Cost.** A new sum's first alerts wait for a search even if it never sees a negative value, and are withheld, visibly, while that fails.
+
+### Pairing
+
+Four faults were suspected from the code, and tests showed all four. In each, a line or finding did not meet its twin, or met a false one.
+
+| Fault | Rejected | Chosen |
+|---|---|---|
+| A line equal to a found one, and indexed later, was taken for it | Pair by file and number: a rotation and a reindex would double a line | A new match at a time of found lines has that time searched again. Of equal lines, the latest search's count |
+| A found line counted beside its new reading, after its source was added again | Drop what was found in a removed source: if its file is gone, `< 3` alerts falsely | That second search's lines retire the first one's, as recorded matches do |
+| A burst had its own finding in one window, and the searched one in the window before | Keep the rule's own, which saw only part of the burst | The rule's own moves to the searched one's time |
+| A scan added packed payments to the same ones as found | | Both are shared out by instant. Three first tests passed on the old logic: the window must be too large before the search, or the packed ones come back into memory |
+
+**Cost.** A late file or a reindex at times that a search found lines at costs up to 16 narrow searches a round.
 
 ## A new line that equals a removed source's
 

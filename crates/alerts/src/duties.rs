@@ -47,7 +47,7 @@ async fn supervise(
     let catalog = backend.catalog.clone();
     let (mut changes, mut members) = (catalog.changes(), catalog.member_changes());
     let mut running: BTreeMap<String, Duty> = BTreeMap::new();
-    let memory = counting::Memory::default();
+    let memory = counting::Memory::new(config);
     let mut leaving = tokio::task::JoinSet::new();
     loop {
         let snapshot = changes.borrow_and_update().clone();

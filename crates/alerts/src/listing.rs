@@ -108,14 +108,10 @@ impl Section {
         entries.into_iter().enumerate().map(
             move |(index, Entry { id, file, record, time, raw, counted, .. })| {
                 let time_guessed = matches!(counted, Counted::NothingAtAGuessedTime);
-                let times_guessed = matches!(counted, Counted::AtGuessedTimes(..));
-                let (counted_sources, window) = match counted {
-                    Counted::Nothing | Counted::NothingAtAGuessedTime => (Vec::new(), None),
-                    Counted::InUnknownSources(window) => (Vec::new(), Some(window)),
-                    Counted::In(sources, window) | Counted::AtGuessedTimes(sources, window) => {
-                        (sources, Some(window))
-                    }
-                };
+                let (counted_sources, window, times_guessed) = counted
+                    .into_window()
+                    .map(|it| (it.sources, Some(it.window), it.times_guessed))
+                    .unwrap_or_default();
                 ListedAlert {
                     id: id.to_string(),
                     rule: rule.id.clone(),

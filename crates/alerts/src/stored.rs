@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 use spoor_catalog::{Catalog, Command, CommitError, Refusal, RegisterUpdate};
 use spoor_model::{AlertBatchMeta, Environment, ObjectId, ObjectKind, Seq};
 use spoor_seal::ClusterKey;
@@ -33,6 +33,16 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
             "alert data of format {newer} needs a newer version of Spoor"
         ))),
         _ => Err(AlertsError::Damaged("it is in no known format".to_owned())),
+    }
+}
+
+/// The last part of a stored value, which earlier releases neither write nor read.
+#[derive(Clone, Default, Serialize)]
+pub(crate) struct Trailing<T>(pub T);
+
+impl<'de, T: Deserialize<'de> + Default> Deserialize<'de> for Trailing<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> std::result::Result<Self, D::Error> {
+        Ok(Self(T::deserialize(deserializer).unwrap_or_default()))
     }
 }
 
@@ -82,6 +92,11 @@ impl Backend {
 
     pub fn without_waiting(&self) -> Self {
         Self { patience: Patience::None, ..self.clone() }
+    }
+
+    /// Whether no node of format 4 can be left, so that shapes may be stored which those cannot read.
+    pub fn has_fifth_format(&self) -> bool {
+        self.catalog.format() >= spoor_catalog::FIFTH
     }
 
     pub fn store(&self) -> &Store {

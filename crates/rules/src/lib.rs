@@ -8,6 +8,7 @@ mod counting;
 mod detector;
 mod engine;
 mod id;
+mod life;
 mod link;
 mod overlay;
 mod recorded_tally;
@@ -21,12 +22,14 @@ mod trial;
 mod yaml;
 
 pub use correlator::{
-    Changes, Correlator, CountedAlert, Expired, Family, HashRange, Horizon, Limits, Line, LinePlace,
-    Observed, Recovery, ShardedRule, SourceLag, SpilledPage, Unstored, Verdict, Window,
+    Appendix, Changes, Correlator, CountedAlert, Expired, Family, HashRange, Horizon, Limits, Line,
+    LinePlace, Observed, OlderSearch, RecordedWindow, Recovery, ShardedRule, SourceLag, SpilledPage,
+    Unstored, Verdict, Window,
 };
-pub use counting::Tally;
+pub use counting::{SomeReadings, Tally};
 pub use detector::{Detector, Match};
 pub use id::{alert_id, in_generation};
+pub use life::{Lives, SavePoint};
 pub use recorded_tally::{RecordedTally, TallyReader};
 pub use rule::{Refusal, Rule, RuleKind, load, load_within, most_results};
 pub use set::RuleSet;

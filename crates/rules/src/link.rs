@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use crate::counting::{Counting, Direction, Feed, MAX_INPUTS, stable_hash};
+use crate::life::Life;
 use crate::routing::is_part_of;
 use crate::{Refusal, Rule, RuleKind};
 
@@ -29,6 +30,8 @@ pub struct Links {
     pub shape: Option<u64>,
     /// What earlier versions took for its shape.
     pub outline: Option<u64>,
+    /// Of a saved counting rule. It decides the shape.
+    pub life: Life,
 }
 
 #[derive(Clone, Default)]
@@ -107,7 +110,7 @@ impl Linked {
         broken
     }
 
-    /// A shape takes in what the inputs match, but not their filters: saving one must not reset every rule of its kind.
+    /// For the rules that have no [`Life`] yet. Stored tallies have these shapes, so they must never change.
     fn fill_in_shapes(&mut self) {
         for &index in &self.counting_order {
             let of_input = |&input: &usize| {

@@ -47,6 +47,14 @@ impl RecordedTally {
         }
     }
 
+    /// Which of that rule's lives it was counted in. Earlier releases' tallies do not tell.
+    pub fn shape(&self) -> Option<u64> {
+        match &self.0 {
+            Version::First(..) => None,
+            Version::Second(tally) => Some(tally.shape),
+        }
+    }
+
     /// About what it takes in memory.
     pub fn bytes(&self) -> usize {
         let (group, spelt, readings) = match &self.0 {
@@ -114,6 +122,24 @@ impl<'a> TallyReader<'a> {
         recorded.into_iter().filter_map(current).collect()
     }
 
+    /// A file that was being indexed while a rule began afresh has the former rule's tallies, in a batch that only the
+    /// new one counts. Those count for it which it would have made itself.
+    pub fn adopt(&mut self, tallies: &mut [Tally], line: &str, batch: u64) {
+        for tally in tallies {
+            let is_outdated = self.rules.counting(&tally.rule).is_some_and(|(shape, _)| shape != tally.shape);
+            if is_outdated
+                && self.rules.life(&tally.rule).and_then(|it| it.began_after).is_some_and(|last| last < batch)
+            {
+                let is_alike = |it: &Tally| {
+                    (&it.rule, it.input, &it.group, &it.measured)
+                        == (&tally.rule, tally.input, &tally.group, &tally.measured)
+                };
+                tally.shape =
+                    self.tallies_today(line).into_iter().find(is_alike).map_or(tally.shape, |it| it.shape);
+            }
+        }
+    }
+
     fn convert(&mut self, rule: String, first: First, line: &str) -> Option<Tally> {
         let First { shape: stored_shape, input, mut group, value } = first;
         let (shape, counting) = self.rules.counting(&rule)?;
@@ -164,13 +190,18 @@ impl<'a> TallyReader<'a> {
 
     /// Those that the line has today for the rule, in a group that those releases knew by this key.
     fn tallies_of(&mut self, line: &str, rule: &str, key: &[String]) -> Vec<Tally> {
+        let mut today = self.tallies_today(line);
+        today.retain(|it| {
+            it.rule == rule && it.group.iter().map(|part| value_in_key(part).unwrap_or_default()).eq(key)
+        });
+        today
+    }
+
+    fn tallies_today(&mut self, line: &str) -> Vec<Tally> {
         let (detector, parser) =
             self.detector.get_or_insert_with(|| (Detector::new(self.rules, self.source), Parser::default()));
         let mut today = Vec::new();
         detector.detect(&parser.parse_line(line.as_bytes()), |matched| today.extend(matched.tallies));
-        today.retain(|it| {
-            it.rule == rule && it.group.iter().map(|part| value_in_key(part).unwrap_or_default()).eq(key)
-        });
         today
     }
 }

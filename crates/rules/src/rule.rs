@@ -1,6 +1,6 @@
 //! One rule document, read and checked by itself.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use spoor_model::{Level, LogSource, RuleInfo, Timestamp};
@@ -94,6 +94,8 @@ pub(crate) struct Body {
     pub sources: Vec<String>,
     /// What a record must satisfy. For a filter, what it adds to its targets.
     pub expr: Option<Expr>,
+    /// A hash of that, which every save asks for.
+    pub meaning: OnceLock<Option<u64>>,
     pub counting: Option<Counting>,
     /// A filter's rules; empty for all of its log source.
     pub targets: Vec<String>,
@@ -321,6 +323,7 @@ fn body(text: &str, document: &Node, work: &mut Size) -> Result<Body, String> {
         logsource: logsource(document)?,
         sources: document.texts("sources")?,
         expr: None,
+        meaning: OnceLock::new(),
         counting: None,
         targets: Vec::new(),
         expires: None,

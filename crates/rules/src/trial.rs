@@ -353,9 +353,15 @@ impl CountingBacktest {
     }
 
     /// In place of `feed`, for a caller that has windows of its own.
-    pub fn tallies(&self, search: &BacktestSearch, row: &SearchedRow) -> Vec<Tally> {
+    pub fn tallies(&mut self, search: usize, row: &SearchedRow) -> Vec<Tally> {
+        let (number, search) = (search, &self.searches[search]);
         let read = |name: &str| search.names.read(name, |field| row.value(field));
-        self.rules.match_of(search.base_rule, read).map(|matched| matched.tallies).unwrap_or_default()
+        let Some(matched) = self.rules.match_of(search.base_rule, read) else { return Vec::new() };
+        let is_alike = |it: &&BacktestSearch| (it.base_rule, it.source) == (search.base_rule, search.source);
+        // Lines are remembered only if another search could find them, since nothing bounds their number here.
+        let is_repeat = self.searches.iter().filter(is_alike).count() > 1
+            && *self.counted.entry(alert(&matched, search.source, row.line()).id).or_insert(number) != number;
+        if is_repeat { Vec::new() } else { matched.tallies }
     }
 
     /// A window that reaches into time that was not searched gets no verdict that more lines could undo.

@@ -10,11 +10,12 @@ mod writer;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{AlertPosition, Ledger, RecordedBatch};
 use spoor_model::{AlertId, Level, ObjectId, ObjectKind, RuleInfo, SourceId, Timestamp};
-use spoor_rules::{RecordedTally, Window};
+use spoor_rules::{RecordedTally, RecordedWindow, SomeReadings, Window};
 
 pub use self::recorded::{FormerNames, Lineage, MatchedText, Recorded};
 pub use self::writer::{Batch, BatchWriter, MatchedLine};
@@ -83,6 +84,28 @@ pub(crate) enum Counted {
     AtGuessedTimes(Vec<String>, Window),
     /// A plain match. It is here because an entry has no room for another field.
     NothingAtAGuessedTime,
+    /// Since format 5.
+    UnderReadings {
+        sources: Vec<String>,
+        window: Window,
+        times_guessed: bool,
+        readings: Box<SomeReadings>,
+    },
+}
+
+impl Counted {
+    pub fn into_window(self) -> Option<RecordedWindow> {
+        let (sources, window, times_guessed, readings) = match self {
+            Self::Nothing | Self::NothingAtAGuessedTime => return None,
+            Self::InUnknownSources(window) => (Vec::new(), window, false, None),
+            Self::In(sources, window) => (sources, window, false, None),
+            Self::AtGuessedTimes(sources, window) => (sources, window, true, None),
+            Self::UnderReadings { sources, window, times_guessed, readings } => {
+                (sources, window, times_guessed, Some(*readings))
+            }
+        };
+        Some(RecordedWindow { window, sources, times_guessed, readings })
+    }
 }
 
 /// A section's place in the one order of all sections.
@@ -140,6 +163,19 @@ impl SectionRef {
 
     pub async fn read(&self, backend: &Backend) -> Result<Section> {
         self.checked(backend.read_packed(ObjectKind::Alerts, self.object, Some(self.bytes.clone())).await?)
+    }
+
+    /// The first half of [`Self::read`], for reading ahead: a section takes many times the room once it is opened.
+    pub async fn fetch(&self, backend: &Backend) -> Result<Bytes> {
+        backend.read(ObjectKind::Alerts, self.object, Some(self.bytes.clone())).await
+    }
+
+    /// The second half. Bytes that seem damaged may have been one bad reply, so they are asked for again.
+    pub async fn open(&self, backend: &Backend, fetched: Result<Bytes>) -> Result<Section> {
+        match unpack(&fetched?) {
+            Ok(section) => self.checked(section),
+            Err(_) => self.read(backend).await,
+        }
     }
 
     /// Takes it from the whole of its batch.

@@ -63,8 +63,8 @@ pub struct RecordedLine {
 pub struct Recorded {
     pub lines: BTreeSet<RecordedLine>,
     counts: HashMap<MatchedText, u32>,
-    /// With each counting rule that it was counted for.
-    counted: HashSet<(MatchedText, RuleKey)>,
+    /// With each counting rule that it was counted for, and that rule's shape if it is known.
+    counted: HashSet<(MatchedText, RuleKey, Option<u64>)>,
     /// The numbers of the records that had each text.
     numbers: HashMap<MatchedText, Vec<u64>>,
     /// By number, the lengths of the texts that were counted. A record has several if it was seen half written.
@@ -87,7 +87,11 @@ impl Recorded {
     /// Whether the text was, whole or when it was half written.
     pub fn has_counted(&self, rule: &str, text: &str, tally: &Tally) -> bool {
         let (whole, counter) = (MatchedText::of(rule, text), RuleKey::of(tally.rule()));
-        let is_counted = |text: MatchedText| self.counted.contains(&(text, counter));
+        let is_counted = |text: MatchedText| {
+            [Some(tally.shape()), None]
+                .into_iter()
+                .any(|shape| self.counted.contains(&(text, counter, shape)))
+        };
         let numbers = self.numbers.get(&whole).into_iter().flatten();
         let lengths = numbers.filter_map(|number| self.counted_lengths.get(number)).flatten();
         let mut beginnings = lengths.filter_map(|&length| text.get(..length));
@@ -161,7 +165,8 @@ impl Recorded {
             if !tallies.is_empty() {
                 self.counted_lengths.entry(*record).or_default().insert(text.len());
             }
-            self.counted.extend(tallies.iter().map(|tally| (matched, RuleKey::of(tally.rule()))));
+            self.counted
+                .extend(tallies.iter().map(|tally| (matched, RuleKey::of(tally.rule()), tally.shape())));
         }
         if lineage.is_reframed {
             self.texts.entry(rule.to_owned()).or_default().add(text);

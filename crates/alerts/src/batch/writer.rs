@@ -76,7 +76,7 @@ impl BatchWriter {
 
     pub(crate) fn push_counted(
         &mut self,
-        CountedAlert { alert, window, sources, times_guessed }: CountedAlert,
+        CountedAlert { alert, window, sources, times_guessed, readings }: CountedAlert,
         name: impl Fn(SourceId) -> String,
     ) {
         let spoor_model::Alert { id, rule, source, file, record, time, historical, raw } = alert;
@@ -88,12 +88,16 @@ impl BatchWriter {
             alerts: true,
             has_tallies: false,
         };
-        let counted = match sources {
-            _ if times_guessed => {
-                Counted::AtGuessedTimes(sources.into_iter().flatten().map(&name).collect(), window)
-            }
-            Some(sources) => Counted::In(sources.into_iter().map(&name).collect(), window),
-            None => Counted::InUnknownSources(window),
+        let counted = match (sources.map(|all| Vec::from_iter(all.into_iter().map(&name))), readings) {
+            (sources, Some(readings)) => Counted::UnderReadings {
+                sources: sources.unwrap_or_default(),
+                window,
+                times_guessed,
+                readings: readings.into(),
+            },
+            (sources, None) if times_guessed => Counted::AtGuessedTimes(sources.unwrap_or_default(), window),
+            (Some(sources), None) => Counted::In(sources, window),
+            (None, None) => Counted::InUnknownSources(window),
         };
         self.add(
             label,

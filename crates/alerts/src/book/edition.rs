@@ -8,8 +8,9 @@ use spoor_model::Timestamp;
 use spoor_rules::{MAX_TOTAL_BYTES, Refusal, Rule, RuleSet};
 
 use super::Saving;
+use super::history::Save;
 use crate::error::{AlertsError, Result};
-use crate::stored::{pack, unpack};
+use crate::stored::{Trailing, pack, unpack};
 
 /// A removed rule keeps its entry, without text, so that its version numbers are never used again.
 #[derive(Clone, Serialize, Deserialize)]
@@ -27,6 +28,8 @@ pub(super) struct Edition {
     pub set: RuleSet,
     /// The rules whose text was saved by 0.3.0 or earlier, when `field()` and `text()` were words.
     before_calls: BTreeSet<String>,
+    /// Oldest first.
+    pub saves: Vec<Save>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,12 +60,18 @@ impl Edition {
     pub fn read(bytes: &[u8], earlier: &Self) -> Result<Self> {
         type Pages = BTreeMap<String, Page>;
         let all = |pages: &Pages| BTreeSet::from_iter(pages.keys().cloned());
-        // 0.3.0 stored the first two. Earlier releases stored only the pages, and all of theirs are inherited.
-        let (pages, inherited, before_calls): (Pages, BTreeSet<String>, _) = unpack(bytes)
-            .or_else(|_| {
-                unpack(bytes).map(|(pages, inherited)| (Pages::clone(&pages), inherited, all(&pages)))
-            })
-            .or_else(|_| unpack(bytes).map(|pages| (Pages::clone(&pages), all(&pages), all(&pages))))?;
+        // Format 4 has the first three, 0.3.0 the first two, and earlier releases only the pages, which are all inherited.
+        let (pages, inherited, before_calls, Trailing((lives, saves))): (Pages, BTreeSet<String>, _, _) =
+            unpack(bytes)
+                .or_else(|_| {
+                    unpack(bytes).map(|(pages, inherited)| {
+                        (Pages::clone(&pages), inherited, all(&pages), Trailing::default())
+                    })
+                })
+                .or_else(|_| {
+                    unpack(bytes)
+                        .map(|pages| (Pages::clone(&pages), all(&pages), all(&pages), Trailing::default()))
+                })?;
         let load = |(id, page): (&String, &Page)| {
             let is_same = |old: &Page| (old.version, &old.text) == (page.version, &page.text);
             let known = earlier.loaded.get(id).filter(|_| is_same(&earlier.pages[id]));
@@ -71,12 +80,18 @@ impl Edition {
             Some((id.clone(), if inherited.contains(id) { rule.map(Rule::inherited) } else { rule }))
         };
         let loaded = pages.par_iter().filter_map(load).collect();
-        Ok(Self { pages, loaded, set: RuleSet::default(), before_calls }.compiled())
+        let edition = Self { pages, loaded, set: RuleSet::default(), before_calls, saves }.compiled();
+        Ok(Self { set: edition.set.with_lives(&lives), ..edition })
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
         let inherited = self.loaded.values().flatten().filter(|rule| rule.is_inherited());
-        pack(&(&self.pages, BTreeSet::from_iter(inherited.map(|rule| &rule.info().id)), &self.before_calls))
+        pack(&(
+            &self.pages,
+            BTreeSet::from_iter(inherited.map(|rule| &rule.info().id)),
+            &self.before_calls,
+            (self.set.lives(), &self.saves),
+        ))
     }
 
     /// Says so if the rule's query meant something else to the release that saved it.

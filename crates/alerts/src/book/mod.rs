@@ -2,21 +2,24 @@
 
 mod copies;
 mod edition;
+mod history;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{Catalog, Register, RegisterUpdate, Snapshot};
+use spoor_catalog::{AlertPosition, Catalog, Register, RegisterUpdate, Snapshot};
 use spoor_model::{Environment, LogSource, ObjectId, RuleInfo, Seq, SourceId, Timestamp};
-use spoor_rules::{Allowance, Refusal, Rule, RuleKind, RuleSet};
+use spoor_rules::{Allowance, Refusal, Rule, RuleKind, RuleSet, SavePoint};
 use spoor_store::Store;
 use tokio::sync::Mutex;
 
 pub(crate) use self::copies::loss;
 use self::edition::Edition;
 pub use self::edition::SaveOutcome;
+pub(crate) use self::history::Period;
+use crate::counting::Cursors;
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, compute, decode, encode};
 use crate::{FormerNames, Lineage, Recorded};
@@ -172,7 +175,13 @@ impl RuleBook {
         Ok(self.edition(snapshot).await?.1.set.clone())
     }
 
-    /// The same rules, for [`Self::decode`] in another process.
+    /// The rules under which the batch after this one is counted.
+    pub(crate) async fn period_after(&self, snapshot: &Snapshot, batch: AlertPosition) -> Result<Period> {
+        let (version, edition) = self.edition(snapshot).await?;
+        compute(move || edition.period_after(version.unwrap_or_default(), batch)).await
+    }
+
+    /// The saved rules, for [`Self::decode`] in another process.
     pub async fn encoded(&self, snapshot: &Snapshot) -> Result<Bytes> {
         let (_, edition) = self.edition(snapshot).await?;
         compute(move || edition.to_bytes().into()).await
@@ -230,7 +239,7 @@ impl RuleBook {
                 }
                 read => read?,
             };
-            let guard = self.1;
+            let (guard, before) = (self.1, edition.clone());
             let guarded_change = move || {
                 let (next, answer) = change(&edition)?;
                 match guard.zip(next.as_ref()).and_then(|(guard, next)| guard(&edition.set, &next.set)) {
@@ -239,9 +248,20 @@ impl RuleBook {
                 }
             };
             let (next, answer) = compute(guarded_change).await??;
-            let Some(edition) = next.map(Arc::new) else { return Ok(answer) };
-            let to_encode = edition.clone();
-            let bytes = compute(move || to_encode.to_bytes().into()).await?;
+            let Some(next) = next else { return Ok(answer) };
+            let latest = backend.catalog.latest();
+            let point = SavePoint {
+                commit: latest.seq(),
+                batch: latest.alert_position(),
+                keeps_to_fourth_format: !backend.has_fifth_format(),
+            };
+            let counted_through = Cursors::of(&latest).map_or(0, |cursors| cursors.slowest());
+            let (bytes, edition) = compute(move || {
+                let edition =
+                    next.succeeding((&before, expected.unwrap_or_default()), point, counted_through);
+                (edition.to_bytes().into(), Arc::new(edition))
+            })
+            .await?;
             if let Some((version, blob)) = copies::write(backend, bytes, expected).await? {
                 let mut newest = self.0.newest.lock().await;
                 if Some(version) > newest.version {

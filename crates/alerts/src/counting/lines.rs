@@ -2,19 +2,22 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use spoor_catalog::Ledger;
 use spoor_model::{AlertId, SourceId};
 use spoor_rules::{Line, LinePlace, Verdict};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::read_ahead::ReadAhead;
 use crate::BatchWriter;
-use crate::batch::{Entry, Place, READ_AHEAD, section_at};
+use crate::batch::{Entry, Place, READ_AHEAD, SectionRef, section_at};
 use crate::error::{AlertsError, Result};
 use crate::stored::Backend;
 
 pub(super) async fn write_alerts(
     backend: &Backend,
+    read_ahead: &ReadAhead,
     ledger: &Ledger,
     verdicts: Vec<Verdict>,
 ) -> Result<BatchWriter> {
@@ -22,31 +25,48 @@ pub(super) async fn write_alerts(
     for verdict in verdicts {
         by_section.entry((verdict.line.batch, verdict.line.section)).or_default().push(verdict);
     }
-    let fetch = |verdicts: Vec<Verdict>| async { (read(backend, ledger, verdicts[0].line).await, verdicts) };
+    let fetch = |verdicts: Vec<Verdict>| async {
+        (fetch(backend, read_ahead, ledger, verdicts[0].line).await, verdicts)
+    };
     let mut sections = stream::iter(by_section.into_values()).map(fetch).buffered(READ_AHEAD);
     let name = |id| ledger.snapshot().source(id).map_or("(removed)", |it| &it.source.name).into();
     let mut writer = BatchWriter::default();
-    while let Some((section, verdicts)) = sections.next().await {
-        let (source, entries) = section?;
+    while let Some((fetched, verdicts)) = sections.next().await {
+        let (source, entries) = open(backend, fetched?).await?;
         for verdict in verdicts {
             let recorded = entries.get(verdict.line.entry as usize).map(|entry| {
                 let &Entry { id, record, time, ref file, ref raw, .. } = entry;
                 Line { id, source, file: file.clone(), record, time, raw: raw.clone() }
             });
             let line = recorded.unwrap_or_else(|| stand_in(source, &verdict));
-            writer.push_counted(verdict.with_line(line), name);
+            let mut alert = verdict.with_line(line);
+            alert.readings.take_if(|_| !backend.has_fifth_format());
+            writer.push_counted(alert, name);
         }
     }
     Ok(writer)
 }
 
-/// No entries if they are lost, since the alert is due all the same.
-async fn read(backend: &Backend, ledger: &Ledger, place: LinePlace) -> Result<(SourceId, Vec<Entry>)> {
+/// None if the section has expired.
+type Fetched = Option<(Result<Bytes>, SectionRef)>;
+
+async fn fetch(
+    backend: &Backend,
+    read_ahead: &ReadAhead,
+    ledger: &Ledger,
+    place: LinePlace,
+) -> Result<Fetched> {
     let Some(section) = section_at(ledger, Place { batch: place.batch, section: place.section }).await?
     else {
-        return Ok((SourceId(0), Vec::new()));
+        return Ok(None);
     };
-    let entries = match section.read(backend).await {
+    Ok(Some((read_ahead.fetch(backend, &section).await, section)))
+}
+
+/// No entries if they are lost, since the alert is due all the same.
+async fn open(backend: &Backend, fetched: Fetched) -> Result<(SourceId, Vec<Entry>)> {
+    let Some((bytes, section)) = fetched else { return Ok((SourceId(0), Vec::new())) };
+    let entries = match section.open(backend, bytes).await {
         Err(error @ AlertsError::Damaged(_)) => {
             tracing::error!(%error, "the line of a counting alert is lost");
             Vec::new()

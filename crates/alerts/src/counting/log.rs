@@ -7,8 +7,9 @@ use futures::future::try_join_all;
 use spoor_model::{ObjectId, ObjectKind};
 use spoor_rules::{Correlator, Unstored};
 
+use super::threads::compute;
 use crate::error::{AlertsError, Result};
-use crate::stored::{Backend, compute, pack, unpack};
+use crate::stored::{Backend, Trailing, pack, unpack};
 
 /// Past so many, the newest are joined in one.
 const MOST_BLOBS: usize = 16;
@@ -40,9 +41,12 @@ impl WindowLog {
                 return Err(AlertsError::Damaged("a blob of them is cut short".to_owned()));
             }
             compute(move || {
-                let mut windows: Correlator = unpack(&whole)?;
+                let (mut windows, Trailing(appendix)): (Correlator, _) = unpack(&whole)?;
+                windows.apply_appendix(appendix);
                 for frame in log.changes.iter().flat_map(|(_, blob)| frames(blob)) {
-                    windows.apply(unpack(frame)?);
+                    let (changes, Trailing(appendix)) = unpack(frame)?;
+                    windows.apply(changes);
+                    windows.apply_appendix(appendix);
                 }
                 windows.mark_stored();
                 Ok((log, windows))
@@ -72,7 +76,7 @@ impl WindowLog {
             Unstored::Changes(changes) => pack(&changes).into(),
             Unstored::Whole => {
                 windows.mark_stored();
-                let whole = pack(windows);
+                let whole = pack(&(&*windows, windows.appendix()));
                 *self = Self { whole: Some((object, whole.len())), changes: Vec::new() };
                 return Some(whole.into());
             }

@@ -5,19 +5,24 @@
 //!
 //! The work is divided among shards, each of which does all this on its own. See `shard` and `policy`.
 //!
+//! Each save of the rules has a place among the batches, and a shard that is behind passes through the saves in turn.
+//!
 //! The windows follow from the recorded matches. If they are lost, or of an earlier release, the cursor goes back,
 //! and counting catches up as it does after any delay.
 
 mod counter;
 mod lines;
 mod log;
+mod memory;
 mod policy;
 mod progress;
+mod read_ahead;
 mod reading;
 mod searching;
 mod shard;
 mod state;
 mod status;
+mod threads;
 mod upgrade;
 
 use std::sync::Arc;
@@ -27,8 +32,7 @@ use spoor_catalog::RegisterUpdate;
 use spoor_model::SourceId;
 
 use self::counter::Counter;
-pub(crate) use self::policy::Memory;
-use self::policy::MemoryShare;
+pub(crate) use self::memory::Memory;
 use self::progress::ERROR_REGISTER;
 pub(crate) use self::progress::REGISTER;
 pub(crate) use self::searching::no_search;
@@ -83,7 +87,7 @@ async fn count(
 ) -> Result<()> {
     let (catalog, duty) = (&backend.catalog, &shard.duty());
     let mut changes = catalog.changes();
-    let memory = MemoryShare(memory.clone(), shard);
+    let memory = memory.share(shard);
     let mut counter = catalog.attend(duty, Counter::load(backend, book, config, memory)).await?;
     loop {
         changes.mark_unchanged();
@@ -98,6 +102,12 @@ async fn count(
         let has_news = counter.look_at(ledger.snapshot()).await;
         if counter.is_idle_for_good(ledger.snapshot()) {
             return counter.dissolve(ledger.snapshot()).await;
+        }
+        if counter.has_pages_to_recut() {
+            if counter.round(&ledger, Vec::new(), horizon).await? {
+                continue;
+            }
+            return Ok(());
         }
         let intake = counter.uncounted(&ledger).await?;
         if let Some(division) = counter.division(&ledger, &intake.sections) {
@@ -124,7 +134,7 @@ async fn count(
             if is_all_read {
                 tokio::time::sleep(config.counting_interval).await;
             }
-        } else {
+        } else if !counter.has_reached_a_save() {
             let wait = agenda.next.map_or(TICK, |due| due.since(horizon.at).min(TICK));
             counter.rest(horizon);
             tokio::select! {

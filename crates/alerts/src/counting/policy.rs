@@ -1,13 +1,8 @@
-//! When a shard gives some of its work to a new one, and how the shards of a node share its memory.
+//! When a shard gives some of its work to a new one.
 //!
 //! Each shard costs commits, and each of a partition reads all its matches. So there are as few as will do.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
-
-use parking_lot::Mutex;
-
-use super::shard::Shard;
+use std::collections::VecDeque;
 
 pub(super) const MOST_PARTITIONS: usize = 64;
 /// Of one partition.
@@ -55,28 +50,6 @@ impl Pace {
         self.0.len() == ROUNDS_BEHIND
             && self.0.back() >= self.0.front()
             && 2 << bits <= cores.min(MOST_SHARDS)
-    }
-}
-
-/// What the windows of each shard on this node take.
-#[derive(Clone, Default)]
-pub(crate) struct Memory(Arc<Mutex<BTreeMap<Shard, usize>>>);
-
-/// One shard's entry there.
-pub(super) struct MemoryShare(pub Memory, pub Shard);
-
-impl MemoryShare {
-    /// Notes what it takes, and gives what it may: an equal part, or all that the others leave.
-    pub fn allowance(&self, taken: usize, total: usize) -> usize {
-        let mut all = self.0.0.lock();
-        all.insert(self.1, taken);
-        total.saturating_sub(all.values().sum::<usize>() - taken).max(total / all.len())
-    }
-}
-
-impl Drop for MemoryShare {
-    fn drop(&mut self) {
-        self.0.0.lock().remove(&self.1);
     }
 }
 

@@ -1,5 +1,7 @@
 //! How far a shard has come, as the catalog keeps it. Each shard has a register of each of these kinds.
 
+use std::collections::BTreeSet;
+
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{AlertPosition, Snapshot};
@@ -7,7 +9,7 @@ use spoor_model::Timestamp;
 
 use crate::batch::Place;
 use crate::error::Result;
-use crate::stored::decode;
+use crate::stored::{Trailing, decode};
 
 /// Its value is a [`Progress`]. Its first blob holds the windows, and the others what has changed since.
 pub(crate) const REGISTER: &str = "counting";
@@ -37,6 +39,15 @@ pub(super) struct Progress {
     pub stopwatch: Timestamp,
     pub held_seconds: Vec<(String, u64)>,
     pub not_judged: Vec<(String, u64)>,
+    /// The rules whose windows the replay leaves as they are. None before format 5.
+    pub spared: Trailing<BTreeSet<String>>,
+}
+
+impl Progress {
+    /// The last batch that was ever counted.
+    pub fn furthest(&self) -> AlertPosition {
+        self.replay_through.unwrap_or(self.counted_through)
+    }
 }
 
 pub(super) fn read<T: DeserializeOwned>(snapshot: &Snapshot, register: &str) -> Result<Option<T>> {

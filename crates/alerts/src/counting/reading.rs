@@ -6,21 +6,30 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use spoor_catalog::Ledger;
-use spoor_model::{ObjectKind, Source, SourceId, TimeRange, Timestamp};
+use spoor_model::{ObjectKind, Source, SourceId, Timestamp};
 use spoor_rules::{
-    Correlator, CountingBacktest, Horizon, Limits, LinePlace, Observed, RuleSet, SearchedRow, TallyReader,
-    Verdict,
+    Correlator, CountingBacktest, Horizon, LinePlace, Observed, OlderSearch, RuleSet, SearchedRow,
+    TallyReader, Verdict,
 };
+use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep_until};
 
+use super::memory::{MemoryShare, UNJUDGED_BYTES};
+use super::read_ahead::ReadAhead;
 use super::searching::{LineSearch, Searched};
-use crate::batch::{Counted, Entry, READ_AHEAD, RuleKey, Section, SectionRef};
+use super::threads::compute;
+use crate::batch::{Entry, READ_AHEAD, RuleKey, Section, SectionRef};
 use crate::error::{AlertsError, Result};
-use crate::stored::{Backend, compute, pack, unpack};
+use crate::stored::{Backend, pack, unpack};
 
-/// A batch is read in one round however large it is, so this bounds what is held before it is judged.
-const UNJUDGED_BYTES: usize = 128 << 20;
 const SEARCH_AGAIN_AFTER: Duration = Duration::from_secs(120);
+
+enum Pass {
+    AsOf(Horizon),
+    Replay,
+    /// Nothing is due in it.
+    ForRoom,
+}
 
 /// Owns the windows while they are brought up to date.
 pub(super) struct Reading<'a> {
@@ -28,16 +37,21 @@ pub(super) struct Reading<'a> {
     pub duty: &'a str,
     pub backend: &'a Backend,
     pub backend_for_pages: &'a Backend,
+    pub read_ahead: &'a ReadAhead,
     pub ledger: &'a Ledger,
     pub search: &'a LineSearch,
     /// A rule whose search is not over by then is noted as slow, and tries again later.
     pub search_until: Option<Instant>,
     pub slow_rules: &'a mut BTreeSet<String>,
     pub rules: RuleSet,
-    pub limits: Limits,
+    pub memory: &'a MemoryShare,
+    /// Held while the windows have grown by much.
+    pub turn: Option<SemaphorePermit<'a>>,
+    /// One group may take this much, or the shard's allowance if that is more.
     pub largest_group: usize,
     /// By the stopwatch.
     pub now: Timestamp,
+    pub is_replay: bool,
     pub windows: Correlator,
     pub verdicts: Vec<Verdict>,
     pub unreadable: Vec<(SectionRef, AlertsError)>,
@@ -47,19 +61,21 @@ impl Reading<'_> {
     /// The first horizon holds until these are read, and the second from then on. With none, they were judged once
     /// before. `Damaged` means that a page of the windows is.
     pub async fn count(&mut self, sections: Vec<SectionRef>, horizons: Option<[&Horizon; 2]>) -> Result<()> {
-        let backend = self.backend;
-        let read = |place: SectionRef| async move { (place.read(backend).await, place) };
+        let (backend, read_ahead, rules) = (self.backend, self.read_ahead, self.rules.clone());
+        let own = BTreeSet::from_iter(rules.counting_ids());
+        let read = |place: SectionRef| async move { (read_ahead.fetch(backend, &place).await, place) };
         let mut reads = stream::iter(sections).map(read).buffered(READ_AHEAD);
-        while let Some((section, place)) = backend.catalog.attend(self.duty, reads.next()).await {
-            match section {
-                Ok(section) => self.observe(&place, section, horizons.is_none()),
+        while let Some((fetched, place)) = backend.catalog.attend(self.duty, reads.next()).await {
+            match backend.catalog.attend(self.duty, place.open(backend, fetched)).await {
+                Ok(section) => self.observe(&place, section, &own),
                 // Waiting for it would stop every counting rule, perhaps for ever. Any other error passes.
                 Err(error @ AlertsError::Damaged(_)) => {
-                    self.windows.doubt_waiting(&self.rules, |rule| RuleKey::of(rule) == place.label.rule);
+                    self.windows.note_lost(&self.rules, |rule| RuleKey::of(rule) == place.label.rule);
                     self.unreadable.push((place, error));
                 }
                 Err(error) => return Err(error),
             }
+            self.await_turn().await;
             if self.windows.grown_bytes() >= UNJUDGED_BYTES {
                 self.judge(horizons.map(|[before, _]| before)).await?;
             }
@@ -67,26 +83,43 @@ impl Reading<'_> {
         self.judge(horizons.map(|[_, after]| after)).await
     }
 
-    fn observe(&mut self, at: &SectionRef, section: Section, is_replay: bool) {
+    async fn await_turn(&mut self) {
+        if self.turn.is_none() {
+            self.turn = self.memory.turn_for(self.windows.grown_bytes()).await;
+        }
+    }
+
+    fn observe(&mut self, at: &SectionRef, section: Section, own: &BTreeSet<&str>) {
         let (source, historical) = (at.label.source, at.label.historical);
         self.windows.note_source(source, &section.source);
         let settings = self.source(source, section.source);
         let mut reader = TallyReader::new(&self.rules, &settings);
-        for (Entry { file, record, time, raw, tallies, counted, .. }, entry) in
+        for (Entry { file, record, time, raw, mut tallies, counted, .. }, entry) in
             section.entries.into_iter().zip(0..)
         {
             let line = LinePlace { batch: at.place.batch, section: at.place.section, entry };
             let matched = Observed { line, source, file: &file, record, text: &raw, time, historical };
-            if let Counted::In(_, mut window)
-            | Counted::AtGuessedTimes(_, mut window)
-            | Counted::InUnknownSources(mut window) = counted
-            {
-                reader.read_group(&section.rule.id, &mut window, &raw);
-                self.windows.recall(&self.rules, &section.rule, &window, matched, self.now);
+            if let Some(mut alert) = counted.into_window() {
+                reader.read_group(&section.rule.id, &mut alert.window, &raw);
+                let sources = self.sources_named(&alert.sources, at);
+                self.windows.recall(&self.rules, &section.rule, &alert, sources, matched, self.now);
             }
-            let observe = if is_replay { Correlator::observe_again } else { Correlator::observe };
-            observe(&mut self.windows, &self.rules, matched, reader.read(tallies, &raw), self.now);
+            let observe = if self.is_replay { Correlator::observe_again } else { Correlator::observe };
+            // A match has the tallies of every shard's rules.
+            tallies.retain(|tally| own.contains(tally.rule()));
+            let mut tallies = reader.read(tallies, &raw);
+            reader.adopt(&mut tallies, &raw, line.batch);
+            observe(&mut self.windows, &self.rules, matched, tallies, self.now);
         }
+    }
+
+    /// None if an alert has no names, or one has since passed to another source, whose readers have no right to it.
+    fn sources_named(&self, names: &[String], at: &SectionRef) -> Option<BTreeSet<SourceId>> {
+        let source = |name: &String| {
+            let holder = self.ledger.snapshot().holder_of(name)?;
+            (at.place.batch > holder.added_after).then_some(holder.source)
+        };
+        if names.is_empty() { None } else { names.iter().map(source).collect() }
     }
 
     /// With the default settings, if it has been removed.
@@ -103,25 +136,44 @@ impl Reading<'_> {
 
     async fn judge(&mut self, horizon: Option<&Horizon>) -> Result<()> {
         let (catalog, duty) = (&self.backend.catalog, self.duty);
+        for search in self.windows.take_outdated_searches() {
+            self.search_older_lines(search).await?;
+        }
         loop {
-            catalog.attend(duty, self.pass(horizon)).await?;
+            catalog.attend(duty, self.pass(horizon.cloned().map_or(Pass::Replay, Pass::AsOf))).await?;
+            self.turn.take_if(|_| {
+                !self.windows.is_unfinished() || !self.memory.is_overdrawn(self.windows.bytes())
+            });
             if !self.windows.is_unfinished() {
                 return Ok(());
             }
-            for (rule, times) in self.windows.take_wanted_searches(self.backend.environment.now()) {
-                for time in times {
-                    self.search_older_lines(&rule, time).await?;
-                }
+            for search in self.windows.take_wanted_searches(&self.rules, self.backend.environment.now()) {
+                self.search_older_lines(search).await?;
             }
-            catalog.attend(duty, self.restore()).await?;
+            self.restore().await?;
         }
     }
 
-    async fn search_older_lines(&mut self, id: &str, time: TimeRange) -> Result<()> {
+    async fn search_older_lines(&mut self, mut older: OlderSearch) -> Result<()> {
+        self.turn = None;
+        let (id, time) = (&older.rule.clone(), older.time());
+        let (windows, rules) = self.windows.windows_for(&older, &self.rules);
+        let (slow_rules, verdicts, unreadable) = (&mut BTreeSet::new(), Vec::new(), Vec::new());
+        let mut inputs = Reading {
+            windows,
+            rules,
+            slow_rules,
+            verdicts,
+            unreadable,
+            turn: None,
+            is_replay: false,
+            ..*self
+        };
         let sources = Vec::from_iter(self.ledger.snapshot().sources().map(|it| Source::clone(&it.source)));
         let plan = self.rules.get(id).and_then(|rule| CountingBacktest::new(&self.rules, rule, &sources));
-        let (plan, mut gaps) = (plan.expect("only a counting rule asks"), Vec::new());
-        for search in plan.searches() {
+        let (mut plan, mut gaps) = (plan.expect("only a counting rule asks"), Vec::new());
+        for number in 0..plan.searches().len() {
+            let search = plan.searches()[number].clone();
             let deadline =
                 self.search_until.map_or_else(|| future::pending().boxed(), |it| sleep_until(it).boxed());
             let mut rows = (self.search)(search.clone(), time).take_until(deadline);
@@ -131,23 +183,16 @@ impl Reading<'_> {
                         let SearchedRow { record, time, ref file, raw: ref text, .. } = row;
                         let (line, source) = (LinePlace::default(), search.source);
                         let found = Observed { line, source, file, record, text, time, historical: true };
-                        self.windows.observe_searched(
-                            &self.rules,
-                            id,
-                            found,
-                            plan.tallies(search, &row),
-                            self.now,
-                        );
+                        let tallies = plan.tallies(number, &row);
+                        older.observe(&mut inputs.windows, &inputs.rules, found, tallies);
                     }
                     Searched::Gap(gap, reason) => {
                         tracing::warn!(rule = id, reason, "a verdict waits for older lines to be searched");
                         gaps.push(gap);
                     }
                 }
-                if self.windows.grown_bytes() >= UNJUDGED_BYTES {
-                    // Nothing is due by then, so this only makes room.
-                    self.pass(Some(&Horizon::at(Timestamp::MIN))).await?;
-                }
+                inputs.make_room().await?;
+                self.take_found(&older, &mut inputs.windows).await?;
             }
             if rows.take_result().is_some() {
                 self.slow_rules.insert(id.to_owned());
@@ -155,53 +200,81 @@ impl Reading<'_> {
                 break;
             }
         }
+        let end_of_time = Horizon::at(Timestamp::MAX);
+        inputs.windows.follow_older_lines(&inputs.rules, &end_of_time);
+        let (catalog, mut has_more) = (&self.backend.catalog, gaps.is_empty());
+        while has_more {
+            catalog.attend(self.duty, inputs.pass(Pass::AsOf(end_of_time.clone()))).await?;
+            has_more = inputs.windows.is_unfinished();
+            self.take_found(&older, &mut inputs.windows).await?;
+            inputs.restore().await?;
+        }
         // A slow rule tries again as soon as it has a shard of its own.
         let pause = if self.search_until.is_some() && self.slow_rules.contains(id) {
             Duration::from_secs(1)
         } else {
             SEARCH_AGAIN_AFTER
         };
-        self.windows.note_searched(id, time, gaps, self.now.plus(pause));
+        self.windows.note_searched(older, gaps, self.now.plus(pause));
+        Ok(())
+    }
+
+    async fn take_found(&mut self, search: &OlderSearch, found: &mut Correlator) -> Result<()> {
+        self.windows.take_found(search, found, &self.rules, self.now);
+        self.make_room().await
+    }
+
+    /// A search may take minutes, so it makes no other shard wait for a turn.
+    async fn make_room(&mut self) -> Result<()> {
+        if self.windows.grown_bytes() >= UNJUDGED_BYTES / self.memory.shards() {
+            self.pass(if self.is_replay { Pass::Replay } else { Pass::ForRoom }).await?;
+        }
         Ok(())
     }
 
     /// Brings back wanted pages, as many as may be held before they are judged.
     async fn restore(&mut self) -> Result<()> {
         let (backend, wanted) = (self.backend_for_pages, Vec::from_iter(self.windows.wanted_pages()));
+        let limits = self.memory.limits(self.windows.bytes());
+        let most = UNJUDGED_BYTES.min(self.largest_group.max(limits.memory).max(4 * limits.page));
         let read = |object| async move { (object, backend.read(ObjectKind::Blob, object, None).await) };
-        let ahead = (UNJUDGED_BYTES / self.limits.page.max(1)).clamp(1, READ_AHEAD);
+        let ahead = (UNJUDGED_BYTES / self.memory.shards() / limits.page.max(1)).clamp(1, READ_AHEAD);
         let mut pages = stream::iter(wanted).map(read).buffered(ahead);
-        while let Some((object, bytes)) = pages.next().await {
+        while let Some((object, bytes)) = backend.catalog.attend(self.duty, pages.next()).await {
             let (mut windows, rules, bytes) = (std::mem::take(&mut self.windows), self.rules.clone(), bytes?);
             self.windows = compute(move || {
                 windows.restore(&rules, object, unpack(&bytes)?);
                 Ok::<_, AlertsError>(windows)
             })
             .await??;
-            if self.windows.grown_bytes() >= UNJUDGED_BYTES.min(self.largest_group.max(4 * self.limits.page))
-            {
+            if self.windows.grown_bytes() >= most {
                 break;
             }
+            self.await_turn().await;
         }
         Ok(())
     }
 
-    async fn pass(&mut self, horizon: Option<&Horizon>) -> Result<()> {
+    async fn pass(&mut self, pass: Pass) -> Result<()> {
         let (mut windows, rules) = (std::mem::take(&mut self.windows), self.rules.clone());
-        let (backend, limits, is_replay) = (self.backend.clone(), self.limits, horizon.is_none());
-        let horizon = horizon.cloned().unwrap_or(Horizon::at(Timestamp::MIN));
-        let horizon = Horizon { largest_group: self.largest_group, ..horizon };
+        let (backend, limits) = (self.backend.clone(), self.memory.limits(self.windows.bytes()));
+        let horizon =
+            if let Pass::AsOf(horizon) = &pass { horizon.clone() } else { Horizon::at(Timestamp::MIN) };
+        let horizon = Horizon { largest_group: self.largest_group.max(limits.memory), ..horizon };
         let (verdicts, pages);
         (self.windows, verdicts, pages) = compute(move || {
-            let mut verdicts = Vec::new();
-            match is_replay {
-                true => windows.advance_silently(&rules, horizon.largest_group),
-                false => verdicts = windows.advance(&rules, &horizon),
-            }
+            let verdicts = match pass {
+                Pass::AsOf(_) => windows.advance(&rules, &horizon),
+                Pass::Replay => windows.advance_silently(&rules, horizon.largest_group),
+                Pass::ForRoom => windows.advance_for_room(&rules, &horizon),
+            };
+            // By the end of time everything is old, and would be swept to the pages in every pass.
+            let horizon = if horizon.at == Timestamp::MAX { Horizon::at(Timestamp::MIN) } else { horizon };
             let pages = windows.tidy(&rules, &horizon, limits, || backend.new_object());
             (windows, verdicts, Vec::from_iter(pages.into_iter().map(|(object, page)| (object, pack(&page)))))
         })
         .await?;
+        self.memory.note(self.windows.bytes());
         self.verdicts.extend(verdicts);
         let uploads =
             pages.into_iter().map(|(id, bytes)| self.backend.upload(ObjectKind::Blob, id, bytes.into()));

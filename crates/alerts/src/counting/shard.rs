@@ -13,7 +13,9 @@ use spoor_model::Seq;
 use spoor_rules::{Family, RuleSet, ShardedRule};
 
 use super::progress::{REGISTER, read};
+use super::upgrade;
 use crate::batch::RuleKey;
+use crate::book::Period;
 use crate::error::Result;
 
 /// Its value is [`Partitions`]. Only the root changes it.
@@ -93,6 +95,9 @@ impl Partitions {
         let mut pruned = self.clone();
         pruned.all.retain(|_, partition| {
             partition.rules.retain(|rule| !rule.is_outdated(rules));
+            let own =
+                rules.counting_only(|id| partition.rules.iter().any(|it| it.id == id && it.is_in(rules)));
+            partition.bases = bases_of(&own.families());
             partition.rules.iter().any(|rule| rule.is_in(rules))
         });
         Some(pruned)
@@ -104,13 +109,15 @@ impl Partitions {
 pub(super) struct Assignment {
     /// Of those two registers.
     pub versions: [Option<Seq>; 2],
+    pub period: Period,
+    /// The shard's view of that period's.
     pub rules: RuleSet,
     /// The windows are known to be in step with those.
     pub is_followed: bool,
     pub families: Vec<Family>,
     pub partitions: Partitions,
     /// What the root is to make of them.
-    pub pruned: Option<Partitions>,
+    pruned: Option<Partitions>,
     /// The rules whose matches only other shards count.
     pub passed_over: BTreeSet<RuleKey>,
 }
@@ -120,8 +127,8 @@ impl Assignment {
         [crate::book::REGISTER, PARTITIONS_REGISTER].map(|name| snapshot.register(name).map(|it| it.version))
     }
 
-    pub fn new(shard: Shard, snapshot: &Snapshot, saved: &RuleSet) -> Result<Self> {
-        let partitions = Partitions::of(snapshot)?;
+    pub fn new(shard: Shard, snapshot: &Snapshot, period: Period) -> Result<Self> {
+        let (partitions, saved) = (Partitions::of(snapshot)?, &period.rules);
         let mut homes = BTreeMap::new();
         for (&number, partition) in &partitions.all {
             homes.extend(
@@ -139,6 +146,21 @@ impl Assignment {
             is_followed: false,
             families,
             partitions,
+            period,
         })
+    }
+
+    /// None while a shard has a backlog to count for a rule that has gone.
+    pub fn pruned(&self, snapshot: &Snapshot) -> Option<&Partitions> {
+        let pruned = self.pruned.as_ref()?;
+        let size = |all: &Partitions, shard: &Shard| all.all.get(&shard.partition).map(|it| it.rules.len());
+        let mut losers = duties(snapshot)
+            .filter_map(Shard::of_duty)
+            .filter(|it| size(pruned, it) != size(&self.partitions, it));
+        losers
+            .all(|shard| {
+                upgrade::progress(snapshot, shard).is_ok_and(|it| it.furthest() >= self.period.after)
+            })
+            .then_some(pruned)
     }
 }

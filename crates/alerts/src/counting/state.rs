@@ -9,9 +9,10 @@ use spoor_rules::{Correlator, Recovery, RuleSet};
 use super::log::WindowLog;
 use super::progress::{PAGES_REGISTER, Progress, RECOVERY_REGISTER};
 use super::shard::Shard;
+use super::threads::compute;
 use crate::Batch;
 use crate::error::Result;
-use crate::stored::{Backend, compute, encode};
+use crate::stored::{Backend, encode};
 
 /// One commit, which holds only if the registers that it names are still as in the snapshot.
 pub(super) struct Commit<'a> {

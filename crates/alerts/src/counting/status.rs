@@ -61,8 +61,16 @@ impl Cursors {
                 .any(|(shard, progress)| cursor(progress) < section.place.batch && reads(shard))
     }
 
+    /// No shard will count a batch up to this one for the first time.
+    pub fn slowest(&self) -> AlertPosition {
+        self.shards.iter().map(|(_, it)| it.furthest()).min().unwrap_or_default()
+    }
+
     pub fn may_need(&self, section: &SectionRef) -> bool {
-        self.precede(section, |progress| progress.needed_after)
+        // A rebuild learns from the alerts what is muted.
+        let may_mute = section.label.alerts
+            && self.shards.iter().any(|(_, it)| it.needed_after < it.furthest().min(section.place.batch));
+        may_mute || self.precede(section, |progress| progress.needed_after)
     }
 }
 

@@ -23,7 +23,7 @@ const MESSAGES_AT_ONCE: usize = 10;
 /// So many rejections in a row are no chance. The message is then also tried without the logs' text.
 const REJECTIONS_TO_LEAVE_OUT_TEXT: u32 = 4;
 const REJECTIONS_TO_SET_ASIDE: u32 = 6;
-/// A message that is not plainly rejected holds up the others of its rule for so long.
+/// A message that keeps failing holds up the others of its rule for so long.
 const LONGEST_HOLD_UP: Duration = Duration::from_secs(15);
 /// A receiver that has asked for less, and accepted nothing, for so long is treated as one that is down.
 const THROTTLING_AS_OUTAGE: Duration = Duration::from_secs(120);
@@ -343,7 +343,7 @@ impl Schedule {
                 let state = self.state(queue);
                 state.rejections = state.rejections.saturating_add(1);
                 let is_hopeless = queue.is_aside || state.rejections >= REJECTIONS_TO_SET_ASIDE;
-                (backoff, if is_hopeless { Remedy::Isolate } else { Remedy::Retry })
+                (backoff, if is_hopeless { Remedy::Isolate } else { when_late })
             }
             Fault::Gone if queue.is_aside => (pause_when_gone(failures), Remedy::Isolate),
             Fault::Gone => {

@@ -1,11 +1,14 @@
 //! Each match counts once, and a counting rule alerts exactly when it should.
 
 mod cases;
+mod edits;
 mod history;
 mod model;
+mod moved;
 mod older_lines;
 mod readings;
 mod rig;
+mod saves;
 mod shards;
 mod spill;
 mod upgrade;

@@ -25,7 +25,7 @@ use spoor_net::Services;
 use spoor_net::memory::Network;
 use spoor_query::{Matcher, exact_field};
 use spoor_records::{Parser, loose_file, read_file};
-use spoor_rules::{Detector, SearchedRow};
+use spoor_rules::{Detector, RuleSet, SearchedRow};
 use spoor_store::testing::{Faults, FaultyStore};
 use spoor_store::{Store, object_path, put_immutable};
 use tokio::time::Instant;
@@ -73,6 +73,13 @@ fn search_in(landed: Landed) -> LineSearch {
         }
         Box::pin(futures::stream::iter(rows))
     })
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Landing {
+    Live,
+    Historical,
+    Again,
 }
 
 pub struct Cluster {
@@ -236,14 +243,26 @@ impl Node {
         self.land_generation(source, (key, 0), text, historical).await;
     }
 
-    /// Does an indexer's part.
-    pub async fn land_generation(
+    pub async fn land_generation(&self, source: &str, file: (&str, u32), text: &str, historical: bool) {
+        let landing = if historical { Landing::Historical } else { Landing::Live };
+        self.land_under(None, source, file, text, landing).await;
+    }
+
+    /// Gives counting rules the matches that they have not had.
+    pub async fn index_again(&self, key: &str, text: &str) {
+        self.land_under(None, "logs", (key, 0), text, Landing::Again).await;
+    }
+
+    /// Does an indexer's part, under the saved rules unless it is given others.
+    pub async fn land_under(
         &self,
+        rules: Option<RuleSet>,
         source: &str,
         (key, generation): (&str, u32),
         text: &str,
-        historical: bool,
+        landing: Landing,
     ) {
+        let historical = landing != Landing::Live;
         let ledger = self.catalog.confirmed_ledger().await.unwrap();
         let (snapshot, book) = (ledger.snapshot(), self.alerts.rules());
         let source = &snapshot.source_named(source).unwrap().source;
@@ -253,12 +272,14 @@ impl Node {
             source: source.name.clone(),
             names: [key.to_owned()].into(),
             batches,
+            recounts: landing == Landing::Again,
             ..Lineage::default()
         };
         let earlier = book.recorded(&[lineage], |_| vec![]).await.unwrap().remove(0);
         let file = Arc::unwrap_or_clone(loose_file(key, self.environment.now()));
         let file = FileRef { id: FileId(self.environment.random()), source: source.id, ..file };
-        let mut detector = Detector::new(&book.for_snapshot(snapshot).await.unwrap(), source);
+        let mut detector =
+            Detector::new(&rules.unwrap_or(book.for_snapshot(snapshot).await.unwrap()), source);
         let mut met = std::collections::HashMap::new();
         let (mut writer, mut parser) = (BatchWriter::default(), Parser::default());
         let mut time = TimeRange::EMPTY;
@@ -280,10 +301,17 @@ impl Node {
                         historical,
                         raw: raw.bytes,
                     };
-                    detector.detect(&record, |matched| {
-                        let text = MatchedText::of(&matched.rule.id, &String::from_utf8_lossy(raw.bytes));
+                    detector.detect(&record, |mut matched| {
+                        let raw = String::from_utf8_lossy(raw.bytes);
+                        let text = MatchedText::of(&matched.rule.id, &raw);
                         if *met.entry(text).and_modify(|count| *count += 1).or_insert(1) > earlier.count(text)
                         {
+                            writer.push(matched, line);
+                        } else if landing == Landing::Again {
+                            matched
+                                .tallies
+                                .retain(|tally| !earlier.has_counted(&matched.rule.id, &raw, tally));
+                            matched.alerts = false;
                             writer.push(matched, line);
                         }
                     });

@@ -2,10 +2,12 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use spoor_alerts::DestinationKind::{Pagerduty, Slack, Webhook};
-use spoor_alerts::{AlertFilter, DeliveryState, NewDestination, Outcome};
+use spoor_alerts::{AlertFilter, DeliveryState, NewDestination, Outcome, Request, Sender};
 
 use crate::fixture::{Cluster, Node, lines, seconds, word_rule};
 
@@ -473,4 +475,30 @@ async fn rules_that_are_rejected_after_an_outage_do_not_keep_the_others_taking_t
     reject_if_it_holds(&cluster, "probe".into());
     seconds(16.0).await;
     assert_eq!(pending(&node, "soc").await.len(), words.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_that_gets_no_answer_holds_up_its_rule_for_one_try() {
+    struct Choking;
+    impl Sender for Choking {
+        fn send(&self, request: Request) -> BoxFuture<'_, Outcome> {
+            Box::pin(async move {
+                if !String::from_utf8_lossy(&request.body).contains("disliked") {
+                    return Outcome::Accepted;
+                }
+                seconds(15.0).await;
+                Outcome::Rejected { reason: "no answer".into() }
+            })
+        }
+    }
+    let mut cluster = Cluster::new(1);
+    cluster.config.sender = Arc::new(Choking);
+    let node = cluster.start("a").await;
+    node.add_rules([word_rule("evil")]).await;
+    node.add_destination("soc", Webhook).await;
+    node.land("a.log", "evil disliked\n").await;
+    seconds(2.0).await;
+    node.land("b.log", "evil fine\n").await;
+    seconds(20.0).await;
+    assert_eq!(pending(&node, "soc").await.len(), 1);
 }

@@ -1,13 +1,14 @@
 //! What a rule's verdicts rest on beside its matches. The recorded matches cannot tell it, so it is stored apart too.
 
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spoor_model::{Seq, TimeRange, Timestamp};
 
-use super::ranges::{joined, widened};
+use super::ranges::joined;
+use crate::RuleSet;
 use crate::counting::{Reading, stable_hash};
+use crate::life::Refiltered;
 
 /// Past this many ranges of either kind, the oldest two are taken for one. That can only withhold a verdict.
 const MOST_RANGES: usize = 16;
@@ -18,9 +19,10 @@ pub struct Basis {
     pub shape: u64,
     /// None until the rule has been seen among the saved ones.
     pub in_force: Option<InForce>,
-    pub lines_ahead: LinesAhead,
+    /// Only nodes of format 4 read it.
+    pub lines_ahead: (bool, Vec<TimeRange>),
     pub expired: Expired,
-    /// The matches of these batches were waiting while others of the rule went uncounted.
+    /// Near these batches, matches of the rule went uncounted. Nothing tells their times, so all are searched.
     pub doubted_batches: Vec<RangeInclusive<u64>>,
     /// That of the rule, which also changes with its threshold.
     pub version: u32,
@@ -40,33 +42,10 @@ pub struct InForce {
     pub switches: u64,
     /// The version of the saved rules.
     pub since: Seq,
-    /// By the node's clock. The beginning of time for a rule that an earlier release ran.
+    /// Only nodes of format 4 read it.
     pub date: Timestamp,
     /// Indexing again shows it the older lines. It does not bring back the findings of an older counting rule.
     pub can_catch_up: bool,
-}
-
-/// For a rule that reads findings: the times, after its save, of the lines that were indexed by then.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct LinesAhead {
-    pub is_known: bool,
-    pub times: Vec<TimeRange>,
-}
-
-impl LinesAhead {
-    /// Past these, the two furthest ahead are taken for one.
-    const MOST_RANGES: usize = 1_024;
-
-    pub fn add(&mut self, time: TimeRange) {
-        if self.times.iter().any(|known| known.covers(time)) {
-            return;
-        }
-        // So that a stream of lines is one range.
-        self.times = joined(self.times.drain(..).chain([widened(time, Duration::from_secs(30))]));
-        if self.times.len() > Self::MOST_RANGES {
-            self.times[Self::MOST_RANGES - 1].to = self.times.remove(Self::MOST_RANGES).to;
-        }
-    }
 }
 
 /// The matches that have passed the retention of alerts. Their groups must take no room, so they share a bit by hash.
@@ -111,6 +90,17 @@ impl Expired {
 }
 
 impl Basis {
+    /// Whether indexing again would show the rule all that it lacks.
+    pub fn can_catch_up(&self) -> bool {
+        self.doubted_batches.is_empty() && self.in_force.is_none_or(|it| it.can_catch_up)
+    }
+
+    /// None unless matches from under earlier filters could make a whole window's verdict false.
+    pub fn refiltered(&self, rules: &RuleSet, id: &str) -> Option<Refiltered> {
+        rules.counting(id).filter(|(_, rule)| !rule.is_threshold() && rule.can_be_undone())?;
+        self.in_force.filter(|it| it.since > 0).and(rules.life(id)?.refiltered)
+    }
+
     /// Of two shards of one rule.
     pub fn join(mut self, other: Self) -> Self {
         self.judged_before = self.judged_before.min(other.judged_before);

@@ -1,7 +1,7 @@
 //! Gives the copy of a rule the past of its original.
 //!
 //! A rule that reads one of another shard counts that again, as a *copy*. A copy that began empty would miss a burst
-//! that was under way, so the windows are rebuilt, from as far back as the original's reach.
+//! that was under way, so its windows are rebuilt, from as far back as the original's reach.
 
 use super::Correlator;
 use super::basis::Basis;
@@ -29,6 +29,15 @@ impl Correlator {
     pub fn without_matches(mut self, rules: &RuleSet, cursor: u64) -> Self {
         self.rules.values_mut().for_each(|state| state.close_batches_before(cursor + 1));
         Self::recovering(self.recovery(rules))
+    }
+
+    /// As [`Self::without_matches`], for the rules that are not spared.
+    pub fn forget_matches(&mut self, cursor: u64) {
+        for (_, state) in self.rules.iter_mut().filter(|(id, _)| !self.spared.contains(*id)) {
+            state.close_batches_before(cursor + 1);
+            *state = RuleState { basis: std::mem::take(&mut state.basis), ..RuleState::default() };
+        }
+        self.stored.has_same_rules = false;
     }
 
     /// `originals` are the windows of the shards in which the rule raises its alerts. A rebuild must follow.

@@ -1,7 +1,9 @@
 //! What is kept of one match. Its text stays where it was recorded.
 
+use std::collections::BTreeSet;
+
 use bigdecimal::BigDecimal;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use spoor_model::{SourceId, Timestamp};
 use spoor_query::text::Number;
 
@@ -24,7 +26,8 @@ pub enum Progress {
     Judged,
     /// Judged as the first of a window that waits to close, or a refund after which a window is not over.
     Opened,
-    /// The first of a window that gets its verdict once the rule has read the older lines of its time.
+    /// The first of a window that gets its verdict once the rule has read the older lines of its time. Of a sum,
+    /// any new match in such a window.
     Withheld,
 }
 
@@ -51,23 +54,49 @@ pub enum Origin {
     Searched,
     /// No match: it says where the window starts of which its piece has only a part.
     Marker,
+    /// A finding among the lines of such a search.
+    SearchedFinding,
+}
+
+impl Origin {
+    pub fn is_line(self) -> bool {
+        matches!(self, Self::Recorded | Self::Searched)
+    }
+
+    pub fn is_searched(self) -> bool {
+        matches!(self, Self::Searched | Self::SearchedFinding)
+    }
+
+    pub fn is_finding(self) -> bool {
+        matches!(self, Self::Finding | Self::SearchedFinding)
+    }
 }
 
 /// A match's time, file and record.
 pub type Order = (Timestamp, u64, u64);
 
+/// What few matches have. It is boxed, so that the others need no room for it.
+#[derive(Clone, Debug, Default)]
+pub struct Extras {
+    /// If a double would round the number, or it stands for several.
+    exact: Option<Exact>,
+    /// Of a finding in more than one.
+    sources: Box<[SourceId]>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Event {
     pub time: Timestamp,
     /// By the stopwatch.
     pub arrived: Timestamp,
-    /// None if it has several, or they are not known.
+    /// None if it has several, or they are not known. See [`Self::sources`].
     pub source: Option<SourceId>,
     pub input: u16,
     /// A number's bits or a text's hash, as the measure needs.
     pub value: u64,
-    /// If a double would round the number, or it stands for several.
-    pub exact: Option<Box<Exact>>,
+    #[serde(with = "stored_extras")]
+    pub extras: Option<Box<Extras>>,
     pub line: LinePlace,
     /// See [`file_hash`]. For a finding that is counted, a hash of its group.
     #[serde(with = "postcard::fixint::le")]
@@ -81,11 +110,65 @@ pub struct Event {
     pub kind: Kind,
     pub origin: Origin,
     pub is_time_guessed: bool,
-    /// It was waiting for its verdict while other matches of its rule went uncounted.
+    /// Only nodes of format 4 read it.
     pub is_doubted: bool,
     pub progress: Progress,
     /// Temporal rules have been told that the threshold holds at this match.
     pub reported: Option<Kind>,
+}
+
+// Format 4 has no `SearchedFinding`, so that is stored as what a search found without a text.
+impl Serialize for Event {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.origin {
+            Origin::SearchedFinding => {
+                Self::serialize(&Self { origin: Origin::Searched, ..self.clone() }, serializer)
+            }
+            _ => Self::serialize(self, serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Event {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut event = Self::deserialize(deserializer)?;
+        if event.origin == Origin::Searched && event.text == [0; 7] {
+            event.origin = Origin::SearchedFinding;
+        }
+        Ok(event)
+    }
+}
+
+mod stored_extras {
+    use super::*;
+
+    /// The first two are encoded as the `Option` of format 4.
+    #[derive(Serialize, Deserialize)]
+    enum Stored {
+        None,
+        Exact(Exact),
+        InSources(Option<Exact>, Box<[SourceId]>),
+    }
+
+    pub fn serialize<S: Serializer>(extras: &Option<Box<Extras>>, serializer: S) -> Result<S::Ok, S::Error> {
+        let stored = match extras.as_deref() {
+            None => Stored::None,
+            Some(Extras { exact, sources }) if sources.is_empty() => {
+                exact.map_or(Stored::None, Stored::Exact)
+            }
+            Some(Extras { exact, sources }) => Stored::InSources(*exact, sources.clone()),
+        };
+        stored.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Box<Extras>>, D::Error> {
+        let (exact, sources) = match Stored::deserialize(deserializer)? {
+            Stored::None => return Ok(None),
+            Stored::Exact(exact) => (Some(exact), Box::default()),
+            Stored::InSources(exact, sources) => (exact, sources),
+        };
+        Ok(Some(Box::new(Extras { exact, sources })))
+    }
 }
 
 /// The upper half depends only on the key, by which a file is known again in another source.
@@ -99,6 +182,18 @@ pub fn text_hash(text: &str) -> [u8; 7] {
     hash
 }
 
+/// From each match's [`Event::sources`]. None if those of any are not known.
+pub fn all_sources<'a>(of_each: impl Iterator<Item = &'a [SourceId]>) -> Option<BTreeSet<SourceId>> {
+    let mut all = BTreeSet::new();
+    for sources in of_each {
+        if sources.is_empty() {
+            return None;
+        }
+        all.extend(sources);
+    }
+    Some(all)
+}
+
 impl Event {
     /// With nothing else known of it.
     pub fn new(time: Timestamp, arrived: Timestamp) -> Self {
@@ -108,7 +203,7 @@ impl Event {
             source: None,
             input: 0,
             value: 0,
-            exact: None,
+            extras: None,
             line: LinePlace::default(),
             file: 0,
             text: [0; 7],
@@ -120,6 +215,33 @@ impl Event {
             is_doubted: false,
             progress: Progress::Fresh,
             reported: None,
+        }
+    }
+
+    pub fn with_exact(mut self, exact: Option<Exact>) -> Self {
+        if exact.is_some() {
+            self.extras.get_or_insert_default().exact = exact;
+        }
+        self
+    }
+
+    fn exact(&self) -> Option<Exact> {
+        self.extras.as_ref()?.exact
+    }
+
+    pub fn set_sources(&mut self, sources: &BTreeSet<SourceId>) {
+        if sources.len() > 1 {
+            self.extras.get_or_insert_default().sources = sources.iter().copied().collect();
+        } else {
+            self.source = sources.first().copied();
+        }
+    }
+
+    /// Of the lines that it rests on. Empty if they are not known.
+    pub fn sources(&self) -> &[SourceId] {
+        match (&self.source, &self.extras) {
+            (None, Some(extras)) => &extras.sources,
+            (only, _) => only.as_slice(),
         }
     }
 
@@ -137,12 +259,12 @@ impl Event {
     }
 
     pub fn amount(&self) -> Number {
-        self.exact.as_deref().map_or_else(|| shortest(f64::from_bits(self.value)), |it| it.number)
+        self.exact().map_or_else(|| shortest(f64::from_bits(self.value)), |it| it.number)
     }
 
     /// How many values of its line it stands for.
     pub fn count(&self) -> u64 {
-        self.exact.as_deref().map_or(1, |it| it.count)
+        self.exact().map_or(1, |it| it.count)
     }
 
     /// Whether it makes a sum smaller.
@@ -174,13 +296,16 @@ impl Event {
         self.arrived = self.arrived.max(repeat.arrived);
     }
 
-    /// Whether both are one line, which two of the rule's inputs matched, or two searches found.
+    /// Whether both are one line, which two inputs matched or two batches hold, or one finding that two searches gave.
     pub fn is_echo_of(&self, other: &Self) -> bool {
         let line = |it: &Self| (it.order(), it.value, it.origin);
         line(self) == line(other)
             && match self.origin {
-                Origin::Recorded => self.input != other.input,
-                Origin::Searched => self.text == other.text,
+                Origin::Recorded => {
+                    self.input != other.input || (self.text == other.text && self.line != other.line)
+                }
+                Origin::Searched => self.input != other.input && self.text == other.text,
+                Origin::SearchedFinding => self.input == other.input,
                 Origin::Finding | Origin::Marker => false,
             }
     }

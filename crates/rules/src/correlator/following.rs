@@ -5,9 +5,17 @@ use std::collections::BTreeMap;
 use spoor_model::{Seq, Source, SourceId, Timestamp};
 
 use super::Correlator;
-use super::basis::{Basis, InForce, LinesAhead};
+use super::basis::{Basis, InForce};
+use super::horizon::Horizon;
 use super::state::RuleState;
-use crate::RuleSet;
+use crate::{Rule, RuleSet};
+
+impl InForce {
+    fn holds_for(&self, rules: &RuleSet, rule: &Rule) -> bool {
+        self.switches == rules.switches(rule)
+            && Some(self.since) > rules.life(&rule.info().id).and_then(|it| it.renewed_after)
+    }
+}
 
 impl Correlator {
     /// Whether `follow_rules` would change nothing.
@@ -16,15 +24,14 @@ impl Correlator {
             let Basis { shape, version, in_force, .. } = state.basis;
             rules.counting_of(id, shape).is_some()
                 && rules.get(id).is_some_and(|rule| {
-                    rule.info().version == version
-                        && in_force.is_some_and(|it| it.switches == rules.switches(rule))
+                    rule.info().version == version && in_force.is_some_and(|it| it.holds_for(rules, rule))
                 })
         };
         self.rules.len() == rules.counting_ids().count() && self.rules.iter().all(is_followed)
     }
 
-    /// Call it before a round. `version` is that of the saved rules, or a later one, and `date` the node's.
-    pub fn follow_rules(&mut self, rules: &RuleSet, version: Seq, date: Timestamp) {
+    /// Call it before a round. `version` is that of the saved rules. Zero for windows that are given all lines at once.
+    pub fn follow_rules(&mut self, rules: &RuleSet, version: Seq) {
         if self.follows(rules) {
             return;
         }
@@ -32,12 +39,14 @@ impl Correlator {
         self.rules.retain(|id, state| rules.counting_of(id, state.basis.shape).is_some());
         self.stored.has_same_rules &= self.rules.len() == before;
         let mut has_older_input = BTreeMap::<&str, bool>::new();
-        for (rule, _, output) in rules.counting_in_order() {
+        for (rule, counting, output) in rules.counting_in_order() {
             let (id, switches) = (&rule.info().id, rules.switches(rule));
             let Some((shape, _)) = rules.counting(id) else { continue };
             let state = self.rules.entry(id.clone()).or_insert_with(|| RuleState::new(shape));
-            let is_inherited = state.basis.in_force.is_none() && state.basis.judged_before > 0;
-            let kept = state.basis.in_force.filter(|it| it.switches == switches);
+            let kept = state.basis.in_force.filter(|it| it.holds_for(rules, rule));
+            if state.needs_recutting(rules, id) {
+                state.recut(counting);
+            }
             if std::mem::replace(&mut state.basis.version, rule.info().version) != rule.info().version
                 || kept.is_none()
             {
@@ -45,18 +54,34 @@ impl Correlator {
                 state.close_batches_before(self.newest_batch + 1);
             }
             if kept.is_none() {
-                state.basis.lines_ahead = LinesAhead { is_known: is_inherited, times: Vec::new() };
+                state.older.start_over();
+                state.basis.lines_ahead = Default::default();
             }
-            let can_catch_up = !has_older_input.remove(id.as_str()).unwrap_or_default();
+            // Indexing again passes over the lines that were counted, though their matches have been dropped since.
+            let has_all_counted =
+                rules.life(id).is_none_or(|it| it.recut_at.is_none() && it.refiltered.is_none());
+            let can_catch_up = !has_older_input.remove(id.as_str()).unwrap_or_default() && has_all_counted;
             let in_force = *state.basis.in_force.insert(kept.unwrap_or(InForce {
                 switches,
                 since: version,
-                date: if is_inherited { Timestamp::MIN } else { date },
+                date: Timestamp::MIN,
                 can_catch_up,
             }));
             for feed in &output.feeds {
                 *has_older_input.entry(&feed.rule).or_default() |=
                     in_force.since < version || rules.is_copy(rule);
+            }
+        }
+    }
+
+    /// Call it before a round, with the present horizon even if counting is behind that: a sum alerts in any round.
+    pub fn follow_older_lines(&mut self, rules: &RuleSet, present: &Horizon) {
+        for (rule, counting, _) in rules.counting_in_order() {
+            let Some(state) = self.rules.get_mut(&rule.info().id) else { continue };
+            let Some((_, times)) = present.unread(rules, rule, &state.basis) else { continue };
+            state.older.begin_round(present.at, present.complete_at(rules, rule));
+            if counting.is_threshold() {
+                state.older.follow(&times);
             }
         }
     }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{SourceId, Timestamp};
 
 use super::event::{Event, Kind, Origin, Progress};
+use super::older::{drop_found_again, pair_findings};
 use super::payments::{Chunk, Payments};
 use super::repeats::RepeatTimes;
 use crate::counting::{Counting, Measure};
@@ -24,8 +25,9 @@ pub fn view_number(view: View) -> usize {
     view.map_or(0, |kind| kind as usize + 1)
 }
 
-/// One span of event time that has had an alert, from the first match of its window.
+/// One span of event time that has had a finding, from the first match of its window.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(from = "StoredStretch", into = "StoredStretch")]
 pub struct Stretch {
     pub first: Timestamp,
     pub last: Timestamp,
@@ -34,6 +36,24 @@ pub struct Stretch {
     pub at: Timestamp,
     /// That of the line that the alert shows.
     pub batch: u64,
+    /// It raised no alert, and went only to the rules that read this one.
+    pub is_silent: bool,
+}
+
+/// Format 4 has no room for `is_silent`, so that is the highest bit of the batch.
+type StoredStretch = (Timestamp, Timestamp, Kind, Timestamp, u64);
+const SILENT: u64 = 1 << 63;
+
+impl From<Stretch> for StoredStretch {
+    fn from(Stretch { first, last, kind, at, batch, is_silent }: Stretch) -> Self {
+        (first, last, kind, at, if is_silent { batch | SILENT } else { batch })
+    }
+}
+
+impl From<StoredStretch> for Stretch {
+    fn from((first, last, kind, at, batch): StoredStretch) -> Self {
+        Self { first, last, kind, at, batch: batch & !SILENT, is_silent: batch & SILENT != 0 }
+    }
 }
 
 /// A window that meets its rule's condition.
@@ -50,6 +70,14 @@ pub struct Finding {
     pub at: Timestamp,
     /// Its window had a verdict before the windows were lost.
     pub is_replayed: bool,
+    /// The rules that read this one were told of its burst while it was silenced.
+    pub was_passed_on: bool,
+}
+
+impl Finding {
+    pub fn note_if_among(&mut self, silent: &Stretches, rule: &Counting) {
+        self.was_passed_on = silent.mutes(self.first, rule.span, self.shown.kind);
+    }
 }
 
 /// What is kept of matches that no longer take a match's room.
@@ -110,6 +138,7 @@ impl Group {
         if !self.changed {
             return;
         }
+        drop_found_again(&mut self.events);
         let instant = |it: &Event| (it.time, it.origin != Origin::Marker);
         if rule.measure.is_temporal() {
             self.events.sort_by_key(|it| (instant(it), it.input, it.file, it.record));
@@ -120,6 +149,21 @@ impl Group {
             });
             self.events.dedup_by(|event, kept| event.is_echo_of(kept));
         }
+    }
+
+    /// Moves each finding to the time that a search gave its burst, having seen all of it. So both are in one window.
+    pub fn align_findings(&mut self, rule: &Counting, spans: &[Duration]) {
+        for (searched, own) in pair_findings(&self.events, spans) {
+            let time = self.events[searched].time;
+            if let Some(own) = own.map(|at| &mut self.events[at]).filter(|it| it.time != time) {
+                own.time = time;
+                if !own.is_fresh() {
+                    own.progress = Progress::Fresh;
+                }
+                (self.changed, self.is_stored) = (true, false);
+            }
+        }
+        self.put_in_order(rule);
     }
 
     /// Drops each historical finding whose burst was then found as live. `spans` are the inputs'.
@@ -155,22 +199,40 @@ impl Group {
         if self.events.iter().any(|event| event.is_refund(rule)) {
             return;
         }
-        let alerted = std::mem::take(&mut self.alerted);
+        let mut alerted = std::mem::take(&mut self.alerted);
+        // The rule may yet alert by itself, and then needs those.
+        let silent = alerted.take_silent();
         let is_covered = |event: &Event| alerted.covers(event.time, Kind::Live);
         if rule.measure != Measure::Sum {
             self.retain(|event| !is_covered(event));
         } else if let covered = self.events.iter().filter(|it| is_covered(it)).count()
             && covered > MOST_UNPACKED
         {
-            let mut older = Vec::new();
+            // What a search found must stay beside its twin.
+            let searched = self.events.iter().filter(|it| it.origin.is_searched());
+            let (searched, mut older) = (BTreeSet::from_iter(searched.map(|it| it.time)), Vec::new());
             self.retain(|event| {
-                let goes = older.len() < covered - MOST_UNPACKED / 2 && is_covered(event);
+                let goes = older.len() < covered - MOST_UNPACKED / 2
+                    && is_covered(event)
+                    && !searched.contains(&event.time);
                 older.extend(goes.then(|| event.clone()));
                 !goes
             });
             self.packed.get_or_insert_default().payments.add(older);
         }
+        alerted.join(silent);
         self.alerted = alerted;
+    }
+
+    /// A search finds all the lines of an instant, and so those that had been packed.
+    pub fn drop_packed_twins(&mut self) {
+        let Some(packed) = &mut self.packed else { return };
+        let mut instants = HashMap::<_, BTreeSet<_>>::new();
+        let searched = self.events.iter().filter(|it| it.origin == Origin::Searched);
+        for (source, time) in searched.filter_map(|it| Some((it.source?, it.time))) {
+            instants.entry(source).or_default().insert(time);
+        }
+        instants.iter().for_each(|(source, times)| packed.payments.remove_instants(*source, times));
     }
 
     pub fn packed_payments(&self) -> &[Chunk] {
@@ -192,7 +254,8 @@ impl Group {
             if !is_lasting(event) {
                 continue;
             }
-            let [before, middle] = last_two.entry((value, kind, source, is_time_guessed)).or_insert([at; 2]);
+            let sources = source.ok_or_else(|| event.sources().to_vec());
+            let [before, middle] = last_two.entry((value, kind, sources, is_time_guessed)).or_insert([at; 2]);
             if before != middle && time <= self.events[*before].time.plus(rule.span) {
                 stays[*middle] = false;
                 let repeat = self.events[*middle].clone();
@@ -243,17 +306,6 @@ impl Group {
         awaited.map(|it| it.line.batch).min()
     }
 
-    /// Marks the matches that await a verdict, and gives the earliest of their batches.
-    pub fn doubt_waiting(&mut self) -> Option<u64> {
-        let mark = |event: &mut Event| {
-            event.is_doubted = true;
-            event.line.batch
-        };
-        let waiting =
-            self.events.iter_mut().filter(|event| event.progress == Progress::Fresh && !event.is_doubted);
-        waiting.map(mark).min().inspect(|_| self.is_stored = false)
-    }
-
     /// How many of its windows have had their verdict withheld.
     pub fn withheld(&self) -> u32 {
         self.events.iter().filter(|event| event.progress == Progress::Withheld).count() as u32
@@ -274,7 +326,7 @@ impl Group {
     }
 }
 
-/// By start, and so by end. Just after a rule's span was shortened, a longer one may mute less than it covers.
+/// By start, and so by end.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Stretches(pub Vec<Stretch>);
 
@@ -286,9 +338,27 @@ impl Stretches {
         self.0.insert(self.0.partition_point(|it| it.first <= stretch.first), stretch);
     }
 
-    pub fn add_finding(&mut self, finding: &Finding, span: Duration) {
+    pub fn add_finding(&mut self, finding: &Finding, span: Duration, is_silent: bool) {
         let &Finding { first, at, ref shown, .. } = finding;
-        self.add(Stretch { first, last: first.plus(span), kind: shown.kind, at, batch: shown.line.batch });
+        self.add(Stretch {
+            first,
+            last: first.plus(span),
+            kind: shown.kind,
+            at,
+            batch: shown.line.batch,
+            is_silent,
+        });
+    }
+
+    pub fn take_silent(&mut self) -> Self {
+        Self(self.0.extract_if(.., |it| it.is_silent).collect())
+    }
+
+    pub fn join(&mut self, other: Self) {
+        if !other.0.is_empty() {
+            self.0.extend(other.0);
+            self.0.sort_by_key(|stretch| stretch.first);
+        }
     }
 
     /// Whether an alert that mutes this kind shares an instant with the span that starts at `first`.

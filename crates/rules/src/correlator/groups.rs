@@ -249,7 +249,7 @@ impl Groups {
             self.update(key, |group| {
                 if has_only_grown {
                     // Judging puts them in order.
-                    new.changed |= !new.events.is_empty();
+                    new.changed |= group.changed || !new.events.is_empty();
                     new.events.drain(..).for_each(|event| group.push(event));
                     new.events = std::mem::take(&mut group.events);
                 }

@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use spoor_model::{Seq, Source, TimeRange, Timestamp};
 
-use super::basis::{Basis, InForce};
-use super::older::OlderLines;
-use super::ranges::{joined, overlaps, without};
+use super::basis::Basis;
+use super::ranges::{joined, widened, without};
 use crate::{Rule, RuleSet};
 
 /// How long a file of a source may have waited to be indexed. `None` if that is not known.
@@ -74,37 +73,33 @@ impl Horizon {
     }
 
     /// The times of the indexed lines that the rule has not been shown, if more matches could undo its verdicts.
-    /// The first are for historical windows, and the second for live ones. None if this horizon does not tell.
+    /// Historical windows wait for the first, and the second are searched. None if this horizon does not tell.
     pub(super) fn unread(
         &self,
         rules: &RuleSet,
         rule: &Rule,
         basis: &Basis,
-    ) -> Option<(Vec<TimeRange>, OlderLines)> {
+    ) -> Option<(Vec<TimeRange>, Vec<TimeRange>)> {
         let counting = rule.body.counting.as_ref()?;
-        if self.at == Timestamp::MIN || counting.is_threshold() || !counting.can_be_undone() {
+        if self.at == Timestamp::MIN || !counting.can_be_undone() {
             return None;
         }
-        let InForce { since, date, can_catch_up, .. } = basis.in_force?;
+        let (since, can_catch_up) = (basis.in_force?.since, basis.can_catch_up());
         let unread = |source: &SourceLag| {
             let shown = source.reindexed.iter().filter(|(order, _)| can_catch_up && *order > since);
             let shown = joined(shown.map(|(_, time)| *time));
             let older = source.judged.iter().filter(|(version, _)| *version < since);
             older.flat_map(|(_, time)| without(*time, &shown)).collect::<Vec<_>>()
         };
-        let mut times = joined(self.read_by(rules, rule).flat_map(unread));
-        let is_reindexing = self.read_by(rules, rule).any(|source| source.is_reindexing);
-        let for_historical = if is_reindexing { vec![TimeRange::ALL] } else { times.clone() };
-        let is_searchable = rules.input_reach(rule).is_zero();
-        let ahead = TimeRange { from: date, to: Timestamp::MAX };
-        // A source's times are known only from its first to its last, so one line of 2099 would stop every verdict.
-        if !is_searchable && basis.lines_ahead.is_known {
-            let clear = without(ahead, &basis.lines_ahead.times);
-            times = times.into_iter().flat_map(|time| without(time, &clear)).collect();
-        }
-        let to_survey =
-            Some(ahead).filter(|it| !is_searchable && !basis.lines_ahead.is_known && overlaps(&times, *it));
-        Some((for_historical, OlderLines { times, is_searchable, to_survey }))
+        let times = joined(self.read_by(rules, rule).flat_map(unread));
+        let lost = (!basis.doubted_batches.is_empty()).then_some(TimeRange::ALL);
+        let to_search = joined(times.iter().map(|time| widened(*time, rules.input_reach(rule))).chain(lost));
+        let awaited = match self.read_by(rules, rule).any(|source| source.is_reindexing) {
+            true => vec![TimeRange::ALL],
+            false if can_catch_up => times,
+            false => Vec::new(),
+        };
+        Some((awaited, to_search))
     }
 
     /// The time as of which the rule's windows may be closed.

@@ -8,13 +8,14 @@ use super::basis::Basis;
 use super::bounds::{Threshold, WHOLE};
 use super::event::{Event, Kind, Progress};
 use super::group::{Finding, Group};
-use super::older::{Older, OlderLines};
+use super::older::{Knowledge, Older};
 use super::pages::{Pages, Presence};
 use super::ranges::{joined, overlaps, through, widened};
 use super::replaced::Sources;
 use super::sliding::Slider;
 use super::waiting::{Closer, Fetched};
 use crate::counting::{Counting, Measure};
+use crate::life::Refiltered;
 use crate::link::Output;
 
 /// How one rule is judged in one pass.
@@ -25,8 +26,8 @@ pub struct Session<'a> {
     pub delay: Duration,
     /// Windows that wait are judged as of then. None while more may come from the rules that it reads.
     pub complete_at: Option<Timestamp>,
-    /// The indexed lines that it has not been shown, for historical windows and for live ones. None if not looked up.
-    pub unread: Option<(Vec<TimeRange>, OlderLines)>,
+    /// The indexed lines that it has not been shown: those to wait for, and those to search. None if not looked up.
+    pub unread: Option<(Vec<TimeRange>, Vec<TimeRange>)>,
     /// By the stopwatch.
     pub at: Timestamp,
     /// Times that were not searched, or at which an input lacks findings.
@@ -35,6 +36,9 @@ pub struct Session<'a> {
     pub is_replay: bool,
     /// A rule that is not raises nothing, so it must mute nothing.
     pub is_enabled: bool,
+    /// Its findings go only to the rules that read it, for now.
+    pub is_silenced: bool,
+    pub refiltered: Option<Refiltered>,
     pub sources: &'a Sources,
     /// Of the counting rules that it reads, by input.
     pub input_spans: &'a [Duration],
@@ -47,11 +51,16 @@ pub struct Session<'a> {
 
 impl<'a> Session<'a> {
     pub fn lines(&self) -> Lines<'a> {
-        Lines { rule: self.rule, sources: self.sources, input_spans: self.input_spans }
+        Lines {
+            rule: self.rule,
+            sources: self.sources,
+            input_spans: self.input_spans,
+            refiltered: self.refiltered,
+        }
     }
 
     pub fn raises(&self) -> bool {
-        self.is_enabled && (!self.is_replay || !self.output.feeds.is_empty())
+        self.is_enabled && (!self.is_replay || !(self.output.alerts || self.output.feeds.is_empty()))
     }
 
     pub fn feeds_temporal(&self) -> bool {
@@ -66,9 +75,18 @@ pub struct Lines<'a> {
     pub sources: &'a Sources,
     /// Of the counting rules that it reads, by input.
     pub input_spans: &'a [Duration],
+    pub refiltered: Option<Refiltered>,
 }
 
 impl Lines<'_> {
+    /// Whether a search found it under other filters, or in a source that has since been removed. Read again, it would
+    /// double in a sum.
+    pub fn is_stale(&self, event: &Event) -> bool {
+        event.origin.is_searched()
+            && (self.refiltered.is_some_and(|it| it.hash != event.line.section)
+                || (self.rule.is_threshold() && event.source.is_some_and(|it| self.sources.is_removed(it))))
+    }
+
     /// How far from a live finding the historical one of the same burst may lie, which it supersedes.
     pub fn reach_of_findings(&self) -> Duration {
         2 * self.input_spans.iter().copied().max().unwrap_or_default()
@@ -109,6 +127,16 @@ pub struct Judge<'a> {
 impl Judge<'_> {
     /// The alerts and the moments. A group stays `changed` if it gives `most` of either, or waits for a page.
     pub fn group(&mut self, key: &[String], group: &mut Group, most: usize) -> [Vec<Finding>; 2] {
+        // Only an alert mutes an alert.
+        let silent =
+            if self.session.output.alerts { group.alerted.take_silent() } else { Default::default() };
+        let mut found = self.unless_muted(key, group, most);
+        found[0].iter_mut().for_each(|finding| finding.note_if_among(&silent, self.session.rule));
+        group.alerted.join(silent);
+        found
+    }
+
+    fn unless_muted(&mut self, key: &[String], group: &mut Group, most: usize) -> [Vec<Finding>; 2] {
         let &Session { rule, sources, input_spans, .. } = self.session;
         group.is_stored = false;
         group.put_in_order(rule);
@@ -119,16 +147,21 @@ impl Judge<'_> {
             return Default::default();
         }
         sources.retire(group);
+        group.retain(|event| !self.session.lines().is_stale(event));
+        group.drop_packed_twins();
         group.drop_superseded(rule, input_spans);
+        if self.older.has_searched() {
+            group.align_findings(rule, input_spans);
+        }
         if !rule.is_threshold() {
             return [self.close(key, group, most), Vec::new()];
         }
-        let expired = self.basis.expired.of(key);
+        let expired = self.basis.expired.of(rule.values_in(key));
         let lacks =
             |it: &Event| it.is_fresh() && overlaps(expired, widened(TimeRange::at(it.time), rule.span));
         *self.doubted += u64::from(!expired.is_empty() && group.events.iter().any(lacks));
         match presence {
-            None => self.finish_sliding(group, Timestamp::MIN),
+            None => self.finish_sliding(group, Timestamp::MIN, &[]),
             Some(Presence::TooLarge) => self.too_large = Some(TooLarge::Sliding),
             Some(_) => return self.slide(key, group, most),
         }
@@ -160,6 +193,10 @@ impl Judge<'_> {
         {
             return None;
         }
+        if near().any(|it| self.session.sources.may_have_moved(it)) {
+            let room = self.session.largest_group.saturating_sub(size_of_val(&group.events[..]));
+            return Some(self.pages.seek(key, &[TimeRange::ALL], room));
+        }
         // Its matches of other times can leave memory once this has been judged.
         let room = self.session.largest_group.saturating_sub(near().count() * size_of::<Event>());
         let presence = self.pages.seek(key, &times, room);
@@ -180,16 +217,22 @@ impl Judge<'_> {
         group: &Group,
         newest: Timestamp,
     ) -> Slider<'b> {
-        let &Session { rule, delay, .. } = self.session;
+        let &Session { rule, delay, input_spans, is_silenced, .. } = self.session;
         // With fewer matches a threshold is only harder to reach, unless they were refunds.
-        let (expired, missing) =
-            if rule.can_be_undone() { (self.basis.expired.of(key), missing) } else { Default::default() };
+        let (expired, missing) = if rule.can_be_undone() {
+            (self.basis.expired.of(rule.values_in(key)), missing)
+        } else {
+            Default::default()
+        };
         // While counting is behind, `now` is earlier than what it has read.
         let now = group.events.iter().map(|event| event.arrived).fold(self.now, Timestamp::max);
         Slider {
             rule,
             expired,
             missing,
+            unsearched: &self.older.unknown,
+            input_spans,
+            is_silenced,
             now,
             complete_at: self.now,
             delay,
@@ -199,20 +242,30 @@ impl Judge<'_> {
         }
     }
 
-    fn slide(&self, key: &[String], group: &mut Group, most: usize) -> [Vec<Finding>; 2] {
+    fn slide(&mut self, key: &[String], group: &mut Group, most: usize) -> [Vec<Finding>; 2] {
         let (missing, newest) = (self.missing(key), group.events.last().map_or(Timestamp::MIN, |it| it.time));
         let slider = Slider { most, ..self.slider(key, &missing, group, newest) };
-        let alerts = if self.session.raises() { slider.alerts(group) } else { Vec::new() };
-        let moments = if self.session.feeds_temporal() { slider.moments(group) } else { Vec::new() };
+        let mut put_off = Vec::new();
+        let alerts = if self.session.raises() { slider.alerts(group, &mut put_off) } else { Vec::new() };
+        let moments =
+            if self.session.feeds_temporal() { slider.moments(group, &mut put_off) } else { Vec::new() };
         group.changed = alerts.len().max(moments.len()) == most;
         if !group.changed {
-            self.finish_sliding(group, newest);
+            self.finish_sliding(group, newest, &put_off);
         }
         [alerts, moments]
     }
 
-    /// Once every window with a fresh match has been tried.
-    pub fn finish_sliding(&self, group: &mut Group, newest: Timestamp) {
+    /// Once every window with a fresh match has been tried. Those in `put_off` are met, but may lack older lines.
+    pub fn finish_sliding(&mut self, group: &mut Group, newest: Timestamp, put_off: &[TimeRange]) {
+        let answers = Vec::from_iter(put_off.iter().map(|time| self.older.ask(*time)));
+        if answers.iter().any(|it| *it != Knowledge::Lacking) {
+            group.changed = true;
+            return;
+        }
+        let waits =
+            |it: &&mut Event| it.progress != Progress::Judged && overlaps(put_off, TimeRange::at(it.time));
+        group.events.iter_mut().filter(waits).for_each(|event| event.progress = Progress::Withheld);
         let rule = self.session.rule;
         if !self.session.feeds_temporal() {
             group.drop_alerted(rule);
@@ -235,22 +288,43 @@ impl Judge<'_> {
             if rule.can_be_undone() { (missing, self.unread) } else { Default::default() };
         let Self { older, doubted, pages, not_yet_due, .. } = self;
         let (is_read, reach) = (!output.feeds.is_empty(), rule.span + input_reach);
-        let closer =
-            Closer { rule, missing, unread, older, reach, doubted, delay, now, is_enabled, is_read, most };
+        let can_catch_up = self.basis.can_catch_up();
+        let closer = Closer {
+            rule,
+            missing,
+            unread,
+            older,
+            can_catch_up,
+            lines: self.session.lines(),
+            reach,
+            doubted,
+            delay,
+            now,
+            is_enabled,
+            is_silenced: self.session.is_silenced,
+            is_read,
+            most,
+        };
         (closer, pages, not_yet_due)
     }
 
     fn close(&mut self, key: &[String], group: &mut Group, most: usize) -> Vec<Finding> {
         let (missing, now, largest_group) = (self.missing(key), self.now, self.session.largest_group);
         let (reach, mut too_large) = (self.session.lines().reach_of_findings(), None);
+        let has_searched = self.older.has_searched();
+        let (sources, all_held) = (self.session.sources, size_of_val(&group.events[..]));
         let (mut closer, pages, not_yet_due) = self.closer(&missing, now, most);
         let found = closer.alerts(group, |window, time| {
             if let Some(due) = not_yet_due.due(key, time, now) {
                 return Fetched::NotBefore(due);
             }
-            let supersedes = window.iter().any(Event::may_supersede);
-            let times = [if supersedes { widened(time, reach) } else { time }];
-            let presence = pages.seek(key, &times, largest_group.saturating_sub(size_of_val(window)));
+            let may_have_twins = has_searched || window.iter().any(Event::may_supersede);
+            let (wanted, held) = if window.iter().any(|it| sources.may_have_moved(it)) {
+                (TimeRange::ALL, all_held)
+            } else {
+                (if may_have_twins { widened(time, reach) } else { time }, size_of_val(window))
+            };
+            let presence = pages.seek(key, &[wanted], largest_group.saturating_sub(held));
             too_large = (presence == Presence::TooLarge).then_some(time);
             if presence == Presence::Whole { Fetched::Whole } else { Fetched::Coming }
         });

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use spoor_model::{TimeRange, Timestamp};
+use spoor_model::TimeRange;
 
 use super::Correlator;
 use super::bounds::Threshold;
@@ -15,11 +15,20 @@ use super::ranges::{joined, through, widened};
 use super::state::Findings;
 use super::verdict::{Verdict, Window};
 use super::waiting::delay_of;
-use crate::counting::{Counting, Feed, READING, Reading, SomeReadings, stable_hash, value_in_key};
-use crate::{Rule, RuleSet};
+use crate::RuleSet;
+use crate::counting::{Counting, Feed, READING, Reading, stable_hash, value_in_key};
 
 /// What the findings of one pass may take in the rules that read them.
 const PASSED_ON_BYTES: usize = 64 << 20;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Pass {
+    Ordinary,
+    /// The matches were judged once before.
+    Replay,
+    /// A search is under way, and the windows that wait for it are yet to be judged.
+    ForRoom,
+}
 
 /// What a rule must know of the counting rules that it reads.
 #[derive(Default)]
@@ -45,14 +54,15 @@ pub fn input_delays(rules: &RuleSet) -> impl Fn(&str) -> Duration {
 impl Correlator {
     /// One pass over what was observed. Repeat it while `is_unfinished` before storing the state, and again by `next_due`.
     pub fn advance(&mut self, rules: &RuleSet, horizon: &Horizon) -> Vec<Verdict> {
-        self.judge(rules, horizon, false)
+        self.judge(rules, horizon, Pass::Ordinary)
     }
 
-    pub(super) fn judge(&mut self, rules: &RuleSet, horizon: &Horizon, is_replay: bool) -> Vec<Verdict> {
-        // What such a rule misses now would be taken for none once it is enabled again.
-        self.doubt_where(rules, |rule| {
-            !rule.is_enabled() || rules.bases_of(rule).iter().all(|base| !base.is_enabled())
-        });
+    /// In place of `advance` during a search, so that `tidy` can spill what that has found.
+    pub fn advance_for_room(&mut self, rules: &RuleSet, horizon: &Horizon) -> Vec<Verdict> {
+        self.judge(rules, horizon, Pass::ForRoom)
+    }
+
+    pub(super) fn judge(&mut self, rules: &RuleSet, horizon: &Horizon, pass: Pass) -> Vec<Verdict> {
         let mut verdicts = Vec::new();
         let mut inputs = BTreeMap::<&str, Inputs>::new();
         let input_delay = input_delays(rules);
@@ -61,10 +71,11 @@ impl Correlator {
         (self.grown, self.is_unfinished) = (0, false);
         for (rule, counting, output) in rules.counting_in_order() {
             let info = rule.info();
+            let is_replay = pass == Pass::Replay && !self.spared.contains(&info.id);
             let Inputs { missing, is_unfinished } = inputs.remove(&*info.id).unwrap_or_default();
             let mut missing = joined(missing.into_iter().chain(horizon.unsearched.iter().copied()));
-            let (mut found, mut last_reading, mut unrepeated) =
-                (Findings::default(), Reading::default(), None);
+            let (mut found, mut last_reading, mut of_readings) =
+                (Findings::default(), Reading::default(), Vec::new());
             if let Some(state) = self.rules.get_mut(&info.id) {
                 // On part of its inputs it might raise a historical alert that the rest would have made live.
                 // So it waits for them all while it has room, since only what is judged can be spilled.
@@ -81,6 +92,8 @@ impl Correlator {
                         missing: &missing,
                         is_replay,
                         is_enabled: rule.is_enabled(),
+                        is_silenced: !output.alerts && !rules.is_copy(rule),
+                        refiltered: state.basis.refiltered(rules, &info.id),
                         sources: &self.sources,
                         input_spans: &rules.input_spans(rule),
                         room,
@@ -91,10 +104,11 @@ impl Correlator {
                 let copied_at = state.basis.copied_at;
                 found.alerts.retain(|(_, it)| !it.is_replayed || Some(it.shown.line.batch) >= copied_at);
                 last_reading = state.basis.last_reading;
-                if last_reading != Reading::default() {
-                    // A pass at the beginning of time only makes room.
-                    let is_last = !is_unfinished && !found.is_unfinished && horizon.at > Timestamp::MIN;
-                    unrepeated = Some(state.without_repeats(counting, &found.alerts, is_last));
+                if last_reading != Reading::default() && output.alerts {
+                    state.pending.alerts.extend_from_slice(&found.alerts);
+                    if !is_unfinished && !found.is_unfinished && pass != Pass::ForRoom {
+                        of_readings = state.take_pending_alerts(counting);
+                    }
                 }
                 missing.extend(&state.basis.expired.times);
             }
@@ -104,18 +118,19 @@ impl Correlator {
                 let lacks = missing.iter().map(|time| widened(*time, counting.span));
                 reader.missing = joined(lacks.chain(std::mem::take(&mut reader.missing)));
                 reader.is_unfinished |= is_unfinished || found.is_unfinished;
+                if is_replay && self.spared.contains(&feed.rule) {
+                    continue;
+                }
                 let is_of_moments = feed.measure.is_temporal() && counting.is_threshold();
-                let (findings, last_reading) = match &unrepeated {
-                    _ if is_of_moments => (&found.moments, last_reading),
-                    Some(alerts) if feed.gains_by_any_line() => (alerts, Reading::default()),
-                    _ => (&found.alerts, last_reading),
-                };
-                for (key, finding) in findings {
+                let findings = if is_of_moments { &found.moments } else { &found.alerts };
+                for (key, finding) in findings.iter().filter(|(_, it)| !it.was_passed_on) {
                     self.pass_on(rules, (counting, key, last_reading), finding, feed, is_replay);
                 }
             }
-            let is_news = |(_, finding): &(_, Finding)| output.alerts && !finding.is_replayed;
-            for (key, finding) in unrepeated.unwrap_or(found.alerts).into_iter().filter(is_news) {
+            let of_only_reading = found.alerts.into_iter().filter(|_| last_reading == Reading::default());
+            let alerts = (of_only_reading.map(|(key, it)| (key, it, None)))
+                .chain(of_readings.into_iter().map(|(key, it, readings)| (key, it, Some(readings))));
+            for (key, finding, readings) in alerts.filter(|(_, it, _)| output.alerts && !it.is_replayed) {
                 let Finding { shown, value, first, last, sources, times_guessed, .. } = finding;
                 let group = counting.group_by.iter().cloned().chain([READING.to_owned()]).zip(key).collect();
                 verdicts.push(Verdict {
@@ -125,7 +140,10 @@ impl Correlator {
                     window: Window { group, value, time: through(first, last) },
                     sources,
                     times_guessed,
-                    is_derived: shown.origin == Origin::Finding,
+                    readings,
+                    life: rules.life(&info.id).and_then(|it| it.mark()),
+                    may_share_line: shown.origin == Origin::Finding
+                        || rules.life(&info.id).is_some_and(|it| it.recut_at.is_some()),
                 });
             }
         }
@@ -134,7 +152,7 @@ impl Correlator {
 
     /// Makes a finding of a group of the rule `inner` a match of the rule that reads it. That keeps the readings up to
     /// `last` apart.
-    fn pass_on(
+    pub(super) fn pass_on(
         &mut self,
         rules: &RuleSet,
         (inner, key, last): (&Counting, &[String], Reading),
@@ -148,12 +166,10 @@ impl Correlator {
         };
         let values = inner.values_in(key);
         if last != Reading::default() {
-            let own = last.and_earlier().filter(|it| it.key(values) == key).collect();
-            tally.readings = Some(Box::new(SomeReadings { last, own }));
+            tally.readings = Some(Box::new(inner.readings_of(key, last)));
         }
         let Finding { shown, sources, .. } = finding;
         let mut event = Event {
-            source: sources.as_ref().filter(|all| all.len() == 1).and_then(|all| all.first().copied()),
             line: shown.line,
             file: shown.file,
             record: shown.record,
@@ -162,6 +178,9 @@ impl Correlator {
             is_time_guessed: finding.times_guessed,
             ..Event::new(finding.last, finding.at)
         };
+        if let Some(sources) = sources.as_ref().filter(|all| all.len() == 1 || !self.keeps_to_fourth_format) {
+            event.set_sources(sources);
+        }
         if !feed.measure.is_temporal() {
             (event.file, event.record) = (stable_hash(&values), finding.first.0 as u64);
         }
@@ -178,16 +197,15 @@ impl Correlator {
         })
     }
 
-    /// Matches of some rules were lost unread, and may have belonged in any window of theirs that waits to close.
-    pub fn doubt_waiting(&mut self, rules: &RuleSet, is_lost: impl Fn(&str) -> bool) {
-        self.doubt_where(rules, |rule| rules.bases_of(rule).iter().any(|base| is_lost(&base.info().id)));
-    }
-
-    fn doubt_where(&mut self, rules: &RuleSet, is_hit: impl Fn(&Rule) -> bool) {
-        for (rule, ..) in rules.counting_in_order().filter(|(rule, it, _)| !it.is_threshold() && is_hit(rule))
-        {
-            if let Some(state) = self.rules.get_mut(&rule.info().id) {
-                state.doubt_waiting(self.newest_batch);
+    /// Matches of some rules could not be read, so the lines are searched for before any verdict that they could undo.
+    pub fn note_lost(&mut self, rules: &RuleSet, is_lost: impl Fn(&str) -> bool) {
+        for (rule, ..) in rules.counting_in_order().filter(|(_, counting, _)| counting.can_be_undone()) {
+            if let Some(state) = self.rules.get_mut(&rule.info().id)
+                && rules.bases_of(rule).iter().any(|base| is_lost(&base.info().id))
+            {
+                state.basis.doubt(self.newest_batch..=self.newest_batch);
+                state.older.start_over();
+                state.older.forget(&[TimeRange::ALL]);
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::counting::{Counting, stable_hash};
+use crate::counting::{Counting, Feed, stable_hash};
 use crate::{Rule, RuleSet};
 
 impl RuleSet {
@@ -59,8 +59,8 @@ impl RuleSet {
         self.position(rule).is_some_and(|at| self.copies.contains(&at))
     }
 
-    /// Whether another rule reads this counting rule's findings.
-    pub(crate) fn is_counted(&self, id: &str) -> bool {
-        self.linked.by_id.get(id).is_some_and(|&index| !self.linked.links[index].findings.feeds.is_empty())
+    /// The links to the rules that read this counting rule.
+    pub(crate) fn feeds_of_findings(&self, id: &str) -> &[Feed] {
+        self.linked.by_id.get(id).map_or(&[], |&index| &self.linked.links[index].findings.feeds)
     }
 }

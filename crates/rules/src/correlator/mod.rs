@@ -31,9 +31,11 @@ mod pieces;
 mod ranges;
 mod readings;
 mod recovery;
+mod recutting;
 mod repeats;
 mod replaced;
 mod retention;
+mod searching;
 mod sequence;
 mod sharding;
 mod sliding;
@@ -45,15 +47,16 @@ mod verdict;
 mod waiting;
 mod weight;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub use basis::Expired;
 pub use event::LinePlace;
 pub use horizon::{Horizon, SourceLag};
 pub use observing::Observed;
-pub use recovery::Recovery;
+pub use recovery::{RecordedWindow, Recovery};
 use replaced::Sources;
+pub use searching::OlderSearch;
 use serde::{Deserialize, Serialize};
 use sharding::Scope;
 pub use sharding::{Family, HashRange, ShardedRule};
@@ -61,7 +64,7 @@ pub use spilled::SpilledPage;
 use spoor_model::Timestamp;
 use state::RuleState;
 use stored::Stored;
-pub use stored::{Changes, Unstored};
+pub use stored::{Appendix, Changes, Unstored};
 pub use tidying::Limits;
 pub use verdict::{CountedAlert, Line, Verdict, Window};
 pub(crate) use waiting::GRACE;
@@ -86,6 +89,12 @@ pub struct Correlator {
     grown: usize,
     #[serde(skip)]
     is_unfinished: bool,
+    /// Nodes of format 4 may have to read the windows.
+    #[serde(skip)]
+    pub keeps_to_fourth_format: bool,
+    /// The rules that keep their windows through the rebuild that is under way.
+    #[serde(skip)]
+    pub spared: BTreeSet<String>,
 }
 
 impl Correlator {

@@ -1,44 +1,68 @@
-//! Lines that were indexed before their rule was saved, in a live window that is about to alert.
+//! Lines that were indexed before their rule was saved, in a window that is about to alert.
 //!
-//! "Fewer than three" may be false with them, and a live verdict cannot wait for someone to index them again. So the
-//! caller searches for them. The search also finds the lines that the rule has been shown, and each counts once.
+//! "Fewer than three" may be false with them, and so may a sum, and a live verdict cannot wait for someone to index them
+//! again. So the caller searches for them (see `searching`). That also finds what the rule has been shown, and each
+//! line or finding counts once. So nothing has to tell which lines are the older ones.
 //!
-//! No search gives another counting rule's findings. A rule that reads those withholds its verdicts at the times of
-//! older lines, and learns which lie ahead from one *survey*, as soon as the files from before its save are indexed.
+//! That pairing is exact only if the search is later than the match. So a new match at a time at which lines were found
+//! has that time searched again, and of equal lines only the latest search's count.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::hash::Hash;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spoor_model::{TimeRange, Timestamp};
 
-use super::Correlator;
 use super::basis::add_time;
 use super::event::{Event, Origin};
+use super::judge::Lines;
 use super::ranges::{joined, overlaps, without};
+use crate::Tally;
 
 /// One rule's searches. A rebuild loses what they found, and so must make them again.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Older {
     searched: Vec<TimeRange>,
+    #[serde(skip)]
+    pub course: Course,
+    /// Covers the matches that have come at those times since.
+    #[serde(skip)]
+    outdated: Vec<TimeRange>,
     has_tried: bool,
-    /// By the stopwatch.
-    pub survey_at: Option<Timestamp>,
+    /// Only nodes of format 4 read it.
+    survey_at: Option<Timestamp>,
     /// By the stopwatch, after a search that failed. Until then, verdicts that need one are withheld.
-    retry_at: Option<Timestamp>,
-    /// The times of the older lines, less those searched.
+    pub retry_at: Option<Timestamp>,
+    /// The times on which the older lines bear, less those searched.
     #[serde(skip)]
-    unknown: Vec<TimeRange>,
+    pub unknown: Vec<TimeRange>,
     #[serde(skip)]
-    is_searchable: bool,
+    pub wanted: Vec<TimeRange>,
+    /// In the windows of a search for this rule: what it would have counted.
     #[serde(skip)]
-    wanted: Vec<TimeRange>,
+    pub found: Option<Vec<(Tally, Event)>>,
 }
 
-/// The times of the lines that a live window may lack.
-pub struct OlderLines {
-    pub times: Vec<TimeRange>,
-    pub is_searchable: bool,
-    pub to_survey: Option<TimeRange>,
+/// What is stored of the searches in the [`super::Appendix`]. Without it they are made again.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Course {
+    /// How many have ended. What one finds has no place in a batch, and has the search's number as its `entry`.
+    pub searches: u32,
+    /// Covers every line that they found.
+    found_times: Vec<TimeRange>,
+    has_looked_ahead: bool,
+    files: OlderFiles,
+}
+
+/// Those that were being indexed when the rule was saved. It is not shown them, and a search may be too early for them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+enum OlderFiles {
+    #[default]
+    Unknown,
+    /// By the stopwatch.
+    LandedBy(Timestamp),
+    Indexed,
 }
 
 #[derive(PartialEq)]
@@ -54,10 +78,6 @@ impl Older {
         self.has_tried
     }
 
-    pub fn is_searchable(&self) -> bool {
-        self.is_searchable
-    }
-
     pub fn wants_a_search(&self) -> bool {
         !self.wanted.is_empty()
     }
@@ -66,33 +86,139 @@ impl Older {
         self.retry_at.is_some_and(|due| due <= now)
     }
 
-    /// Whether the verdicts that a failed search withheld are to be looked at again.
-    pub fn follow(&mut self, lines: &OlderLines, now: Timestamp, complete_at: Option<Timestamp>) -> bool {
-        self.unknown = lines.times.iter().flat_map(|time| without(*time, &self.searched)).collect();
-        self.is_searchable = lines.is_searchable;
-        self.survey_at = lines.to_survey.map(|_| self.survey_at.max(self.retry_at).unwrap_or(now));
-        let survey = lines.to_survey.filter(|_| self.survey_at <= complete_at);
-        survey.into_iter().for_each(|time| self.wanted = vec![time]);
-        self.retry_at.take_if(|due| *due <= now).is_some() || survey.is_some()
+    /// For a rule that has missed lines since its searches, as a disabled one does.
+    pub fn start_over(&mut self) {
+        (self.searched, self.course.has_looked_ahead, self.course.files) = Default::default();
+    }
+
+    /// Until the older files are all indexed, a search serves one round.
+    pub fn begin_round(&mut self, now: Timestamp, complete_at: Timestamp) {
+        let landed_by = match self.course.files {
+            OlderFiles::Unknown => now,
+            OlderFiles::LandedBy(time) => time,
+            OlderFiles::Indexed => return,
+        };
+        self.start_over();
+        self.course.files =
+            if landed_by < complete_at { OlderFiles::Indexed } else { OlderFiles::LandedBy(landed_by) };
+    }
+
+    pub fn follow(&mut self, times: &[TimeRange]) {
+        self.unknown = times.iter().flat_map(|time| without(*time, &self.searched)).collect();
     }
 
     pub fn ask(&mut self, time: TimeRange) -> Knowledge {
         if !overlaps(&self.unknown, time) {
             Knowledge::Whole
-        } else if self.is_searchable && self.retry_at.is_none() {
+        } else if self.retry_at.is_none() {
             add_time(&mut self.wanted, time);
-            Knowledge::Coming
-        } else if !self.is_searchable && !self.wanted.is_empty() {
+            self.has_tried = true;
             Knowledge::Coming
         } else {
             Knowledge::Lacking
         }
     }
+
+    /// What is unknown from `date` on, the first time that it is asked.
+    pub fn look_ahead(&mut self, date: Timestamp) -> Option<TimeRange> {
+        let ahead = TimeRange { from: date, to: self.unknown.last()?.to };
+        (!std::mem::replace(&mut self.course.has_looked_ahead, true) && !ahead.is_empty()).then_some(ahead)
+    }
+
+    pub fn note_line(&mut self, event: &Event) {
+        match event.origin {
+            Origin::Searched => cover(&mut self.course.found_times, event.time),
+            Origin::Recorded if overlaps(&self.course.found_times, TimeRange::at(event.time)) => {
+                cover(&mut self.outdated, event.time);
+            }
+            _ => {}
+        }
+    }
+
+    /// The times to search again now. While searches fail they only become unknown.
+    pub fn take_outdated(&mut self) -> Vec<TimeRange> {
+        let times = std::mem::take(&mut self.outdated);
+        self.forget(&times);
+        if self.retry_at.is_none() { times } else { Vec::new() }
+    }
+
+    pub fn forget(&mut self, times: &[TimeRange]) {
+        if !times.is_empty() {
+            self.searched = self.searched.iter().flat_map(|it| without(*it, times)).collect();
+            self.unknown = joined(self.unknown.iter().chain(times).copied());
+        }
+    }
+
+    pub fn note_searched(&mut self, times: Vec<TimeRange>) {
+        self.course.searches += 1;
+        self.searched = joined(times.into_iter().chain(self.searched.drain(..)));
+        let unknown = std::mem::take(&mut self.unknown);
+        self.follow(&unknown);
+    }
 }
 
-/// Leaves out each line that a search found and that was also recorded, one for one.
-pub fn without_twins(events: &[Event]) -> Vec<&Event> {
-    let line = |it: &Event| (it.source, it.time, it.text, it.value);
+/// Past the limit, the two nearest ranges become one. That can only cost a search.
+fn cover(times: &mut Vec<TimeRange>, time: Timestamp) {
+    const MOST_RANGES: usize = 16;
+    if overlaps(times, TimeRange::at(time)) {
+        return;
+    }
+    times.insert(times.partition_point(|it| it.from < time), TimeRange::at(time));
+    if times.len() > MOST_RANGES
+        && let Some(at) = (1..times.len()).min_by_key(|at| times[*at].from.since(times[at - 1].to))
+    {
+        times[at - 1].to = times.remove(at).to;
+    }
+}
+
+/// What equal lines share. A file may have another name, and a line another number, each time that it is found.
+fn line(event: &Event) -> impl Hash + Eq + use<> {
+    (event.source, event.time, event.text, event.value)
+}
+
+/// A search finds all of some equal lines, so it takes the place of every earlier one that found any.
+pub fn drop_found_again(events: &mut Vec<Event>) {
+    let mut latest = HashMap::new();
+    for event in events.iter().filter(|it| it.origin == Origin::Searched) {
+        let search = latest.entry(line(event)).or_insert(0);
+        *search = event.line.entry.max(*search);
+    }
+    if !latest.is_empty() {
+        events.retain(|it| it.origin != Origin::Searched || latest[&line(it)] == it.line.entry);
+    }
+}
+
+impl Lines<'_> {
+    /// Whether the rule was given it before its filters last changed.
+    pub fn is_of_other_filters(&self, event: &Event) -> bool {
+        !event.origin.is_searched() && self.refiltered.is_some_and(|it| event.line.batch <= it.after)
+    }
+
+    /// Each once. A window is judged under the present filters alone, so a match from before them counts only if the
+    /// search of its time finds it too, or cannot.
+    pub fn that_count<'a>(&self, events: &'a [Event], unsearched: &[TimeRange]) -> Vec<&'a Event> {
+        let mut all = without_twins(events, self.input_spans);
+        if all.iter().any(|it| self.is_of_other_filters(it)) {
+            let lines = HashSet::<_>::from_iter(events.iter().filter(|it| it.origin.is_searched()).map(line));
+            let paired = pair_findings(events, self.input_spans).into_values().flatten();
+            let findings = HashSet::<_>::from_iter(paired.map(|at| (events[at].input, events[at].order())));
+            all.retain(|it| {
+                !self.is_of_other_filters(it)
+                    || overlaps(unsearched, TimeRange::at(it.time))
+                    || it.sources().iter().any(|source| self.sources.is_removed(*source))
+                    || if it.origin.is_finding() {
+                        findings.contains(&(it.input, it.order()))
+                    } else {
+                        lines.contains(&line(it))
+                    }
+            });
+        }
+        all
+    }
+}
+
+/// Leaves out each line or finding that a search found and that the rule also has, one for one. `spans` are the inputs'.
+pub fn without_twins<'a>(events: &'a [Event], spans: &[Duration]) -> Vec<&'a Event> {
     let searched = events.iter().filter(|it| it.origin == Origin::Searched);
     let mut twins = HashMap::<_, usize>::from_iter(searched.map(|it| (line(it), 0)));
     for event in events.iter().filter(|it| it.origin == Origin::Recorded) {
@@ -101,40 +227,35 @@ pub fn without_twins(events: &[Event]) -> Vec<&Event> {
         }
     }
     let mut has_twin = |it: &Event| twins.get_mut(&line(it)).filter(|left| **left > 0).map(|left| *left -= 1);
-    events.iter().filter(|it| it.origin != Origin::Searched || has_twin(it).is_none()).collect()
+    let findings = pair_findings(events, spans);
+    let counts = |(at, event): &(usize, &Event)| match event.origin {
+        Origin::Searched => has_twin(event).is_none(),
+        Origin::SearchedFinding => findings.get(at) == Some(&None),
+        _ => true,
+    };
+    events.iter().enumerate().filter(counts).map(|(_, event)| event).collect()
 }
 
-impl Correlator {
-    /// Each rule whose matches are to be searched for before the next pass, with their times.
-    ///
-    /// From `date` on there is next to nothing to find, so that is searched too, and no later window needs a search.
-    pub fn take_wanted_searches(&mut self, date: Timestamp) -> Vec<(String, Vec<TimeRange>)> {
-        let wanting = self.rules.iter_mut().filter(|(_, state)| !state.older.wanted.is_empty());
-        let search = |older: &mut Older| {
-            if !older.is_searchable {
-                return std::mem::take(&mut older.wanted);
-            }
-            let wanted = older.wanted.drain(..).chain([TimeRange { from: date, to: Timestamp::MAX }]);
-            joined(wanted.flat_map(|time| older.unknown.iter().map(move |it| it.intersect(time))))
-        };
-        wanting.map(|(id, state)| (id.clone(), search(&mut state.older))).collect()
+/// The position of each finding that a search gave, and of the rule's own for that burst. Two are of one burst if either
+/// would have muted the other.
+pub fn pair_findings(events: &[Event], spans: &[Duration]) -> BTreeMap<usize, Option<usize>> {
+    let of = |origin| {
+        let all = events.iter().enumerate().filter(move |(_, it)| it.origin == origin);
+        all.map(|(at, it)| (((it.input, it.file, it.value), Timestamp(it.record as i64)), at))
+    };
+    let (searched, mut pairs) = (BTreeMap::from_iter(of(Origin::SearchedFinding)), BTreeMap::new());
+    if searched.is_empty() {
+        return pairs;
     }
-
-    /// Ends a search of `time`, of which `gaps` could not be read.
-    pub fn note_searched(&mut self, rule: &str, time: TimeRange, gaps: Vec<TimeRange>, retry_at: Timestamp) {
-        let Some(state) = self.rules.get_mut(rule) else { return };
-        let (older, gaps) = (&mut state.older, joined(gaps));
-        if !older.is_searchable {
-            let ahead = &mut state.basis.lines_ahead;
-            ahead.is_known = !without(time, &gaps).is_empty();
-            match ahead.is_known {
-                true => gaps.into_iter().for_each(|gap| ahead.add(gap)),
-                false => older.retry_at = Some(retry_at),
-            }
-            return;
+    let (mut own, mut muted_through) = (BTreeMap::from_iter(of(Origin::Finding)), None);
+    for ((group @ (input, ..), start), at) in searched {
+        if Some((group, start)) <= muted_through {
+            continue;
         }
-        older.searched = joined(without(time, &gaps).into_iter().chain(older.searched.drain(..)));
-        older.retry_at = overlaps(&gaps, time).then_some(retry_at).or(older.retry_at);
-        older.has_tried = true;
+        let span = spans.get(usize::from(input)).copied().unwrap_or_default();
+        muted_through = Some((group, start.plus(span)));
+        let twin = own.range((group, start.minus(span))..=(group, start.plus(span))).next().map(|it| *it.0);
+        pairs.insert(at, twin.and_then(|it| own.remove(&it)));
     }
+    pairs
 }

@@ -80,7 +80,7 @@ struct Page {
     summary: Summary,
     /// The positions of the pieces that it no longer stands for.
     taken: BTreeSet<u32>,
-    /// Its windows that wait may lack matches.
+    /// Only nodes of format 4 read it.
     is_doubted: bool,
     /// Of the pieces that it stood for when it was last read whole.
     #[serde(skip)]
@@ -324,12 +324,7 @@ impl Pages {
         };
         let own = page.pieces_of(&stored, key_hash(key));
         page.listed.insert(key_hash(key), own.iter().map(|(_, piece)| piece.listed()).collect());
-        let mut pieces =
-            Vec::from_iter(own.into_iter().filter(|(_, it)| it.key == key).map(|(_, it)| it.group));
-        if page.is_doubted {
-            pieces.iter_mut().for_each(|piece| _ = piece.doubt_waiting());
-        }
-        pieces
+        own.into_iter().filter(|(_, it)| it.key == key).map(|(_, it)| it.group).collect()
     }
 
     fn chores_where(&mut self, is_hit: impl Fn(&Summary) -> bool) -> impl Iterator<Item = &mut Chore> {
@@ -358,18 +353,6 @@ impl Pages {
         if self.summaries().filter(|it| is_small(it)).count() > MOST_SMALL_PAGES {
             self.chores_where(is_small).for_each(|it| it.takes_all = true);
         }
-    }
-
-    /// The earliest batch of a match for which that is news.
-    pub fn doubt_waiting(&mut self) -> Option<u64> {
-        let trusted = self.all.iter_mut().filter(|(_, page)| !page.is_doubted && page.summary.due.is_some());
-        let doubt = |(name, page): (&Name, &mut Page)| {
-            let batch = page.summary.awaited_batch?;
-            page.is_doubted = true;
-            self.unstored.insert(*name);
-            Some(batch)
-        };
-        trusted.filter_map(doubt).min()
     }
 
     /// What is cached of each page: its last use, the size, and a way to drop it.
@@ -440,8 +423,7 @@ impl Pages {
         };
         let chore = if std::mem::take(&mut page.is_sought) { None } else { page.chore.take() };
         let Chore { due_by, releases, takes_all } = chore.unwrap_or_default();
-        let (hashes, is_doubted) =
-            (BTreeSet::from_iter(std::mem::take(&mut page.sought_for)), page.is_doubted);
+        let hashes = BTreeSet::from_iter(std::mem::take(&mut page.sought_for));
         let is_for_few = chore.is_none()
             && page.summary.withheld == 0
             && page.keys.as_ref().is_some_and(|keys| {
@@ -483,12 +465,6 @@ impl Pages {
         if !self.all.values().any(|page| page.is_sought) {
             self.sought = HashMap::new();
         }
-        let unpack = |(_, Piece { key, mut group, .. })| {
-            if is_doubted {
-                Group::doubt_waiting(&mut group);
-            }
-            (key, group)
-        };
-        taken.into_iter().map(unpack).collect()
+        taken.into_iter().map(|(_, piece)| (piece.key, piece.group)).collect()
     }
 }

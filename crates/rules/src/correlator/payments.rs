@@ -77,13 +77,16 @@ impl Chunk {
 
     /// As matches that have been judged, and have no line.
     pub fn events(&self) -> impl Iterator<Item = Event> {
-        self.payments().map(|(time, number)| Event {
-            source: self.source,
-            exact: Some(Box::new(Exact { number, count: 1 })),
-            kind: Kind::Live,
-            progress: Progress::Judged,
-            ..Event::new(time, self.arrived)
+        self.payments().map(|(time, number)| {
+            let event = Event::new(time, self.arrived).with_exact(Some(Exact { number, count: 1 }));
+            Event { source: self.source, kind: Kind::Live, progress: Progress::Judged, ..event }
         })
+    }
+
+    /// With only the payments of some instants, if it has any.
+    pub fn only(&self, keep: impl Fn(Timestamp) -> bool) -> Option<Self> {
+        let rest = Vec::from_iter(self.payments().filter(|(time, _)| keep(*time)));
+        (!rest.is_empty()).then(|| Self::new(&rest, self.source, self.arrived, self.batch))
     }
 
     pub fn bytes(&self) -> usize {
@@ -128,11 +131,7 @@ impl Payments {
             if chunk.source != Some(source) || instants.range(chunk.first..=chunk.last).next().is_none() {
                 return true;
             }
-            let rest = Vec::from_iter(chunk.payments().filter(|(time, _)| !instants.contains(time)));
-            if !rest.is_empty() {
-                *chunk = Chunk::new(&rest, chunk.source, chunk.arrived, chunk.batch);
-            }
-            !rest.is_empty()
+            chunk.only(|time| !instants.contains(&time)).map(|rest| *chunk = rest).is_some()
         });
     }
 

@@ -1,10 +1,10 @@
 //! What a rule that counts several readings carries from one pass to the next. See `readings`.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
-use spoor_model::{ObjectId, Timestamp};
+use spoor_model::ObjectId;
 
-use super::event::{Event, Kind};
+use super::event::Event;
 use super::group::Finding;
 use crate::counting::{Reading, SomeReadings};
 
@@ -21,9 +21,10 @@ pub struct Addition {
 pub struct Pending {
     /// The pages whose pieces are yet to be cloned, each with the last reading that it has.
     pub pages: BTreeMap<ObjectId, Reading>,
+    /// Those pages were cut for another window. See `recutting`.
+    pub is_recutting: bool,
     /// They bring a reading while a large group is scanned, when no match may move.
     pub additions: Vec<Addition>,
-    /// They wait for the default reading's, which are preferred.
+    /// They wait until it is known which other readings give them too.
     pub alerts: Vec<(Vec<String>, Finding)>,
-    pub raised: HashSet<(Vec<String>, [Timestamp; 2], u64, Kind)>,
 }

@@ -83,6 +83,11 @@ impl Group {
         (end, self.parts(rule).filter(|part| part.time.from < end).map(|part| part.bytes).sum())
     }
 
+    /// For a piece that was changed outside a pass, so that one looks at its windows.
+    pub fn fall_due_unless_settled(&mut self, rule: &Counting, now: Timestamp) {
+        self.due = (!units(&self.events, rule).all(|unit| is_settled(unit, rule))).then_some(now);
+    }
+
     /// Takes out what starts before that time.
     pub fn split_before(&mut self, rule: &Counting, end: Timestamp) -> Self {
         let earlier = units(&self.events, rule).take_while(|unit| unit[0].time < end);
@@ -125,8 +130,7 @@ impl Group {
     pub fn join(&mut self, piece: Self) {
         self.events.reserve_exact(piece.events.len());
         self.events.extend(piece.events);
-        self.alerted.0.extend(piece.alerted.0);
-        self.alerted.0.sort_by_key(|stretch| stretch.first);
+        self.alerted.join(piece.alerted);
         if let Some(packed) = piece.packed {
             self.packed.get_or_insert_default().join(*packed);
         }

@@ -4,19 +4,26 @@
 //! readings. A rule starts with one. When a line brings another, that begins as a clone of the reading with which it
 //! has agreed so far. A window that several readings find alike alerts once.
 
-use std::collections::HashSet;
-
+use indexmap::IndexMap;
 use spoor_model::ObjectId;
 
 use super::group::{Finding, Group};
-use super::pending::{Addition, Pending};
+use super::pending::Addition;
 use super::state::RuleState;
-use crate::counting::{Counting, Reading};
+use crate::counting::{Counting, Reading, SomeReadings};
 
 impl Counting {
     /// The `group-by` values in a group's key.
     pub(super) fn values_in<'a>(&self, key: &'a [String]) -> &'a [String] {
         &key[..self.group_by.len().min(key.len())]
+    }
+
+    /// Which of the readings up to `last` the group is of.
+    pub(super) fn readings_of(&self, key: &[String], last: Reading) -> SomeReadings {
+        SomeReadings {
+            last,
+            own: last.and_earlier().filter(|it| it.key(self.values_in(key)) == key).collect(),
+        }
     }
 }
 
@@ -48,27 +55,35 @@ impl RuleState {
         }
     }
 
-    fn clone_groups(&mut self, rule: &Counting, step @ [old, new]: [Reading; 2]) {
+    pub fn clone_groups(&mut self, rule: &Counting, step @ [old, new]: [Reading; 2]) {
         self.basis.last_reading = new;
         let made = Vec::from_iter(self.groups.iter().flat_map(|(key, group)| clones(rule, key, group, step)));
         made.into_iter().for_each(|(key, group)| self.groups.join(key, group));
         let made =
             Vec::from_iter(self.rewritten.iter().flat_map(|(key, piece)| clones(rule, key, piece, step)));
         self.rewritten.extend(made);
+        self.take_back_all_pages(old);
+    }
+
+    /// `last_reading` is the last that they have.
+    pub fn take_back_all_pages(&mut self, last_reading: Reading) {
         for page in self.pages.objects() {
-            self.pending.pages.entry(page).or_insert(old);
+            self.pending.pages.entry(page).or_insert(last_reading);
         }
         self.pages.want_all();
     }
 
-    /// A page's pieces, with their clones for the readings that have come since it was written.
-    pub fn with_clones(
+    /// A page's pieces, fitted to the rule's window and with their clones for the readings that have come since it was written.
+    pub fn brought_up_to_date(
         &self,
         rule: &Counting,
         page: ObjectId,
         mut pieces: Vec<(Vec<String>, Group)>,
     ) -> Vec<(Vec<String>, Group)> {
         if let Some(&old) = self.pending.pages.get(&page) {
+            if self.pending.is_recutting {
+                pieces.iter_mut().for_each(|(_, piece)| piece.recut(rule));
+            }
             let step = [old, self.basis.last_reading];
             pieces.extend(Vec::from_iter(
                 pieces.iter().flat_map(|(key, piece)| clones(rule, key, piece, step)),
@@ -88,38 +103,27 @@ impl RuleState {
             && !self.pages.objects().any(|it| self.pending.pages.contains_key(&it))
         {
             self.pending.pages.clear();
+            self.pending.is_recutting = false;
         }
         for addition in std::mem::take(&mut self.pending.additions) {
             self.add_under_readings(rule, addition);
         }
     }
 
-    /// Leaves out those that another reading gives too. Such windows fall due together, so one round finds them all.
-    pub fn without_repeats(
-        &mut self,
-        rule: &Counting,
-        found: &[(Vec<String>, Finding)],
-        is_last: bool,
-    ) -> Vec<(Vec<String>, Finding)> {
-        let Pending { alerts, raised, .. } = &mut self.pending;
-        let (mut ready, others): (Vec<_>, Vec<_>) =
-            found.iter().cloned().partition(|(key, _)| key.len() == rule.group_by.len());
-        alerts.extend(others);
-        if is_last {
-            alerts.sort_by(|(a, _), (b, _)| a.cmp(b));
-            ready.extend(std::mem::take(alerts));
+    /// Each once, with the readings that give it. Such windows fall due together, so one round finds them all.
+    pub fn take_pending_alerts(&mut self, rule: &Counting) -> Vec<(Vec<String>, Finding, SomeReadings)> {
+        let (mut found, last) = (std::mem::take(&mut self.pending.alerts), self.basis.last_reading);
+        // That puts the default reading first, so an alert names another only if it must.
+        found.sort_by(|(a, _), (b, _)| a.cmp(b));
+        let mut alerts = IndexMap::<_, _>::new();
+        for (key, it) in found {
+            let window =
+                (rule.values_in(&key).to_vec(), [it.first, it.last], it.value.to_bits(), it.shown.kind);
+            let own = rule.readings_of(&key, last).own;
+            let (.., readings) =
+                alerts.entry(window).or_insert((key, it, SomeReadings { last, own: Vec::new() }));
+            readings.own.extend(own);
         }
-        ready.retain(|(key, it)| {
-            raised.insert((
-                rule.values_in(key).to_vec(),
-                [it.first, it.last],
-                it.value.to_bits(),
-                it.shown.kind,
-            ))
-        });
-        if is_last {
-            *raised = HashSet::new();
-        }
-        ready
+        alerts.into_values().collect()
     }
 }

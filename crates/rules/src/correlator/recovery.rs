@@ -1,26 +1,39 @@
 //! Rebuilding the windows from the recorded matches and alerts, after a loss or an upgrade.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{RuleInfo, Timestamp};
+use spoor_model::{RuleInfo, SourceId, Timestamp};
 
 use super::Correlator;
 use super::basis::{Basis, Expired};
-use super::event::Kind;
-use super::group::Stretch;
+use super::event::{Event, Kind, file_hash};
+use super::group::{Finding, Stretch};
 use super::horizon::Horizon;
+use super::judging::Pass;
 use super::observing::{Intake, Observed};
 use super::replaced::{Removals, Sources};
 use super::state::RuleState;
-use super::verdict::Window;
-use crate::{RuleSet, Tally};
+use super::verdict::{Verdict, Window};
+use crate::counting::Feed;
+use crate::{RuleSet, SomeReadings, Tally};
 
 /// What a rebuild must know beside the recorded matches. It is small, and changes seldom.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Recovery {
     rules: BTreeMap<String, Basis>,
     removals: Removals,
+}
+
+/// What was recorded of a counting rule's alert, beside its line.
+pub struct RecordedWindow {
+    pub window: Window,
+    /// The names of its matches' sources, if they are known.
+    pub sources: Vec<String>,
+    pub times_guessed: bool,
+    /// None if its rule had only one.
+    pub readings: Option<SomeReadings>,
 }
 
 impl Recovery {
@@ -64,12 +77,13 @@ impl Correlator {
         self.take(rules, seen, tallies, now, Intake::Replayed);
     }
 
-    /// Takes an alert that was recorded, in its place among the matches.
+    /// Takes an alert that was recorded, in its place among the matches. `sources` are those that it names, if known.
     pub fn recall(
         &mut self,
         rules: &RuleSet,
         rule: &RuleInfo,
-        window: &Window,
+        RecordedWindow { window, times_guessed, readings, .. }: &RecordedWindow,
+        sources: Option<BTreeSet<SourceId>>,
         seen: Observed<'_>,
         at: Timestamp,
     ) {
@@ -79,7 +93,10 @@ impl Correlator {
         };
         let key = Vec::from_iter(window.group.iter().map(|(_, value)| value.clone()));
         // The original may be ahead of a copy, which has yet to pass that finding on.
-        if !self.scope.has(&rule.id, &key) || rules.get(&rule.id).is_some_and(|it| rules.is_copy(it)) {
+        if self.spared.contains(&rule.id)
+            || !self.scope.has(&rule.id, &key)
+            || rules.get(&rule.id).is_some_and(|it| rules.is_copy(it))
+        {
             return;
         }
         let matches = state.groups.get(&key);
@@ -88,25 +105,60 @@ impl Correlator {
         if !is_current && matches.is_none() && state.pages.is_empty() {
             return;
         }
-        // Such a threshold is judged again, since the rules that read it need its findings.
-        if counting.is_threshold() && rules.is_counted(&rule.id) {
+        // A silenced threshold is judged again, since the rules that read it need its findings.
+        if counting.is_threshold()
+            && !rules.feeds_of_findings(&rule.id).is_empty()
+            && rules.get(&rule.id).is_some_and(|it| !rules.alerts_by_itself(it))
+        {
             return;
         }
         let batches = matches.into_iter().flat_map(|group| group.batches(Timestamp::MIN));
         let batch = batches.max().unwrap_or(seen.line.batch);
         self.oldest_batch = self.oldest_batch.into_iter().chain([batch]).min();
         let (first, kind) = (window.time.from, Kind::of(seen.historical));
-        // It may have stood for any of the readings.
-        for reading in state.basis.last_reading.and_earlier() {
-            state.groups.update(reading.key(counting.values_in(&key)), |group| {
-                group.alerted.add(Stretch { first, last: first.plus(counting.span), kind, at, batch });
+        // A rule that reads another may not have been given the findings yet that bring those readings.
+        let old = state.basis.last_reading;
+        let last = readings.as_ref().map_or(old, |it| it.last.at_least(old));
+        if last != old {
+            state.clone_groups(counting, [old, last]);
+        }
+        let own = last.and_earlier().filter(|it| readings.as_ref().is_none_or(|some| some.has(*it)));
+        let keys = Vec::from_iter(own.map(|it| it.key(counting.values_in(&key))));
+        for key in &keys {
+            state.groups.update(key.clone(), |group| {
+                group.alerted.add(Stretch {
+                    first,
+                    last: first.plus(counting.span),
+                    kind,
+                    at,
+                    batch,
+                    is_silent: false,
+                });
                 group.changed = true;
             });
+        }
+        // Muted, the window is not found again, so the rules that read this one get it from the alert.
+        let Observed { line, source, file, record, time, .. } = seen;
+        let finding = Finding {
+            shown: Event { line, file: file_hash(source, file, 0), record, kind, ..Event::new(time, at) },
+            value: window.value,
+            first,
+            last: window.time.to.minus(Duration::from_nanos(1)),
+            sources,
+            times_guessed: *times_guessed,
+            at,
+            is_replayed: true,
+            was_passed_on: false,
+        };
+        let is_of_moments = |feed: &&Feed| feed.measure.is_temporal() && counting.is_threshold();
+        for feed in rules.feeds_of_findings(&rule.id).iter().filter(|it| !is_of_moments(it)) {
+            keys.iter().for_each(|key| self.pass_on(rules, (counting, key, last), &finding, feed, true));
         }
     }
 
     /// In place of `advance` while rebuilding. Windows that wait to close wait again, and only they can alert later.
-    pub fn advance_silently(&mut self, rules: &RuleSet, largest_group: usize) {
-        self.judge(rules, &Horizon { largest_group, ..Horizon::at(Timestamp::MIN) }, true);
+    /// The verdicts are of the rules that are spared.
+    pub fn advance_silently(&mut self, rules: &RuleSet, largest_group: usize) -> Vec<Verdict> {
+        self.judge(rules, &Horizon { largest_group, ..Horizon::at(Timestamp::MIN) }, Pass::Replay)
     }
 }

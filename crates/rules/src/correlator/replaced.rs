@@ -11,6 +11,7 @@ use spoor_model::{Overwrites, Source, SourceId};
 
 use super::event::{Event, Kind, Origin, Progress};
 use super::group::Group;
+use crate::counting::stable_hash;
 
 /// They are kept in the catalog. Only a source that takes the place of an older one than these counts lines twice.
 const REMOVALS_KEPT: usize = 1_000;
@@ -38,6 +39,9 @@ struct Identity {
     name: String,
     /// With a last slash. None if the source was gone before it was seen.
     url: Option<String>,
+    /// A hash of those by which its files are read. None if they are not known, or have changed.
+    #[serde(skip)]
+    settings: Option<u64>,
     /// The last source that is known to have been there while this one was.
     newest_beside: SourceId,
 }
@@ -55,6 +59,17 @@ impl Sources {
         Self { removals, ..Self::default() }
     }
 
+    /// For [`super::Appendix`].
+    pub fn known_settings(&self) -> BTreeMap<SourceId, u64> {
+        let all = self.present.iter().chain(&self.removals.removed);
+        all.filter_map(|(id, it)| Some((*id, it.settings?))).collect()
+    }
+
+    pub fn recall_settings(&mut self, known: &BTreeMap<SourceId, u64>) {
+        let all = self.present.iter_mut().chain(&mut self.removals.removed);
+        all.for_each(|(id, it)| it.settings = known.get(id).copied());
+    }
+
     pub fn has_removed(&self) -> bool {
         !self.removals.removed.is_empty()
     }
@@ -63,15 +78,24 @@ impl Sources {
     pub fn follow(&mut self, sources: &[&Source]) -> bool {
         let merging = sources.iter().filter(|it| it.settings.overwrites != Overwrites::Keep);
         self.merging = merging.map(|it| it.id).collect();
+        let mut is_changed = false;
+        for Source { id, settings, .. } in sources {
+            if let Some(known) = self.present.get_mut(id) {
+                is_changed |= known.settings.take_if(|it| *it != stable_hash(&settings.read)).is_some();
+            }
+        }
         if sources.iter().map(|it| it.id).eq(self.present.keys().copied()) {
-            return false;
+            return is_changed;
         }
         let newest_beside = sources.last().map_or(SourceId(0), |it| it.id);
         let identity = |it: &&Source| {
             let url = format!("{}/", it.url.trim_end_matches('/'));
-            (it.id, Identity { name: it.name.clone(), url: Some(url), newest_beside })
+            let known = self.present.get(&it.id);
+            let settings = known.map_or_else(|| Some(stable_hash(&it.settings.read)), |it| it.settings);
+            (it.id, Identity { name: it.name.clone(), url: Some(url), settings, newest_beside })
         };
-        let before = std::mem::replace(&mut self.present, sources.iter().map(identity).collect());
+        let present = sources.iter().map(identity).collect();
+        let before = std::mem::replace(&mut self.present, present);
         let Removals { removed, successions, newest } = &mut self.removals;
         removed.extend(before.into_iter().filter(|(id, _)| !self.present.contains_key(id)));
         // One that was there beside the removed one had other files.
@@ -95,7 +119,7 @@ impl Sources {
         }
         let namesakes = self.present.iter().chain(&*removed).filter(|(_, it)| it.name == name);
         successions.extend(namesakes.map(|(&other, _)| (other.max(id), other.min(id))));
-        removed.insert(id, Identity { name: name.to_owned(), url: None, newest_beside: id });
+        removed.insert(id, Identity { name: name.to_owned(), url: None, settings: None, newest_beside: id });
         true
     }
 
@@ -113,13 +137,27 @@ impl Sources {
         self.removals.removed.contains_key(&source)
     }
 
+    /// Whether its line may have been read again with another time. Only the group's matches of all times can tell.
+    pub fn may_have_moved(&self, event: &Event) -> bool {
+        let Removals { removed, successions, .. } = &self.removals;
+        let Some((id, old)) = source_of(event).and_then(|id| removed.get_key_value(&id)) else {
+            return false;
+        };
+        let reads_alike = |new| {
+            let new = self.present.get(new).or(removed.get(new));
+            old.settings.is_some() && new.is_some_and(|it| it.settings == old.settings)
+        };
+        successions.iter().any(|(new, of)| of == id && (event.is_time_guessed || !reads_alike(new)))
+    }
+
     /// Of packed payments only the instants are known.
     pub fn retire_packed(&self, group: &mut Group, events: &[Event]) {
         let Some(packed) = &mut group.packed else { return };
         for &(new, old) in &self.removals.successions {
             if packed.payments.chunks().iter().any(|chunk| chunk.source == Some(old)) {
-                let again =
-                    events.iter().filter(|it| source_of(it) == Some(new) && it.kind == Kind::Historical);
+                let again = events.iter().filter(|it| {
+                    (it.source, it.origin, it.kind) == (Some(new), Origin::Recorded, Kind::Historical)
+                });
                 packed.payments.remove_instants(old, &again.map(|it| it.time).collect());
             }
         }
@@ -133,23 +171,23 @@ impl Sources {
             for &old in sources.range(..new).rev() {
                 if successions.contains(&(new, old)) {
                     for &likeness in likenesses {
-                        let needs_evidence = likeness.is_across_files() && !self.merging.contains(&new);
+                        let needs_evidence = !self.merging.contains(&new);
                         drop_twins(group, [new, old], likeness, needs_evidence.then_some(evidence));
                     }
                 } else if likenesses.contains(&LIKENESSES[0])
                     && removed.get(&old).is_some_and(|it| it.newest_beside < new)
                 {
                     // A folder that has moved and has a new name is known only by its lines.
-                    drop_twins(group, [new, old], LIKENESSES[0], None);
+                    drop_twins(group, [new, old], LIKENESSES[0], Some(evidence));
                 }
             }
         }
     }
 }
 
-/// A finding is not found twice, since its alert mutes.
+/// A finding is not found twice, since its alert mutes. What a search found gives way to what a later one finds.
 fn source_of(event: &Event) -> Option<SourceId> {
-    event.source.filter(|_| event.origin == Origin::Recorded)
+    event.source.filter(|_| event.origin.is_line())
 }
 
 /// What the two readings of a line still have in common.
@@ -184,7 +222,7 @@ impl Likeness {
             Self::NumberAndText => (None, record, None, text),
             Self::PlaceAndTime => (key, record, time, None),
         };
-        (line, event.input, event.value)
+        (line, event.input, event.value, event.origin)
     }
 
     /// It does not tell the old file under another name, or with other lines, from a new one that says the same.
@@ -207,6 +245,7 @@ pub struct Evidence {
 
 /// Keeps the pairs of an old match and a new one whose two files show that they are one log: they share two different
 /// lines, or the new one was there when its source was added and has a line of that time as far into it.
+/// A file that was there under its old name needs no more. One that landed later may be a new log of that name.
 fn keep_evident(events: &[Event], pairs: &mut Vec<[usize; 2]>, likeness: Likeness, evidence: &mut Evidence) {
     let files = |pair: &[usize; 2]| (likeness, pair.map(|at| events[at].file));
     let Evidence { first_shared, evident } = evidence;
@@ -219,7 +258,9 @@ fn keep_evident(events: &[Event], pairs: &mut Vec<[usize; 2]>, likeness: Likenes
             evident.insert(files(pair));
         }
     }
-    pairs.retain(|pair| evident.contains(&files(pair)));
+    let was_there =
+        |&[_, new]: &[usize; 2]| events[new].kind == Kind::Historical && !likeness.is_across_files();
+    pairs.retain(|pair| was_there(pair) || evident.contains(&files(pair)));
 }
 
 /// One for one, since a file may have equal lines.

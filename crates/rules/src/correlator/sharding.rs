@@ -187,6 +187,6 @@ impl Correlator {
     fn with_rules(&mut self, rules: BTreeMap<String, RuleState>) -> Self {
         self.stored.has_same_rules = false;
         let (stored, scope) = Default::default();
-        Self { rules, sources: self.sources.clone(), stored, scope, ..*self }
+        Self { rules, sources: self.sources.clone(), stored, scope, spared: self.spared.clone(), ..*self }
     }
 }

@@ -9,8 +9,10 @@ use std::time::Duration;
 use bigdecimal::{BigDecimal, Signed};
 use spoor_model::{SourceId, TimeRange, Timestamp};
 
-use super::event::{Event, Kind, Progress};
+use super::basis::add_time;
+use super::event::{Event, Kind, Progress, all_sources};
 use super::group::{Finding, Group, Stretches, VIEWS, View, view_number};
+use super::older::without_twins;
 use super::payments::Payments;
 use super::ranges::{overlaps, through};
 use super::sequence::Sequences;
@@ -41,6 +43,10 @@ pub struct Slider<'a> {
     pub expired: &'a [TimeRange],
     /// Those, and all other times at which matches may be missing.
     pub missing: &'a [TimeRange],
+    /// The times that may have lines from before the rule was saved. A window that is met there is put off.
+    pub unsearched: &'a [TimeRange],
+    pub input_spans: &'a [Duration],
+    pub is_silenced: bool,
     pub now: Timestamp,
     /// Every match that had landed by then has been observed.
     pub complete_at: Timestamp,
@@ -61,14 +67,28 @@ impl Slider<'_> {
             .filter(|kind| self.stride.is_none_or(|it| it.kind == *kind))
     }
 
+    fn lines<'e>(&self, events: &'e [Event]) -> Vec<&'e Event> {
+        // A stride's twins were left out when it was scanned.
+        if self.stride.is_some() { events.iter().collect() } else { without_twins(events, self.input_spans) }
+    }
+
+    fn puts_off(&self, met: &Met, put_off: &mut Vec<TimeRange>) -> bool {
+        let may_lack_lines = overlaps(self.unsearched, met.window);
+        if may_lack_lines {
+            add_time(put_off, met.window);
+        }
+        may_lack_lines
+    }
+
     /// One for each span.
-    pub fn alerts(&self, group: &mut Group) -> Vec<Finding> {
+    pub fn alerts(&self, group: &mut Group, put_off: &mut Vec<TimeRange>) -> Vec<Finding> {
         let (near, span, mut found) = (self.near_fresh(&group.events), self.rule.span, Vec::new());
         for kind in self.kinds() {
             let is_open = |it: &&Event| !group.alerted.covers(it.time, kind);
             // Without the matches under an alert any other measure is only less.
             let is_sum = self.rule.measure == Measure::Sum;
-            let all = Vec::from_iter(group.events[near.clone()].iter().filter(|it| is_sum || is_open(it)));
+            let mut all = self.lines(&group.events[near.clone()]);
+            all.retain(|it| is_sum || is_open(it));
             if !all.iter().any(|event| event.kind == kind && is_open(event)) {
                 continue;
             }
@@ -77,7 +97,7 @@ impl Slider<'_> {
                 let unmuted = |mut met: Met| {
                     let repeat = group.first_open_repeat(rest[met.end].time.minus(span), kind);
                     met.first = repeat.map_or(met.first, |repeat| repeat.min(met.first));
-                    match group.alerted.mutes(met.first, span, kind) {
+                    match group.alerted.mutes(met.first, span, kind) || self.puts_off(&met, put_off) {
                         true => ControlFlow::Continue(()),
                         false => ControlFlow::Break(self.finding(rest, &met)),
                     }
@@ -88,7 +108,7 @@ impl Slider<'_> {
                 else {
                     break;
                 };
-                group.alerted.add_finding(&finding, span);
+                group.alerted.add_finding(&finding, span, self.is_silenced);
                 let is_spent = |it: &&Event| match is_sum {
                     true => it.time <= finding.first,
                     false => it.time <= finding.first.plus(span),
@@ -106,7 +126,7 @@ impl Slider<'_> {
     /// One for each line at which the threshold holds, muted or not, unless it was reported before.
     ///
     /// One for each input that has the line would multiply the matches at every level of nesting.
-    pub fn moments(&self, group: &mut Group) -> Vec<Finding> {
+    pub fn moments(&self, group: &mut Group, put_off: &mut Vec<TimeRange>) -> Vec<Finding> {
         let (near, mut found) = (self.near_fresh(&group.events), Vec::new());
         let events = &mut group.events[near];
         let line = |event: &Event| (event.time, event.file, event.record);
@@ -115,11 +135,11 @@ impl Slider<'_> {
             let kind = reported.entry(line(event)).or_default();
             *kind = event.reported.max(*kind);
         }
-        let all = Vec::from_iter(events.iter());
+        let all = self.lines(events);
         let _ = self.kinds().try_for_each(|kind| {
             self.slide(&all, (kind, None), &Stretches::default(), None, |met| {
                 let before = reported.entry(line(all[met.end])).or_default();
-                if *before < Some(kind) {
+                if *before < Some(kind) && !self.puts_off(&met, put_off) {
                     *before = Some(kind);
                     found.push(self.finding(&all, &met));
                 }
@@ -133,7 +153,7 @@ impl Slider<'_> {
     /// All but the windows that are not over, of which the group is due when the first is.
     pub fn mark_judged(&self, group: &mut Group) {
         group.due = None;
-        for event in &mut group.events {
+        for event in group.events.iter_mut().filter(|it| it.progress != Progress::Withheld) {
             event.progress = Progress::Judged;
             if event.is_refund(self.rule) && event.time < self.newest && !self.is_over_after(event) {
                 event.progress = Progress::Opened;
@@ -180,7 +200,7 @@ impl Slider<'_> {
         // Of the window after the refunds that are leaving.
         let (mut is_over, mut was_waiting) = (false, false);
         // The latest match that is each of these.
-        let [mut fresh, mut live, mut guessed, mut of_kind, mut fresh_of_kind] = [None; 5];
+        let [mut fresh, mut live, mut guessed, mut of_kind] = [None; 4];
         // Where each source was last seen, so that a window's sources cost no pass over it.
         let mut sources = HashMap::new();
         while left < events.len() {
@@ -199,11 +219,10 @@ impl Slider<'_> {
                     continue;
                 }
                 running.add(event);
-                sources.insert(event.source, end);
+                sources.insert(event.sources(), end);
                 guessed = event.is_time_guessed.then_some(end).or(guessed);
                 live = (event.kind == Kind::Live).then_some(end).or(live);
-                of_kind = (event.kind == kind).then_some(end).or(of_kind);
-                fresh_of_kind = (event.is_fresh() && event.kind == kind).then_some(end).or(fresh_of_kind);
+                of_kind = (event.kind == kind && !event.origin.is_searched()).then_some(end).or(of_kind);
             } else {
                 let gone = events[left];
                 match is_covered(gone) {
@@ -250,12 +269,12 @@ impl Slider<'_> {
                 value += net.min(BigDecimal::default());
             }
             let within = |at: &usize| events[*at].time >= first;
-            let Some(shown) = fresh_of_kind.filter(within).or(of_kind.filter(within)) else { continue };
+            // The alert's ID is made from it, so it must not depend on which match came last.
+            let Some(shown) = of_kind.filter(within) else { continue };
             if self.rule.holds(&value) && !overlaps(unknown, through(from, to)) {
-                let sources =
-                    sources.iter().filter(|(_, at)| within(at)).map(|(source, _)| *source).collect();
+                let sources = all_sources(sources.iter().filter(|(_, at)| within(at)).map(|(own, _)| *own));
                 let times_guessed = guessed.filter(within).is_some();
-                visit(Met { end, shown, first, times_guessed, value, sources })?;
+                visit(Met { window: through(from, to), end, shown, first, times_guessed, value, sources })?;
             }
         }
         ControlFlow::Continue(())
@@ -273,12 +292,14 @@ impl Slider<'_> {
             times_guessed: met.times_guessed,
             at: self.now,
             is_replayed: false,
+            was_passed_on: false,
         }
     }
 }
 
 /// A window that is met. Matches are named by their position.
 struct Met {
+    window: TimeRange,
     end: usize,
     shown: usize,
     /// Of the matches that it rests on. A sequence may start after the window's oldest.

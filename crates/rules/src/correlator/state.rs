@@ -78,7 +78,7 @@ impl RuleState {
             .summaries()
             .filter_map(|it| it.due)
             .chain(self.groups.next_due())
-            .chain(self.older.survey_at)
+            .chain(self.older.retry_at)
             .min()
     }
 
@@ -94,19 +94,6 @@ impl RuleState {
         self.basis.judged_before = self.basis.judged_before.max(awaited.fold(batch, u64::min));
     }
 
-    pub fn doubt_waiting(&mut self, newest_batch: u64) {
-        let mut first = self.pages.doubt_waiting();
-        if self.groups.next_due().is_some() || self.groups.to_judge() > 0 {
-            self.groups.extract(|_, group| {
-                first = first.into_iter().chain(group.doubt_waiting()).min();
-                false
-            });
-        }
-        if let Some(first) = first {
-            self.basis.doubt(first..=newest_batch);
-        }
-    }
-
     pub fn has_read_more(&self, unread: &[TimeRange]) -> bool {
         self.unread.iter().any(|before| !without(*before, unread).is_empty())
     }
@@ -118,8 +105,11 @@ impl RuleState {
 
     /// Has the withheld windows looked at again, if any may get its verdict now.
     fn release(&mut self, session: &Session<'_>) {
-        let Some((unread, older)) = &session.unread else { return };
-        let is_retry_due = self.older.follow(older, session.at, session.complete_at);
+        let is_retry_due = self.older.retry_at.take_if(|due| *due <= session.at).is_some();
+        let Some((unread, to_search)) = &session.unread else { return };
+        if !session.rule.is_threshold() {
+            self.older.follow(to_search);
+        }
         if (is_retry_due || self.has_read_more(unread)) && self.withheld() > 0 {
             self.groups.extract(|_, group| {
                 group.release();
@@ -155,7 +145,8 @@ impl RuleState {
                 return Findings { is_unfinished: true, ..findings };
             }
             groups.join(large.key, large.resident);
-            if !self.pending.additions.is_empty() {
+            // Both have waited for the scan to end, and must come before the next.
+            if !self.pending.additions.is_empty() || judge.older.wants_a_search() {
                 return Findings { is_unfinished: true, ..findings };
             }
         }

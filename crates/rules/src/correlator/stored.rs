@@ -1,12 +1,14 @@
 //! How the windows are stored: whole, and then as a series of changes.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
-use spoor_model::{TimeRange, Timestamp};
+use spoor_model::{SourceId, TimeRange, Timestamp};
 
 use super::Correlator;
 use super::basis::Basis;
 use super::groups::GroupChanges;
-use super::older::Older;
+use super::older::{Course, Older};
 use super::pages::PageChanges;
 use super::replaced::Sources;
 use super::state::RuleState;
@@ -23,10 +25,18 @@ pub struct Changes {
 /// All that is stored of a rule beside its groups and pages.
 type Notes = (Basis, u64, Vec<TimeRange>, Older);
 
+/// Store it after the whole and after each of the changes, where nodes of format 4 pass over it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Appendix {
+    /// Of the rules that are stored with it.
+    searches: BTreeMap<String, Course>,
+    source_settings: BTreeMap<SourceId, u64>,
+}
+
 /// What there is to store.
 pub enum Unstored {
     Nothing,
-    Changes(Box<Changes>),
+    Changes(Box<(Changes, Appendix)>),
     Whole,
 }
 
@@ -43,12 +53,37 @@ impl RuleState {
     fn notes(&self) -> Notes {
         (self.basis.clone(), self.doubted, self.unread.clone(), self.older.clone())
     }
+
+    fn hash_of_notes(&self) -> u64 {
+        stable_hash(&(&self.basis, self.doubted, &self.unread, &self.older, &self.older.course))
+    }
 }
 
 impl Correlator {
     fn as_stored(&self) -> Stored {
         let marks = (self.oldest_batch, self.newest_batch, self.swept_at);
         Stored { has_same_rules: true, has_same_sources: true, marks }
+    }
+
+    /// That of the whole.
+    pub fn appendix(&self) -> Appendix {
+        self.appendix_of(self.rules.keys(), true)
+    }
+
+    fn appendix_of<'a>(&self, rules: impl Iterator<Item = &'a String>, with_sources: bool) -> Appendix {
+        Appendix {
+            searches: rules.map(|id| (id.clone(), self.rules[id].older.course.clone())).collect(),
+            source_settings: if with_sources { self.sources.known_settings() } else { BTreeMap::new() },
+        }
+    }
+
+    pub fn apply_appendix(&mut self, Appendix { searches, source_settings }: Appendix) {
+        for (id, course) in searches {
+            self.rules.entry(id).and_modify(|state| state.older.course = course);
+        }
+        if !source_settings.is_empty() {
+            self.sources.recall_settings(&source_settings);
+        }
     }
 
     /// Call it when the whole has been stored, or has been read with all its changes.
@@ -58,7 +93,7 @@ impl Correlator {
             state.groups.extract(|_, _| false);
             state.groups.mark_stored();
             state.pages.take_changes();
-            state.stored_notes = stable_hash(&state.notes());
+            state.stored_notes = state.hash_of_notes();
         }
     }
 
@@ -71,7 +106,7 @@ impl Correlator {
         for (id, state) in &mut self.rules {
             let (notes, groups, pages) =
                 (state.notes(), state.groups.take_changes(), state.pages.take_changes());
-            let hash = stable_hash(&notes);
+            let hash = state.hash_of_notes();
             if std::mem::replace(&mut state.stored_notes, hash) != hash
                 || !groups.is_empty()
                 || !pages.is_empty()
@@ -85,7 +120,8 @@ impl Correlator {
         if rules.is_empty() && sources.is_none() && marks == before.marks {
             return Unstored::Nothing;
         }
-        Unstored::Changes(Box::new(Changes { marks, sources, rules }))
+        let appendix = self.appendix_of(rules.iter().map(|(id, ..)| id), sources.is_some());
+        Unstored::Changes(Box::new((Changes { marks, sources, rules }, appendix)))
     }
 
     pub fn apply(&mut self, changes: Changes) {

@@ -138,7 +138,12 @@ impl Correlator {
         let Some((id, state)) = owner else { return };
         let Some((_, rule)) = rules.counting(id) else { return };
         let input_spans = &rules.get(id).map(|it| rules.input_spans(it)).unwrap_or_default();
-        let lines = Lines { rule, sources: &self.sources, input_spans };
+        let lines = Lines {
+            rule,
+            sources: &self.sources,
+            input_spans,
+            refiltered: state.basis.refiltered(rules, id),
+        };
         if let Some(large) = &mut state.large {
             large.note_read(object);
             if !large.rewrites() {
@@ -147,7 +152,7 @@ impl Correlator {
             }
         }
         let pieces = state.pages.take_back(rule, object, page, |key| self.scope.has(id, key));
-        for (key, mut piece) in state.with_clones(rule, object, pieces) {
+        for (key, mut piece) in state.brought_up_to_date(rule, object, pieces) {
             if let Some(expiry) = state.expiry {
                 state.basis.expired.add(rule.values_in(&key), expiry.apply(&mut piece, rule));
             }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{Alert, AlertId, RuleInfo, SourceId, TimeRange, Timestamp};
 
 use super::event::LinePlace;
-use crate::counting::EMPTY_VALUE;
+use crate::counting::{EMPTY_VALUE, SomeReadings};
 use crate::id::window_id;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,6 +19,8 @@ pub struct CountedAlert {
     pub sources: Option<BTreeSet<SourceId>>,
     /// Some matches may lie in the window only by a guess at their time.
     pub times_guessed: bool,
+    /// Those under which it mutes its group. None if its rule had only one.
+    pub readings: Option<SomeReadings>,
 }
 
 /// What a counting rule found.
@@ -58,21 +60,29 @@ pub struct Verdict {
     pub window: Window,
     pub(super) sources: Option<BTreeSet<SourceId>>,
     pub(super) times_guessed: bool,
-    /// The line stands for another rule's finding, and may stand for others in other windows.
-    pub(super) is_derived: bool,
+    pub(super) readings: Option<SomeReadings>,
+    /// Another window may show its line: that stands for a finding, or was under a mute that has been shortened.
+    pub(super) may_share_line: bool,
+    pub(super) life: Option<u64>,
 }
 
 impl Verdict {
     pub fn with_line(self, Line { id, source, file, record, time, raw }: Line) -> CountedAlert {
-        let Self { rule, historical, window, sources, times_guessed, is_derived, .. } = self;
+        let Self { rule, historical, window, sources, times_guessed, readings, may_share_line, life, .. } =
+            self;
         let values = window.group.iter().map(|(_, value)| value.clone());
-        let start = is_derived.then(|| format!("{} {historical}", window.time.from.0));
-        let id = window_id(&rule.id, &Vec::from_iter(values.chain(start)), id);
+        let start = may_share_line.then(|| format!("{} {historical}", window.time.from.0));
+        let id = window_id(
+            &rule.id,
+            &Vec::from_iter(values.chain(start).chain(life.map(|it| it.to_string()))),
+            id,
+        );
         CountedAlert {
             alert: Alert { id, rule, source, file, record, time, historical, raw },
             window,
             sources,
             times_guessed,
+            readings,
         }
     }
 }

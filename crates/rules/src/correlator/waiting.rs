@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use spoor_model::{TimeRange, Timestamp};
 
-use super::event::{Event, Kind, Origin, Progress};
+use super::event::{Event, Kind, Origin, Progress, all_sources};
 use super::gauge::{Gauge, Met};
 use super::group::{Finding, Group, Stretches, View};
-use super::older::{Knowledge, Older, without_twins};
+use super::judge::Lines;
+use super::older::{Knowledge, Older};
 use super::ranges::{overlaps, through};
 use crate::counting::{Counting, Measure, nearest_float};
 
@@ -36,7 +37,7 @@ pub struct Arrivals(Option<(Timestamp, Timestamp)>);
 
 impl Arrivals {
     pub fn with(self, event: &Event) -> Self {
-        if matches!(event.origin, Origin::Searched | Origin::Marker) {
+        if event.origin.is_searched() || event.origin == Origin::Marker {
             return self;
         }
         let (first, last) = self.0.unwrap_or((event.arrived, event.arrived));
@@ -71,6 +72,9 @@ pub struct Closer<'a> {
     pub unread: &'a [TimeRange],
     /// A live one has them searched for.
     pub older: &'a mut Older,
+    /// So has a historical one, if indexing them again would not bring back their findings.
+    pub can_catch_up: bool,
+    pub lines: Lines<'a>,
     /// How long before a window a line may lie and still bear on it.
     pub reach: Duration,
     /// How many windows have had no verdict, since they may lack matches that will never come.
@@ -80,6 +84,7 @@ pub struct Closer<'a> {
     /// Every match that had landed by then has been observed.
     pub now: Timestamp,
     pub is_enabled: bool,
+    pub is_silenced: bool,
     /// Another rule counts its findings.
     pub is_read: bool,
     /// It stops at so many findings, and leaves the later windows as they are.
@@ -121,7 +126,7 @@ impl Closer<'_> {
                     (marked, *changed) = (time, true);
                 }
                 Fetched::Whole => {
-                    let lines = without_twins(window);
+                    let lines = self.lines.that_count(window, &self.older.unknown);
                     let measure = |view| {
                         Gauge::of(rule, lines.iter().copied().filter(|it| alerted.shows(it, view))).met(rule)
                     };
@@ -131,7 +136,9 @@ impl Closer<'_> {
                             window.iter_mut().for_each(|event| event.progress = Progress::Judged);
                             window[0].progress = progress;
                             found.extend(
-                                finding.map(|it| *it).inspect(|it| alerted.add_finding(it, rule.span)),
+                                finding
+                                    .map(|it| *it)
+                                    .inspect(|it| alerted.add_finding(it, rule.span, self.is_silenced)),
                             );
                             *changed = found.len() == self.most;
                         }
@@ -161,20 +168,23 @@ impl Closer<'_> {
         alerted: &Stretches,
         measure: impl Fn(View) -> Option<Met>,
     ) -> Turn {
-        let own = || window.iter().filter(|event| event.origin != Origin::Searched);
+        let own = || window.iter().filter(|event| !event.origin.is_searched());
         let is_replayed = own().all(|event| event.progress == Progress::Replayed);
         if own().next().is_none() || (is_replayed && !self.is_read) {
             return Turn::Had(Progress::Opened, None);
         }
         let time = through(window[0].time, window[0].time.plus(self.rule.span));
-        if overlaps(self.missing, time) || (self.rule.can_be_undone() && own().any(|it| it.is_doubted)) {
+        if overlaps(self.missing, time) {
             *self.doubted += 1;
             return Turn::Had(Progress::Opened, None);
         }
         let finding = self.verdict(window, alerted, measure).filter(|_| self.is_enabled);
+        let may_alert = finding.is_some()
+            || (self.is_enabled
+                && (self.rule.can_be_made_up() || own().any(|it| self.lines.is_of_other_filters(it))));
         let knowledge = match window.iter().any(|it| it.kind == Kind::Live) {
-            true if finding.is_some() => self.ask_for_older_lines(time),
             false if !is_replayed && overlaps(self.unread, time) => Knowledge::Lacking,
+            is_live if may_alert && (is_live || !self.can_catch_up) => self.ask_for_older_lines(time),
             _ => Knowledge::Whole,
         };
         match knowledge {
@@ -194,7 +204,7 @@ impl Closer<'_> {
     ) -> Option<Finding> {
         let (rule, first) = (self.rule, window.first()?.time);
         let Met { value, telling } = measure(None)?;
-        let own = || window.iter().copied().filter(|event| event.origin != Origin::Searched);
+        let own = || window.iter().copied().filter(|event| !event.origin.is_searched());
         let unheard = |kind| own().filter(move |event| alerted.shows(event, Some(kind)));
         let kind = unheard(Kind::Live).map(|event| event.kind).max()?;
         // A second large payment is news, though its window shares some seconds with that of the first.
@@ -210,10 +220,11 @@ impl Closer<'_> {
             value: nearest_float(&value),
             first,
             last: window.last()?.time,
-            sources: window.iter().map(|event| event.source).collect(),
+            sources: all_sources(window.iter().map(|event| event.sources())),
             times_guessed: window.iter().any(|event| event.is_time_guessed),
             at: self.now,
             is_replayed: false,
+            was_passed_on: false,
         })
     }
 }

@@ -16,7 +16,8 @@ use spoor_query::Comparison;
 use spoor_query::text::{Number, nearest_double};
 
 pub(crate) use self::measured::{Exact, Measured};
-pub(crate) use self::reading::{READING, Reading, SomeReadings};
+pub use self::reading::SomeReadings;
+pub(crate) use self::reading::{READING, Reading};
 use self::tally::LONGEST_VALUE;
 pub use self::tally::Tally;
 pub(crate) use self::tally::{EMPTY_VALUE, Feed, value_in_key};
@@ -146,6 +147,15 @@ impl Counting {
             Measure::Min => Direction::of(self) != Direction::Down,
             _ => !self.is_threshold(),
         }
+    }
+
+    /// Whether a window that does not meet the condition might if it had more matches.
+    pub(crate) fn can_be_made_up(&self) -> bool {
+        use Measure::{Count, Distinct, Inputs, Max, Min};
+        !matches!(
+            (self.measure, Direction::of(self)),
+            (Count | Distinct | Inputs | Max, Direction::Down) | (Min, Direction::Up)
+        )
     }
 
     /// Changes when old tallies would be misread, but not with a new threshold or title. It leaves out what the

@@ -38,6 +38,11 @@ impl Tally {
     pub fn rule(&self) -> &str {
         &self.rule
     }
+
+    /// See [`crate::RecordedTally::shape`].
+    pub fn shape(&self) -> u64 {
+        self.shape
+    }
 }
 
 /// The link from a rule to a counting rule that reads its matches.

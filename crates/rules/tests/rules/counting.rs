@@ -235,7 +235,8 @@ fn a_late_match_completes_a_window_across_restarts() {
     assert_eq!(live.land(&at(&[0, 200], "x"), 210), []);
     assert_eq!(live.land(&at(&[7000], "x"), 7000), []);
     let alerts = live.land(&at(&[100], "x"), 7200);
-    assert_eq!(alerts.iter().map(|it| (it.alert.record, it.window.value)).collect::<Vec<_>>(), [(4, 3.0)]);
+    // It shows the window's last line, as it would had they come in order.
+    assert_eq!(alerts.iter().map(|it| (it.alert.record, it.window.value)).collect::<Vec<_>>(), [(2, 3.0)]);
     assert_eq!(live.land(&at(&[50, 60, 70], "x"), 7300), []);
 }
 

@@ -34,6 +34,7 @@ impl Counter<'_> {
         self.store_by.is_some_and(|due| stopwatch < due)
             && *unreadable == self.saved.unreadable
             && self.saved.replay_through.is_none()
+            && !self.is_stored_before_a_save()
     }
 
     /// False if another node committed first, which makes this state worthless.

@@ -1,7 +1,8 @@
 //! Takes a shard back over the recorded matches when it gets the copy of a rule that other shards count.
 
 use spoor_catalog::Snapshot;
-use spoor_rules::{Correlator, Family};
+use spoor_model::Timestamp;
+use spoor_rules::{Correlator, Family, Horizon};
 
 use super::Counter;
 use crate::counting::log::WindowLog;
@@ -19,25 +20,31 @@ impl Counter<'_> {
     pub async fn go_back_for_copies(&mut self, snapshot: &Snapshot) -> Result<()> {
         self.follow_rules(snapshot).await?;
         let rules = &self.assignment.rules;
-        let mut windows =
-            std::mem::take(&mut self.state.windows).without_matches(rules, self.saved.counted_through);
-        for copy in self.assignment.families.iter().flat_map(|family| &family.rules) {
-            if !windows.is_new_copy(copy) {
-                continue;
-            }
+        let (mut windows, mut after) = (std::mem::take(&mut self.state.windows), self.saved.needed_after);
+        // A replay need not find what was found in the order of arrival, so it would move the other rules' mutes.
+        if self.state.progress.replay_through.is_none() && self.backend.has_fifth_format() {
+            self.state.progress.spared.0 = rules.counting_ids().map(String::from).collect();
+        }
+        let all = self.assignment.families.iter().flat_map(|family| &family.rules);
+        let copies = Vec::from_iter(all.filter(|rule| windows.is_new_copy(rule)));
+        self.state.progress.spared.0.retain(|id| copies.iter().all(|copy| copy.id != *id));
+        windows.spared.clone_from(&self.state.progress.spared.0);
+        windows.forget_matches(self.state.progress.counted_through);
+        for copy in copies {
             let has_original = |shard: &Shard| {
                 let partition = self.assignment.partitions.all.get(&shard.partition);
                 partition.is_some_and(|it| it.rules.iter().any(|it| it.id == copy.id && it.is_in(rules)))
             };
             let mut originals = Vec::new();
             for shard in Vec::from_iter(duties(snapshot).filter_map(Shard::of_duty).filter(has_original)) {
-                let needed_after = upgrade::progress(snapshot, shard)?.needed_after;
-                self.saved.needed_after = self.saved.needed_after.min(needed_after);
+                after = after.min(upgrade::progress(snapshot, shard)?.needed_after);
                 originals.push(self.original(snapshot, shard, copy.waits(rules)).await?);
             }
             windows.base_copy_on(copy, &originals);
         }
-        self.go_back(windows.recovery(rules));
+        let progress = &mut self.state.progress;
+        (progress.replay_through, progress.counted_through) = (Some(progress.furthest()), after);
+        (self.state.windows, self.store_by, self.all_read) = (windows, None, Horizon::at(Timestamp::MIN));
         Ok(())
     }
 

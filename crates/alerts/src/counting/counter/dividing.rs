@@ -10,8 +10,9 @@ use crate::batch::{RuleKey, SectionRef};
 use crate::counting::policy::{Load, MOST_PARTITIONS, to_detach};
 use crate::counting::shard::{PARTITIONS_REGISTER, Shard};
 use crate::counting::state::{Commit, ShardState};
+use crate::counting::threads::compute;
 use crate::error::Result;
-use crate::stored::{compute, encode};
+use crate::stored::encode;
 
 pub enum Division {
     Rules(Vec<Family>),

@@ -36,12 +36,16 @@ impl Counter<'_> {
             && let Some(batch) = batches.try_next().await?
         {
             let counts = replay_through.is_none_or(|last| batch.position <= last);
-            for section in sections_of(&batch)? {
+            let of_batch = sections_of(&batch)?;
+            if of_batch.iter().any(|section| section.label.has_tallies) {
+                self.assign(ledger.snapshot()).await?;
+            }
+            if counts && self.assignment.period.through.is_some_and(|last| last < batch.position) {
+                break;
+            }
+            for section in of_batch {
                 let label = section.label;
-                if label.has_tallies {
-                    self.assign(ledger.snapshot()).await?;
-                    has_matches |= self.state.shard == Shard::ROOT;
-                }
+                has_matches |= label.has_tallies && self.state.shard == Shard::ROOT;
                 let is_own = label.has_tallies && !self.assignment.passed_over.contains(&label.rule);
                 let is_recalled = !label.has_tallies && label.alerts && replayed.contains(&label.rule);
                 // A replay raises nothing, so it must not be the first to count a section.

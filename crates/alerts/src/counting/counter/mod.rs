@@ -10,12 +10,14 @@ use std::time::Duration;
 
 use spoor_catalog::{Ledger, Snapshot};
 use spoor_model::{Seq, Timestamp};
-use spoor_rules::{Correlator, Horizon, Limits, Recovery, SourceLag};
+use spoor_rules::{Correlator, Horizon, Recovery, SourceLag};
 use tokio::time::Instant;
 
 use super::log::WindowLog;
-use super::policy::{MemoryShare, Pace};
+use super::memory::MemoryShare;
+use super::policy::Pace;
 use super::progress::{self, ERROR_REGISTER, Progress, RECOVERY_REGISTER};
+use super::read_ahead::ReadAhead;
 use super::reading::Reading;
 use super::shard::{Assignment, PARTITIONS_REGISTER, Shard};
 use super::state::{Commit, ShardState};
@@ -74,8 +76,8 @@ impl<'a> Counter<'a> {
         config: &'a Config,
         memory: MemoryShare,
     ) -> Result<Self> {
-        let (ledger, MemoryShare(_, shard)) = (backend.catalog.confirmed_ledger().await?, &memory);
-        let (snapshot, shard) = (ledger.snapshot(), *shard);
+        let ledger = backend.catalog.confirmed_ledger().await?;
+        let (snapshot, shard) = (ledger.snapshot(), memory.shard);
         let (saved, register) = (upgrade::progress(snapshot, shard)?, snapshot.register(&shard.duty()));
         let mut counter = Self {
             backend,
@@ -133,9 +135,14 @@ impl<'a> Counter<'a> {
     fn go_back(&mut self, recovery: Recovery) {
         let Progress { counted_through, needed_after, replay_through, .. } = self.saved;
         let replay_through = replay_through.or(Some(counted_through));
-        let progress = Progress { counted_through: needed_after, replay_through, ..self.saved.clone() };
+        let progress = Progress {
+            counted_through: needed_after,
+            replay_through,
+            spared: Default::default(),
+            ..self.saved.clone()
+        };
         self.state = ShardState::new(self.state.shard, progress, Correlator::recovering(recovery));
-        self.store_by = None;
+        (self.store_by, self.assignment.versions) = Default::default();
         self.all_read = Horizon::at(Timestamp::MIN);
     }
 
@@ -187,6 +194,7 @@ impl<'a> Counter<'a> {
         let chore = chores.into_iter().flatten().min();
         Agenda {
             is_due: overdue.iter().any(|(_, held)| held.is_none())
+                || self.memory.is_overdrawn(windows.bytes())
                 || chore.is_some_and(|due| due <= horizon.at)
                 || windows.has_caught_up(&self.assignment.rules, horizon),
             is_held: !overdue.is_empty(),
@@ -199,21 +207,35 @@ impl<'a> Counter<'a> {
         snapshot.register(&self.duty).map(|register| register.version) == self.version
     }
 
-    /// Whether the snapshot calls for a round: a rule must learn at once that it is new, or however briefly disabled.
+    /// Whether the snapshot calls for a round: the rules have changed, or an error is to be cleared.
     pub async fn look_at(&mut self, snapshot: &Snapshot) -> bool {
         self.state.windows.follow_sources(&Vec::from_iter(snapshot.sources().map(|it| &*it.source)));
+        if self.has_reached_a_save() {
+            self.assignment.versions = Default::default();
+        }
         // Rules that cannot be read are this duty's error only once it has something to count.
         (self.assign(snapshot).await.is_ok() && !self.assignment.is_followed && !self.follows_rules())
-            || self.assignment.pruned.is_some()
+            || self.assignment.pruned(snapshot).is_some()
             || snapshot.register(&self.state.shard.register(ERROR_REGISTER)).is_some()
     }
 
     async fn assign(&mut self, snapshot: &Snapshot) -> Result<()> {
         if self.assignment.versions != Assignment::versions_in(snapshot) {
-            let rules = self.backend.catalog.attend(&self.duty, self.book.for_snapshot(snapshot)).await?;
-            self.assignment = Assignment::new(self.state.shard, snapshot, &rules)?;
+            let period = self.book.period_after(snapshot, self.state.progress.furthest());
+            let period = self.backend.catalog.attend(&self.duty, period).await?;
+            self.assignment = Assignment::new(self.state.shard, snapshot, period)?;
         }
         Ok(())
+    }
+
+    /// Whether the next batch is counted under later rules.
+    pub fn has_reached_a_save(&self) -> bool {
+        self.assignment.versions != [None; 2]
+            && self.assignment.period.through.is_some_and(|last| last <= self.state.progress.furthest())
+    }
+
+    pub fn has_pages_to_recut(&self) -> bool {
+        !self.assignment.is_followed && self.state.windows.has_pages_to_recut(&self.assignment.rules)
     }
 
     fn follows_rules(&mut self) -> bool {
@@ -223,13 +245,7 @@ impl<'a> Counter<'a> {
 
     async fn follow_rules(&mut self, snapshot: &Snapshot) -> Result<()> {
         self.assign(snapshot).await?;
-        // They may be of a later snapshot than this one.
-        let [version, _] = Assignment::versions_in(&self.backend.catalog.latest());
-        self.state.windows.follow_rules(
-            &self.assignment.rules,
-            version.unwrap_or_default(),
-            self.backend.environment.now(),
-        );
+        self.state.windows.follow_rules(&self.assignment.rules, self.assignment.period.version);
         if let Some(partition) = self.assignment.partitions.all.get(&self.state.shard.partition) {
             self.state.windows.confine(self.range(), &partition.rules);
         }
@@ -249,9 +265,15 @@ impl<'a> Counter<'a> {
 
     pub fn has_unsaved(&self) -> bool {
         self.unsaved_loss.is_some()
+            || self.is_stored_before_a_save()
             || self.state.progress.replay_through.is_some()
             || self.state.progress.unreadable.len() != self.saved.unreadable.len()
             || self.state.progress.counted_through > self.saved.counted_through + UNSAVED_BATCHES
+    }
+
+    /// The earlier rules are kept until it is not.
+    fn is_stored_before_a_save(&self) -> bool {
+        self.saved.furthest() < self.assignment.period.after
     }
 
     pub fn has_read_all(&self, ledger: &Ledger) -> bool {
@@ -273,7 +295,10 @@ impl<'a> Counter<'a> {
         self.follow_rules(ledger.snapshot()).await?;
         let is_replay = self.state.progress.replay_through.is_some();
         let (backend, config) = (&self.backend.with_one_wait(), self.config);
-        let memory = self.memory.allowance(self.state.windows.bytes(), config.counting_bytes);
+        self.state.windows.follow_older_lines(&self.assignment.rules, &horizon);
+        self.state.windows.keeps_to_fourth_format = !backend.has_fifth_format();
+        self.state.windows.spared.clone_from(&self.state.progress.spared.0);
+        let read_ahead = &ReadAhead::for_one_of(self.memory.shards());
         let mut reading = Reading {
             duty: &self.duty,
             backend,
@@ -282,11 +307,11 @@ impl<'a> Counter<'a> {
             search: &config.search,
             search_until: self.can_detach().then(|| Instant::now() + SHARED_SEARCH_TIME),
             rules: self.assignment.rules.clone(),
-            limits: Limits {
-                memory,
-                page: config.counting_page_bytes / (config.counting_bytes / memory.max(1)).max(1),
-            },
-            largest_group: config.counting_group_bytes.max(memory),
+            memory: &self.memory,
+            turn: None,
+            read_ahead,
+            is_replay,
+            largest_group: config.counting_group_bytes,
             now: self.stopwatch.read(),
             windows: std::mem::take(&mut self.state.windows),
             verdicts: Vec::new(),
@@ -294,18 +319,19 @@ impl<'a> Counter<'a> {
             slow_rules: &mut self.slow_rules,
         };
         // Matches that are not read yet may belong in an open window.
-        let is_complete =
-            self.state.progress.counted_through >= ledger.snapshot().alert_position() && !is_replay;
+        let is_complete = self.state.progress.counted_through >= ledger.snapshot().alert_position()
+            && self.assignment.period.through.is_none()
+            && !is_replay;
         let horizon = if is_complete { horizon } else { self.all_read.clone() };
-        match reading.count(sections, (!is_replay).then_some([&self.all_read, &horizon])).await {
+        let outcome = reading.count(sections, (!is_replay).then_some([&self.all_read, &horizon])).await;
+        let Reading { windows, verdicts, unreadable, .. } = { reading };
+        match outcome {
             Err(error @ AlertsError::Damaged(_)) if !upgrade::is_needed(ledger.snapshot()) => {
                 self.start_over(ledger.snapshot(), &error)?;
                 return Ok(true);
             }
             outcome => outcome?,
         }
-        let Reading { windows, verdicts, unreadable, .. } = reading;
-        self.memory.allowance(windows.bytes(), config.counting_bytes);
         (self.state.windows, self.all_read) = (windows, horizon);
         if let Some((_, error)) = unreadable.last() {
             let matches: u64 = unreadable.iter().map(|(section, _)| section.matches).sum();
@@ -313,14 +339,24 @@ impl<'a> Counter<'a> {
         }
         let awaited = unreadable.into_iter().filter(|(section, _)| section.label.has_tallies);
         self.state.progress.unreadable.extend(awaited.map(|(section, _)| section.place));
-        self.state.progress.replay_through.take_if(|last| *last <= self.state.progress.counted_through);
+        if self
+            .state
+            .progress
+            .replay_through
+            .take_if(|last| *last <= self.state.progress.counted_through)
+            .is_some()
+        {
+            self.state.progress.spared = Default::default();
+        }
 
         let mut commit = Commit::after(ledger.snapshot());
-        let mut alerts =
-            backend.catalog.attend(&self.duty, lines::write_alerts(backend, ledger, verdicts)).await?;
+        let mut alerts = backend
+            .catalog
+            .attend(&self.duty, lines::write_alerts(backend, read_ahead, ledger, verdicts))
+            .await?;
         alerts.finish(backend.new_object()).into_iter().for_each(|batch| commit.record(batch));
         // Were a rule to come back with batches unread, both its old shards and the root would count those.
-        if let Some(pruned) = self.assignment.pruned.as_ref().filter(|_| is_complete) {
+        if let Some(pruned) = self.assignment.pruned(ledger.snapshot()).filter(|_| is_complete) {
             commit.set(PARTITIONS_REGISTER, encode(pruned), Vec::new());
             commit.keep(crate::book::REGISTER);
         }

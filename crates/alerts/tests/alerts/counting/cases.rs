@@ -994,16 +994,29 @@ async fn the_status_shows_the_backlog_and_its_age() {
 #[tokio::test(start_paused = true)]
 async fn matches_that_were_lost_unread_are_not_taken_for_none() {
     let mut rig = Rig::new(&count("< 3")).await;
-    rig.land(&a("web", [0])).await;
+    rig.land(&(a("web", [0]) + &a("few", [0]))).await;
     rig.stop().await;
-    rig.land(&a("web", 1..20)).await;
+    rig.land(&(a("web", 1..20) + &a("few", [1]) + &a("unseen", 1..20))).await;
     let ledger = rig.node.catalog.confirmed_ledger().await.unwrap();
     let source = ledger.snapshot().source_named("logs").unwrap().source.id;
     let batch = ledger.file(source, "2.json").await.unwrap().unwrap().alerts[0];
     rig.cluster.damage(&batch.key(ObjectKind::Alerts), |_| None).await;
     rig.start().await;
-    assert_eq!(rig.outcome().await, NONE);
-    assert_eq!(rig.status().await.not_judged["r"], 1);
+    rig.land(&a("unseen", [20])).await;
+    assert_eq!(rig.outcome().await, ["few 2"]);
+    assert!(rig.status().await.not_judged.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_log_that_repeats_a_removed_sources_name_and_line_counts_again() {
+    for (was_there, expected) in [(false, &["ann 4"][..]), (true, &NONE)] {
+        let rig = Rig::new(&count(">= 4")).await;
+        rig.node.land("auth.json", &a("ann", [0, 0])).await;
+        seconds(10.0).await;
+        add_the_source_again(&rig, Default::default()).await;
+        rig.node.land_in("logs", "auth.json", &a("ann", [0, 0]), was_there).await;
+        assert_eq!(rig.outcome().await, expected);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -1028,7 +1041,7 @@ async fn what_a_rule_missed_while_it_was_disabled_is_not_taken_for_none() {
         assert!(rig.save(&ceiling).await);
         rig.land(&a("quiet", [1000])).await;
         assert_eq!(rig.outcome().await, ["quiet 1"], "{id}");
-        assert_eq!(rig.status().await.not_judged["r"], 1);
+        assert!(rig.status().await.not_judged.is_empty());
     }
 }
 

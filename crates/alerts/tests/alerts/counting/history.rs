@@ -140,3 +140,12 @@ async fn nor_do_those_of_thousands_of_future_dates() {
         assert_eq!(rig.outcome().await, ["ann 1"]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_outlasts_the_retention_while_its_rule_has_older_matches() {
+    let mut rig = Rig::on(Cluster::with_one_clock(1), &count(">= 3").replace("1m", "7d")).await;
+    rig.node.alerts.set_retention_days(Some(1)).await.unwrap();
+    rig.land(&(a("ann", 0..2) + &a("bob", 0..3))).await;
+    seconds(26.0 * 3600.0).await;
+    assert_eq!(rig.so_far().await, ["bob 3"]);
+}

@@ -405,7 +405,7 @@ fn try_seeds(seeds: Range<u64>, spills: bool) {
     try_each(seeds, |seed| try_seed(seed, spills));
 }
 
-fn try_each<F: Future<Output = usize>>(seeds: Range<u64>, try_one: impl Fn(u64) -> F) {
+pub fn try_each<F: Future<Output = usize>>(seeds: Range<u64>, try_one: impl Fn(u64) -> F) {
     let run = |seed| {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
         runtime.unwrap().block_on(try_one(seed))

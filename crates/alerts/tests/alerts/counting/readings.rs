@@ -1,11 +1,11 @@
 //! A rule that waits for whole windows, over a group in which only some lines have a second reading.
 
-use super::cases::{NONE, a, correlation, count, crowd, native, pays};
+use super::cases::{NONE, a, add_the_source_again, correlation, count, crowd, native, pays};
 use super::rig::{Rig, line};
 use super::shards::divide_eagerly;
 
 /// The shipper's `user` is `relay`.
-fn relayed(user: &str, second: i64, amount: u32) -> String {
+pub fn relayed(user: &str, second: i64, amount: u32) -> String {
     let message = serde_json::json!({"user": user, "v": amount}).to_string();
     line(second, "relay", &format!(r#""a":true,"message":{}"#, serde_json::json!(message)))
 }
@@ -65,5 +65,97 @@ async fn a_finding_that_all_readings_give_counts_once_in_the_rule_that_reads_it(
         rig.land(&a("other", [0])).await;
         rig.land(&(a("plain", 0..2) + &a("mixed", [0]) + &relayed("mixed", 1, 1))).await;
         assert_eq!(rig.outcome().await, expected, "{condition}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_mutes_just_the_readings_that_gave_it_also_after_a_rebuild() {
+    for bytes in [1 << 20, 1_000] {
+        for fault in ["none", "restart", "lost windows", "lost page"] {
+            let mut rig = Rig::with(1, &count("= 3"), |config| config.counting_bytes = bytes).await;
+            rig.land(&(a("before", 0..3) + &crowd(50))).await;
+            assert_eq!(rig.outcome().await, ["before 3"]);
+            let relays = relayed("x", 0, 1) + &relayed("y", 1, 1) + &relayed("one", 2, 1);
+            rig.land(&(a("all", 0..3) + &a("one", 0..2) + &relays)).await;
+            assert_eq!(rig.outcome().await, ["all 3", "before 3", "one 3", "relay 3"]);
+            rig.suffer(fault).await;
+            // Only now does the default reading have three.
+            rig.land(&a("one", [9])).await;
+            for _ in 0..2 {
+                let expected = ["all 3", "before 3", "one 3", "one 3", "relay 3"];
+                assert_eq!(rig.outcome().await, expected, "{bytes} {fault}");
+                rig.suffer(fault).await;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_threshold_does_not_add_up_the_windows_of_different_readings() {
+    let inner = "---\nid: few\ncorrelation: {type: event_count, rules: [a], group-by: [user], timespan: 10s, condition: {lt: 3}}";
+    for (bytes, generate) in [(1 << 20, false), (1_000, false), (1 << 20, true), (1_000, true)] {
+        for fault in ["none", "restart", "lost windows", "lost page"] {
+            let outer =
+                format!("type: event_count, rules: [few], generate: {generate}, condition: {{gte: 2}}");
+            let mut rig = Rig::with(1, &(correlation(&outer) + inner), |it| it.counting_bytes = bytes).await;
+            rig.land(&(a("before", [0]) + &crowd(20))).await;
+            assert_eq!(rig.outcome().await, NONE);
+            rig.land(&(relayed("mixed", 0, 1) + &a("mixed", [1]))).await;
+            assert_eq!(rig.outcome().await, NONE, "{bytes} {fault}");
+            rig.suffer(fault).await;
+            rig.land(&(a("before", [30]) + &relayed("mixed", 30, 1))).await;
+            for _ in 0..2 {
+                let expected = ["before 2", "mixed 2", "relay 2"];
+                assert_eq!(rig.outcome().await, expected, "{bytes} {generate} {fault}");
+                rig.suffer(fault).await;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_that_counts_a_recalled_one_names_its_source_and_never_a_namesake() {
+    let inner = "---\nid: few\ncorrelation: {type: event_count, rules: [a], group-by: [user], timespan: 10s, condition: {lt: 3}}";
+    let rules = correlation("type: event_count, rules: [few], generate: true, condition: {gte: 2}") + inner;
+    for (is_added_again, unbroken, rebuilt) in
+        [(false, vec!["logs"], vec!["logs"]), (true, vec!["(removed)", "logs"], vec![])]
+    {
+        for (fault, expected) in [("none", unbroken), ("lost windows", rebuilt)] {
+            let mut rig = Rig::new(&rules).await;
+            rig.land(&a("ann", [0])).await;
+            assert_eq!(rig.outcome().await, NONE);
+            if is_added_again {
+                add_the_source_again(&rig, Default::default()).await;
+            }
+            rig.suffer(fault).await;
+            rig.land(&a("ann", [30])).await;
+            assert_eq!(rig.outcome().await, ["ann 2"], "{is_added_again} {fault}");
+            assert_eq!(rig.alerts().await[0].counted_sources, expected, "{is_added_again} {fault}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_names_every_source_of_the_findings_that_it_counts() {
+    let outers = ["event_count, condition: {gte: 2}", "event_count, condition: {eq: 2}", "temporal"];
+    let hardships = [("restart", 1 << 20), ("lost windows", 1 << 20), ("none", 176)];
+    for (outer, inner) in outers.into_iter().flat_map(|it| [(it, "gte"), (it, "eq")]) {
+        let rules = correlation(&format!("rules: [two, b], generate: true, type: {outer}"))
+            + "---\nid: two\ncorrelation: {type: event_count, rules: [a], group-by: [user], timespan: 30s, "
+            + &format!("condition: {{{inner}: 2}}}}");
+        for (fault, bytes) in hardships {
+            let mut rig =
+                Rig::with(1, &rules, |it| (it.counting_bytes, it.counting_group_bytes) = (bytes, bytes))
+                    .await;
+            for source in ["other", "logs"] {
+                rig.source = source;
+                rig.land(&a("ann", [0])).await;
+            }
+            crate::fixture::seconds(170.0).await;
+            rig.suffer(fault).await;
+            rig.land(&super::cases::b("ann", 5)).await;
+            assert_eq!(rig.outcome().await, ["ann 2"], "{outer} {inner} {fault} {bytes}");
+            assert_eq!(rig.alerts().await[0].counted_sources, ["logs", "other"], "{outer} {inner} {fault}");
+        }
     }
 }

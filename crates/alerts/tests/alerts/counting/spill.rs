@@ -58,9 +58,9 @@ async fn what_a_disabled_rule_missed_is_not_taken_for_none_in_the_store_either()
     let mut rig = cramped(&count("< 2")).await;
     rig.land(&crowd(300)).await;
     assert!(rig.save(&(count("< 2") + "enabled: false\n")).await);
-    rig.land(&crowd(300)).await;
+    rig.land(&crowd(299)).await;
     assert!(rig.save(&count("< 2")).await);
-    assert_eq!((rig.outcome().await.len(), rig.status().await.not_judged["r"]), (0, 300));
+    assert_eq!((rig.outcome().await, rig.status().await.not_judged.len()), (vec!["u299 1".into()], 0));
 }
 
 #[tokio::test(start_paused = true)]
@@ -76,7 +76,9 @@ async fn a_rebuild_knows_what_a_disabled_rule_missed_in_the_store() {
         assert!(rig.save(&count("< 2")).await);
         rig.suffer(fault).await;
         seconds(600.0).await;
-        assert_eq!((rig.outcome().await, rig.status().await.not_judged["r"]), (vec![], 400), "{fault}");
+        let outcome = rig.outcome().await;
+        assert!(outcome.iter().all(|it| it.starts_with('u')), "{fault}");
+        assert_eq!((outcome.len(), rig.status().await.not_judged.len()), (300, 0), "{fault}");
     }
 }
 

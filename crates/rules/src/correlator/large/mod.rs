@@ -10,18 +10,19 @@ mod sliding;
 mod waiting;
 mod witnesses;
 
+use std::collections::HashSet;
 use std::time::Duration;
 
-use spoor_model::{ObjectId, TimeRange, Timestamp};
+use spoor_model::{ObjectId, SourceId, TimeRange, Timestamp};
 
 use self::retiring::Retiring;
 use self::sliding::LargeSlide;
 use self::waiting::LargeWindow;
 use super::event::{Event, Origin};
 use super::group::{Finding, Group, Stretches};
-use super::judge::{Judge, Lines, TooLarge};
-use super::older::without_twins;
+use super::judge::{Judge, Lines, Session, TooLarge};
 use super::pages::Pages;
+use super::payments::Chunk;
 use super::ranges::widened;
 use crate::counting::{Counting, stable_hash};
 
@@ -52,6 +53,10 @@ pub struct LargeGroup {
     task: Task,
     /// Also those that stay in the pages.
     alerted: Stretches,
+    /// Those that mute nothing, if the rule alerts by itself.
+    silent: Option<Stretches>,
+    /// As of the pass that found it.
+    unsearched: Vec<TimeRange>,
     room: usize,
     /// All its windows are judged as of the pass that found it.
     now: Timestamp,
@@ -59,6 +64,8 @@ pub struct LargeGroup {
     /// With the task's need, which waits for it.
     retiring: Option<(Retiring, Need)>,
     retired: TimeRange,
+    /// Their new selves may be at any time.
+    may_have_moved_lines: bool,
     scan: Scan,
 }
 
@@ -72,11 +79,15 @@ struct Scan {
     pages: Vec<ObjectId>,
     unread: Vec<ObjectId>,
     gathered: Vec<Event>,
+    /// These two are shared out by instant, since no more is known of a packed payment.
+    packed: Vec<Chunk>,
+    searched: HashSet<(Option<SourceId>, Timestamp)>,
 }
 
 impl LargeGroup {
     pub fn new(judge: &mut Judge<'_>, key: &[String], resident: Group, window: TooLarge) -> Self {
-        let room = judge.session.largest_group / 2;
+        // With less, most shares would be empty, and still cost a scan each.
+        let room = (judge.session.largest_group / 2).max(2 * size_of::<Event>());
         // A value in a gauge, and a match that is being sorted, take about twice a match's room.
         let most_kept = (room / size_of::<Event>() / 2).max(2);
         let rule = judge.session.rule;
@@ -86,23 +97,26 @@ impl LargeGroup {
                 (Task::Waiting(task), need)
             }
             TooLarge::Sliding => {
-                let (task, need) = LargeSlide::new(rule, &resident, most_kept);
+                let (task, need) = LargeSlide::new(rule, &resident, judge.older.unknown.clone(), most_kept);
                 (Task::Sliding(task), need)
             }
         };
-        let (pages, unread, gathered, alerted) = Default::default();
-        let scan = Scan { need, shares: 0, share: 0, pages, unread, gathered };
+        let (pages, unread, gathered, packed, searched, alerted) = Default::default();
+        let scan = Scan { need, shares: 0, share: 0, pages, unread, gathered, packed, searched };
         let has_searched_matches = judge.older.has_searched();
         let mut large = Self {
             key: key.to_vec(),
             resident,
             task,
             alerted,
+            silent: judge.session.output.alerts.then(Stretches::default),
+            unsearched: judge.older.unknown.clone(),
             room,
             now: judge.now,
             has_searched_matches,
             retiring: None,
             retired: TimeRange::EMPTY,
+            may_have_moved_lines: false,
             scan,
         };
         large.begin_scan(judge.session.lines(), judge.pages);
@@ -111,23 +125,28 @@ impl LargeGroup {
 
     fn begin_scan(&mut self, lines: Lines<'_>, pages: &mut Pages) {
         let scan = &mut self.scan;
-        let shares =
-            |paged: usize| ((paged + size_of_val(&self.resident.events[..])) / self.room.max(1) + 1) as u64;
+        let shares = |paged: usize| ((paged + size_of_val(&self.resident.events[..])) / self.room + 1) as u64;
+        let settles_findings = !lines.reach_of_findings().is_zero()
+            && (self.has_searched_matches || !lines.rule.measure.is_temporal());
         if let Need::Matches(time) = scan.need
-            && lines.sources.has_removed()
+            && (lines.sources.has_removed() || settles_findings)
             && !time.is_empty()
             && !self.retired.covers(time)
         {
             // Enough for the next strides too.
-            self.retired = if lines.rule.is_threshold() { widened(time, lines.rule.span) } else { time };
-            let retiring =
-                Retiring::new(self.retired, shares(pages.holding(&self.key, &[self.retired], false).1));
-            self.retiring = Some((retiring, std::mem::replace(&mut scan.need, Need::Twins(self.retired))));
+            let strides = if lines.rule.is_threshold() { lines.rule.span } else { Duration::ZERO };
+            let near = widened(time, strides + lines.reach_of_findings());
+            let times = if self.may_have_moved_lines { TimeRange::ALL } else { near };
+            self.retired = if self.may_have_moved_lines { times } else { widened(time, strides) };
+            let shares = shares(pages.holding(&self.key, &[times], false).1);
+            let retiring = Retiring::new(lines, times, shares, settles_findings, self.now);
+            self.retiring = Some((retiring, std::mem::replace(&mut scan.need, Need::Twins(times))));
         }
         (scan.shares, scan.share) = (0, 0);
         scan.pages = match scan.need {
             Need::Pieces { ref times, only_with_alerts } => {
                 self.alerted = Stretches::default();
+                self.silent.iter_mut().for_each(|it| it.0.clear());
                 pages.holding(&self.key, times, only_with_alerts).0
             }
             Need::Matches(time) => {
@@ -162,10 +181,10 @@ impl LargeGroup {
         self.scan.unread.retain(|it| *it != page);
     }
 
-    pub fn rewrite(&mut self, Lines { rule, sources, .. }: Lines<'_>, piece: &mut Group) {
+    pub fn rewrite(&mut self, lines @ Lines { rule, .. }: Lines<'_>, piece: &mut Group) {
         if let Some((retiring, _)) = &self.retiring {
             piece.changed = false;
-            return retiring.edit(sources, piece);
+            return retiring.edit(lines, piece);
         }
         match &mut self.task {
             Task::Sliding(task) => task.mark(rule, piece),
@@ -175,40 +194,50 @@ impl LargeGroup {
 
     pub fn look_at(&mut self, lines: Lines<'_>, piece: &Group) {
         if let Some((retiring, _)) = &mut self.retiring {
-            return retiring.look_at(piece);
+            return retiring.look_at(lines, piece);
         }
-        let Scan { need, shares, share, gathered, .. } = &mut self.scan;
+        let Scan { need, shares, share, gathered, packed, searched, .. } = &mut self.scan;
         if let Need::Pieces { .. } = need {
-            piece.alerted.0.iter().for_each(|stretch| self.alerted.add(*stretch));
+            for stretch in &piece.alerted.0 {
+                self.silent.as_mut().filter(|_| stretch.is_silent).unwrap_or(&mut self.alerted).add(*stretch);
+            }
             match &mut self.task {
                 Task::Sliding(task) => task.look_at(lines.rule, piece),
                 Task::Waiting(task) => task.look_at(lines.rule, piece),
             }
             return;
         }
-        // A finding that supersedes another has its group, and not its start.
-        let line = |it: &Event| (if it.origin == Origin::Finding { it.file } else { it.record }, it.value);
+        // The twin of a finding has its group, and not its start.
+        let line = |it: &Event| (if it.origin.is_finding() { it.file } else { it.record }, it.value);
         let is_in_share = |it: &Event| *shares <= 1 || stable_hash(&line(it)) % *shares == *share;
-        gathered
-            .extend(piece.events.iter().filter(|it| it.origin != Origin::Marker && is_in_share(it)).cloned());
-        if *share == 0 {
-            let packed = piece.packed_payments().iter().flat_map(|chunk| chunk.events());
-            packed.for_each(|event| self.take(lines.rule, &event));
-            if let (Task::Sliding(task), Some(packed)) = (&mut self.task, &piece.packed) {
-                task.take_repeats(&packed.repeats);
-            }
+        let counts = |it: &&Event| it.origin != Origin::Marker && !lines.is_stale(it) && is_in_share(it);
+        gathered.extend(piece.events.iter().filter(counts).cloned());
+        let has_instant = |time: Timestamp| *shares <= 1 || stable_hash(&time.0) % *shares == *share;
+        packed.extend(piece.packed_payments().iter().filter_map(|chunk| chunk.only(has_instant)));
+        let found = piece.events.iter().filter(|it| it.origin == Origin::Searched && !lines.is_stale(it));
+        searched.extend(found.filter(|it| has_instant(it.time)).map(|it| (it.source, it.time)));
+        if let (0, Task::Sliding(task), Some(packed)) = (*share, &mut self.task, &piece.packed) {
+            task.take_repeats(&packed.repeats);
         }
         if self.scan.shares == 0 {
             self.take_gathered(lines);
         }
     }
 
-    fn take_gathered(&mut self, Lines { rule, input_spans, .. }: Lines<'_>) {
+    fn take_gathered(&mut self, lines @ Lines { rule, .. }: Lines<'_>) {
         let events = std::mem::take(&mut self.scan.gathered);
         let mut share = Group { events, changed: self.scan.shares > 0, ..Group::default() };
         share.put_in_order(rule);
-        share.drop_superseded(rule, input_spans);
-        without_twins(&share.events).into_iter().for_each(|event| self.take(rule, event));
+        lines
+            .that_count(&share.events, &self.unsearched)
+            .into_iter()
+            .for_each(|event| self.take(rule, event));
+        // A search finds all the lines of an instant, and so those that had been packed.
+        let (packed, searched) =
+            (std::mem::take(&mut self.scan.packed), std::mem::take(&mut self.scan.searched));
+        let unfound =
+            packed.iter().flat_map(Chunk::events).filter(|it| !searched.contains(&(it.source, it.time)));
+        unfound.for_each(|event| self.take(rule, &event));
     }
 
     fn take(&mut self, rule: &Counting, event: &Event) {
@@ -243,17 +272,28 @@ impl LargeGroup {
                 continue;
             }
             if let Some((mut retiring, then)) = self.retiring.take() {
+                if retiring.may_have_moved_lines && !self.may_have_moved_lines {
+                    (self.may_have_moved_lines, self.retired, self.scan.need) =
+                        (true, TimeRange::EMPTY, then);
+                    self.begin_scan(lines, judge.pages);
+                    continue;
+                }
                 let need = match self.rewrites() {
                     true => retiring.next_scan(),
-                    false => retiring.after_scan(lines.sources, &mut self.resident),
+                    false => retiring.after_scan(lines, &mut self.resident),
                 };
+                // The window may start elsewhere now, so it is judged from the beginning.
+                if need.is_none() && retiring.has_edited && matches!(self.task, Task::Waiting(_)) {
+                    self.resident.changed = true;
+                    return true;
+                }
                 self.retiring = need.is_some().then(|| (retiring, then.clone()));
                 self.scan.need = need.unwrap_or(then);
                 self.begin_scan(lines, judge.pages);
                 continue;
             }
-            let Self { key, resident, alerted, .. } = self;
-            let subject = Subject { key, resident, alerted, found };
+            let Self { key, resident, alerted, silent, .. } = self;
+            let subject = Subject { key, resident, alerted, silent, found };
             let need = match &mut self.task {
                 Task::Sliding(task) => task.after_scan(judge, subject),
                 Task::Waiting(task) => task.after_scan(judge, subject),
@@ -271,14 +311,16 @@ struct Subject<'a> {
     key: &'a [String],
     resident: &'a mut Group,
     alerted: &'a mut Stretches,
+    silent: &'a Option<Stretches>,
     /// Alerts and moments.
     found: &'a mut [Vec<Finding>; 2],
 }
 
 impl Subject<'_> {
-    fn raise(&mut self, finding: Finding, span: Duration) {
-        self.alerted.add_finding(&finding, span);
-        self.resident.alerted.add_finding(&finding, span);
+    fn raise(&mut self, mut finding: Finding, &Session { rule, is_silenced, .. }: &Session<'_>) {
+        self.alerted.add_finding(&finding, rule.span, is_silenced);
+        self.resident.alerted.add_finding(&finding, rule.span, is_silenced);
+        self.silent.iter().for_each(|silent| finding.note_if_among(silent, rule));
         self.found[0].push(finding);
     }
 }

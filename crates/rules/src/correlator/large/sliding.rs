@@ -33,6 +33,9 @@ pub struct LargeSlide {
     refunds_to_reopen: TimeRange,
     /// What the next stride tries for. It doubles while the edges fit, so that a long history takes few scans.
     length: Duration,
+    /// As of its start, since it would not see what a search found meanwhile.
+    unsearched: Vec<TimeRange>,
+    put_off: Vec<TimeRange>,
     step: Step,
 }
 
@@ -97,7 +100,12 @@ fn next_instant(time: Timestamp) -> Timestamp {
 }
 
 impl LargeSlide {
-    pub(super) fn new(rule: &Counting, resident: &Group, most_kept: usize) -> (Self, Need) {
+    pub(super) fn new(
+        rule: &Counting,
+        resident: &Group,
+        unsearched: Vec<TimeRange>,
+        most_kept: usize,
+    ) -> (Self, Need) {
         let mut slide = Self {
             most_kept,
             ends: Vec::new(),
@@ -108,6 +116,8 @@ impl LargeSlide {
             last_refund: None,
             refunds_to_reopen: TimeRange::EMPTY,
             length: rule.span,
+            unsearched,
+            put_off: Vec::new(),
             step: Step::Survey(Vec::new()),
         };
         slide.look_at(rule, resident);
@@ -130,9 +140,22 @@ impl LargeSlide {
 
     pub fn mark(&self, rule: &Counting, piece: &mut Group) {
         let (&Step::Reopen { complete_at, delay }, newest) = (&self.step, self.newest) else { return };
-        let (expired, missing, most, stride) = Default::default();
-        Slider { rule, expired, missing, now: complete_at, complete_at, delay, newest, most, stride }
-            .mark_judged(piece);
+        let (expired, missing, unsearched, input_spans, most, stride) = Default::default();
+        Slider {
+            rule,
+            expired,
+            missing,
+            unsearched,
+            input_spans,
+            is_silenced: false,
+            now: complete_at,
+            complete_at,
+            delay,
+            newest,
+            most,
+            stride,
+        }
+        .mark_judged(piece);
         piece.changed = false;
     }
 
@@ -207,7 +230,7 @@ impl LargeSlide {
             (self.kind, self.ends) = (Kind::Historical, std::mem::take(&mut self.all_ends));
         }
         let Some(&TimeRange { from, .. }) = self.ends.first() else {
-            judge.finish_sliding(group.resident, self.newest);
+            judge.finish_sliding(group.resident, self.newest, &self.put_off);
             self.step = Step::Reopen { complete_at: judge.now, delay: judge.session.delay };
             let open = self
                 .refunds_to_reopen
@@ -268,7 +291,13 @@ impl LargeSlide {
     }
 
     /// Stops at the first alert, and says whether there was one.
-    fn slide(&self, judge: &Judge<'_>, group: &mut Subject<'_>, core: &Core, witnesses: Vec<Event>) -> bool {
+    fn slide(
+        &mut self,
+        judge: &Judge<'_>,
+        group: &mut Subject<'_>,
+        core: &Core,
+        witnesses: Vec<Event>,
+    ) -> bool {
         let rule = judge.session.rule;
         let unseen = std::array::from_fn(|at| {
             let seen = witnesses.iter().filter(|it| core.time.contains(it.time));
@@ -288,15 +317,15 @@ impl LargeSlide {
             judge.missing(group.key),
         );
         let slider = judge.slider(group.key, &missing, group.resident, self.newest);
-        let slider = Slider { stride: Some(&stride), ..slider };
+        let slider = Slider { stride: Some(&stride), unsearched: &self.unsearched, ..slider };
         if judge.session.raises()
-            && let Some(finding) = (Slider { most: 1, ..slider }).alerts(&mut part).pop()
+            && let Some(finding) = (Slider { most: 1, ..slider }).alerts(&mut part, &mut self.put_off).pop()
         {
-            group.raise(finding, rule.span);
+            group.raise(finding, judge.session);
             return true;
         }
         if judge.session.feeds_temporal() {
-            group.found[1].extend(slider.moments(&mut part));
+            group.found[1].extend(slider.moments(&mut part, &mut self.put_off));
         }
         false
     }

@@ -22,6 +22,7 @@ pub struct LargeWindow {
     asked: TimeRange,
     most_kept: usize,
     start: Timestamp,
+    has_match_at_start: bool,
     step: Step,
 }
 
@@ -29,6 +30,10 @@ pub struct LargeWindow {
 enum Step {
     /// With the earliest start of a window, in any piece, that holds the one assumed.
     Locate(Timestamp),
+    /// The match at which the markers stand has gone, so they go too.
+    Unmark {
+        now: Timestamp,
+    },
     Measure(Box<Measuring>),
     /// With the time of the first match after the window.
     Mark {
@@ -47,7 +52,13 @@ struct Measuring {
 
 impl LargeWindow {
     pub(super) fn new(rule: &Counting, asked: TimeRange, most_kept: usize) -> (Self, Need) {
-        let mut window = Self { asked, most_kept, start: asked.from, step: Step::Locate(asked.from) };
+        let mut window = Self {
+            asked,
+            most_kept,
+            start: asked.from,
+            has_match_at_start: false,
+            step: Step::Locate(asked.from),
+        };
         let need = window.locate(rule, asked.from);
         (window, need)
     }
@@ -57,11 +68,13 @@ impl LargeWindow {
     }
 
     fn locate(&mut self, rule: &Counting, start: Timestamp) -> Need {
-        (self.start, self.step) = (start, Step::Locate(start));
+        (self.start, self.has_match_at_start, self.step) = (start, false, Step::Locate(start));
         Need::Pieces { times: vec![self.time(rule)], only_with_alerts: false }
     }
 
     pub fn look_at(&mut self, rule: &Counting, piece: &Group) {
+        self.has_match_at_start |=
+            piece.events.iter().any(|it| it.time == self.start && it.origin != Origin::Marker);
         let holder = units(&piece.events, rule).find(|unit| time_of(unit, rule).contains(self.start));
         if let (Step::Locate(earliest), Some(unit)) = (&mut self.step, holder) {
             *earliest = unit[0].time.min(*earliest);
@@ -79,6 +92,11 @@ impl LargeWindow {
     /// Notes in a piece that the window has had its turn.
     pub fn mark(&mut self, rule: &Counting, piece: &mut Group) {
         let time = self.time(rule);
+        if let Step::Unmark { now } = self.step {
+            piece.events.retain(|it| it.time != self.start);
+            piece.changed = false;
+            return piece.fall_due_unless_settled(rule, now);
+        }
         let Step::Mark { marker, next, now } = &mut self.step else { return };
         piece.events.retain(|it| it.origin != Origin::Marker || !time.contains(it.time));
         let [from, to] = [time.from, time.to].map(|end| piece.events.partition_point(|it| it.time < end));
@@ -90,13 +108,22 @@ impl LargeWindow {
             piece.events.insert(from, Event { progress, ..marker.clone() });
         }
         piece.changed = false;
-        piece.due = (!units(&piece.events, rule).all(Event::have_had_their_turn)).then_some(*now);
+        piece.fall_due_unless_settled(rule, *now);
     }
 
     pub(super) fn after_scan(&mut self, judge: &mut Judge<'_>, group: Subject<'_>) -> Option<Need> {
         let rule = judge.session.rule;
         match std::mem::replace(&mut self.step, Step::Locate(self.start)) {
             Step::Locate(earliest) if earliest < self.start => Some(self.locate(rule, earliest)),
+            Step::Locate(_) if !self.has_match_at_start => {
+                self.step = Step::Unmark { now: judge.now };
+                self.mark(rule, group.resident);
+                Some(Need::Rewrite(self.time(rule)))
+            }
+            Step::Unmark { .. } => {
+                group.resident.changed = true;
+                None
+            }
             Step::Locate(_) => {
                 let (witnesses, arrivals) = Default::default();
                 let gauges = VIEWS.map(|_| Gauge::new(self.most_kept));
@@ -139,7 +166,7 @@ impl LargeWindow {
         else {
             return None;
         };
-        finding.into_iter().for_each(|finding| group.raise(*finding, rule.span));
+        finding.into_iter().for_each(|finding| group.raise(*finding, judge.session));
         let (line, arrived) = kept.first().map_or((Default::default(), now), |it| (it.line, it.arrived));
         let marker = Event { origin: Origin::Marker, line, progress, ..Event::new(self.start, arrived) };
         self.step = Step::Mark { marker, next: None, now };

@@ -15,9 +15,9 @@ struct Sort {
     kind: Kind,
     origin: Origin,
     progress: Progress,
-    source: Option<SourceId>,
+    /// The only one, which needs no allocation, or else all.
+    sources: Result<SourceId, Vec<SourceId>>,
     is_time_guessed: bool,
-    is_doubted: bool,
     is_refund: bool,
     is_covered: [bool; 2],
     value: Option<u64>,
@@ -40,16 +40,15 @@ impl Witnesses {
     }
 
     pub fn add(&mut self, rule: &Counting, alerted: &Stretches, event: &Event) {
-        let &Event { kind, origin, progress, source, is_time_guessed, is_doubted, time, .. } = event;
+        let &Event { kind, origin, progress, source, is_time_guessed, time, .. } = event;
         let value = self.values.get(&event.value).copied();
         let cut = self.cuts.range((value, Timestamp::MIN)..=(value, time)).next_back();
         let sort = Sort {
             kind,
             origin,
             progress,
-            source,
+            sources: source.ok_or_else(|| event.sources().to_vec()),
             is_time_guessed,
-            is_doubted,
             is_refund: event.is_refund(rule),
             is_covered: [Kind::Live, Kind::Historical].map(|kind| alerted.covers(time, kind)),
             value,

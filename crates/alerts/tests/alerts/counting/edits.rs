@@ -1,0 +1,279 @@
+//! A save of the rules loses no alert and raises no false one, also while counting is behind.
+
+use spoor_alerts::{AlertFilter, Config};
+
+use super::cases::{a, b, correlation, count, crowd};
+use super::rig::{Rig, line};
+use super::shards::{divide_eagerly, shards};
+use crate::fixture::{Landing, seconds};
+
+const OFF: &str = "enabled: false\n";
+
+fn spill(config: &mut Config) {
+    (config.counting_bytes, config.counting_page_bytes) = (0, 500);
+}
+
+fn scan(config: &mut Config) {
+    spill(config);
+    config.counting_group_bytes = 200;
+}
+
+pub const SETUPS: [fn(&mut Config); 4] = [|_| {}, divide_eagerly, spill, scan];
+
+fn inner(least: u32) -> String {
+    count(&format!(">= {least}")).replace("id: r", "---\nid: inner")
+}
+
+fn exception(field: &str) -> String {
+    format!("id: x\nfilter: {{rules: [r], s: {{{field}}}, condition: not s}}\n")
+}
+
+async fn remove(rig: &Rig, id: &str) {
+    rig.node.alerts.rules().remove([id.to_owned()]).await.unwrap();
+}
+
+async fn alerts_of(rig: &Rig, rule: &str) -> usize {
+    rig.node.list(AlertFilter { rule: Some(rule.into()), ..Default::default() }).await.len()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sequence_goes_on_when_the_threshold_that_it_reads_changes() {
+    for setup in SETUPS {
+        let sequence = correlation("type: temporal_ordered, rules: [inner, b]");
+        let mut rig = Rig::with(1, &(sequence + &inner(5)), setup).await;
+        rig.land(&a("bob", 0..6)).await;
+        assert!(rig.save(&inner(4)).await);
+        rig.land(&b("bob", 30)).await;
+        assert_eq!(rig.outcome().await, ["bob 2"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_silenced_threshold_found_mutes_no_alert_of_its_own_and_is_not_passed_on_again() {
+    let reader = correlation("type: event_count, rules: [inner], condition: {gte: 2}");
+    for setup in SETUPS {
+        for unsilenced in [reader.clone() + OFF, reader.replace("rules:", "generate: true, rules:")] {
+            let mut rig = Rig::with(1, &(reader.clone() + &inner(5)), setup).await;
+            rig.land(&a("bob", 0..5)).await;
+            rig.suffer("restart").await;
+            assert!(rig.save(&unsilenced).await);
+            rig.land(&a("bob", 10..12)).await;
+            assert!(rig.save(&reader).await);
+            rig.land(&a("bob", 20..30)).await;
+            assert_eq!((alerts_of(&rig, "inner").await, rig.outcome().await), (1, vec![]));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_is_counted_under_the_rules_of_its_time() {
+    let rule = count(">= 3");
+    let reader = "id: outer\ncorrelation: {type: event_count, rules: [r], timespan: 1m, condition: {gte: 9}}";
+    let edits = [rule.replace("a=", "b="), count(">= 9"), rule.clone() + OFF, reader.to_owned()];
+    for setup in SETUPS {
+        for edit in edits.iter().map(Some).chain([None]) {
+            let mut rig = Rig::with(1, &rule, setup).await;
+            rig.land(&a("bob", [0])).await;
+            rig.stop().await;
+            rig.land(&a("bob", 1..3)).await;
+            match edit {
+                Some(edit) => assert!(rig.save(edit).await),
+                None => remove(&rig, "r").await,
+            }
+            rig.land(&a("eve", 0..3)).await;
+            rig.start().await;
+            assert_eq!(
+                (rig.outcome().await, rig.status().await.backlog),
+                (vec!["bob 3".into()], 0),
+                "{edit:?}"
+            );
+            assert!(edit.is_some() || shards(&rig.node).await.is_empty());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_was_being_indexed_during_an_edit_counts_if_the_new_rule_matches_it() {
+    let rig = Rig::new(&count(">= 3")).await;
+    let former = rig.node.alerts.rules().for_snapshot(&rig.node.catalog.latest()).await.unwrap();
+    assert!(rig.save(&count(">= 3").replace("a=true", "a=true user=bob")).await);
+    let text = a("bob", 0..3) + &a("eve", 0..3);
+    rig.node.land_under(Some(former), "logs", ("1.json", 0), &text, Landing::Live).await;
+    assert_eq!(rig.outcome().await, ["bob 3"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_mutes_for_the_span_that_its_rule_has_now() {
+    for setup in SETUPS {
+        for (before, after, alerts) in [("1d", "1m", 2), ("1m", "1d", 1)] {
+            let mut rig = Rig::with(1, &count(">= 3").replace("1m", before), setup).await;
+            rig.land(&a("bob", 0..3)).await;
+            assert!(rig.save(&count(">= 3").replace("1m", after)).await);
+            rig.land(&a("bob", 7_200..7_203)).await;
+            assert_eq!(rig.outcome().await.len(), alerts, "{after}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn counts_outlast_any_edit_of_the_wording_or_the_condition() {
+    let of_both =
+        |inputs| correlation(&format!("type: event_count, rules: [{inputs}], condition: {{gte: 6}}"));
+    let worded = |query, sources| count(">= 6").replace("a=true", query) + sources;
+    let edits = [
+        (
+            worded("a=true user=bob", "sources: [logs, other]"),
+            worded("user=bob a=true", "sources: [other, logs]"),
+        ),
+        (of_both("a, b"), of_both("b, a")),
+        (count("= 6"), count(">= 6")),
+        (count(">= 6"), count("= 6")),
+        (count("= 6"), count("= 6").replace("1m", "2m")),
+    ];
+    for setup in SETUPS {
+        for (before, after) in &edits {
+            for fault in ["restart", "lost windows"] {
+                let mut rig = Rig::with(1, before, setup).await;
+                rig.land(&a("bob", 0..3)).await;
+                assert!(rig.save(after).await);
+                rig.suffer(fault).await;
+                rig.land(&a("bob", 10..13)).await;
+                assert_eq!(rig.outcome().await, ["bob 6"], "{after} {fault}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_waits_is_judged_on_all_its_lines_after_its_rule_was_off_seen_or_not() {
+    for setup in SETUPS {
+        for is_seen in [true, false] {
+            let mut rig = Rig::with(1, &count("< 3"), setup).await;
+            rig.land(&(a("quiet", [0]) + &a("busy", [0]))).await;
+            if !is_seen {
+                rig.stop().await;
+            }
+            assert!(rig.save(&(count("< 3") + OFF)).await);
+            rig.land(&(a("busy", 1..5) + &a("later", 1..5))).await;
+            assert!(rig.save(&count("< 3")).await);
+            rig.land(&a("later", [5])).await;
+            rig.suffer("restart").await;
+            assert_eq!(rig.outcome().await, ["quiet 1"], "{is_seen}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_waits_is_judged_under_the_present_exceptions_alone() {
+    let noisy = |user, second| line(second, user, r#""a":true,"noise":true"#);
+    for setup in SETUPS {
+        let mut rig = Rig::with(1, &count("< 3"), setup).await;
+        rig.land(&(noisy("bob", 0) + &a("eve", [0]) + &a("mixed", 0..2) + &noisy("mixed", 2))).await;
+        assert!(rig.save(&exception("noise: true")).await);
+        rig.land(&(noisy("bob", 1).repeat(5) + &noisy("ann", 900).repeat(5))).await;
+        assert_eq!(rig.outcome().await, ["eve 1", "mixed 2"]);
+        remove(&rig, "x").await;
+        rig.land(&noisy("ann", 901)).await;
+        assert_eq!(rig.outcome().await, ["eve 1", "mixed 2"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_copy_nor_a_rebuild_moves_the_mutes_of_a_threshold_that_is_read() {
+    let busy = inner(3).replace("a=", "b=");
+    let both = "id: both\ncorrelation: {type: temporal, rules: [inner, r], group-by: [user], timespan: 1h, generate: true}";
+    for fault in ["none", "lost windows"] {
+        let mut rig = Rig::with(1, &(count(">= 3") + &busy), |it| it.counting_busy_matches = 50).await;
+        rig.land(&b("crowd", 0).repeat(50)).await;
+        for start in [30, 0] {
+            rig.land(&(a("bob", start..start + 3) + &a("eve", start..start + 3))).await;
+        }
+        rig.land(&a("bob", 70..73)).await;
+        assert!(rig.save(both).await);
+        seconds(20.0).await;
+        rig.suffer(fault).await;
+        rig.land(&(a("bob", 100..103) + &a("eve", 70..73))).await;
+        assert_eq!(rig.outcome().await, ["bob 3", "bob 3", "eve 3"], "{fault}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_is_not_behind_by_the_matches_of_a_rule_that_has_left_it() {
+    let rules = correlation("type: temporal_ordered, rules: [inner, b]") + &inner(5);
+    let mut rig = Rig::with(1, &rules, |config| config.counting_busy_matches = 50).await;
+    rig.land(&crowd(50)).await;
+    assert!(rig.save(&rules.replace("b: true", "b: true, user: bob")).await);
+    seconds(30.0).await;
+    rig.land(&b("bob", 0)).await;
+    assert_eq!(rig.status().await.backlog, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_matches_that_were_stored_out_of_order_are_spilled_under_their_own_times() {
+    let mut rig = Rig::with(1, &count(">= 5"), |config| config.counting_bytes = 400_000).await;
+    rig.land(&crowd(500)).await;
+    for text in [a("bob", [0, 1, 2, 3, 4, 120]), a("bob", -3_600..-3_596), a("bob", [10])] {
+        rig.land(&text).await;
+    }
+    rig.suffer("restart").await;
+    rig.land(&crowd(3_000)).await;
+    rig.land(&a("bob", [-3_596])).await;
+    assert_eq!(rig.outcome().await, ["bob 5", "bob 5"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_has_one_id_in_whatever_order_its_files_come() {
+    let mut ids = Vec::new();
+    for order in [[1, 2, 3], [2, 3, 1]] {
+        let rig = Rig::new(&count(">= 3")).await;
+        for second in order {
+            rig.node.land(&format!("{second}.json"), &a("bob", [second])).await;
+            seconds(10.0).await;
+        }
+        ids.extend(rig.node.all_ids().await);
+    }
+    assert!(ids.len() == 2 && ids[0] == ids[1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lines_that_a_former_rule_counted_count_again_once_and_alert_under_an_id_of_their_own() {
+    for is_removed in [false, true] {
+        let (rig, text) = (Rig::new(&count(">= 3")).await, a("bob", 0..3));
+        rig.node.land("1.json", &text).await;
+        match is_removed {
+            true => remove(&rig, "r").await,
+            false => assert!(rig.save(&count(">= 3").replace("a=", "typo=")).await),
+        }
+        assert!(rig.save(&count(">= 3")).await);
+        for _ in 0..2 {
+            rig.node.index_again("1.json", &text).await;
+            assert_eq!(rig.outcome().await, ["bob 3", "bob 3h"]);
+        }
+        assert_eq!(rig.node.all_ids().await.len(), 2);
+    }
+}
+
+#[ignore = "known issue: a window waits from when counting reads it, so a backlog's may still wait when its rule starts afresh"]
+#[tokio::test(start_paused = true)]
+async fn known_issue_window_of_a_long_backlog_is_dropped_with_its_rule() {
+    let mut rig = Rig::new(&count("< 3")).await;
+    rig.stop().await;
+    rig.land(&a("bob", [0])).await;
+    seconds(600.0).await;
+    assert!(rig.save(&(count("< 3") + "sources: [logs]")).await);
+    rig.start().await;
+    assert_eq!(rig.outcome().await, ["bob 1"]);
+}
+
+#[ignore = "known issue: a new reader of a busy threshold has that rule's past counted again under its present text"]
+#[tokio::test(start_paused = true)]
+async fn known_issue_copy_of_a_busy_rule_is_muted_by_a_burst_that_the_rule_never_found() {
+    for setup in [SETUPS[0], divide_eagerly] {
+        let mut rig = Rig::with(1, &inner(9), setup).await;
+        rig.land(&a("bob", 0..4)).await;
+        let reader = correlation("type: event_count, rules: [inner], condition: {gte: 1}");
+        assert!(rig.save(&(reader + &inner(3))).await);
+        rig.land(&a("bob", [9])).await;
+        assert_eq!(rig.outcome().await, ["bob 1"]);
+    }
+}

@@ -1,0 +1,89 @@
+//! Shards that count side by side hold their matches, and little else. The allocator keeps what they needed at once.
+
+#[expect(dead_code, reason = "the other test program uses the rest")]
+#[path = "alerts/fixture.rs"]
+mod fixture;
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use fixture::{Cluster, seconds};
+
+struct Peak {
+    now: AtomicUsize,
+    most: AtomicUsize,
+}
+
+// SAFETY: every call is passed to the system allocator unchanged.
+unsafe impl GlobalAlloc for Peak {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        self.most.fetch_max(self.now.fetch_add(layout.size(), Relaxed) + layout.size(), Relaxed);
+        // SAFETY: the caller's promises are those that `System` needs.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        self.now.fetch_sub(layout.size(), Relaxed);
+        // SAFETY: `alloc` got the pointer from `System`.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+#[global_allocator]
+static PEAK: Peak = Peak { now: AtomicUsize::new(0), most: AtomicUsize::new(0) };
+
+#[tokio::test(start_paused = true)]
+async fn ten_shards_count_bursts_side_by_side_in_little_memory() {
+    let cluster = Cluster::new(1);
+    let node = cluster.start("a").await;
+    let rule = |at| format!("id: r{at}\nwindow: 1h\nquery: 'act=deny | count by ip | where count >= 5'\n");
+    node.add_rules((0..10).map(rule)).await;
+    let burst = |ip| format!("{{\"ts\":1780000000,\"act\":\"deny\",\"ip\":\"{ip}\"}}\n").repeat(1_000);
+    node.land("first.json", &String::from_iter((0..20).map(burst))).await;
+    seconds(120.0).await;
+    assert_eq!(node.catalog.latest().registers("counting/").count(), 10);
+
+    let before = PEAK.now.load(Relaxed);
+    PEAK.most.store(before, Relaxed);
+    let mut most_reads_at_once = 0;
+    let watch = async {
+        for _ in 0..10_000 {
+            let reads = node.store.reads();
+            seconds(0.001).await;
+            most_reads_at_once = most_reads_at_once.max(node.store.reads() - reads);
+        }
+    };
+    let second = String::from_iter((20..84).map(burst));
+    tokio::join!(node.land("second.json", &second), watch);
+    seconds(120.0).await;
+    let grown = PEAK.most.load(Relaxed) - before;
+    assert_eq!(node.all_ids().await.len(), 840);
+    // The 640,000 matches take 88 bytes each until they are judged, and their vectors up to a quarter more.
+    assert!(grown < 80 << 20 && most_reads_at_once < 12, "{} MiB, {most_reads_at_once} reads", grown >> 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn thirty_shards_take_turns_to_count_a_crowd() {
+    let mut cluster = Cluster::new(1);
+    (cluster.config.counting_bytes, cluster.config.counting_busy_matches) = (8 << 20, 1);
+    let node = cluster.start("a").await;
+    let reader = |at| {
+        format!(
+            "id: r{at}\ncorrelation: {{type: event_count, rules: [b], group-by: [ip], timespan: 1h, \
+             condition: {{gte: 2}}}}"
+        )
+    };
+    node.add_rules((0..30).map(reader).chain(["id: b\nquery: act=deny".to_owned()])).await;
+    let line = |ip| format!("{{\"ts\":1780000000,\"act\":\"deny\",\"ip\":\"{ip}\"}}\n");
+    node.land("first.json", &line(0)).await;
+    seconds(120.0).await;
+
+    let before = PEAK.now.load(Relaxed);
+    PEAK.most.store(before, Relaxed);
+    node.land("second.json", &String::from_iter((0..30_000).map(line))).await;
+    seconds(300.0).await;
+    let grown = PEAK.most.load(Relaxed) - before;
+    assert_eq!(node.all_ids().await.len(), 30);
+    // The groups of one rule take 15 MiB.
+    assert!(grown < 250 << 20, "{} MiB", grown >> 20);
+}
