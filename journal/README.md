@@ -31,6 +31,8 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [waiting-files](waiting-files.md) | Remembering files that wait, through a restart |
 | [lag](lag.md) | A lag that no node's clock can spoil |
 | [overlapping-sources](overlapping-sources.md) | Keeping a file out of two sources |
+| [fifth-edition](fifth-edition.md) | Tying a new reading to the cluster's format |
+| [splits](splits.md) | Handing a kind's files over to its new source |
 | [organisations](organisations.md) | A source for each kind of AWS log; `@source` and `@file`; files that are no logs |
 | [reindexing](reindexing.md) | Indexing 730 million files again, without a second alert; lost, repeated and expired files |
 | [indexing-batches](indexing-batches.md) | One lease, one batch, one commit; files that crash the indexer |

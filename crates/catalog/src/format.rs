@@ -9,6 +9,7 @@
 use std::hint::black_box;
 
 use serde::{Deserialize, Serialize};
+use spoor_model::Reading;
 
 /// Earlier releases could not be mixed, and their heads name no format.
 pub(crate) const FIRST: u16 = 4;
@@ -22,6 +23,11 @@ static LATEST: [u8; 25] = *b"spoor cluster format 0005";
 pub fn latest_format() -> u16 {
     let digits = black_box(&LATEST).iter().filter(|byte| byte.is_ascii_digit());
     digits.fold(0, |number, digit| number * 10 + u16::from(digit - b'0'))
+}
+
+/// The [`Reading::version`] that files are read by while this format is in force.
+pub(crate) fn reading_in(format: u16) -> u16 {
+    if format < FIFTH { Reading::OF_FORMAT_4 } else { Reading::VERSION }
 }
 
 /// What a node runs.

@@ -8,6 +8,7 @@ use crate::node::Node;
 
 /// The sources to which one has given up some of its keys.
 pub(crate) struct Takers<'a> {
+    snapshot: &'a Snapshot,
     source: SourceId,
     own: Exclusions,
     others: Vec<(Overlap<'a>, Exclusions)>,
@@ -24,7 +25,7 @@ impl<'a> Takers<'a> {
                 others.push((pair, Exclusions::of(node, snapshot, other)?));
             }
         }
-        Ok(Self { source: source.id, own: Exclusions::of(node, snapshot, source)?, others })
+        Ok(Self { snapshot, source: source.id, own: Exclusions::of(node, snapshot, source)?, others })
     }
 
     /// The source that reads this file now, with its key there, unless that is its own.
@@ -34,5 +35,11 @@ impl<'a> Takers<'a> {
                 .filter(|(_, there)| self.own.contain(key) && !excluded.contain(there))
         };
         self.others.iter().find_map(taken)
+    }
+
+    /// Whether the file's entry is to stay as it is, for a source that is being split off.
+    pub fn await_handover_of(&self, key: &str) -> bool {
+        let taker = self.find(key).and_then(|(taker, _)| self.snapshot.source(taker));
+        taker.is_some_and(|taker| self.snapshot.handing_over_to(taker).is_some())
     }
 }

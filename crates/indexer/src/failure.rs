@@ -1,7 +1,7 @@
 //! When a file that the ledger holds must be read again.
 
-use spoor_catalog::{FileEntry, FileFacts, FileOutcome, Kept};
-use spoor_model::{FileVersion, ReadSettings, Reading, Seq};
+use spoor_catalog::{FileEntry, FileOutcome, Kept, Snapshot};
+use spoor_model::{FileVersion, ReadSettings, Reading, Seq, Source};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The tag of a file that was archived or denied. It may become readable with no change of version.
@@ -35,10 +35,10 @@ impl Failure {
     }
 }
 
-/// Of a file that this release reads with these settings.
-pub(crate) fn facts_under(settings: &ReadSettings) -> FileFacts {
-    let reading = Reading { version: Reading::VERSION, settings: settings_tag(settings) };
-    FileFacts { reading, ..FileFacts::default() }
+/// How the source's files are read as of this snapshot.
+pub(crate) fn reading_of(snapshot: &Snapshot, source: &Source) -> Reading {
+    let version = snapshot.source(source.id).map_or(Reading::VERSION, |state| state.reindexing.reading());
+    Reading { version, settings: settings_tag(&source.settings.read) }
 }
 
 pub(crate) fn settings_tag(settings: &ReadSettings) -> u64 {
@@ -52,17 +52,17 @@ pub(crate) enum Need {
     IndexingIfReadable,
 }
 
-pub(crate) fn need(entry: Option<&FileEntry>, version: &FileVersion, settings: &ReadSettings) -> Need {
+pub(crate) fn need(entry: Option<&FileEntry>, version: &FileVersion, reading: Reading) -> Need {
     let Some(entry) = entry.filter(|entry| entry.file.version.same_content(version)) else {
         return Need::Indexing;
     };
     match entry.outcome {
         // Its lines may only have been misdated.
-        FileOutcome::Expired if entry.facts.reading != facts_under(settings).reading => Need::Indexing,
+        FileOutcome::Expired if entry.facts.reading != reading => Need::Indexing,
         _ if was_unreadable(entry) => Need::IndexingIfReadable,
         _ if entry.facts.unfinished => Need::Indexing,
         FileOutcome::Indexed { .. } | FileOutcome::Expired => Need::Nothing,
-        FileOutcome::Failed { .. } if entry.facts.reading == facts_under(settings).reading => Need::Nothing,
+        FileOutcome::Failed { .. } if entry.facts.reading == reading => Need::Nothing,
         FileOutcome::Failed { .. } | FileOutcome::Forgotten => Need::Indexing,
     }
 }
@@ -82,10 +82,10 @@ pub(crate) fn crashed_under_other_rules(entry: &FileEntry, rules_saved: Option<S
     has_crashed(entry) && !entry.facts.dismissed && entry.facts.read_as_of < rules_saved
 }
 
-/// Whether an earlier release could make nothing of these bytes, so that any match is only now found.
-pub(crate) fn failed_in_earlier_release(entry: &FileEntry) -> bool {
+/// Whether a reading before this version could make nothing of these bytes, so that any match is only now found.
+pub(crate) fn failed_before(entry: &FileEntry, version: u16) -> bool {
     matches!(entry.outcome, FileOutcome::Failed { tag, .. } if tag != UNREADABLE)
-        && entry.facts.reading.version < Reading::VERSION
+        && entry.facts.reading.version < version
 }
 
 /// Whether its owner has accepted what is wrong with these bytes.

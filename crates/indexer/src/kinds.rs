@@ -9,7 +9,8 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use globset::{Glob, GlobSet};
-use spoor_model::SourceSettings;
+use spoor_catalog::Snapshot;
+use spoor_model::{Source, SourceSettings};
 use spoor_store::{Location, Refusal, Store, object_key, object_path};
 
 use crate::placement::check_settings;
@@ -33,8 +34,9 @@ struct Layout {
 
 const AWS_LOGS: Layout = Layout {
     url: "*/AWSLogs",
-    // One account, an organisation's, and Hive's spelling. An organisation's ID may have twelve characters too.
-    before_kind: &["[0-9]???????????/", "o-*/????????????/", "aws-account-id=????????????/aws-service="],
+    // One account, an organisation's, and Hive's spelling. An organisation's ID may have twelve characters too, and
+    // so may a region, which the star would reach.
+    before_kind: &["[0-9]???????????/", "o-*/[0-9]???????????/", "aws-account-id=????????????/aws-service="],
     kinds: &[
         ("CloudTrail", "cloudtrail"),
         ("Config", "config"),
@@ -60,7 +62,8 @@ const SECURITY_LAKE: Layout = Layout {
         ("SH_FINDINGS", "findings"),
         ("VPC_FLOW", "vpc"),
     ],
-    no_logs: &[],
+    // Iceberg's, which can come to terabytes.
+    no_logs: &["*/metadata/*"],
 };
 
 const LAYOUTS: [Layout; 3] = [AWS_LOGS, Layout { url: "*/AWSLogs/o-*", ..AWS_LOGS }, SECURITY_LAKE];
@@ -68,6 +71,33 @@ const LAYOUTS: [Layout; 3] = [AWS_LOGS, Layout { url: "*/AWSLogs/o-*", ..AWS_LOG
 pub struct PlannedSource {
     pub name: String,
     pub settings: SourceSettings,
+}
+
+impl PlannedSource {
+    /// For a kind whose files that source has had so far. They must be read and kept as they were.
+    pub fn split_from(self, parent: &Source) -> Self {
+        let mut settings =
+            SourceSettings { include: self.settings.include, sqs_queue_url: None, ..parent.settings.clone() };
+        settings.exclude.retain(|glob| !settings.include.contains(glob));
+        Self { settings, ..self }
+    }
+}
+
+/// A new list of exclusions replaces the old, so this puts back those that dividing the folder by kind has added.
+pub fn keep_kinds_apart(snapshot: &Snapshot, source: &Source, new: &mut SourceSettings) {
+    let Some(layout) = LAYOUTS.iter().find(|it| globs([it.url]).is_match(&source.url)) else { return };
+    let old = &source.settings;
+    let siblings =
+        || snapshot.sources().filter(|it| it.source.url == source.url).map(|it| &it.source.settings);
+    let is_siblings =
+        |glob: &String| !old.include.contains(glob) && siblings().any(|it| it.include.contains(glob));
+    let dropped = Vec::from_iter(old.exclude.iter().filter(|glob| !new.exclude.contains(glob)).cloned());
+    let is_a_kind = old.include.iter().any(|glob| siblings().any(|it| it.exclude.contains(glob)));
+    if is_a_kind || dropped.iter().any(is_siblings) {
+        new.exclude.extend(
+            dropped.into_iter().filter(|it| is_siblings(it) || layout.no_logs.contains(&it.as_str())),
+        );
+    }
 }
 
 /// The sources that divide one folder between them.

@@ -11,6 +11,7 @@ use crate::discovery::{
     Lister, baseline_register, inherit_baseline, note_baseline, overflow_registers, ranges_register,
     waiting_register, watermark_register,
 };
+use crate::kinds::keep_kinds_apart;
 use crate::node::Place;
 use crate::old_versions::OldVersions;
 use crate::pipeline::OldLogs;
@@ -54,6 +55,7 @@ impl Indexer {
         let place = Place { url: &url, access: &settings.access };
         let parent = split_from.map(|name| named(&snapshot, name)).transpose()?;
         let (narrowed, handover) = parent.and_then(|parent| narrow(parent, &settings.include)).unzip();
+        settings.split_from = narrowed.as_ref().map(|parent| parent.name.clone());
         let others =
             sources(&snapshot).map(|it| narrowed.as_ref().filter(|new| new.id == it.id).unwrap_or(it));
         check_is_apart(node, place, &settings, others.collect()).await?;
@@ -114,6 +116,7 @@ impl Indexer {
             let snapshot = catalog.confirmed().await.map_err(Error::from)?;
             let source = named(&snapshot, name)?;
             let mut settings = change(&source.settings)?;
+            keep_kinds_apart(&snapshot, &source, &mut settings);
             former_index::keep_excluded(&self.node, &source, &mut settings).await?;
             self.check_change(&snapshot, &source, &settings).await?;
             match catalog
@@ -135,6 +138,9 @@ impl Indexer {
         settings: &SourceSettings,
     ) -> Result<(), Error> {
         check_settings(&self.node, &source.url, settings).await?;
+        if settings.split_from.is_some() && settings.split_from != source.settings.split_from {
+            return Err(Error::invalid("`split_from` can only be cleared"));
+        }
         let place = Place { url: &source.url, access: &settings.access };
         let has_moved = settings.access != source.settings.access;
         if has_moved {

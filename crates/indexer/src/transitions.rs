@@ -61,6 +61,14 @@ pub(crate) async fn finish(node: &Node, source: SourceId) -> Result<(), Error> {
 async fn divide(node: &Node, source: SourceId) -> Result<(), Error> {
     let snapshot = node.catalog.latest();
     let Some(since) = snapshot.source(source).and_then(|state| state.dividing_since) else { return Ok(()) };
+    if let Some(parent) = snapshot.source(source).and_then(|state| snapshot.handing_over_to(state)) {
+        if crate::handover::finish(node, &parent.source, source).await? {
+            node.catalog.commit(Command::EndDividing { source, since }).await?;
+            // It forgets the failures that the new source has read past.
+            order(node, parent.source.id, Order::Settle).await?;
+        }
+        return Ok(());
+    }
     // Its listing has the inner sources read their twins again, which takes its entries.
     order(node, source, Order::Settle).await?;
     let pairs = snapshot.overlaps().into_iter().filter(|pair| pair.outer.source.id == source);

@@ -64,6 +64,9 @@ pub struct SourceSettings {
     /// How long a local file must stand still before half a record in it, or a possible copy, is taken as it is.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub writer_patience_seconds: Option<u32>,
+    /// The source that had this one's files until they were split off. Rules that name that one read this one too.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub split_from: Option<String>,
 }
 
 /// What becomes of a key's lines when it gets a text that does not start with the last one.

@@ -85,6 +85,7 @@ impl Asides {
         let (first_record, framer) = (FIRST_ASIDE + self.given, Framer::for_asides());
         self.given += spans.len() as u64;
         let context = Context {
+            edition: context.edition,
             layout: framer.layout.clone(),
             time: context.time.clone(),
             inherited: vec![(first_record, InForce::at(time))],

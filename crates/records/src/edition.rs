@@ -1,5 +1,7 @@
 //! Which release's reading a block was indexed by.
 
+use spoor_model::Reading;
+
 /// A block must give the records, times and fields that its index was made from, so each change to them asks this.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Edition {
@@ -9,11 +11,18 @@ pub(crate) enum Edition {
     Second,
     /// That of 0.3.0.
     Third,
-    #[default]
+    /// That of 0.4.0.
     Fourth,
+    #[default]
+    Fifth,
 }
 
 impl Edition {
+    /// For a file that is read now, by this [`Reading::version`].
+    pub fn of_reading(version: u16) -> Self {
+        if version > Reading::OF_FORMAT_4 { Self::Fifth } else { Self::Fourth }
+    }
+
     #[inline]
     pub fn is_first(self) -> bool {
         self == Self::First
@@ -27,5 +36,10 @@ impl Edition {
     #[inline]
     pub fn since_fourth(self) -> bool {
         self >= Self::Fourth
+    }
+
+    #[inline]
+    pub fn since_fifth(self) -> bool {
+        self >= Self::Fifth
     }
 }

@@ -2,7 +2,7 @@
 
 use memchr::{memchr_iter, memmem};
 
-use crate::codec::{Origin, signatures};
+use crate::codec::{Origin, is_binary, signatures};
 use crate::nodes::Span;
 
 /// What UTF-16 has for one if it is read a byte off. It is no character.
@@ -26,6 +26,17 @@ pub(crate) fn may_hide_lines(bytes: &[u8], spans: &[Span], origin: Origin) -> bo
             || present.iter().any(|it| memmem::find(text, it).is_some())
     };
     spans.iter().map(|span| span.of(bytes)).any(|text| hides(text) && is_garbled(text, origin))
+        || has_long_noise(bytes, spans)
+}
+
+/// Raw deflate and Brotli have no signature, but go on for longer than a client's greeting, with no line of text between.
+fn has_long_noise(bytes: &[u8], spans: &[Span]) -> bool {
+    const SHORTEST_LINE: usize = 16;
+    const LONGEST_GREETING: usize = 4 << 10;
+    let is_line = |span: &Span| span.of(bytes).first_chunk::<SHORTEST_LINE>().is_some_and(|it| it.is_ascii());
+    let mut runs =
+        spans.split(is_line).filter_map(|run| Some(Span { end: run.last()?.end, ..run[0] }.of(bytes)));
+    runs.any(|run| run.len() > LONGEST_GREETING && is_binary(run))
 }
 
 fn is_garbled(bytes: &[u8], origin: Origin) -> bool {

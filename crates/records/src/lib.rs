@@ -23,6 +23,7 @@
 
 mod asides;
 mod block;
+mod bookkeeping;
 mod brackets;
 mod codec;
 mod comparison;
@@ -65,7 +66,7 @@ pub use field_set::{FieldSet, Sighted};
 pub use fields::Value;
 pub use nodes::Kind;
 pub use path::FieldPath;
-pub use preamble::{line_end_of, preamble_of};
+pub use preamble::{is_of_rows, line_end_of, preamble_of};
 pub use preview::{Preview, PreviewRecord, preview};
 pub use read::{FileSummary, Following, ReadOptions, check_settings, follow_file, loose_file, read_file};
 pub use record::{Parser, Record};

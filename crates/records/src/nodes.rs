@@ -114,6 +114,17 @@ impl Nodes {
         }
     }
 
+    /// Takes their indexes, rising. Only scalars, since no node may lose its parent.
+    pub fn remove_scalars(&mut self, removed: &[usize]) {
+        let before = |index: usize| removed.partition_point(|&it| it < index);
+        for index in (0..self.count).filter(|index| removed.binary_search(index).is_err()) {
+            let (node, place) = (self.nodes[index], index - before(index));
+            self.nodes[place] = Node { parent: node.parent - before(node.parent as usize) as u32, ..node };
+            self.signatures[place] = self.signatures[index];
+        }
+        self.count -= removed.len();
+    }
+
     /// False at the limit.
     #[cold]
     pub fn grow(&mut self) -> bool {

@@ -17,3 +17,8 @@ pub fn preamble_of(first: &BlockInfo) -> String {
 pub fn line_end_of(first: &BlockInfo) -> u8 {
     Resume::decode(&first.resume).map_or(b'\n', |resume| resume.head.framer.line_end)
 }
+
+/// Whether that block's text was made from the rows of a Parquet file.
+pub fn is_of_rows(first: &BlockInfo) -> bool {
+    Resume::decode(&first.resume).is_ok_and(|resume| resume.head.framer.layout == Layout::JsonLines)
+}

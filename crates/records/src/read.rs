@@ -5,11 +5,14 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{FileId, FileRef, FileVersion, ReadSettings, SourceId, Tag, Timestamp};
+use spoor_model::rotation::uncompressed;
+use spoor_model::{FileId, FileRef, FileVersion, ReadSettings, Reading, SourceId, Tag, Timestamp};
 
 use crate::asides::Asides;
+use crate::bookkeeping::is_bookkeeping;
 use crate::codec::{Content, FILL_BYTES_MIN, Location, checksum, encoding_named};
 use crate::dating::{self, Carry};
+use crate::edition::Edition;
 use crate::formats::Context;
 use crate::formats::LogFormat;
 use crate::framing::{Detected, Framer, Progress, split_lines};
@@ -32,11 +35,15 @@ const FIRST_EXTRA_BYTES: usize = 2 << 10;
 pub struct ReadOptions {
     /// The uncompressed size to aim for. Any value from 1 works; at most 16 MiB is used.
     pub block_bytes: usize,
+    /// The [`Reading::version`] to read by. Only this release's and that of 0.4.0 can be had.
+    pub reading: u16,
+    /// The input is the index's copy of a Parquet file, whose text no longer shows that each line is one row.
+    pub is_of_rows: bool,
 }
 
 impl Default for ReadOptions {
     fn default() -> Self {
-        Self { block_bytes: 1 << 20 }
+        Self { block_bytes: 1 << 20, reading: Reading::VERSION, is_of_rows: false }
     }
 }
 
@@ -57,8 +64,10 @@ pub struct FileSummary {
     pub garbled_records: u64,
     /// Some of those may be whole lines, compressed or in UTF-16, of which no word can be found.
     pub may_hide_lines: bool,
-    /// It ends inside a list of JSON records, so that it was probably cut short. All that it holds was read.
+    /// It ends inside a list of JSON records, so it was cut short. All that it holds was read.
     pub ends_in_list: bool,
+    /// Likewise inside a record of JSON, with no line end after it.
+    pub ends_in_record: bool,
     /// The last record of an [open](Following::is_open) file was left out, or its list of records goes on.
     pub is_unfinished: bool,
     /// It is open, and ends in zeros that its writer may fill. `bytes` is without them.
@@ -120,6 +129,12 @@ pub fn follow_file(
     let time = TimeRules::new(TimeSettings::from(settings), file.version.modified)?;
     let shape = Shape::from(settings);
     let mut context = Context { time, log_format: LogFormat::of(&shape)?, shape, ..Context::default() };
+    let edition = Edition::of_reading(options.reading);
+    (context.edition, context.time.edition) = (edition, edition);
+    if edition.since_fifth() && is_bookkeeping(&file.key) {
+        let warning = Some("it is a table's own bookkeeping, and no log".into());
+        return Ok(FileSummary { warning, ..FileSummary::default() });
+    }
     let mut content = Content::open(input, options.block_bytes.clamp(1, 16 << 20), settings)?;
     let mut summary = FileSummary { encodings: content.encodings(), ..FileSummary::default() };
 
@@ -127,14 +142,24 @@ pub fn follow_file(
         content.end_before_fill();
     }
     skip_zeros(&mut content, on_text)?;
+    // A log may be given its room before its lines, but zeros are no start of a compressed file.
+    if !is_open
+        && content.position() > 0
+        && content.is_finished()
+        && uncompressed(&file.key) != file.key
+        && summary.encodings.is_empty()
+    {
+        return Err(ReadError::Damaged("it holds nothing but zeros".into()));
+    }
     let mut asides = Asides::new(earlier_asides.is_some());
-    let is_json_lines = content.is_json_lines();
+    let is_json_lines = content.is_json_lines() || options.is_of_rows;
     let head = read_head(&mut content)?;
     let Detected { mut framer, preamble, is_unnamed_table } = if is_json_lines {
         Detected::json_lines()
     } else {
         Framer::detect(head, &file.key, settings, context.log_format.as_deref())
     };
+    framer.edition = edition;
     let mut above = Vec::new();
     split_lines(&head[..preamble], framer.line_end, &mut above);
     above.iter().for_each(|line| asides.add(&[line.of(head)]));
@@ -189,6 +214,10 @@ pub fn follow_file(
             flow = sink(&block);
             summary.records += spans.len() as u64;
             summary.blocks += 1;
+            summary.ends_in_record = is_last_block
+                && spans.last().is_some_and(|last| {
+                    framer.breaks_off(last.of(bytes), &content.bytes()[last.start as usize..])
+                });
             let garbled = garbled::count(bytes, &spans, origin);
             summary.garbled_records += garbled;
             summary.may_hide_lines |= garbled > 0 && garbled::may_hide_lines(bytes, &spans, origin);

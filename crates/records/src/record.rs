@@ -344,6 +344,7 @@ impl<'a> Record<'a> {
             && self.envelope.is_none()
             && self.context.shape.wrapper.is_none()
             && !formats::may_decode(self.context, self.raw)
+            && !formats::may_spell_twice(self.context, self.raw)
             && !decode::has_signs(self.raw, self.context.edition)
         {
             return self.raw;

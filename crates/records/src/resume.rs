@@ -21,9 +21,11 @@ const THIRD_FORMAT: u8 = 7;
 const THIRD_PART_FORMAT: u8 = 8;
 /// Only 0.4.0 and later write it, for what stays of an old copy.
 const FIRST_PART_FORMAT: u8 = 11;
-const FORMAT: u8 = 9;
+const FOURTH_FORMAT: u8 = 9;
+const FOURTH_PART_FORMAT: u8 = 10;
+const FORMAT: u8 = 12;
 /// The same where `owned` is not empty, so that counting need not decode the others.
-const PART_FORMAT: u8 = 10;
+const PART_FORMAT: u8 = 13;
 
 /// The contents of `BlockInfo::resume`.
 pub(crate) struct Resume {
@@ -90,8 +92,13 @@ impl Resume {
             (Edition::Third, false) => {
                 postcard::to_extend(&(head, cuts, inherited, habits, owned), vec![THIRD_PART_FORMAT])
             }
-            (Edition::Fourth, is_whole) => {
-                let format = if is_whole { FORMAT } else { PART_FORMAT };
+            (Edition::Fourth | Edition::Fifth, is_whole) => {
+                let format = match (edition.since_fifth(), is_whole) {
+                    (false, true) => FOURTH_FORMAT,
+                    (false, false) => FOURTH_PART_FORMAT,
+                    (true, true) => FORMAT,
+                    (true, false) => PART_FORMAT,
+                };
                 postcard::to_extend(&(head, cuts, inherited, habits, shape, owned), vec![format])
             }
         }
@@ -135,9 +142,9 @@ impl Resume {
             (&THIRD_FORMAT, rest) => postcard::from_bytes(rest)
                 .map(|(head, cuts, inherited, habits)| third((head, cuts, inherited, habits, Vec::new()))),
             (&THIRD_PART_FORMAT, rest) => postcard::from_bytes(rest).map(third),
-            (&(FORMAT | PART_FORMAT), rest) => {
+            (&format @ (FOURTH_FORMAT | FOURTH_PART_FORMAT | FORMAT | PART_FORMAT), rest) => {
                 postcard::from_bytes(rest).map(|(head, cuts, inherited, habits, shape, owned)| Self {
-                    edition: Edition::Fourth,
+                    edition: if format < FORMAT { Edition::Fourth } else { Edition::Fifth },
                     head,
                     cuts,
                     inherited,
@@ -188,9 +195,9 @@ pub fn is_asides(info: &BlockInfo) -> bool {
 /// their stray times. None if its description is unreadable.
 pub fn own_records(info: &BlockInfo) -> Option<u64> {
     match info.resume.first() {
-        Some(&(PART_FORMAT | THIRD_PART_FORMAT | SECOND_PART_FORMAT | FIRST_PART_FORMAT)) => {
-            Some(Resume::decode(&info.resume).ok()?.owned_indexes(info)?.len() as u64)
-        }
+        Some(
+            &(PART_FORMAT | FOURTH_PART_FORMAT | THIRD_PART_FORMAT | SECOND_PART_FORMAT | FIRST_PART_FORMAT),
+        ) => Some(Resume::decode(&info.resume).ok()?.owned_indexes(info)?.len() as u64),
         _ => Some(info.records.into()),
     }
 }

@@ -16,7 +16,7 @@ use crate::{RuleSet, Tally};
 /// One thread's matcher for one source.
 pub struct Detector {
     rules: RuleSet,
-    source: String,
+    source: Source,
     tables: Arc<Tables>,
     scratch: Scratch,
     /// By family, then route.
@@ -40,7 +40,7 @@ impl Detector {
         let tables = rules.tables(source);
         Self {
             rules: rules.clone(),
-            source: source.name.clone(),
+            source: source.clone(),
             seen: tables.families.iter().map(|family| vec![false; family.routes.len()]).collect(),
             memo: Memo::default(),
             tables,
@@ -67,7 +67,7 @@ impl Detector {
                 }
             }
         };
-        let reads_source = |index: usize| rules.rules()[index].reads(source);
+        let reads_source = |index: usize| rules.rules()[index].reads_source(source);
         let mut run = |engines: &Engines, names: &Names| {
             let expr = |index: usize| rules.own_expr(index, names);
             for engine in engines.iter() {

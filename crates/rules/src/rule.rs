@@ -257,6 +257,11 @@ impl Rule {
         (self.sources().is_empty() && !source.starts_with('_'))
             || self.sources().iter().any(|name| name == source)
     }
+
+    /// Also by the name of the source that it was split from.
+    pub fn reads_source(&self, source: &spoor_model::Source) -> bool {
+        self.reads(&source.name) || source.settings.split_from.as_deref().is_some_and(|it| self.reads(it))
+    }
 }
 
 /// Sigma makes `id` optional, so the name or else the title stands in.

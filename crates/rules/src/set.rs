@@ -75,7 +75,7 @@ impl RuleSet {
             let rule = &self.linked.rules[index];
             let mut routes = tables.families.iter().flat_map(|family| &family.routes);
             rule.is_enabled()
-                && rule.reads(&source.name)
+                && rule.reads_source(source)
                 && (*rule.logsource() == LogSource::default()
                     || routes.any(|route| route.is_known_to_serve(rule.logsource(), recognised)))
         };
@@ -88,7 +88,7 @@ impl RuleSet {
             let tables = self.tables(source);
             tables.families.iter().flat_map(|family| &family.routes).any(|it| it.serves(rule.logsource()))
         };
-        rule.reads(&source.name)
+        rule.reads_source(source)
             && (source.settings.logsource.is_none()
                 || *rule.logsource() == LogSource::default()
                 || is_routed())
@@ -123,7 +123,7 @@ impl RuleSet {
             copies * filters.chain([&index]).map(|&at| rules[at].expr_bytes()).sum::<usize>()
         };
         let bases = self.position(rule).map(|index| self.base_rules(index)).unwrap_or_default();
-        bases.into_iter().filter(|&index| rules[index].reads(&source.name)).map(bytes).sum()
+        bases.into_iter().filter(|&index| rules[index].reads_source(source)).map(bytes).sum()
     }
 
     /// A rule's expression with its filters, under the names of the records.

@@ -227,7 +227,7 @@ impl RuleSet {
     fn ways(&self, index: usize, source: &Source) -> Vec<(Names, Expr)> {
         let (rule, tables) = (&self.rules()[index], self.tables(source));
         let mut ways = Vec::new();
-        if !rule.reads(&source.name) {
+        if !rule.reads_source(source) {
             return ways;
         }
         if *rule.logsource() == LogSource::default() {

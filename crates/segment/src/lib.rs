@@ -27,7 +27,7 @@ pub use codec::candidate::{Candidate, Sidecar};
 pub use codec::times::ZONE_BLOCKS;
 pub use error::SegmentError;
 pub use generation::Generation;
-pub use merge::{MAX_BLOCKS, MergeInput, MergePlan};
+pub use merge::{MAX_BLOCKS, MergeInput, MergePlan, extract_files};
 pub use output::Written as MergeOutput;
 pub use plan::Plan;
 pub use read::{End, Scope, SegmentReader, Sightings, Zone};

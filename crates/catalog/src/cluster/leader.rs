@@ -88,7 +88,8 @@ async fn gather_facts(
     let view = replica.view();
     let ledger = Ledger::new(replica.clone(), view.clone());
     let mut facts = Facts { as_of: view.state.seq(), ..Facts::default() };
-    while let Decision::Need(keys) = decide(&view.state, &facts, request, environment.now()) {
+    while let Decision::Need(keys) = decide(&view.state, &facts, request, environment.now(), view.head.format)
+    {
         facts.rows.extend(ledger.get_all(keys).await?);
     }
     Ok(facts)

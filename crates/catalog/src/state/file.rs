@@ -9,7 +9,9 @@ use super::format3;
 use super::succession::{DISPLACED, Mark, Original, Share, Stream, Take, displaced_key, name_in};
 
 /// A line in a local time that names no zone can seem this much later than its file.
-const ZONES_AHEAD: Duration = Duration::from_hours(26);
+pub(super) const ZONES_AHEAD: Duration = Duration::from_hours(26);
+/// The first that noted text which it could not decode.
+const READING_OF_0_3_0: u16 = 2;
 
 /// A field can be added at the end. In older rows it is zero, `false`, `None` or empty, as all are in those
 /// of 0.1.0 and 0.2.0.
@@ -112,7 +114,7 @@ impl FileEntry {
         self.facts.stream.as_ref().map(|stream| stream.id).or_else(in_key).unwrap_or(self.file.id.0)
     }
 
-    pub(crate) fn opening_clue(&self) -> Option<u64> {
+    pub fn opening_clue(&self) -> Option<u64> {
         self.facts.start.filter(|it| it.bytes == 0).map(|it| it.hash)
     }
 
@@ -204,7 +206,6 @@ impl FileEntry {
 
     /// 0.3.0 counted the records that it read in part, and said why only in the file's warning.
     pub(super) fn adopt_undecoded(&mut self) {
-        const READING_OF_0_3_0: u16 = 2;
         let FileOutcome::Indexed { warning, .. } = &self.outcome else { return };
         if self.facts.reading.version > READING_OF_0_3_0 || self.facts.records_read_in_part == 0 {
             return;
@@ -219,6 +220,13 @@ impl FileEntry {
         } else {
             Undecoded::Unknown
         };
+    }
+
+    /// For a file that has just turned out to stay as it is. Before 0.3.0, nothing told what could not be decoded.
+    pub(super) fn doubt_first_reading(&mut self) {
+        if self.facts.reading.version < READING_OF_0_3_0 {
+            self.facts.undecoded = Undecoded::Unknown;
+        }
     }
 
     pub fn is_undecoded(&self) -> bool {

@@ -29,7 +29,7 @@ pub use command::{
     RegisterUpdate,
 };
 pub use damage::Unrebuilt;
-pub use decide::{Decision, Facts, Request, Verdict, decide};
+pub use decide::{Decision, Facts, Request, Verdict, adopt_reading, decide};
 pub use file::FileEntry;
 pub use file::FileOutcome;
 pub use file::{FileFacts, Kept, Undecoded};

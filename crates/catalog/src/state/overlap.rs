@@ -22,6 +22,13 @@ impl Snapshot {
         self.nestings().into_iter().filter(Overlap::is_reached_alike).collect()
     }
 
+    /// The source that this one is split from, while that may still have some of its lines.
+    pub fn handing_over_to(&self, state: &SourceState) -> Option<&SourceState> {
+        let parent =
+            self.source_named(state.dividing_since.and(state.source.settings.split_from.as_deref())?)?;
+        (parent.source.id < state.source.id).then_some(parent)
+    }
+
     /// Goes by the URLs alone, so a pair may be on two servers.
     pub fn nestings(&self) -> Vec<Overlap<'_>> {
         let theirs = || self.sources().filter(|state| !state.source.is_internal());

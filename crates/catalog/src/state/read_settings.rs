@@ -11,10 +11,17 @@ fn registers_of(source: SourceId) -> String {
 }
 
 impl Snapshot {
-    /// Formats before the fifth kept none.
+    /// With those of the source that it was split from. Formats before the fifth kept none.
     pub fn earlier_read_settings(&self, source: SourceId) -> Vec<ReadSettings> {
-        let prefix = registers_of(source);
-        self.registers(&prefix).filter_map(|(_, it)| serde_json::from_slice(&it.value).ok()).collect()
+        let parent =
+            self.source(source).and_then(|it| self.source_named(it.source.settings.split_from.as_ref()?));
+        let prefixes =
+            Vec::from_iter(parent.map(|it| it.source.id).into_iter().chain([source]).map(registers_of));
+        prefixes
+            .iter()
+            .flat_map(|prefix| self.registers(prefix))
+            .filter_map(|(_, it)| serde_json::from_slice(&it.value).ok())
+            .collect()
     }
 
     /// For commit `seq`, which gives the source `new` ones.

@@ -4,14 +4,15 @@
 //! file is due for as long as its entry is older than an order for its times.
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{Reading, SegmentMeta, Seq, TimeRange};
+use spoor_model::{Reading, SegmentMeta, Seq, TimeRange, Timestamp};
 
 use super::coverage::Coverage;
+use super::file::ZONES_AHEAD;
 
 /// The default is that of format 1.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reindexing {
-    /// The release for which the whole source has been ordered. A later one behaves as if it had just done so.
+    /// The reading for which the whole source has been ordered. One from before 0.4.0 counts as an order for that release's.
     reading: u16,
     /// Oldest first. They stay until a count finds no file due.
     orders: Vec<(Seq, TimeRange)>,
@@ -25,24 +26,40 @@ pub struct Reindexing {
     pub(super) erased: Option<Seq>,
     /// When an order was last carried out after such a dismissal, and the times of all such orders.
     purge: Option<(Seq, TimeRange)>,
+    /// While files from before 0.4.0 are due, the latest time that their lines could turn out to have.
+    awaited_until: Option<Timestamp>,
 }
 
 impl Reindexing {
-    pub(super) fn nothing() -> Self {
-        Self { reading: Reading::VERSION, coverage: Coverage::NOTHING, ..Self::default() }
+    pub(super) fn nothing(reading: u16) -> Self {
+        Self { reading, coverage: Coverage::NOTHING, ..Self::default() }
+    }
+
+    /// The version that the source's files are to be read by. It rises with the cluster's format.
+    pub fn reading(&self) -> u16 {
+        self.reading.max(Reading::OF_FORMAT_4)
     }
 
     fn is_behind(&self) -> bool {
-        self.reading < Reading::VERSION
+        self.reading < self.reading()
+    }
+
+    /// The times at which files that are due may hold text that their release could not decode.
+    pub fn awaited(&self) -> Option<TimeRange> {
+        let until = if self.is_behind() { Some(Timestamp::MAX) } else { self.awaited_until };
+        until.map(|to| TimeRange { from: Timestamp::MIN, to })
     }
 
     /// Before commit `seq` changes anything, so that the files which it brings are not taken for old ones.
-    pub(super) fn catch_up(&mut self, seq: Seq) {
+    pub(super) fn catch_up(&mut self, seq: Seq, reading: u16, now: Timestamp) {
         if self.is_behind() {
+            self.awaited_until = Some(now.plus(ZONES_AHEAD));
+        }
+        if self.reading < reading {
             // The others stay, since they ask for more.
             self.orders.retain(|(order, _)| Some(*order) != self.upgrade);
             self.orders.push((seq, TimeRange::ALL));
-            (self.reading, self.upgrade, self.files) = (Reading::VERSION, Some(seq), None);
+            (self.reading, self.upgrade, self.files) = (reading, Some(seq), None);
         }
     }
 
@@ -62,7 +79,7 @@ impl Reindexing {
                     self.coverage.note_order_done(order, time);
                     self.begin_purge(order, time, as_of);
                 }
-                (self.reading, self.files) = (Reading::VERSION, None);
+                (self.reading, self.files, self.awaited_until) = (self.reading(), None, None);
             }
             _ => self.files = Some(files),
         }

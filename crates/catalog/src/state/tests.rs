@@ -29,7 +29,7 @@ fn publish(id: u64) -> Request {
 }
 
 fn commit(state: &mut State, facts: &Facts, request: &Request) -> Verdict {
-    let Decision::Decided(verdict, commit) = decide(state, facts, request, Timestamp(0)) else {
+    let Decision::Decided(verdict, commit) = decide(state, facts, request, Timestamp(0), crate::FIFTH) else {
         panic!("undecided")
     };
     commit.inspect(|commit| state.apply(commit).unwrap());
@@ -46,7 +46,7 @@ fn facts_from_before_a_flush_are_not_believed() {
     commit(&mut state, &facts, &publish(1)).unwrap();
     assert_eq!(commit(&mut state, &facts, &rival), Err(Refusal::FilesChanged(vec![FileId(2)])));
     state.flush(state.seq());
-    assert!(matches!(decide(&state, &facts, &rival, Timestamp(0)), Decision::Need(_)));
+    assert!(matches!(decide(&state, &facts, &rival, Timestamp(0), crate::FIFTH), Decision::Need(_)));
 }
 
 #[test]

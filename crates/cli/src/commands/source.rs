@@ -269,6 +269,9 @@ pub async fn run(command: Command, client: Client) -> Result<()> {
                 "" => note("Every kind of log there has its source already. No setting was changed."),
                 names => note(&format!("Added {names}. `spoor status --wait` follows the indexing.")),
             }
+            if let Some(parent) = added.iter().find_map(|source| source["settings"]["split_from"].as_str()) {
+                note(&format!("The settings are those of {parent}. `spoor source set` changes them."));
+            }
         }
         Command::Preview { url, settings, json } => {
             let files = client

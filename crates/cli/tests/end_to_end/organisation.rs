@@ -311,3 +311,112 @@ async fn a_picture_is_named_and_leaves_no_gap_but_an_archive_does() {
     user.land("logs.zip", b"PK\x03\x04").await;
     assert_eq!(user.run(&["search", "*"]).await.code, 3);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_kind_that_is_split_off_keeps_all_that_its_parent_had() {
+    let estate = Estate::new().await;
+    let (user, logs) = (&estate.user, bucket(&estate.store.endpoint(), "logs").unwrap());
+    let key = |name: &str| format!("AWSLogs/777788889999/WAFLogs/{name}");
+    let line =
+        |mark: &str| format!(r#"{{"time":"2026-03-04 10:00:00","ip":"203.0.113.9","at":"{mark}"}}"#) + "\n";
+    estate.deliver(&FIRST[2..3]).await;
+    user.ok(&ADD).await;
+    user.add_rules("id: other\nquery: 203.0.113.9\nsources: [aws-other]\n").await;
+    user.ok(&["source", "set", "aws-other", "--copy=always", "--timezone=Asia/Tokyo", "--exclude=*.txt"])
+        .await;
+    for name in ["kept", "deleted", "overwritten", "excluded.txt"] {
+        estate.put(&key(name), line(name).into()).await;
+    }
+    estate.put(&key("dismissed.zip"), b"PK\x03\x04".into()).await;
+    estate.put(&key("cut"), format!(r#"{{"Records":[{},"#, line("cut")).into()).await;
+    user.cluster.wait_until_indexed().await.unwrap();
+    assert_eq!(user.run(&["search", "203.0.113.9"]).await.code, 3);
+    user.ok(&["source", "dismiss", "aws-other"]).await;
+    logs.delete(&object_path(&key("deleted"))).await.unwrap();
+    estate.put(&key("overwritten"), line("anew").into()).await;
+    assert_eq!(estate.settled_counts().await, "aws-cloudtrail,1 aws-other,5");
+
+    user.ok(&ADD).await;
+    let meanwhile = user.run(&["search", "203.0.113.9", "--source=aws-waf", "-oraw"]).await;
+    assert!(meanwhile.code == 3 || meanwhile.out.lines().count() == 5, "{}", meanwhile.out);
+    estate.put(&key("later"), line("later").into()).await;
+    assert_eq!(estate.settled_counts().await, "aws-cloudtrail,1 aws-waf,6");
+    assert_eq!(estate.counts(&["--to=2026-03-04T02:00:00Z"]).await, "aws-waf,6");
+    user.ok(&["source", "reindex", "aws-waf"]).await;
+    assert_eq!(estate.settled_counts().await, "aws-cloudtrail,1 aws-waf,6");
+    assert_eq!(user.alerts("other", 6).await.len(), 6);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deleted_file_without_a_copy_is_a_gap_of_the_kind_that_is_split_off() {
+    let estate = Estate::new().await;
+    // A region of twelve letters, and a web ACL that is named like a kind.
+    let (user, key) = (&estate.user, "o-a1b2c3d4e5/777788889999/WAFLogs/eu-central-1/Config/a.gz");
+    estate.deliver(&["o-a1b2c3d4e5/777788889999/Config/b.gz"]).await;
+    user.ok(&ADD).await;
+    estate.deliver(&[key]).await;
+    user.cluster.wait_until_indexed().await.unwrap();
+    let logs = bucket(&estate.store.endpoint(), "logs").unwrap();
+    logs.delete(&object_path(&format!("AWSLogs/{key}"))).await.unwrap();
+    estate.deliver(&["777788889999/WAFLogs/c.gz"]).await;
+    user.ok(&ADD).await;
+    user.cluster.wait_until_indexed().await.unwrap();
+    for (source, code) in [("aws-waf", 3), ("aws-other", 1), ("aws-config", 0)] {
+        assert_eq!(user.run(&["search", "203.0.113.9", "--source", source]).await.code, code, "{source}");
+    }
+    estate.deliver(&[key]).await;
+    assert_eq!(estate.settled_counts().await, "aws-config,1 aws-waf,2");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn half_a_file_of_json_is_cut_short_until_the_whole_lands() {
+    let estate = Estate::new().await;
+    let (user, event) = (&estate.user, r#"{"eventTime":"2026-03-04T10:00:00Z","ip":"203.0.113.9"}"#);
+    user.ok(&["source", "add", "t", "s3://logs/t/"]).await;
+    let files = [
+        ("t/a.json", format!(r#"{{"Records":[{event},{event}]}}"#)),
+        ("t/b.jsonl", format!("{event}\n{event}")),
+    ];
+    for ((key, whole), counts) in files.into_iter().zip(["t,2", "t,4"]) {
+        estate.put(key, whole[..whole.len() - 20].into()).await;
+        user.cluster.wait_until_indexed().await.unwrap();
+        assert_eq!(user.run(&["search", "lost"]).await.code, 3, "{key}");
+        estate.put(key, whole.into()).await;
+        assert_eq!(estate.settled_counts().await, counts);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deleted_tables_rows_stay_its_records_and_its_bytes_are_found_in_each_spelling() {
+    let estate = Estate::new().await;
+    let (user, mut file) = (&estate.user, Vec::new());
+    let row = r#"{"ip":"203.0.113.9","steps":[{"time":1772618400},{"time":1772618401}]}"#;
+    write_parquet(row.as_bytes(), Pages::Gzip, &mut file).unwrap();
+    estate.put("t/a.parquet", file).await;
+    estate
+        .put("t/b.parquet", include_bytes!("../../../records/tests/reading/parquet/kinds.parquet").into())
+        .await;
+    user.ok(&["source", "add", "t", "s3://logs/t/"]).await;
+    assert_eq!(estate.settled_counts().await, "t,1");
+    bucket(&estate.store.endpoint(), "logs").unwrap().delete(&object_path("t/a.parquet")).await.unwrap();
+    user.ok(&["source", "reindex", "t"]).await;
+    assert_eq!(estate.settled_counts().await, "t,1");
+    assert_eq!(user.ok(&["search", "@file:a.parquet", "-oraw"]).await.trim(), row);
+    user.ok(&["search", "fixed=AB fixed=4142 payload=ff6576696c payload:evil 4142 evil"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_word_of_ascii_is_found_after_a_character_of_two_bytes() {
+    let estate = Estate::new().await;
+    // Shift JIS's ユーザ, also after a half-width kana, and Big5's 用戶名.
+    estate
+        .put(
+            "t/a",
+            b"\x83\x86\x81\x5b\x83\x55mallory\n\xb1\x83\x55mallory\n\xa5\xce\xa4\xe1\xa6\x57mallory\n".into(),
+        )
+        .await;
+    estate.put("t/b", b"{\"m\":\"\x83\x55mallory \x83\x55203.0.113.9\"}\n".into()).await;
+    estate.user.ok(&["source", "add", "t", "s3://logs/t/"]).await;
+    assert_eq!(estate.settled_counts().await, "t,1");
+    assert_eq!(estate.user.json(&["search", "mallory | count"]).await[0]["count"], 4);
+}

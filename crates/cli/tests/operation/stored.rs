@@ -167,7 +167,13 @@ async fn check(site: &Site, token: &str) {
         ("*mimikatz*", 1),
     ];
     for (query, expected) in hunts {
-        assert_eq!(lines(&["search", query]).await, expected, "{query}");
+        let output = cluster.try_run(&["search", query, "-ojsonl", "--token", token]).await.unwrap();
+        let found = Vec::from_iter(str::from_utf8(&output.stdout).unwrap().lines());
+        assert_eq!(found.len() - 1, expected, "{query}");
+        // Those releases read some files otherwise, so only the upgrade can show that nothing is missing.
+        let summary: serde_json::Value = serde_json::from_str(found[expected]).unwrap();
+        let mut gaps = summary["uncovered"].as_array().into_iter().flatten();
+        assert!(gaps.all(|gap| gap["reason"].to_string().contains("await a new reading")), "{summary}");
     }
     assert_eq!(lines(&["rule", "list", "-ojsonl"]).await, 2);
     assert_eq!(lines(&["destination", "list", "-ojsonl"]).await, 1);

@@ -9,6 +9,7 @@ use std::time::Duration;
 use object_store::ObjectStoreExt;
 use serde_json::Value;
 use spoor_lab::harness::{Cluster, wait_for};
+use spoor_lab::store::Faults;
 
 use crate::add_rules;
 use crate::stored::Site;
@@ -107,4 +108,55 @@ async fn what_an_earlier_release_misread_is_found_and_nothing_alerts_twice() {
         wait_for("the counting rule", Duration::from_secs(120), counted).await.unwrap(),
         ["app/burst.log paged"]
     );
+}
+
+async fn misread_site() -> Site {
+    let site = Site::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/misread")).await;
+    // It is cut short, which would be a gap of its own.
+    site.put("app/cut.gz", "2026-03-01T00:00:00Z mended\n").await;
+    site
+}
+
+async fn exit_of(cluster: &Cluster, args: &[&str]) -> i32 {
+    cluster.try_run(args).await.unwrap().status.code().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_are_partial_until_what_a_release_before_0_3_0_indexed_has_been_read_again() {
+    let site = misread_site().await;
+    site.set_faults(Faults {
+        error_rate: 1.0,
+        only: Some("site/app/encoded.log".into()),
+        ..Faults::default()
+    })
+    .await;
+    let cluster = site.start().await;
+    let summary = json(&cluster, &["search", "absent"]).await.pop().unwrap();
+    let names_it =
+        |gap: &Value| gap["source"] == "app" && gap["reason"].to_string().contains("await a new reading");
+    assert!(summary["uncovered"].as_array().unwrap().iter().any(names_it), "{summary}");
+
+    // Once the files have been counted, later times are whole again.
+    let later = ["search", "absent", "--from=2200-01-01"];
+    let is_whole = || async { Ok((exit_of(&cluster, &later).await == 1).then_some(())) };
+    wait_for("the count", Duration::from_secs(120), is_whole).await.unwrap();
+    assert_eq!(exit_of(&cluster, &["search", "absent", "--to=2026-03-02"]).await, 3);
+
+    site.set_faults(Faults::default()).await;
+    cluster.wait_until_indexed().await.unwrap();
+    assert_eq!(cluster.run(&["search", "evil"]).await.unwrap().lines().count(), 6);
+    assert_eq!(exit_of(&cluster, &["search", "absent"]).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_of_a_release_before_0_3_0_that_cannot_be_read_again_is_a_gap_until_it_is_dismissed() {
+    let site = misread_site().await;
+    site.bucket().delete(&"app/encoded.log".into()).await.unwrap();
+    let cluster = site.start().await;
+    cluster.wait_until_indexed().await.unwrap();
+    assert_eq!(exit_of(&cluster, &["search", "evil", "--to=2026-03-02"]).await, 3);
+    let summary = json(&cluster, &["search", "evil"]).await.pop().unwrap();
+    assert!(summary["uncovered"].to_string().contains("earlier release"), "{summary}");
+    cluster.run(&["source", "dismiss", "app"]).await.unwrap();
+    assert_eq!(exit_of(&cluster, &["search", "evil"]).await, 0);
 }

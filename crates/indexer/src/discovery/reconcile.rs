@@ -11,8 +11,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use spoor_alerts::RuleBook;
 use spoor_catalog::{
-    Amend, Amendment, Command, CommitError, FIFTH, FileEntry, FileOutcome, Ledger, PublishedFile, Register,
-    Succession,
+    Amend, Amendment, Command, CommitError, FIFTH, FileEntry, FileFacts, FileOutcome, Ledger, PublishedFile,
+    Register, Succession,
 };
 use spoor_model::rotation::follows;
 use spoor_model::{FileId, FileRef, FileVersion, Seq, Source, SourceId, Tag, Timestamp};
@@ -38,7 +38,7 @@ use super::waiting;
 use crate::divisions::Takers;
 use crate::exclusions::Exclusions;
 use crate::failure::{
-    Failure, Need, crashed_under_other_rules, facts_under, failed_in_earlier_release, need, was_unreadable,
+    Failure, Need, crashed_under_other_rules, failed_before, need, reading_of, was_unreadable,
 };
 use crate::node::{Node, Place};
 use crate::pipeline::{COMPRESSIONS, begins_with, has_drafts_name, may_be_mapped, start_of, without_heirs};
@@ -377,6 +377,9 @@ impl Reconciler {
         let mut pairs: Vec<Pair> = files.into_iter().map(|file| (file, None)).collect();
         let (mut at, mut amendments) = (0, Vec::new());
         while let Some(entry) = self.stalls.watch(entries.try_next()).await.map_err(text)? {
+            if takers.await_handover_of(entry.name()) {
+                continue;
+            }
             let key = &entry.file.key;
             at += pairs[at..].iter().take_while(|(file, _)| file.key < *key).count();
             let in_denied_folder = pairs[..at]
@@ -552,7 +555,10 @@ impl Reconciler {
             },
             replaces: entry.map(|entry| entry.file.id),
             outcome: Failure::Unreadable(cause).into_outcome(&self.source.settings.read),
-            facts: facts_under(&self.source.settings.read),
+            facts: FileFacts {
+                reading: reading_of(&self.node.catalog.latest(), &self.source),
+                ..FileFacts::default()
+            },
             alerts: Vec::new(),
             log: None,
         }
@@ -701,8 +707,8 @@ impl Reconciler {
         let under = |retained_from| Review { retained_from, ..self.review() };
         let (review, former_review) = (under(state.retained_from), state.once_retained_from.map(under));
         let store_time = self.node.time_at(Place::of(&self.source)).from;
-        let rules_saved = RuleBook::version_in(&snapshot);
         let has_baseline = snapshot.register(&super::baseline::register_name(&self.source.name)).is_some();
+        let (rules_saved, reading) = (RuleBook::version_in(&snapshot), reading_of(&snapshot, &self.source));
         for (file, entry) in pairs {
             let held = entry.as_ref().filter(|entry| entry.is_listed()).map(|entry| &entry.file.version);
             let grown = held.filter(|held| self.is_local() && held.etag.has_grown_to(&file.version.etag));
@@ -717,7 +723,7 @@ impl Reconciler {
             let rechecks = entry_now.filter(is_due).map(|entry| entry.file.id);
             let need = match rechecks {
                 Some(_) => Need::Indexing,
-                None => need(entry.as_ref(), &file.version, &self.source.settings.read),
+                None => need(entry.as_ref(), &file.version, reading),
             };
             // Its store's clock may have been behind.
             let is_known_new = || {
@@ -748,7 +754,7 @@ impl Reconciler {
                 Some(entry) if uploaded_again.is_some() => Reason::rebuild(entry),
                 _ if was_left_out => Reason::Historical,
                 Some(entry) if entry.facts.kept.is_some() => Reason::reindex(entry),
-                Some(entry) if failed_in_earlier_release(entry) => Reason::Historical,
+                Some(entry) if failed_before(entry, reading.version) => Reason::Historical,
                 // No list of old files has those that were skipped when it was made.
                 None if self.is_local()
                     && has_drafts_name(&file.key)

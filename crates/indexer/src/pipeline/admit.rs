@@ -9,7 +9,10 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use spoor_catalog::{FileEntry, FileOutcome, Ledger, Overlap};
-use spoor_model::{CopyPolicy, FileId, FileRef, FileVersion, ReadSettings, Source, SourceId, Timestamp};
+use spoor_model::{
+    CopyPolicy, FileId, FileRef, FileVersion, ReadSettings, Reading, Source, SourceId, Timestamp,
+};
+use spoor_records::ReadOptions;
 use spoor_store::ReadError;
 
 use super::filled::{is_filled_further, may_be_mapped};
@@ -20,7 +23,7 @@ use super::origin::Origin;
 use super::past::Past;
 use crate::divisions::Takers;
 use crate::exclusions::Exclusions;
-use crate::failure::{Need, facts_under, has_crashed, need};
+use crate::failure::{Need, has_crashed, need, reading_of};
 use crate::node::{Node, Place};
 use crate::protocol::LeasedFile;
 use crate::readable::can_be_read;
@@ -35,6 +38,7 @@ const CLOCK_ERROR_MAX: Duration = Duration::from_hours(26);
 pub(super) struct Item {
     pub file: Arc<FileRef>,
     pub source: Arc<Source>,
+    pub reading: Reading,
     /// The sources that have the same lines, and take them to the rules that read both.
     pub also_in: Vec<String>,
     pub historical: bool,
@@ -54,6 +58,8 @@ pub(super) struct Item {
     pub fewest_records: Option<u64>,
     /// If it is compressed and has a hole, where that begins.
     pub readable_bytes: Option<u64>,
+    /// That copy is of Parquet.
+    pub is_of_rows: bool,
 }
 
 impl Item {
@@ -63,6 +69,7 @@ impl Item {
         Self {
             file,
             source,
+            reading: Reading { version: Reading::VERSION, ..Reading::default() },
             also_in,
             historical: false,
             is_redone: false,
@@ -74,7 +81,12 @@ impl Item {
             left_out: Arc::default(),
             fewest_records: None,
             readable_bytes: None,
+            is_of_rows: false,
         }
+    }
+
+    pub fn options(&self, options: ReadOptions) -> ReadOptions {
+        ReadOptions { reading: self.reading.version, is_of_rows: self.is_of_rows, ..options }
     }
 
     pub fn settings(&self) -> ReadSettings {
@@ -177,6 +189,7 @@ pub(super) async fn admit(
         let outers = || overlaps.iter().filter(|pair| pair.inner.source.id == source.id && pair.is_repeat());
         let mut item = Item {
             also_in: outers().map(|repeat| repeat.outer.source.name.clone()).collect(),
+            reading: reading_of(ledger.snapshot(), &source),
             historical: task.reason == Reason::Historical,
             ..Item::alone(
                 Arc::new(FileRef { id, source: task.source, key, version: task.version.clone() }),
@@ -296,7 +309,7 @@ fn check_redone(
     item.runs_rules = !matches!(reason, Reason::Rebuild { .. })
         || entry.is_gap()
         || ledger.snapshot().source(item.source.id).is_some_and(|state| state.must_reindex(entry))
-        || entry.facts.reading != facts_under(&item.source.settings.read).reading;
+        || entry.facts.reading != item.reading;
     Ok(())
 }
 
@@ -312,9 +325,7 @@ async fn check_version(
     let is_duplicate = entry.is_some_and(|entry| entry.facts.duplicate_of.is_some());
     let is_rechecked = entry.is_some_and(|entry| leased.task.rechecks == Some(entry.file.id));
     let is_needed = |item: &Item| {
-        is_duplicate
-            || is_rechecked
-            || need(entry, &item.file.version, &item.source.settings.read) != Need::Nothing
+        is_duplicate || is_rechecked || need(entry, &item.file.version, item.reading) != Need::Nothing
     };
     if !is_needed(item) {
         return Err(Outcome::Done);

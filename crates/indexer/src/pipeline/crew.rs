@@ -244,7 +244,14 @@ impl Crew {
             (&item.settings(), Following { is_open: item.is_open, on_text, earlier_asides });
         let read = contain(|| {
             let mut stored = std::io::Read::take(&mut input, item.readable_bytes.unwrap_or(u64::MAX));
-            follow_file(&mut stored, file.clone(), settings, self.plan.options, following, &mut sink)
+            follow_file(
+                &mut stored,
+                file.clone(),
+                settings,
+                item.options(self.plan.options),
+                following,
+                &mut sink,
+            )
         });
         let is_refused = matches!(read, Ok(Err(_))) && item.file.version.size <= MOST_BYTES_READ_IN_VAIN;
         if is_refused || matches!(read, Ok(Ok(FileSummary { unreadable: Some(_), .. }))) {

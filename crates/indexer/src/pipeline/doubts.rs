@@ -3,6 +3,10 @@
 use spoor_catalog::Undecoded;
 use spoor_records::{FileSummary, Record, TimeDoubt};
 
+/// The warnings of earlier releases have these words too.
+pub(super) const ENDS_IN_LIST: &str = "it ends inside a list of records";
+pub(super) const ENDS_IN_RECORD: &str = "it ends inside a record";
+
 #[derive(Clone, Copy, Default)]
 pub(super) struct Doubts {
     pub guessed_times: u64,
@@ -39,7 +43,6 @@ impl Doubts {
         (self.past_limits + summary.garbled_records + u64::from(summary.ends_in_list)).min(summary.records)
     }
 
-    /// A list that breaks off hides nothing: all that the file holds was read.
     pub fn undecoded(&self, summary: &FileSummary) -> Undecoded {
         if summary.may_hide_lines {
             Undecoded::Lines
@@ -75,7 +78,7 @@ impl Doubts {
                      if it is all in one other encoding, set the source's encoding"
                 )
             }),
-            summary.ends_in_list.then(|| "it ends inside a list of records, so it may have been cut short".into()),
+            summary.ends_in_list.then(|| ENDS_IN_LIST.into()).or(summary.ends_in_record.then(|| ENDS_IN_RECORD.into())),
         ];
         let all: Vec<_> =
             [of_reading, zone].into_iter().chain(unexplained).chain(in_part).flatten().collect();

@@ -9,7 +9,7 @@ use spoor_model::{CopyPolicy, DateOrder, ReadSettings, Reading, Source};
 
 use super::admit::Admitted;
 use super::crew::FileResult;
-use crate::failure::{facts_under, settings_tag};
+use crate::failure::settings_tag;
 use crate::task::Reason;
 
 pub(super) const UNKNOWN: &str = "it was read with settings that are no longer known: give the source those once \
@@ -37,9 +37,10 @@ pub(super) fn apply(snapshot: &Snapshot, files: &mut [Admitted]) {
         let Some(source) = sources.entry((id, reading.settings)).or_insert_with(find).clone() else {
             continue;
         };
-        let is_only_rebuilt = matches!(file.leased.task.reason, Reason::Rebuild { .. })
-            && reading == facts_under(&source.settings.read).reading;
         let item = Arc::make_mut(&mut file.item);
+        item.reading.settings = reading.settings;
+        let is_only_rebuilt =
+            matches!(file.leased.task.reason, Reason::Rebuild { .. }) && reading == item.reading;
         (item.source, item.runs_rules) = (source, !is_only_rebuilt);
     }
 }

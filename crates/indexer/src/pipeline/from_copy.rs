@@ -66,6 +66,8 @@ async fn use_copy(
     // 0.1.0 and 0.2.0 cut many a record into its lines.
     let fewest_records = if entry.facts.reading == Reading::default() { 0 } else { copy.records() };
     Arc::make_mut(item).fewest_records = Some(fewest_records);
+    Arc::make_mut(item).is_of_rows =
+        copy.blocks.first().is_some_and(|it| spoor_records::is_of_rows(&it.info));
     *origin = Origin::Copy(Arc::new(copy));
     Ok(())
 }

@@ -36,7 +36,7 @@ use super::tools::Tools;
 use super::trial::{Setup, Trial, Verdict};
 use super::{earlier_settings, from_copy, old_text, older_files, recut, unchanged};
 use crate::exclusions::divisions;
-use crate::failure::{CRASHES, Failure, facts_under};
+use crate::failure::{CRASHES, Failure};
 use crate::node::Node;
 use crate::protocol::LeasedFile;
 use crate::task::{Outcome, Reason};
@@ -175,8 +175,7 @@ impl Job {
         self.pass_over_repeats(|file| file.folder.is_some() && file.plan.only_continues_own()).await?;
         for admitted in unchanged::take(&self.node, &ledger, (&self.tools, &rules), &mut self.to_read).await?
         {
-            let (reading, as_of) =
-                (facts_under(&admitted.item.source.settings.read).reading, ledger.snapshot().seq());
+            let (reading, as_of) = (admitted.item.reading, ledger.snapshot().seq());
             self.amend(&admitted, Amend::ReadsAlike { reading, as_of }, Outcome::Done);
         }
         older_files::recognise(&self.node, &ledger, &self.tools, &mut self.to_read).await?;
@@ -394,7 +393,7 @@ impl Job {
             stall_detector: stall_detector.clone(),
             items: self.to_read.iter().map(|admitted| admitted.item.clone()).collect(),
             rules,
-            options: ReadOptions { block_bytes: node.config.block_bytes },
+            options: ReadOptions { block_bytes: node.config.block_bytes, ..Default::default() },
             segment_memory_bytes: node.config.segment_memory_bytes,
             environment: node.environment.clone(),
             born: Box::new(move || catalog.latest().seq()),
@@ -621,7 +620,7 @@ async fn recall(node: &Node, ledger: &Ledger, mut files: Vec<&mut Admitted>) -> 
                 || entry.file.source != item.source.id
                 || state.is_some_and(|it| it.must_reindex(entry))
         };
-        let (mut past, mut lineage) = plan.past(facts_under(&item.source.settings.read).reading, is_due);
+        let (mut past, mut lineage) = plan.past(item.reading, is_due);
         // One that expired unread could have had any of its lines.
         let unread = file.replaces.iter().filter(|it| !it.knows_a_text());
         // A mark says exactly which lines are new, whatever their dates.

@@ -6,10 +6,11 @@ use spoor_records::FileSummary;
 
 use super::admit::Admitted;
 use super::crew::FileResult;
+use super::doubts::{ENDS_IN_LIST, ENDS_IN_RECORD};
 use super::identity::{Text, next_generation};
 use super::origin::Origin;
 use super::pass::Findings;
-use crate::failure::{damage_is_dismissed, facts_under};
+use crate::failure::damage_is_dismissed;
 
 /// It takes no lines, so an earlier version stays.
 pub(super) fn failed(admitted: &Admitted, outcome: FileOutcome) -> PublishedFile {
@@ -58,7 +59,7 @@ pub(super) fn indexed(
         undecoded: doubts.undecoded(&summary),
         unfinished: summary.is_unfinished && summary.unreadable.is_none() && !plan.has_saved_tail,
         digest: result.digest.filter(|_| !summary.is_unfinished || summary.has_fill),
-        cut_short: summary.unreadable,
+        cut_short: cut_short(admitted, &summary),
         copied: !result.in_place,
         copy_is_apart: !result.starts_in_place,
         stream: Some(stream.clone()),
@@ -74,7 +75,7 @@ pub(super) fn indexed(
             if is_later { vec![(0, seen.modified)] } else { old.facts.successors.clone() };
     }
     // Or a live log would have to be dismissed again each time that it grows.
-    file.facts.undecoded_is_dismissed = replaces.as_ref().is_some_and(|old| {
+    file.facts.undecoded_is_dismissed = replaces.as_ref().or(plan.continued()).is_some_and(|old| {
         old.facts.undecoded_is_dismissed
             && old.stream_id() == stream.id
             && old.facts.undecoded >= file.facts.undecoded
@@ -93,7 +94,8 @@ pub(super) fn indexed(
             (old.facts.stream.clone().map(known), old.facts.digest.filter(|_| item.left_out.is_empty()));
         (facts.gone, facts.overwritten, facts.unfinished) = (old.facts.gone, old.facts.overwritten, false);
         if let Origin::Copy(_) = origin {
-            facts.cut_short = old.facts.cut_short.clone();
+            let has_warned = matches!(&old.outcome, FileOutcome::Indexed { warning: Some(it), .. } if it.contains(ENDS_IN_LIST));
+            facts.cut_short = old.facts.cut_short.clone().or(has_warned.then(|| ENDS_IN_LIST.into()));
         }
         file.file = FileRef { key: old.file.key.clone(), ..file.file };
         file.log = None;
@@ -101,9 +103,25 @@ pub(super) fn indexed(
     file
 }
 
+/// Why the file lacks its end, if it does.
+fn cut_short(admitted: &Admitted, summary: &FileSummary) -> Option<String> {
+    // Its writer may hold the rest of a record in a buffer for hours, and nothing is missing meanwhile.
+    let is_live_log =
+        admitted.folder.is_some() && !summary.encodings.iter().any(|it| it == "gzip" || it == "zstd");
+    let in_record = (summary.ends_in_record && !is_live_log).then_some(ENDS_IN_RECORD);
+    summary.unreadable.clone().or(summary
+        .ends_in_list
+        .then_some(ENDS_IN_LIST)
+        .or(in_record)
+        .map(String::from))
+}
+
 fn published(admitted: &Admitted, outcome: FileOutcome, succession: Succession) -> PublishedFile {
     let Admitted { item, replaces, plan, .. } = admitted;
-    let same_bytes = replaces.as_ref().filter(|entry| entry.file.version.same_content(&item.file.version));
+    let same_bytes = replaces
+        .as_ref()
+        .or(plan.continued())
+        .filter(|entry| entry.file.version.same_content(&item.file.version));
     PublishedFile {
         file: (*item.file).clone(),
         replaces: replaces.as_ref().map(|entry| entry.file.id),
@@ -111,7 +129,8 @@ fn published(admitted: &Admitted, outcome: FileOutcome, succession: Succession) 
         facts: FileFacts {
             dismissed: same_bytes.is_some_and(damage_is_dismissed),
             generation: plan.generation,
-            ..facts_under(&item.source.settings.read)
+            reading: item.reading,
+            ..FileFacts::default()
         },
         alerts: Vec::new(),
         log: Some(succession),

@@ -29,7 +29,15 @@ pub(super) async fn old_cuts(tools: &Tools, file: &Admitted) -> Vec<u64> {
         let on_text = &mut |text: &[u8]| offset.update(|it| it + text.len() as u64);
         let following = Following { is_open: false, on_text, earlier_asides: None };
         let decoded = ReadSettings { encoding: None, ..settings };
-        follow_file(&mut text, item.file.clone(), &decoded, Default::default(), following, &mut sink).ok()?;
+        follow_file(
+            &mut text,
+            item.file.clone(),
+            &decoded,
+            item.options(Default::default()),
+            following,
+            &mut sink,
+        )
+        .ok()?;
         cuts.sort_unstable();
         Some(cuts)
     };

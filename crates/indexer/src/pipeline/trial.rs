@@ -125,7 +125,7 @@ fn serve(mut input: impl Read) -> io::Result<()> {
         let Case { file, source } = receive(&mut input)?;
         let item = Item::alone(file, serde_json::from_slice(&source)?);
         let mut bytes = input.by_ref().take(item.file.version.size);
-        let options = ReadOptions { block_bytes: setup.block_bytes };
+        let options = ReadOptions { block_bytes: setup.block_bytes, ..Default::default() };
         // Damage is for the real pass to report.
         let _ = read_file(&mut bytes, item.file.clone(), &item.source.settings.read, options, |block| {
             pass.index(&item, block, 0, &|| die_after(setup.stall_limit))

@@ -44,8 +44,10 @@ pub(super) async fn take(
     if checks.is_empty() {
         return Ok(Vec::new());
     }
-    let (options, detector) =
-        (ReadOptions { block_bytes: node.config.block_bytes }, StallDetector::default());
+    let (options, detector) = (
+        ReadOptions { block_bytes: node.config.block_bytes, ..Default::default() },
+        StallDetector::default(),
+    );
     let inputs = Vec::from_iter(tools.fetcher.start(inputs).into_iter().map(|it| it.watched_by(&detector)));
     let check_all = move || {
         let alike = checks.into_iter().zip(inputs).filter_map(|((position, item, blocks), input)| {
@@ -110,8 +112,10 @@ impl IndexedBlocks {
             is_alike &= !lacks_its_copy && comparison.is_alike(block, indexed);
             if is_alike { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         };
-        let read = read_file(&mut input, item.file.clone(), &item.settings(), options, compare);
-        let is_whole = read.is_ok_and(|summary| summary.unreadable.is_none() && summary.garbled_records == 0);
+        let read = read_file(&mut input, item.file.clone(), &item.settings(), item.options(options), compare);
+        let is_whole = read.is_ok_and(|summary| {
+            summary.unreadable.is_none() && !summary.ends_in_record && summary.garbled_records == 0
+        });
         is_alike && is_whole && input.take_error().is_none() && left.iter().all(|blocks| blocks.is_empty())
     }
 }

@@ -37,11 +37,19 @@ pub struct Cluster {
     pub bucket: Store,
     pub index: Store,
     pub nodes: Vec<Node>,
+    /// For the nodes that are added from now on.
+    pub catalog_config: spoor_catalog::Config,
 }
 
 impl Cluster {
     pub fn empty(bucket: Store) -> Self {
-        Self { network: Network::default(), bucket, index: Arc::new(InMemory::new()), nodes: Vec::new() }
+        Self {
+            network: Network::default(),
+            bucket,
+            index: Arc::new(InMemory::new()),
+            nodes: Vec::new(),
+            catalog_config: Default::default(),
+        }
     }
 
     pub async fn of(nodes: usize) -> Self {
@@ -63,7 +71,7 @@ impl Cluster {
             &services,
             me,
             environment.clone(),
-            Default::default(),
+            self.catalog_config.clone(),
         );
         let catalog = catalog.await.unwrap();
         let logs = FaultyStore::new(self.bucket.clone(), number as u64, Faults::default());

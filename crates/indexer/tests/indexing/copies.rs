@@ -71,7 +71,8 @@ async fn a_deleted_file_of_an_old_release_is_dismissed_only_if_the_index_has_no_
             let files = vec![entry.amend(Amend::Keep { kept, gone: true })];
             node.catalog.commit(Command::Amend { source: source.id, files }).await.unwrap();
         }
-        for dismissed in [1, 0] {
+        // Of a copy that stays in its old reading, only that is accepted.
+        for dismissed in [if has_failed { 3 } else { 1 }, 0] {
             assert_eq!(node.indexer.dismiss_lost_files(&source).await.unwrap(), dismissed);
             assert!(cluster.ledger().await.into_keys().eq(["a", "b"]));
         }

@@ -8,6 +8,7 @@ mod faults;
 mod few_clues;
 mod files;
 mod finding;
+mod format_4;
 mod gaps;
 mod half_broken;
 mod half_records;

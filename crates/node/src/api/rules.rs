@@ -193,7 +193,7 @@ fn worth_trying<'a>(
     is_chosen: bool,
 ) -> Vec<Option<&'a Source>> {
     let bases: Vec<_> = drafts.iter().flat_map(|rule| rules.bases_of(rule)).collect();
-    let readers = |it: &Source| Vec::from_iter(bases.iter().map(|rule| rule.reads(&it.name)));
+    let readers = |it: &Source| Vec::from_iter(bases.iter().map(|rule| rule.reads_source(it)));
     let mut distinct: Vec<&Source> = Vec::new();
     for source in sources.iter().filter(|it| is_chosen || readers(it).contains(&true)) {
         if !distinct.iter().any(|it| it.settings == source.settings && readers(it) == readers(source)) {

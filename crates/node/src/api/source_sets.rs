@@ -32,16 +32,16 @@ pub(super) async fn add(State(node): Shared, caller: Caller, Input(whole): Input
     };
     let url = Location::parse(&whole.url).map_err(ApiError::invalid)?.to_string();
     let snapshot = node.catalog.confirmed().await?;
-    let exists = |it: &PlannedSource| snapshot.source_named(&it.name).is_some_and(|it| it.source.url == url);
+    let existing = |it: &PlannedSource| snapshot.source_named(&it.name).filter(|it| it.source.url == url);
     let new = |PlannedSource { name, settings }| NewSource { name, url: url.clone(), settings };
-    let mut missing = Vec::from_iter(kinds.into_iter().filter(|it| !exists(it)).map(new));
-    if !exists(&rest) {
-        missing.push(new(rest));
-        return Ok(body::list(add_all(&node, &caller, &missing).await?));
-    }
+    let missing = Vec::from_iter(kinds.into_iter().filter(|it| existing(it).is_none()));
+    let Some(parent) = existing(&rest) else {
+        let all = Vec::from_iter(missing.into_iter().chain([rest]).map(new));
+        return Ok(body::list(add_all(&node, &caller, &all).await?));
+    };
     let mut added = Vec::new();
     for kind in missing {
-        added.push(split_off(&node, &caller, &rest.name, kind).await?);
+        added.push(split_off(&node, &caller, &rest.name, new(kind.split_from(&parent.source))).await?);
     }
     Ok(body::list(added))
 }

@@ -96,7 +96,8 @@ pub(super) async fn update(
         check_settings(&settings).map(|()| settings)
     };
     let checks = async {
-        let settings = patched(&source.settings)?;
+        let mut settings = patched(&source.settings)?;
+        spoor_indexer::keep_kinds_apart(&node.catalog.latest(), &source, &mut settings);
         node.indexer.check_change(&node.catalog.latest(), &source, &settings).await?;
         if confirmation.confirm {
             return Ok(());

@@ -130,10 +130,12 @@ impl Probe {
         };
         match self {
             Self::Literal { shape, starts_word, ends_word, .. } => search(&|from| {
-                // The letter before a word may be the end of an escape.
+                // The letter before a word may be the end of an escape, or of a code page's character.
                 let follows_word = |at: usize| {
                     let before = &text[at.saturating_sub(LONGEST_ESCAPE)..at];
-                    word_before(text, at) && !before.iter().any(|byte| b"\\%#".contains(byte))
+                    word_before(text, at)
+                        && !matches!(before, [.., 0x80..=0xff, 0..0x80])
+                        && !before.iter().any(|byte| b"\\%#".contains(byte))
                 };
                 let is_adjoined =
                     |at| *starts_word && follows_word(at) || *ends_word && word_at(text, at + shape.length());

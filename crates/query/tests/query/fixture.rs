@@ -9,8 +9,10 @@ use spoor_query::{Expr, Scan, ScanBuffers};
 use spoor_records::{Block, Parser, ReadOptions, Record, loose_file, read_file};
 
 pub fn for_each_block(file: &[u8], block_bytes: usize, mut visit: impl FnMut(&Block<'_>)) {
-    let (name, options) =
-        (loose_file("test.log", Timestamp::from_seconds(1_780_000_000)), ReadOptions { block_bytes });
+    let (name, options) = (
+        loose_file("test.log", Timestamp::from_seconds(1_780_000_000)),
+        ReadOptions { block_bytes, ..Default::default() },
+    );
     let sink = |block: &Block<'_>| {
         visit(block);
         ControlFlow::Continue(())

@@ -33,7 +33,7 @@ fn searches_that_must_find(record: &Record<'_>) -> Vec<Expr> {
 /// Returns how many searches it made.
 fn check_start_of(name: &str, file: impl Read) -> usize {
     let (mut parser, mut blocks, mut checked) = (Parser::default(), 0, 0);
-    let options = ReadOptions { block_bytes: 4_000 };
+    let options = ReadOptions { block_bytes: 4_000, ..Default::default() };
     read_file(file, loose_file(name, Timestamp(0)), &Default::default(), options, |block| {
         for raw in block.records().take(3) {
             let record = parser.parse(block, raw);

@@ -73,9 +73,10 @@ pub(super) fn sniff(head: &[u8]) -> Sniffed {
     match head {
         [0x1f, 0x8b, ..] => return Sniffed::Gzip,
         [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => return Sniffed::Zstd,
-        // A host or a site may be called PAR1 too. In Parquet a page's header or its length follows.
+        // A host or a site may be called PAR1 too. In Parquet a page's header or its length follows, once
+        // its writer has got that far.
         [b'P', b'A', b'R', b'1' | b'E', rest @ ..]
-            if rest.iter().take(4).any(|it| matches!(it, 0..=8 | 14..=26)) =>
+            if rest.is_empty() || rest.iter().take(4).any(|it| matches!(it, 0..=8 | 14..=26)) =>
         {
             return Sniffed::Parquet;
         }
@@ -110,7 +111,7 @@ pub(super) fn sniff(head: &[u8]) -> Sniffed {
 
 /// Random bytes are a tenth control characters, and are not UTF-8. Logs may be either, but seldom both.
 /// Zeros do not count: a crash or a rotation leaves runs of them in real logs.
-fn is_binary(head: &[u8]) -> bool {
+pub(crate) fn is_binary(head: &[u8]) -> bool {
     let controls = head.iter().filter(|byte| matches!(byte, 1..=8 | 14..=26 | 28..=31)).count();
     let is_text_apart_from_them = !head.contains(&0) && head.utf8_chunks().count() <= 2;
     controls >= 16 && controls * 20 >= head.len() && !is_text_apart_from_them

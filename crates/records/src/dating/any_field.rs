@@ -22,7 +22,33 @@ type Merit = (bool, bool, i32, isize);
 
 /// Among equals the outermost wins, and then the first.
 pub(super) fn find(view: View<'_>, rules: &TimeRules) -> Option<Located> {
-    best(view, rules, false).map(|(found, _)| found)
+    let (found, node) = best(view, rules, false)?;
+    let is_own = view.table.edition.since_fifth() && matches!(found.standing, Standing::Own);
+    let last = is_own.then(|| last_of_several(view, rules, node)).flatten();
+    Some(last.map_or(found, |written| Located { written, standing: Standing::OneOfSeveral }))
+}
+
+/// If the node's path has times that differ, the latest, so that retention removes none of those events early.
+fn last_of_several(view: View<'_>, rules: &TimeRules, first: &Node) -> Option<Written> {
+    let nodes = view.table.nodes.all().iter().enumerate();
+    let alike = nodes.filter(|(_, node)| node.kind == first.kind && keys(view, node).eq(keys(view, first)));
+    let times = alike.filter_map(|(index, node)| {
+        let value = node.value.of(view.text);
+        let written = rules.by_layout(value).or_else(|| whole(value, view.table.edition))?;
+        let is_alike = is_number(value) == is_number(first.value.of(view.text));
+        Some((
+            rules.place(written).value().filter(|time| is_alike && *time <= rules.latest())?,
+            index,
+            written,
+        ))
+    });
+    let earliest = times.clone().map(|(time, ..)| time).min()?;
+    let (latest, index, written) = times.max_by_key(|(time, ..)| *time)?;
+    (earliest < latest).then(|| complete(view, index, in_zone_of_name(view, index, written)))
+}
+
+fn is_number(value: &[u8]) -> bool {
+    value.iter().all(|byte| byte.is_ascii_digit() || *byte == b'.')
 }
 
 /// A time at the top of the record whose name says that it is the event's.

@@ -106,6 +106,7 @@ impl Record<'_> {
                 Stated::Own(FoundTime::Likely(rules.file_time, Guess::OtherMoment))
             }
             Standing::EarlierMoment => Stated::Own(found.guessed(Guess::OtherMoment)),
+            Standing::OneOfSeveral => Stated::Own(found.guessed(Guess::OneOfSeveral)),
             Standing::Labelled | Standing::Own => Stated::Own(found),
         }
     }

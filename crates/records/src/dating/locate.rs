@@ -13,7 +13,7 @@ use crate::time::in_text::{
     in_text, is_beside_level, is_in_trace, is_labelled, is_value, leading, leading_number, of_audit_entry,
     opens_message, time_at, word_starts,
 };
-use crate::time::{TimeRules, Written, epoch_millis, usual, whole};
+use crate::time::{DAY, TimeRules, Written, epoch_millis, usual, whole};
 use crate::view::View;
 
 /// Best first. Case does not matter. Sysmon's `UtcTime` comes before `EventTime`, which shippers write in
@@ -163,7 +163,8 @@ pub(super) fn locate(view: View<'_>, raw: &[u8], context: &Context) -> Option<Lo
         Some(found) if found.has_clock() => Some(own(found)),
         Some(date) => {
             let is_better = |it: &Located| it.written.has_clock() && matches!(it.standing, Standing::Own);
-            any_field::find(view, rules).filter(is_better).or(Some(own(date)))
+            let found = any_field::find(view, rules).filter(is_better);
+            found.or_else(|| Some(own(on_that_day(view, rules, date).unwrap_or(date))))
         }
         None => any_field::find(view, rules),
     };
@@ -178,6 +179,14 @@ pub(super) fn locate(view: View<'_>, raw: &[u8], context: &Context) -> Option<Lo
         "text" => leading(raw, edition).map(own).or_else(|| within_text(view, raw, rules)),
         _ => leading(raw, edition).map(own).or_else(in_fields).or_else(|| Some(own(in_text(raw, rules)?.1))),
     }
+}
+
+/// A time of day in a usual field that agrees with this date, in whatever zone.
+fn on_that_day(view: View<'_>, rules: &TimeRules, date: Written) -> Option<Written> {
+    let midnight = rules.place(date).value().filter(|_| rules.edition.since_fifth())?;
+    let day = midnight.minus(DAY / 2)..midnight.plus(DAY * 3 / 2);
+    let mut times = usual_fields(view).filter_map(|name| in_field(view, name, rules));
+    times.find(|it| it.has_clock() && rules.place(*it).value().is_some_and(|time| day.contains(&time)))
 }
 
 /// For a line of text that does not start with its time.

@@ -23,3 +23,19 @@ pub(crate) fn decode(text: &[u8]) -> Vec<u8> {
     }
     decoded.into_bytes()
 }
+
+/// In Shift JIS, and in GBK or Big5, a character's second byte can be a letter or digit of ASCII, which would join the
+/// next word. This gives the text with those bytes blanked, for each of the two ways of pairing that has any.
+pub(super) fn without_second_bytes(text: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    const SUBSTITUTE: u8 = 0x1a;
+    let first_bytes: [fn(u8) -> bool; 2] = [|it| matches!(it, 0x81..=0x9f | 0xe0..=0xfc), |it| it > 0x80];
+    first_bytes.into_iter().filter_map(move |is_first| {
+        let mut is_second = false;
+        let blank = |&byte: &u8| {
+            let is_blanked = is_second && (byte.is_ascii_alphanumeric() || byte == b'_');
+            is_second = !is_second && is_first(byte);
+            if is_blanked { SUBSTITUTE } else { byte }
+        };
+        Some(Vec::from_iter(text.iter().map(blank))).filter(|it| it != text)
+    })
+}

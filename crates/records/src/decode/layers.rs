@@ -105,6 +105,9 @@ impl Layers {
         self.peel_both_ways(text, present);
         if present & CodePage.bit() != 0 {
             self.add_beyond_allowance(&code_page::decode(text));
+            if self.edition.since_fifth() {
+                code_page::without_second_bytes(text).for_each(|reading| self.keep(&reading));
+            }
         }
         if self.is_past_limits && self.edition.since_third() {
             let innermost = innermost::decode(text);

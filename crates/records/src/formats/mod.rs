@@ -28,6 +28,7 @@ mod modsecurity;
 mod named_values;
 mod nested;
 mod panos;
+mod parquet_bytes;
 mod s3_access;
 mod santa;
 mod spelt_numbers;
@@ -261,6 +262,9 @@ pub(crate) fn parse(
         }
         Layout::Lines { only: Some(_) } => TEXT,
         layout if json::parse_record(raw, &mut fields).is_some() => {
+            if matches!(layout, Layout::JsonLines) && context.edition.since_fifth() {
+                parquet_bytes::join_spellings(raw, table);
+            }
             if !json::starts_record(raw) && context.edition.since_third() {
                 decode::adopt(raw, table, 0, None, true);
             }
@@ -326,6 +330,14 @@ fn parse_coloured(raw: &[u8], table: &mut Table, scratch: &Cell<Vec<u8>>) -> &'s
     let format = parse_line(&line, &mut Fields::new(table, raw, &line, span.start as usize));
     scratch.set(line);
     format
+}
+
+/// Whether its format may give a value a second spelling as a reading: Parquet's bytes, or a pair before bars or tabs.
+#[inline]
+pub(crate) fn may_spell_twice(context: &Context, record: &[u8]) -> bool {
+    let has_cells =
+        || memchr::memchr2(b'|', b'\t', record).is_some_and(|at| memchr(b'=', &record[at..]).is_some());
+    context.edition.since_fifth() && (matches!(context.layout, Layout::JsonLines) || has_cells())
 }
 
 /// Whether a record that came out as text was meant to have fields.

@@ -351,6 +351,12 @@ fn structured_header<'a>(mut rest: &'a [u8], fields: &mut Fields<'_>) -> Option<
             rest = after;
             continue;
         }
+        if fields.table.edition.since_fifth()
+            && let Some(after) = fields.attempt(|fields| check_points_element(rest, fields))
+        {
+            rest = after;
+            continue;
+        }
         let Some(end) = memchr::memchr_iter(b']', rest).find(|&end| !is_escaped(rest, end)) else { break };
         key_value::add_pairs(&rest[1..end], fields);
         rest = &rest[end + 1..];
@@ -363,13 +369,30 @@ fn structured_header<'a>(mut rest: &'a [u8], fields: &mut Fields<'_>) -> Option<
 fn structured_element<'a>(text: &'a [u8], fields: &mut Fields<'_>) -> Option<&'a [u8]> {
     let (id, mut rest) = text[1..].split_at(text[1..].iter().position(|byte| b" ]=\"".contains(byte))?);
     fields.add("sd_id", id);
-    let escape = |after: &[u8]| after.first().filter(|byte| b"\"\\]".contains(byte)).map(|&byte| (byte, 1));
     while let Some(parameter) = rest.strip_prefix(b" ") {
-        let (name, quoted) = split_once(parameter, b'=').filter(|(name, _)| !name.contains(&b' '))?;
-        let quoted = quoted.strip_prefix(b"\"")?;
-        let end = memchr::memchr_iter(b'"', quoted).find(|&end| !is_escaped(quoted, end))?;
-        add_unescaped(fields, name, &quoted[..end], escape);
-        rest = &quoted[end + 1..];
+        rest = add_parameter(parameter, b'=', fields)?;
     }
     rest.strip_prefix(b"]")
+}
+
+/// Likewise for `[name:"value"; ...]`.
+fn check_points_element<'a>(text: &'a [u8], fields: &mut Fields<'_>) -> Option<&'a [u8]> {
+    let mut rest = &text[1..];
+    loop {
+        rest = add_parameter(rest, b':', fields)?;
+        rest = rest.strip_prefix(b";").unwrap_or(rest).trim_ascii_start();
+        if let Some(after) = rest.strip_prefix(b"]") {
+            return Some(after);
+        }
+    }
+}
+
+/// A name, the mark, and a value in quotes. Gives what follows.
+fn add_parameter<'a>(text: &'a [u8], mark: u8, fields: &mut Fields<'_>) -> Option<&'a [u8]> {
+    let escape = |after: &[u8]| after.first().filter(|byte| b"\"\\]".contains(byte)).map(|&byte| (byte, 1));
+    let (name, quoted) = split_once(text, mark).filter(|(name, _)| !name.contains(&b' '))?;
+    let quoted = quoted.strip_prefix(b"\"")?;
+    let end = memchr::memchr_iter(b'"', quoted).find(|&end| !is_escaped(quoted, end))?;
+    add_unescaped(fields, name, &quoted[..end], escape);
+    Some(&quoted[end + 1..])
 }

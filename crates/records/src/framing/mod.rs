@@ -315,6 +315,11 @@ impl Framer {
         }
     }
 
+    /// Likewise, whether it plainly is not. Only JSON shows that.
+    pub fn breaks_off(&self, record: &[u8], rest: &[u8]) -> bool {
+        self.layout == Layout::Json && record.starts_with(b"{") && !self.is_complete(record, rest)
+    }
+
     /// Goes on until it has passed `cut`, the bytes end, or a header changes how records are parsed.
     /// Gives false if it needs more bytes first.
     pub fn frame(

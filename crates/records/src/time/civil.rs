@@ -47,7 +47,11 @@ pub(crate) struct Civil {
 
 impl Civil {
     pub fn states_zone(self) -> bool {
-        self.offset.is_some() || !matches!(self.zone, Zone::Unnamed | Zone::Unknown | Zone::Possible(_))
+        self.offset.is_some()
+            || !matches!(
+                self.zone,
+                Zone::Unnamed | Zone::Unknown | Zone::Possible(_) | Zone::OrHost(_) | Zone::OrHalfOfDay
+            )
     }
 
     pub fn evident_order(self) -> Option<DateOrder> {

@@ -20,6 +20,8 @@ pub(crate) enum Standing {
     Labelled,
     /// Its name speaks of something before the event, as `firstSeen` does.
     EarlierMoment,
+    /// It is the latest in a list of things that each have a time.
+    OneOfSeveral,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,6 +72,9 @@ pub(crate) enum Guess {
     Number,
     MentionOrOwn,
     EntryOrMention,
+    ZoneOrHost,
+    HalfOfDay,
+    OneOfSeveral,
 }
 
 impl From<Guess> for TimeDoubt {
@@ -97,6 +102,11 @@ impl From<Guess> for TimeDoubt {
             Guess::EntryOrMention => {
                 "a line that starts with a label and a time was taken for a part of the entry above; set the source's time_format to how entries start"
             }
+            Guess::ZoneOrHost => {
+                "a word after syslog's time may be its zone or its host; set the source's timezone"
+            }
+            Guess::HalfOfDay => "a word after a time is not understood, and may mean the afternoon",
+            Guess::OneOfSeveral => "a record holds a list of events, and has the time of the last",
             Guess::OtherMoment => "the only time is that of another moment; set the source's time_field",
         })
     }

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use spoor_model::Timestamp;
+
 use super::civil::value;
 use super::epoch::epoch;
 use super::names::{Name, is_name_of_time};
@@ -27,8 +29,41 @@ pub(crate) fn in_text(line: &[u8], rules: &TimeRules) -> Option<(usize, Written)
     if let Some(found) = at_start {
         return Some((0, found));
     }
+    let further = further_in(line, rules, marked);
+    let Some((length, counted)) = first_cell(line, rules) else { return further };
+    // A number just before a date is more likely an ID, and a date that agrees with it may be the finer one.
+    let is_better = |&(index, written): &(usize, Written)| {
+        let day_around = counted.minus(DAY)..counted.plus(DAY);
+        let is_beside = line.get(length..index).is_some_and(|it| !it.iter().any(u8::is_ascii_alphanumeric));
+        is_beside
+            || !is_labelled(&line[..index])
+                && rules.place(written).value().is_some_and(|it| day_around.contains(&it))
+    };
+    further.filter(is_better).or(Some((0, Written::Instant(counted))))
+}
+
+/// A whole number since 1970 that a line starts with, and where it ends. One that gives no recent time is more likely an ID.
+fn first_cell(line: &[u8], rules: &TimeRules) -> Option<(usize, Timestamp)> {
+    rules.edition.since_fifth().then_some(())?;
+    let start = usize::from(line.starts_with(b"\""));
+    let end = start + line[start..].iter().take_while(|byte| byte.is_ascii_digit()).count();
+    let is_cell = matches!(end - start, 10 | 13 | 16 | 19) && b"\",;| \t".contains(line.get(end)?);
+    let Written::Instant(time) = is_cell.then(|| epoch(&line[start..end]))?? else { return None };
+    (rules.file_time.minus(1000 * DAY)..=rules.latest()).contains(&time).then_some((end, time))
+}
+
+fn further_in(
+    line: &[u8],
+    rules: &TimeRules,
+    marked: impl Fn() -> Option<(usize, Written)>,
+) -> Option<(usize, Written)> {
+    let edition = rules.edition;
     let Some((index, found)) = word_starts(line)
         .filter_map(|index| Some((index, time_at(&line[index..], rules, edition)?)))
+        .filter(|&(index, _)| {
+            let is_laid_out = || rules.by_layout(&line[index..]).is_some();
+            !(edition.since_fifth() && is_inside_other_text(&line[..index])) || is_laid_out()
+        })
         .find(|&(index, _)| {
             let label = line[..index].rsplit(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
             let mut label = label.skip_while(|word| matches!(*word, b"at" | b"on" | b"is"));
@@ -45,6 +80,30 @@ pub(crate) fn in_text(line: &[u8], rules: &TimeRules) -> Option<(usize, Written)
         return Some(marked);
     }
     (!is_in_trace(&line[..index])).then_some((index, found))
+}
+
+/// Whether a time after this start of its line is a part of an ID, of a quoted sentence or of an expression.
+fn is_inside_other_text(before: &[u8]) -> bool {
+    let has_words = |text: &[u8]| {
+        let is_word =
+            |word: &&[u8]| word.len() > 1 && word.iter().all(u8::is_ascii_alphabetic) && !is_level(word);
+        text.split(u8::is_ascii_whitespace).filter(is_word).nth(1).is_some()
+    };
+    let mut open = None;
+    for (at, &byte) in before.iter().enumerate().filter(|(_, byte)| matches!(byte, b'"' | b'\'')) {
+        let last = before[..at].last();
+        match open {
+            None if last.is_some_and(|it| b" \t,;|=(:".contains(it)) => open = Some(at),
+            Some(start) if before[start] == byte && last != Some(&b'\\') && at + 2 < before.len() => {
+                open = None
+            }
+            _ => {}
+        }
+    }
+    let is_in_id = matches!(before, [.., last, b'_'] if last.is_ascii_alphanumeric())
+        || matches!(before, [.., b'0'..=b'9', b'-' | b'.' | b'#' | b'@']);
+    let is_literal = matches!(before, [.., b'\'']) && !before.contains(&b'{') && has_words(before);
+    is_in_id || is_literal || open.is_some_and(|start| has_words(&before[start + 1..]))
 }
 
 /// The first date with a clock near the start of a text, whatever it is the time of, and where it stands.

@@ -70,6 +70,10 @@ impl TimeRules {
             Zone::Unknown if civil.offset.is_none() && self.zone.is_none() => {
                 found(civil).guessed(Guess::UnknownZone)
             }
+            Zone::OrHost(minutes) if civil.offset.is_none() && self.zone.is_none() => {
+                found(Civil { offset: Some(i32::from(minutes) * 60), ..civil }).guessed(Guess::ZoneOrHost)
+            }
+            Zone::OrHalfOfDay => found(civil).guessed(Guess::HalfOfDay),
             Zone::BeforeWord if self.habits.zones == ZoneHabit::Unstated => match in_setting() {
                 Some((_, time)) if Some(time) == self.resolve(civil) => FoundTime::Sure(time),
                 Some((_, time)) => FoundTime::Likely(time, Guess::ZoneOrWord),

@@ -48,6 +48,15 @@ fn with_end(civil: Civil, rest: &[u8], edition: Edition) -> Civil {
         {
             Civil { zone: Zone::Unknown, ..civil }
         }
+        [b' ', word @ ..]
+            if edition.since_fifth()
+                && civil.offset.is_none()
+                && civil.zone == Zone::Unnamed
+                && !word.contains(&b' ')
+                && (1..=12).contains(&(civil.second / 3600)) =>
+        {
+            Civil { zone: Zone::OrHalfOfDay, ..civil }
+        }
         _ => civil,
     }
 }
@@ -82,7 +91,12 @@ fn trim(text: &[u8]) -> &[u8] {
 /// Reads a date, and the time of day if there is one, from the start of `text`. Also gives their length.
 #[inline]
 pub(crate) fn scan(text: &[u8], edition: Edition) -> Option<(Civil, usize)> {
-    usual::scan(text).or_else(|| scan_any(text, edition))
+    let Some((civil, length)) = usual::scan(text) else { return scan_any(text, edition) };
+    let mut scanner = Scanner { rest: &text[length..], civil, edition };
+    if civil.year.is_none() && edition.since_fifth() && !civil.states_zone() {
+        scanner.optional(Scanner::zone_or_host);
+    }
+    Some((scanner.civil, text.len() - scanner.rest.len()))
 }
 
 #[inline(never)]
@@ -452,9 +466,42 @@ impl<'a> Scanner<'a> {
                     scanner.at_word_end().then_some(())
                 });
             }
+            None if self.edition.since_fifth() && self.optional(Self::zone_or_host).is_some() => {}
             None if !self.edition.is_first() => _ = self.optional(Self::unknown_zone),
             _ => {}
         }
+    }
+
+    /// Whether a host and then the tag, the message or the header's end follow, so that the word before them was no host.
+    fn is_before_host_and_tag(&self) -> bool {
+        const REACH: usize = 320;
+        let mut words = self.rest[..self.rest.len().min(REACH)].split(|&byte| byte == b' ');
+        let (Some([]), Some(host @ [_, ..]), Some(next)) = (words.next(), words.next(), words.next()) else {
+            return false;
+        };
+        host.iter().all(|byte| byte.is_ascii_alphanumeric() || b"-_./".contains(byte))
+            && (next.iter().any(|byte| b":=%{".contains(byte)) || self.rest.len() == host.len() + 2)
+    }
+
+    /// After syslog's time with no year, a zone's name that [`Self::zone`] has left. It is read only if a host follows.
+    fn zone_or_host(&mut self) -> Option<()> {
+        (self.civil.year.is_none() && self.civil.month != 0).then_some(())?;
+        let mut ahead = *self;
+        ahead.space()?;
+        let written =
+            Some(ahead.run(u8::is_ascii_alphabetic)).filter(|name| (3..=5).contains(&name.len()))?;
+        (ahead.rest.starts_with(b" ") && { ahead }.spaced_year().is_none()).then_some(())?;
+        let name = &mut [0; 5][..written.len()];
+        name.iter_mut().zip(written).for_each(|(capital, letter)| *capital = letter.to_ascii_uppercase());
+        let known = zones::abbreviation(name, self.edition);
+        (known.is_some() || zones::is_rare_abbreviation(name)).then_some(())?;
+        let has_host = ahead.is_before_host_and_tag();
+        (has_host || name == written && !zones::is_word(name)).then_some(())?;
+        self.civil.zone = known.map_or(Zone::Unknown, |(offset, _)| Zone::OrHost((offset / 60) as i16));
+        if has_host && name == written {
+            self.rest = ahead.rest;
+        }
+        Some(())
     }
 
     /// Takes back the zone that was read since `before`, if it may as well be how the message starts.
@@ -550,7 +597,8 @@ impl<'a> Scanner<'a> {
         // After syslog's time with no year comes the host, which may well be called `CAT`.
         let may_be_host = self.civil.year.is_none()
             && zones::abbreviation(name, Edition::First).is_none()
-            && matches!(self.rest, [b' ', next, ..] if !next.is_ascii_digit());
+            && matches!(self.rest, [b' ', next, ..] if !next.is_ascii_digit())
+            && !(self.edition.since_fifth() && !zones::is_word(name) && self.is_before_host_and_tag());
         (self.at_word_end() && !may_be_host).then_some(())
     }
 

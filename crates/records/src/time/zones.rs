@@ -25,6 +25,10 @@ pub(crate) enum Zone {
     Possible(i16),
     /// The offset is that of a name which a word follows, so that it could be the message's first: `PST export`.
     BeforeWord,
+    /// It is this many minutes east of UTC, unless it is syslog's host.
+    OrHost(i16),
+    /// A value ends in a word that is not understood, which may be a zone or the half of the day.
+    OrHalfOfDay,
 }
 
 /// In minutes east of UTC, the commonest in logs first.

@@ -53,12 +53,13 @@ pub struct Reading {
     pub block_bytes: usize,
     /// The input comes in pieces of at most this size.
     pub read_bytes: usize,
+    pub version: u16,
 }
 
 impl Default for Reading {
     fn default() -> Self {
-        let block_bytes = ReadOptions::default().block_bytes;
-        Self { key: "log", settings: ReadSettings::default(), block_bytes, read_bytes: usize::MAX }
+        let ReadOptions { block_bytes, reading: version, .. } = ReadOptions::default();
+        Self { key: "log", settings: ReadSettings::default(), block_bytes, read_bytes: usize::MAX, version }
     }
 }
 
@@ -80,7 +81,8 @@ impl Reading {
     /// same records.
     pub fn run(&self, file: &[u8]) -> Result<Outcome, ReadError> {
         let (mut records, mut blocks, mut reader) = (Vec::new(), Vec::new(), BlockReader::default());
-        let options = ReadOptions { block_bytes: self.block_bytes };
+        let options =
+            ReadOptions { block_bytes: self.block_bytes, reading: self.version, ..Default::default() };
         let input = Trickle(file, self.read_bytes);
         let summary =
             read_file(input, loose_file(self.key, time(FILE_TIME)), &self.settings, options, |block| {

@@ -5,6 +5,7 @@ mod client_text;
 mod delivered;
 mod first_edition;
 mod formats;
+mod fourth_edition;
 mod harness;
 mod limits;
 mod log_format;

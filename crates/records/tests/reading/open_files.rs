@@ -26,7 +26,7 @@ fn read_open_with(mut text: &[u8], block_bytes: usize, settings: &ReadSettings) 
         loose_file(KEY, Timestamp::default()),
         Following { is_open: true, on_text: &mut |_| {}, earlier_asides: None },
     );
-    let options = ReadOptions { block_bytes };
+    let options = ReadOptions { block_bytes, ..Default::default() };
     let summary = follow_file(&mut text, file, settings, options, following, &mut sink);
     (records, summary.unwrap().is_unfinished)
 }

@@ -143,3 +143,16 @@ fn damage_gives_an_error_or_whole_rows() {
     }
     assert!(noticed > 1_000, "{noticed}");
 }
+
+#[test]
+fn bytes_are_one_value_in_whichever_spelling() {
+    let record = one(sample("kinds.parquet"));
+    let found = ["payload", "fixed", "by_struct.key.k"].map(|name| crate::harness::values(&record, name));
+    assert_eq!(found, [["ff6576696c"], ["AB"], ["1"]]);
+}
+
+#[test]
+fn two_files_in_one_do_not_pass_for_the_first() {
+    let joined = [table(r#"{"a":"x"}"#), table(r#"{"a":"y"}"#)].concat();
+    assert!(glance(&joined).unwrap_err().to_string().contains("joined"));
+}

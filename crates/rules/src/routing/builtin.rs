@@ -37,6 +37,22 @@ const W3C: Renames = &[
     ("c-useragent", &["cs(User-Agent)", "c-useragent"]),
 ];
 
+/// As CloudFront's Parquet has them.
+const W3C_COLUMNS: Renames = &[
+    ("c-uri", &["c_uri", "cs_uri_stem", "cs_uri_stem?cs_uri_query"]),
+    ("cs-uri", &["cs_uri", "cs_uri_stem", "cs_uri_stem?cs_uri_query"]),
+    ("c-uri-query", &["c_uri_query", "cs_uri_stem?cs_uri_query", "cs_uri_stem"]),
+    ("cs-uri-query", &["cs_uri_stem?cs_uri_query", "cs_uri_stem"]),
+    ("c-useragent", &["cs_User_Agent", "c_useragent"]),
+];
+
+const ROUTE_53: Renames = &[
+    ("query", &["query_name$"]),
+    ("record_type", &["query_type"]),
+    ("answer", &["answers.Rdata$"]),
+    ("src_ip", &["srcaddr"]),
+];
+
 const LOAD_BALANCER: Renames = &[
     ("c-ip", &["client_ip"]),
     ("c-uri", &["request_url/"]),
@@ -142,9 +158,13 @@ fn family(formats: &'static [&str], fields: &[&[&str]], kinds: &[&str], renames:
 }
 
 fn web(formats: &'static [&str], fields: &[&[&str]], renames: Renames) -> Family {
+    web_named(formats, fields, Naming::renaming(renames))
+}
+
+fn web_named(formats: &'static [&str], fields: &[&[&str]], naming: Naming) -> Family {
     // Where the record's own fields are the request's, a client's line in its `message` must not stand in for them.
     let parents = if fields.is_empty() { IN_LINE } else { Naming::SAME.parents };
-    let naming = Naming { dash_is_null: true, parents, ..Naming::renaming(renames) };
+    let naming = Naming { dash_is_null: true, parents, ..naming };
     Family {
         formats,
         claim: has_each(fields),
@@ -194,6 +214,12 @@ pub fn families() -> Vec<Family> {
             &[&["cs-uri-stem", "cs-uri-query", "cs-uri"]],
             W3C,
         ),
+        web_named(
+            &["json", "text", "syslog", "csv"],
+            &[&["cs_uri_stem", "cs_uri_query", "cs_uri"]],
+            Naming { has_underscores: true, ..Naming::renaming(W3C_COLUMNS) },
+        ),
+        family(CARRY_JSON, &[&["query_name"], &["query_type"], &["query_timestamp"]], &["/dns"], ROUTE_53),
         web(CARRY_JSON, &[&["httpRequest.uri"], &["httpRequest.httpMethod"]], WAF),
         web(&["alb", "elb"], &[], LOAD_BALANCER),
         family(&["web-error"], &[], &["//apache", "//nginx"], &[]),

@@ -23,6 +23,7 @@ pub fn of_any_item(test: &Test) -> Vec<Test> {
     let pattern = match test {
         Test::Pattern(pattern) => pattern.clone(),
         Test::Compare(Comparison::Equal, number) => Pattern::whole(&number.to_string()),
+        &Test::Network { network, .. } => return vec![Test::Network { network, whole: false }],
         _ => return vec![test.clone()],
     };
     let side = |edge, is_at_comma| match is_at_comma {

@@ -25,7 +25,7 @@ pub use names::Names;
 use names::Naming;
 pub use router::{Memo, Router};
 use spoor_model::{LogSource, SourceSettings};
-use spoor_query::{Expr, Pattern, Test};
+use spoor_query::{Comparison, Expr, Pattern, Test};
 use spoor_records::FieldPath;
 
 /// The formats of JSON, alone or after the prefix of a shipper, a container runtime or syslog.
@@ -174,10 +174,13 @@ fn kind(path: &str) -> LogSource {
     LogSource { product: next(), category: next(), service: next() }
 }
 
+/// A number is equal in any spelling, as `4688.0` is.
 fn is(field: &str, values: &[&str]) -> Expr {
-    Expr::any(
-        values.iter().map(|value| Expr::field(FieldPath::new(field), Test::Pattern(Pattern::whole(value)))),
-    )
+    let test = |value: &&str| match value.parse::<u64>() {
+        Ok(number) => Test::Compare(Comparison::Equal, number.into()),
+        Err(_) => Test::Pattern(Pattern::whole(value)),
+    };
+    Expr::any(values.iter().map(|value| Expr::field(FieldPath::new(field), test(value))))
 }
 
 fn has_any(fields: &[&str]) -> Expr {

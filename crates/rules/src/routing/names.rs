@@ -30,13 +30,22 @@ pub struct Naming {
     /// Where Windows events put the renamed field, and whether the channel's may have `UserData`.
     pub layout: Option<(Layout, bool)>,
     pub dash_is_null: bool,
+    /// The names are a table's columns, with underscores for other marks: `cs(User-Agent)` is `cs_User_Agent`.
+    pub has_underscores: bool,
 }
 
 impl Naming {
     pub const SAME: Self = Self::renaming(&[]);
 
     pub const fn renaming(renames: Renames) -> Self {
-        Self { renames, meanings: &[], parents: &[""], layout: None, dash_is_null: false }
+        Self {
+            renames,
+            meanings: &[],
+            parents: &[""],
+            layout: None,
+            dash_is_null: false,
+            has_underscores: false,
+        }
     }
 
     fn mappings(&self, name: &str) -> Vec<Mapping> {
@@ -47,6 +56,8 @@ impl Naming {
         };
         let mut mappings = Vec::new();
         for (name, reach) in names {
+            let name =
+                if self.has_underscores { name.replace(['-', '('], "_").replace(')', "") } else { name };
             let paths = match self.layout {
                 Some((layout, has_user_data)) => layout.places(&name, has_user_data),
                 None => self.parents.iter().map(|parent| format!("{parent}{name}")).collect(),

@@ -14,7 +14,7 @@ const CLOUDTRAIL: Naming = Naming {
         ("eventName", &["api.operation"]),
         ("eventSource", &["api.service.name"]),
         ("eventID", &["metadata.uid"]),
-        ("eventTime", &["time_dt"]),
+        ("eventTime", &["time_dt", "time"]),
         ("eventType", &["metadata.event_code", "unmapped.eventType"]),
         ("eventCategory", &["metadata.product.feature.name"]),
         ("eventVersion", &["metadata.product.version"]),
@@ -137,27 +137,31 @@ const EKS: Naming = Naming {
     ..Naming::SAME
 };
 
-/// AWS WAF has the query in `args`.
+/// AWS WAF has the query in `args`. The whole URL was `text` before it was `url_string`.
 const URL: &[&str] = &[
     "http_request.url.path",
     "http_request.url.path?http_request.url.query_string",
     "http_request.url.path?http_request.args",
+    "http_request.url.url_string/",
+    "http_request.url.text/",
 ];
+const QUERY: &[&str] = &[URL[0], URL[1], URL[2], "http_request.url.url_string*", "http_request.url.text*"];
+const USER_AGENT: &[&str] = &["http_request.user_agent", "http_request.http_headers.User-Agent"];
 
 const HTTP: Naming = Naming::renaming(&[
     ("c-ip", &["src_endpoint.ip"]),
     ("c-uri", URL),
     ("cs-uri", URL),
-    ("c-uri-query", URL),
-    ("cs-uri-query", URL),
-    ("cs-uri-stem", &["http_request.url.path"]),
+    ("c-uri-query", QUERY),
+    ("cs-uri-query", QUERY),
+    ("cs-uri-stem", &["http_request.url.path", "http_request.url.url_string?", "http_request.url.text?"]),
     ("cs-method", &["http_request.http_method"]),
     ("cs-version", &["http_request.version"]),
-    ("cs-host", &["http_request.url.hostname"]),
+    ("cs-host", &["http_request.url.hostname", "http_request.http_headers.Host"]),
     ("cs-cookie", &["http_request.http_headers.Cookie"]),
-    ("cs-referer", &["http_request.referrer"]),
-    ("cs-user-agent", &["http_request.user_agent"]),
-    ("c-useragent", &["http_request.user_agent"]),
+    ("cs-referer", &["http_request.referrer", "http_request.http_headers.Referer"]),
+    ("cs-user-agent", USER_AGENT),
+    ("c-useragent", USER_AGENT),
     ("sc-status", &["http_response.code", "http_status"]),
 ]);
 

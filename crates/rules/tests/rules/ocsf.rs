@@ -70,6 +70,11 @@ const CLOUDTRAIL: &[[&str; 3]] = &[
         r#""requestParameters":{"rules":{"items":[{"ranges":{"items":[{"cidr":"10.0.0.0/0"}]}}]}}"#,
     ],
     [
+        "requestParameters.hosts.ip|cidr: 10.0.0.0/8",
+        r#""requestParameters":{"hosts":[{"ip":"11.0.0.1"},{"ip":"10.0.0.1"}]}"#,
+        r#""requestParameters":{"hosts":[{"ip":"11.0.0.1"},{"ip":"110.0.0.1"}]}"#,
+    ],
+    [
         "resources.ARN|startswith: key/",
         r#""resources":[{"ARN":"bucket/a"},{"ARN":"key/b"}]"#,
         r#""resources":[{"ARN":"bucket/key/a"}]"#,
@@ -166,6 +171,36 @@ fn requests_lookups_and_kubernetes_events_meet_the_rules_of_their_kind() {
             "cs-cookie|contains: jndi",
             r#""class_uid":4002,"http_request":{"http_headers":[{"name":"X","value":"${jndi:a}"}]}"#,
             ["cookie", "accept"],
+        ),
+        (
+            "category: webserver",
+            "cs-uri-stem: /a.php, cs-uri-query|contains: '/a.php?cmd='",
+            r#""class_uid":4002.0,"http_request":{"url":{"url_string":"https://shop.example/a.php?X"}}"#,
+            ["cmd=id", "a=1"],
+        ),
+        (
+            "category: webserver",
+            "cs-user-agent: sqlmap",
+            r#""class_uid":4002,"http_request":{"http_headers":[{"name":"X","value":"sqlmap"}]}"#,
+            ["User-Agent", "accept"],
+        ),
+        (
+            "category: webserver",
+            "cs-method: GET, sc-status: 200, cs-referer: null, cs-user-agent: sqlmap, cs-uri-query|contains: 'php?cmd='",
+            r#""cs_method":"GET","sc_status":"200","cs_Referer":"-","cs_User_Agent":"sqlmap","cs_uri_stem":"/a.php","cs_uri_query":"X""#,
+            ["cmd=id", "-"],
+        ),
+        (
+            "product: windows, category: process_creation",
+            "Image: a.exe",
+            r#""Channel":"Security","EventID":X,"NewProcessName":"a.exe""#,
+            ["4688.0", "4688.5"],
+        ),
+        (
+            "category: dns",
+            "query|endswith: .evil.example",
+            r#""query_timestamp":"2026-03-04T10:00:00Z","query_type":"A","query_name":"X""#,
+            ["a.evil.example.", "a.evil.example.org."],
         ),
         (
             "category: dns",

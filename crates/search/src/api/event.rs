@@ -152,6 +152,7 @@ impl Uncovered {
     pub const EXPIRED: &str = "past the source's retention";
     pub const RESTORING: &str = "expired lines are being indexed again";
     pub const DIVIDING: &str = "its files are moving to a source within it, so lines may be given twice";
+    pub const SPLITTING: &str = "its lines are still moving here from the source that it was split from";
     pub const SCAN_LIMIT: &str = "over the scan limit; narrow the query, or raise the limit for it";
 }
 

@@ -29,7 +29,11 @@ impl Coverage {
             if let Some((time, reason)) = state.gap() {
                 coverage.add_gap(id, time.intersect(source.time), reason);
             }
-            if state.dividing_since.is_some() && selection.sources.len() > 1 {
+            if let Some(parent) = selection.snapshot.handing_over_to(state) {
+                if !selection.sources.contains_key(&parent.source.id) {
+                    coverage.add_gap(id, source.time, Uncovered::SPLITTING.into());
+                }
+            } else if state.dividing_since.is_some() && selection.sources.len() > 1 {
                 coverage.add_gap(id, source.time, Uncovered::DIVIDING.into());
             }
             let unrestored = state.unrestored(selection.snapshot.seq());

@@ -13,6 +13,7 @@ use crate::job::Goal;
 
 /// Of one source. With more, its whole range is named.
 const MOST_FILES_READ: usize = 10_000;
+const AWAITED: &str = "some files await a new reading after an upgrade, which may find more";
 
 /// The ledger may be later than the selection's snapshot.
 pub async fn gaps(
@@ -25,7 +26,8 @@ pub async fn gaps(
         let (id, totals) = (state.source.id, state.totals);
         // The files of an earlier release are listed by the migration.
         let has_unlisted = !state.is_migrated && totals.records_read_in_part > 0;
-        if totals.files_undecoded == 0 && !has_unlisted {
+        let awaited = state.reindexing.awaited().filter(|_| totals.records > 0);
+        if totals.files_undecoded == 0 && !has_unlisted && awaited.is_none() {
             continue;
         }
         let harmless = *most_harmless.get_or_insert_with(|| harmless_to(question));
@@ -34,6 +36,7 @@ pub async fn gaps(
             Undecoded::BeyondAscii | Undecoded::Values => totals.files_hiding_ascii,
             Undecoded::Lines | Undecoded::Unknown => break,
         };
+        gaps.extend(awaited.map(|time| (id, time, AWAITED)));
         if has_unlisted {
             gaps.push((id, TimeRange::ALL, reason(Undecoded::Unknown)));
         }

@@ -331,7 +331,7 @@ impl Rig {
             version: FileVersion::new(put.e_tag.unwrap(), text.len() as u64, at(1_000_000)),
         };
         let (mut parser, mut whole) = (Parser::default(), TimeRange::EMPTY);
-        let options = ReadOptions { block_bytes: BLOCK_BYTES };
+        let options = ReadOptions { block_bytes: BLOCK_BYTES, ..Default::default() };
         let summary =
             read_file(text.as_bytes(), Arc::new(file.clone()), &ReadSettings::default(), options, |block| {
                 let mut time = TimeRange::EMPTY;

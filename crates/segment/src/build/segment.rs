@@ -239,7 +239,7 @@ fn invert_owners(blocks: &[IndexedBlock], output: &mut PostingsOutput<'_>) {
     invert_pairs(pairs.collect(), output);
 }
 
-fn invert_pairs(mut pairs: Vec<(Key, u32)>, output: &mut PostingsOutput<'_>) {
+pub(crate) fn invert_pairs(mut pairs: Vec<(Key, u32)>, output: &mut PostingsOutput<'_>) {
     pairs.sort_unstable();
     pairs.dedup();
     let mut postings = Postings::default();

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use spoor_store::Store;
 
+use super::new_owners::NewOwners;
 use super::renumber::Renumbering;
 use super::{OpenInput, upload};
 use crate::SegmentError;
@@ -22,6 +23,7 @@ const INPUTS_AHEAD: usize = 8;
 pub async fn copy_blocks(
     inputs: &[OpenInput],
     numbers: Range<u32>,
+    owners: Option<&NewOwners<'_>>,
     mut output: BlocksOutput<'_>,
     store: &Store,
 ) -> Result<(), SegmentError> {
@@ -40,7 +42,8 @@ pub async fn copy_blocks(
         let corrupt = |malformed: Malformed| malformed.of(input.tables.meta.id);
         while !scan.has_ended() {
             while let Some((frame, heap)) = scan.pop() {
-                copy_frame(&frame, &heap, &input.renumbering, &mut left, &mut output).map_err(corrupt)?;
+                copy_frame(&frame, &heap, &input.renumbering, &mut left, owners, &mut output)
+                    .map_err(corrupt)?;
             }
             upload(store, output.output.take_objects()).await?;
             tokio::task::yield_now().await;
@@ -57,11 +60,13 @@ fn copy_frame(
     heap: &Bytes,
     renumbering: &Renumbering,
     left: &mut Range<u32>,
+    owners: Option<&NewOwners<'_>>,
     output: &mut BlocksOutput<'_>,
 ) -> Result<(), Malformed> {
-    for block in read_blocks(frame)? {
+    for mut block in read_blocks(frame)? {
         if let Some(number) = renumbering.new_number(block.number).filter(|number| left.contains(number)) {
             ensure(left.next() == Some(number), "a block is missing")?;
+            owners.inspect(|owners| owners.rename(&mut block.info.file));
             output.push(block.info, block.sidecar.within(frame, heap)?);
         }
     }

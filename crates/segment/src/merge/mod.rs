@@ -2,11 +2,14 @@
 //! is its inputs' lists end to end and any range of keys can be merged without the others.
 
 mod blocks;
+mod extract;
+mod new_owners;
 mod plan;
 mod postings;
 mod renumber;
 mod tournament;
 
+pub use extract::extract_files;
 pub use plan::{MAX_BLOCKS, MergeInput, MergePlan};
 use spoor_model::ObjectKind;
 use spoor_store::{Store, object_path, put_immutable};

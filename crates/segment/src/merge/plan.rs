@@ -6,6 +6,7 @@ use spoor_model::{Environment, FileId, SegmentMeta, Seq, SourceId, TimeRange, Ti
 use spoor_store::Reader;
 
 use super::blocks::copy_blocks;
+use super::new_owners::NewOwners;
 use super::postings::merge_postings;
 use super::renumber::Renumbering;
 use super::{OpenInput, upload};
@@ -77,8 +78,17 @@ impl MergePlan {
         inputs.sort_by_cached_key(|input| (input.meta.sources.clone(), input.meta.time.to, input.meta.id));
         let reads: Vec<_> = inputs.iter().map(|input| dropped_blocks(reader, input, expired)).collect();
         let dropped = try_join_all(reads).await?;
+        Self::of(inputs.into_iter().map(|input| input.meta).zip(dropped), generation, task_bytes, born)
+    }
+
+    /// Takes each input with the blocks to leave out.
+    pub(super) fn of(
+        inputs: impl Iterator<Item = (SegmentMeta, BlockSet)>,
+        generation: Generation,
+        task_bytes: u64,
+        born: Seq,
+    ) -> Result<Self, SegmentError> {
         let kept = |(meta, dropped): &(SegmentMeta, BlockSet)| u64::from(meta.blocks) - dropped.len() as u64;
-        let inputs = inputs.into_iter().map(|input| input.meta).zip(dropped);
         let inputs: Vec<_> = inputs.filter(|input| kept(input) > 0).collect();
         let blocks =
             u32::try_from(inputs.iter().map(kept).sum::<u64>()).ok().filter(|&blocks| blocks <= MAX_BLOCKS);
@@ -123,6 +133,17 @@ impl MergePlan {
         reader: &Reader,
         environment: &Environment,
     ) -> Result<Written, SegmentError> {
+        self.run_for(None, task, series, reader, environment).await
+    }
+
+    pub(super) async fn run_for(
+        &self,
+        owners: Option<&NewOwners<'_>>,
+        task: usize,
+        series: u64,
+        reader: &Reader,
+        environment: &Environment,
+    ) -> Result<Written, SegmentError> {
         let (inputs, store) = (self.open_inputs(reader).await?, reader.store());
         let jobs_before: usize = self.tasks[..task].iter().map(Vec::len).sum();
         let names = Names::fresh(environment, self.born)
@@ -132,10 +153,14 @@ impl MergePlan {
             let keys = share.keys.clone();
             if table == Table::Blocks {
                 let numbers = *keys.start() as u32..*keys.end() as u32 + 1;
-                copy_blocks(&inputs, numbers, output.blocks(share), store).await?;
+                copy_blocks(&inputs, numbers, owners, output.blocks(share), store).await?;
             } else {
                 let codec = ListCodec::new(table, self.blocks, self.span(), self.coding);
-                merge_postings(&inputs, table, keys, output.postings(table, codec, share), store).await?;
+                let postings = output.postings(table, codec, share);
+                match owners.filter(|_| table == Table::Owners) {
+                    Some(owners) => owners.write(keys, postings),
+                    None => merge_postings(&inputs, table, keys, postings, store).await?,
+                }
             }
             upload(store, output.take_objects()).await?;
         }

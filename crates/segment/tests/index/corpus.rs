@@ -58,7 +58,7 @@ impl LogFile {
         // Copies give half of the files sidecars.
         let copy = if self.file.id.0.is_multiple_of(2) { CopyPolicy::Always } else { CopyPolicy::Auto };
         let settings = ReadSettings { copy, ..ReadSettings::default() };
-        let options = ReadOptions { block_bytes: self.block_bytes };
+        let options = ReadOptions { block_bytes: self.block_bytes, ..Default::default() };
         let sink = |block: &Block<'_>| {
             visit(block);
             ControlFlow::Continue(())

@@ -14,7 +14,7 @@ use crate::cluster::Node;
 use crate::cluster::leader::{Answer, Leader, Proposal, Reply};
 use crate::log::{Group, Head, Leadership, Swap};
 use crate::replica::View;
-use crate::state::{Commit, Decision, Verdict, decide};
+use crate::state::{Commit, Decision, Verdict, adopt_reading, decide};
 
 const TICK: Duration = Duration::from_millis(100);
 /// How often an idle leader shows in the bucket that it is alive, or a lone one checks that it leads.
@@ -88,14 +88,14 @@ impl Sequencer<'_> {
         if view.head.leadership.epoch != self.leader.epoch || self.node.replica.is_displaced() {
             return Ok(false);
         }
-        let (commits, waiting) = self.decide_waiting(&view, first);
+        let format =
+            self.leader.roster.lock().common_format(Instant::now()).unwrap_or(0).max(view.head.format);
+        let (commits, waiting) = self.decide_waiting(&view, format, first);
         let resigning = self.leader.resign.is_cancelled();
         let leadership = self.leadership(&view.head.leadership, support, resigning);
         let layout = self.housekeeping.finished_work(&view.head.layout);
         let overdue = self.last_exchange.elapsed() >= RENEWAL_INTERVAL;
         let renewal = overdue && self.node.has_peers();
-        let format =
-            self.leader.roster.lock().common_format(Instant::now()).unwrap_or(0).max(view.head.format);
         let has_news = format > view.head.format || is_news(&view.head.leadership, &leadership);
 
         if !commits.is_empty() || layout.is_some() || renewal || has_news {
@@ -135,16 +135,21 @@ impl Sequencer<'_> {
     fn decide_waiting(
         &mut self,
         view: &View,
+        format: u16,
         mut first: Option<Proposal>,
     ) -> (Vec<Commit>, Vec<(oneshot::Sender<Reply>, Verdict)>) {
         let (mut state, now) = (view.state.clone(), self.node.environment.now());
         let (mut commits, mut waiting, mut changes) = (Vec::new(), Vec::new(), 0);
+        if let Some(commit) = adopt_reading(&state, now, format) {
+            state.apply(&commit).expect("a commit applies to the state it was decided on");
+            commits.push(commit);
+        }
         while changes < CHANGES_PER_WRITE_MAX
             && let Some(Proposal { request, facts, reply }) =
                 first.take().or_else(|| self.queue.try_recv().ok())
         {
             changes += 1;
-            match decide(&state, &facts, &request, now) {
+            match decide(&state, &facts, &request, now, format) {
                 Decision::Need(_) => drop(reply.send(Reply::Outdated(request))),
                 Decision::Failed(error) => drop(reply.send(Reply::Failed(error))),
                 Decision::Decided(verdict, commit) => {

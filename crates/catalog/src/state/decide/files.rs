@@ -224,6 +224,7 @@ fn amended(mut entry: FileEntry, change: &Amend, retained_from: Timestamp, seq: 
         Amend::Gone(gone) => entry.facts.gone = *gone && is_indexed,
         Amend::Keep { kept, gone } if is_indexed => {
             (entry.facts.kept, entry.facts.gone, entry.seq) = (Some(kept.clone()), *gone, seq);
+            entry.doubt_first_reading();
         }
         Amend::Dismiss => {
             entry.facts.dismissed |= entry.is_unread() || entry.facts.excused;

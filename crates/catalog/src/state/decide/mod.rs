@@ -5,6 +5,7 @@ mod coverage;
 mod files;
 mod ownership;
 mod registers;
+mod splits;
 mod succession;
 
 use std::collections::{BTreeSet, HashMap};
@@ -23,6 +24,7 @@ use super::{
     Command, Commit, Committed, ExpiredBatch, Holder, Proviso, RecordedBatch, Refusal, RegisterUpdate,
     Reindexing, RestorationStep, Segment, Snapshot, SourceState, SourceTotals, State, Unread,
 };
+use crate::format::reading_in;
 use crate::{CatalogError, codec};
 
 const DROPS_A_LINE: &str = "the commit would drop a saved line";
@@ -55,10 +57,9 @@ pub enum Decision {
     Failed(CatalogError),
 }
 
-pub fn decide(state: &State, facts: &Facts, request: &Request, now: Timestamp) -> Decision {
-    let seq = state.seq() + 1;
-    let (changes, sources, amended) = Default::default();
-    let mut draft = Draft { state, snapshot: &state.snapshot, facts, seq, now, changes, sources, amended };
+pub fn decide(state: &State, facts: &Facts, request: &Request, now: Timestamp, format: u16) -> Decision {
+    let mut draft = Draft::new(state, facts, now, format);
+    let seq = draft.seq;
     let outcome = match draft.earlier_verdict(request.id) {
         Ok(Some(verdict)) => return Decision::Decided(verdict, None),
         Ok(None) => draft.request(request),
@@ -79,6 +80,18 @@ pub fn decide(state: &State, facts: &Facts, request: &Request, now: Timestamp) -
     }
     changes.push(Change::PutRow((rows::request_key(request.id), Some(codec::encode(&verdict)))));
     Decision::Decided(verdict, Some(Commit { seq, at: now, changes }))
+}
+
+/// The commit that has every source read as this format asks, unless all are.
+pub fn adopt_reading(state: &State, now: Timestamp, format: u16) -> Option<Commit> {
+    let facts = Facts::default();
+    let mut draft = Draft::new(state, &facts, now, format);
+    for behind in state.snapshot.sources().filter(|it| it.reindexing.reading() < reading_in(format)) {
+        // A job that has begun in the old way must be refused, since no order would cover its files.
+        draft.change_source(behind.source.id, |state, seq| state.revised = seq).ok()?;
+    }
+    (!draft.changes.is_empty()).then(|| draft.note_earlier_splits())?.ok()?;
+    Some(Commit { seq: draft.seq, at: now, changes: draft.changes })
 }
 
 enum Stop {
@@ -115,6 +128,8 @@ struct Draft<'a> {
     facts: &'a Facts,
     seq: Seq,
     now: Timestamp,
+    /// That of the format in force.
+    reading: u16,
     changes: Vec<Change>,
     /// Those that `changes` change, as they will be.
     sources: HashMap<SourceId, SourceState>,
@@ -123,6 +138,12 @@ struct Draft<'a> {
 }
 
 impl<'a> Draft<'a> {
+    fn new(state: &'a State, facts: &'a Facts, now: Timestamp, format: u16) -> Self {
+        let (snapshot, seq, reading) = (&state.snapshot, state.seq() + 1, reading_in(format));
+        let (changes, sources, amended) = Default::default();
+        Self { state, snapshot, facts, seq, now, reading, changes, sources, amended }
+    }
+
     fn read(&self, keys: &[Key]) -> Result<Vec<Option<&'a Bytes>>, Stop> {
         // Facts from before a flush may lack rows that are no longer among the recent ones.
         let facts = Some(&self.facts.rows).filter(|_| self.facts.as_of >= self.state.flushed);
@@ -328,7 +349,7 @@ impl<'a> Draft<'a> {
             source: source.into(),
             totals: SourceTotals::default(),
             retained_from: Timestamp::MIN,
-            reindexing: Reindexing::nothing(),
+            reindexing: Reindexing::nothing(self.reading),
             unread: Unread::NOTHING,
             revised: self.seq,
             restoration: None,
@@ -342,7 +363,7 @@ impl<'a> Draft<'a> {
             is_migrated: true,
         };
         let retained_from = state.bound_at(self.snapshot.credible(added_at.min(self.now)));
-        Ok(Change::PutSource(Box::new(SourceState { retained_from, ..state })))
+        Ok(Change::PutSource(Box::new(self.with_parents_past(SourceState { retained_from, ..state }))))
     }
 
     fn change_source(
@@ -352,7 +373,7 @@ impl<'a> Draft<'a> {
     ) -> Result<(), Stop> {
         let before = self.sources.get(&id).unwrap_or(self.source(id)?).clone();
         let mut state = before.clone();
-        state.reindexing.catch_up(self.seq);
+        state.reindexing.catch_up(self.seq, self.reading, self.now);
         change(&mut state, self.seq);
         self.sources.insert(id, state.clone());
         if state != (SourceState { totals: state.totals, ..before.clone() }) {

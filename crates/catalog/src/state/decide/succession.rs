@@ -83,6 +83,7 @@ fn is_accounted_for(old: &FileEntry, share: &Share, new: &PublishedFile, source:
     match share {
         _ if old.records() == 0 && !old.is_gap() => true,
         Share::Nothing | Share::Unknown { .. } => true,
+        Share::Whole if old.is_gap() && new.outcome == old.outcome => true,
         Share::Dismissed => source.source.settings.overwrites == Overwrites::Replace,
         // Another reading of the same bytes may cut them otherwise.
         Share::Whole if old.file.version.same_content(&new.file.version) => {

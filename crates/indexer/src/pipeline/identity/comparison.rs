@@ -22,7 +22,7 @@ use super::presence::{Proof, has_inode_of, holder_of, look, starts_with, unless_
 use super::samples::{Hunted, Samples};
 use super::subject::{Context, Seen, Subject, blocking, unavailable};
 use super::{saved, unmarked};
-use crate::failure::facts_under;
+use crate::failure::reading_of;
 use crate::pipeline::local::explain;
 use crate::pipeline::marks::{HEAD_BYTES, Marker};
 use crate::pipeline::origin::Origin;
@@ -43,7 +43,7 @@ pub async fn compare(context: &Context<'_>, subject: &Subject<'_>) -> Result<Ver
         search,
         found,
         file,
-        reading: facts_under(&subject.source.settings.read).reading,
+        reading: reading_of(context.ledger.snapshot(), &subject.source),
         text: None,
         log: None,
         samples: Vec::new(),
@@ -386,6 +386,7 @@ impl Comparison<'_> {
         Surveyor {
             file: self.subject.file.clone(),
             settings: settings.read.clone(),
+            reading: self.reading.version,
             equality: Equality::under(settings.overwrites),
             is_open: self.subject.is_open,
             from: 0,

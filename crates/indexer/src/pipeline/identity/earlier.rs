@@ -20,7 +20,7 @@ use super::opening::Opening;
 use super::sections::Checksums;
 use super::subject::{Context, Subject};
 use crate::exclusions::Exclusions;
-use crate::failure::failed_in_earlier_release;
+use crate::failure::failed_before;
 
 const DIGITS_OF_A_TIME: usize = 6;
 /// Of a key's earlier versions, so many are compared whatever their times, if its source merges or replaces them.
@@ -95,7 +95,7 @@ pub(super) fn has_text(entry: &FileEntry) -> bool {
         || entry.records() > 0
         || entry.is_gap()
         || entry.outcome == FileOutcome::Expired
-        || failed_in_earlier_release(entry)
+        || failed_before(entry, spoor_model::Reading::OF_FORMAT_4)
 }
 
 /// For a version that does not continue its key's entry. Equal lines in equal places must get other alert IDs.

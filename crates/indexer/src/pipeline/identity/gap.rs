@@ -78,8 +78,15 @@ pub async fn taken_from(
         is_same_key |= entry.name() == gap.name();
     }
     let file = subject.file.clone();
-    let surveyor =
-        Surveyor { file: file.clone(), settings, equality, is_open: false, from: 0, only_times: false };
+    let surveyor = Surveyor {
+        file: file.clone(),
+        settings,
+        reading: crate::failure::reading_of(context.ledger.snapshot(), &subject.source).version,
+        equality,
+        is_open: false,
+        from: 0,
+        only_times: false,
+    };
     let read = context.tools.read((subject.origin.clone(), file), |stored| surveyor.read(stored));
     let Some(old) = read.await?.filter(|it| it.records > 0) else { return Ok(Taken::Unknown) };
     let shared = Survey::of(shown).share(&old.lines, false);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use spoor_catalog::Mark;
 use spoor_model::{CopyPolicy, FIRST_ASIDE, FileRef, Overwrites, ReadSettings, TimeRange, Timestamp};
-use spoor_records::{Block, Following, Parser, Record, TimeDoubt, follow_file};
+use spoor_records::{Block, Following, Parser, ReadOptions, Record, TimeDoubt, follow_file};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::pipeline::marks::Marker;
@@ -105,6 +105,7 @@ pub(super) struct Survey {
 pub(super) struct Surveyor {
     pub file: Arc<FileRef>,
     pub settings: ReadSettings,
+    pub reading: u16,
     pub equality: Equality,
     pub is_open: bool,
     /// Records that start before this place in the text are passed over unparsed.
@@ -145,8 +146,8 @@ impl Surveyor {
         };
         let on_text = &mut |text: &[u8]| marker.borrow_mut().add(text);
         let following = Following { is_open: self.is_open, on_text, earlier_asides: None };
-        let read =
-            follow_file(stored, self.file.clone(), &self.settings, Default::default(), following, &mut sink);
+        let options = ReadOptions { reading: self.reading, ..Default::default() };
+        let read = follow_file(stored, self.file.clone(), &self.settings, options, following, &mut sink);
         let Ok(summary) = read else { return Survey::default() };
         survey.lines.extend(asides);
         survey.is_taken = vec![false; survey.lines.len()];

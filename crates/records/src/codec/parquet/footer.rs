@@ -37,5 +37,25 @@ pub(super) fn read(file: &Spool) -> Result<ParquetMetaData, ReadError> {
     let options = ParquetMetaDataOptions::new()
         .with_column_stats_policy(ParquetStatisticsPolicy::SkipAll)
         .with_size_stats_policy(ParquetStatisticsPolicy::SkipAll);
-    Ok(ParquetMetaDataReader::decode_metadata_with_options(&footer, Some(&options))?)
+    let footer = ParquetMetaDataReader::decode_metadata_with_options(&footer, Some(&options))?;
+    if has_seam_before(start, &footer, file)? {
+        return Err(refused("files that are joined into one"));
+    }
+    Ok(footer)
+}
+
+/// Whether one file ends and another begins between the columns that the footer names and the footer itself. Its
+/// offsets would lead to the first one's rows.
+fn has_seam_before(start: u64, footer: &ParquetMetaData, file: &Spool) -> Result<bool, ReadError> {
+    const SEAM: &[u8] = b"PAR1PAR1\x15";
+    const STEP: usize = 1 << 20;
+    let ranges = footer.row_groups().iter().flat_map(|group| group.columns()).map(|it| it.byte_range());
+    let end = ranges.map(|(offset, length)| offset + length).max().unwrap_or(0);
+    for from in (end..start).step_by(STEP) {
+        let part = file.get_bytes(from, (STEP + SEAM.len()).min((start - from) as usize))?;
+        if memchr::memmem::find(&part, SEAM).is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

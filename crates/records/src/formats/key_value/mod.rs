@@ -1,8 +1,11 @@
 //! `key=value` pairs: a format of its own (logfmt, many firewalls), and a part of many other lines.
 
+mod cells;
+
 use fearless_simd::prelude::*;
 use serde::de::IgnoredAny;
 
+use self::cells::Cells;
 use super::escapes::add_unescaped;
 use super::split::{find_near, find_where, is_escaped, within};
 use super::{LineFormat, sudo};
@@ -24,6 +27,8 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
 pub(super) struct PairValue<'a> {
     pub bytes: &'a [u8],
     may_have_escapes: bool,
+    /// What it may be as well.
+    other: Option<&'a [u8]>,
 }
 
 impl PairValue<'_> {
@@ -31,6 +36,7 @@ impl PairValue<'_> {
     pub fn add_to(self, fields: &mut Fields<'_>, key: &[u8]) {
         let escape =
             |after: &[u8]| after.first().filter(|byte| matches!(byte, b'"' | b'\\')).map(|&byte| (byte, 1));
+        self.other.inspect(|other| fields.keep_written(other));
         if self.may_have_escapes && fields.may_have_rare_bytes {
             add_unescaped(fields, key, self.bytes, escape)
         } else {
@@ -80,8 +86,8 @@ pub(super) fn each_pair<'a>(
     edition: Edition,
     mut found: impl FnMut(&'a [u8], PairValue<'a>),
 ) {
-    let (mut text, mut starts_word) = (whole, true);
-    let mut brackets = OpenBrackets::default();
+    let (mut text, mut starts_word, mut is_first) = (whole, true, true);
+    let (mut brackets, mut cells) = (OpenBrackets::default(), Cells::of(whole));
     while let Some(equals) = find_near(b'=', text) {
         let rest = &text[equals + 1..];
         let key_length = key_length(&whole[..whole.len() - rest.len() - 1], equals);
@@ -100,7 +106,17 @@ pub(super) fn each_pair<'a>(
                     value(rest, |at| matches!((opener, rest[at]), (Some(b'('), b')') | (Some(b'['), b']')))
                 }
             };
-            found(key, value);
+            let is_bare = edition.since_fifth() && value.bytes.len() == length;
+            let in_cell =
+                cells.value(start - 1 - key.len(), start..start + length, is_first).filter(|_| is_bare);
+            // A client's text later in a line of prose can pass for cells, and must not hide the first pair's word.
+            let (bytes, other) = match in_cell {
+                Some(cell) if !is_first => (cell, None),
+                Some(cell) if before.is_empty() => (cell, Some(value.bytes)),
+                _ => (value.bytes, in_cell),
+            };
+            found(key, PairValue { bytes, other: other.filter(|it| *it != bytes), ..value });
+            is_first = false;
             text = &rest[length..];
         }
     }
@@ -188,7 +204,7 @@ fn json_value(text: &[u8]) -> Option<(PairValue<'_>, usize)> {
     let mut documents = serde_json::Deserializer::from_slice(rest).into_iter::<IgnoredAny>();
     documents.next()?.ok()?;
     let (bytes, after) = rest.split_at(documents.byte_offset());
-    let value = PairValue { bytes, may_have_escapes: false };
+    let value = PairValue { bytes, may_have_escapes: false, other: None };
     let is_apart = after.first().is_none_or(|next| next.is_ascii() && !next.is_ascii_alphanumeric());
     (is_apart && after.starts_with(quote)).then_some((value, bytes.len() + 2 * quote.len()))
 }
@@ -198,7 +214,7 @@ fn json_value(text: &[u8]) -> Option<(PairValue<'_>, usize)> {
 fn unescaped_path(text: &[u8]) -> Option<(PairValue<'_>, usize)> {
     let end = 1 + find_near(b'"', &text[1..])?;
     let is_before_key = matches!(&text[end + 1..], [b' ' | b',' | b';', rest @ ..] if starts_with_key(rest.trim_ascii_start()));
-    is_before_key.then(|| (PairValue { bytes: &text[1..end], may_have_escapes: false }, end + 1))
+    is_before_key.then(|| (PairValue { bytes: &text[1..end], may_have_escapes: false, other: None }, end + 1))
 }
 
 /// Gives the value that `text` starts with, and its length as written. `closes` is asked at each closing bracket.
@@ -207,7 +223,10 @@ fn value(text: &[u8], mut closes: impl FnMut(usize) -> bool) -> (PairValue<'_>, 
     if let Some(&quote @ (b'"' | b'\'')) = text.first() {
         let ends = std::iter::successors(Some(0), |&end| Some(end + 1 + find_near(quote, &text[end + 1..])?));
         if let Some(end) = ends.skip(1).find(|&end| end + 1 == text.len() || !is_escaped(text, end)) {
-            return (PairValue { bytes: &text[1..end], may_have_escapes: quote == b'"' }, end + 1);
+            return (
+                PairValue { bytes: &text[1..end], may_have_escapes: quote == b'"', other: None },
+                end + 1,
+            );
         }
     }
     let mut ends_value = |index: usize| match text[index] {
@@ -230,7 +249,7 @@ fn value(text: &[u8], mut closes: impl FnMut(usize) -> bool) -> (PairValue<'_>, 
         }
         length += 1;
     }
-    (PairValue { bytes: &text[..length], may_have_escapes: false }, length)
+    (PairValue { bytes: &text[..length], may_have_escapes: false, other: None }, length)
 }
 
 #[cfg(test)]

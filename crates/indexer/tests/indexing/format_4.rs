@@ -1,0 +1,68 @@
+//! What was misread or left behind under format 4 comes right once format 5 is in force.
+
+use std::time::Duration;
+
+use object_store::ObjectStoreExt;
+use spoor_catalog::FIFTH;
+use spoor_model::{CopyPolicy, Reading, SourceSettings};
+
+use crate::cluster::{Cluster, LOGS, eventually, lines};
+
+async fn in_format_4() -> Cluster {
+    let mut cluster = Cluster::of(0).await;
+    cluster.catalog_config.latest_format = FIFTH - 1;
+    cluster.add_node(|_| {}).await;
+    cluster
+}
+
+async fn upgrade(cluster: &mut Cluster) {
+    cluster.kill(0);
+    (cluster.catalog_config.latest_format, cluster.catalog_config.pin_lease) =
+        (FIFTH, Duration::from_secs(5));
+    cluster.add_node(|_| {}).await;
+    eventually(async || cluster.node().catalog.format() == FIFTH).await;
+    cluster.settle().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn files_are_read_as_0_4_0_did_until_it_is_gone_and_then_again_with_no_second_alert() {
+    let mut cluster = in_format_4().await;
+    cluster.add_rule("Deny").await;
+    let source = cluster.add_source().await;
+    cluster.put("asa", "Mar  1 13:00:00 MSK fw1 : Deny\n").await;
+    cluster.settle().await;
+    let read = async |cluster: &Cluster| {
+        let ledger = cluster.node().catalog.confirmed_ledger().await.unwrap();
+        let entry = ledger.file(source.id, "asa").await.unwrap().unwrap();
+        (entry.facts.reading.version, entry.time().from.seconds() / 3_600 % 24)
+    };
+    assert_eq!(read(&cluster).await, (Reading::OF_FORMAT_4, 13));
+    upgrade(&mut cluster).await;
+    assert_eq!(read(&cluster).await, (Reading::VERSION, 10));
+    assert_eq!(cluster.alerts().await, [("asa".into(), 1, false)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_earlier_split_gets_the_files_that_it_left_behind() {
+    let (mut cluster, mut settings) = (in_format_4().await, SourceSettings::default());
+    settings.read.copy = CopyPolicy::Always;
+    let indexer = &cluster.node().indexer;
+    indexer.add_source("aws-other", LOGS, settings.clone()).await.unwrap();
+    cluster.put("waf/a", lines(3)).await;
+    cluster.settle().await;
+    cluster.bucket.delete(&"logs/waf/a".into()).await.unwrap();
+    settings.include = vec!["waf/*".into()];
+    let kind = indexer.check_new_source("aws-waf", LOGS, settings, Some("aws-other")).await.unwrap();
+    indexer.add_checked_source(kind).await.unwrap();
+    cluster.settle().await;
+    let sources = async |cluster: &Cluster| {
+        let snapshot = cluster.node().catalog.confirmed().await.unwrap();
+        Vec::from_iter(
+            snapshot.sources().map(|it| (it.totals.records, it.source.settings.split_from.is_some())),
+        )
+    };
+    assert_eq!(sources(&cluster).await, [(3, false), (0, false)]);
+    upgrade(&mut cluster).await;
+    assert_eq!(sources(&cluster).await, [(0, false), (3, true)]);
+    assert_eq!(cluster.ledger().await["waf/a"], Ok(3));
+}

@@ -1,0 +1,145 @@
+//! What 0.4.0 misread is read rightly now, and as before while a node of that release may have to read the blocks.
+
+use spoor_model::{ReadSettings, Timestamp};
+use spoor_records::PreviewRecord;
+
+use crate::harness::{FILE_TIME, Reading, one, read, time, values};
+
+/// The harness reopens each block too, so this also shows that a block of 0.4.0 keeps its reading.
+fn as_before(file: &str) -> PreviewRecord {
+    let outcome = Reading { version: 3, ..Reading::default() }.run(file.as_bytes()).unwrap();
+    assert!(outcome.blocks.iter().all(|(info, _)| info.resume[0] == 9));
+    outcome.records[0].clone()
+}
+
+fn dated(record: &PreviewRecord) -> (Timestamp, bool) {
+    (Timestamp::from_seconds(record.time.seconds()), record.time_is_guessed)
+}
+
+#[track_caller]
+fn assert_redated(file: &str, expected: &str, is_guessed: bool) {
+    assert_eq!(dated(&one(file)), (time(expected), is_guessed), "{file}");
+    assert_ne!(dated(&as_before(file)), (time(expected), is_guessed), "{file}");
+}
+
+const TEN: &str = "2026-03-01T10:00:00Z";
+
+#[test]
+fn a_zone_between_syslogs_time_and_its_host_is_no_host() {
+    for clock in ["13:00:00 MSK", "18:00:00.123 SGT", "23:00:00 NZDT", "07:00:00 BRT", "13:00:00 MSK+3"] {
+        for rest in
+            [": %ASA-4-106023: Deny", "sshd[7]: hi", "%ASA-4-106023: Deny", "a=1", "CEF:0|a|b|1|2|c|3|"]
+        {
+            let line = format!("<164>Mar  1 {clock} fw1.example {rest}");
+            assert_redated(&line, TEN, false);
+            assert_eq!(values(&one(&line), "host"), ["fw1.example"], "{line}");
+        }
+    }
+}
+
+#[test]
+fn a_word_that_may_be_syslogs_zone_or_its_host_makes_the_time_a_guess() {
+    for rest in [
+        "13:00:00 MSK %ASA-4-1: x",
+        "13:00:00 MSK fw1 link down",
+        "13:00:00 msk fw1 su: x",
+        "12:00:00 CAT fw1 su: x",
+        "15:30:00 IST fw1 su: x",
+        "10:00:00 ALMT fw1 su: x",
+    ] {
+        assert_redated(&format!("Mar  1 {rest}"), TEN, true);
+    }
+    let settings = ReadSettings { timezone: Some("UTC".into()), ..ReadSettings::default() };
+    let settled = Reading::with(settings).run(b"Mar  1 10:00:00 MSK sshd[7]: x").unwrap();
+    assert_eq!(dated(&settled.records[0]), (time(TEN), false));
+}
+
+#[test]
+fn a_time_inside_an_id_or_a_statement_is_not_the_lines() {
+    for line in [
+        r#""Query","7_2026-01-10T08:00:00","2026-03-01T10:00:00 UTC","drop_table""#,
+        "req-7-2026-01-10T08:00:00 2026-03-01T10:00:00Z done",
+        r"1772359200000123,db,ann,QUERY,'delete from t where d<\'2020-01-01 00:00:00\'',0",
+        "1772359200|ann|delete from t where d<'2020-01-01 00:00:00'",
+        "1772359200123 ann set the expiry to 2020-01-01 00:00:00",
+    ] {
+        assert_redated(line, TEN, false);
+    }
+    for line in [
+        "ann,QUERY,delete from t where d<'2020-01-01 00:00:00'",
+        r#"ann "purge all up to 2020-01-01 00:00:00""#,
+    ] {
+        assert_redated(line, FILE_TIME, true);
+    }
+}
+
+#[test]
+fn a_record_of_many_events_has_the_last_ones_time_as_a_guess() {
+    for record in [
+        r#"{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"timeUnixNano":"1772000000000000000"},{"timeUnixNano":"1772359200000000000"}]}]}]}"#,
+        r#"{"tables":[{"name":"a","rows":[["2026-02-01T10:00:00Z","x"],["2026-03-01T10:00:00Z","y"]]}]}"#,
+    ] {
+        assert_redated(record, TEN, true);
+    }
+}
+
+#[test]
+fn no_part_of_a_fields_time_is_passed_over_in_silence() {
+    assert_redated(r#"{"date":"2026-03-01","start":1772359200}"#, TEN, false);
+    assert_redated(r#"{"time":"2026-03-01 10:00:00 CH"}"#, TEN, true);
+}
+
+#[test]
+fn a_value_is_whole_between_bars_or_tabs_and_in_check_points_brackets() {
+    for line in [
+        r#"<134>1 2026-03-01T10:00:00Z gw CheckPoint 9 - [a:"x\]"; product:"Threat Emulation"; b:"2"]"#,
+        "<134>1 2026-03-01T10:00:00Z gw CheckPoint 9 - - a=1|product=Threat Emulation|b=2|",
+        "product=Threat Emulation|a=1|b=2",
+        "a=1 | b=2 | product=Threat Emulation",
+        "a=1\tproduct=Threat Emulation\tb=2",
+    ] {
+        let record = one(line);
+        assert_eq!(
+            [values(&record, "product"), values(&record, "b")],
+            [["Threat Emulation"], ["2"]],
+            "{line}"
+        );
+        assert_ne!(values(&as_before(line), "product"), ["Threat Emulation"]);
+    }
+    for line in ["user=bob logged in | took=3", "user=bob a=1|b=2|c=3", "a=1|b=2|user=bob c=3"] {
+        assert_eq!(values(&one(line), "user"), ["bob"], "{line}");
+    }
+}
+
+#[test]
+fn a_tables_bookkeeping_is_no_log() {
+    let records = |key, file: &[u8]| {
+        let summary = Reading { key, ..Reading::default() }.run(file).unwrap().summary;
+        assert_eq!(summary.warning.is_some(), summary.records == 0);
+        summary.records
+    };
+    assert_eq!(records("WAF/2.0/metadata/5e1f-m0.avro", b"Obj\x01"), 0);
+    assert_eq!(records("metadata/snap-1.avro", b"Obj\x01"), 0);
+    for key in ["t/metadata/00001-5e1f.metadata.json", "_delta_log/0.json", "t/.a.parquet.crc", "t/_SUCCESS"]
+    {
+        assert_eq!(records(key, br#"{"a":1}"#), 0, "{key}");
+    }
+    for key in ["metadata/app.json", "app.metadata.json", "a.crc", "_delta_log"] {
+        assert_eq!(records(key, br#"{"a":1}"#), 1, "{key}");
+    }
+}
+
+#[test]
+fn what_a_writer_has_only_begun_is_no_whole_file() {
+    assert!(Reading::default().run(b"PAR1").unwrap_err().to_string().contains("still being written"));
+    assert!(Reading { key: "a.json.gz", ..Reading::default() }.run(&[0; 4096]).is_err());
+    assert!(read("{\"a\":1}\n{\"a\":").summary.ends_in_record);
+    assert!(!read("{\"a\":\n{\"a\":1}").summary.ends_in_record);
+}
+
+#[test]
+fn raw_deflate_after_text_may_hide_lines() {
+    let lines = String::from_iter((0..5_000u64).map(|it| format!("user{} logged in\n", it.pow(3))));
+    let file = [&lines.as_bytes()[..2_000], b"\n", &crate::harness::gzip(lines.as_bytes())[10..]].concat();
+    assert!(Reading::default().run(&file).unwrap().summary.may_hide_lines);
+}
