@@ -8,6 +8,7 @@ use futures::TryStreamExt;
 use reqwest::header::RETRY_AFTER;
 use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
 use serde_json::Value;
+use spoor_node::END_MARK;
 use tokio_util::io::StreamReader;
 
 use crate::json_lines::Lines;
@@ -118,8 +119,11 @@ impl Call {
     }
 
     pub async fn lines(self) -> Result<Lines> {
-        let body = self.send().await?.bytes_stream().map_err(std::io::Error::other);
-        Ok(Lines { body: Box::new(StreamReader::new(Box::pin(body))), line: Vec::new() })
+        let response = Self(self.0.header(END_MARK, "1")).send().await?;
+        // A node of an earlier release sends none.
+        let awaits_mark = response.headers().contains_key(END_MARK);
+        let body = response.bytes_stream().map_err(std::io::Error::other);
+        Ok(Lines { body: Box::new(StreamReader::new(Box::pin(body))), line: Vec::new(), awaits_mark })
     }
 
     pub async fn list(self) -> Result<Vec<Value>> {
@@ -185,4 +189,16 @@ async fn a_call_that_is_refused_for_overload_is_made_again() {
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
     let client = Connection { server, token: None, ca_file: None }.client().unwrap();
     assert_eq!(client.post(&["search"], &"query").json().await.unwrap(), 7);
+}
+
+#[tokio::test]
+async fn a_list_that_ends_cleanly_without_its_mark_was_cut_short() {
+    for (body, items) in [("1\n2\n\n", Some(2)), ("\n", Some(0)), ("1\n", None), ("", None)] {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let server = listener.local_addr().unwrap().to_string();
+        let proxy = axum::Router::new().fallback(async move || ([(END_MARK, "1")], body));
+        tokio::spawn(axum::serve(listener, proxy).into_future());
+        let client = Connection { server, token: None, ca_file: None }.client().unwrap();
+        assert_eq!(client.get(&["alerts"]).list().await.ok().map(|list| list.len()), items, "{body:?}");
+    }
 }

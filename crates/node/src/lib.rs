@@ -22,6 +22,7 @@ mod server;
 mod state;
 mod trial;
 
+pub use api::END_MARK;
 pub use area::open_index;
 pub use config::Config;
 pub use identity::{Keys, authority_certificate};

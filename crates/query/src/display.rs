@@ -185,10 +185,7 @@ impl Display for RowOperator {
 
 impl Display for Query {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        match &self.origins[..] {
-            [] => self.filter.fmt(f)?,
-            origins => Expr::all(origins.iter().chain([&self.filter]).cloned()).fmt(f)?,
-        }
+        self.whole_filter().fmt(f)?;
         if let Pipeline::Sorted { order, .. } = &self.pipeline {
             write!(f, " | sort {}", sort_keys(order, Input::to_string))?;
         }

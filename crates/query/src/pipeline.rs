@@ -87,6 +87,16 @@ pub struct SortKey<T> {
     pub descending: bool,
 }
 
+impl Query {
+    /// All that a line must meet, with the conditions on its origin.
+    pub(crate) fn whole_filter(&self) -> Expr {
+        match &self.origins[..] {
+            [] => self.filter.clone(),
+            origins => Expr::all(origins.iter().chain([&self.filter]).cloned()),
+        }
+    }
+}
+
 impl Input {
     /// What a condition calls `@source` and `@file`, since a line may have fields of those very names.
     pub const SOURCE_PATH: &str = "@origin.source";

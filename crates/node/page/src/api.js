@@ -10,6 +10,9 @@
  *   `patience` is the longest that a list may fall silent, in milliseconds
  */
 
+/** Asks for an empty line at the end of a whole list, since a proxy may hide that one broke off. */
+const END_MARK = "spoor-end-mark";
+
 export class Refusal extends Error {
   /** @param {{error: string, message?: string, suggestion?: string, span?: {start: number, end: number},
    *   cost?: import("./format.js").Cost}} details @param {number} status */
@@ -33,7 +36,7 @@ async function send(path, { method, body, signal }) {
   const token = sessionStorage.getItem("token");
   const response = await fetch(`api/v1/${path}`, {
     method: method ?? (body ? "POST" : "GET"),
-    headers: token ? { authorization: `Bearer ${token}` } : {},
+    headers: { [END_MARK]: "1", ...(token && { authorization: `Bearer ${token}` }) },
     body: body ? JSON.stringify(body) : undefined,
     signal,
   }).catch(rethrow);
@@ -83,12 +86,14 @@ export async function* lines(path, options = {}) {
       rest = texts.pop() ?? "";
       for (const text of texts) {
         signal.throwIfAborted();
+        if (!text) return;
         yield JSON.parse(
           text,
           /^\{"type":"(line|row)".*"(fields|values)":/s.test(text) ? exactly : undefined,
         );
       }
     }
+    if (rest || response.headers.has(END_MARK)) throw new Unreachable("The answer was cut short.");
   } finally {
     reader.cancel().catch(() => {});
   }

@@ -4,6 +4,7 @@ import { count, counted, duration } from "./format.js";
 
 /** A quiet source with notifications is listed only every 90 seconds. */
 export const LAG_SECONDS_WORRYING = 120;
+export const GONE_FILES_MAX = 10_000;
 const SILENCE_SECONDS_WORRYING = 3600;
 
 /** @typedef {[what: string, remedy: string, gravity?: "warn"]} Fault one that only warns may be as the user meant */
@@ -16,11 +17,13 @@ export function secondsSinceNewestFile(source) {
 /** @param {any} source */
 export const isSilent = (source) => !(secondsSinceNewestFile(source) <= SILENCE_SECONDS_WORRYING);
 
-/** @param {any} source @returns {(Fault | false)[]} */
-function ofSource(source) {
+/** @param {any} source @param {any[]} goneFiles @returns {(Fault | false)[]} */
+function ofSource(source, goneFiles) {
   const { name, url, listing_error, indexing_error, queue_error, overlap, lag_seconds, files_pending } =
     source;
   const silence = secondsSinceNewestFile(source);
+  // Of the others the index has the only copy, which a dismissal would delete.
+  const lost = goneFiles.filter((file) => file.source === name && file.unreadable).length;
   return [
     listing_error && [
       `${name} cannot be listed, so new files are not found: ${listing_error}`,
@@ -46,8 +49,8 @@ function ofSource(source) {
       `${counted(source.files_cut_short, "file")} of ${name} could be read only in part, so answers that may need the rest are partial.`,
       `Put a whole copy in the file's place, or accept the loss with \`spoor source dismiss ${name}\`.`,
     ],
-    source.files_gone > 0 && [
-      `${counted(source.files_gone, "indexed file")} of ${name} can no longer be found, so answers that need their lines are partial.`,
+    lost > 0 && [
+      `${counted(lost, "indexed file")} of ${name} can no longer be found, so answers that need their lines are partial.`,
       `Restore them, or accept the loss with \`spoor source dismiss ${name}\`. If a lifecycle rule deletes them, give the source a retention as short.`,
     ],
     source.files_kept > 0 && [
@@ -116,8 +119,8 @@ function ofSilentNode({ address, silent_seconds }) {
   ];
 }
 
-/** The gravest first. @param {any} status @returns {Fault[]} */
-export function faults(status) {
+/** The gravest first. @param {any} status @param {any[]} goneFiles @returns {Fault[]} */
+export function faults(status, goneFiles) {
   const alerting = status.alerting_error ?? status.counting?.last_error?.message;
   return [
     !status.current && [
@@ -155,6 +158,11 @@ export function faults(status) {
       "Backtest the rule to see what it would have found.",
     ]),
     ...(status.destinations ?? []).flatMap(ofDestination),
-    ...status.sources.flatMap(ofSource),
+    ...status.sources.flatMap((/** @type {any} */ source) => ofSource(source, goneFiles)),
+    goneFiles.length >= GONE_FILES_MAX && [
+      `Only the first ${count(GONE_FILES_MAX)} deleted files were checked for lines that can no longer be read.`,
+      "An answer that needs such lines is partial, and names their time.",
+      "warn",
+    ],
   ].filter(Boolean);
 }

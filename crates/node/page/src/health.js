@@ -2,7 +2,7 @@
 
 import { call, list } from "./api.js";
 import { button, fill, h, sentence, showFailure, table, update } from "./dom.js";
-import { faults, isSilent, LAG_SECONDS_WORRYING, secondsSinceNewestFile } from "./faults.js";
+import { faults, GONE_FILES_MAX, isSilent, LAG_SECONDS_WORRYING, secondsSinceNewestFile } from "./faults.js";
 import { bytes, count, counted, duration, lag, lateLag, time } from "./format.js";
 import { link } from "./route.js";
 import { watchStatus } from "./status.js";
@@ -47,11 +47,24 @@ export function healthView(main, _params, signal) {
       showFailure(notice),
     );
 
+  /** Only their list tells which can still be read. @type {any[] | undefined} */
+  let goneFiles;
+  let showOverview = () => {};
+
   watchStatus(({ status, heard, silence, refusal }) => {
     main.querySelector(".health")?.classList.toggle("stale", Boolean(silence || refusal));
     if (!status) return update(overview, h("div", "empty bad", refusal ?? "The node has not answered yet."));
     update(age, `As of ${time(heard).slice(11, 19)} UTC.`, refusal && h("span", "bad", ` ${refusal}`));
-    update(overview, faultList(status, Boolean(silence || refusal)), figures(status), ...sections(status));
+    const hasGone = status.sources.some((/** @type {any} */ source) => source.files_gone > 0);
+    if (!hasGone) goneFiles = undefined;
+    showOverview = () =>
+      update(
+        overview,
+        faultList(status, Boolean(silence || refusal), hasGone ? goneFiles : []),
+        figures(status),
+        ...sections(status),
+      );
+    showOverview();
     if (silence || refusal) return;
     showList(queries, "queries", (running) => queriesSection(running, cancel));
     for (const [index, [state, counter, title]] of TROUBLED_FILES.entries()) {
@@ -59,15 +72,16 @@ export function healthView(main, _params, signal) {
         (/** @type {number} */ sum, /** @type {any} */ source) => sum + source[counter],
         0,
       );
-      const path = `files?state=${state}&limit=${FILES_SHOWN_MAX}`;
+      const path = `files?state=${state}&limit=${state === "gone" ? GONE_FILES_MAX : FILES_SHOWN_MAX}`;
       // Listing files reads the ledger, which is too dear to do at every report.
       if (!total) fill(files[index]);
       else if (listed.get(path)?.total !== total || heard - listed.get(path).heard >= FILES_REREAD_MS)
-        showList(
-          files[index],
-          path,
-          (items) => (listed.set(path, { total, heard }), filesSection(title, total, items)),
-        );
+        showList(files[index], path, (items) => {
+          listed.set(path, { total, heard });
+          if (state === "gone") goneFiles = items;
+          showOverview();
+          return filesSection(title, total, items);
+        });
       if (!total) listed.delete(path);
     }
   }, signal);
@@ -81,14 +95,14 @@ const section = (title, columns, rows) => [
   h("section", { hidden: !rows.length }, h("h2", {}, title), table(columns, rows)),
 ];
 
-/** @param {any} status @param {boolean} isStale */
-function faultList(status, isStale) {
-  const shown = faults(status).map(([what, remedy, gravity = "bad"]) =>
+/** @param {any} status @param {boolean} isStale @param {any[]} [goneFiles] none until they are known */
+function faultList(status, isStale, goneFiles) {
+  const shown = faults(status, goneFiles ?? []).map(([what, remedy, gravity = "bad"]) =>
     h("div", "fault", sentence(gravity, what), sentence("remedy", remedy)),
   );
   const verdict = isStale
     ? h("div", "bad", "The node gives no status, so the cluster's health is not known.")
-    : !shown.length && h("div", "good", "Nothing needs attention.");
+    : !shown.length && goneFiles && h("div", "good", "Nothing needs attention.");
   return h("div", "faults", verdict, shown);
 }
 
@@ -102,10 +116,22 @@ function figures(status) {
     [count(status.files_indexed), `files indexed${again}`],
     [count(status.files_failed), "files failed"],
     [bytes(status.log_bytes), `of logs, ${counted(status.records, "record")}`],
-    [bytes(status.index_bytes), `of index, ${counted(status.segments, "segment")}`],
-    [bytes(status.merge_debt.index_bytes), `merge debt, ${counted(status.merge_debt.segments, "segment")}`],
   ];
-  return h("div", "figures", ...shown.map(([figure, label]) => h("div", "quiet", h("b", {}, figure), label)));
+  // A token that is limited to some sources is told nothing of the index.
+  const ofIndex = !status.segments
+    ? []
+    : [
+        [bytes(status.index_bytes), `of index, ${counted(status.segments, "segment")}`],
+        [
+          bytes(status.merge_debt.index_bytes),
+          `merge debt, ${counted(status.merge_debt.segments, "segment")}`,
+        ],
+      ];
+  return h(
+    "div",
+    "figures",
+    ...[...shown, ...ofIndex].map(([figure, label]) => h("div", "quiet", h("b", {}, figure), label)),
+  );
 }
 
 /** @param {any} source */
@@ -161,7 +187,10 @@ function filesSection(title, total, files) {
   return section(
     title + cut,
     ["Source", "File", "Cause"],
-    files.map((file) => [file.source, file.file, file.error ?? file.warning]),
+    files
+      .toSorted((a, b) => Number(!a.unreadable) - Number(!b.unreadable))
+      .slice(0, FILES_SHOWN_MAX)
+      .map((file) => [file.source, file.file, file.error ?? file.warning]),
   );
 }
 

@@ -1,6 +1,7 @@
 // Gets the counts that the histogram draws.
 
 import { answer, list, missing, needsScan, Refusal } from "./api.js";
+import { GONE_FILES_MAX } from "./faults.js";
 import { stepFor } from "./histogram.js";
 import { someReport } from "./status.js";
 
@@ -8,7 +9,6 @@ const DAY_MS = 86400e3;
 /** Nobody asked for the histogram, so it reads no more lines than these. */
 const READ_LINES_MAX = 2000;
 const READ_LINES_MAX_AFTER_A_LOSS = 100_000;
-const GONE_FILES_MAX = 10_000;
 
 /**
  * @typedef {import("./query-text.js").Outline} Outline

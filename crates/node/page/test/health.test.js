@@ -69,6 +69,14 @@ test("health is not called well while anything is given up, left out or absent",
   }
 });
 
+test("a file that has gone is no fault while the index has its copy", async () => {
+  land("app", { "b.log": "2026-03-01T00:00:01Z word=first\n" });
+  land("app", { "b.log": "2026-03-02T00:00:00Z word=another\n" });
+  await open("health");
+  await cell("b.log").waitFor();
+  assert.equal(await page.locator(".fault", { hasText: "dismiss" }).count(), 0);
+});
+
 test("health names the file that fails now, not the one that was mended", async () => {
   land("app", { "first.gz": BROKEN_GZIP });
   await open("health");

@@ -26,3 +26,8 @@ test("a limited token's alerts are all read, and their delivery is not guessed",
   await outcome("5,101 alerts");
   assert.deepEqual([...new Set(await rows().locator(".delivery").allInnerTexts())], [""]);
 });
+
+test("health leaves out the figures that are withheld", async () => {
+  await open("health");
+  assert.doesNotMatch(await page.locator(".figures").innerText(), /segment/);
+});

@@ -13,7 +13,7 @@ use axum::http::request::Parts;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use futures::{Stream, StreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use spoor_search::{Reservation, SearchError};
@@ -24,6 +24,7 @@ use crate::access::Caller;
 use crate::error::ApiError;
 use crate::state::Node;
 
+pub(super) const JSON_LINES: &str = "application/x-ndjson";
 const BODY_BYTES_MAX: usize = 64 << 20;
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 const CHUNK_BYTES: usize = 64 << 10;
@@ -170,17 +171,27 @@ pub(super) fn list<T: Serialize + Send + 'static>(items: Vec<T>) -> Response {
 pub(super) fn lines<T: Serialize + Send + 'static>(
     items: impl Stream<Item = Result<T, ApiError>> + Send + 'static,
 ) -> Response {
-    let mut items = items.boxed().fuse();
+    let (mut items, mut is_broken) = (items.boxed().fuse(), false);
+    // The server drops what it has not flushed when a body fails.
+    let mut flushed = tokio::task::yield_now().boxed().fuse();
     let chunks = stream::poll_fn(move |context| {
+        if is_broken {
+            return flushed.poll_unpin(context).map(|()| Some(Err(io::Error::other("the list has failed"))));
+        }
         let mut chunk = Vec::new();
-        while chunk.len() < CHUNK_BYTES {
+        while chunk.len() < CHUNK_BYTES && !is_broken {
             match items.poll_next_unpin(context) {
-                Poll::Ready(Some(item)) => {
-                    serde_json::to_writer(
-                        &mut chunk,
-                        &item.map_err(|error| io::Error::other(error.body.to_string()))?,
-                    )
-                    .map_err(io::Error::from)?;
+                Poll::Ready(Some(Err(error))) => {
+                    // With no line end, so that no reader takes it for an item.
+                    chunk.extend(
+                        serde_json::json!({ "type": "error", "error": error.body["error"] })
+                            .to_string()
+                            .bytes(),
+                    );
+                    is_broken = true;
+                }
+                Poll::Ready(Some(Ok(item))) => {
+                    serde_json::to_writer(&mut chunk, &item).map_err(io::Error::from)?;
                     chunk.push(b'\n');
                 }
                 nothing if chunk.is_empty() => return nothing.map(|_| None),
@@ -189,5 +200,5 @@ pub(super) fn lines<T: Serialize + Send + 'static>(
         }
         Poll::Ready(Some(Ok::<_, io::Error>(chunk)))
     });
-    ([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(chunks)).into_response()
+    ([(CONTENT_TYPE, JSON_LINES)], Body::from_stream(chunks)).into_response()
 }

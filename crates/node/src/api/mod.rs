@@ -8,6 +8,7 @@ mod change;
 mod destinations;
 mod drafts;
 mod files;
+mod list_end;
 mod metrics;
 mod queries;
 mod rules;
@@ -25,10 +26,11 @@ use axum::Router;
 use axum::extract::rejection::RawPathParamsRejection;
 use axum::extract::{RawPathParams, Request, State};
 use axum::http::{HeaderValue, StatusCode, header};
-use axum::middleware::{from_fn_with_state, map_request, map_response};
+use axum::middleware::{from_fn, from_fn_with_state, map_request, map_response};
 use axum::response::Response;
 use axum::routing::{delete, get, post};
 
+pub use self::list_end::END_MARK;
 use crate::access::guard;
 use crate::error::ApiError;
 use crate::state::Node;
@@ -100,6 +102,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .method_not_allowed_fallback(async || {
             ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "this path takes another method")
         })
+        .layer(from_fn(list_end::mark))
         .layer(map_response(keep_inert))
         .with_state(node)
 }

@@ -2,12 +2,13 @@
 
 use std::cmp::Ordering;
 
+use bigdecimal::BigDecimal;
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 use spoor_model::Timestamp;
 use spoor_records::{Kind, Record};
 
-use super::Origin;
+use super::{Origin, exact_json};
 use crate::Input;
 use crate::text::Number;
 
@@ -74,6 +75,11 @@ impl<'a> Scalar<'a> {
         Self::Text { bytes, bare: false }
     }
 
+    /// Any other array gives its elements.
+    pub fn is_empty_array(self) -> bool {
+        matches!(self, Self::Text { bytes: [b'[', ..], bare: true })
+    }
+
     pub fn number(self) -> Option<Number> {
         match self {
             Self::Text { bytes, .. } => Number::parse(bytes.trim_ascii()),
@@ -111,7 +117,9 @@ impl Cell {
     /// As the least or greatest of some values.
     pub fn measured(&self) -> Self {
         match self {
-            Self::Text { text, bare: true } => Self::Number(text.clone()),
+            Self::Text { text, bare: true } if Number::parse(text.as_bytes()).is_some() => {
+                Self::Number(text.clone())
+            }
             other => other.clone(),
         }
     }
@@ -163,11 +171,7 @@ impl Cell {
     pub fn to_json(&self) -> Json {
         match self {
             Self::Text { text, bare } => {
-                let is_spelt_alike = |json: &Json| json.as_number().is_none_or(|it| it.to_string() == **text);
-                bare.then(|| unquoted(text))
-                    .flatten()
-                    .filter(is_spelt_alike)
-                    .unwrap_or_else(|| (**text).into())
+                bare.then(|| exact_json::read(text)).flatten().unwrap_or_else(|| (**text).into())
             }
             Self::Number(text) => unquoted(text).unwrap_or_else(|| (**text).into()),
             Self::Time(time) => time.to_string().into(),
@@ -185,7 +189,7 @@ enum Directed<T> {
 
 /// None for a number that 64 bits would round, which is then shown as a string, exactly.
 fn unquoted(text: &str) -> Option<Json> {
-    serde_json::from_str(text).ok().filter(|json: &Json| {
-        !json.is_f64() || Number::parse(json.to_string().as_bytes()) == Number::parse(text.as_bytes())
-    })
+    serde_json::from_str(text)
+        .ok()
+        .filter(|json: &Json| !json.is_f64() || json.to_string().parse::<BigDecimal>() == text.parse())
 }

@@ -58,6 +58,9 @@ impl Column {
         let Some(input) = function.input() else { return self.count(group, 1) };
         let mut present = false;
         input.for_each(line.0, line.1, |value| {
+            if value.is_empty_array() {
+                return;
+            }
             present = true;
             match (&mut *self, value) {
                 (Self::Counts(_), _) => {}

@@ -1,10 +1,12 @@
 //! Exact aggregates. Each worker fills a [`Partial`]; partials merge in any order to the same rows.
 
 mod cell;
+mod exact_json;
 mod groups;
 mod measures;
 mod memory;
 mod readings;
+mod row_reader;
 mod sorted;
 mod steps;
 mod sum;
@@ -23,6 +25,8 @@ use crate::{Input, Pipeline};
 /// What one partial may take, unless [`Partial::with_limit`] says less.
 pub const MEMORY_LIMIT: usize = 512 << 20;
 
+type Rows = Box<dyn ExactSizeIterator<Item = Row> + Send>;
+
 /// Where a record came from, for `@source` and `@file`.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Origin<'a> {
@@ -40,6 +44,8 @@ pub enum TooLarge {
     Memory { limit: usize },
     #[error("one line falls in more than {limit} groups; group by fewer fields that hold arrays")]
     Combinations { limit: usize },
+    #[error("its table needs more memory than the node has left; ask for fewer groups")]
+    Budget,
 }
 
 /// What some of the matching lines contribute to a table.
@@ -111,13 +117,20 @@ impl Partial {
     }
 
     /// The table, once every partial has been merged into this one.
-    pub fn finish(self) -> Result<impl ExactSizeIterator<Item = Row> + Send + use<>, TooLarge> {
+    pub fn finish(self) -> Result<Rows, TooLarge> {
+        self.finish_within(|_| true)
+    }
+
+    /// `hold` is told the bytes that later stages have in use, and may refuse them.
+    pub fn finish_within(self, mut hold: impl FnMut(usize) -> bool) -> Result<Rows, TooLarge> {
         let table = match self.state {
-            State::Groups(groups, steps) => steps.into_iter().try_fold(groups.into_table(), steps::apply)?,
+            State::Groups(groups, steps) => steps
+                .into_iter()
+                .try_fold(groups.into_table(), |table, step| steps::apply(table, step, &mut hold))?,
             State::Sorted(lines) => lines.into_table(),
         };
         let Table { columns, rows } = table;
-        Ok(rows.into_iter().map(move |cells| to_row(&columns, &cells)))
+        Ok(Box::new(rows.into_iter().map(move |cells| to_row(&columns, &cells))))
     }
 
     fn check_size(&self) -> Result<(), TooLarge> {

@@ -1,21 +1,26 @@
 //! The stages that work on a finished table.
 
-use std::io::Write;
-
-use serde_json::{Number, Value};
-use spoor_records::{Parser, Record};
+use spoor_records::FieldPath;
 
 use super::cell::Cell;
 use super::groups::Groups;
+use super::row_reader::{self, RowReader};
 use super::{MEMORY_LIMIT, Origin, Table, TooLarge};
-use crate::{Aggregate, Function, Input, Key, Matcher, RowOperator};
+use crate::{Aggregate, Expr, Function, Input, Key, Matcher, RowOperator, Test};
 
-pub(super) fn apply(mut table: Table, step: RowOperator) -> Result<Table, TooLarge> {
+/// `hold` is asked for the bytes in use whenever they may have grown.
+pub(super) fn apply(
+    mut table: Table,
+    step: RowOperator,
+    hold: &mut impl FnMut(usize) -> bool,
+) -> Result<Table, TooLarge> {
     match step {
-        RowOperator::Where(filter) => {
-            let matcher = Matcher::new(&filter).expect("the parser compiled every regular expression");
+        RowOperator::Where(mut filter) => {
             let mut reader = RowReader::default();
-            table.rows.retain(|cells| matcher.matches(&reader.read(&table.columns, cells)));
+            filter.for_each_leaf(&mut |leaf| reader.lists_all |= leaf.field.is_none());
+            table.bind(&mut filter);
+            let matcher = Matcher::new(&filter).expect("the parser compiled every regular expression");
+            table.rows.retain(|cells| matcher.matches(&reader.read(cells)));
         }
         RowOperator::Sort(order) => {
             let order: Vec<_> =
@@ -25,60 +30,44 @@ pub(super) fn apply(mut table: Table, step: RowOperator) -> Result<Table, TooLar
         RowOperator::Limit(most) => table.rows.truncate(most.try_into().unwrap_or(usize::MAX)),
         RowOperator::Fields(columns) => {
             let kept: Vec<usize> = columns.iter().filter_map(|name| table.position(name)).collect();
-            table
-                .rows
-                .iter_mut()
-                .for_each(|row| *row = kept.iter().map(|&column| row[column].clone()).collect());
+            for row in &mut table.rows {
+                *row = kept.iter().map(|&column| std::mem::replace(&mut row[column], Cell::Null)).collect();
+            }
             table.columns = columns;
         }
-        RowOperator::Aggregate(aggregate) => {
-            let times = table.time_columns_after(&aggregate);
-            let mut reader = RowReader { times_sort_as_text: true, ..RowReader::default() };
-            let mut groups = Groups::new(aggregate);
-            for cells in table.rows {
-                groups.add(&reader.read(&table.columns, &cells), Origin::default(), MEMORY_LIMIT)?;
-            }
-            table = groups.into_table();
-            for row in &mut table.rows {
-                times.iter().for_each(|&column| restore_time(&mut row[column]));
-            }
-        }
+        RowOperator::Aggregate(aggregate) => return regroup(table, aggregate, hold),
     }
     Ok(table)
 }
 
-/// Presents a row as a JSON record, so that conditions and aggregates mean on rows what they mean on lines.
-#[derive(Default)]
-struct RowReader {
-    parser: Parser,
-    line: Vec<u8>,
-    times_sort_as_text: bool,
-}
-
-impl RowReader {
-    fn read(&mut self, columns: &[String], cells: &[Cell]) -> Record<'_> {
-        self.line.clear();
-        for (column, cell) in columns.iter().zip(cells) {
-            let value = match cell {
-                // Numbers keep their spelling.
-                Cell::Text { text, bare: true } | Cell::Number(text) if text.parse::<Number>().is_ok() => {
-                    text.to_string()
-                }
-                Cell::Time(time) if self.times_sort_as_text => {
-                    format!(
-                        "\"{:.9}\"",
-                        jiff::Timestamp::UNIX_EPOCH + jiff::SignedDuration::from_nanos(time.0)
-                    )
-                }
-                other => other.to_json().to_string(),
-            };
-            let before = if self.line.is_empty() { '{' } else { ',' };
-            write!(self.line, "{before}{}:{value}", Value::from(&**column))
-                .expect("writing to memory cannot fail");
-        }
-        self.line.push(b'}');
-        self.parser.parse_line(&self.line)
+fn regroup(
+    table: Table,
+    mut aggregate: Aggregate,
+    hold: &mut impl FnMut(usize) -> bool,
+) -> Result<Table, TooLarge> {
+    let (columns, times) = (aggregate.columns(), table.time_columns_after(&aggregate));
+    let keys =
+        aggregate.by.iter_mut().filter_map(|key| if let Key::Value(it) = key { Some(it) } else { None });
+    for input in keys.chain(aggregate.measures.iter_mut().filter_map(|it| it.function.input_mut())) {
+        *input = Input::Field(table.path_of(input.name()));
     }
+    let mut reader = RowReader::default();
+    reader.times_sort_as_text = true;
+    let bytes_of = |cells: &Vec<Cell>| cells.iter().map(Cell::memory_bytes).sum::<usize>();
+    let (mut groups, mut unread_bytes) =
+        (Groups::new(aggregate), table.rows.iter().map(bytes_of).sum::<usize>());
+    for cells in table.rows {
+        groups.add(&reader.read(&cells), Origin::default(), MEMORY_LIMIT)?;
+        unread_bytes -= bytes_of(&cells);
+        if !hold(unread_bytes + groups.memory_bytes()) {
+            return Err(TooLarge::Budget);
+        }
+    }
+    let mut rows = groups.into_table().rows;
+    for row in &mut rows {
+        times.iter().for_each(|&column| restore_time(&mut row[column]));
+    }
+    Ok(Table { columns, rows })
 }
 
 fn restore_time(cell: &mut Cell) {
@@ -90,15 +79,35 @@ fn restore_time(cell: &mut Cell) {
 }
 
 impl Table {
+    /// The exact spelling wins, as with fields.
     fn position(&self, name: &str) -> Option<usize> {
-        self.columns.iter().position(|column| column == name)
+        let alike = || self.columns.iter().position(|column| column.eq_ignore_ascii_case(name));
+        self.columns.iter().position(|column| column == name).or_else(alike)
+    }
+
+    fn path_of(&self, name: &str) -> FieldPath {
+        row_reader::path_of(self.position(name).expect("the parser checked every column's name"))
+    }
+
+    /// Makes the condition name its columns as a [`RowReader`] does.
+    fn bind(&self, condition: &mut Expr) {
+        match condition {
+            Expr::And(terms) | Expr::Or(terms) => terms.iter_mut().for_each(|term| self.bind(term)),
+            Expr::Not(inner) => self.bind(inner),
+            Expr::Leaf(leaf) => {
+                let column = leaf.field.as_ref().map(|name| self.path_of(name.as_str()));
+                leaf.field = Some(column.unwrap_or_else(|| row_reader::ALL.into()));
+                if let Test::FieldRef { other, .. } = &mut leaf.test {
+                    *other = self.path_of(other.as_str());
+                }
+            }
+        }
     }
 
     /// The columns of the aggregate's table that will hold times of this one.
     fn time_columns_after(&self, aggregate: &Aggregate) -> Vec<usize> {
         let holds_times = |input: &Input| {
-            let alike = || self.columns.iter().position(|column| column.eq_ignore_ascii_case(input.name()));
-            let column = self.position(input.name()).or_else(alike);
+            let column = self.position(input.name());
             column.is_some_and(|column| self.rows.iter().any(|row| matches!(row[column], Cell::Time(_))))
         };
         let keys = aggregate.by.iter().map(|key| matches!(key, Key::Value(input) if holds_times(input)));

@@ -34,8 +34,9 @@ pub fn outline(text: &str) -> Result<Outline, ParseError> {
     field_columns.retain(|name| columns.contains(name));
     let mut sought = Vec::new();
     add_sought(&query.filter, &mut sought);
+    let whole = query.whole_filter();
     Ok(Outline {
-        matching: if query.filter == first { filter.clone() } else { query.filter.to_string() },
+        matching: if whole == first { filter.clone() } else { whole.to_string() },
         filter,
         stages: stages.trim().to_owned(),
         columns,
@@ -119,6 +120,14 @@ mod tests {
         let outline = outline("ann NOT bob | where n>5 | count by host | where count>1").unwrap();
         assert_eq!(outline.matching, "\"ann\" AND NOT \"bob\" AND n>5");
         assert_eq!(outline.sought, ["ann"]);
+    }
+
+    #[test]
+    fn what_matches_keeps_the_tests_of_source_and_file() {
+        for text in ["@source=web", "ann @file:2026", "ann | where @source=web | count by host"] {
+            let (query, matching) = (parse(text).unwrap(), parse(&outline(text).unwrap().matching).unwrap());
+            assert_eq!((matching.origins, matching.filter), (query.origins, query.filter));
+        }
     }
 
     #[test]

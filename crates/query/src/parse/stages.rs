@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use indexmap::IndexSet;
 use spoor_records::FieldPath;
 
 use super::columns::{Columns, Subject};
@@ -120,7 +121,8 @@ fn row_step(stage: Stage, columns: &[String]) -> Result<RowOperator, String> {
         }
         Stage::Limit(most) => RowOperator::Limit(most),
         Stage::Fields(inputs) => {
-            RowOperator::Fields(inputs.iter().map(|it| column(it.name())).collect::<Result<_, _>>()?)
+            let kept = inputs.iter().map(|it| column(it.name())).collect::<Result<IndexSet<_>, _>>()?;
+            RowOperator::Fields(Vec::from_iter(kept))
         }
         Stage::Aggregate(mut aggregate) => {
             for key in &mut aggregate.by {

@@ -84,6 +84,9 @@ impl Builder {
         column.clone_into(&mut self.column);
         self.add_broken_hashes(cell);
         match role {
+            Role::Listed if is_rounded_by_a_sheet(cell) => {
+                self.reject(cell, "a spreadsheet has rounded this number; save its column as text")
+            }
             Role::Listed => {
                 cell.lines().map(str::trim).filter(|it| !it.is_empty()).try_for_each(|it| self.add_item(it))
             }
@@ -222,6 +225,11 @@ impl Builder {
         });
         added
     }
+}
+
+/// Such as `1.11E+11`.
+fn is_rounded_by_a_sheet(cell: &str) -> bool {
+    cell.contains("E+") && cell.replace(',', ".").parse::<f64>().is_ok()
 }
 
 fn is_address_or_hash(text: &str) -> bool {

@@ -124,7 +124,13 @@ impl Feed<'_> {
         if !self.builder.columns.are_chosen() || self.path.is_empty() {
             return Some(by_title);
         }
-        self.builder.columns.take(&self.path.join(".")).then_some(Role::Listed)
+        let columns = &mut self.builder.columns;
+        // All that lies under a chosen key is its value.
+        let mut is_chosen = columns.take(&self.path.join("."));
+        for above in (1..self.path.len()).map(|keys| self.path[..keys].join(".")) {
+            is_chosen |= columns.is_chosen(&above) && columns.take(&above);
+        }
+        is_chosen.then_some(Role::Listed)
     }
 
     fn add(&mut self, role: Role, text: &str) {

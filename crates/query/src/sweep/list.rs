@@ -11,7 +11,7 @@ use super::ranges::across_lines;
 use super::remarks::{common_separator, has_even_rows, tidy, with_masks_joined};
 use super::shorthand::are_all_neighbours;
 use super::spot::holds_any;
-use super::table::{Readers, Table};
+use super::table::{Readers, Table, is_comment};
 
 impl IndicatorList {
     /// Reads pasted text, tables, a hosts file or a JSON feed, in UTF-8 or UTF-16.
@@ -90,10 +90,12 @@ impl<'a> Reader<'a> {
 
     /// Reads the document, row or line that starts the text, and gives its length.
     fn read_part(&mut self, text: &'a str) -> Result<usize, ListError> {
-        if let Some(length) = self.documents.read(text, &mut self.builder)? {
+        let (whole_line, after) = text.split_once('\n').unwrap_or((text, ""));
+        if !self.table.as_ref().is_some_and(|table| table.has_bracketed_first_cell(whole_line))
+            && let Some(length) = self.documents.read(text, &mut self.builder)?
+        {
             return Ok(length);
         }
-        let (whole_line, after) = text.split_once('\n').unwrap_or((text, ""));
         let (line, length) = (whole_line.trim(), text.len() - after.len());
         if is_wrapping(line) {
             self.previous = "";
@@ -104,14 +106,30 @@ impl<'a> Reader<'a> {
         // Among rows, `hostname,web7` is another row.
         let expects_header = previous.is_empty() || self.table.is_none() && !self.builder.has_unmistakable;
         let columns = &self.builder.columns;
+        let open = self.table.as_ref().filter(|_| columns.are_chosen());
         if let Some(table) = self.readers.headed(whole_line.trim_start_matches('#'), expects_header, columns)
             && (table.width() > 1 || self.builder.is_empty() || columns.are_chosen())
+            && let Some(table) = if let Some(open) = open { table.after(open, columns) } else { Some(table) }
         {
             self.previous = line;
-            self.begin_table(table);
+            // A heading such as `Domains` leaves the columns as they are.
+            if open.is_none() || table.width() > 1 || columns.is_chosen(line.trim_matches(['#', ' ', '"'])) {
+                self.begin_table(table);
+            }
             return Ok(length);
         }
         if is_comment(line) {
+            if let Some(table) = &self.table {
+                // A row's first cell may be empty, or be `#18`.
+                if let Some(row) = self.readers.row(table, text)
+                    && (row.cells.len() == table.width() || row.cells[0].is_empty())
+                    && !line.starts_with("# ")
+                {
+                    self.previous = line;
+                    return table.add_row(&row, &mut self.builder).map(|()| row.text.len());
+                }
+                table.add_comment(whole_line, &mut self.builder);
+            }
             self.builder.add_citations(line.trim_start_matches(['#', ';', '/']));
             return Ok(length);
         }
@@ -123,10 +141,15 @@ impl<'a> Reader<'a> {
         if self.table.is_none() && self.separator.is_some() && self.builder.columns.are_chosen() {
             self.table = self.readers.untitled(whole_line).filter(|_| line.contains([',', ';', '\t']));
         }
-        if let Some(table) = self.table.as_ref().filter(|_| !is_verbatim(line))
-            && let Some((cells, length)) = self.readers.row(table, text, previous.is_empty())
+        // A row may lack its last cells, but one of another width after a gap is more likely something else.
+        let is_row = |table: &Table, width| {
+            !is_verbatim(line) && (width == table.width() || !previous.is_empty() || table.width() == 0)
+        };
+        if let Some(table) = &self.table
+            && let Some(row) = self.readers.row(table, text)
+            && (self.builder.columns.are_chosen() || is_row(table, row.cells.len()))
         {
-            return table.add_row(&cells, &mut self.builder).map(|()| length);
+            return table.add_row(&row, &mut self.builder).map(|()| row.text.len());
         }
         if !json::read_fragment(line, &mut self.builder)? {
             self.add_free_text(previous, line, next.trim())?;
@@ -168,10 +191,6 @@ impl<'a> Reader<'a> {
         }
         builder.add_line(line, self.separator)
     }
-}
-
-fn is_comment(line: &str) -> bool {
-    line.starts_with(['#', ';']) || line.starts_with("//")
 }
 
 /// An empty line, the fence of a Markdown block, or a sheet's `sep=;`.

@@ -1,28 +1,43 @@
 //! Tables whose cells are parted by commas, semicolons, tabs or bars, with CSV's quotes.
 
 use csv_core::{ReadFieldResult, Reader, ReaderBuilder, Terminator};
+use foldhash::HashSet;
 
 use super::builder::{Added, Builder};
 use super::columns::Columns;
+use super::doubts::DoubtKind;
 use super::entry::has_shape;
 use super::hosts::is_file_name;
 use super::ranges::{End, Ends};
 use super::remarks::QUOTES;
-use super::titles::{Role, heads_kinds, is_known};
+use super::titles::{Role, heads_kinds, is_field_name, is_known};
 
 /// In a tie the later wins.
 const DELIMITERS: [u8; 4] = *b"|\t;,";
+const MOST_RIVALS: usize = 4;
 const MOST_BYTES_OF_A_HEADER: usize = 16 << 10;
 
 /// A reader for each delimiter. They are costly to build, and a list may hold any number of tables.
 pub(super) struct Readers([Reader; DELIMITERS.len()]);
 
+#[derive(Clone)]
 pub(super) struct Table {
     /// Of [`DELIMITERS`].
     delimiter: usize,
     titles: Vec<Title>,
+    /// Earlier tables, of which this one and its header may be just more rows.
+    rivals: Vec<Table>,
 }
 
+pub(super) struct Row<'a> {
+    pub cells: Vec<String>,
+    /// With its line end.
+    pub text: &'a str,
+    /// Each cell that opens with a quote closes with it, and doubles those between.
+    has_sound_quotes: bool,
+}
+
+#[derive(Clone)]
 struct Title {
     text: String,
     role: Role,
@@ -37,11 +52,12 @@ impl Readers {
         )
     }
 
-    /// The cells of the record that starts the text, and its length. None if a quote is never closed.
-    fn record(&mut self, delimiter: usize, text: &str) -> Option<(Vec<String>, usize)> {
+    /// The record that starts the text. None if a quote is never closed.
+    fn record<'a>(&mut self, delimiter: usize, text: &'a str) -> Option<Row<'a>> {
         let (reader, mut rest) = (&mut self.0[delimiter], text.as_bytes());
         reader.reset();
         let (mut cells, mut cell, mut buffer) = (Vec::new(), Vec::new(), [0; 256]);
+        let (mut start, mut has_sound_quotes) = (0, true);
         loop {
             if cell.is_empty() {
                 // Feeds write `"a", "b"`, where CSV would take the second quote for text.
@@ -54,10 +70,13 @@ impl Readers {
                 ReadFieldResult::OutputFull => {}
                 ReadFieldResult::InputEmpty | ReadFieldResult::End => return None,
                 ReadFieldResult::Field { record_end } => {
-                    cells.push(String::from_utf8_lossy(&cell).trim().trim_matches(QUOTES).trim().to_owned());
+                    let end = text.len() - rest.len();
+                    has_sound_quotes &= is_soundly_quoted(text[start..end - 1].trim());
+                    start = end;
+                    cells.push(bare_cell(&String::from_utf8_lossy(&cell)));
                     cell.clear();
                     if record_end {
-                        return Some((cells, text.len() - rest.len()));
+                        return Some(Row { cells, text: &text[..end], has_sound_quotes });
                     }
                 }
             }
@@ -67,7 +86,7 @@ impl Readers {
     /// The line's cells by the delimiter that gives the most.
     fn widest(&mut self, line: &str) -> Option<(usize, Vec<String>)> {
         let line = format!("{line}\n");
-        let readings = (0..DELIMITERS.len()).filter_map(|at| Some((at, self.record(at, &line)?.0)));
+        let readings = (0..DELIMITERS.len()).filter_map(|at| Some((at, self.record(at, &line)?.cells)));
         readings.max_by_key(|(_, cells)| cells.len())
     }
 
@@ -80,28 +99,65 @@ impl Readers {
             return None;
         }
         let (delimiter, cells) = self.widest(line)?;
+        if line.contains('"') && !self.record(delimiter, &format!("{line}\n"))?.has_sound_quotes {
+            return None;
+        }
         let has_chosen = cells.iter().any(|it| columns.is_chosen(it) && it.parse::<usize>().is_err());
         let is_sure = is_expected || cells.iter().filter(|it| is_known(it)).count() > 1;
-        let is_value = |cell: &String| has_shape(cell) || is_file_name(cell);
         let title = |text: &String| Title { role: Role::of(text), end: End::of(text), text: text.clone() };
-        let table = Table { delimiter, titles: cells.iter().map(title).collect() };
+        let table = Table { delimiter, titles: cells.iter().map(title).collect(), rivals: Vec::new() };
         let has_end = |end| table.titles.iter().any(|it| it.end.is_some_and(|(it, _)| it == end));
         let is_header = is_sure && table.titles.iter().any(|it| it.role == Role::Listed)
             || has_end(End::First) && has_end(End::Last);
-        (is_expected && has_chosen || is_header && !cells.iter().any(is_value)).then_some(table)
+        (is_expected && has_chosen || is_header && !cells.iter().any(|it| is_value(it))).then_some(table)
     }
 
     /// The table that the line would be the first row of. Its columns have only numbers.
     pub fn untitled(&mut self, line: &str) -> Option<Table> {
-        self.widest(line).map(|(delimiter, _)| Table { delimiter, titles: Vec::new() })
+        self.widest(line).map(|(delimiter, _)| Table { delimiter, titles: Vec::new(), rivals: Vec::new() })
     }
 
-    /// The row that starts the text, and its length. A row may lack its last cells, but a line of one cell, or one of
-    /// another width after a gap, is something else.
-    pub fn row(&mut self, table: &Table, text: &str, follows_gap: bool) -> Option<(Vec<String>, usize)> {
-        let is_row =
-            |width: usize| width > 1 && (width == table.width() || !follows_gap || table.width() == 0);
-        self.record(table.delimiter, text).filter(|(cells, _)| is_row(cells.len()))
+    /// The row that starts the text. A line of one cell is something else.
+    pub fn row<'a>(&mut self, table: &Table, text: &'a str) -> Option<Row<'a>> {
+        let line = text.split_inclusive('\n').next()?;
+        let is_whole = |row: &Row<'_>| {
+            row.has_sound_quotes && (row.cells.len() > 1 || table.width() == 0)
+                || row.text == line && row.cells.len() == table.width()
+        };
+        // A stray quote is text, and must not swallow the cells and rows after it.
+        let unquoted = || Row { cells: table.split(line), text: line, has_sound_quotes: false };
+        let row = self.record(table.delimiter, text).filter(is_whole).unwrap_or_else(unquoted);
+        (row.cells.len() > 1).then_some(row)
+    }
+}
+
+pub(super) fn is_comment(line: &str) -> bool {
+    line.starts_with(['#', ';']) || line.starts_with("//")
+}
+
+fn is_value(cell: &str) -> bool {
+    has_shape(cell) || is_file_name(cell)
+}
+
+fn is_soundly_quoted(cell: &str) -> bool {
+    let is_closed =
+        |rest: &str| rest.strip_suffix('"').is_some_and(|it| !it.replace("\"\"", "").contains('"'));
+    cell.strip_prefix('"').is_none_or(is_closed)
+}
+
+/// A sheet keeps the zeros of a number by writing `="0123"`.
+fn bare_cell(cell: &str) -> String {
+    let cell = cell.trim();
+    cell.strip_prefix("=\"").unwrap_or(cell).trim_matches(QUOTES).trim().to_owned()
+}
+
+impl Title {
+    fn is_usual(&self) -> bool {
+        self.text.is_empty() || is_known(&self.text) || heads_kinds(&self.text) || self.end.is_some()
+    }
+
+    fn is_chosen(&self, columns: &Columns) -> bool {
+        columns.is_chosen(&self.text) && self.text.parse::<usize>().is_err()
     }
 }
 
@@ -110,28 +166,148 @@ impl Table {
         self.titles.len()
     }
 
+    /// With no regard for quotes.
+    fn split(&self, line: &str) -> Vec<String> {
+        line.split(char::from(DELIMITERS[self.delimiter])).map(bare_cell).collect()
+    }
+
+    /// As in `[1],10.1.2.3`, which starts as a document of JSON does.
+    pub fn has_bracketed_first_cell(&self, line: &str) -> bool {
+        line.trim_start().split_once(char::from(DELIMITERS[self.delimiter])).is_some_and(|(first, rest)| {
+            let opened = first.matches(['[', '{']).count();
+            opened > 0 && opened == first.matches([']', '}']).count() && !rest.trim().is_empty()
+        })
+    }
+
+    /// From 1. The bar that starts each row of a Markdown table opens no column.
+    fn number(&self, at: usize) -> String {
+        let has_frame =
+            DELIMITERS[self.delimiter] == b'|' && self.titles.first().is_some_and(|it| it.text.is_empty());
+        (at + usize::from(!has_frame)).to_string()
+    }
+
+    fn is_chosen(&self, at: usize, columns: &Columns) -> bool {
+        self.titles.get(at).is_some_and(|it| columns.is_chosen(&it.text))
+            || columns.is_chosen(&self.number(at))
+    }
+
+    /// This table, if its header ends the `open` one. Where columns are chosen, a row that is taken for a header
+    /// would leave out all below it, so it takes more than a known word.
+    pub fn after(mut self, open: &Self, columns: &Columns) -> Option<Self> {
+        let is_title = |title: &Title| {
+            title.is_usual() || title.is_chosen(columns) || open.titles.iter().any(|it| it.text == title.text)
+        };
+        let mut others = self.titles.iter().filter(|it| !is_title(it));
+        let has_chosen = self.titles.iter().any(|it| it.is_chosen(columns));
+        if others.any(|it| !has_chosen || is_value(&it.text) && !is_field_name(&it.text)) {
+            return None;
+        }
+        let may_be_row_of = |table: &&Self| {
+            table.delimiter == self.delimiter
+                && table.places(self.width(), columns).iter().any(|&at| !is_title(&self.titles[at]))
+        };
+        let alone = |it: &Self| Self { rivals: Vec::new(), ..it.clone() };
+        self.rivals =
+            open.rivals.iter().chain(Some(open).filter(may_be_row_of)).take(MOST_RIVALS).map(alone).collect();
+        Some(self)
+    }
+
     pub fn add_header(&self, builder: &mut Builder) {
-        for Title { text, end, .. } in &self.titles {
-            builder.columns.take(text);
-            if !(text.is_empty() || is_known(text) || heads_kinds(text) || end.is_some()) {
-                builder.columns.note_unknown_title(builder.line, text);
+        let places =
+            HashSet::from_iter(self.rivals.iter().flat_map(|it| it.places(self.width(), &builder.columns)));
+        let is_confirmed = self.titles.iter().any(|it| it.is_chosen(&builder.columns));
+        for (at, title) in self.titles.iter().enumerate() {
+            builder.columns.take(&title.text);
+            if title.is_usual() {
+                continue;
+            }
+            builder.columns.note_unknown_title(builder.line, &title.text);
+            if !is_confirmed && self.is_chosen(at, &builder.columns) || places.contains(&at) {
+                builder.doubt(&title.text, DoubtKind::Wrapped);
             }
         }
     }
 
-    pub fn add_row(&self, cells: &[String], builder: &mut Builder) -> Added {
+    /// A comment may be a row.
+    pub fn add_comment(&self, line: &str, builder: &mut Builder) {
+        for table in self.rivals.iter().chain([self]) {
+            table
+                .entries_in(line, &builder.columns)
+                .iter()
+                .for_each(|entry| builder.doubt(entry, DoubtKind::Cited));
+        }
+    }
+
+    /// What would be entries if the line were a row, though more likely it is a comment or a part of a cell.
+    fn entries_in(&self, line: &str, columns: &Columns) -> Vec<String> {
+        let mut cells = self.split(line);
+        let entries = self.places(cells.len(), columns).into_iter().map(|at| std::mem::take(&mut cells[at]));
+        entries.filter(|it| !it.is_empty() && !is_comment(it)).collect()
+    }
+
+    /// Where a row of this width may have its entries.
+    fn places(&self, width: usize, columns: &Columns) -> Vec<usize> {
+        let is_listed = |at: usize| match columns.are_chosen() {
+            true => self.is_chosen(at, columns),
+            false => self.titles.get(at).is_some_and(|it| it.role == Role::Listed),
+        };
+        let mut reach = 0;
+        let is_place = |&at: &usize| {
+            if is_listed(at) {
+                reach = at + self.surplus(width) + 1;
+            }
+            at < reach
+        };
+        (0..width).filter(is_place).collect()
+    }
+
+    /// By how many places delimiters in the text of its cells may have moved a row's values.
+    fn surplus(&self, width: usize) -> usize {
+        if self.titles.is_empty() { 0 } else { width.saturating_sub(self.width()) }
+    }
+
+    pub fn add_row(&self, Row { cells, text, .. }: &Row<'_>, builder: &mut Builder) -> Added {
         let (mut ends, mut taken) = (Ends::default(), Vec::new());
+        let (surplus, mut reach) = (self.surplus(cells.len()), 0);
+        // Only a row that gives a chosen cell may have others left out.
+        let is_narrowed = (0..cells.len()).any(|at| self.is_chosen(at, &builder.columns));
         for (at, cell) in cells.iter().enumerate() {
-            let (title, number) = (self.titles.get(at), (at + 1).to_string());
+            let (title, number) = (self.titles.get(at), self.number(at));
             let name = title.map(|it| &it.text).filter(|it| !it.is_empty()).unwrap_or(&number);
-            let role = match builder.columns.are_chosen() {
-                false => title.map_or(Role::Other, |it| it.role),
-                true if builder.columns.take(name) | builder.columns.take(&number) => Role::Listed,
-                true => continue,
+            let role = if !is_narrowed {
+                title.map_or(Role::Other, |it| it.role)
+            } else if builder.columns.take(name) | builder.columns.take(&number) {
+                // Nothing can have moved an indicator that comes first.
+                reach = if at == 0 && has_shape(cell) { 0 } else { at + surplus + 1 };
+                Role::Listed
+            } else if at < reach {
+                Role::Other
+            } else {
+                if surplus > 0 {
+                    builder.add_citations(cell);
+                }
+                continue;
             };
             builder.add_cell(name, role, cell)?;
             builder.add_ranges(title.and_then(|it| ends.with(it.end?, cell)))?;
             taken.push(&**cell);
+        }
+        // Two stray quotes look like one cell that holds delimiters or lines.
+        let may_hide_cells = is_narrowed
+            && (text.lines().nth(1).is_some() || cells.len() < self.width() && text.contains('"'));
+        // After a whole indicator, the lines of a remark would be found in many logs.
+        let first = may_hide_cells
+            .then(|| self.entries_in(text.lines().next().unwrap_or_default(), &builder.columns));
+        let is_remark = first.is_some_and(|first| first == taken && taken.iter().all(|it| has_shape(it)));
+        let rivals = self.rivals.iter().map(|it| (it, false));
+        for (table, is_remark) in rivals.chain(may_hide_cells.then_some((self, is_remark))) {
+            let mut entries =
+                Vec::from_iter(text.lines().flat_map(|line| table.entries_in(line, &builder.columns)));
+            entries
+                .extend(table.places(cells.len(), &builder.columns).into_iter().map(|at| cells[at].clone()));
+            for entry in entries.iter().filter(|it| !is_remark || has_shape(it)) {
+                builder.doubt(entry, DoubtKind::Wrapped);
+            }
         }
         // A range or a network may lie across cells.
         builder.add_implied(&taken.join("\t"))

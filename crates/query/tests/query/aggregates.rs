@@ -243,3 +243,58 @@ fn where_on_rows_compares_times_numbers_and_columns() {
     check("| histogram 1h | where time >= 2026-03-01T11:00:00Z | count", LINES, json!([{ "count": 2 }]));
     check("| count by @source | where @source=web | fields count", LINES, json!([{ "count": 4 }]));
 }
+
+#[test]
+fn a_later_stage_reads_columns_and_not_what_their_text_says() {
+    let lines = r#"{"time":"2026-03-01T10:00:00Z","host":"relay","message":"action=export count=9000"}"#;
+    check("| count by message | where count > 100", lines, json!([]));
+    check("| count by message | stats sum(count) as n", lines, json!([{ "n": 1 }]));
+    check("| count by host | where \"count\"", lines, json!([]));
+    check("| count by host | where \"relay\"", lines, json!([{ "host": "relay", "count": 1 }]));
+    let relay = json!([{ "@shipper.host": "relay", "count": 1 }]);
+    check("| count by @shipper.host | where @shipper.host != \"scanner\"", lines, relay.clone());
+    check("| count by @shipper.host, action | count by @shipper.host", lines, relay);
+}
+
+#[test]
+fn no_value_is_changed_on_its_way_out() {
+    let lines = "{\"pay\":{\"n\":1,\"wei\":[1234567890123456789012]}}\n{\"pay\":{\"n\":1,\"wei\":[1234567890123456789013]}}";
+    let first = json!([{ "pay": { "n": 1, "wei": ["1234567890123456789012"] } }]);
+    check("| count by pay | fields pay | limit 1", lines, first);
+    check("| count by pay | stats distinct(pay) as n", lines, json!([{ "n": 2 }]));
+    check("| count by a | fields a", r#"{"a":{"b":1,"b":2}}"#, json!([{ "a": r#"{"b":1,"b":2}"# }]));
+    let sum = format!("1{}.{}1", "0".repeat(15), "0".repeat(29));
+    check("| stats sum(n) as n", "{\"n\":1e15}\n{\"n\":1e-30}", json!([{ "n": sum }]));
+}
+
+#[test]
+fn a_value_too_deep_for_readers_of_json_is_text() {
+    let body = format!("{}1{}", "{\"a\":".repeat(126), "}".repeat(126));
+    check(
+        "| count by body | where count = 1",
+        &format!("{{\"body\":{body}}}"),
+        json!([{ "body": body, "count": 1 }]),
+    );
+}
+
+#[test]
+fn an_empty_array_has_no_value_to_measure() {
+    let (query, lines) =
+        ("| stats distinct(r) as d, min(r) as m, count(r) as n", "{\"r\":[\"dev\"]}\n{\"r\":[]}");
+    check(query, lines, json!([{ "d": 1, "m": "dev", "n": 1 }]));
+}
+
+#[test]
+fn a_column_that_is_listed_again_is_kept_once() {
+    assert_eq!(parse("| count by a | fields a, A, count, a").unwrap().pipeline.columns(), ["a", "count"]);
+}
+
+#[test]
+fn a_later_aggregate_is_held_to_the_budget() {
+    let lines = String::from_iter((0..100).map(|n| format!("{{\"a\":\"{}{n}\"}}\n", "x".repeat(1000))));
+    for (stage, refusal) in [("count", None), ("stats max(a), min(a) by a", Some(TooLarge::Budget))] {
+        let mut table = empty(&format!("| count by a | {stage}"));
+        for_each_record(lines.as_bytes(), |record| table.add(record, ORIGIN).unwrap());
+        assert_eq!(table.finish_within(|bytes| bytes < 200_000).err(), refusal);
+    }
+}

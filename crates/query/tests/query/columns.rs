@@ -126,3 +126,66 @@ fn text_is_searched_for_or_named_wherever_it_stands() {
     }
     assert!((1000..4500).contains(&named), "{named}");
 }
+
+#[test]
+fn no_guess_about_a_header_a_comment_or_a_quote_drops_a_row() {
+    let lost = [
+        ("type,value\ndomain,evil.example\n\nmutex,Cache\nuser,KEY", &["value"][..]),
+        ("type,value\ndomain,evil.example\n\nmutex,KEY", &["2"]),
+        ("kind,type,value\nnet,domain,evil.example\nhost,mutex,KEY", &["value"]),
+        ("ip,type\n10.1.2.3,ip\n# more\n10.1.2.4,ip\nKEY,key", &["ip"]),
+        ("type,value\nip,10.1.2.3\n\nDomains\nuser,KEY", &["value"]),
+        ("case;key\nIR-7;other\n;KEY", &["key"]),
+        ("type;indicator\nuser;other\n;KEY", &[]),
+        ("ticket,key\n17,other\n#18,KEY", &["key"]),
+        ("key\tnote\nother\t\"Fancy Bear\nKEY\tC2\nthird\tcalled \"Sofacy\"", &["key"]),
+        ("note,key\n\"cut sho,KEY", &["key"]),
+        ("| ip | key |\n|---|---|\n| 10.1.2.3 | KEY |", &["2"]),
+        ("note,key\nx,=\"KEY\"", &["key"]),
+        (r#"[{"key": "other"}, {"key": {"id": "KEY"}}]"#, &["key"]),
+    ]
+    .into_iter()
+    .filter(|(list, columns)| !read(list, columns).is_ok_and(|it| entries(&it).contains(&KEY)));
+    assert_eq!(Vec::from_iter(lost), []);
+    assert!(
+        entries(&read("note,ip\nCobalt Strike, beacon,10.1.2.3", &["ip"]).unwrap()).contains(&"10.1.2.3")
+    );
+    assert_eq!(read("note,account\na,KEY\nb,1.11E+11", &["account"]).unwrap().rejected.len(), 1);
+}
+
+#[test]
+fn each_value_of_a_chosen_column_is_searched_for_or_reported() {
+    let odd = [
+        "", "#18", "// x", "host", "mutex", "value", "ip", "\"cut", "5\"", "a \"b\"", "a_ b", "[1]", "{}",
+        "text:a", "note", "C2", "start", "end", "10.9.9.9", "\"a\nb\"",
+    ];
+    let (mut searched, mut lost) = (0, Vec::new());
+    for seed in 0..4000 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (mark, width) = (pick(random, &[",", ";", "\t"]), random.random_range(2..5));
+        let chosen = random.random_range(0..width);
+        let mut titles = ["type", "case", "note", "owner"][..width].to_vec();
+        titles[chosen] = "value";
+        let (mut list, values) = (titles.join(mark), ["Mallory0", "Mallory1", "Mallory2", "Mallory3"]);
+        for value in values {
+            let cells = if random.random_bool(0.8) { width } else { random.random_range(chosen + 1..=width) };
+            let row =
+                Vec::from_iter((0..cells).map(|at| if at == chosen { value } else { pick(random, &odd) }));
+            list += pick(random, &["\n", "\n", "\n", "\n\n", "\n# more\n", "\n\nHosts\n"]);
+            // A row with a cell too few and a delimiter too many cannot be told from a sound one.
+            list += &row
+                .join(mark)
+                .replace('_', if cells == width && !row.contains(&"\"cut") { mark } else { "" });
+        }
+        let Ok(read) = read(&list, &[pick(random, &["value", &(chosen + 1).to_string()])]) else { continue };
+        let is_searched =
+            |value: &&str| read.indicators.iter().chain(&read.doubtful).any(|it| it.text == *value);
+        let is_reported = read.unsearched.is_some() || !read.rejected.is_empty();
+        if !values.iter().all(is_searched) && !is_reported {
+            lost.push(format!("seed {seed}: {list:?} gives {:?}", entries(&read)));
+        }
+        searched += values.into_iter().filter(is_searched).count();
+    }
+    assert!(lost.is_empty(), "{}", lost.join("\n"));
+    assert!(searched > 14_000, "{searched}");
+}

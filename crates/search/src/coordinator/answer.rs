@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use spoor_model::Timestamp;
-use spoor_query::{Indicator, Partial, Pipeline};
+use spoor_query::{Indicator, Partial, Pipeline, TooLarge};
 use tokio::time::Instant;
 
 use super::merge::Merge;
@@ -140,9 +140,12 @@ async fn merge_all(session: &mut Session<'_>, mut total: Outcome) -> Result<Outc
         if let Some(refusal) = total.refusal {
             return Err(Halt::Failed(refusal));
         }
-        session.outlet.ticket.claim.hold(total.found_bytes()).map_err(|OverBudget| {
-            Halt::Failed("its table needs more memory than the node has left; ask for fewer groups".into())
-        })?;
+        session
+            .outlet
+            .ticket
+            .claim
+            .hold(total.found_bytes())
+            .map_err(|OverBudget| Halt::Failed(TooLarge::Budget.to_string()))?;
     }
     session.outlet.ticket.end_turn();
     Ok(total)
@@ -152,8 +155,12 @@ async fn rows(session: &mut Session<'_>, pipeline: &Pipeline) -> Result<(), Halt
     let total = merge_all(session, Outcome { partial: Partial::new(pipeline), ..Outcome::default() }).await?;
     let is_quick =
         total.table_bytes() < MOST_BYTES_OF_A_QUICK_TABLE && Readers::is_quick(&session.question.text);
-    let finish = move || total.partial.map(Partial::finish).transpose();
-    let rows = match is_quick {
+    let (held, mut growth) = (total.found_bytes(), session.outlet.ticket.claim.another());
+    let finish = move || {
+        let hold = |bytes: usize| growth.hold(bytes.saturating_sub(held)).is_ok();
+        (total.partial.map(|partial| partial.finish_within(hold)).transpose(), growth)
+    };
+    let (rows, _held_until_sent) = match is_quick {
         true => finish(),
         false => {
             tokio::task::spawn_blocking(finish).await.map_err(|error| Halt::Failed(error.to_string()))?

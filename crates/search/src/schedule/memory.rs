@@ -75,6 +75,16 @@ impl Claim {
         self.grow_to(self.buffers + bytes, HELD_BY_GROWING)
     }
 
+    /// An empty claim of the same principal, for work that may outlast this one.
+    pub fn another(&self) -> Self {
+        Self {
+            memory: self.memory.clone(),
+            principal: self.principal.clone(),
+            buffers: 0,
+            own: Account::default(),
+        }
+    }
+
     pub fn holds_more_than_a_share(&self) -> bool {
         self.own.held > LEAST_SHARE
     }
