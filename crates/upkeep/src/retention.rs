@@ -33,10 +33,10 @@ struct Running {
 impl Running {
     /// The real time, if the clock has proved to be ahead of it.
     async fn set_back_to(&mut self, context: &Context, mut now: Timestamp) -> Result<Option<Timestamp>> {
-        if self.clock.time.since(now) > TOO_LATE_BY {
+        if self.clock.time.since(now) > RetentionClock::AHEAD_AT_MOST {
             now = now.max(store_time(&context.store).await?);
         }
-        if self.clock.time.since(now) <= TOO_LATE_BY {
+        if self.clock.time.since(now) <= RetentionClock::AHEAD_AT_MOST {
             self.ahead_since = None;
             return Ok(None);
         }

@@ -38,6 +38,8 @@ impl Snapshot {
 }
 
 impl RetentionClock {
+    /// Beyond this it is set back to the real clocks.
+    pub const AHEAD_AT_MOST: Duration = Duration::from_hours(24);
     /// Holds it in JSON.
     pub const REGISTER: &str = "retention/clock";
     /// At most this much running time is lost when the duty moves.

@@ -12,8 +12,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use serde_json::{Value, json};
-use spoor_catalog::Catalog;
-use spoor_model::Environment;
+use spoor_catalog::{Catalog, RetentionClock};
+use spoor_model::{Environment, Timestamp};
 use spoor_store::{Location, Store};
 use tokio::time::{sleep, timeout};
 
@@ -124,7 +124,7 @@ impl Audit {
 
     /// Adds what came of a change, and sees to it that `status --wait` from now on covers both records.
     pub async fn end(&self, mut entry: Entry, outcome: Result<Value, &ApiError>) {
-        entry.head["time"] = json!(self.environment.now());
+        entry.head["time"] = json!(self.now());
         let upload = self.uploads.add(match outcome {
             Ok(result) => record::lines(&entry.head, "done", result),
             Err(error) => record::lines(&entry.head, "failed", error.body.clone()),
@@ -138,9 +138,18 @@ impl Audit {
         self.uploads.finish().await;
     }
 
+    /// By a clock that is far behind, a record would be past its retention as it is written.
+    fn now(&self) -> Timestamp {
+        let (own, agreed) = (self.environment.now(), self.catalog.latest().retention_clock());
+        agreed
+            .map(|clock| clock.time)
+            .filter(|time| time.since(own) > RetentionClock::AHEAD_AT_MOST)
+            .unwrap_or(own)
+    }
+
     fn head(&self, caller: &Caller) -> Value {
         json!({
-            "time": self.environment.now(),
+            "time": self.now(),
             "user": caller.name,
             "client": caller.address.ip(),
             "node": self.catalog.me().address,
@@ -181,13 +190,33 @@ impl Entry {
 #[cfg(test)]
 mod tests {
     use object_store::memory::InMemory;
-    use spoor_catalog::Member;
+    use spoor_catalog::{Command, Member};
     use spoor_net::Services;
     use spoor_net::memory::Network;
     use spoor_store::testing::{Faults, FaultyStore};
     use tokio::time::Instant;
 
     use super::*;
+
+    async fn audit_under(faults: Faults) -> (Audit, FaultyStore) {
+        let (bucket, environment): (Store, _) = (Arc::new(InMemory::new()), Environment::system());
+        let (services, me) = (Services::default(), Member { address: "a".into(), cores: 1 });
+        let transport = Network::default().join("a", services.clone());
+        let catalog =
+            Catalog::start(bucket.clone(), transport, &services, me, environment.clone(), Default::default());
+        let store = FaultyStore::new(bucket, 1, faults);
+        (Audit::start(catalog.await.unwrap(), Arc::new(store.clone()), "s3://index", environment), store)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_whose_clock_is_a_year_slow_dates_its_records_by_the_cluster() {
+        let (audit, _) = audit_under(Faults::default()).await;
+        let added_at = audit.environment.now().plus(Duration::from_hours(24 * 365));
+        let add =
+            Command::AddSource { name: "a".into(), url: "/a".into(), added_at, settings: Default::default() };
+        audit.catalog.commit(add).await.unwrap();
+        assert_eq!(audit.now(), added_at);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn after_a_long_outage_a_request_is_refused_soon_but_only_if_the_store_fails_again() {
@@ -196,20 +225,7 @@ mod tests {
         for (outage, tenths) in
             [failing, hanging].into_iter().flat_map(|it| (0..40).step_by(7).map(move |at| (it, at)))
         {
-            let (bucket, environment): (Store, _) = (Arc::new(InMemory::new()), Environment::system());
-            let (services, me) = (Services::default(), Member { address: "a".into(), cores: 1 });
-            let transport = Network::default().join("a", services.clone());
-            let catalog = Catalog::start(
-                bucket.clone(),
-                transport,
-                &services,
-                me,
-                environment.clone(),
-                Default::default(),
-            );
-            let store = FaultyStore::new(bucket, 1, outage);
-            let audit =
-                Audit::start(catalog.await.unwrap(), Arc::new(store.clone()), "s3://index", environment);
+            let (audit, store) = audit_under(outage).await;
             let is_stored = async || {
                 audit.entry(Value::Null, Ok(audit.uploads.add("{}\n".into()))).stored().await.is_ok()
             };
