@@ -27,6 +27,8 @@ indexed or a gap**. One that nobody was told of, and that left no trace, is then
 | Note every file as it is found | A second commit for each file, though mostly nobody is looking |
 | **Note them when someone asks** | `status`, `files` and a notification wait for one commit, if a file waits that is not noted yet. Indexing never waits for it |
 
+The second was [added later](bugs/found_file_vanishes_with_crash.md) all the same, since one crash could lose a found file in silence.
+
 `status` asks the sources that have such files to note them, asks the leader again, and leaves out what was found in between. If the note takes over a second, it gives the whole
 count and marks it as an estimate. `files` hands the discoverer the files that it is about to show, since the leader may have them from an earlier one.
 

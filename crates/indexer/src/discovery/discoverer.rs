@@ -321,7 +321,9 @@ impl Discoverer {
         }
         if !self.has_taken_over() {
             self.take_over_note(now);
-        } else if self.note_waiters.iter().any(|(serial, _)| *serial > self.note.through) {
+        } else if self.note_waiters.iter().any(|(serial, _)| *serial > self.note.through)
+            || (self.pending.last_serial() > self.note.through && self.unnoted().next().is_some())
+        {
             self.renew_note(now);
         }
     }

@@ -28,7 +28,6 @@ pub(super) struct Waiting<'a> {
     pub task: &'a Task,
     pub serial: Serial,
     pub age: Age,
-    pub entered: Instant,
 }
 
 struct Entry {
@@ -298,7 +297,7 @@ impl Pending {
     pub fn waiting(&self) -> impl Iterator<Item = Waiting<'_>> {
         let entries = self.entries.values().chain(self.vanished.values().map(|it| &it.entry));
         let own = entries.filter(|entry| entry.has_new_lines() && !entry.has_heir);
-        own.map(|it| Waiting { task: &it.task, serial: it.serial, age: it.age, entered: it.entered })
+        own.map(|it| Waiting { task: &it.task, serial: it.serial, age: it.age })
     }
 
     pub fn last_serial(&self) -> Serial {

@@ -1,9 +1,8 @@
 //! A note in the catalog of the files that wait. Without it, a discoverer's successor would know neither since when
 //! they have, nor that one of them was deleted meanwhile.
 //!
-//! A file is noted before anyone is told of it, and otherwise once it has waited for a while. So one that goes without
-//! a trace is one that nobody knew of, like a file that lands and goes between two listings. Most are indexed before
-//! anyone asks, and cost no commit. journal/waiting-files.md has the other options.
+//! A file is noted as soon as it is found, and before anyone is told of it. Indexing does not wait for that.
+//! journal/waiting-files.md has the other options.
 
 use std::time::Duration;
 
@@ -19,8 +18,7 @@ use super::pending::{Pending, Serial, Waiting};
 use crate::node::Node;
 use crate::task::{Reason, Task};
 
-const NOTED_AFTER: Duration = Duration::from_secs(3);
-/// Between renewals that nobody waits for.
+/// Before a renewal that only drops the files that are done.
 const PAUSE: Duration = Duration::from_secs(5);
 /// Every node gets the register, so more go into blobs. JSON may take 6 KiB for a key.
 const FILES_IN_REGISTER: usize = 32;
@@ -115,17 +113,16 @@ pub(super) struct Renewal {
 impl Note {
     /// All the files of that version are pending here now, or done.
     pub fn taken_over(version: Option<Seq>, now: Instant) -> Self {
-        Self { version, not_before: Some(now + NOTED_AFTER), ..Self::default() }
+        Self { version, not_before: Some(now + PAUSE), ..Self::default() }
     }
 
-    /// Whether to renew it although nobody waits for that.
+    /// Whether to renew it although no file is new.
     pub fn is_due(&self, pending: &Pending, now: Instant) -> bool {
         if Some(now) < self.not_before {
             return false;
         }
         let still_waiting = pending.waiting().filter(|file| file.serial <= self.through).count();
-        (self.version.is_some() && self.files != Some(still_waiting))
-            || pending.waiting().any(|file| file.serial > self.through && now - file.entered >= NOTED_AFTER)
+        self.version.is_some() && self.files != Some(still_waiting)
     }
 
     /// One with all that wait. Blobs stay while any of their files does, so it costs about as much as is new.

@@ -50,3 +50,19 @@ async fn any_of_thousands_of_files_that_were_listed_as_pending_is_a_gap_after_tw
     let deleted = ["0000", "1999", "2050", "2139", "2140", "2182"];
     assert_eq!(failed_after_all_go_down(cluster, &deleted).await, deleted);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_was_found_a_moment_before_every_node_went_down_is_a_gap() {
+    let mut cluster = Cluster::of(0).await;
+    cluster.add_node(|config| config.threads = 0).await;
+    cluster.add_source().await;
+    cluster.settle().await;
+    cluster.put("a", "x\n").await;
+    eventually(async || cluster.node().indexer.sources()[0].oldest_pending_seconds.is_some()).await;
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    cluster.kill(0);
+    cluster.bucket.delete(&"logs/a".into()).await.unwrap();
+    cluster.add_node(|config| config.threads = 0).await;
+    cluster.settle().await;
+    assert_eq!(failed_files(&cluster).await, ["a"]);
+}
