@@ -201,13 +201,20 @@ impl Indexer {
     /// Lists every source afresh and returns once all that was there is indexed or failed, and nothing is left to
     /// index again. The catalog's latest snapshot on this node then holds it all.
     pub async fn settle(&self) -> Result<(), Error> {
+        self.settle_within(None).await
+    }
+
+    /// Lists, and fails for, only the sources that are `named`.
+    pub async fn settle_within(&self, named: Option<&BTreeSet<String>>) -> Result<(), Error> {
         let snapshot = self.node.catalog.confirmed().await?;
-        try_join_all(snapshot.sources().map(|state| self.catch_up(&state.source))).await?;
+        let sources = Vec::from_iter(
+            snapshot.sources().filter(|state| named.is_none_or(|it| it.contains(&state.source.name))),
+        );
+        try_join_all(sources.iter().map(|state| self.catch_up(&state.source))).await?;
         self.node.catalog.confirmed().await?;
         reindex::finished(&self.node).await;
         rebuild::finished(&self.node).await;
-        try_join_all(snapshot.sources().map(|state| recheck::tighten_gap(&self.node, state.source.id)))
-            .await?;
+        try_join_all(sources.iter().map(|state| recheck::tighten_gap(&self.node, state.source.id))).await?;
         Ok(())
     }
 

@@ -74,7 +74,11 @@ impl FromStr for Timestamp {
 
     fn from_str(text: &str) -> Result<Self, String> {
         text.parse::<jiff::Timestamp>()
-            .or_else(|_| jiff::tz::Offset::UTC.to_timestamp(text.parse::<jiff::civil::DateTime>()?))
+            // A civil time passes over a zone in brackets.
+            .or_else(|_| match text.contains('[') {
+                true => text.parse::<jiff::ZonedDateTime>().map(|it| it.timestamp()),
+                false => jiff::tz::Offset::UTC.to_timestamp(text.parse::<jiff::civil::DateTime>()?),
+            })
             .map(Self::from)
             .map_err(|_| format!("`{text}` is not a time; write it like 2026-03-01 or 2026-03-01T10:00:00Z"))
     }

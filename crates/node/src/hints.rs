@@ -22,6 +22,7 @@ const MOST_SOURCES_SAMPLED: usize = 16;
 const SAMPLE_LINES: u64 = 100;
 /// Of the lines whose fields one further search keeps, at many times their size.
 const MOST_BYTES_SAMPLED: usize = 2 << 20;
+const MOST_ORIGINS: usize = 8;
 /// Comparing two names takes the product of their lengths.
 const MOST_BYTES_OF_A_NAME: usize = 200;
 /// For each further search: about a core-second.
@@ -80,6 +81,15 @@ fn followed_up(
         Some((event, (events, follow_up)))
     };
     stream::unfold((events, Some(Box::new(follow_up))), next).fuse().boxed()
+}
+
+/// The tests of `@source` and `@file` that exclude nothing.
+fn wanted_origins<'a>(condition: &'a Expr, wanted: &mut Vec<&'a Expr>) {
+    match condition {
+        Expr::And(terms) | Expr::Or(terms) => terms.iter().for_each(|term| wanted_origins(term, wanted)),
+        Expr::Not(_) => {}
+        Expr::Leaf(_) => wanted.push(condition),
+    }
 }
 
 struct FollowUp {
@@ -152,11 +162,37 @@ impl FollowUp {
         with_open_edges(&self.query.filter, &mut loosened);
         let about_edges =
             loosened.into_iter().map(|(term, loose)| timeout(PATIENCE, self.about_edge(term, loose)));
-        let (about_fields, about_edges) = tokio::join!(
+        let mut origins = Vec::new();
+        self.query.origins.iter().for_each(|condition| wanted_origins(condition, &mut origins));
+        let about_origins =
+            origins.into_iter().take(MOST_ORIGINS).map(|it| timeout(PATIENCE, self.about_origin(it)));
+        let (about_origins, about_fields, about_edges) = tokio::join!(
+            join_all(about_origins.collect::<Vec<_>>()),
             join_all(about_fields.collect::<Vec<_>>()),
             join_all(about_edges.collect::<Vec<_>>())
         );
-        habits.into_iter().chain(about_fields.into_iter().chain(about_edges).flatten().flatten()).collect()
+        habits
+            .into_iter()
+            .chain(about_origins.into_iter().chain(about_fields).chain(about_edges).flatten().flatten())
+            .collect()
+    }
+
+    async fn about_origin(&self, test: &Expr) -> Option<String> {
+        let request = SearchRequest {
+            query: test.to_string(),
+            limit: Some(1),
+            fields: false,
+            max_scan_bytes: Some(MOST_BYTES_SCANNED),
+            ..self.request.clone()
+        };
+        let is_empty = async |event| matches!(event, Event::Summary(it) if it.lines == 0 && it.uncovered.iter().all(|gap| self.uncovered.contains(gap)));
+        let fits_nothing = match self.searcher.search(request).await {
+            Ok(events) => events.any(is_empty).await,
+            Err(error) => matches!(error, spoor_search::SearchError::NotFound(_)),
+        };
+        fits_nothing.then(|| {
+            format!("`{test}` fits nothing that was searched. `=` needs the whole name, which for a file is its path within its source, and `:` a part.")
+        })
     }
 
     async fn about_edge(&self, term: &Expr, loose: Expr) -> Option<String> {

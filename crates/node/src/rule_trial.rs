@@ -21,6 +21,8 @@ pub struct RuleTrial {
     drafts: Vec<Rule>,
     /// The rules whose alerts the drafts decide.
     shown: BTreeSet<String>,
+    /// The samples with text that could not be decoded.
+    garbled: Vec<String>,
 }
 
 /// Every rule of a YAML text, or the first reason for refusing one.
@@ -75,7 +77,14 @@ impl RuleTrial {
         let name = source.or(named).unwrap_or_else(|| "sample".to_owned());
         let source =
             Source { id: SourceId(0), name, url: String::new(), added_at: Timestamp::default(), settings };
-        Self { trial: Trial::new(&rules, &source), shown: rules.decided_by(&drafts), rules, source, drafts }
+        Self {
+            trial: Trial::new(&rules, &source),
+            shown: rules.decided_by(&drafts),
+            rules,
+            source,
+            drafts,
+            garbled: Vec::new(),
+        }
     }
 
     pub(crate) fn limit_memory(&mut self, memory: Reservation) {
@@ -99,10 +108,17 @@ impl RuleTrial {
                 found(describe(finding))
             }
         });
-        match read.with_context(|| format!("cannot read {name}"))?.unreadable {
+        let summary = read.with_context(|| format!("cannot read {name}"))?;
+        self.garbled.extend((summary.garbled_records > 0).then(|| name.to_owned()));
+        match summary.unreadable {
             Some(cause) => bail!("cannot read the end of {name}: {cause}"),
             None => Ok(()),
         }
+    }
+
+    /// Whether text that could not be decoded may hold a match.
+    pub fn is_partial(&self) -> bool {
+        !self.garbled.is_empty()
     }
 
     /// The rules that no record reached, which are therefore untested.
@@ -138,7 +154,14 @@ impl RuleTrial {
                     .then(|| format!("A saved correlation counts `{id}`, so it raises no alert by itself.")),
             }
         };
-        self.drafts.iter().flat_map(|rule| note(rule).into_iter().chain(rule.hints())).collect()
+        let garbled = self.garbled.iter().map(|name| {
+            format!("Some text of {name} could not be decoded, so a match may be missed; save it as UTF-8.")
+        });
+        self.drafts
+            .iter()
+            .flat_map(|rule| note(rule).into_iter().chain(rule.hints()))
+            .chain(garbled)
+            .collect()
     }
 }
 

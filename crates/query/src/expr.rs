@@ -173,6 +173,17 @@ pub enum UrlPart {
 }
 
 impl Test {
+    /// For an address or a network, as it is written.
+    pub fn of_network(text: &str, whole: bool) -> Option<Self> {
+        let network = Network::parse(text)?;
+        // Lists of reserved networks have `::ffff:0:0/96`. They mean that spelling, and not all of IPv4.
+        if text.contains(':') && Some(network) == Network::parse("0.0.0.0/0") {
+            let start = if whole { r"^\[?" } else { "(?:^|[^0-9a-f:])" };
+            return Some(Self::Regex(format!("(?i){start}(?:[0:]*::[0:]*|(?:0+:){{5}})ffff:[0-9a-f]+[.:]")));
+        }
+        Some(Self::Network { network, whole })
+    }
+
     /// Without what says which text it reads.
     pub(crate) fn of_text(&self) -> &Self {
         match self {

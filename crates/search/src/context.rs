@@ -61,6 +61,15 @@ impl Searcher {
                 None if around.is_some() => return Err(SearchError::LineGone(request.file)),
                 None => None,
             };
+        } else if request.raw.is_none()
+            && request.gone.is_none()
+            && self.fits_several_lines(&request, started).await?
+        {
+            return Err(SearchError::Invalid(format!(
+                "`{}` and a log that was rotated from it each have such a line; say which with `--raw`, \
+                 or `--gone=false` for the present file (`raw` and `gone` in the API)",
+                request.file
+            )));
         }
         let ContextRequest { source, file, record, .. } = &request;
         let absent =
@@ -199,20 +208,26 @@ impl Searcher {
     ) -> Result<Option<(Place, Found)>, SearchError> {
         // What surrounds a title or a header is taken to be the start of its file.
         let record = if request.record >= FIRST_ASIDE { 1 } else { request.record };
-        let (id, records, whole_file) = match entry.outcome {
-            FileOutcome::Indexed { records, time, .. } if (1..=records).contains(&record) => {
-                (entry.file.id, records, time)
-            }
-            _ => return Ok(None),
-        };
-        let wanted = record.saturating_sub(request.before).max(1)..records.min(record + request.after) + 1;
-        let near = request.time.map(|time| TimeRange { from: time.minus(NEAR), to: time.plus(NEAR) });
+        let FileOutcome::Indexed { records, time: whole_file, .. } = entry.outcome else { return Ok(None) };
+        // What remains of a text counts only its own lines, but they keep their numbers.
+        let may_be_rest = entry.facts.gone || entry.name() != entry.file.key;
+        let (id, highest) = (entry.file.id, if may_be_rest { FIRST_ASIDE - 1 } else { records });
+        if !(1..=highest).contains(&record) {
+            return Ok(None);
+        }
+        let wanted = record.saturating_sub(request.before).max(1)..highest.min(record + request.after) + 1;
+        let near = request
+            .time
+            .filter(|_| !may_be_rest)
+            .map(|time| TimeRange { from: time.minus(NEAR), to: time.plus(NEAR) });
         let mut around = None;
         for time in near.filter(|near| !near.covers(whole_file)).into_iter().chain([whole_file]) {
             let place =
                 Place { snapshot: ledger.snapshot().clone(), file: id, time: time.intersect(whole_file) };
             let mut found = self.find(request, &place, wanted.clone(), PIECE_BYTES, started).await?;
-            let is_whole = found.sizes.len() as u64 == wanted.end - wanted.start;
+            let end = if record > records { wanted.end } else { wanted.end.min(records + 1) };
+            let is_whole =
+                found.sizes.iter().filter(|(number, _)| *number < end).count() as u64 == end - wanted.start;
             // The source's gaps are then of other files.
             if is_whole
                 && entry.facts.cut_short.is_none()
@@ -220,14 +235,48 @@ impl Searcher {
             {
                 (summary.status, summary.uncovered) = (Status::Complete, Vec::new());
             }
-            around = Some((place, found));
+            let is_complete =
+                matches!(&found.last, Some(Event::Summary(it)) if it.status == Status::Complete);
+            let has_line = found.sizes.iter().any(|(number, _)| *number == record);
+            if may_be_rest
+                && !is_whole
+                && has_line
+                && let Some(Event::Summary(summary)) = &mut found.last
+            {
+                summary
+                    .warnings
+                    .push("Neighbours that have moved on to another version or file are left out.".into());
+            }
+            // It has moved on, has passed its retention, or was collected under the search.
+            let lacks_line =
+                !has_line && (is_complete || may_be_rest && (record > records || !found.sizes.is_empty()));
+            around = (!lacks_line).then_some((place, found));
             if is_whole {
                 break;
             }
         }
-        // It has passed its retention, or was collected under the search.
-        let is_gone = |found: &Found| matches!(&found.last, Some(Event::Summary(it)) if it.status == Status::Complete && it.lines == 0);
-        Ok(around.filter(|(_, found)| !is_gone(found)))
+        Ok(around)
+    }
+
+    /// By number and time, under the file's name and those that rotation may have given it.
+    async fn fits_several_lines(
+        &self,
+        request: &ContextRequest,
+        started: Instant,
+    ) -> Result<bool, SearchError> {
+        let Some(time) = request.time else { return Ok(false) };
+        let records = request.record..request.record.saturating_add(1);
+        let question = Question::context(&self.local, request, None, records, TimeRange::at(time));
+        let (mut events, mut first) = (self.ask(question, started).await?, None);
+        while let Some(event) = events.next().await {
+            if let Event::Line(line) = event
+                && is_rotation_of(&request.file, &line.file)
+                && *first.get_or_insert_with(|| line.raw.clone()) != line.raw
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// A rotated log keeps its folder, and each line its number and its time. In a rewritten one a line may have

@@ -65,17 +65,32 @@ pub struct Cursor {
     pub snapshot: Seq,
     /// The last line sent.
     pub last: Position,
+    /// It follows the rest, where nodes of format 4 pass over it. Their cursors lack it.
+    #[serde(skip)]
+    pub carried: Carried,
+}
+
+/// What later pages need of the first, and could not work out again.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Carried {
+    /// A client may reckon it from the present.
+    pub from: Option<Timestamp>,
+    /// Those that no page has named yet. The catalog knows only the present ones.
+    pub gaps: Vec<(SourceId, TimeRange)>,
 }
 
 /// Sealed, since a snapshot's number tells how busy the sources are that the caller may not see. The seal
 /// covers the query, so a cursor cannot continue another one by mistake.
 impl Cursor {
     pub fn encode(&self, query: &str, key: &[u8; 32]) -> String {
-        seal(postcard::to_stdvec(self).expect("a cursor always encodes"), query, key)
+        seal(postcard::to_stdvec(&(self, &self.carried)).expect("a cursor always encodes"), query, key)
     }
 
     pub fn decode(text: &str, query: &str, key: &[u8; 32]) -> Result<Self, SearchError> {
-        let cursor = unseal(text, query, key).and_then(|bytes| postcard::from_bytes(&bytes).ok());
+        let cursor = unseal(text, query, key).and_then(|bytes| {
+            let (cursor, rest) = postcard::take_from_bytes(&bytes).ok()?;
+            Some(Self { carried: postcard::from_bytes(rest).unwrap_or_default(), ..cursor })
+        });
         cursor.ok_or_else(|| SearchError::Invalid("the cursor does not come from this query".into()))
     }
 }

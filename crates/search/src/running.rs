@@ -80,7 +80,11 @@ impl Running {
 
     pub async fn ask_all(&self, request: &Request) -> Queries {
         let (me, members) = (&self.catalog.me().address, self.catalog.members());
-        let others: Vec<_> = members.iter().map(|it| it.address.clone()).filter(|it| it != me).collect();
+        // A node that is cut off from the others still answers its clients.
+        let silent = timeout(ANSWER_WITHIN, self.catalog.silent_nodes()).await.unwrap_or_default();
+        let nodes =
+            members.iter().map(|it| it.address.clone()).chain(silent.into_iter().map(|(node, _)| node));
+        let others = std::collections::BTreeSet::from_iter(nodes.filter(|it| it != me));
         let ask = |node: NodeAddress| async move {
             let reply =
                 timeout(ANSWER_WITHIN, call::<_, Vec<_>>(&*self.transport, &node, SERVICE, request)).await;

@@ -13,7 +13,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::admission::{Admission, Ticket};
 use crate::coordinator::{Cover, Events, Gather, Outlet, Question, answer};
-use crate::job::Goal;
 use crate::local_node::{LocalNode, SERVICE};
 use crate::metrics::Counters;
 use crate::reading::{Readers, Turn};
@@ -38,6 +37,15 @@ pub struct Searcher {
 pub struct Reservation(Claim);
 
 impl Reservation {
+    /// Unlike [`Self::hold`], it tells what others have left no room for from what would never fit.
+    pub fn hold_body(&mut self, bytes: usize) -> Result<(), SearchError> {
+        let too_large = "it needs more memory than the node has for searches; send or ask for less at once, or raise `--search-memory`";
+        self.0.hold(bytes).map_err(|OverBudget| match self.0.could_hold_when_idle(bytes) {
+            true => SearchError::Overloaded,
+            false => SearchError::TooLarge(too_large.into()),
+        })
+    }
+
     pub fn hold(&mut self, bytes: usize) -> Result<(), SearchError> {
         let too_large = "it needs more memory than the node has left; choose a shorter time range";
         self.0.hold(bytes).map_err(|OverBudget| SearchError::TooLarge(too_large.into()))
@@ -167,7 +175,7 @@ impl Searcher {
             query: query.to_string(),
             index: plans.join("\n"),
             must_scan: question.must_scan,
-            counted_from_index: matches!(question.goal, Goal::Aggregate { counted_address: Some(_), .. }),
+            counted_from_index: selection.is_counted_from_index,
             sources: selection.sources.values().map(|source| source.name.to_string()).collect(),
             segments_pruned: if selection.confined { 0 } else { pruned as u64 },
             lookups: if selection.confined {

@@ -268,7 +268,7 @@ fn test(
         let modified = jiff::Timestamp::try_from(file.metadata()?.modified()?)?;
         trial.read(&path.to_string_lossy(), modified.into(), file, &mut show)?;
     }
-    let unfed = trial.unfed();
+    let (unfed, is_partial) = (trial.unfed(), trial.is_partial());
     trial.notes().iter().for_each(|it| note(it));
     trial.finish()?.for_each(show);
     printed?;
@@ -280,7 +280,7 @@ fn test(
             unfed.len()
         ));
     }
-    if is_any_refused {
+    if is_any_refused || is_partial && matches == 0 {
         return Ok(EXIT_PARTIAL.into());
     }
     Ok(if matches == 0 { EXIT_NO_MATCH.into() } else { ExitCode::SUCCESS })

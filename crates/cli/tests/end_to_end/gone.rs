@@ -108,3 +108,15 @@ async fn the_context_of_a_gone_line_is_never_that_of_a_present_one_with_its_numb
     user.ok(&["source", "dismiss", "logs", "app.log"]).await;
     assert_eq!(context(&["1", "--gone"]).await.code, 2);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_that_was_cut_out_of_its_log_is_shown_with_no_strangers() {
+    let user = User::new().await;
+    let line = |n: u32| format!("2026-03-01T10:00:{n:02}Z accepted password for user{n}x");
+    for cut in [0, 30] {
+        user.land("auth.log", String::from_iter((1..60).filter(|&n| n != cut).map(|n| line(n) + "\n"))).await;
+    }
+    let ran = user.run(&["context", "logs", "auth.log", "30", "--time=2026-03-01T10:00:30Z", "--gone"]).await;
+    assert_eq!(ran.out.trim(), line(30), "{}", ran.err);
+    assert!(ran.err.contains("left out"), "{}", ran.err);
+}

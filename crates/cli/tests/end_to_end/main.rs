@@ -1,5 +1,6 @@
 //! Real `spoor` processes, judged by an oracle that shares no code with them.
 
+mod answers;
 mod buckets;
 mod cases;
 mod changes;

@@ -22,3 +22,15 @@ fn json_lines_are_also_described_as_text_and_never_taken_for_a_refusal() {
     }
     assert!(streams >= 10);
 }
+
+#[test]
+fn every_setting_is_described() {
+    let description: Value =
+        serde_json::from_str(include_str!("../../../node/src/api/openapi.json")).unwrap();
+    let described = &description["components"]["schemas"]["Settings"]["properties"];
+    // Unlike the settings themselves, the refusal of an unknown one names even those that are unset.
+    let refusal = serde_json::from_str::<spoor_model::SourceSettings>(r#"{"?": 1}"#).unwrap_err().to_string();
+    let settings = Vec::from_iter(refusal.split('`').skip(3).step_by(2));
+    assert!(settings.len() > 5, "{refusal}");
+    assert_eq!(settings.into_iter().find(|name| described.get(name).is_none()), None);
+}

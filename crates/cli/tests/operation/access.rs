@@ -342,3 +342,94 @@ async fn the_scans_of_a_limited_tokens_backtest_share_its_limit() {
 async fn the_indexed_searches_of_a_limited_tokens_backtest_share_its_limit() {
     assert!(!passes_the_scan_limit("user=eve").await);
 }
+
+/// With the sources `web` and `payroll`. Gives an administrator's token too, and one for `web`.
+async fn with_a_limited_token(scratch: &std::path::Path) -> (Cluster, String, String) {
+    let cluster = Cluster::start(setup(scratch), 1).await.unwrap();
+    add_log(&cluster, "web", "2026-03-01T00:00:00Z user=visitor\n").await;
+    add_log(&cluster, "payroll", "2026-03-01T00:00:00Z user=clerk\n").await;
+    cluster.wait_until_indexed().await.unwrap();
+    let admin = create_token(&cluster, &["ada", "--role", "admin"]).await;
+    let limited = create_token(&cluster, &["desk", "--source=web", "--token", &admin]).await;
+    (cluster, admin, limited)
+}
+
+#[tokio::test]
+async fn a_token_s_rights_do_not_pass_to_a_later_source_of_the_same_name() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (cluster, admin, limited) = with_a_limited_token(scratch.path()).await;
+    let payroll = cluster.setup.logs.join("payroll");
+    for args in [&["remove", "web"][..], &["remove", "payroll"], &["add", "web", payroll.to_str().unwrap()]] {
+        cluster.run(&[&["source"], args, &["--token", &admin]].concat()).await.unwrap();
+    }
+    cluster.run(&["status", "--wait", "--token", &admin]).await.unwrap();
+    for (token, sees) in [(admin, true), (limited, false)] {
+        let ran = cluster.try_run(&["search", "clerk", "--token", &token]).await.unwrap();
+        assert_eq!((!ran.stdout.is_empty(), ran.status.code()), (sees, Some(if sees { 0 } else { 2 })));
+    }
+}
+
+#[tokio::test]
+async fn a_limited_token_waits_only_for_its_own_sources() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (cluster, _, limited) = with_a_limited_token(scratch.path()).await;
+    std::fs::rename(cluster.setup.logs.join("payroll"), cluster.setup.logs.join("away")).unwrap();
+    assert!(!cluster.run(&["status", "--wait", "--token", &limited]).await.unwrap().contains("payroll"));
+}
+
+#[tokio::test]
+async fn a_limited_token_is_not_told_of_the_files_that_its_source_leaves_to_others() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (cluster, admin, limited) = with_a_limited_token(scratch.path()).await;
+    cluster.run(&["source", "set", "web", "--include=a.log", "--token", &admin]).await.unwrap();
+    std::fs::write(cluster.setup.logs.join("web/other.log"), "x\n").unwrap();
+    for (token, skipped) in [(admin, 1), (limited, 0)] {
+        let (_, status) =
+            request(cluster.client(0).url(), Some(&token), "GET /api/v1/status?wait=true", Value::Null).await;
+        assert_eq!(status.matches(r#""files_skipped":1"#).count(), skipped, "{status}");
+    }
+}
+
+#[tokio::test]
+async fn an_outline_takes_a_limited_token_s_pattern_of_sources() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (cluster, _, limited) = with_a_limited_token(scratch.path()).await;
+    let asked = json!({ "query": "a", "sources": ["w*"] });
+    assert_eq!(request(cluster.client(0).url(), Some(&limited), "POST /api/v1/outline", asked).await.0, 200);
+}
+
+#[tokio::test]
+async fn statistics_do_not_tell_that_another_user_has_run_the_same_hunt() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (cluster, admin, _) = with_a_limited_token(scratch.path()).await;
+    let reader = create_token(&cluster, &["jdoe", "--token", &admin]).await;
+    for token in [admin, reader] {
+        let (_, answer) = request(
+            cluster.client(0).url(),
+            Some(&token),
+            "POST /api/v1/search",
+            json!({ "query": "visitor" }),
+        )
+        .await;
+        let summary: Value = serde_json::from_str(answer.lines().last().unwrap()).unwrap();
+        assert_eq!(summary["stats"]["blocks"], 1);
+    }
+}
+
+#[tokio::test]
+async fn the_list_of_queries_names_a_node_that_has_fallen_silent() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    let follower = spoor_lab::harness::Node::start(&cluster.setup).await.unwrap();
+    let server = cluster.client(0).url().to_owned();
+    let get = async |path: &str| request(&server, None, &format!("GET /api/v1/{path}"), Value::Null).await.1;
+    let has = async |nodes: usize, silent: usize| {
+        let status: Value = serde_json::from_str(&get("status").await).unwrap();
+        let counts = ["nodes", "silent_nodes"].map(|it| status[it].as_array().unwrap().len());
+        Ok((counts == [nodes, silent]).then_some(()))
+    };
+    wait_for("both are members", Duration::from_secs(120), || has(2, 0)).await.unwrap();
+    drop(follower);
+    wait_for("one is silent", Duration::from_secs(120), || has(1, 1)).await.unwrap();
+    assert!(get("queries").await.contains("error"));
+}

@@ -44,3 +44,15 @@ async fn an_empty_list_of_sources_is_refused() {
         assert!(status == 400 && text.contains("`sources` is empty"), "{call}: {status} {text}");
     }
 }
+
+#[tokio::test]
+async fn a_body_that_no_idle_node_could_hold_is_not_worth_retrying() {
+    let scratch = tempfile::tempdir().unwrap();
+    let mut setup = crate::setup(scratch.path());
+    setup.node_args.push("--search-memory=64MiB".into());
+    let cluster = Cluster::start(setup, 1).await.unwrap();
+    // It passes the bound only with its last bytes, so that the refusal does not cut off the upload.
+    let list = json!({ "list": "a".repeat((16 << 20) - 10) });
+    let (status, refusal) = crate::request(cluster.client(0).url(), None, "POST /api/v1/sweep", list).await;
+    assert_eq!(status, 422, "{refusal}");
+}

@@ -1,14 +1,14 @@
 // The alerts view: each recorded match, with its evidence and how far its delivery has come.
 
 import { AlertFeed, lister } from "./alert-feed.js";
-import { call, list as listOf } from "./api.js";
+import { call, list as listOf, mayPass } from "./api.js";
 import { arrange, button, fill, h, row, select, showFailure, update } from "./dom.js";
 import { count, counted, text, time } from "./format.js";
 import { evidence, timeOf } from "./line.js";
 import { readings } from "./readings.js";
 import { RecentAlerts } from "./recent-alerts.js";
 import { go, link } from "./route.js";
-import { watchStatus } from "./status.js";
+import { watchStatus, whenNodeAnswers } from "./status.js";
 
 const PAGE_ALERTS = 200;
 const TITLES_OFFERED_MAX = 10;
@@ -212,10 +212,21 @@ export function alertsView(main, params, signal) {
 function showAlert(main, id, signal) {
   const body = h("div", "scroll");
   fill(main, h("div", "bar outcome", h("a", { href: link("alerts") }, "All alerts")), body);
-  call(`alerts/${encodeURIComponent(id)}`, { signal }).then(
-    (alert) => fill(body, Object.assign(withDelivery(alertRow(alert), alert, false), { open: true })),
-    showFailure(body),
-  );
+  /** @type {HTMLElement | undefined} */
+  let shown;
+  const read = () =>
+    call(`alerts/${encodeURIComponent(id)}`, { signal }).then(
+      (alert) => {
+        if (!shown) fill(body, (shown = Object.assign(alertRow(alert), { open: true })));
+        withDelivery(shown, alert, false);
+        if (isPending(alert)) whenNodeAnswers(read, signal);
+      },
+      (error) => {
+        if (!shown) showFailure(body)(error);
+        if (mayPass(error)) whenNodeAnswers(read, signal);
+      },
+    );
+  read();
 }
 
 /** A rule that does not exist has no alerts, which must not look like a quiet one. @param {Record<string, string>} state @param {AbortSignal} signal */
@@ -233,6 +244,13 @@ async function explainEmpty(state, signal) {
     titled
       .slice(0, TITLES_OFFERED_MAX)
       .map(({ id, title }) => h("div", {}, h("a", { href: link("alerts", { ...state, rule: id }) }, title))),
+    titled.length > TITLES_OFFERED_MAX &&
+      h("div", "", `and ${count(titled.length - TITLES_OFFERED_MAX)} more`),
+    h(
+      "a",
+      { href: link("alerts", { ...state, rule: undefined, words: state.rule }) },
+      "Look for this text in all alerts, those of removed rules too",
+    ),
   );
 }
 
@@ -244,7 +262,7 @@ function withDelivery(element, alert, isKnown) {
   const states = Object.entries(alert.delivery ?? {});
   const delivery =
     states.map(([name, state]) => `${name}: ${state}`).join(", ") ||
-    (isKnown && (alert.historical ? "withheld" : "no destination"));
+    (isKnown && (alert.historical ? "withheld" : "no current destination"));
   update(
     /** @type {Element} */ (element.querySelector(".delivery")),
     h("span", isPending(alert) ? "warn" : "quiet", delivery),

@@ -26,6 +26,9 @@ export class Refusal extends Error {
 /** The node did not answer, or broke off. */
 export class Unreachable extends Error {}
 
+/** Whether asking again may help. @param {unknown} error */
+export const mayPass = (error) => !(error instanceof Refusal) || error.status >= 500 || error.status === 429;
+
 /** This is how `fetch` and its streams report a lost connection. @param {unknown} error @returns {never} */
 function rethrow(error) {
   throw error instanceof TypeError ? new Unreachable("The node did not answer, or broke off.") : error;

@@ -104,7 +104,8 @@ async function showUser() {
   const limit = sources ? `, only ${sources.join(", ")}` : "";
   Object.assign(find("#user"), { textContent: `${name} (${role}${limit})`, hidden: false });
   find("#user").onclick = () => {
-    sessionStorage.removeItem("token");
+    sessionStorage.clear();
+    history.replaceState(null, "", location.pathname);
     location.reload();
   };
 }

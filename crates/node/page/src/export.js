@@ -9,7 +9,7 @@ const LINES_MAX = 1_000_000;
 const GAPS_SHOWN_MAX = 10;
 const QUERY_CHARACTERS_SHOWN = 60;
 
-/** @typedef {{path: string, body: {query?: string, list?: string}, columns?: string[]}} Question `columns` are those of its rows */
+/** @typedef {{path: string, body: {query?: string, list?: string, to?: string}, columns?: string[]}} Question `columns` are those of its rows */
 
 /** A leading quote makes a spreadsheet show a cell instead of computing it. @param {unknown} value */
 function csvCell(value) {
@@ -49,14 +49,14 @@ function csv(columns, rows, lacking) {
   ];
 }
 
-/** @param {() => Question} question */
-export function exportButtons(question) {
+/** @param {() => Question} question @param {() => Promise<string | undefined>} end of the answer that is shown */
+export function exportButtons(question, end) {
   /** @param {"csv" | "jsonl"} format */
   const start = (format) => () => {
     const asked = question();
     const name = (asked.body.query ?? asked.body.list ?? "").slice(0, QUERY_CHARACTERS_SHOWN);
-    inBackground(JSON.stringify([format, asked]), `Exporting “${name}”`, (signal, onProgress) =>
-      exportAnswer(format, asked, signal, onProgress),
+    inBackground(JSON.stringify([format, asked]), `Exporting “${name}”`, async (signal, onProgress) =>
+      exportAnswer(format, { ...asked, body: { ...asked.body, to: await end() } }, signal, onProgress),
     );
   };
   return [button("Export CSV", start("csv"), "export"), button("JSON", start("jsonl"), "export")];
@@ -69,7 +69,7 @@ export function exportButtons(question) {
 async function exportAnswer(format, { path, body: request, columns: ofRows }, signal, onProgress) {
   /** @type {string[][]} */
   const [rows, notSearched] = [[], []];
-  let columns = ofRows?.length
+  const columns = ofRows?.length
     ? ofRows
     : Object.keys(cells({ type: path === "search" ? "line" : "indicator" }));
   const body = path === "search" ? { ...request, limit: LINES_MAX } : request;
@@ -78,8 +78,8 @@ async function exportAnswer(format, { path, body: request, columns: ofRows }, si
     const isNotSearched = ["rejected", "skipped"].includes(event.type);
     if (isNotSearched) notSearched.push(`${event.text ?? event.indicator}: ${event.reason}`);
     if (!["line", "row", "indicator"].includes(event.type) && !(isNotSearched && format === "jsonl")) return;
-    if (!rows.length) columns = Object.keys(cells(event));
-    rows.push(format === "csv" ? csvRow(Object.values(cells(event))) : `${JSON.stringify(event)}\n`);
+    const values = /** @type {Record<string, unknown>} */ (cells(event));
+    rows.push(format === "csv" ? csvRow(columns.map((name) => values[name])) : `${JSON.stringify(event)}\n`);
   });
   // Any smaller limit is the query's own.
   const isCut = summary.lines >= LINES_MAX && missing(summary).length < summary.uncovered.length;

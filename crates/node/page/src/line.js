@@ -10,6 +10,8 @@ const ROW_CHARACTERS = 400;
 const RECORD_MAX = 1e12;
 const NEIGHBOUR_CHARACTERS = 4000;
 const LEAD_CHARACTERS = 50;
+const NARROW_LEAD_CHARACTERS = 12;
+const WIDE_PIXELS = 1400;
 const HIGHLIGHTED_CHARACTERS_MAX = 100_000;
 
 /** @typedef {import("./highlight.js").Finder | null} Finder */
@@ -30,7 +32,8 @@ function highlighted(text, places) {
 function excerpt(raw, finder) {
   const places = placesIn(raw, finder);
   const first = places[0]?.[0] ?? 0;
-  const from = first > 2 * LEAD_CHARACTERS ? first - LEAD_CHARACTERS : 0;
+  const lead = innerWidth < WIDE_PIXELS ? NARROW_LEAD_CHARACTERS : LEAD_CHARACTERS;
+  const from = first > 2 * lead ? first - lead : 0;
   const shown = places.filter(([start]) => start < from + ROW_CHARACTERS);
   const text = raw.slice(from, from + ROW_CHARACTERS);
   return [

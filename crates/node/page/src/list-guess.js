@@ -32,6 +32,10 @@ const hasOperator = (line) => OPERATOR_AT_AN_END.test(line) || EXCLUSION.test(li
 /** The lines of one quoted value are no list. @param {string} text */
 export const withValuesOnOneLine = (text) => text.replace(/"[^"]*"/g, (it) => it.replace(/[\r\n\t]/g, " "));
 
+/** The same for only those that a field is tested for, which no stray quote in a list makes. @param {string} text */
+export const withFieldValuesOnOneLine = (text) =>
+  text.replace(/=(text\()?("[^"]*"\*?)+/g, withValuesOnOneLine);
+
 /** Whether it may have been meant as a list, however it was run. @param {string} text */
 export function mayBeList(text) {
   return linesOf(text).filter((line) => INDICATOR.test(line) && !hasOperator(line)).length > 1;

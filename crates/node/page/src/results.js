@@ -1,6 +1,6 @@
 // An answer as it streams in: its lines or rows, its progress, and what it did not cover.
 
-import { answer, call, missing, needsScan, Refusal, Unreachable } from "./api.js";
+import { answer, call, mayPass, missing, needsScan, Refusal, Unreachable } from "./api.js";
 import { button, fill, h, sentence, showFailure, table } from "./dom.js";
 import {
   bytes,
@@ -109,8 +109,7 @@ export class Results {
       showFailure(failure)(/** @type {Error} */ (error));
       this.#showNotices(...failure.childNodes);
       if (error instanceof Refusal && error.details.cost) this.#offerScan(retry, error.details.cost);
-      if (!(error instanceof Refusal) || error.status >= 500)
-        this.outcome.append(" ", button("Try again", retry));
+      if (mayPass(error)) this.outcome.append(" ", button("Try again", retry));
       if (error instanceof Unreachable) whenNodeAnswers(retry, signal);
       return null;
     }
@@ -288,11 +287,13 @@ export class Results {
   #notSearchedNotice({ text, indicator, query, reason, columns }) {
     if (columns) {
       const offer = (/** @type {string} */ column) =>
-        button(column, () => go("search", { ...this.state, as: "list", column }));
+        button(column === "remarks" ? "the entries alone" : column, () =>
+          go("search", { ...this.state, as: "list", column: column === "remarks" ? "1" : column }),
+        );
       return h(
         "div",
         "warn",
-        `Not searched: ${text}. Sweep a column: `,
+        `Not searched: ${columns.join() === "remarks" ? "the remarks beside the entries" : text}. Sweep a column: `,
         h("span", "values", columns.map(offer)),
       );
     }
@@ -317,7 +318,7 @@ export class Results {
   }
 
   #showRows() {
-    const columns = Object.keys(this.#rows[0]);
+    const columns = this.outline?.columns ?? Object.keys(this.#rows[0]);
     const fields = this.outline?.field_columns ?? [];
     this.#showTable(columns, this.#rows, (values) =>
       columns.map((column) =>

@@ -1,6 +1,7 @@
 // Rule text that is not saved yet. It is kept with the tab, like the token, so no click or reload loses it.
 
-const KEY = "rule-drafts";
+/** Whoever signs in after a token is revoked may not see its sources. */
+const KEY = `rule-drafts ${sessionStorage.getItem("token")}`;
 
 /**
  * @typedef {{text: string, address: Record<string, string>, edited: import("./rule-saving.js").Saved[]}} Draft

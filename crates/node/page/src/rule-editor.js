@@ -1,6 +1,6 @@
 // Edits a rule: tests it on a sample, backtests it and saves it.
 
-import { call, list, Refusal } from "./api.js";
+import { call, list, mayPass, Refusal } from "./api.js";
 import { button, fill, h, moreButton, select, sentence, showFailure, table } from "./dom.js";
 import { count, text as valueText, time } from "./format.js";
 import { Results } from "./results.js";
@@ -8,6 +8,7 @@ import { go, link } from "./route.js";
 import { drafts, keepDraft } from "./rule-drafts.js";
 import { isSaved, planOf, readRule, RuleSaving, silencing, unsilencing } from "./rule-saving.js";
 import { requestScope, scopeControls } from "./scope.js";
+import { whenNodeAnswers } from "./status.js";
 
 const BACKTEST_LINES = 200;
 
@@ -21,6 +22,7 @@ function draft(params) {
   return [
     ...lines,
     ...(sources ? [`sources: ${JSON.stringify(sources)}`] : []),
+    ...(params.has("counts") ? ["window: 10m"] : []),
     `query: ${JSON.stringify(params.get("query"))}`,
     "",
   ].join("\n");
@@ -63,12 +65,13 @@ export function editor(params, signal, onChange) {
     placeholder: "Sample log lines to test it on",
   });
   const output = h("div", { className: "scroll", role: "status" });
-  const scope = scopeControls(new URLSearchParams({ last: "720" }), signal, () => {
-    // It would stand under a range that it is not of.
+  /** It would stand under a range or a text that it is not of. */
+  function dropBacktest() {
     if (!output.querySelector(".outcome")) return;
     backtesting.abort();
     fill(output);
-  });
+  }
+  const scope = scopeControls(new URLSearchParams({ last: "720" }), signal, dropBacktest);
   const saving = new RuleSaving();
   /** As it was opened or last saved. */
   let baseline = text.value;
@@ -87,20 +90,31 @@ export function editor(params, signal, onChange) {
     unsaved.edited.forEach((rule) => saving.edited.set(rule.id, rule));
     [text.value, text.disabled, baseline] = [unsaved.text, false, unsaved.edited[0]?.text ?? baseline];
     fill(output, h("div", "said warn", "This is your edit, which is not saved yet."));
-  } else if (id)
-    readRule(id, signal)
-      .then((rule) => {
+  } else if (id) open(id);
+  /** @param {string} id */
+  function open(id) {
+    readRule(id, signal).then(
+      (rule) => {
         saving.edited.set(rule.id, rule);
-        text.value = rule.text;
+        [text.value, text.disabled] = [rule.text, false];
         baseline = text.value;
         const matched = params.get("matched") ?? rule.version;
         const other = `The alert was raised by version ${matched}, whose text is not kept. This is version ${rule.version}.`;
         fill(output, Number(matched) !== rule.version && h("div", "said warn", other));
-      }, showFailure(output))
-      .finally(() => (text.disabled = false));
+        showTop();
+      },
+      (error) => {
+        showFailure(output)(error);
+        if (mayPass(error)) return whenNodeAnswers(() => open(id), signal);
+        text.disabled = false;
+        showTop();
+      },
+    );
+  }
   text.oninput = () => {
     // It was said of another text.
-    output.querySelectorAll(".said.good").forEach((said) => said.remove());
+    output.querySelectorAll(".said.good, .tested").forEach((said) => said.remove());
+    dropBacktest();
     keep();
   };
 
@@ -113,8 +127,11 @@ export function editor(params, signal, onChange) {
 
   async function test() {
     const body = { text: text.value, sample: sample.value, source: source.value || undefined };
-    fill(output, ...testOutcome(await call("rule-tests", { body, signal })));
+    const tested = await call("rule-tests", { body, signal });
+    if (body.text === text.value && body.sample === sample.value)
+      fill(output, h("div", "tested", ...testOutcome(tested)));
   }
+  sample.oninput = source.onchange = () => output.querySelector(".tested")?.remove();
   let backtesting = new AbortController();
   async function backtest() {
     backtesting.abort();
@@ -160,6 +177,14 @@ export function editor(params, signal, onChange) {
     if (!failures.length) baseline = result.text;
     keep();
     onChange();
+    const rules = await list("rules", { signal }).catch(() => []);
+    const unfed = rules.filter(
+      (rule) => saving.edited.has(rule.id) && rule.kind !== "filter" && !rule.fed_by.length,
+    );
+    if (!failures.length)
+      output.append(
+        ...unfed.map(({ id }) => sentence("said warn", `No source feeds ${id}, so it cannot fire yet.`)),
+      );
   }
 
   /** @param {Awaited<ReturnType<RuleSaving["save"]>>} result */
@@ -202,8 +227,9 @@ export function editor(params, signal, onChange) {
       top,
       h("b", "grow", id ?? "New rule"),
       discard,
-      id && action("Remove", remove, "changes"),
-      action("Save", save, "primary changes"),
+      h("span", "quiet read-only", "Saving needs the author role."),
+      id && !text.disabled && action("Remove", remove, "changes"),
+      !text.disabled && action("Save", save, "primary changes"),
     );
   showTop();
   const trials = h(

@@ -4,7 +4,13 @@ import { answer, missing } from "./api.js";
 import { Chart } from "./chart.js";
 import { button, fill, h, moreButton } from "./dom.js";
 import { exportButtons } from "./export.js";
-import { isList, mayBeList, mayBeProse, withValuesOnOneLine } from "./list-guess.js";
+import {
+  isList,
+  mayBeList,
+  mayBeProse,
+  withFieldValuesOnOneLine,
+  withValuesOnOneLine,
+} from "./list-guess.js";
 import { queryBox } from "./query-box.js";
 import { asQuery } from "./query-text.js";
 import { Results, TABLE_ROWS_MAX } from "./results.js";
@@ -45,7 +51,7 @@ export function searchView(main, params, signal) {
   const { path, body } = isSweep ? sweep : { path: "search", body: request };
   const results = new Results(here, signal);
   const chart = new Chart(results, request, (from, to) =>
-    go("search", { ...here, last: undefined, from, to }),
+    go("search", { ...here, sources: scope.state().sources, last: undefined, from, to }),
   );
   const fields = h("aside", { className: "fields", ariaLabel: "Fields" });
   /** What the buttons above the answer export. @type {() => import("./export.js").Question} */
@@ -57,14 +63,21 @@ export function searchView(main, params, signal) {
   }
   /** For an answer that shows more than lines. @type {Promise<number | undefined> | undefined} */
   let newestLog;
+  const end = answerEnd(state, results, () => newestLog);
   const actions = h(
     "div",
     "bar outcome",
     results.outcome,
-    exportButtons(() => exported()),
-    linkButton(state, results, () => newestLog),
+    exportButtons(() => exported(), end),
+    linkButton(state, end),
   );
-  if (!isSweep) actions.append(button("Save as rule", () => go("rules", { query, sources: state.sources })));
+  const counts = () => /\|\s*(count|stats)\b/i.test(results.outline?.stages ?? "");
+  if (!isSweep)
+    actions.append(
+      button("Save as rule", () =>
+        go("rules", { query, sources: state.sources, counts: counts() ? "yes" : undefined }),
+      ),
+    );
   fill(
     main,
     bar,
@@ -95,7 +108,7 @@ export function searchView(main, params, signal) {
       const other =
         "The lines below hold all of these at once. In case this is a list, here is each by itself.";
       main.querySelector(".swept")?.remove();
-      outcome.append(...exportButtons(ofSweep));
+      outcome.append(...exportButtons(ofSweep, end));
       results.notice.after(h("div", "swept", h("div", "bar quiet", other), ...parts));
     } else {
       exported = ofSweep;
@@ -118,7 +131,7 @@ export function searchView(main, params, signal) {
     if (!outline || outline.stages) return;
     const isDoubtful = results.lines.length
       ? mayBeList(withValuesOnOneLine(query))
-      : mayBeList(query) || mayBeProse(query);
+      : mayBeList(withFieldValuesOnOneLine(query)) || mayBeProse(query);
     if (!cursor && isDoubtful) sweepToo();
     chart.update(outline, Boolean(summary.cursor));
   }
@@ -148,10 +161,11 @@ function newestTime(request, signal) {
  * @param {import("./values.js").State} state @param {Results} results
  * @param {() => Promise<number | undefined> | undefined} newestLog for an answer that shows more than lines
  */
-function linkButton(state, results, newestLog) {
+function answerEnd(state, results, newestLog) {
   const searched = Date.now();
-  /** An open range is closed, so that newer lines do not change what the link shows, once it is known where. */
-  async function end() {
+  /** An open range is closed, so that newer lines do not change a link or an export, once it is known where. */
+  return async () => {
+    if (state.to) return state.to;
     const [line] = results.lines;
     const newest = await (newestLog() ?? (line ? Date.parse(line.time) : -Infinity));
     if (!results.isAnswered || newest === undefined) return undefined;
@@ -160,18 +174,19 @@ function linkButton(state, results, newestLog) {
     return new Date(
       latest([newest > -Infinity ? newest : searched, ...missing(results).map(endOf)]) + 1,
     ).toISOString();
-  }
+  };
+}
+
+/** @param {import("./values.js").State} state @param {() => Promise<string | undefined>} end */
+function linkButton(state, end) {
   const copy = button("Copy link", async () => {
-    history.replaceState(
-      null,
-      "",
-      link("search", { ...state, last: undefined, to: state.to || (await end()) }),
-    );
-    const copied = await navigator.clipboard?.writeText(location.href).then(
+    const { href } = new URL(link("search", { ...state, last: undefined, to: await end() }), location.href);
+    const copied = await navigator.clipboard?.writeText(href).then(
       () => true,
       () => false,
     );
-    fill(copy, copied ? "Copied" : "The address bar has it");
+    if (copied) fill(copy, "Copied");
+    else prompt("Copy this link", href);
   });
   copy.disabled = Boolean(state.long);
   return copy;

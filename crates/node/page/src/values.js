@@ -34,10 +34,14 @@ function valueButton(field, value, { state, outline }) {
   const choices = [
     ["Include", refine(condition)],
     ["Exclude", refine(`NOT ${condition}`)],
-    ["Hunt everywhere", () => go("search", asQuery(hunt(shown)))],
   ];
+  if (shown.trim()) choices.push(["Hunt everywhere", () => go("search", asQuery(hunt(shown)))]);
   const label =
-    shown.length > VALUE_CHARACTERS_MAX ? `${shown.slice(0, VALUE_CHARACTERS_MAX)}…` : shown || '""';
+    shown.length > VALUE_CHARACTERS_MAX
+      ? `${shown.slice(0, VALUE_CHARACTERS_MAX)}…`
+      : shown.trim()
+        ? shown
+        : `"${shown}"`;
   return button(label, (event) => menu(/** @type {Element} */ (event.currentTarget), choices), "plain");
 }
 
@@ -72,7 +76,9 @@ export function showFields(place, lines, origin) {
     const exact = () =>
       go("search", {
         ...origin.state,
-        ...asQuery(`${origin.outline?.matching || "*"} | top 100 ${quoteField(name)}`),
+        ...asQuery(
+          `${origin.outline?.matching || "*"} | ${name === "count" ? "stats count as lines by count | sort -lines | limit 100" : `top 100 ${quoteField(name)}`}`,
+        ),
       });
     // A field whose values repeat, yet differ, tells most at a glance.
     const open = top.length > 1 && field.values.size <= field.lines / 2 && opened++ < FIELDS_OPEN;

@@ -7,6 +7,7 @@ import { test } from "node:test";
 import {
   addSource,
   folder,
+  followCopiedLink,
   jsonLines,
   land,
   notice,
@@ -115,9 +116,7 @@ test("a partial answer stays partial when it is paged or linked to", async () =>
   await press("Older lines");
   await outcome("Partial · 300 lines");
   await notice("Not covered: paged");
-  await press("Copy link");
-  await page.waitForURL(/to=/);
-  await page.reload();
+  await followCopiedLink();
   await outcome("Partial");
 });
 
@@ -176,9 +175,7 @@ test("a copied link gives the same answer, whatever the clock says", async () =>
     land("ahead", {
       [`${later}.json`]: jsonLines([{ time: new Date(Date.now() + later * 3600e3), n: "soon" }]),
     });
-    await press("Copy link");
-    await page.waitForURL(/to=/);
-    await page.reload();
+    await followCopiedLink();
     await outcome(shown);
   }
 });

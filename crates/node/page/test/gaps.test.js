@@ -5,9 +5,10 @@ import { readFileSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import {
-  BROKEN_GZIP,
   addSource,
+  BROKEN_GZIP,
   folder,
+  followCopiedLink,
   jsonLines,
   notice,
   open,
@@ -65,9 +66,7 @@ test("a partial CSV export names the source and the time that it lacks", async (
 test("a link does not end before the newest file, if that cannot be read", async () => {
   await open("search", { q: "192.0.2.1\n192.0.2.2", sources: "app" });
   await outcome("1 of 2");
-  await press("Copy link");
-  await page.getByRole("button", { name: /Copied|address bar/ }).waitFor();
-  await page.reload();
+  await followCopiedLink();
   await outcome("1 of 2");
 });
 

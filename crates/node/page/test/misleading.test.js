@@ -7,6 +7,7 @@ import { test } from "node:test";
 import {
   addSource,
   folder,
+  followCopiedLink,
   gate,
   jsonLines,
   notice,
@@ -102,9 +103,7 @@ test("a sweep that is shown beside a query is in the export and in the link", as
   await open("search", { q: "evil.example\n203.0.113.9", as: "query", sources: "app" });
   const lines = page.locator(".swept tr", { hasText: "evil.example" }).locator('[data-column="Lines"]');
   assert.equal(await lines.innerText(), "3");
-  await press("Copy link");
-  await page.waitForURL(/to=/);
-  await page.reload();
+  await followCopiedLink();
   assert.equal(await lines.innerText(), "3");
 });
 

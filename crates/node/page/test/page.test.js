@@ -8,6 +8,7 @@ import {
   addSource,
   BROKEN_GZIP,
   DESK,
+  followCopiedLink,
   jsonLines,
   open,
   outcome,
@@ -67,8 +68,7 @@ test("paging, the whole histogram, zooming and a frozen link", async () => {
   assert.ok(zoomed > 50 && zoomed < 150 && /from=2026-03.*to=2026-03/.test(page.url()), page.url());
   await open("search", { q: "ann" });
   await outcome("the newest 200 lines");
-  await press("Copy link");
-  await page.waitForURL(/to=20/);
+  await followCopiedLink();
 });
 
 test("a mistake is underlined where it is", async () => {

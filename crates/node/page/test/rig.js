@@ -44,6 +44,20 @@ export async function open(view, state = {}) {
   await page.reload();
 }
 
+export async function copyLink() {
+  await page.evaluate(() => void (navigator.clipboard.writeText = async (text) => (window.copied = text)));
+  await press("Copy link");
+  await page.getByRole("button", { name: "Copied" }).waitFor();
+  return page.evaluate(() => window.copied);
+}
+
+export async function followCopiedLink() {
+  const link = await copyLink();
+  assert.match(link, /to=20/);
+  await page.goto(link);
+  await page.reload();
+}
+
 /** @param {string} text @param {boolean} replacesAll */
 export function paste(text, replacesAll = true) {
   return page.getByLabel("Query").evaluate(

@@ -64,7 +64,7 @@ pub(crate) enum Pass {
     /// No token was needed.
     Open,
     Bootstrap,
-    /// A token's register changes only when it is revoked, or made anew after that.
+    /// A token's register changes only when it loses a source, is revoked, or is made anew after that.
     Stored(Proviso),
 }
 
@@ -221,6 +221,24 @@ impl Tokens {
         let (version, token) = stored(&*self.catalog.confirmed().await?, name)
             .ok_or_else(|| ApiError::no_such("token", name))?;
         self.save(&token.revoked(now), Some(version)).await
+    }
+
+    /// Before a removed source's name is given to another, takes it from the tokens that were made for the old one.
+    pub async fn withdraw_name(&self, source: &str, now: Timestamp) -> Result<(), ApiError> {
+        let snapshot = self.catalog.confirmed().await?;
+        if snapshot.source_named(source).is_some() {
+            return Ok(());
+        }
+        let tokens = Vec::from_iter(valid_in(&snapshot).filter_map(|it| stored(&snapshot, &it.grant.name)));
+        for (version, mut token) in tokens {
+            if token.grant.sources.as_mut().is_some_and(|sources| sources.remove(source)) {
+                // With no source, each of its searches would be an all-clear.
+                token.revoked_at =
+                    token.grant.sources.as_ref().is_some_and(BTreeSet::is_empty).then_some(now);
+                self.save(&token, Some(version)).await?;
+            }
+        }
+        Ok(())
     }
 
     pub async fn list(&self) -> Result<Vec<Listed>, ApiError> {

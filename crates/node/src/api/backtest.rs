@@ -128,7 +128,7 @@ pub(super) async fn backtest(
         }
         event
     });
-    Ok(answer(lag, events.boxed()))
+    Ok(answer(lag, crate::guesses::noted(&node, &caller, Some(&names))(events.boxed())))
 }
 
 /// What to search for. Making it can take seconds.

@@ -84,7 +84,7 @@ impl FromRequest<Arc<Node>> for Upload {
                 let message = format!("a request holds at most {} MiB", BODY_BYTES_MAX >> 20);
                 return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
             } else if body.len() > UNRESERVED_BYTES {
-                memory.hold(COPIES * body.len()).map_err(|_| SearchError::Overloaded)?;
+                memory.hold_body(COPIES * body.len())?;
             }
         }
         node.tokens.check(&caller.pass)?;
@@ -138,7 +138,7 @@ pub(super) async fn charge_answer(
         return Ok(Response::from_parts(head, body));
     };
     let mut memory = node.searcher.reserve(&caller.name);
-    memory.hold(length as usize).map_err(|_| SearchError::Overloaded)?;
+    memory.hold_body(length as usize)?;
     let bytes = axum::body::to_bytes(body, usize::MAX).await.map_err(ApiError::unavailable)?;
     Ok(Response::from_parts(head, Bytes::from_owner(Reserved { bytes, memory }).into()))
 }

@@ -28,8 +28,9 @@ pub(super) struct Outlined {
 pub(super) async fn outline(
     State(node): Shared,
     caller: Caller,
-    Input(request): Input<SearchRequest>,
+    Input(mut request): Input<SearchRequest>,
 ) -> Reply<Json<Outlined>> {
+    caller.expand_sources(&node.catalog, &mut request.sources).await?;
     let request = on_behalf_of(&caller, request)?;
     let outline = node.searcher.read_query(&request, spoor_query::outline).await?;
     let outline = outline.map_err(SearchError::Parse).map_err(ApiError::in_query(&request.query))?;

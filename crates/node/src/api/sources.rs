@@ -244,7 +244,10 @@ impl NewSource {
     pub async fn add(&self, node: &Node, caller: &Caller, checked: CheckedSource) -> Reply<Source> {
         let details = json!({ "name": self.name, "url": self.url, "settings": self.settings });
         let change = Change::record(node, caller, "source.add", details).await?;
-        let add = node.indexer.add_checked_source(checked);
+        let add = async {
+            node.tokens.withdraw_name(&self.name, node.environment.now()).await?;
+            Reply::Ok(node.indexer.add_checked_source(checked).await?)
+        };
         change.make(add, |source| json!({ "id": source.id, "url": source.url })).await
     }
 

@@ -116,7 +116,8 @@ pub(super) async fn status(
     Params(params): Params<StatusParams>,
 ) -> Reply<Json<Status>> {
     if params.wait {
-        let settled = node.draining.run_until_cancelled(node.indexer.settle()).await;
+        let settled =
+            node.draining.run_until_cancelled(node.indexer.settle_within(caller.sources.as_ref())).await;
         settled.ok_or_else(|| ApiError::unavailable("the node is stopping"))??;
     }
     Ok(Json(gather(&node, &caller).await))
@@ -173,13 +174,19 @@ pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
         if !state.unrestored(snapshot.seq()).is_empty() {
             warnings.push(format!("Lines of {name} that had expired are being indexed again."));
         }
+        let mut discovery = discovery.clone();
+        // What a source leaves out may be the files of another.
+        let settings = &state.source.settings;
+        if caller.sources.is_some() && !(settings.include.is_empty() && settings.exclude.is_empty()) {
+            (discovery.files_skipped, discovery.skipped_names) = (0, Vec::new());
+        }
         SourceHealth {
             name: state.source.name.clone(),
             url: state.source.url.clone(),
             files_to_reindex: state.files_to_reindex(),
             warnings,
             totals: state.totals,
-            discovery: discovery.clone(),
+            discovery,
         }
     };
     let total = |of: fn(&SourceTotals) -> u64| visible.values().map(|state| of(&state.totals)).sum();

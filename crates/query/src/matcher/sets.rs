@@ -126,21 +126,24 @@ fn any_stands_at(mut literals: &[Inner], text: &[u8], start: usize) -> bool {
     false
 }
 
-/// Sorted networks, none inside another.
+/// For IPv6 and for IPv4, sorted networks, none inside another.
 #[derive(Debug)]
-pub(crate) struct NetworkSet(Vec<(Address, Address)>);
+pub(crate) struct NetworkSet([Vec<(Address, Address)>; 2]);
 
 impl NetworkSet {
     pub fn new(mut networks: Vec<Network>) -> Self {
-        networks.sort_unstable();
+        networks.sort_unstable_by_key(|&network| (network.is_ipv4(), network));
         networks.dedup_by(|later, wider| wider.contains(later.first()));
-        Self(networks.into_iter().map(|network| (network.first(), network.last())).collect())
+        Self([false, true].map(|is_ipv4| {
+            networks.iter().filter(|it| it.is_ipv4() == is_ipv4).map(|it| (it.first(), it.last())).collect()
+        }))
     }
 
     #[inline]
     pub fn contains(&self, address: Address) -> bool {
-        let index = self.0.partition_point(|&(_, last)| last < address);
-        self.0.get(index).is_some_and(|&(first, _)| first <= address)
+        let ranges = &self.0[usize::from(Network::single(address).is_ipv4())];
+        let index = ranges.partition_point(|&(_, last)| last < address);
+        ranges.get(index).is_some_and(|&(first, _)| first <= address)
     }
 }
 

@@ -91,6 +91,26 @@ fn no_operator(span: Range<usize>, signs: &str, text: &str) -> ParseError {
     ))
 }
 
+/// In `path:/admin OR path=/`, all from one slash to the next reads as a regular expression.
+pub(super) fn of_slashes(cursor: &Cursor<'_>, span: Range<usize>) -> Option<ParseError> {
+    let typed = &cursor.text[span.clone()];
+    let (first, rest) = typed.split_once(char::is_whitespace).filter(|_| !typed.contains('|'))?;
+    let is_syntax = |word: &str| {
+        let name =
+            word.trim_start_matches('(').split_once(['=', ':']).map(|(name, _)| name.trim_end_matches('!'));
+        ["OR", "AND", "NOT"].contains(&word) || !word.ends_with(':') && name.is_some_and(is_bare_field)
+    };
+    rest.split_whitespace().any(is_syntax).then(|| {
+        ParseError::new(span, "this may be one regular expression, or a path and further terms").suggest(
+            format!(
+                "write `{}` for the path, or `{}` for the expression",
+                quote(first),
+                typed.replace(' ', "[ ]")
+            ),
+        )
+    })
+}
+
 /// For a value between the parentheses of `in`.
 pub(super) fn of_listed(cursor: &Cursor<'_>, word: &Word) -> Option<ParseError> {
     let typed = &cursor.text[word.span.clone()];

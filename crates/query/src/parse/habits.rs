@@ -120,6 +120,10 @@ const OF_ONE_TERM: &[(&str, &str)] = &[
 
 /// The same for what is spread over several terms, matched where a term starts.
 const OF_SEVERAL_TERMS: &[(&str, &str)] = &[
+    (
+        r"^(?i)((?:stats +)?count +by +\S+|stats +count\b|top +\d+ +\S+|sort +by +\S+|(?:limit|head) +\d+\b|histogram +\d+[a-z]+)",
+        "is searched for as words; a stage follows a bar, as in `| $1`",
+    ),
     (r"^(?i)(FIELD) +!?(?:contains|like|ilike)(?:_cs)? +(\S+)", "is three terms; write `$1=*$2*`"),
     (r"^(?i)(FIELD) +!?has(?:_cs)? +(\x22\S+)", "is three terms; write `$1:$2`"),
     (r"^(?i)(FIELD) +!?starts_?with(?:_cs)? +(\S+)", "is three terms; write `$1=$2*`"),

@@ -124,7 +124,7 @@ mod tests {
 
     #[test]
     fn what_matches_keeps_the_tests_of_source_and_file() {
-        for text in ["@source=web", "ann @file:2026", "ann | where @source=web | count by host"] {
+        for text in ["@source=web", "ann @file:2026", "ann | where @source=\"web\" | count by host"] {
             let (query, matching) = (parse(text).unwrap(), parse(&outline(text).unwrap().matching).unwrap());
             assert_eq!((matching.origins, matching.filter), (query.origins, query.filter));
         }

@@ -273,6 +273,9 @@ fn contains(cursor: &mut Cursor<'_>, field: Option<&FieldPath>, subject: Subject
     let test = if let Some((regex, length)) = regex_ahead(cursor)? {
         let span = cursor.at..cursor.at + length;
         cursor.at = span.end;
+        if !looks_like_regex(&regex) {
+            cursor.refuse(ambiguity::of_slashes(cursor, span.clone()));
+        }
         cursor.regexes += 1;
         if cursor.regexes > MAX_REGEXES {
             return Err(ParseError::new(span, format!("a query may hold {MAX_REGEXES} regular expressions")));
@@ -323,8 +326,8 @@ fn word_test(word: Word, edge: Edge) -> Parsed<Test> {
         return Ok(Test::Exists);
     }
     if !word.has_quotes {
-        if let Some(network) = Network::parse(&text) {
-            return Ok(Test::Network { network, whole: edge == Edge::Value });
+        if let Some(test) = Test::of_network(&text, edge == Edge::Value) {
+            return Ok(test);
         }
         if let Some(mac) = Mac::typed(&text) {
             return Ok(Test::Mac {

@@ -145,7 +145,10 @@ impl Finder {
         }
         find_addresses(record.text(), |sighting| {
             for network in self.prefixes.iter().map(|&prefix| Network::new(sighting.address, prefix)) {
-                if self.known_networks.may_have(key_of_network(network)) && sighting.counts_in(record) {
+                if self.known_networks.may_have(key_of_network(network))
+                    && network.contains(sighting.address)
+                    && sighting.counts_in(record)
+                {
                     found.extend(self.chain(self.networks.get(&network).copied().unwrap_or(NONE)));
                 }
             }

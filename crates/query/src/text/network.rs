@@ -63,9 +63,10 @@ impl Network {
         self.first >> 32 == IPV4_BASE >> 32
     }
 
+    /// IPv4 is kept within the numbers of IPv6, but is in none of its networks.
     #[inline]
     pub fn contains(self, address: Address) -> bool {
-        address & !host_bits(self.prefix) == self.first
+        address & !host_bits(self.prefix) == self.first && self.is_ipv4() == Self::single(address).is_ipv4()
     }
 }
 

@@ -172,3 +172,12 @@ fn what_may_be_arithmetic_is_refused_with_a_spelling_of_its_other_meaning() {
         assert_eq!(parse(query).err(), None, "{query}");
     }
 }
+
+#[test]
+fn a_path_does_not_swallow_the_terms_up_to_the_next_slash() {
+    for query in ["path:/admin OR path=/", "/wp-login.php NOT referer=*.example.com/", "/admin path=/"] {
+        assert!(parse(query).is_err() && parse_saved_rule(query).is_ok(), "{query}");
+    }
+    check(r"/user=\w+ action=login/", &["user=ann action=login"], &[]);
+    check("/file not found/ /a[ ]OR[ ]b/", &["file not found: a OR b"], &[]);
+}

@@ -6,6 +6,9 @@ use spoor_query::{hints, hints_on_optional_terms, parse};
 fn a_habit_that_means_something_else_here_gets_a_hint() {
     let mut wrong = Vec::new();
     for (query, advice) in [
+        ("e=AssumeRole count by region", "`| count by region`"),
+        ("e=AssumeRole stats count by region", "`| stats count by region`"),
+        ("e=AssumeRole top 5 region", "`| top 5 region`"),
         // Splunk
         (r#"Image="*evil.exe""#, r#"`Image=*"evil.exe"`"#),
         (r#"Image == "C:\Temp*""#, r#"`Image == "C:\Temp"*`"#),

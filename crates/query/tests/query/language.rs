@@ -243,3 +243,13 @@ fn what_only_rules_can_say() {
     check_expr(&on_f(Test::Compare(Comparison::Equal, Number::from(4688u64))), &[r#"{"f":"4688"}"#], &[]);
     check_expr(&Expr::anywhere(Test::Format("json".into())), &[r#"{"f":1}"#], &["plain"]);
 }
+
+#[test]
+fn an_ipv6_network_holds_no_plain_ipv4_address() {
+    let ipv4 = ["ip=203.0.113.9", r#"{"ip":"8.8.8.8"}"#];
+    for query in ["ip=::/0", "::/8", "ip in (::/8, 10.0.0.0/8)"] {
+        check(query, &["ip=::1"], &ipv4);
+    }
+    check("ip in (::/0, 10.0.0.0/8)", &["ip=10.1.2.3", "ip=2001:db8::1"], &ipv4);
+    check("ip=::ffff:0:0/96", &["ip=::ffff:203.0.113.9"], &ipv4);
+}

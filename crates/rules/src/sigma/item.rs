@@ -1,6 +1,6 @@
 //! One `field|modifier|...: values` entry of a selection.
 
-use spoor_query::text::{Network, Number};
+use spoor_query::text::Number;
 use spoor_query::{Comparison, Edge, Expr, Pattern, Relation, Test, TimeUnit};
 use spoor_records::FieldPath;
 
@@ -146,8 +146,7 @@ impl Modifiers {
         Ok(match (self.kind, self.comparison) {
             (Kind::Regex, _) => leaf(self.regex(text)?),
             (Kind::Cidr, _) => {
-                let network = Network::parse(text).ok_or_else(|| format!("`{text}` is not a network"))?;
-                leaf(Test::Network { network, whole: true })
+                leaf(Test::of_network(text, true).ok_or_else(|| format!("`{text}` is not a network"))?)
             }
             (Kind::Exists, _) => match value.as_bool().ok_or("`exists` takes true or false")? {
                 true => leaf(Test::Exists),

@@ -1,5 +1,6 @@
 //! Turns a query's outcomes into its events: lines, rows, or a sweep's reports.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use spoor_model::Timestamp;
@@ -12,7 +13,7 @@ use super::{Gather, Outlet, Question};
 use crate::job::{Fields, Goal, LineGoal};
 use crate::local_node::LocalNode;
 use crate::outcome::Outcome;
-use crate::position::{Cursor, Position};
+use crate::position::{Carried, Cursor, Position};
 use crate::reading::Readers;
 use crate::schedule::memory::OverBudget;
 use crate::schedule::pace::Demand;
@@ -101,8 +102,10 @@ async fn lines(session: &mut Session<'_>, goal: &LineGoal) -> Result<Option<Stri
         }
         if session.sent == limit && merge.lines() > 0 {
             let (last, selection) = (session.last_line.clone(), &session.gather.selection);
-            session.coverage.cut_at(selection, last.as_ref().map_or(Timestamp::MAX, |last| last.time));
-            let cursor = last.map(|last| Cursor { snapshot: selection.snapshot.seq(), last });
+            let gaps =
+                session.coverage.cut_at(selection, last.as_ref().map_or(Timestamp::MAX, |last| last.time));
+            let carried = Carried { from: Some(session.question.time().from), gaps };
+            let cursor = last.map(|last| Cursor { snapshot: selection.snapshot.seq(), last, carried });
             return Ok(cursor.map(|it| it.encode(&session.question.text, &session.local.config.cursor_key)));
         }
         let most_memory = session.local.config.merge_memory_bytes.min(session.memory() / 2);
@@ -181,7 +184,20 @@ async fn rows(session: &mut Session<'_>, pipeline: &Pipeline) -> Result<(), Halt
 
 async fn reports(session: &mut Session<'_>, indicators: &[Indicator]) -> Result<(), Halt> {
     let total = merge_all(session, Outcome::default()).await?;
-    for (number, indicator) in (0..).zip(indicators) {
+    let (question, selection) = (session.question, &session.gather.selection);
+    let mut skipped = VecDeque::new();
+    if !question.skipped.is_empty() {
+        let cost = question.cost(selection, session.local.neighbours().cores);
+        session.coverage.note_skipped(selection);
+        skipped.extend(question.skipped.iter().map(|(before, indicator)| (*before, indicator, cost)));
+    }
+    for number in 0.. {
+        while let Some((_, indicator, cost)) = skipped.pop_front_if(|(before, ..)| *before == number) {
+            let (query, reason) = (indicator.to_expr().to_string(), SKIPPED.to_owned());
+            let event = Event::Skipped { indicator: indicator.text.clone(), query, reason, cost };
+            session.send(event, 2 * indicator.text.len()).await?;
+        }
+        let Some(indicator) = indicators.get(number as usize) else { break };
         let seen = total.seen.get(&number);
         if let Some(doubt) = indicator.doubt {
             if let Some(seen) = seen {
@@ -204,16 +220,6 @@ async fn reports(session: &mut Session<'_>, indicators: &[Indicator]) -> Result<
             sources,
         };
         session.send(Event::Indicator(report), 2 * indicator.text.len()).await?;
-    }
-    let (question, selection) = (session.question, &session.gather.selection);
-    if !question.skipped.is_empty() {
-        let cost = question.cost(selection, session.local.neighbours().cores);
-        session.coverage.note_skipped(selection);
-        for indicator in &question.skipped {
-            let (query, reason) = (indicator.to_expr().to_string(), SKIPPED.to_owned());
-            let event = Event::Skipped { indicator: indicator.text.clone(), query, reason, cost };
-            session.send(event, 2 * indicator.text.len()).await?;
-        }
     }
     session.sent =
         total.seen.keys().filter(|&&number| indicators[number as usize].doubt.is_none()).count() as u64;

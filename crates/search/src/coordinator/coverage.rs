@@ -1,6 +1,6 @@
 //! Names what an answer does not cover, by source, time range and reason.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use spoor_catalog::Unrebuilt;
 use spoor_model::{SegmentId, SourceId, TimeRange, Timestamp};
@@ -8,21 +8,28 @@ use spoor_model::{SegmentId, SourceId, TimeRange, Timestamp};
 use super::question::Selection;
 use crate::Uncovered;
 use crate::outcome::Unread;
+use crate::position::Cursor;
 
 /// Beyond these, gaps are joined into wider ones. They are never dropped.
 const MOST_REASONS: usize = 200;
 const MOST_RANGES_PER_REASON: usize = 64;
 const GROUPS_OF_LOST: usize = 8;
 const MOST_SOURCES_NAMED: usize = 5;
+const MOST_CARRIED: usize = 256;
+const AT_FIRST_PAGE: &str = "this was a gap when the first page was read; run the search again";
 const FURTHER_REASONS: &str = "more could not be read than can be listed";
 const LOST: &str = "part of the index is gone, and has yet to be rebuilt from the log files";
 
 #[derive(Default)]
-pub struct Coverage(BTreeMap<(SourceId, String), Vec<TimeRange>>);
+pub struct Coverage {
+    gaps: BTreeMap<(SourceId, String), Vec<TimeRange>>,
+    /// Those that come from the state of a source, which a later page will not find as it is now.
+    passing: Vec<(SourceId, TimeRange)>,
+}
 
 impl Coverage {
-    /// The gaps that the catalog already knows of.
-    pub fn new(selection: &Selection) -> Self {
+    /// The gaps that the catalog already knows of, and those that it knew of at the first page.
+    pub fn new(selection: &Selection, cursor: Option<&Cursor>) -> Self {
         let mut coverage = Self::default();
         for (&id, source) in &selection.sources {
             let Some(state) = selection.snapshot.source(id) else { continue };
@@ -43,8 +50,18 @@ impl Coverage {
                 coverage.add_gap(id, selection.time, Uncovered::EXPIRED.into());
             }
         }
+        for &(id, time) in cursor.iter().flat_map(|it| &it.carried.gaps) {
+            if !coverage.ranges().any(|(source, known)| source == id && known.covers(time)) {
+                coverage.note(selection, id, time, AT_FIRST_PAGE);
+            }
+        }
+        coverage.passing = coverage.ranges().collect();
         coverage.note_lost(selection);
         coverage
+    }
+
+    fn ranges(&self) -> impl Iterator<Item = (SourceId, TimeRange)> {
+        self.gaps.iter().flat_map(|((id, _), ranges)| ranges.iter().map(|range| (*id, *range)))
     }
 
     /// After a restore they are tens of thousands, each of thousands of sources. So if there are more than could be listed,
@@ -107,16 +124,24 @@ impl Coverage {
     }
 
     /// A limit stopped the answer at a line of this time. Gaps in what comes after it become part of what it left out.
-    pub fn cut_at(&mut self, selection: &Selection, last: Timestamp) {
+    /// Gives those of them that the cursor must carry.
+    pub fn cut_at(&mut self, selection: &Selection, last: Timestamp) -> Vec<(SourceId, TimeRange)> {
+        let mut carried = Vec::from_iter(self.passing.iter().copied().filter(|(_, range)| range.to <= last));
+        let named_now = BTreeSet::from_iter(carried.split_off(carried.len().min(MOST_CARRIED)));
         let mut older = Vec::new();
-        for ((id, _), ranges) in &mut self.0 {
-            older.extend(ranges.extract_if(.., |range| range.to <= last).map(|range| (*id, range)));
+        for ((id, _), ranges) in &mut self.gaps {
+            older.extend(
+                ranges
+                    .extract_if(.., |range| range.to <= last && !named_now.contains(&(*id, *range)))
+                    .map(|range| (*id, range)),
+            );
         }
         self.note_limit(selection, last);
         for (id, range) in older {
-            let left_out = self.0.entry((id, Uncovered::LIMIT.into())).or_default();
+            let left_out = self.gaps.entry((id, Uncovered::LIMIT.into())).or_default();
             *left_out = vec![left_out.iter().copied().fold(range, TimeRange::hull)];
         }
+        carried
     }
 
     /// A limit left out lines or rows that may be as new as `last`.
@@ -132,7 +157,8 @@ impl Coverage {
         for (id, source) in &selection.sources {
             let held = if selection.confined { Some(&TimeRange::ALL) } else { held.get(id) };
             let time = held.map_or(TimeRange::EMPTY, |time| time.intersect(source.time).intersect(rest));
-            self.0.insert((*id, Uncovered::LIMIT.into()), if time.is_empty() { vec![] } else { vec![time] });
+            self.gaps
+                .insert((*id, Uncovered::LIMIT.into()), if time.is_empty() { vec![] } else { vec![time] });
         }
     }
 
@@ -151,7 +177,7 @@ impl Coverage {
 
     pub fn list(self, selection: &Selection) -> Vec<Uncovered> {
         let mut list = Vec::new();
-        for ((source, reason), mut ranges) in self.0 {
+        for ((source, reason), mut ranges) in self.gaps {
             join_overlapping(&mut ranges);
             let source = selection.name(source);
             let gap = |time: TimeRange| {
@@ -168,10 +194,10 @@ impl Coverage {
             return;
         }
         let mut key = (source, reason);
-        if self.0.len() >= MOST_REASONS && !self.0.contains_key(&key) {
+        if self.gaps.len() >= MOST_REASONS && !self.gaps.contains_key(&key) {
             key.1 = FURTHER_REASONS.into();
         }
-        let ranges = self.0.entry(key).or_default();
+        let ranges = self.gaps.entry(key).or_default();
         ranges.push(time);
         if ranges.len() > 2 * MOST_RANGES_PER_REASON {
             join_overlapping(ranges);

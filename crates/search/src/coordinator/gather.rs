@@ -73,7 +73,8 @@ impl Gather {
     ) -> Result<Self, SearchError> {
         let mut early = Self::without_probes(local, question, local.catalog.latest()).ok();
         if let Some(recall) = recall_for(local, question)
-            && let Some(known) = early.as_ref().and_then(|early| recall.find(&early.selection))
+            && let Some(known) =
+                early.as_ref().and_then(|early| recall.find(&question.principal, &early.selection))
             && let Some(early) = early
         {
             return early.resume(recall, &known).await;
@@ -113,7 +114,7 @@ impl Gather {
     /// Call it only once every piece is done and no line was cut.
     pub fn remember(&mut self) {
         if let Some(recall) = recall_for(&self.local, &self.question) {
-            recall.keep(&self.selection, std::mem::take(&mut self.found));
+            recall.keep(&self.question.principal, &self.selection, std::mem::take(&mut self.found));
         }
     }
 

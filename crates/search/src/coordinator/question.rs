@@ -44,8 +44,8 @@ pub struct Question {
     /// Of an aggregate.
     pub most_rows: Option<u64>,
     pub must_scan: bool,
-    /// Left out of a sweep, since they would make it a scan.
-    pub skipped: Vec<Indicator>,
+    /// Left out of a sweep, since they would make it a scan. Each with how many searched entries precede it.
+    pub skipped: Vec<(u32, Indicator)>,
     /// A sweep's list has text that is not searched for.
     pub leaves_out_text: bool,
     /// The most uncompressed logs to read.
@@ -77,6 +77,7 @@ pub struct Selection {
     /// Those that have lines in range, and nothing to probe.
     pub lost: Vec<Arc<SegmentMeta>>,
     pub job: Bytes,
+    pub is_counted_from_index: bool,
     /// The caller may see only some sources.
     pub confined: bool,
 }
@@ -205,8 +206,10 @@ impl Question {
                 return Ok(whole);
             }
         }
-        let mut scans = scans.into_iter();
-        let (skipped, indexed) = indicators.into_iter().partition(|_| scans.next() == Some(true));
+        let (mut skipped, mut indexed) = (Vec::new(), Vec::new());
+        for (indicator, scans) in indicators.into_iter().zip(scans) {
+            if scans { skipped.push((indexed.len() as u32, indicator)) } else { indexed.push(indicator) }
+        }
         Ok(Self { skipped, ..of(indexed, false) })
     }
 
@@ -235,6 +238,7 @@ impl Question {
 
     /// The same question, for the lines after the cursor's.
     pub fn after(mut self, cursor: Cursor) -> Self {
+        self.scope.time.from = cursor.carried.from.unwrap_or(self.scope.time.from);
         self.scope.time.to = self.scope.time.to.min(TimeRange::at(cursor.last.time).to);
         if let Goal::Lines(goal) = &mut self.goal {
             goal.below = Some(cursor.last.clone());
@@ -253,7 +257,8 @@ impl Question {
     /// Roughly what it takes in memory, with its copies in the job and the answer.
     pub fn memory_bytes(&self) -> usize {
         let indicators = if let Goal::Sweep(indicators) = &self.goal { &indicators[..] } else { &[] };
-        let listed: usize = indicators.iter().chain(&self.skipped).map(Indicator::memory_bytes).sum();
+        let listed: usize =
+            indicators.iter().chain(self.skipped.iter().map(|(_, it)| it)).map(Indicator::memory_bytes).sum();
         let lookups: usize = self.plans.iter().map(Plan::lookups).sum();
         4 * self.text.len() + 2 * listed + LOOKUP_BYTES * lookups
     }
@@ -341,6 +346,7 @@ impl Question {
             segments,
             lost,
             job: encoded,
+            is_counted_from_index: matches!(job.goal, Goal::Aggregate { counted_address: Some(_), .. }),
             confined: self.is_confined(),
         })
     }

@@ -53,19 +53,24 @@ impl Weighter<Bytes, Arc<Known>> for BySize {
     }
 }
 
+/// An answer that reads nothing would tell one user what another has hunted.
+fn key(principal: &str, selection: &Selection) -> Bytes {
+    [principal.as_bytes(), &selection.job].join(&0).into()
+}
+
 impl Recall {
     pub fn new(resident: Arc<Resident>) -> Self {
         Self { by_job: Cache::with_weighter(1024, MEMORY_BYTES, BySize), resident }
     }
 
-    pub fn find(&self, selection: &Selection) -> Option<Arc<Known>> {
-        self.by_job.get(&selection.job)
+    pub fn find(&self, principal: &str, selection: &Selection) -> Option<Arc<Known>> {
+        self.by_job.get(&key(principal, selection))
     }
 
-    pub fn keep(&self, selection: &Selection, found: Found) {
+    pub fn keep(&self, principal: &str, selection: &Selection, found: Found) {
         if let Some(lines) = found.lines {
             self.by_job
-                .insert(selection.job.clone(), Arc::new(Known { seq: selection.snapshot.seq(), lines }));
+                .insert(key(principal, selection), Arc::new(Known { seq: selection.snapshot.seq(), lines }));
         }
     }
 

@@ -84,7 +84,7 @@ impl<'a> Session<'a> {
         Self {
             local,
             question,
-            coverage: Coverage::new(&gather.selection),
+            coverage: Coverage::new(&gather.selection, question.cursor.as_ref()),
             gone: GoneFiles::new(local.catalog.ledger()),
             ledger: local.catalog.ledger(),
             gather,
@@ -118,7 +118,11 @@ impl<'a> Session<'a> {
         let _pin = self.local.catalog.pin(&snapshot);
         drop(self.gather);
         self.outlet.step_aside().await;
-        let cursor = self.last_line.clone().map(|last| Cursor { snapshot: snapshot.seq(), last });
+        let cursor = self.last_line.clone().map(|last| Cursor {
+            snapshot: snapshot.seq(),
+            last,
+            carried: Default::default(),
+        });
         let rest = cursor.into_iter().fold(Question::clone(self.question), Question::after);
         let gather = Gather::new(self.local, &Arc::new(rest), snapshot)?;
         Ok(Self { gather, spent_before, waiting_bytes: 0, ..self })

@@ -30,7 +30,11 @@ pub async fn gaps(
         if totals.files_undecoded == 0 && !has_unlisted && awaited.is_none() {
             continue;
         }
-        let harmless = *most_harmless.get_or_insert_with(|| harmless_to(question));
+        let mut harmless = *most_harmless.get_or_insert_with(|| harmless_to(question));
+        // Spoor encodes nothing in its own records. What looks encoded there is a query, just as it was typed.
+        if state.source.is_internal() {
+            harmless = harmless.max(Undecoded::Values);
+        }
         let mut unseen = match harmless {
             Undecoded::Nothing => totals.files_undecoded,
             Undecoded::BeyondAscii | Undecoded::Values => totals.files_hiding_ascii,

@@ -75,6 +75,10 @@ impl Claim {
         self.grow_to(self.buffers + bytes, HELD_BY_GROWING)
     }
 
+    pub fn could_hold_when_idle(&self, bytes: usize) -> bool {
+        (self.buffers + bytes) as f64 <= self.memory.0.lock().budget as f64 * HELD_BY_GROWING
+    }
+
     /// An empty claim of the same principal, for work that may outlast this one.
     pub fn another(&self) -> Self {
         Self {

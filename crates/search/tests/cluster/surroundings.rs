@@ -78,3 +78,13 @@ async fn a_file_that_is_replaced_meanwhile_gives_its_lines_or_says_why_not() {
         assert!(answers.iter().all(|it| it.lines.len() == 5 || it.summary.status == Status::Partial));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_number_and_time_that_fit_a_rotated_line_too_are_refused() {
+    let mut rig = Rig::new(1).await;
+    let other = in_time_order(file(1, 9, 0..1)).into_iter();
+    let (source, file) = (log("app.log", 0)[0].source, "app.log.1");
+    let rotated = other.map(|entry| Entry { source, file: file.into(), ..entry }).collect();
+    rig.publish(vec![vec![log("app.log", 0), rotated]]).await;
+    assert!(matches!(around(&rig, json!(crate::logs::at(0))).await, Err(SearchError::Invalid(_))));
+}

@@ -1,0 +1,101 @@
+//! An answer is for all of its request, and says what it rests on.
+
+use serde_json::Value;
+
+use crate::user::User;
+
+async fn user() -> User {
+    let user = User::new().await;
+    user.land(
+        "03/a.log",
+        String::from_iter((1..5).map(|n| format!("2026-03-01T10:00:0{n}Z wipe 10.1.2.{n}\n"))),
+    )
+    .await;
+    user
+}
+
+async fn summary(user: &User, args: &[&str]) -> Value {
+    user.json(args).await.pop().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn later_pages_start_where_the_first_did() {
+    let user = user().await;
+    let first = summary(&user, &["search", "wipe", "--from=2026-03-01T10:00:00Z", "--limit=2"]).await;
+    let cursor = first["cursor"].as_str().unwrap();
+    assert_eq!(user.search(&["wipe", "--from=2026-03-01T10:00:03Z", "--cursor", cursor]).await.len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_later_page_names_a_gap_that_has_ended_since_the_first() {
+    let user = user().await;
+    let broken = user.write("broken", [0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 3, 0xff, 0xff, 0xff, 0xff]);
+    let landed = std::time::UNIX_EPOCH + std::time::Duration::from_secs(1_700_000_000);
+    std::fs::File::open(&broken).unwrap().set_modified(landed).unwrap();
+    std::fs::rename(broken, user.path("logs/old.gz")).unwrap();
+    user.cluster.wait_until_indexed().await.unwrap();
+    let first = summary(&user, &["search", "wipe", "--limit=2"]).await;
+    assert!(first["uncovered"].as_array().unwrap().iter().all(|gap| gap["reason"] == "limit"), "{first}");
+    user.land("old.gz", "2023-01-01T00:00:00Z wipe\n").await;
+    let last = summary(&user, &["search", "wipe", "--cursor", first["cursor"].as_str().unwrap()]).await;
+    assert!(last["lines"] == 2 && last["status"] == "partial", "{last}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_time_is_read_in_the_zone_that_it_names() {
+    assert_eq!(user().await.search(&["wipe", "--from=2026-03-01T11:00:03[Europe/Berlin]"]).await.len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_or_source_that_fits_nothing_gets_a_hint() {
+    let user = user().await;
+    for (query, hints) in
+        [("absent @file=a.log", 1), ("absent @source in (logs, wbe)", 1), ("absent @file:a.log", 0)]
+    {
+        let summary = summary(&user, &["search", query]).await;
+        assert_eq!(summary["hints"].as_array().map_or(0, Vec::len), hints, "{query}: {summary}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_count_of_some_files_is_not_explained_as_the_index_s_own() {
+    let user = user().await;
+    assert!(user.ok(&["explain", "10.1.2.3 | count"]).await.contains("own counts"));
+    assert!(!user.ok(&["explain", "10.1.2.3 @file:a.log | count"]).await.contains("own counts"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn skipped_entries_keep_their_places_in_a_sweep() {
+    let (user, entries) = (user().await, ["10.1.2.3", "443", "10.9.9.9", "22"]);
+    let table = user.run(&["sweep", &user.write("list", entries.join("\n")), "--output=csv"]).await.out;
+    assert_eq!(Vec::from_iter(table.lines().skip(1).filter_map(|row| row.split(',').next())), entries);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backtest_warns_of_guessed_times() {
+    let user = User::new().await;
+    user.land("a.log", "wipe\n").await;
+    user.add_rules("id: r\nquery: wipe").await;
+    assert_eq!(summary(&user, &["rule", "backtest", "r", "--to=2020-01-01"]).await["guessed_times"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rule_s_test_is_no_all_clear_for_text_that_it_cannot_decode() {
+    let user = User::new().await;
+    let log = user.write("a.log", b"2026-03-01T10:00:00Z \xef\xe0\xf0\xee\xeb\xfc ann\n");
+    let ran = user.run(&["rule", "test", &user.write("r.yml", "id: r\nquery: пароль"), &log]).await;
+    assert!(ran.code == 3 && ran.err.contains("decoded"), "{}", ran.err);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hunt_for_deeply_encoded_text_leaves_no_gap_in_the_audit_log() {
+    let user = user().await;
+    user.run(&["search", &format!("\"%{}2e\"", "25".repeat(11))]).await;
+    let report = async || user.run(&["search", "--source=_audit", "action=search"]).await;
+    let is_recorded = async || {
+        user.cluster.wait_until_indexed().await.unwrap();
+        report().await.out.contains("2525")
+    };
+    crate::user::eventually("the hunt is in the audit log", is_recorded).await;
+    assert_eq!(report().await.code, 0);
+}
