@@ -31,6 +31,7 @@ use spoor_store::Store;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+pub use self::stored::StoreClock;
 pub use crate::batch::{Batch, BatchWriter, FormerNames, Lineage, MatchedLine, MatchedText, Recorded};
 pub use crate::book::{ListedRule, RuleBook, RuleFile, SaveOutcome, SavedRule, Saving};
 pub use crate::checksums::{batch_is_corrupt, blob_is_corrupt};
@@ -51,6 +52,7 @@ use crate::stored::Backend;
 pub struct Config {
     pub sender: std::sync::Arc<dyn Sender>,
     pub cluster_key: spoor_seal::ClusterKey,
+    pub store_clock: StoreClock,
     /// The wait after a first failure. It doubles with each further one.
     pub first_retry: Duration,
     pub longest_retry: Duration,
@@ -80,6 +82,7 @@ impl Default for Config {
         Self {
             sender: std::sync::Arc::new(HttpSender::default()),
             cluster_key: Default::default(),
+            store_clock: std::sync::Arc::new(|| None),
             first_retry: Duration::from_millis(500),
             longest_retry: Duration::from_secs(15),
             save_interval: Duration::from_secs(1),
@@ -117,6 +120,7 @@ impl Alerts {
     pub fn start(catalog: Catalog, store: Store, environment: Environment, config: Config) -> Self {
         let mut backend = Backend::new(catalog, store, environment);
         backend.cluster_key = config.cluster_key.clone();
+        backend.store_clock = config.store_clock.clone();
         let alerts = Self {
             rules: RuleBook::over(backend.clone()),
             backend,
@@ -154,6 +158,11 @@ impl Alerts {
 
     pub fn rules(&self) -> &RuleBook {
         &self.rules
+    }
+
+    /// The time by the store's clock, which is the same on every node.
+    pub fn shared_time(&self) -> spoor_model::Timestamp {
+        self.backend.shared_time()
     }
 
     /// Holds every alert recorded before the call. With `follow` the stream never ends.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use spoor_catalog::{Catalog, Command, CommitError, Refusal, RegisterUpdate};
-use spoor_model::{AlertBatchMeta, Environment, ObjectId, ObjectKind, Seq};
+use spoor_model::{AlertBatchMeta, Environment, ObjectId, ObjectKind, Seq, Timestamp};
 use spoor_seal::ClusterKey;
 use spoor_store::{ReadError, Reader, Store, object_path, put_immutable};
 use tokio::time::{Instant, sleep};
@@ -70,16 +70,25 @@ pub(crate) struct Backend {
     pub catalog: Catalog,
     pub environment: Environment,
     pub cluster_key: ClusterKey,
+    pub store_clock: StoreClock,
     reader: Reader,
     patience: Patience,
 }
 
+/// The time by the store of the index, if that has told it. It makes no request.
+pub type StoreClock = Arc<dyn Fn() -> Option<Timestamp> + Send + Sync>;
+
 impl Backend {
+    pub fn shared_time(&self) -> Timestamp {
+        (self.store_clock)().unwrap_or_else(|| self.environment.now())
+    }
+
     pub fn new(catalog: Catalog, store: Store, environment: Environment) -> Self {
         Self {
             catalog,
             environment,
             cluster_key: ClusterKey::default(),
+            store_clock: Arc::new(|| None),
             reader: Reader::new(store, Arc::default(), Arc::default()),
             patience: Patience::ForEachRead,
         }

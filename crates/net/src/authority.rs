@@ -90,6 +90,8 @@ impl Authority {
         let key = KeyPair::generate()?;
         let mut params = CertificateParams::new(names)?;
         params.distinguished_name.push(DnType::CommonName, "Spoor node");
+        // Where the clock of a machine starts until it is set.
+        params.not_before = rcgen::date_time_ymd(1970, 1, 1);
         params.use_authority_key_identifier_extension = true;
         let certificate = params.signed_by(&key, &self.issuer)?;
         Ok((vec![certificate.into()], PrivateKeyDer::Pkcs8(key.serialize_der().into())))
@@ -113,4 +115,13 @@ fn for_clients((chain, key): Identity) -> Result<ServerConfig, TlsError> {
 
 fn crypto() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::aws_lc_rs::default_provider())
+}
+
+#[test]
+fn a_node_whose_clock_was_never_set_accepts_its_peers() {
+    let authority = Authority::from_key(&Authority::generate_key().unwrap()).unwrap();
+    let (chain, _) = authority.issue(vec![NODE_NAME.to_owned()]).unwrap();
+    let verifier = WebPkiClientVerifier::builder_with_provider(authority.roots().unwrap(), crypto());
+    let at_boot = rustls::pki_types::UnixTime::since_unix_epoch(Default::default());
+    verifier.build().unwrap().verify_client_cert(&chain[0], &[], at_boot).unwrap();
 }

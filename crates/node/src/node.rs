@@ -113,8 +113,12 @@ impl RunningNode {
 
         let started_indexer = Arc::new(OnceLock::new());
         let started_node = Arc::new(OnceLock::new());
+        let place = spoor_store::Location::parse(&index_url)?;
         let alerting = spoor_alerts::Config {
             cluster_key,
+            store_clock: Arc::new(move || {
+                Some(Cloud::of_this_process().time_at(&place, &Default::default())?.from)
+            }),
             counting_bytes: (config.cores * COUNTING_BYTES_PER_CORE).clamp(512 << 20, 2 << 30),
             indexing_lag: indexing_lag(started_indexer.clone()),
             search: line_search(started_node.clone()),

@@ -105,13 +105,13 @@ pub(crate) struct Body {
 impl Rule {
     /// Takes what `load` has come to refuse, so that a saved rule never stops at an upgrade.
     pub fn restore(text: &str, version: u32) -> Result<Self, Refusal> {
-        Ok(Self::parse(text, 0, |_| Ok(()), &Allowance::default())?.with_version(version))
+        Ok(Self::parse(text, 0, |_, _| Ok(()), &Allowance::default())?.with_version(version))
     }
 
     fn parse(
         text: &str,
         lines_before: usize,
-        check: fn(&Node) -> Result<(), String>,
+        check: fn(&str, &Node) -> Result<(), String>,
         allowance: &Allowance,
     ) -> Result<Self, Refusal> {
         let nameless = |reason| Refusal { rule: None, reason };
@@ -124,7 +124,7 @@ impl Rule {
         let mut work = Size::default();
         let mut read = || {
             let (info, body) = (Arc::new(info(&id, &document)?), Arc::new(body(text, &document, &mut work)?));
-            check(&document)?;
+            check(text, &document)?;
             Ok(Self { info, body, enabled: enabled(&document) != Some(false), is_inherited: false })
         };
         let rule = read().map_err(|reason: String| Refusal { rule: Some(id.clone()), reason });
@@ -385,8 +385,12 @@ fn expires(document: &Node) -> Result<Option<Timestamp>, String> {
     time.transpose().map_err(|reason| format!("`expires`: {reason}"))
 }
 
-fn check_new(document: &Node) -> Result<(), String> {
+fn check_new(text: &str, document: &Node) -> Result<(), String> {
+    yaml::check_tags(text)?;
     match document.get("filter") {
+        Some(filter) if filter.texts("rules")?.is_empty() => {
+            return Err("a filter's `rules` names at least one rule, or is `any` for all".into());
+        }
         Some(filter) if filter.get("expires").is_some() => {
             return Err("`expires` belongs beside `filter`, not inside it".into());
         }

@@ -11,6 +11,7 @@ const MAX_DEPTH: usize = 32;
 const MAX_WEIGHT: usize = 32 << 20;
 /// Five times the values that a rule may hold.
 const MAX_NODES: usize = 1_000_000;
+const CORE_TYPES: [&str; 7] = ["str", "int", "float", "bool", "null", "seq", "map"];
 const NODE_WEIGHT: usize = size_of::<Node>();
 
 #[derive(Clone, Debug, serde::Serialize)]
@@ -164,6 +165,26 @@ pub fn parse(document: &str, lines_before: usize, allowance: &Allowance) -> Resu
     let outcome = build(&mut builder, document, lines_before);
     allowance.spend(builder.weight);
     outcome.map(|()| builder.root.unwrap_or(Node::Null))
+}
+
+/// A tag that is not one of YAML's own types would be dropped, and the rule mean something else than it says.
+pub fn check_tags(document: &str) -> Result<(), String> {
+    if !document.contains('!') {
+        return Ok(());
+    }
+    for (event, _) in Parser::new_from_str(document).map_while(Result::ok) {
+        if let Event::Scalar(.., Some(tag))
+        | Event::SequenceStart(_, Some(tag))
+        | Event::MappingStart(_, Some(tag)) = event
+            && !(tag.is_yaml_core_schema() && CORE_TYPES.contains(&&*tag.suffix))
+        {
+            return Err(format!(
+                "the YAML tag `{}` is not supported; quote a value that starts with `!`",
+                tag.suffix
+            ));
+        }
+    }
+    Ok(())
 }
 
 fn build(builder: &mut Builder, document: &str, lines_before: usize) -> Result<(), String> {

@@ -1,10 +1,11 @@
 //! The way out to destinations.
 
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER};
 use reqwest::{Client, Response, StatusCode, redirect};
@@ -54,7 +55,9 @@ pub trait Sender: Send + Sync {
 #[derive(Default)]
 pub struct HttpSender {
     /// Built on first use: loading the root certificates would slow every node's start.
-    client: OnceLock<Result<Client, String>>,
+    with_tls: Mutex<Option<Client>>,
+    /// It needs no certificates, which a machine may lack.
+    plain: Mutex<Option<Client>>,
 }
 
 impl Sender for HttpSender {
@@ -71,15 +74,25 @@ impl Sender for HttpSender {
 impl HttpSender {
     async fn post(&self, request: &Request) -> Result<Outcome, String> {
         let Request { url, headers, body } = request;
-        let client = self.client.get_or_init(|| client().map_err(describe)).as_ref()?;
-        let post = client.post(check_url(url)?).header(CONTENT_TYPE, "application/json").body(body.clone());
+        let url = check_url(url)?;
+        let has_tls = url.scheme() == "https";
+        let kept = if has_tls { &self.with_tls } else { &self.plain };
+        let client = match &mut *kept.lock() {
+            Some(client) => client.clone(),
+            none => none.insert(client(has_tls).map_err(describe)?).clone(),
+        };
+        let post = client.post(url).header(CONTENT_TYPE, "application/json").body(body.clone());
         let post = headers.iter().fold(post, |post, (name, value)| post.header(*name, value));
         let post = post.build().map_err(describe)?;
         // The client moves a URL's password into a header.
         let authorization = post.headers().get(AUTHORIZATION).cloned();
         let mut response = match client.execute(post).await {
             Ok(response) => response,
-            Err(error) if error.is_connect() => return Err(describe(error)),
+            Err(error) if error.is_connect() => {
+                // Not all the certificates may have been readable when it was built.
+                kept.lock().take();
+                return Err(describe(error));
+            }
             // Some firewalls go silent, or cut the connection, at what they dislike.
             Err(error) if error.is_timeout() => return Ok(Outcome::Broken { reason: describe(error) }),
             Err(error) => return Ok(Outcome::Rejected { reason: describe(error) }),
@@ -105,8 +118,9 @@ impl HttpSender {
 }
 
 /// A redirect or a proxy would reach an address that was never checked.
-fn client() -> reqwest::Result<Client> {
-    Client::builder()
+fn client(has_tls: bool) -> reqwest::Result<Client> {
+    let builder = if has_tls { Client::builder() } else { Client::builder().tls_certs_only([]) };
+    builder
         .redirect(redirect::Policy::none())
         .no_proxy()
         .dns_resolver(Arc::new(GuardedResolver))

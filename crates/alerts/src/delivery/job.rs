@@ -152,7 +152,7 @@ impl Job {
         let digest = Digest { turn, is_of_whole_sections: !self.queue.is_aside, has_text, alerts };
         match self.destination.kind {
             DestinationKind::Webhook => webhook::message(alerts, has_text, self.destination.min_level)
-                .signed(secrets, self.backend.environment.now()),
+                .signed(secrets, self.backend.environment.now(), self.backend.shared_time()),
             DestinationKind::Slack => digest.for_slack(&self.destination, secrets),
             DestinationKind::Pagerduty => digest.for_pagerduty(&self.destination, secrets),
         }

@@ -15,6 +15,7 @@ mod turn;
 mod webhook;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::{BoxFuture, OptionFuture};
 use spoor_catalog::Ledger;
@@ -25,7 +26,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::job::{Failed, Job, Report};
 use self::recheck::recheck;
-use self::schedule::{Form, Next, Queue, Remedy, Schedule};
+use self::schedule::{Fault, Form, Next, Queue, Remedy, Schedule};
 use self::turn::Turn;
 use crate::batch::Place;
 use crate::destination::cursor::Cursor;
@@ -37,6 +38,9 @@ use crate::{Config, RuleBook};
 
 pub use self::http::{HttpSender, Outcome, Sender};
 pub use self::request::Request;
+
+/// After so long with only failures, another node tries: this one's route, certificates, address or clock may be why.
+const FAILING_FOR_MAX: Duration = Duration::from_secs(25);
 
 /// Returns when told to stop, or when someone else has changed the cursor.
 pub(crate) async fn run(
@@ -109,13 +113,18 @@ struct Deliverer<'a> {
     cursor_version: Seq,
     is_unsaved: bool,
     schedule: Schedule,
+    /// The first failure since the receiver last took a message or asked for a pause.
+    failing_since: Option<Instant>,
     jobs: JoinSet<(Queue, Report)>,
 }
 
 impl<'a> Deliverer<'a> {
     fn new(backend: &'a Backend, rules: &'a RuleBook, config: &'a Config, stored: Stored) -> Self {
         let Stored { destination, version, cursor, cursor_version } = stored;
-        let schedule = Schedule::new(destination.kind, destination.retry_after, config, Instant::now());
+        let mut schedule = Schedule::new(destination.kind, destination.retry_after, config, Instant::now());
+        let duty = settings_register(&destination.name);
+        schedule.continues_outage =
+            cursor.last_error.is_some() && backend.catalog.declined().iter().any(|it| it.duty == duty);
         let destination = Arc::new(destination);
         Self {
             backend,
@@ -127,6 +136,7 @@ impl<'a> Deliverer<'a> {
             cursor_version,
             is_unsaved: false,
             schedule,
+            failing_since: None,
             jobs: JoinSet::new(),
         }
     }
@@ -189,9 +199,31 @@ impl<'a> Deliverer<'a> {
 
     fn record(&mut self, queue: Queue, report: Report) {
         self.is_unsaved = true;
+        self.judge_duty(&report);
         match report {
             Report::Delivered(turn, form) => self.record_delivery(queue, turn, form),
             Report::Failed(failed) => self.record_failure(queue, failed),
+        }
+    }
+
+    fn judge_duty(&mut self, report: &Report) {
+        let catalog = &self.backend.catalog;
+        match report {
+            Report::Failed(Failed { fault: Fault::Unreadable, .. }) => {}
+            Report::Failed(Failed {
+                fault: Fault::Unreached | Fault::Outage | Fault::Rejected,
+                accepted: None,
+                turn: Some(_),
+                reason,
+                ..
+            }) => {
+                let since = *self.failing_since.get_or_insert_with(Instant::now);
+                if since.elapsed() >= FAILING_FOR_MAX && catalog.members().len() > 1 {
+                    catalog.duty_stalled(&settings_register(&self.destination.name), reason);
+                }
+            }
+            // Another node would not know of a pause that the receiver has asked for.
+            _ => self.failing_since = None,
         }
     }
 

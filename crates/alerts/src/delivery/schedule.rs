@@ -183,6 +183,8 @@ pub(super) struct Schedule {
     /// Queues that have met an outage share one wait, so that a thousand of them do not hammer a dead receiver.
     outage_retry_at: Instant,
     outage_failures: u32,
+    /// Another node has failed for long, and the waits must not start short again at each move.
+    pub continues_outage: bool,
 }
 
 impl Schedule {
@@ -200,6 +202,7 @@ impl Schedule {
             accepted_messages: 0,
             outage_retry_at: now,
             outage_failures: 0,
+            continues_outage: false,
         }
     }
 
@@ -279,6 +282,7 @@ impl Schedule {
     /// A message was accepted, so whatever fails next in this turn is another.
     pub fn accepted(&mut self, queue: Queue, now: Instant) {
         self.accepted_messages += 1;
+        self.continues_outage = false;
         (self.outage_failures, self.outage_retry_at) = (0, now);
         self.first_in_line.take_if(|first| *first == queue);
         let state = self.state(queue);
@@ -425,6 +429,7 @@ impl Schedule {
     /// New settings deserve a try at once.
     pub fn forgive(&mut self, scope: RetryAfterScope, now: Instant) {
         (self.retry_after_scope, self.outage_failures, self.outage_retry_at) = (scope, 0, now);
+        self.continues_outage = false;
         self.throttle = Throttle::new(self.longest_retry, now + self.pace.gap);
         self.queues
             .values_mut()
@@ -444,7 +449,8 @@ impl Schedule {
 
     fn backoff(&self, failures: u32) -> Duration {
         let Some(doublings) = failures.checked_sub(1) else { return Duration::ZERO };
-        self.first_retry.saturating_mul(2u32.saturating_pow(doublings)).min(self.longest_retry)
+        let first = if self.continues_outage { self.longest_retry } else { self.first_retry };
+        first.saturating_mul(2u32.saturating_pow(doublings)).min(self.longest_retry)
     }
 }
 

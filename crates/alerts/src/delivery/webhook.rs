@@ -72,8 +72,8 @@ fn shortened(alert: &ListedAlert) -> Value {
 
 impl Message {
     /// Each attempt is signed afresh, since receivers refuse an old timestamp.
-    pub fn signed(self, secrets: &Secrets, now: Timestamp) -> Request {
-        let old_key = secrets.old_key.iter().filter(|(_, until)| now < *until).map(|(key, _)| key);
+    pub fn signed(self, secrets: &Secrets, now: Timestamp, shared_time: Timestamp) -> Request {
+        let old_key = secrets.old_key.iter().filter(|(_, until)| shared_time < *until).map(|(key, _)| key);
         let sign = |key: &Vec<u8>| signature(key, &self.id, now.seconds(), &self.body);
         let signatures: Vec<String> = [&secrets.key].into_iter().chain(old_key).map(sign).collect();
         let headers = vec![

@@ -145,6 +145,7 @@ pub(crate) async fn add(backend: &Backend, new: NewDestination) -> Result<AddedD
                 ledger.snapshot().alert_position(),
                 &backend.cluster_key,
                 &backend.environment,
+                backend.shared_time(),
             )
             .map_err(AlertsError::Invalid)?;
         let mut updates =

@@ -95,6 +95,7 @@ impl NewDestination {
         position: AlertPosition,
         key: &ClusterKey,
         environment: &Environment,
+        shared_time: Timestamp,
     ) -> Result<(Destination, Option<String>), String> {
         let Self { name, kind, url, secret, min_level, retry_after, .. } = self;
         if !(1..=64).contains(&name.len())
@@ -132,7 +133,7 @@ impl NewDestination {
             return Err("this kind of destination needs a URL, of up to 4096 bytes".to_owned());
         }
         check_url(&secrets.url)?;
-        let made_up = secrets.set_key(kind, secret.as_deref().map(str::trim), environment)?;
+        let made_up = secrets.set_key(kind, secret.as_deref().map(str::trim), environment, shared_time)?;
         destination.seal(&secrets, key, environment);
         Ok((destination, made_up))
     }
@@ -144,6 +145,7 @@ impl Secrets {
         kind: DestinationKind,
         secret: Option<&str>,
         environment: &Environment,
+        shared_time: Timestamp,
     ) -> Result<Option<String>, String> {
         match (kind, secret) {
             (DestinationKind::Slack, Some(_)) => {
@@ -161,7 +163,7 @@ impl Secrets {
                     "a signing secret is `whsec_` and 24 to 64 bytes in base64; leave it out to have one made",
                 )?;
                 if !self.key.is_empty() && self.key != key {
-                    self.old_key = Some((self.key.clone(), environment.now().plus(ROTATION)));
+                    self.old_key = Some((self.key.clone(), shared_time.plus(ROTATION)));
                 }
                 self.key = key;
             }
@@ -187,6 +189,6 @@ pub(crate) struct Secrets {
     pub url: String,
     /// The signing key's bytes, or the routing key.
     pub key: Vec<u8>,
-    /// The signing key before this one, and until when it signs.
+    /// The signing key before this one, and until when it signs, by the store's clock.
     pub old_key: Option<(Vec<u8>, Timestamp)>,
 }

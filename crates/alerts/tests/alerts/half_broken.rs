@@ -1,13 +1,14 @@
 //! A node that cannot do an alerting duty hands it on.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use spoor_alerts::DestinationKind;
+use spoor_alerts::{DestinationKind, Outcome};
 use spoor_model::ObjectKind;
 use spoor_store::testing::{Broken, Faults, Verb};
 
 use crate::counting::{RULE, failure};
-use crate::fixture::{Cluster, seconds, word_rule};
+use crate::fixture::{Cluster, Receiver, seconds, word_rule};
 
 #[tokio::test(start_paused = true)]
 async fn others_count_and_deliver_for_a_node_that_cannot_reach_some_objects() {
@@ -81,5 +82,30 @@ async fn another_node_mends_the_rules_and_expires_alerts_for_one_where_that_pani
         seconds(3_600.0).await;
         let alerts = node.list(Default::default()).await.len();
         assert_eq!((copies().contains(&lost), alerts), (false, 0), "with {broken} broken");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_node_delivers_for_one_that_the_receiver_does_not_hear_or_turns_away() {
+    let reason = || "not from there".to_owned();
+    let outcomes = [
+        Outcome::Failed { reason: reason(), retry_after: None },
+        Outcome::Doubtful { reason: reason(), retry_after: None },
+        Outcome::Rejected { reason: reason() },
+    ];
+    for outcome in outcomes {
+        for (sound, barred) in [("a", "b"), ("b", "a")] {
+            let (mut cluster, wall, outcome) = (Cluster::new(4), Receiver::default(), outcome.clone());
+            let node = cluster.start(sound).await;
+            wall.answer(move |_| outcome.clone());
+            cluster.config.sender = Arc::new(wall);
+            let _barred = cluster.start(barred).await;
+            node.add_rules([word_rule("evil")]).await;
+            node.add_destination("hook", DestinationKind::Webhook).await;
+            seconds(5.0).await;
+            node.land("a.log", "evil").await;
+            seconds(60.0).await;
+            assert_eq!(cluster.receiver.ids("hook").len(), 1, "with {barred} barred");
+        }
     }
 }

@@ -9,7 +9,9 @@ use axum::response::IntoResponse;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use hmac::{Hmac, Mac};
+use parking_lot::Mutex;
 use spoor_alerts::{Config, HttpSender, NewDestination, Outcome, Request, Sender};
+use spoor_model::Timestamp;
 use spoor_store::testing::Faults;
 use tokio::sync::mpsc;
 
@@ -55,8 +57,11 @@ fn is_signed_with(secret: &str, headers: &HeaderMap, body: &str) -> bool {
 }
 
 #[tokio::test]
-async fn a_webhook_is_signed_with_both_secrets_while_they_rotate() {
-    let ((port, mut requests), node) = (serve().await, cluster().start("a").await);
+async fn a_webhook_is_signed_with_both_secrets_for_a_day_by_the_stores_clock() {
+    let (mut cluster, store_time) = (cluster(), Arc::new(Mutex::new(Timestamp::default())));
+    let told = store_time.clone();
+    cluster.config.store_clock = Arc::new(move || Some(*told.lock()));
+    let ((port, mut requests), node) = (serve().await, cluster.start("a").await);
     node.add_rules([word_rule("evil")]).await;
     let new = NewDestination {
         name: "hook".into(),
@@ -74,9 +79,35 @@ async fn a_webhook_is_signed_with_both_secrets_while_they_rotate() {
         .add_destination(NewDestination { secret: Some(new_secret.clone()), replace: true, ..new })
         .await
         .unwrap();
+    cluster.skip_ahead(2.0 * 86_400.0);
     node.land("2.log", "evil").await;
     let (_, headers, body) = requests.recv().await.unwrap();
     assert!(is_signed_with(&old_secret, &headers, &body) && is_signed_with(&new_secret, &headers, &body));
+
+    *store_time.lock() = Timestamp::from_seconds(86_400);
+    node.land("3.log", "evil").await;
+    let (_, headers, body) = requests.recv().await.unwrap();
+    assert!(!is_signed_with(&old_secret, &headers, &body) && is_signed_with(&new_secret, &headers, &body));
+}
+
+/// It runs itself again, since only the environment says where the certificates are.
+#[tokio::test]
+async fn plain_http_needs_no_certificates() {
+    const NOWHERE: &str = "/dev/null/certificates";
+    if !std::env::var("SSL_CERT_FILE").is_ok_and(|file| file == NOWHERE) {
+        let mut again = std::process::Command::new(std::env::current_exe().unwrap());
+        again
+            .arg("plain_http_needs_no_certificates")
+            .env("SSL_CERT_FILE", NOWHERE)
+            .env_remove("SSL_CERT_DIR");
+        return assert!(again.status().unwrap().success());
+    }
+    let ((port, _requests), sender) = (serve().await, HttpSender::default());
+    let post = |scheme| {
+        sender.send(Request { url: format!("{scheme}://127.0.0.1:{port}/"), headers: vec![], body: vec![] })
+    };
+    assert!(matches!(post("https").await, Outcome::Failed { .. }));
+    assert_eq!(post("http").await, Outcome::Accepted);
 }
 
 #[tokio::test]

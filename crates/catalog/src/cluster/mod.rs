@@ -2,6 +2,7 @@
 //! the head's compare-and-swap alone keeps the catalog correct.
 
 mod admission;
+mod call_back;
 mod duties;
 mod election;
 mod failures;
@@ -35,6 +36,8 @@ pub fn join(node: &Arc<Node>, services: &Services) {
     node.offer::<heartbeat::OldestPin>(services);
     node.offer::<heartbeat::SilentNodes>(services);
     node.offer::<heartbeat::Releases>(services);
+    node.offer::<call_back::CallBack>(services);
+    node.offer::<call_back::Ping>(services);
     node.offer::<election::Canvass>(services);
     node.offer::<submit::Submission>(services);
     node.offer::<feed::Announcement>(services);
@@ -46,4 +49,5 @@ pub fn join(node: &Arc<Node>, services: &Services) {
     node.run_loop("watching the history", store_watch::follow_displacement);
     node.run_loop("following the catalog", feed::follow);
     node.run_loop("elections", election::run);
+    node.run_loop("asking to be called", call_back::run);
 }

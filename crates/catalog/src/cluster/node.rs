@@ -71,6 +71,7 @@ pub struct Node {
     /// Whether this node cannot read the store, and whether it cannot write there, while others can.
     pub lacks_store: AtomicBool,
     pub cannot_write: AtomicBool,
+    pub cannot_be_called: AtomicBool,
     /// Whether the last look at the store worked, be it down for this node or for all.
     pub reached_store: AtomicBool,
     pub failures: Mutex<Failures>,
@@ -106,6 +107,7 @@ impl Node {
             stop: CancellationToken::new(),
             lacks_store: false.into(),
             cannot_write: false.into(),
+            cannot_be_called: false.into(),
             reached_store: true.into(),
             failures: Mutex::default(),
             declined: Mutex::new([].into()),
@@ -131,12 +133,16 @@ impl Node {
         self.beat_now.notify_one();
     }
 
-    /// What keeps this node from the catalog that others can use.
+    /// What keeps this node from the work that others can do.
     pub fn inability(&self) -> Option<&'static str> {
         let causes = [
             (self.replica.is_displaced(), "the index holds another catalog or history; restart the node"),
             (self.lacks_store.load(Relaxed), "it cannot read the index"),
             (self.cannot_write.load(Relaxed), "it cannot write to the index"),
+            (
+                self.cannot_be_called.load(Relaxed),
+                "other nodes cannot call it at the address that it advertises",
+            ),
         ];
         causes.into_iter().find_map(|(holds, cause)| holds.then_some(cause))
     }

@@ -139,11 +139,11 @@ impl Head {
         Mark { identity: self.identity, write: self.write, term: self.terms.last().copied() }
     }
 
-    /// Whether the marked head is one before this, this, or a later one of the same term.
+    /// Whether the marked head is one before this, this, or a later one of the same term. One from before the terms
+    /// that are kept may be of any history.
     pub fn shares_history_with(&self, mark: Mark) -> bool {
         let term_then = self.terms.iter().rfind(|term| term.first_write <= mark.write).copied();
-        let forgotten = term_then.is_none() && self.terms.len() == TERMS_KEPT;
-        self.identity == mark.identity && (term_then == mark.term || forgotten)
+        self.identity == mark.identity && term_then == mark.term
     }
 
     pub fn descends_from(&self, earlier: &Self) -> bool {

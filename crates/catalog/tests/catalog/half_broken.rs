@@ -296,3 +296,20 @@ async fn in_a_long_outage_reads_are_refused_within_a_second_and_work_as_soon_as_
         node.confirmed().await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_cannot_be_called_holds_no_duty_unless_it_is_alone() {
+    for count in [2, 3] {
+        let cluster = Cluster::new();
+        let mut nodes = cluster.start_all(count).await;
+        let deaf = nodes.pop().unwrap();
+        let duty = (0..).map(|number| format!("duty{number}")).find(|duty| deaf.owns(duty)).unwrap();
+        cluster.network.leave(&deaf.me().address);
+        seconds(20.0).await;
+        assert!(!deaf.owns(&duty) && nodes.iter().any(|node| node.owns(&duty)));
+        assert!(nodes[0].declined().iter().any(|it| it.node == deaf.me().address));
+        nodes.iter().for_each(|node| cluster.kill(node));
+        seconds(20.0).await;
+        assert!(deaf.owns(&duty));
+    }
+}

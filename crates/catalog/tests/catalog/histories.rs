@@ -98,6 +98,28 @@ async fn a_node_never_takes_a_longer_history_for_its_own_after_a_rollback() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_rollback_is_not_hidden_by_many_changes_of_leader() {
+    let cluster = Cluster::new();
+    let nodes = cluster.start_all(2).await;
+    let older = read(&cluster.bucket, &HEAD.into()).await;
+    publish_some(&nodes[1], 0..5).await;
+    cluster.kill(&nodes[0]);
+    cluster.network.isolate(&nodes[1].me().address);
+    nodes[1].store.set_faults(spoor_store::testing::Faults { cut_off: true, ..Default::default() });
+    seconds(0.5).await;
+    cluster.bucket.put(&HEAD.into(), older.into()).await.unwrap();
+    for id in 10..50 {
+        let restarted = cluster.start(&nodes[0].me().address).await;
+        publish_some(&restarted, id..id + 1).await;
+        cluster.kill(&restarted);
+    }
+    nodes[1].store.set_faults(Default::default());
+    seconds(30.0).await;
+    assert!(nodes[1].confirmed().await.is_err());
+    assert!(nodes[1].latest().segment(object(49)).is_none());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cluster_carries_on_once_its_own_head_is_back() {
     let cluster = Cluster::new();
     let nodes = cluster.start_all(3).await;

@@ -27,3 +27,23 @@ async fn feeds_take_a_quarter_of_a_nodes_descriptors_and_more_are_refused() {
     let is_taken = || async { Ok(follow().await?.status().is_success().then_some(())) };
     wait_for("a closed feed to make room", Duration::from_secs(120), is_taken).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_ends_when_its_node_has_lost_the_catalog() {
+    let scratch = tempfile::tempdir().unwrap();
+    let node = Node::start(&setup(scratch.path())).await.unwrap();
+    let client = http().tls_certs_only([]).build().unwrap();
+    let feed = client.get(format!("{}/api/v1/alerts?follow=true", node.client.url())).send();
+    let feed = feed.await.unwrap().error_for_status().unwrap();
+    let head = scratch.path().join("index/catalog/head");
+    let keep_damaged = async {
+        loop {
+            std::fs::write(&head, "no head").unwrap();
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    };
+    tokio::select! {
+        text = feed.text() => assert!(text.ok().is_none_or(|text| text.contains("the catalog does not answer"))),
+        _ = tokio::time::timeout(Duration::from_secs(120), keep_damaged) => panic!("the feed stays silent"),
+    }
+}

@@ -3,6 +3,7 @@
 mod access;
 mod accounts;
 mod audit;
+mod backtests;
 mod backup;
 mod bodies;
 mod changed;

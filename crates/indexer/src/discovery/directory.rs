@@ -161,6 +161,7 @@ impl Walker {
             return Ok(());
         }
         let names = self.names(&folder, walk)?;
+        walk.page.empty_folders.extend(names.sorted.is_empty().then(|| prefix.to_owned()));
         walk.ancestors.push(identity);
         let after = walk.after.strip_prefix(prefix).unwrap_or_default();
         let passed = |name: &String| **name <= *after && !(name.ends_with('/') && after.starts_with(name));

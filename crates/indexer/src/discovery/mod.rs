@@ -10,6 +10,7 @@ mod heirs;
 mod lister;
 mod mapped;
 mod migration;
+mod mounts;
 mod one_key;
 mod overflow;
 mod overflow_store;

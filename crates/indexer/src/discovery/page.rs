@@ -98,6 +98,8 @@ pub(crate) struct Page {
     pub drafts: Vec<String>,
     /// The real paths of the local files that are reached through a link, by their keys.
     pub targets: HashMap<String, PathBuf>,
+    /// Of a directory. Each may be a bare mount point.
+    pub empty_folders: Vec<String>,
     /// The page was full, and ends with this key.
     pub rest_after: Option<String>,
 }

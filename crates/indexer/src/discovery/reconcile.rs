@@ -25,6 +25,7 @@ use super::given_up::twins_of;
 use super::lister::Lister;
 use super::mapped::MappedLogs;
 use super::migration::migrate;
+use super::mounts::MountCheck;
 use super::overflow_store::Run;
 use super::page::{ListedFile, content_hash};
 use super::pending::Lost;
@@ -66,6 +67,7 @@ pub(super) struct Reconciler {
     pub terms: Option<u64>,
     absences: Mutex<Absences>,
     mapped: Arc<MappedLogs>,
+    mounts: MountCheck,
     /// Every wait goes through this, but for listings, which the lister watches.
     stalls: Stalls,
 }
@@ -126,6 +128,7 @@ impl Reconciler {
             .await?;
         note_skipped_logs(&node, &source, &lister, &stalls).await?;
         Ok(Self {
+            mounts: MountCheck::new(node.clone(), source.clone()),
             mapped: Arc::new(MappedLogs::new(source.url.clone().into())),
             node,
             source,
@@ -162,6 +165,7 @@ impl Reconciler {
     pub async fn scan(&self, scan: &Scan) -> Result<Scanned, String> {
         let review = self.review();
         let page = self.lister.page(&scan.after, scan.through.as_deref(), scan.due).await?;
+        self.mounts.confirm_empty(page.empty_folders).await?;
         let mut fingerprints: Vec<u64> = page.files.iter().map(ListedFile::fingerprint).collect();
         fingerprints.sort_unstable();
         let newest = page.files.iter().map(|file| file.version.modified).max();
@@ -493,6 +497,11 @@ impl Reconciler {
 
     /// Takes each with whether the store must confirm that its file is not there.
     async fn amend(&self, amendments: Vec<(Amendment, bool)>) -> Result<(), String> {
+        let is_absent =
+            |it: &&Amendment| self.is_local() && matches!(it.change, Amend::Forget | Amend::Gone(true));
+        let absent =
+            Vec::from_iter(amendments.iter().map(|(it, _)| it).filter(is_absent).map(|it| it.key.clone()));
+        self.mounts.confirm_absent(absent).await?;
         let confirm = |(amendment, needs_proof): (Amendment, bool)| async move {
             let now = || self.stalls.watch(self.lister.file_even_if_denied(&amendment.key));
             (!needs_proof || matches!(now().await, Ok(None))).then_some(amendment)

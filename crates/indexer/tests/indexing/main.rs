@@ -16,6 +16,7 @@ mod half_rotated;
 mod hung_index;
 mod live_logs;
 mod lookalikes;
+mod mounts;
 mod old_versions;
 mod overwrites;
 mod own_objects;

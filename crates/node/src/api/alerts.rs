@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use spoor_alerts::{AlertFilter, ListedAlert};
@@ -11,6 +11,7 @@ use spoor_model::{Level, Timestamp};
 
 use super::body::{self, Input, Params};
 use super::change::Change;
+use super::status::until_unready;
 use super::{Reply, Shared};
 use crate::access::{Caller, Role};
 use crate::error::ApiError;
@@ -135,6 +136,10 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
     // A follower would otherwise hold up draining until its time limit.
     Ok(if follow {
         let draining = node.draining.clone();
+        // A feed that has lost the index must not pass for a quiet one.
+        let lost = stream::once(until_unready(node.clone())).map(|error| Some(Err(error)));
+        let alerts = stream::select(alerts.map(Some).chain(stream::iter([None])), lost);
+        let alerts = alerts.scan((), |(), next| std::future::ready(next));
         body::lines(alerts.take_until(async move {
             let _held_until_then = feed;
             draining.cancelled().await;

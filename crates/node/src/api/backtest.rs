@@ -257,7 +257,7 @@ async fn count(
     counting.limit_memory(within(node.searcher.reserve(&request.principal)));
     request.from.inspect(|&to| counting.not_searched(TimeRange { from: Timestamp::MIN, to }));
     request.to.inspect(|&from| counting.not_searched(TimeRange { from, to: Timestamp::MAX }));
-    counting.searched_at(node.environment.now());
+    counting.searched_at(node.alerts.shared_time());
     let mut summary = match feed(&node, &mut counting, request, &mut out).await {
         Ok(summary) => summary,
         Err(error) => return drop(out.send(Event::Error { error }).await),

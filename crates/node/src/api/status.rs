@@ -24,6 +24,8 @@ use crate::state::Node;
 
 /// Health is needed most when the store is away, so it does not wait long for it.
 const PATIENCE: Duration = Duration::from_secs(3);
+const READINESS_INTERVAL: Duration = Duration::from_secs(5);
+const UNREADY_AFTER_FAILURES: u32 = 3;
 
 #[derive(Serialize)]
 pub(super) struct Status {
@@ -129,6 +131,16 @@ pub(super) async fn ready(State(node): Shared) -> Reply<&'static str> {
     }
     confirmed_soon(&node).await.ok_or_else(|| ApiError::unavailable("the catalog does not answer"))?;
     Ok("ok\n")
+}
+
+/// Ends once the catalog has not answered several times in a row, so not for a hitch.
+pub(super) async fn until_unready(node: Arc<Node>) -> ApiError {
+    let mut failures = 0;
+    while failures < UNREADY_AFTER_FAILURES {
+        tokio::time::sleep(READINESS_INTERVAL).await;
+        failures = if confirmed_soon(&node).await.is_some() { 0 } else { failures + 1 };
+    }
+    ApiError::unavailable("the catalog does not answer")
 }
 
 async fn confirmed_soon(node: &Node) -> Option<Arc<Snapshot>> {

@@ -221,3 +221,23 @@ fn an_ambiguous_query_is_refused_when_new_and_runs_with_a_hint_when_saved() {
     let set = rule_set("id: r\nquery: '* | where a != field(b)'");
     assert_eq!(matched_ids(&set, &source("s"), "{\"a\":1,\"b\":1}\n{\"a\":1,\"b\":2}\n{\"a\":1}"), ["r"]);
 }
+
+#[test]
+fn an_unknown_tag_or_a_filter_of_no_rules_is_refused_unless_it_is_saved_already() {
+    let sigma = |item| format!("id: r\ndetection:\n  s:\n    {item}\n  condition: s\n");
+    for (text, reason) in [
+        (sigma("ip: !include bad.yml"), "tag"),
+        (sigma("ip: !not [a, b]"), "tag"),
+        (sigma("user: !str"), "tag"),
+        (sigma("user: !!binary YQ=="), "tag"),
+        ("id: r\nquery: !backup wipe\n".into(), "tag"),
+        ("id: r\nquery: ! wipe\n".into(), "tag"),
+        ("id: f\nfilter: {rules: [], s: {ip: a}, condition: not s}\n".into(), "at least one rule"),
+    ] {
+        assert!(refusal(&text).contains(reason), "{text}");
+        Rule::restore(&text, 1).unwrap();
+    }
+    for item in ["user: !!str 007", "port: !!int 22", "user: '!admin'", "user: a!b"] {
+        assert!(load(sigma(item).as_bytes())[0].is_ok(), "{item}");
+    }
+}

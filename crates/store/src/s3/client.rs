@@ -23,14 +23,41 @@ pub(super) const CONNECTION_IDLE_FOR: Duration = Duration::from_secs(30);
 /// S3's records last five seconds, and so does the first half of this.
 const ADDRESSES_GOOD_FOR: Duration = Duration::from_secs(10);
 
-/// With the sessions that servers allow to be resumed.
-pub(super) static TLS: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
+pub(super) static TLS: SharedTls = SharedTls { kept: Mutex::new(None), load: system_roots };
+
+pub(super) struct SharedTls {
+    /// With the sessions that servers allow to be resumed.
+    kept: Mutex<Option<Arc<ClientConfig>>>,
+    load: fn() -> RootCertStore,
+}
+
+impl SharedTls {
+    /// Finding no certificates may be a passing failure, as for a lack of file descriptors, so that is not kept.
+    pub fn get(&self) -> Arc<ClientConfig> {
+        let mut kept = self.kept.lock();
+        kept.clone().unwrap_or_else(|| {
+            let roots = (self.load)();
+            let (has_any, config) = (!roots.is_empty(), Arc::new(tls(roots)));
+            *kept = has_any.then(|| config.clone());
+            config
+        })
+    }
+
+    /// The certificate that was wanted may be in a file that could not be read at the time.
+    pub fn note_failed_handshake(&self, error: &std::io::Error) {
+        if let Some(rustls::Error::InvalidCertificate(_)) = error.get_ref().and_then(|it| it.downcast_ref()) {
+            self.kept.lock().take();
+        }
+    }
+}
+
+fn system_roots() -> RootCertStore {
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
     let bundle = std::env::var_os("AWS_CA_BUNDLE").and_then(|file| CertificateDer::pem_file_iter(file).ok());
     roots.add_parsable_certificates(bundle.into_iter().flatten().flatten());
-    Arc::new(tls(roots))
-});
+    roots
+}
 
 fn tls(roots: RootCertStore) -> ClientConfig {
     let mut crypto = aws_lc_rs::default_provider();
@@ -43,7 +70,8 @@ fn tls(roots: RootCertStore) -> ClientConfig {
 /// For requests that carry credentials, so it follows no redirect. It obeys the usual proxy variables.
 pub fn http_client(url: &str, timeout: Duration) -> HttpClient {
     // Loading the system's certificates would be most of a worker's start-up time.
-    let tls = if url.starts_with("http:") { tls(RootCertStore::empty()) } else { ClientConfig::clone(&TLS) };
+    let tls =
+        if url.starts_with("http:") { tls(RootCertStore::empty()) } else { ClientConfig::clone(&TLS.get()) };
     let client = reqwest::Client::builder()
         .tls_backend_preconfigured(tls)
         .redirect(reqwest::redirect::Policy::none())
@@ -68,4 +96,21 @@ pub(super) async fn addresses_of(host: &str) -> Result<Vec<SocketAddr>, Refusal>
     addresses.shuffle(&mut rand::rng());
     addresses.sort_by_key(SocketAddr::is_ipv6);
     Ok(addresses)
+}
+
+#[test]
+fn certificates_are_loaded_again_if_there_were_none_or_one_was_lacking() {
+    let is_kept = |tls: &SharedTls| Arc::ptr_eq(&tls.get(), &tls.get());
+    assert!(!is_kept(&SharedTls { kept: Mutex::default(), load: RootCertStore::empty }));
+    let load = || {
+        let (subject, subject_public_key_info) = (vec![1].into(), vec![2].into());
+        let root =
+            rustls::pki_types::TrustAnchor { subject, subject_public_key_info, name_constraints: None };
+        RootCertStore { roots: vec![root] }
+    };
+    let tls = SharedTls { kept: Mutex::default(), load };
+    assert!(is_kept(&tls));
+    let (before, unknown) = (tls.get(), rustls::Error::from(rustls::CertificateError::UnknownIssuer));
+    tls.note_failed_handshake(&std::io::Error::other(unknown));
+    assert!(!Arc::ptr_eq(&before, &tls.get()));
 }

@@ -169,7 +169,8 @@ impl Pool {
             return speak_http(stream).await;
         }
         let name = host.try_into().map_err(io::Error::other)?;
-        speak_http(tokio_rustls::TlsConnector::from(TLS.clone()).connect(name, stream).await?).await
+        let stream = tokio_rustls::TlsConnector::from(TLS.get()).connect(name, stream).await;
+        speak_http(stream.inspect_err(|error| TLS.note_failed_handshake(error))?).await
     }
 }
 
