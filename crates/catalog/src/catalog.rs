@@ -219,6 +219,11 @@ impl Catalog {
         self.owner(duty).is_some_and(|owner| owner == self.me().address)
     }
 
+    /// Waits while no leader has answered for long. The node's duties may then have moved without its knowing.
+    pub async fn until_in_touch(&self) {
+        self.node.until_in_touch().await;
+    }
+
     /// Once a duty has failed for 20 s, this node declines it for five minutes, and another tries.
     pub fn duty_failed(&self, duty: &str, cause: &str) {
         self.node.duty_failed(duty, cause);

@@ -252,12 +252,7 @@ impl Indexer {
             discovery::confirm_subscription(&self.node, subscription).await?;
         }
         let announce = async {
-            let notified = discovery::announce(&self.node, &message.objects, named, false).await?;
-            if notified.ignored == 0 {
-                return Ok(notified);
-            }
-            // Their source may have been added a moment ago, through another node.
-            self.node.catalog.confirmed().await?;
+            discovery::confirm_sources(&self.node, &message.objects, named).await?;
             discovery::announce(&self.node, &message.objects, named, false).await
         };
         timeout(PATIENCE, announce)

@@ -1,13 +1,14 @@
 //! Which objects an event message speaks of.
 //!
-//! A message is only a hint to look at a key. What the store then says decides, so duplicates, disorder
-//! and the kind of event do not matter.
+//! A message is only a hint to look at a key. What the store then says decides, so duplicates and disorder
+//! do not matter. Only of an object that has left no other trace is the message itself the evidence.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
 use serde_json::Value;
+use spoor_model::FileVersion;
 use tokio::sync::Semaphore;
 use tokio::task::JoinError;
 
@@ -24,6 +25,8 @@ pub(crate) struct Object {
     /// Shared, since a message may name it once for any number of keys.
     pub bucket: Arc<str>,
     pub key: String,
+    /// If the message says in full what was written there.
+    pub created: Option<FileVersion>,
 }
 
 /// An SNS topic sends nothing until this is confirmed.
@@ -102,11 +105,25 @@ impl Message {
         if let Some(parts) = value.as_array().or(value["Records"].as_array()) {
             parts.iter().for_each(|part| self.read(part, depth, items));
         } else if let (Some(bucket), Some(key)) = (text("/s3/bucket/name"), text("/s3/object/key")) {
-            self.push(bucket, form_decode(key));
+            // MinIO also calls a new tag or retention a creation.
+            let kind = text("/eventName").and_then(|name| name.split_once("ObjectCreated:"));
+            let is_creation = matches!(kind, Some((_, "Put" | "Post" | "Copy" | "CompleteMultipartUpload")));
+            let created = version(&value["s3"]["object"], "eTag", text("/eventTime")).filter(|_| is_creation);
+            self.push_created(bucket, form_decode(key), created);
         } else if let (Some(bucket), Some(key)) = (text("/detail/bucket/name"), text("/detail/object/key")) {
             // Senders of this shape differ on encoding, and looking at one key too many is harmless.
-            self.push(bucket, key.to_owned());
-            self.push(bucket, form_decode(key));
+            let decoded = form_decode(key);
+            if decoded == key {
+                let created = version(&value["detail"]["object"], "etag", text("/time"));
+                self.push_created(
+                    bucket,
+                    decoded,
+                    created.filter(|_| text("/detail-type") == Some("Object Created")),
+                );
+            } else {
+                self.push(bucket, key.to_owned());
+                self.push(bucket, decoded);
+            }
         } else if let (Some(bucket), Some(key)) =
             (text("/detail/requestParameters/bucketName"), text("/detail/requestParameters/key"))
         {
@@ -135,16 +152,26 @@ impl Message {
     }
 
     fn push(&mut self, bucket: &str, key: String) {
+        self.push_created(bucket, key, None);
+    }
+
+    fn push_created(&mut self, bucket: &str, key: String, created: Option<FileVersion>) {
         if bucket.len() > BUCKET_NAME_MAX {
             self.unknown = true;
             return;
         }
         let last = self.objects.last().map(|last| &last.bucket).filter(|last| ***last == *bucket);
-        let object = Object { bucket: last.cloned().unwrap_or_else(|| bucket.into()), key };
+        let object = Object { bucket: last.cloned().unwrap_or_else(|| bucket.into()), key, created };
         if self.objects.last() != Some(&object) {
             self.objects.push(object);
         }
     }
+}
+
+/// A listing has an ETag in quotes, and an event without.
+fn version(object: &Value, etag: &str, time: Option<&str>) -> Option<FileVersion> {
+    let etag = format!("\"{}\"", object[etag].as_str()?.trim_matches('"'));
+    Some(FileVersion::new(etag, object["size"].as_u64()?, time?.parse().ok()?))
 }
 
 fn form_decode(key: &str) -> String {

@@ -29,6 +29,9 @@ pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 
 pub const HEARTBEAT_OVERDUE: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(250));
 
+/// Far longer than an election takes.
+const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(10);
+
 /// A call that one node makes of another. A node that cannot answer says `None`.
 pub trait Question: Serialize + DeserializeOwned + Send + Sync + 'static {
     const SERVICE: &'static str;
@@ -216,6 +219,11 @@ impl Node {
     /// The last heartbeat's answer, unless the next is overdue.
     pub fn fresh_contact(&self, epoch: u64) -> Option<Contact> {
         self.contact.borrow().filter(|it| it.epoch == epoch && it.at.elapsed() < HEARTBEAT_OVERDUE)
+    }
+
+    pub async fn until_in_touch(&self) {
+        let is_recent = |it: &Option<Contact>| it.is_some_and(|it| it.at.elapsed() < OUT_OF_TOUCH_AFTER);
+        let _ = self.contact.subscribe().wait_for(is_recent).await;
     }
 
     pub fn has_peers(&self) -> bool {

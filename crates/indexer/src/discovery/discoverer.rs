@@ -1,5 +1,6 @@
 //! One source's discovery: runs listings, offers what they find, and follows it until it is committed.
 
+mod created;
 mod overflow_work;
 
 use std::sync::Arc;
@@ -56,6 +57,8 @@ enum Event {
     /// With the twins that have the lines of some.
     RecordedLost(Vec<Lost>, Vec<Task>),
     Overflow(OverflowEvent),
+    /// Files that a notification told of, and that neither wait nor are in the ledger.
+    Untraced(Result<Vec<Task>, String>, Reply),
     Noted(Option<Note>),
     Marked,
 }
@@ -126,7 +129,12 @@ pub(super) async fn run(
     let (session_events, mut session) = mpsc::unbounded_channel();
     let mut discoverer = Discoverer::new(node.clone(), source.clone());
     let mut companions = JoinSet::new();
-    companions.spawn(session::run(node.clone(), source.clone(), session_events));
+    companions.spawn(session::run(
+        node.clone(),
+        source.clone(),
+        discoverer.queue_health.clone(),
+        session_events,
+    ));
     if let Some(url) = source.settings.sqs_queue_url.clone() {
         companions.spawn(sqs::consume(
             node,
@@ -458,6 +466,7 @@ impl Discoverer {
                 self.arrivals.announced(&keys, now);
                 self.inspect(keys, Duration::ZERO, Some((reply, wait)));
             }
+            Order::Created(files) => self.trace(files, reply),
             Order::Redo(tasks) => {
                 let mut keys = Vec::new();
                 for task in tasks {
@@ -568,6 +577,8 @@ impl Discoverer {
                 }
             }
             Event::Marked => {}
+            Event::Untraced(Ok(tasks), reply) => self.note_untraced(&tasks, reply),
+            Event::Untraced(Err(cause), reply) => drop(reply.send(Err(cause))),
             Event::Overflow(event) => self.on_overflow(event, now),
             Event::RecordedLost(lost, twins) => {
                 lost.iter().for_each(|it| self.pending.recorded(&it.task.key));

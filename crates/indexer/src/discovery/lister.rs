@@ -257,17 +257,24 @@ impl Lister {
         }
     }
 
-    /// The file as it is now. `None` if there is none, or if listings leave it out.
-    pub async fn file(&self, key: &str) -> Result<Option<ListedFile>, ReadError> {
-        let path = object_path(key);
+    pub async fn leaves_out(&self, key: &str) -> Result<bool, ReadError> {
         let left_out = self.walker.as_ref().is_some_and(|walker| walker.skips(key) || walker.is_alias(key));
         let left_out = left_out || self.excluded.contain(key);
         if key.is_empty() || !is_addressable(key) || left_out || self.in_index_area(key) {
-            return Ok(None);
+            return Ok(true);
         }
         if let Some(own_objects) = &self.own_objects
             && own_objects.contain(key).await?
         {
+            return Ok(true);
+        }
+        Ok(false)
+    }
+
+    /// The file as it is now. `None` if there is none, or if listings leave it out.
+    pub async fn file(&self, key: &str) -> Result<Option<ListedFile>, ReadError> {
+        let path = object_path(key);
+        if self.leaves_out(key).await? {
             return Ok(None);
         }
         match self.hedger.run(0, |_| self.store.head(&path)).await.map_err(ReadError::from) {

@@ -101,6 +101,7 @@ pub(super) struct Pending {
     departed: VecDeque<Departed>,
     vanished: BTreeMap<Arc<str>, Vanished>,
     heirs: Heirs,
+    finished_heirs: Heirs,
     unoffered: BTreeSet<Arc<str>>,
     fresh: u64,
     /// Files that are searchable already. They take no room from others, and are no lag.
@@ -267,9 +268,9 @@ impl Pending {
         is_new
     }
 
-    /// Whether a file with its bytes waits.
+    /// Whether a file with its bytes waits, or was done a moment ago.
     pub fn has_heir_of(&self, task: &Task) -> bool {
-        self.heirs.has(task)
+        self.heirs.has(task) || self.finished_heirs.has(task)
     }
 
     /// How many files are being looked for.
@@ -391,6 +392,8 @@ impl Pending {
                     self.remove(&task.key);
                 }
                 self.finish_order.push_back((now, task.key.clone()));
+                self.forget_finish(&task.key);
+                self.finished_heirs.add(&task);
                 self.finished.insert(task.key.clone(), (task, now));
                 return looks_again;
             }
@@ -418,8 +421,14 @@ impl Pending {
             self.finish_order.pop_front_if(|(at, _)| now - *at > REMEMBER_FINISHED_FOR)
         {
             if self.finished.get(&key).is_some_and(|(_, last)| *last == at) {
-                self.finished.remove(&key);
+                self.forget_finish(&key);
             }
+        }
+    }
+
+    fn forget_finish(&mut self, key: &str) {
+        if let Some((task, _)) = self.finished.remove(key) {
+            self.finished_heirs.remove(&task);
         }
     }
 

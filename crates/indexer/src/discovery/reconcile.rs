@@ -303,6 +303,21 @@ impl Reconciler {
         Ok(tasks.into_values().flatten().collect())
     }
 
+    /// Those that a listing would have shown, and under whose keys the ledger has nothing.
+    pub async fn without_entry(&self, tasks: Vec<Task>) -> Result<Vec<Task>, String> {
+        let ledger = &self.ledger().await?;
+        let check = |task: Task| async move {
+            let is_unknown = ledger.file(self.source.id, &task.key).await.map_err(text)?.is_none()
+                && !self.lister.leaves_out(&task.key).await.map_err(text)?;
+            Ok(Vec::from_iter(is_unknown.then_some(task)))
+        };
+        stream::iter(tasks)
+            .map(|task| self.stalls.watch(check(task)))
+            .buffered(REQUESTS_AT_ONCE)
+            .try_concat()
+            .await
+    }
+
     /// Looks at these keys alone.
     /// Under `new_keys`, a file that the ledger lacks has landed since a listing, whatever its date.
     pub async fn inspect(&self, keys: Vec<String>, new_keys: BTreeSet<String>) -> Result<Missing, String> {

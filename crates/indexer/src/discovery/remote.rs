@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use spoor_model::SourceId;
+use spoor_catalog::FIFTH;
+use spoor_model::{FileVersion, SourceId};
 use spoor_net::call;
 use spoor_store::{Abilities, Location};
 use tokio::time::sleep;
@@ -29,6 +30,8 @@ pub(crate) enum Order {
     Settle,
     /// Index these again, and answer once each has been tried.
     Redo(Vec<Task>),
+    /// These have been announced, and did exist. Answer once any that may have gone unread are noted. Since format 5.
+    Created(Vec<(String, FileVersion)>),
 }
 
 pub(super) type Answer = Result<(), String>;
@@ -67,26 +70,56 @@ pub(crate) async fn announce(
     named: Option<&BTreeSet<String>>,
     wait: bool,
 ) -> Result<Notified, Error> {
+    let (objects, notified) = by_source(node, objects, named);
+    let tell = |(source, objects): (SourceId, Vec<Object>)| async move {
+        let keys = objects.iter().map(|object| object.key.clone()).collect();
+        order(node, source, Order::Announce { keys, wait }).await?;
+        let created = Vec::from_iter(objects.into_iter().filter_map(|it| Some((it.key, it.created?))));
+        if created.is_empty() || node.catalog.format() < FIFTH {
+            return Ok(());
+        }
+        order(node, source, Order::Created(created)).await
+    };
+    try_join_all(objects.into_iter().map(tell)).await?;
+    Ok(notified)
+}
+
+/// An object may seem to be in no source only because this node has not heard of its source yet.
+pub(crate) async fn confirm_sources(
+    node: &Node,
+    objects: &[Object],
+    named: Option<&BTreeSet<String>>,
+) -> Result<(), Error> {
+    if by_source(node, objects, named).1.ignored > 0 {
+        node.catalog.confirmed().await?;
+    }
+    Ok(())
+}
+
+/// Their keys are then those within the source.
+fn by_source(
+    node: &Node,
+    objects: &[Object],
+    named: Option<&BTreeSet<String>>,
+) -> (BTreeMap<SourceId, Vec<Object>>, Notified) {
     let snapshot = node.catalog.latest();
     let buckets = snapshot.sources().filter(|state| !Abilities::of(&state.source.url).is_file_system);
     let buckets = buckets.filter(|state| named.is_none_or(|named| named.contains(&state.source.name)));
     let places: Vec<_> = buckets
         .filter_map(|state| Some((state.source.id, Location::parse(&state.source.url).ok()?)))
         .collect();
-    let (mut keys, mut notified) = (BTreeMap::<SourceId, Vec<String>>::new(), Notified::default());
+    let (mut within, mut notified) = (BTreeMap::<SourceId, Vec<Object>>::new(), Notified::default());
     for object in objects {
         let mut found = false;
         for (source, key) in
             places.iter().filter_map(|(source, place)| Some((source, key_within(place, object)?)))
         {
-            keys.entry(*source).or_default().push(key.to_owned());
+            within.entry(*source).or_default().push(Object { key: key.to_owned(), ..object.clone() });
             found = true;
         }
         *if found { &mut notified.files } else { &mut notified.ignored } += 1;
     }
-    try_join_all(keys.into_iter().map(|(source, keys)| order(node, source, Order::Announce { keys, wait })))
-        .await?;
-    Ok(notified)
+    (within, notified)
 }
 
 fn key_within<'a>(place: &Location, object: &'a Object) -> Option<&'a str> {

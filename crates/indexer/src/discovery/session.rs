@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use parking_lot::Mutex;
 use spoor_model::{Source, SourceId};
 use spoor_net::call_stream;
 use spoor_store::directory_e_tag;
@@ -13,6 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::remote::duty;
+use super::sqs::QueueHealth;
 use crate::node::{Node, RETRY_PAUSE};
 use crate::protocol::{Health, News, Offer, Report, Shares, WATCH, Watch};
 use crate::task::{Outcome, Reason, Task};
@@ -36,13 +38,18 @@ pub(super) enum SessionEvent {
     Reported(Shares),
 }
 
-pub(super) async fn run(node: Arc<Node>, source: Arc<Source>, events: mpsc::UnboundedSender<SessionEvent>) {
+pub(super) async fn run(
+    node: Arc<Node>,
+    source: Arc<Source>,
+    queue: Arc<Mutex<QueueHealth>>,
+    events: mpsc::UnboundedSender<SessionEvent>,
+) {
     loop {
         let leader = node.catalog.leader();
         let talk = async {
             if let Some(leader) = &leader {
                 let watch = Watch { source: source.id, session: node.environment.random() };
-                converse(&node, leader, watch, Path::new(&source.url), &events).await;
+                converse(&node, leader, watch, Path::new(&source.url), &queue, &events).await;
             }
             sleep(RETRY_PAUSE).await;
         };
@@ -58,6 +65,7 @@ async fn converse(
     leader: &String,
     watch: Watch,
     root: &Path,
+    queue: &Mutex<QueueHealth>,
     events: &mpsc::UnboundedSender<SessionEvent>,
 ) -> Option<()> {
     let mut news = call_stream::<_, News>(&*node.transport, leader, WATCH, &watch);
@@ -76,7 +84,7 @@ async fn converse(
             let (ready, report) = oneshot::channel();
             events.send(SessionEvent::ReadyToReport(ready)).ok()?;
             let (offers, health, made) = report.await.ok()?;
-            judge_duty(node, watch.source, &health);
+            judge_duty(node, watch.source, &health, &queue.lock());
             let pause = BETWEEN_REPORTS_PER_FILE.mul_f64(health.files_pending as f64);
             let report = Report { watch, offers, health, made_after: made - answered };
             let shares = node.ask_dispatcher(&report, PATIENCE).await?;
@@ -111,8 +119,8 @@ async fn replaced(root: &Path, news: &News) -> Option<Vec<Arc<str>>> {
         .ok()
 }
 
-fn judge_duty(node: &Node, source: SourceId, health: &Health) {
-    match &health.listing_error {
+fn judge_duty(node: &Node, source: SourceId, health: &Health, queue: &QueueHealth) {
+    match health.listing_error.as_ref().or(queue.unreadable.as_ref()) {
         Some(cause) => node.catalog.duty_failed(&duty(source), cause),
         None if health.ages.full_listing.is_some() => node.catalog.duty_worked(&duty(source)),
         None => {}

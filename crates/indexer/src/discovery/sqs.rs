@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::absences::Absences;
-use super::remote::{NO_ROOM, announce};
+use super::remote::{NO_ROOM, announce, confirm_sources};
 use super::sns;
 use crate::Error;
 use crate::node::Node;
@@ -48,7 +48,15 @@ type AnyError = Box<dyn std::error::Error + Send + Sync>;
 #[derive(Clone, Debug, Default)]
 pub(super) struct QueueHealth {
     pub error: Option<String>,
+    /// Why this node gets no messages, which another might.
+    pub unreadable: Option<String>,
     pub unknown_messages: u64,
+}
+
+impl QueueHealth {
+    fn note_reading(&mut self, error: Option<String>) {
+        (self.error, self.unreadable) = (error.clone(), error);
+    }
 }
 
 #[derive(Clone, Deserialize)]
@@ -201,10 +209,10 @@ impl Queue {
     }
 
     /// Ends when the messages may be with another receiver.
-    async fn keep_hidden(&self, messages: &Mutex<Vec<Message>>, stop: &CancellationToken) {
+    async fn keep_hidden(&self, node: &Node, messages: &Mutex<Vec<Message>>, stop: &CancellationToken) {
         sleep(RENEW_EVERY).await;
         let held = || messages.lock().clone();
-        while !stop.is_cancelled()
+        while stop.run_until_cancelled(node.catalog.until_in_touch()).await.is_some()
             && let Some(pause) = self.hide_for(&held(), VISIBILITY).await
         {
             sleep(pause).await;
@@ -217,7 +225,7 @@ pub(super) async fn consume(node: Arc<Node>, url: String, access: Access, health
     node.catalog.end_of_trial().await;
     let queue = match Queue::open(&node, &url, access) {
         Ok(queue) => queue,
-        Err(cause) => return health.lock().error = Some(cause.to_string()),
+        Err(cause) => return health.lock().note_reading(Some(cause.to_string())),
     };
     // The queue may give messages to a poll that was dropped, and then hides them. So polls outlive their discoverer.
     let stop = CancellationToken::new();
@@ -231,13 +239,16 @@ pub(super) async fn consume(node: Arc<Node>, url: String, access: Access, health
 /// After `stop` it begins no poll, and handles what those under way bring.
 async fn poll(node: Weak<Node>, queue: Queue, health: Arc<Mutex<QueueHealth>>, stop: CancellationToken) {
     let (queue, health, stop, has_backlog) = (&queue, &*health, &stop, &watch::Sender::new(false));
+    let node = &node;
     let receive = |receiver: usize| async move {
         // An empty reply is charged like any other, so one receiver waits alone until there is more to do.
         let turn =
             async { _ = has_backlog.subscribe().wait_for(|&has_backlog| has_backlog || receiver == 0).await };
         stop.run_until_cancelled(turn).await?;
+        // A node that is cut off can commit nothing, and would hide messages from the one that has the duty now.
+        stop.run_until_cancelled(node.upgrade()?.catalog.until_in_touch()).await?;
         let received = queue.receive().await;
-        health.lock().error = received.as_ref().err().cloned();
+        health.lock().note_reading(received.as_ref().err().cloned());
         has_backlog.send_replace(received.as_ref().is_ok_and(|messages| !messages.is_empty()));
         if received.is_err() {
             sleep(PAUSE_AFTER_ERROR).await;
@@ -245,7 +256,6 @@ async fn poll(node: Weak<Node>, queue: Queue, health: Arc<Mutex<QueueHealth>>, s
         Some((received.unwrap_or_default(), receiver))
     };
     let receivers = (0..RECEIVERS).map(|receiver| stream::unfold(receiver, receive).boxed());
-    let node = &node;
     let handle = |messages: Vec<Message>| async move {
         if messages.is_empty() {
             return;
@@ -291,7 +301,7 @@ async fn handle(
     let held = &Mutex::new(done);
     tokio::select! {
         deleted = pass_on(node, queue, held, health) => deleted.and(unconfirmed),
-        () = queue.keep_hidden(held, stop) => unconfirmed,
+        () = queue.keep_hidden(node, held, stop) => unconfirmed,
     }
 }
 
@@ -305,6 +315,10 @@ async fn pass_on(
     // A FIFO queue holds a group's next messages back until these are deleted, so their files need only be noted.
     let (is_fifo, mut messages) = (queue.url.ends_with(".fifo"), held.lock().clone());
     let all = Vec::from_iter(messages.iter().flat_map(|message| message.objects.iter().cloned()));
+    while let Err(error) = confirm_sources(node, &all, None).await {
+        health.lock().error = Some(error.to_string());
+        sleep(PAUSE_AFTER_ERROR).await;
+    }
     if announce(node, &all, None, !is_fifo).await.is_ok() {
         return queue.delete(&messages).await;
     }

@@ -17,6 +17,7 @@ mod hung_index;
 mod live_logs;
 mod lookalikes;
 mod mounts;
+mod notified;
 mod old_versions;
 mod overwrites;
 mod own_objects;

@@ -3,7 +3,7 @@
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
-use super::{Discoverer, Event};
+use super::{Discoverer, Event, Reply};
 use crate::discovery::overflow::{Audit, BATCH_FILES, RunId};
 use crate::discovery::overflow_store::{self, Batch, Extent, register_prefix};
 use crate::discovery::pace::POLL;
@@ -29,6 +29,8 @@ pub(super) struct OverflowWork {
     is_loading: bool,
     is_writing: bool,
     is_auditing: bool,
+    /// Each waits until so many listings are written.
+    waiters: Vec<(usize, Reply)>,
 }
 
 async fn pause(cause: String) -> OverflowEvent {
@@ -63,6 +65,16 @@ impl Discoverer {
 
     pub(super) fn has_unwritten_overflow(&self) -> bool {
         self.overflow.written() < self.overflow.added()
+    }
+
+    pub(super) fn answer_once_overflow_is_written(&mut self, reply: Reply) {
+        self.overflow_work.waiters.push((self.overflow.added(), reply));
+        self.release_overflow_waiters();
+    }
+
+    fn release_overflow_waiters(&mut self) {
+        let done = self.overflow_work.waiters.extract_if(.., |(added, _)| *added <= self.overflow.written());
+        self.satisfied.extend(done.map(|(_, reply)| reply));
     }
 
     fn is_all_queued(&self) -> bool {
@@ -153,6 +165,7 @@ impl Discoverer {
             OverflowEvent::Stored(batches, written) => {
                 (self.overflow_work.is_loading, self.overflow_work.is_writing) = (false, false);
                 self.overflow.stored(batches, written);
+                self.release_overflow_waiters();
                 self.forget_dropped_batches();
             }
             OverflowEvent::Compared(runs) => self.on_compared(runs),
