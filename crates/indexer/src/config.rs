@@ -69,7 +69,7 @@ pub struct Config {
     pub cloud: Arc<Cloud>,
     // Off in the library's default, where `open` may give stores that `cloud` cannot reach; every node sets it. Old
     // objects that were uploaded in parts are then historical, and page nobody. See journal/which-files.md.
-    /// Whether `cloud` is asked which uploads are under way when a large source is added.
+    /// Whether `cloud` is asked which uploads are under way when a large source is added, and which versions were skipped.
     pub lists_uploads: bool,
     /// Where to confirm subscriptions, if not at AWS.
     pub sns_endpoint: Option<String>,

@@ -14,7 +14,7 @@ use crate::codec::{self, Entry, checksum};
 use crate::formats::Context;
 use crate::formats::Envelope;
 use crate::framing::{Aside, Framer, members, split_lines};
-use crate::own_text::COLON;
+use crate::own_text::{COLON, OUR_DIRECTIVES};
 use crate::resume::{Head, Resume};
 use crate::spilling_set::SpillingSet;
 use crate::time::InForce;
@@ -32,6 +32,7 @@ pub(crate) struct Asides {
     given: u64,
     /// Hashes of all that were met, if those of an earlier reading are to follow.
     met: Option<SpillingSet>,
+    skips_directives: bool,
 }
 
 /// The asides in the text of one of their blocks.
@@ -45,6 +46,7 @@ impl Asides {
     }
 
     pub fn add_if_unmet(&mut self, aside: &[u8]) {
+        self.skips_directives = false;
         if self.met.as_mut().is_some_and(|met| !met.contains(xxh3_128(aside))) {
             self.add(&[aside]);
         }
@@ -53,6 +55,10 @@ impl Asides {
     /// Adds the parts as one aside, unless they are only punctuation.
     pub fn add(&mut self, parts: &[&[u8]]) {
         let mut aside = parts.concat();
+        self.skips_directives |= self.met.is_some() && aside == OUR_DIRECTIVES;
+        if self.skips_directives && aside.starts_with(b"#") {
+            return;
+        }
         aside.iter_mut().filter(|byte| **byte == Framer::ASIDE_END).for_each(|byte| *byte = b' ');
         if aside.iter().any(|byte| byte.is_ascii_alphanumeric() || !byte.is_ascii())
             && !self.seen.contains(&aside)

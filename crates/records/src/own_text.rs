@@ -1,13 +1,17 @@
 //! Writes the records that a block owns as a file's text, for reading them again without the block's other records.
 //!
 //! Records that share values get an envelope again, of the kind that they came in, or they would lose those fields.
+//! Rows get the directives that name their columns.
 
 use crate::Block;
-use crate::formats::{Envelope, Layout};
+use crate::formats::{Envelope, Header, Layout};
 
 /// Stands between the key and the value of each member that is written here. The file's own members are among its earlier
 /// asides already, as it spelt them, and this tells that these must not be added.
 pub(crate) const COLON: &[u8] = b"\t:";
+
+/// Likewise for the directives that follow it.
+pub(crate) const OUR_DIRECTIVES: &[u8] = b"#\t:";
 
 impl Block<'_> {
     /// One record, or one envelope, to a line.
@@ -16,6 +20,11 @@ impl Block<'_> {
         let records = Vec::from_iter(self.records().map(|it| (envelope_of(it.number), it.bytes)));
         let is_flows = matches!(self.context.layout, Layout::AzureFlows(_));
         let mut text = Vec::new();
+        let directives = self.context.layout.header().map(Header::directives).unwrap_or_default();
+        let sign = directives.first().filter(|it| it.starts_with('#')).map(|_| OUR_DIRECTIVES);
+        for directive in sign.into_iter().chain(directives.iter().map(String::as_bytes)) {
+            text.extend(directive.iter().chain(&[line_end]));
+        }
         for run in records.chunk_by(|a, b| a.0 == b.0) {
             let (start, between, end): (_, &[u8], &[u8]) = match run[0].0 {
                 Some(envelope) if is_flows => (

@@ -13,6 +13,8 @@ const SORTED_BYTES: usize = 1 << 10;
 #[derive(Debug, Default)]
 pub(super) struct MatchedTexts {
     whole: HashSet<Arc<str>>,
+    /// What no change of encoding changes of them.
+    in_ascii: HashSet<String>,
     /// Of those that have several.
     lines: HashSet<Box<str>>,
     /// Those that a larger record could hold, sorted.
@@ -25,10 +27,16 @@ fn sort_key(text: &str) -> &[u8] {
     &text.as_bytes()[..text.len().min(SORTED_BYTES)]
 }
 
+/// `None` if that is all of it.
+fn ascii_part(text: &str) -> Option<String> {
+    (!text.is_ascii()).then(|| text.chars().filter(char::is_ascii).collect())
+}
+
 impl MatchedTexts {
     pub fn add(&mut self, text: &str) {
         let text = text.trim();
         self.whole.insert(text.into());
+        self.in_ascii.extend(ascii_part(text));
         if text.contains('\n') {
             self.lines.extend(text.lines().map(|line| line.trim().into()));
         }
@@ -40,6 +48,7 @@ impl MatchedTexts {
         [record].into_iter().chain(record.lines()).any(|line| self.whole.contains(line.trim()))
             || (record.starts_with(OPENERS) && self.has_part(record))
             || self.lines.contains(record)
+            || ascii_part(record).is_some_and(|it| self.in_ascii.contains(&it))
             || self.has_element_of(record)
     }
 

@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{FileRef, FileVersion, ObjectId, Reading, SegmentId, Seq, TimeRange, Timestamp};
 
 use super::format3;
-use super::succession::{DISPLACED, Mark, Original, Share, Stream, Take, displaced_key, name_in};
+use super::succession::{
+    ALERT_BATCHES_OF_A_REST, DISPLACED, Mark, Original, Share, Stream, Take, displaced_key, name_in,
+};
 
 /// A line in a local time that names no zone can seem this much later than its file.
 pub(super) const ZONES_AHEAD: Duration = Duration::from_hours(26);
@@ -112,6 +114,12 @@ impl FileEntry {
     pub fn stream_id(&self) -> u64 {
         let in_key = || u64::from_str_radix(self.file.key.split_once(DISPLACED)?.1, 16).ok();
         self.facts.stream.as_ref().map(|stream| stream.id).or_else(in_key).unwrap_or(self.file.id.0)
+    }
+
+    /// Whether its lines may have alerted in batches that it no longer lists.
+    pub fn may_have_unlisted_alerts(&self) -> bool {
+        self.facts.stream.as_ref().is_some_and(|it| it.is_rest)
+            && self.alerts.len() >= ALERT_BATCHES_OF_A_REST
     }
 
     pub fn opening_clue(&self) -> Option<u64> {

@@ -9,6 +9,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// No file's name holds it, and it sorts an entry that was displaced right after its key's.
 pub(crate) const DISPLACED: char = '\0';
+/// A rest never grows, and the version that took from it lists all the batches. If each rest of a sliding export did too,
+/// their size would grow with the square of its age.
+pub(crate) const ALERT_BATCHES_OF_A_REST: usize = 64;
 
 /// The start of a text, after decompression.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

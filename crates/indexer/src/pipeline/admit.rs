@@ -132,10 +132,19 @@ impl Admitted {
             is_redone: item.is_redone,
             is_old: item.historical,
             is_open: item.is_open,
-            is_still: if self.folder.is_some() { !item.is_open } else { leased.known_for >= patience },
+            is_still: if self.folder.is_some() {
+                !item.is_open
+            } else {
+                leased.known_for >= patience || self.is_skipped_version()
+            },
             still_for: if is_as_leased { leased.known_for } else { Duration::ZERO },
             has_kin: node.sightings.contain(self.with_kin()),
         }
+    }
+
+    /// Its key has a later one, which is still to be read.
+    pub fn is_skipped_version(&self) -> bool {
+        matches!(self.origin, Origin::Skipped(_))
     }
 
     /// The state of an object that was found to open like another.

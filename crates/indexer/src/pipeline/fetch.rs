@@ -58,9 +58,9 @@ impl Fetcher {
             let (growth_left, scheduler) = (growth_left.clone(), self.scheduler.clone());
             FileInput::downloaded(Download { ranges, current: Body::default(), growth_left, scheduler }, file)
         };
-        let input = |(origin, mut file): (Origin, Arc<FileRef>)| match origin {
+        let input = |(origin, mut file): (Origin, Arc<FileRef>)| match origin.of_version(&file) {
             Origin::Directory(root) => FileInput::local(root, file),
-            Origin::Bucket(reader) => {
+            Origin::Bucket(reader) | Origin::Skipped(reader) => {
                 let (timed_out, wanted) = (timeouts.entry(file.source).or_default().clone(), file.clone());
                 let read = move |range| fetch_current(reader.clone(), wanted.clone(), range);
                 download(ranges_of(file.version.size, timed_out, read), file)

@@ -34,7 +34,7 @@ use super::published::{duplicate, failed, indexed};
 use super::stall_detector::StallDetector;
 use super::tools::Tools;
 use super::trial::{Setup, Trial, Verdict};
-use super::{earlier_settings, from_copy, old_text, older_files, recut, unchanged};
+use super::{earlier_settings, from_copy, old_text, older_files, recut, skipped_versions, unchanged};
 use crate::exclusions::divisions;
 use crate::failure::{CRASHES, Failure};
 use crate::node::Node;
@@ -65,6 +65,8 @@ pub(super) struct Job {
     failed: Vec<(usize, PublishedFile)>,
     /// The local files that failed for their content, with their positions and paths.
     damaged: Vec<(usize, PathBuf, FileRef)>,
+    /// The positions of the objects of which an earlier version is read.
+    behind: Vec<usize>,
     /// For files whose lines stay as they are, with their positions and outcomes.
     amendments: BTreeMap<SourceId, Vec<(usize, Amendment, Outcome)>>,
 }
@@ -124,11 +126,15 @@ impl Job {
             failed,
             damaged,
             amendments,
+            behind: Vec::new(),
         };
         let (worked, amended) = (job.work(files).await, job.commit_amendments().await);
         let rest = worked.and(amended).err().unwrap_or(Outcome::Again);
         if let Outcome::Trouble(cause) = &rest {
             tracing::warn!(cause, "a batch of files was put back");
+        }
+        for position in job.behind {
+            job.outcomes[position].take_if(|it| *it == Outcome::Done);
         }
         job.outcomes.into_iter().map(|outcome| outcome.unwrap_or_else(|| rest.clone())).collect()
     }
@@ -233,13 +239,14 @@ impl Job {
         let (node, tools, files) = (self.node.clone(), self.tools.clone(), std::mem::take(&mut self.to_read));
         let (divisions, lost_rows) = (divisions(&node, ledger.snapshot()), self.lost_rows.clone());
         let context = &Context { node: &node, ledger, tools: &tools, divisions, lost_rows };
-        let compare = |file: Admitted| async move {
-            let verdict = identity::compare(context, &file.subject(context.node)).await;
+        let compare = |mut file: Admitted| async move {
+            let verdict = compare_next_version(context, &mut file).await;
             (file, verdict)
         };
         let verdicts: Vec<_> = stream::iter(files).map(compare).buffered(COMPARISONS_AT_ONCE).collect().await;
         let (mut planned, mut old_logs, mut originals) = (Vec::new(), HashMap::new(), Vec::new());
         for (mut file, verdict) in verdicts {
+            self.behind.extend(file.is_skipped_version().then_some(file.position));
             match verdict {
                 Err(error) => self.give_up(file, Fault::Store(error)),
                 // A new version is offered afresh, and so waits from now.
@@ -434,12 +441,7 @@ impl Job {
             );
             return Ok(());
         }
-        if let Some(at) = self.to_read.iter().zip(&results.files).position(has_gone_on_unseen) {
-            let admitted = self.to_read.remove(at);
-            self.give_up(admitted, Fault::Store(ReadError::Changed));
-            return Ok(());
-        }
-        if self.compare_with_kin(&results.files).await? {
+        if self.compare_again(&results.files).await? {
             return Ok(());
         }
         let (snapshot, mut of_file) = (self.node.catalog.latest(), results.files.iter());
@@ -494,21 +496,27 @@ impl Job {
         tokio::join!(self.publish(files, uploaded), join_all(results.recognised.into_iter().map(note))).0
     }
 
-    /// True if some object has turned out to need a comparison, so that what was read is of no use.
-    async fn compare_with_kin(&mut self, results: &[FileResult]) -> Result<bool, Outcome> {
+    /// True if some file has turned out to need that, so that what was read is of no use.
+    async fn compare_again(&mut self, results: &[FileResult]) -> Result<bool, Outcome> {
         let ledger = self.node.catalog.ledger();
         let found = kin::find(&ledger, &mut self.to_read, results).await.map_err(trouble)?;
-        if found.iter().all(|kin| *kin == Kin::None) {
-            return Ok(false);
-        }
         let mut others = Vec::new();
-        for (file, kin) in std::mem::take(&mut self.to_read).into_iter().zip(found) {
-            if kin == Kin::None {
+        for ((mut file, kin), result) in std::mem::take(&mut self.to_read).into_iter().zip(found).zip(results)
+        {
+            if has_gone_on_unseen(&file, result) {
+                let item = Arc::make_mut(&mut file.item);
+                (item.is_redone, item.historical, item.runs_rules, item.is_open) = (false, false, true, true);
+                self.to_read.push(file);
+            } else if kin == Kin::None {
                 others.push(file);
             } else {
                 self.node.sightings.note(file.with_kin());
                 self.to_read.extend((kin == Kin::InLedger).then_some(file));
             }
+        }
+        if others.len() == results.len() {
+            self.to_read = others;
+            return Ok(false);
         }
         self.compare(&ledger).await?;
         recall(&self.node, &ledger, self.to_read.iter_mut().collect()).await?;
@@ -607,6 +615,16 @@ impl Job {
     }
 }
 
+/// The file may become a version that was skipped.
+async fn compare_next_version(context: &Context<'_>, file: &mut Admitted) -> Result<Identity, ReadError> {
+    let verdict = identity::compare(context, &file.subject(context.node)).await?;
+    let continues_own = matches!(&verdict, Identity::Index(plan) if plan.continues_own);
+    match skipped_versions::go_back(context.node, file, continues_own).await? {
+        true => identity::compare(context, &file.subject(context.node)).await,
+        false => Ok(verdict),
+    }
+}
+
 /// Gives each file the past that it is to be judged by.
 async fn recall(node: &Node, ledger: &Ledger, mut files: Vec<&mut Admitted>) -> Result<(), Outcome> {
     let recall_one = |file: &&mut Admitted| {
@@ -632,20 +650,23 @@ async fn recall(node: &Node, ledger: &Ledger, mut files: Vec<&mut Admitted>) -> 
             past.old_cuts = cuts.clone();
             (past.review, past.cut, lineage.is_reframed) = (Review::Live, None, true);
         }
-        lineage.batches.retain(|_| item.runs_rules && past.review != Review::None);
+        lineage
+            .batches
+            .retain(|_| item.runs_rules && (past.review != Review::None || past.expired.is_some()));
         (past, lineage)
     };
     let (pasts, lineages): (Vec<_>, Vec<_>) = files.iter().map(recall_one).unzip();
     let recorded = node.rules.recorded(&lineages, former_names).await.map_err(trouble)?;
     for ((file, mut past), recorded) in files.iter_mut().zip(pasts).zip(recorded) {
         past.recorded = recorded;
+        past.recorded.is_incomplete |= file.plan.sources().any(FileEntry::may_have_unlisted_alerts);
         Arc::make_mut(&mut file.item).past = Arc::new(past);
     }
     Ok(())
 }
 
 /// A mapped log gains lines under one version. They are news, and must not be taken for lines that are indexed again.
-fn has_gone_on_unseen((file, result): (&Admitted, &FileResult)) -> bool {
+fn has_gone_on_unseen(file: &Admitted, result: &FileResult) -> bool {
     let digests = file.replaces.as_ref().and_then(|entry| entry.facts.digest).zip(result.digest);
     file.item.is_redone
         && matches!(file.origin, Origin::Directory(_))

@@ -6,6 +6,7 @@
 mod admit;
 mod breadcrumbs;
 mod crew;
+mod decoding;
 mod doubts;
 mod download;
 mod earlier_settings;
@@ -35,6 +36,7 @@ mod pending_blocks;
 mod pool;
 mod published;
 mod recut;
+mod skipped_versions;
 mod stall_detector;
 mod strays;
 mod tools;

@@ -3,7 +3,8 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use spoor_store::{Location, OldVersion, OpenError, Reader};
+use spoor_model::FileRef;
+use spoor_store::{Location, OldVersion, OpenError, Reader, object_path};
 
 use super::index_copy::IndexCopy;
 use crate::node::{Node, Place};
@@ -19,12 +20,20 @@ pub(crate) enum Origin {
     Copy(Arc<IndexCopy>),
     /// For one object, which has been overwritten or deleted.
     OldVersion(Arc<OldVersion>),
+    /// For a version that was overwritten before it was read. It is fetched by its ID, and other objects as they are now.
+    Skipped(Reader),
 }
 
 impl Origin {
-    /// Whether a read shows that the file has this text now.
+    /// Whether a read shows that the file has had this text since its entry was made.
     pub fn is_current(&self) -> bool {
-        matches!(self, Self::Bucket(_) | Self::Directory(_))
+        matches!(self, Self::Bucket(_) | Self::Directory(_) | Self::Skipped(_))
+    }
+
+    pub fn of_version(self, file: &FileRef) -> Self {
+        let (Self::Skipped(logs), Some(_)) = (&self, &file.version.id) else { return self };
+        OldVersion::of(logs, object_path(&file.key), &file.version)
+            .map_or(self, |old| Self::OldVersion(old.into()))
     }
 
     pub fn of(node: &Node, place: Place) -> Result<Self, OpenError> {

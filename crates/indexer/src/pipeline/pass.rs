@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::admit::Item;
 use super::doubts::Doubts;
-use super::identity::has_own_time;
+use super::identity::{RecordSum, has_own_time};
 use super::past::{Line, rule_hash};
 use super::pending_blocks::Row;
 use super::strays;
@@ -28,6 +28,7 @@ pub(super) struct Findings {
     pub stated: TimeRange,
     pub asides: u64,
     pub bytes_left_out: u64,
+    pub sum: RecordSum,
     pub matched: BTreeSet<u32>,
     /// Sums of a hash of each record's place and format: of all, and of those that had been judged.
     pub cut: u64,
@@ -43,6 +44,7 @@ impl Default for Findings {
             stated: TimeRange::EMPTY,
             asides: 0,
             bytes_left_out: 0,
+            sum: RecordSum::default(),
             matched: BTreeSet::new(),
             cut: 0,
             old_cut: 0,
@@ -62,6 +64,7 @@ impl Findings {
         self.stated = self.stated.hull(more.stated);
         self.asides += more.asides;
         self.bytes_left_out += more.bytes_left_out;
+        self.sum = self.sum.plus(more.sum);
         self.begun_cut = self.begun_cut.wrapping_add(more.begun_cut);
         self.matched.extend(more.matched);
         (self.cut, self.old_cut) = (self.cut.wrapping_add(more.cut), self.old_cut.wrapping_add(more.old_cut));
@@ -131,6 +134,9 @@ impl Pass {
                 let cut = cut_of(record.format(), end, raw.bytes.len());
                 findings.cut = findings.cut.wrapping_add(cut);
                 findings.old_cut = findings.old_cut.wrapping_add(if end <= past.old_bytes { cut } else { 0 });
+            }
+            if !record.is_aside() && !item.needs_copy {
+                findings.sum = findings.sum.plus(RecordSum::of(raw.bytes));
             }
             let is_dated = has_own_time(&record, file);
             if is_dated {

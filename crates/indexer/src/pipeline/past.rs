@@ -2,7 +2,7 @@
 
 use spoor_alerts::{MatchedText, Recorded};
 use spoor_catalog::Mark;
-use spoor_model::{FIRST_ASIDE, Timestamp};
+use spoor_model::{FIRST_ASIDE, TimeRange, Timestamp};
 use spoor_rules::Match;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -39,6 +39,8 @@ pub(super) struct Past {
     pub historical_bytes: u64,
     /// Lines that state an earlier time had expired in an earlier version.
     pub expired_before: Option<Timestamp>,
+    /// Earlier versions had lines of these times, which the index no longer has to compare.
+    pub expired: Option<TimeRange>,
     pub recorded: Recorded,
     /// The rules that have matched in the judged lines, if that is known.
     pub matched: Option<Vec<u32>>,
@@ -86,12 +88,19 @@ impl Past {
         let is_before_source =
             self.historical_bytes > 0 && (end <= self.historical_bytes || line.number >= FIRST_ASIDE);
         let had_expired = line.time.is_some_and(|time| Some(time) < self.expired_before);
-        is_before_source || had_expired || (line.is_old && self.review == Review::Historical)
+        is_before_source
+            || had_expired
+            || self.may_be_expired(line)
+            || (line.is_old && self.review == Review::Historical)
+    }
+
+    fn may_be_expired(&self, line: &Line<'_>) -> bool {
+        self.expired.zip(line.time).is_some_and(|(expired, time)| expired.contains(time))
     }
 
     /// Leaves of a match what has not been recorded.
     pub fn sift<'a>(&self, matched: Match<'a>, line: &Line<'_>) -> Option<Match<'a>> {
-        if !line.is_old {
+        if !line.is_old && !self.may_be_expired(line) {
             return Some(matched);
         }
         let rule = &matched.rule.id;

@@ -36,7 +36,7 @@ pub(super) fn indexed(
     let Admitted { item, plan, replaces, origin, .. } = admitted;
     let FileResult {
         time,
-        findings: Findings { doubts, asides, matched, cut, stated, bytes_left_out, .. },
+        findings: Findings { doubts, asides, matched, cut, stated, bytes_left_out, sum, .. },
         mark,
         head,
         ..
@@ -61,6 +61,7 @@ pub(super) fn indexed(
         digest: result.digest.filter(|_| !summary.is_unfinished || summary.has_fill),
         cut_short: cut_short(admitted, &summary),
         copied: !result.in_place,
+        checksums: if result.in_place { sum.as_checksums() } else { Vec::new() },
         copy_is_apart: !result.starts_in_place,
         stream: Some(stream.clone()),
         start: opening.map(|it| Mark { bytes: 0, hash: it.clue() }),

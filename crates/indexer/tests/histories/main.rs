@@ -13,6 +13,7 @@ mod history;
 mod judge;
 mod logs;
 mod relatives;
+mod rewrites;
 mod scene;
 mod spoor;
 mod transfers;

@@ -26,6 +26,7 @@ mod placement;
 mod queue;
 mod rebuilding;
 mod reindexing;
+mod rereading;
 mod retention;
 mod rotated_lag;
 mod rotations;

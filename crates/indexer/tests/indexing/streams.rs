@@ -429,6 +429,40 @@ async fn a_file_whose_names_were_all_indexed_empty_shows_its_later_lines_once() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn many_names_that_were_read_empty_and_are_committed_late_do_not_hide_the_one_with_the_lines() {
+    let (is_held, held) = (Arc::new(AtomicBool::new(true)), Arc::new(AtomicUsize::new(0)));
+    let site = Site::without_source(|config| {
+        let (is_held, held) = (is_held.clone(), held.clone());
+        config.publish = Arc::new(move |catalog, command| {
+            let (is_held, held) = (is_held.clone(), held.clone());
+            let publish = async move {
+                if let Command::Publish { files, .. } = &command
+                    && files.iter().all(|it| it.file.version.size == 0)
+                {
+                    held.fetch_add(files.len(), SeqCst);
+                    while is_held.load(SeqCst) {
+                        tokio::time::sleep(Duration::from_millis(20)).await;
+                    }
+                }
+                catalog.commit(command).await
+            };
+            publish.boxed()
+        });
+    });
+    let (site, outside) = (site.await, tempfile::NamedTempFile::new().unwrap());
+    let link = |name: &str| std::os::unix::fs::symlink(outside.path(), site.path(name)).unwrap();
+    (0..40).for_each(|name| link(&name.to_string()));
+    site.add_source(Default::default()).await;
+    eventually(async || held.load(SeqCst) > 16).await;
+    fs::write(outside.path(), "evil\n").unwrap();
+    link("late");
+    let records = || site.cluster.node().catalog.latest().source_named("logs").unwrap().totals.records;
+    eventually(async || records() == 1).await;
+    is_held.store(false, SeqCst);
+    assert_eq!((totals(&site.cluster).await.records, site.alerts().await.len()), (1, 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_many_names_of_one_file_do_not_take_a_commit_each() {
     const NAMES: u64 = 2_000;
     for (text, records) in [("", 0), ("evil\n", 1)] {

@@ -73,6 +73,15 @@ fn classify(header: &Header, line: &[u8], edition: Edition) -> HeaderLine {
     }
 }
 
+pub(super) fn directives(header: &Header) -> Vec<String> {
+    let kind = match header.format {
+        LOCAL_POSITION => "#Time Format: Local",
+        TOMCAT_POSITION => "#Software: Apache Tomcat",
+        _ => "#Software:",
+    };
+    vec![kind.into(), format!("#Fields: {}", header.columns.join(&char::from(header.delimiter).to_string()))]
+}
+
 fn parse(header: &Header, line: &[u8], fields: &mut Fields<'_>) {
     parse_local(header, line, fields);
     fields.table.time = fields.table.time.map(Written::in_utc);

@@ -42,6 +42,19 @@ fn classify(header: &Header, line: &[u8], _: Edition) -> HeaderLine {
     }
 }
 
+pub(super) fn directives(header: &Header) -> Vec<String> {
+    let between = char::from(header.delimiter).to_string();
+    let type_of = |index| if header.unusual.contains(&(index as u16)) { "set[string]" } else { "string" };
+    let types = Vec::from_iter((0..header.columns.len()).map(type_of));
+    let mut lines = vec![
+        format!("#separator \\x{:02x}", header.delimiter),
+        format!("#fields{between}{}", header.columns.join(&between)),
+        format!("#types{between}{}", types.join(&between)),
+    ];
+    lines.extend(header.log_type.iter().map(|path| format!("#path{between}{path}")));
+    lines
+}
+
 fn parse(header: &Header, line: &[u8], fields: &mut Fields<'_>) {
     let has_escapes = memchr(b'\\', line).is_some();
     let mut lists = header.unusual.iter().peekable();

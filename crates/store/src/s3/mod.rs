@@ -20,6 +20,7 @@ mod sign;
 mod silence;
 mod sts;
 mod uploads;
+mod versions;
 
 pub(crate) use access_point::AccessPoint;
 pub use client::http_client;

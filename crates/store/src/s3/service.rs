@@ -195,9 +195,9 @@ fn names_a_version(request: &HttpRequest) -> bool {
     request.uri().query().is_some_and(|query| query.starts_with("versionId="))
 }
 
-fn lists_uploads(request: &HttpRequest) -> bool {
-    request.method() == Method::GET
-        && request.uri().query().is_some_and(|query| query.starts_with("uploads="))
+/// `what` is `uploads=` or `versions=`.
+fn lists(request: &HttpRequest, what: &str) -> bool {
+    request.method() == Method::GET && request.uri().query().is_some_and(|query| query.starts_with(what))
 }
 
 /// The library takes any XML, such as a gateway's page, for a listing of nothing.
@@ -273,7 +273,8 @@ impl Service {
             let mut response = self.exchange(request, &grant, region).await?;
             let reads_object = matches!(*request.method(), Method::GET | Method::HEAD)
                 && !is_listing(request)
-                && !lists_uploads(request);
+                && !lists(request, "uploads=")
+                && !lists(request, "versions=");
             if reads_object && response.status().is_success() && !response.headers().contains_key(ETAG) {
                 return Err(self.not_from_the_store(response.status()));
             }
@@ -427,7 +428,8 @@ impl Service {
         let (action, resource) = match *request.method() {
             _ if is_listing(request) => ("s3:ListBucket", whole),
             Method::GET if names_a_version(request) => ("s3:GetObjectVersion", objects + &key),
-            _ if lists_uploads(request) => ("s3:ListBucketMultipartUploads", whole),
+            _ if lists(request, "versions=") => ("s3:ListBucketVersions", whole),
+            _ if lists(request, "uploads=") => ("s3:ListBucketMultipartUploads", whole),
             Method::GET | Method::HEAD => ("s3:GetObject", objects + &key),
             Method::POST if key == "/" => ("s3:DeleteObject", objects + "/*"),
             Method::DELETE => ("s3:DeleteObject", objects + &key),

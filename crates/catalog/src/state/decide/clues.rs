@@ -58,6 +58,8 @@ impl Draft<'_> {
             // One that came to the front again would hide from a guard that others have begun since.
             match leads.iter_mut().find(|known| known.stream == stream) {
                 Some(known) => *known = lead,
+                // Names that were read empty may be committed late, and must not push out the one that has the lines.
+                None if file.version.size == 0 => leads.push(lead),
                 None => leads.insert(0, lead),
             }
             leads.truncate(LEADS_PER_CLUE);

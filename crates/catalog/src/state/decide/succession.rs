@@ -6,13 +6,10 @@ use spoor_model::{FileId, FileRef, Overwrites, SegmentId, SourceId, Tag, TimeRan
 
 use super::files::{Replacement, memory};
 use super::{DROPS_A_LINE, Draft, Stop, require};
-use crate::state::succession::{Original, Rest, Share, Take, displaced_key};
+use crate::state::succession::{ALERT_BATCHES_OF_A_REST, Original, Rest, Share, Take, displaced_key};
 use crate::state::{FileEntry, FileFacts, FileOutcome, PublishedFile, Refusal, SourceState};
 
 const LINES_ARE_LOST: &str = "it was overwritten, and the index has no copy of it";
-/// A rest never grows, and the version that took from it lists all the batches. If each rest of a sliding export did too,
-/// their size would grow with the square of its age.
-const ALERT_BATCHES_OF_A_REST: usize = 64;
 
 /// The entries that one commit touches.
 pub(super) struct Entries<'a> {
@@ -91,7 +88,9 @@ fn is_accounted_for(old: &FileEntry, share: &Share, new: &PublishedFile, source:
         }
         Share::Whole => {
             let bytes = |facts: &FileFacts| facts.stream.as_ref().map(|it| it.mark.bytes);
-            is_indexed && keeps_copy && bytes(&new.facts) >= bytes(&old.facts).or(Some(1))
+            // Another encoding may make the same bytes a shorter text.
+            let is_recoded = new.facts.reading != old.facts.reading && new.outcome.records() > 0;
+            is_indexed && keeps_copy && (is_recoded || bytes(&new.facts) >= bytes(&old.facts).or(Some(1)))
         }
         Share::Lines { taken, rest } => {
             let bound = source.once_retained_from.unwrap_or(source.retained_from).max(source.retained_from);

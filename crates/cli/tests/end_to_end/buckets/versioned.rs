@@ -186,3 +186,23 @@ async fn deleted_and_replaced_objects_are_searched_until_their_versions_expire_o
     site.user.ok(&["source", "dismiss", "logs", "latest.gz"]).await;
     site.assert_finds(1_000..1_600, 0).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn versions_that_were_overwritten_unread_are_indexed_in_turn_on_minio() {
+    let site = Site::new().await;
+    site.turn_versioning_on().await;
+    site.write("latest 1.gz", 0..10).await;
+    site.write("latest 1.gz.more", 40..50).await;
+    site.user.add_rules("id: newer\ntitle: Newer\nquery: event\n").await;
+    site.user.ok(&["source", "set", "logs", "--exclude=*.gz"]).await;
+    site.user.cluster.wait_until_indexed().await.unwrap();
+    site.write("latest 1.gz", 10..20).await;
+    site.delete("latest 1.gz").await;
+    site.write("latest 1.gz", 15..30).await;
+    site.write("latest 1.gz", 30..40).await;
+    site.user.ok(&["source", "set", "logs", "--exclude=nothing"]).await;
+    site.user.cluster.wait_until_indexed().await.unwrap();
+    site.assert_finds(0..50, 30).await;
+    assert_eq!(site.user.json(&["alerts", "--limit=5000"]).await.len(), 30);
+}

@@ -2,6 +2,7 @@
 //!
 //! Growth, a rename and compression are settled by marks alone. Records are hashed only when a gone text is in reach.
 
+mod joined;
 mod waiting;
 
 use std::cmp::Reverse;
@@ -9,19 +10,20 @@ use std::io::Read;
 use std::time::Duration;
 
 use spoor_alerts::Lineage;
-use spoor_catalog::{FileOutcome, Mark, Original, Share};
+use spoor_catalog::{FileEntry, FileOutcome, Mark, Original, Share};
 use spoor_model::rotation::{earlier_keys, follows, split, uncompressed};
 use spoor_model::{BlockInfo, FIRST_ASIDE, Overwrites, Reading, SourceId, TimeRange, Timestamp};
 use spoor_store::ReadError;
 
 use super::earlier::{Earlier, Found, Search, has_text, next_generation};
-use super::evidence::{Copying, Pair, Relation, SharedStart};
+use super::evidence::{Copying, Pair, Relation, SharedStart, first_after_cut, starts_with_last_instant};
 use super::lines::{Equality, Line, Survey, Surveyor, has_two_times, times_of};
 use super::plan::{Gift, Giver, Plan, Verdict, add_matches_of};
 use super::presence::{Proof, has_inode_of, holder_of, look, starts_with, unless_unreadable};
+use super::record_sum::RecordSum;
 use super::samples::{Hunted, Samples};
 use super::subject::{Context, Seen, Subject, blocking, unavailable};
-use super::{saved, unmarked};
+use super::{recoded, saved, unmarked};
 use crate::failure::reading_of;
 use crate::pipeline::local::explain;
 use crate::pipeline::marks::{HEAD_BYTES, Marker};
@@ -48,6 +50,7 @@ pub async fn compare(context: &Context<'_>, subject: &Subject<'_>) -> Result<Ver
         log: None,
         samples: Vec::new(),
         ends_in_a_record: false,
+        is_parquet: false,
         plan: Plan::default(),
     };
     Ok(match comparison.run().await? {
@@ -82,6 +85,7 @@ struct Comparison<'a> {
     /// Some of its new lines.
     samples: Vec<Hunted>,
     ends_in_a_record: bool,
+    is_parquet: bool,
     plan: Plan,
 }
 
@@ -123,7 +127,13 @@ impl Comparison<'_> {
         self.note_strangers().await?;
         let mut outcome = self.settle_copies().await?;
         if outcome == Outcome::Index {
-            outcome = self.take_gone_lines().await?;
+            outcome = match self.find_whole().await? {
+                Some(original) => Outcome::Copy(original),
+                None => self.take_gone_lines().await?,
+            };
+        }
+        if outcome == Outcome::Index {
+            self.take_parts().await?;
         }
         if outcome == Outcome::Index && self.repeats_another_text() {
             outcome = Outcome::Wait;
@@ -144,7 +154,9 @@ impl Comparison<'_> {
         let is_own = Some(earlier.entry.file.id) == self.subject.own.map(|own| own.file.id);
         if let Gift::Whole(bytes) = gift {
             self.plan.old_bytes = self.plan.old_bytes.max(bytes);
-            self.plan.marks.extend(earlier.stream().map(|it| it.mark).filter(|_| bytes < u64::MAX));
+            self.plan.marks.extend(
+                earlier.stream().map(|it| it.mark).filter(|_| bytes < u64::MAX && !earlier.is_recoded),
+            );
             self.plan.continues_own |= is_own;
         }
         if !matches!(gift, Gift::None(_)) {
@@ -203,6 +215,19 @@ impl Comparison<'_> {
                     earlier.whole = text.has_passed(mark).then_some(mark.bytes);
                     earlier.has_given_start = given.is_some_and(|it| text.has_passed(it));
                 }
+            }
+        }
+        for at in 0..self.found.entries.len() {
+            let earlier = &self.found.entries[at];
+            if !earlier.is_compared
+                && earlier.whole.is_none()
+                && earlier.entry.facts.reading != self.reading
+                && !self.subject.is_redone
+                && self.relation(earlier).is_near()
+            {
+                let whole =
+                    recoded::length_of(self.context, self.subject, &self.file, &earlier.entry).await?;
+                (self.found.entries[at].whole, self.found.entries[at].is_recoded) = (whole, whole.is_some());
             }
         }
         self.found.entries.iter_mut().for_each(|it| it.is_compared = true);
@@ -328,11 +353,12 @@ impl Comparison<'_> {
         }
         let surveyor = Surveyor { from: self.plan.old_bytes, ..self.surveyor() };
         let read = move |stored: &mut dyn Read| Samples::read(surveyor, !is_local, stored);
-        let samples = self.subject.read(self.context.tools, &self.file, read).await?.unwrap_or_default();
+        let samples =
+            self.subject.read(self.context.tools, &self.file, read).await?.transpose()?.unwrap_or_default();
         if let Some(opening) = samples.opening.filter(|_| !is_local) {
             self.search.by_opening(&mut self.found, opening).await.map_err(unavailable)?;
         }
-        self.ends_in_a_record = samples.is_unfinished;
+        (self.ends_in_a_record, self.is_parquet) = (samples.is_unfinished, samples.is_parquet);
         // An object matters only to the texts that it starts like.
         let hunted = if is_local { usize::MAX } else { usize::from(!self.subject.is_old) };
         for sample in samples.lines.into_iter().take(hunted) {
@@ -396,7 +422,7 @@ impl Comparison<'_> {
 
     async fn survey(&self, surveyor: Surveyor) -> Result<Survey, ReadError> {
         let read = self.subject.read(self.context.tools, &self.file, |stored| surveyor.read(stored));
-        Ok(read.await?.unwrap_or_default())
+        Ok(read.await?.transpose()?.unwrap_or_default())
     }
 
     /// Of two namesakes of which the one starts with the other, only the longer shows its lines.
@@ -542,8 +568,11 @@ impl Comparison<'_> {
 
     /// The times that its lines may have as the subject is read.
     fn reach(&self, earlier: &Earlier, times: TimeRange) -> TimeRange {
+        let is_own_last = self.subject.own == Some(&earlier.entry) && earlier.has_lines_at_hand();
         match earlier.entry.facts.reading == self.reading || times.is_empty() {
             true => times,
+            // Another field may date it now.
+            false if is_own_last => TimeRange::ALL,
             false => TimeRange { from: times.from.minus(ZONES_APART), to: times.to.plus(ZONES_APART) },
         }
     }
@@ -633,8 +662,7 @@ impl Comparison<'_> {
 
     /// A file that was read under a passing name, and has then been renamed over another, is compared with that in full.
     async fn take_from_replaced(&mut self) -> Result<(), ReadError> {
-        let is_renamed =
-            |it: &spoor_catalog::FileEntry| it.name() != self.file.key && !follows(&self.file.key, it.name());
+        let is_renamed = |it: &FileEntry| it.name() != self.file.key && !follows(&self.file.key, it.name());
         let Some(own) =
             self.subject.own.filter(|_| self.log.is_some() && self.plan.continued().is_some_and(is_renamed))
         else {
@@ -692,7 +720,7 @@ impl Comparison<'_> {
     }
 
     async fn find_old_versions(&mut self) -> Result<(), ReadError> {
-        let Origin::Bucket(logs) = &self.subject.origin else { return Ok(()) };
+        let (Origin::Bucket(logs) | Origin::Skipped(logs)) = &self.subject.origin else { return Ok(()) };
         for earlier in self.found.entries.iter_mut().filter(|it| !it.is_copied && !it.name.starts_with("../"))
         {
             earlier.old_version = old_version_of(logs, &earlier.name, &earlier.entry).await?.map(Into::into);
@@ -733,6 +761,15 @@ impl Comparison<'_> {
         {
             return Ok(Outcome::Index);
         }
+        if !has_lines
+            && (pair.needs_no_evidence() || (pair.relation.is_near() && has_two_times(entry.stated())))
+            && let Some(numbers) =
+                RecordSum::of_entry(entry).and_then(|sum| lines.survey.take_run(entry.records(), sum))
+        {
+            self.plan.taken.extend(numbers);
+            self.give(at, Gift::Matches(Share::Lines { taken: entry.records(), rest: None }));
+            return Ok(Outcome::Index);
+        }
         let records = lines.survey.records;
         let is_wanted = |row: &BlockInfo| {
             let may_be_start = may_start && (earlier.whole.is_some() || row.first_record <= records + 1);
@@ -745,19 +782,12 @@ impl Comparison<'_> {
         let saved = match has_lines {
             true => {
                 let old = earlier.old_version.as_deref();
-                saved::in_rows(
-                    self.context,
-                    entry,
-                    old,
-                    self.surveyor().equality,
-                    lines.tail.clone(),
-                    is_wanted,
-                )
-                .await?
+                saved::in_rows(self.context, entry, old, self.surveyor(), lines.tail.clone(), is_wanted)
+                    .await?
             }
             false => Some(saved::in_alerts(self.context, entry).await?),
         };
-        let Some(saved) = saved else {
+        let Some(mut saved) = saved else {
             // Neither a copy nor an old version is of use without its rows.
             let earlier = &mut self.found.entries[at];
             self.plan.needs_copy |= earlier.is_copied;
@@ -766,19 +796,35 @@ impl Comparison<'_> {
         };
         let start =
             whole.or_else(|| self.shared_start(lines, &saved.lines).filter(|_| may_start && has_lines));
+        if has_lines
+            && pair.overwrites == Overwrites::Keep
+            && let Some(first) =
+                first_after_cut(&lines.survey, &saved.lines, stated_in_all(earlier), earlier.has_given_start)
+        {
+            saved.lines.retain(|line| line.number < first || line.is_aside());
+        }
         // A replaced version is remembered with all its alerts, also of the lines that the later ones have carried on.
         let is_memory = pair.overwrites == Overwrites::Replace && !entry.is_listed();
         let shared = lines.survey.share(&saved.lines, is_memory);
-        // The version that left this rest was waiting for the end of its last line.
+        // The version that left this rest ended in the middle of one of its lines.
+        let was_cut = |it: &FileEntry| {
+            it.facts.unfinished
+                || it.facts.stream.as_ref().is_some_and(|text| text.mark.bytes < it.file.version.size)
+        };
         let is_resumed = earlier.is_rest()
-            && self.plan.continued().is_some_and(|it| {
-                it.facts.unfinished && it.seq == entry.seq && self.log == Some(earlier.log())
-            });
+            && pair.is_same_log == Some(true)
+            && self.plan.continued().is_some_and(was_cut)
+            && (shared.has_first() || (saved.completes_tail && shared.records() == 0));
+        let has_slid = earlier.stream().is_some_and(|it| it.log != it.id);
+        let is_next_window = has_lines
+            && pair.relation.is_same_key
+            && starts_with_last_instant(&lines.survey, &saved.lines, stated_in_all(earlier), has_slid);
         // A compressed text that breaks off is no finished log, but a transfer that has failed.
         let is_broken_off = lines.survey.is_cut_short
             && start
                 .is_some_and(|it| pair.relation.is_same_key || (pair.is_local && has_two_times(it.times)));
         let has_evidence = is_resumed
+            || is_next_window
             || (!has_lines && pair.is_shown_by_overlap(&lines.survey.lines, entry.stated()))
             || is_broken_off
             || start.is_some_and(|start| pair.is_shown_by_start(start))
@@ -883,7 +929,29 @@ impl Comparison<'_> {
             self.give(at, Gift::None(Share::Nothing));
         }
         let mut lineage = Lineage { source: source.name.clone(), ..Lineage::default() };
-        for entry in self.plan.sources() {
+        // The index has dropped such lines, so only their alerts tell that they have been judged.
+        let state = self.context.ledger.snapshot().source(file.source);
+        let bound =
+            state.and_then(|it| it.once_retained_from.max(Some(it.retained_from))).unwrap_or(Timestamp::MIN);
+        let expired_of = |entry: &FileEntry| {
+            let is_unknown = entry.outcome == FileOutcome::Expired && entry.facts.stream.is_none();
+            TimeRange { from: Timestamp::MIN, to: bound }.intersect(if is_unknown {
+                TimeRange::ALL
+            } else {
+                entry.stated()
+            })
+        };
+        let is_its_own = |entry: &&FileEntry| {
+            let inode = entry.file.version.etag.inode();
+            entry.name() == file.key || (inode.is_some() && inode == file.version.etag.inode())
+        };
+        let in_part =
+            self.plan.givers.iter().filter(|it| !matches!(it.gift, Gift::Whole(_))).map(|it| &it.entry);
+        let others = self.found.entries.iter().map(|it| &it.entry).filter(is_its_own);
+        let mut expired = Vec::from_iter(in_part.chain(others.filter(|_| self.plan.continued().is_none())));
+        expired.retain(|entry| !expired_of(entry).is_empty());
+        let expired_times = expired.iter().map(|it| expired_of(it)).fold(TimeRange::EMPTY, TimeRange::hull);
+        for entry in Vec::from_iter(self.plan.sources().chain(expired)) {
             add_matches_of(self.context.ledger, entry, &mut lineage).await.map_err(unavailable)?;
         }
         let has_changed = own.is_some_and(|own| {
@@ -902,6 +970,7 @@ impl Comparison<'_> {
                 .filter(|_| continues_own)
                 .map_or(next_generation(*own), |own| own.facts.generation),
             lineage,
+            expired: Some(expired_times).filter(|it| !it.is_empty()),
             ..self.plan
         })
     }

@@ -49,6 +49,8 @@ pub(super) struct Earlier {
     pub is_overwritten: bool,
     /// It is of another folder's log, whose names only resemble the subject's.
     pub is_stranger: bool,
+    /// The subject starts with its bytes, which were decoded otherwise then.
+    pub is_recoded: bool,
 }
 
 impl Earlier {
@@ -176,6 +178,7 @@ impl<'a> Search<'a> {
             is_compared,
             is_overwritten,
             is_stranger: false,
+            is_recoded: false,
         });
     }
 

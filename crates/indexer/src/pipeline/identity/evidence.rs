@@ -3,12 +3,14 @@
 //! Logs repeat themselves, so equal text alone proves nothing. It takes a shared start under a related name, or a line
 //! that cannot have been written again because the older text had gone on to later times.
 
+use std::collections::HashSet;
+
 use spoor_model::rotation::{are_namesakes, follows, split, uncompressed};
-use spoor_model::{Overwrites, TimeRange};
+use spoor_model::{Overwrites, TimeRange, Timestamp};
 use spoor_store::{is_draft, without_draft_suffix};
 
 use super::earlier::Earlier;
-use super::lines::{Line, Shared, has_two_times, times_of};
+use super::lines::{Line, Shared, Survey, has_two_times, times_of};
 
 /// How a version's file stands to an earlier text's.
 #[derive(Clone, Copy, Default)]
@@ -67,6 +69,47 @@ pub(super) struct SharedStart {
     pub times: TimeRange,
     /// It is all of the earlier text.
     pub is_whole: bool,
+}
+
+/// If a version may be an earlier text that was cut back and has gone on, the number of its first line after the cut.
+///
+/// It then has the text's start in place, lacks some of the rest, and says nothing more from before the text's last instant.
+/// What it says of that instant may be new events, however alike. `has_given_start` is for a start that `saved` lacks.
+pub(super) fn first_after_cut(
+    survey: &Survey,
+    saved: &[Line],
+    stated: TimeRange,
+    has_given_start: bool,
+) -> Option<u64> {
+    let differs = |old: &&Line| survey.record(old.number).is_some_and(|new| new.hash != old.hash);
+    let first = saved.iter().filter(differs).map(|old| old.number).min()?;
+    let has_start = has_given_start || saved.iter().any(|old| old.number < first);
+    let later = times_of(survey.lines.iter().filter(|new| new.number >= first));
+    // The text may have been read in another zone. A line that both have shows by how much.
+    let shift_of = |old: &Line| Some(old.time()?.0.saturating_sub(survey.record(old.number)?.time()?.0));
+    let shift = saved.iter().rev().filter(|old| old.number < first).find_map(shift_of).unwrap_or(0);
+    let resumed = || TimeRange::at(Timestamp(later.from.0.saturating_add(shift)));
+    if !has_start || later.is_empty() || resumed().to < stated.to {
+        return None;
+    }
+    let cut = Vec::from_iter(saved.iter().copied().filter(|old| old.number >= first && !old.is_aside()));
+    (survey.share(&cut, false).given.len() < cut.len()).then_some(first)
+}
+
+/// Whether a version starts with all that an earlier text said in its last instant, as a window does that includes both its ends.
+/// A log that repeats itself could too, so either the key has slid before, or it takes two lines of a text that repeats none.
+pub(super) fn starts_with_last_instant(
+    survey: &Survey,
+    saved: &[Line],
+    stated: TimeRange,
+    has_slid: bool,
+) -> bool {
+    let is_last = |line: &&Line| line.time().is_some_and(|time| TimeRange::at(time).to == stated.to);
+    let last = Vec::from_iter(saved.iter().filter(is_last));
+    let is_start =
+        (1..).zip(&last).all(|(number, old)| survey.record(number).is_some_and(|new| new.hash == old.hash));
+    let repeats_none = || HashSet::<u64>::from_iter(saved.iter().map(|it| it.hash)).len() == saved.len();
+    has_two_times(stated) && is_start && last.len() > usize::from(!has_slid) && repeats_none()
 }
 
 /// What a shared start makes of a namesake that is still there.

@@ -9,8 +9,11 @@ use std::sync::Arc;
 use spoor_catalog::Mark;
 use spoor_model::{CopyPolicy, FIRST_ASIDE, FileRef, Overwrites, ReadSettings, TimeRange, Timestamp};
 use spoor_records::{Block, Following, Parser, ReadOptions, Record, TimeDoubt, follow_file};
+use spoor_store::ReadError;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::record_sum::RecordSum;
+use crate::pipeline::decoding::unless_undecodable;
 use crate::pipeline::marks::Marker;
 
 /// Whether the record's time comes from its text, and not from its file's date.
@@ -84,13 +87,14 @@ pub fn has_two_times(times: TimeRange) -> bool {
     !times.is_empty() && times != TimeRange::at(times.from)
 }
 
-/// The records of a version beyond the part that it is known to continue. It takes 33 bytes for each.
+/// The records of a version beyond the part that it is known to continue. It takes 41 bytes for each.
 #[derive(Default)]
 pub(super) struct Survey {
     /// In order, and then the asides.
     pub lines: Vec<Line>,
     /// Where each ends in the text.
     ends: Vec<u64>,
+    sums: Vec<RecordSum>,
     is_taken: Vec<bool>,
     /// Alerts keep a line as valid UTF-8. From the hash of that to the line's own.
     respelt: HashMap<u64, u64>,
@@ -115,8 +119,8 @@ pub(super) struct Surveyor {
 }
 
 impl Surveyor {
-    /// What cannot be read is for indexing to report.
-    pub fn read(mut self, stored: &mut dyn Read) -> Survey {
+    /// Damage is for indexing to report.
+    pub fn read(mut self, stored: &mut dyn Read) -> Result<Survey, ReadError> {
         self.settings.copy = CopyPolicy::Auto;
         let (marker, mut parser) = (RefCell::new(Marker::stopping_at([])), Parser::default());
         let (mut survey, mut asides) = (Survey::default(), Vec::new());
@@ -137,6 +141,7 @@ impl Surveyor {
                     asides.push(line);
                 } else {
                     survey.lines.push(line);
+                    survey.sums.push(RecordSum::of(raw.bytes));
                     survey.ends.push(offset + raw.range().end as u64);
                 }
             }
@@ -148,12 +153,12 @@ impl Surveyor {
         let following = Following { is_open: self.is_open, on_text, earlier_asides: None };
         let options = ReadOptions { reading: self.reading, ..Default::default() };
         let read = follow_file(stored, self.file.clone(), &self.settings, options, following, &mut sink);
-        let Ok(summary) = read else { return Survey::default() };
+        let Some(summary) = unless_undecodable(read)? else { return Ok(Survey::default()) };
         survey.lines.extend(asides);
         survey.is_taken = vec![false; survey.lines.len()];
         (survey.records, survey.is_unfinished) = (summary.records, summary.is_unfinished);
         survey.is_cut_short = summary.unreadable.is_some();
-        Survey { mark: marker.into_inner().mark_before_fill(), ..survey }
+        Ok(Survey { mark: marker.into_inner().mark_before_fill(), ..survey })
     }
 }
 
@@ -176,6 +181,11 @@ struct Count {
 }
 
 impl Shared {
+    /// Of the records that were surveyed.
+    pub fn has_first(&self) -> bool {
+        self.taken.first() == Some(&0)
+    }
+
     pub fn records(&self) -> u64 {
         self.given.iter().filter(|line| !line.is_aside()).count() as u64
     }
@@ -230,6 +240,20 @@ impl Survey {
         shared.taken.iter().map(|&at| self.lines[at].number).collect()
     }
 
+    /// Takes so many records in a row, if any have this sum, and gives their numbers.
+    pub fn take_run(&mut self, records: u64, wanted: RecordSum) -> Option<Vec<u64>> {
+        let mut sum = RecordSum::default();
+        for end in 1..=self.sums.len() {
+            sum = sum.plus(self.sums[end - 1]);
+            let Some(start) = end.checked_sub(records as usize) else { continue };
+            if sum == wanted && !self.is_taken[start..end].contains(&true) {
+                return Some(self.take(&Shared { taken: (start..end).collect(), ..Shared::default() }));
+            }
+            sum = sum.minus(self.sums[start]);
+        }
+        None
+    }
+
     /// They are sorted.
     pub fn take_numbers(&mut self, numbers: &[u64]) {
         for (line, is_taken) in self.lines.iter().zip(&mut self.is_taken) {
@@ -250,5 +274,36 @@ impl Survey {
     /// How many records lie in so much of the text.
     pub fn records_in(&self, bytes: u64) -> u64 {
         self.records - (self.ends.len() - self.ends.partition_point(|end| *end <= bytes)) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use super::*;
+    use crate::pipeline::decoding::with_text;
+
+    /// Gives the error that the spool of a Parquet file does.
+    struct FullDisk;
+
+    impl Read for FullDisk {
+        fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+            Err(io::ErrorKind::StorageFull.into())
+        }
+    }
+
+    #[test]
+    fn a_failure_of_the_node_is_an_error_and_damage_is_the_end_of_a_text() {
+        let length = |stored: &mut dyn Read| {
+            with_text(stored, &ReadSettings::default(), |text| {
+                Marker::stopping_at([u64::MAX]).read_text(text).bytes()
+            })
+        };
+        let parquet = [&b"PAR1\x15\x00\x15"[..], &vec![0; 1 << 20]].concat();
+        for stored in [&parquet[..], "a line\n".repeat(300_000).as_bytes()] {
+            assert!(length(&mut stored.chain(FullDisk)).is_err());
+        }
+        assert_eq!(length(&mut &parquet[..]), Ok(None));
     }
 }

@@ -54,6 +54,8 @@ pub struct Plan {
     pub generation: u32,
     /// The batches and names of the givers' matches.
     pub(super) lineage: Lineage,
+    /// The times of its earlier texts' lines that are past the retention.
+    pub(super) expired: Option<TimeRange>,
 }
 
 pub(super) struct Giver {
@@ -128,7 +130,7 @@ pub(super) async fn add_matches_of(
 
 impl Plan {
     /// The entries that it has lines of.
-    pub(super) fn sources(&self) -> impl Iterator<Item = &FileEntry> {
+    pub fn sources(&self) -> impl Iterator<Item = &FileEntry> {
         self.givers.iter().filter(|it| !matches!(it.gift, Gift::None(_))).map(|it| &it.entry)
     }
 
@@ -166,6 +168,7 @@ impl Plan {
             review,
             matched: matched.collect::<Option<Vec<_>>>().map(|it| it.concat()),
             generation: self.generation,
+            expired: self.expired,
             ..Past::default()
         };
         let lineage = Lineage { is_reframed, recounts: review == Review::Historical, ..self.lineage.clone() };

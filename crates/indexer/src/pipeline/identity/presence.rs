@@ -45,7 +45,7 @@ pub(super) async fn look(subject: &Subject<'_>, key: &str) -> Result<Option<Seen
             };
             blocking(move || folder.stat(&key).ok().map(|stat| seen(stat, key))).await
         }
-        (Origin::Bucket(reader), None) => {
+        (Origin::Bucket(reader) | Origin::Skipped(reader), None) => {
             match reader.store().head(&object_path(&key)).await.map_err(ReadError::from) {
                 Ok(meta) => {
                     let modified = Timestamp(meta.last_modified.timestamp_nanos_opt().unwrap_or_default());

@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::lines::{Surveyor, has_own_time};
 use super::opening::Opening;
 use super::subject::{Context, Subject, blocking, unavailable};
+use crate::pipeline::decoding::unless_undecodable;
 use crate::readable::is_damage;
 
 /// At each end of a block.
@@ -47,6 +48,7 @@ pub(super) struct Hunted {
 pub(super) struct Samples {
     /// The text ends in the middle of a record, or of its compression.
     pub is_unfinished: bool,
+    pub is_parquet: bool,
     pub opening: Option<Opening>,
     /// From the start, the middle and the end, since an edit or a window may leave out any of those.
     pub lines: Vec<Sample>,
@@ -66,7 +68,7 @@ fn rarest_words(record: &[u8]) -> Vec<String> {
 
 impl Samples {
     /// With `is_start_enough` it reads only the first block.
-    pub fn read(mut of: Surveyor, is_start_enough: bool, stored: &mut dyn Read) -> Self {
+    pub fn read(mut of: Surveyor, is_start_enough: bool, stored: &mut dyn Read) -> Result<Self, ReadError> {
         of.settings.copy = CopyPolicy::Auto;
         let (offset, mut parser, mut opening, mut all) = (Cell::new(0), Parser::default(), None, Vec::new());
         let mut sink = |block: &Block<'_>| {
@@ -92,17 +94,19 @@ impl Samples {
         };
         let on_text = &mut |text: &[u8]| offset.update(|it| it + text.len() as u64);
         let following = Following { is_open: of.is_open, on_text, earlier_asides: None };
-        // What cannot be read is for indexing to report.
         let read =
             follow_file(stored, of.file.clone(), &of.settings, Default::default(), following, &mut sink);
         let places = [0, all.len() / 2, all.len().saturating_sub(1)];
         let mut lines = Vec::from_iter(places.into_iter().filter_map(|at| all.get(at).cloned()));
         lines.dedup_by_key(|it| it.number);
-        Self {
-            is_unfinished: read.is_ok_and(|it| it.is_unfinished || it.unreadable.is_some()),
+        let summary = unless_undecodable(read)?.unwrap_or_default();
+        let is_unfinished = summary.is_unfinished || summary.unreadable.is_some();
+        Ok(Self {
+            is_unfinished,
+            is_parquet: summary.encodings.iter().any(|it| it == "parquet"),
             opening,
             lines,
-        }
+        })
     }
 }
 

@@ -9,8 +9,9 @@ use spoor_records::{Block, BlockReader, Parser};
 use spoor_segment::Candidate;
 use spoor_store::{OldVersion, ReadError, Reader};
 
-use super::lines::{Equality, Line};
+use super::lines::{Line, Surveyor};
 use super::plan::add_matches_of;
+use super::recoded;
 use super::subject::{Context, unavailable};
 use crate::node::Node;
 use crate::pipeline::held_blocks::{HeldBlocks, report_row};
@@ -29,7 +30,7 @@ pub(super) async fn in_rows(
     context: &Context<'_>,
     entry: &FileEntry,
     old: Option<&OldVersion>,
-    equality: Equality,
+    Surveyor { equality, settings, .. }: Surveyor,
     tail: Vec<u8>,
     is_wanted: impl Fn(&BlockInfo) -> bool,
 ) -> Result<Option<Saved>, ReadError> {
@@ -41,7 +42,9 @@ pub(super) async fn in_rows(
     let add = move |saved: &mut Saved, block: &Block<'_>, _: &[u8]| {
         let mut parser = Parser::default();
         for raw in block.records() {
-            saved.lines.push(Line::of(&parser.parse(block, raw), raw.bytes, block.file(), equality));
+            let recoded = recoded::record(raw.bytes, &settings);
+            let text = recoded.as_deref().unwrap_or(raw.bytes);
+            saved.lines.push(Line::of(&parser.parse(block, raw), text, block.file(), equality));
             saved.completes_tail |=
                 !tail.is_empty() && raw.bytes.len() > tail.len() && raw.bytes.starts_with(&tail);
         }
@@ -78,7 +81,11 @@ pub(super) async fn in_alerts(context: &Context<'_>, entry: &FileEntry) -> Resul
         .flat_map(|it| &it.lines)
         .filter(|it| times.contains(it.time) && entry.facts.given.binary_search(&it.record).is_err());
     let lines = lines.flat_map(|it| Line::of_alert(it.text.as_bytes(), it.record, it.time));
-    Ok(Saved { lines: lines.collect(), ..Saved::default() })
+    // Two alerts may date one record differently, as after a change of zone. It still stands for only one new line.
+    let mut lines = Vec::from_iter(lines);
+    lines.sort_by_key(|it| (it.number, it.hash));
+    lines.dedup_by_key(|it| (it.number, it.hash));
+    Ok(Saved { lines, ..Saved::default() })
 }
 
 /// `read` is given each row with its sidecar, on a thread that may block. `None` if one does not decode. Those that are no copies

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use spoor_catalog::{FileEntry, Ledger, Overlap};
 use spoor_model::{FileRef, FileVersion, Source};
-use spoor_records::text_in;
 use spoor_store::ReadError;
 
 use crate::exclusions::Exclusions;
 use crate::node::Node;
+use crate::pipeline::decoding::with_text;
 use crate::pipeline::folder::{Folder, Stat};
 use crate::pipeline::lost_rows::LostRows;
 use crate::pipeline::origin::Origin;
@@ -86,9 +86,8 @@ impl Subject<'_> {
         read: impl FnOnce(&mut dyn Read) -> T + Send + 'static,
     ) -> Result<Option<T>, ReadError> {
         let source = self.source.clone();
-        let decode =
-            move |stored: &mut dyn Read| Some(read(&mut text_in(stored, &source.settings.read).ok()?));
-        Ok(self.read(tools, file, decode).await?.flatten())
+        let decode = move |stored: &mut dyn Read| with_text(stored, &source.settings.read, read);
+        Ok(self.read(tools, file, decode).await?.transpose()?.flatten())
     }
 }
 

@@ -66,21 +66,31 @@ impl Comparison<'_> {
         if self.file.stat.is_none() {
             return Ok(false);
         }
-        // A log that is emptied while its writer goes on at the old place starts with zeros for good.
-        let is_emptied = self.subject.own.is_some_and(|own| {
-            let has_had_text =
-                if has_text(own) { !self.plan.continues_own } else { own.facts.generation > 0 };
-            has_had_text && own.file.version.etag.inode() == self.file.version.etag.inode()
-        });
         let from = self.plan.old_bytes;
         let hole = match self.file.readable_bytes {
             _ if !self.may_wait() => None,
             Some(hole) => Some(hole),
-            None if is_emptied => None,
+            None if self.is_emptied().await? => None,
             None if self.plan.head.is_empty() => self.first_packed_hole().await?,
             None => self.read_text(move |text| first_hole(text, from, spoor_records::FILL_BYTES_MIN)).await?,
         };
         Ok(hole.is_some_and(|hole| self.is_recent(("hole", hole), 1) || self.is_young()))
+    }
+
+    /// A log that is emptied while its writer goes on at the old place has zeros for good. Filling a hole changes a file's
+    /// text too, but never takes away what was written, so its last byte is still there.
+    async fn is_emptied(&self) -> Result<bool, ReadError> {
+        let inode = self.file.version.etag.inode();
+        let Some(own) = self.subject.own.filter(|own| own.file.version.etag.inode() == inode) else {
+            return Ok(false);
+        };
+        let has_had_text = if has_text(own) { !self.plan.continues_own } else { own.facts.generation > 0 };
+        match own.facts.stream.as_ref().and_then(|it| it.mark.bytes.checked_sub(1)) {
+            Some(last) if has_had_text => {
+                self.read_text(move |text| matches!(bytes_of(text, last, 1)[..], [] | [0])).await
+            }
+            _ => Ok(has_had_text),
+        }
     }
 
     /// One at the end counts, since some downloads are made at full size.

@@ -1,0 +1,170 @@
+//! A new version keeps the lines that it shares with the last, however little of those the index has, or however it read them.
+
+use spoor_loggen::{Pages, write_parquet};
+use spoor_model::Timestamp;
+
+use crate::scene::{Scene, gzip, sparse};
+
+fn at(second: u64) -> Timestamp {
+    Timestamp::from_seconds(1_772_359_200 + second as i64)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_list_that_has_grown_at_either_end_leaves_no_gap_at_an_objects_first_overwrite() {
+    let records = |numbers: std::ops::Range<u64>| {
+        Vec::from_iter(numbers.map(|n| format!(r#"{{"time":"{}","by":"evil"}}"#, at(n))))
+    };
+    for new in [5..20, 0..15] {
+        let mut scene = Scene::bucket(false).await;
+        for numbers in [5..15, new.clone()] {
+            scene.put("export.json", format!("[{}]", records(numbers).join(","))).await;
+            scene.rest().await;
+        }
+        scene.assert_once(&records(new).join("\n")).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn windows_that_share_only_one_instant_show_it_once() {
+    let mut scene = Scene::directory().await;
+    for numbers in [0..40, 36..81, 80..120] {
+        scene.put("export", sparse(numbers, 1)).await;
+        scene.rest().await;
+    }
+    scene.assert_once(&sparse(0..120, 1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_is_cut_back_and_says_its_last_line_again_alerts_again() {
+    let mut scene = Scene::directory().await;
+    for text in [sparse(0..21, 1), sparse(0..8, 1) + &sparse(20..24, 1)] {
+        scene.put("app.log", text).await;
+        scene.rest().await;
+    }
+    scene.assert_once(&(sparse(0..24, 1) + &sparse(20..21, 1))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_record_that_a_transfer_was_cut_in_is_shown_once_when_it_is_resumed() {
+    for cut_in in [22, 39] {
+        let (mut scene, part) = (Scene::directory().await, sparse(8..cut_in + 1, 1));
+        let cut = part.len() - sparse(cut_in..cut_in + 1, 1).len() + 30;
+        for text in [&sparse(0..40, 1), &part[..cut], &sparse(8..60, 1)] {
+            scene.put("export", text).await;
+            scene.rest().await;
+        }
+        scene.assert_once(&sparse(0..60, 1)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_encoding_changes_no_lines_identity() {
+    let text = |numbers: std::ops::Range<u64>| {
+        String::from_iter(numbers.map(|n| format!("{} für evil {n}\n", at(n))))
+    };
+    let in_latin1 = |text: String| Vec::from_iter(text.chars().map(|it| it as u8));
+    for (before, first) in [(None, 0), (None, 3), (Some("koi8-r"), 0)] {
+        let mut scene = Scene::directory().await;
+        scene.set(|it| it.read.encoding = before.map(Into::into)).await;
+        scene.put("app.log", in_latin1(text(0..10))).await;
+        scene.rest().await;
+        scene.set(|it| it.read.encoding = Some("windows-1252".into())).await;
+        scene.put("app.log", in_latin1(text(first..15))).await;
+        scene.assert_shown(&(text(0..first).replace('ü', "\u{fffd}") + &text(first..15))).await;
+        assert_eq!(scene.spoor.alerts().await.len(), 15);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_text_that_another_encoding_makes_shorter_is_still_its_logs() {
+    let text = |numbers: std::ops::Range<u64>| {
+        String::from_iter(numbers.map(|n| format!("{} üüü evil {n}\n", at(n))))
+    };
+    let mut scene = Scene::directory().await;
+    for (encoding, lines) in [(Some("windows-1252"), 50), (None, 51)] {
+        scene.set(|it| it.read.encoding = encoding.map(Into::into)).await;
+        scene.write_at("app.log", 0, text(0..lines)).await;
+        scene.rest().await;
+    }
+    scene.assert_shown(&text(0..51)).await;
+    assert_eq!(scene.spoor.alerts().await.len(), 51);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_time_field_changes_no_lines_identity() {
+    let line = |n| format!("{{\"ts\":\"{}\",\"happened\":\"{}\",\"by\":\"evil\"}}\n", at(900_000 + n), at(n));
+    let mut scene = Scene::directory().await;
+    scene.put("export", String::from_iter((0..10).map(line))).await;
+    scene.rest().await;
+    scene.set(|it| it.read.time_field = Some("happened".into())).await;
+    scene.put("export", String::from_iter((3..15).map(line))).await;
+    scene.assert_once(&String::from_iter((0..15).map(line))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn files_that_are_joined_and_deleted_are_shown_once() {
+    for mut scene in [Scene::directory().await, Scene::bucket(false).await] {
+        for part in 0..3 {
+            scene.put(&format!("hourly/{part}"), sparse(part * 10..part * 10 + 10, 1)).await;
+        }
+        scene.rest().await;
+        scene.put("daily/all.gz", gzip(&sparse(0..30, 1))).await;
+        scene.look().await;
+        for part in 0..3 {
+            scene.delete(&format!("hourly/{part}")).await;
+        }
+        scene.assert_once(&sparse(0..30, 1)).await;
+    }
+}
+
+fn parquet(numbers: std::ops::Range<u64>) -> (Vec<u8>, String) {
+    let rows = String::from_iter(numbers.map(|n| format!("{{\"by\":\"evil\",\"time\":\"{}\"}}\n", at(n))));
+    let mut file = Vec::new();
+    write_parquet(rows.as_bytes(), Pages::Snappy, &mut file).unwrap();
+    (file, rows)
+}
+
+async fn compact(files: &[std::ops::Range<u64>]) {
+    let mut scene = Scene::bucket(false).await;
+    for (name, numbers) in files.iter().enumerate() {
+        scene.put(&format!("table/{name}.parquet"), parquet(numbers.clone()).0).await;
+        scene.rest().await;
+    }
+    for vacuumed in 0..3 {
+        scene.assert_once(&parquet(0..15).1).await;
+        scene.delete(&format!("table/{vacuumed}.parquet")).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_that_are_compacted_twice_are_shown_once_before_and_after_their_old_files_go() {
+    compact(&[0..5, 5..10, 0..10, 10..15, 0..15]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: rows double if compaction spreads one file over several"]
+async fn known_issue_compaction_that_splits_a_file_doubles_its_rows() {
+    compact(&[0..5, 5..15, 0..8, 8..15]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: without versions or a copy, a first overwrite that drops lines leaves a gap over all the old ones"]
+async fn known_issue_first_overwrite_cannot_tell_which_lines_it_keeps() {
+    let mut scene = Scene::bucket(false).await;
+    for numbers in [0..40, 4..44] {
+        scene.put("export", sparse(numbers, 100)).await;
+        scene.rest().await;
+    }
+    assert!(scene.spoor.answers(&scene.logs).await.gaps.iter().all(|gap| gap.to <= at(1)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a backup beside its edited log doubles its lines and alerts"]
+async fn known_issue_backup_beside_its_edited_log_doubles() {
+    let mut scene = Scene::directory().await;
+    scene.put("app.log", sparse(0..40, 1)).await;
+    scene.rest().await;
+    scene.rename("app.log", "app.log.bak");
+    scene.put("app.log", sparse(0..10, 1) + &sparse(11..40, 1)).await;
+    scene.assert_once(&sparse(0..40, 1)).await;
+}

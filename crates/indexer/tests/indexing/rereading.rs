@@ -1,0 +1,116 @@
+//! Reading a line again, or after the index has dropped it, changes neither its fields nor its alerts.
+
+use std::fs;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::time::{Duration, SystemTime};
+
+use spoor_alerts::RuleFile;
+use spoor_catalog::Command;
+use spoor_model::{CopyPolicy, Overwrites, TimeRange, Timestamp};
+
+use crate::cluster::{Cluster, LOGS};
+use crate::copies::of_old_release;
+use crate::streams::{Site, alerts, dated, set_to, totals};
+
+async fn with_copies(cluster: &Cluster) -> spoor_model::SourceId {
+    let settings = set_to(Overwrites::Keep, CopyPolicy::Always);
+    cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap().id
+}
+
+fn evil(minutes: Range<u32>) -> String {
+    minutes.map(|it| dated(it, "evil")).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lines_that_a_mapped_log_has_gained_unseen_page_when_it_is_indexed_again() {
+    let (site, date) = (Site::without_source(|_| {}).await, SystemTime::now() - Duration::from_hours(2));
+    let log = fs::File::create(site.path("app.log")).unwrap();
+    // No listing opens a file of that age and size.
+    log.set_len(10_001).unwrap();
+    let write =
+        |text: String| log.write_all_at(text.as_bytes(), 0).and_then(|()| log.set_modified(date)).unwrap();
+    write(evil(0..1));
+    let source = site.add_source(Default::default()).await.id;
+    site.cluster.settle().await;
+    write(evil(0..2));
+    site.cluster.node().indexer.reindex(source, TimeRange::ALL).await.unwrap();
+    assert_eq!(site.alerts().await, [evil(1..2).trim().to_owned(), format!("old: {}", evil(0..1).trim())]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_that_were_cut_out_of_a_table_keep_their_fields_when_they_are_indexed_again() {
+    let tables = [
+        ("#Software: IIS\r\n#Fields: date time who\r\n", "2026-03-01 10:00:@ bob\r\n"),
+        (
+            "#separator \\x09\n#path\tconn\n#fields\tts\twho\n#types\ttime\tset[string]\n",
+            "17723592@.0\tann,bob\n",
+        ),
+        ("start who srcaddr\n", "17723592@ bob 10.0.0.1\n"),
+    ];
+    for (header, row) in tables {
+        let cluster = Cluster::of(1).await;
+        let source = with_copies(&cluster).await;
+        for seconds in [10..30, 15..35] {
+            let rows = String::from_iter(seconds.map(|it| row.replace('@', &it.to_string())));
+            cluster.put("table.log", format!("{header}{rows}")).await;
+            cluster.settle().await;
+        }
+        let rule = RuleFile { name: "rule.yml".into(), text: "id: bob\nquery: who=bob\n".into() };
+        cluster.node().alerts.rules().add(vec![rule]).await.unwrap();
+        cluster.node().indexer.reindex(source, TimeRange::ALL).await.unwrap();
+        let after = totals(&cluster).await;
+        assert_eq!((after.records, after.files_kept, cluster.alerts().await.len()), (25, 0, 25), "{header}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: indexing again numbers the lines that were cut out of a file from 1"]
+async fn known_issue_indexing_again_renumbers_gone_lines() {
+    let cluster = Cluster::of(1).await;
+    let source = with_copies(&cluster).await;
+    for text in [evil(0..5) + &dated(5, "worse") + &evil(6..9), evil(0..5) + &evil(6..9)] {
+        cluster.put("app.log", text).await;
+        cluster.settle().await;
+    }
+    cluster.add_rule("worse").await;
+    cluster.node().indexer.reindex(source, TimeRange::ALL).await.unwrap();
+    cluster.settle().await;
+    assert_eq!(cluster.alerts().await, [("app.log".to_owned(), 6, true)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_oldest_alerts_of_a_trimmed_log_are_not_recorded_again() {
+    let cluster = Cluster::of(1).await;
+    cluster.add_rule("evil").await;
+    let source = with_copies(&cluster).await;
+    let line = |second: i64| format!("{} evil\n", Timestamp::from_seconds(1_772_359_200 + second));
+    for seconds in (1..=66).map(|end| 0..end).chain(std::iter::once(60..67)) {
+        cluster.put("app.log", String::from_iter(seconds.map(line))).await;
+        cluster.settle().await;
+    }
+    cluster.node().indexer.reindex(source, TimeRange::ALL).await.unwrap();
+    cluster.settle().await;
+    assert_eq!(cluster.alerts().await.len(), 67);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lines_that_the_retention_has_dropped_do_not_alert_again_in_the_next_version() {
+    for is_old in [false, true] {
+        let (cluster, writes_old_entries) = of_old_release().await;
+        writes_old_entries.store(is_old, std::sync::atomic::Ordering::SeqCst);
+        cluster.add_rule("evil").await;
+        let (source, catalog) = (with_copies(&cluster).await, &cluster.node().catalog);
+        cluster.put("export", evil(0..10)).await;
+        cluster.settle().await;
+        let from = "2026-03-01T10:10:00Z".parse().unwrap();
+        let settings = spoor_model::SourceSettings { retention_days: Some(1), ..Default::default() };
+        cluster.node().indexer.update_source("logs", settings).await.unwrap();
+        catalog.commit(Command::Retain { source, from }).await.unwrap();
+        cluster.settle().await;
+        writes_old_entries.store(false, std::sync::atomic::Ordering::SeqCst);
+        cluster.put("export", evil(9..12)).await;
+        cluster.settle().await;
+        assert_eq!(alerts(&cluster).await, Vec::from_iter(evil(0..12).lines()), "{is_old}");
+    }
+}
