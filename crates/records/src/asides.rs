@@ -9,7 +9,6 @@ use std::sync::Arc;
 use spoor_model::{BlockInfo, FIRST_ASIDE, FileRef, TimeRange, Timestamp};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::OwnedBlock;
 use crate::codec::{self, Entry, checksum};
 use crate::formats::Context;
 use crate::formats::Envelope;
@@ -18,6 +17,7 @@ use crate::own_text::{COLON, OUR_DIRECTIVES};
 use crate::resume::{Head, Resume};
 use crate::spilling_set::SpillingSet;
 use crate::time::InForce;
+use crate::{Block, OwnedBlock};
 
 const BLOCK_BYTES: usize = 1 << 20;
 /// About 60 MB.
@@ -43,6 +43,14 @@ pub fn split_asides(text: &[u8]) -> impl Iterator<Item = &[u8]> {
 impl Asides {
     pub fn new(expects_earlier: bool) -> Self {
         Self { met: expects_earlier.then(|| SpillingSet::holding(HASHES_IN_MEMORY)), ..Self::default() }
+    }
+
+    /// Another reading may take a title, a header or a directive for a record. The first two lie in the first block.
+    pub fn meet_records(&mut self, block: &Block<'_>) {
+        let Some(met) = &mut self.met else { return };
+        for record in block.records().filter(|it| block.first_record == 1 || it.bytes.starts_with(b"#")) {
+            met.insert(xxh3_128(record.bytes));
+        }
     }
 
     pub fn add_if_unmet(&mut self, aside: &[u8]) {

@@ -4,7 +4,7 @@
 //! Rows get the directives that name their columns.
 
 use crate::Block;
-use crate::formats::{Envelope, Header, Layout};
+use crate::formats::{Envelope, Layout, directives_of};
 
 /// Stands between the key and the value of each member that is written here. The file's own members are among its earlier
 /// asides already, as it spelt them, and this tells that these must not be added.
@@ -20,7 +20,7 @@ impl Block<'_> {
         let records = Vec::from_iter(self.records().map(|it| (envelope_of(it.number), it.bytes)));
         let is_flows = matches!(self.context.layout, Layout::AzureFlows(_));
         let mut text = Vec::new();
-        let directives = self.context.layout.header().map(Header::directives).unwrap_or_default();
+        let directives = self.context.layout.header().map(directives_of).unwrap_or_default();
         let sign = directives.first().filter(|it| it.starts_with('#')).map(|_| OUR_DIRECTIVES);
         for directive in sign.into_iter().chain(directives.iter().map(String::as_bytes)) {
             text.extend(directive.iter().chain(&[line_end]));

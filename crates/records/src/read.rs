@@ -211,6 +211,7 @@ pub fn follow_file(
             if summary.records == 0 {
                 first_time = Some(Parser::default().parse(&block, block.record(0)).time());
             }
+            asides.meet_records(&block);
             flow = sink(&block);
             summary.records += spans.len() as u64;
             summary.blocks += 1;

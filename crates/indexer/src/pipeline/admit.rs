@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use spoor_catalog::{FileEntry, FileOutcome, Ledger, Overlap};
+use spoor_catalog::{FileEntry, FileOutcome, Ledger, Mark, Overlap};
 use spoor_model::{
     CopyPolicy, FileId, FileRef, FileVersion, ReadSettings, Reading, Source, SourceId, Timestamp,
 };
@@ -56,6 +56,10 @@ pub(super) struct Item {
     pub left_out: Arc<[u64]>,
     /// If it is read from its only copy, the fewest records and asides that may replace that.
     pub fewest_records: Option<u64>,
+    /// If that copy proves to be exactly this, it reads as the file would, into however few records.
+    pub text_of_file: Option<Mark>,
+    /// It is read from a copy to which an encoding has been applied, or that needs none.
+    pub is_decoded: bool,
     /// If it is compressed and has a hole, where that begins.
     pub readable_bytes: Option<u64>,
     /// That copy is of Parquet.
@@ -80,6 +84,8 @@ impl Item {
             past,
             left_out: Arc::default(),
             fewest_records: None,
+            text_of_file: None,
+            is_decoded: false,
             readable_bytes: None,
             is_of_rows: false,
         }
@@ -93,8 +99,7 @@ impl Item {
         let read = &self.source.settings.read;
         ReadSettings {
             copy: if self.needs_copy { CopyPolicy::Always } else { read.copy },
-            // The index's copy has been decoded already.
-            encoding: read.encoding.clone().filter(|_| self.fewest_records.is_none()),
+            encoding: read.encoding.clone().filter(|_| !self.is_decoded),
             ..read.clone()
         }
     }

@@ -192,10 +192,15 @@ fn as_of_its_version(
 }
 
 /// The old copy is deleted once it is replaced, so a worse reading could never be undone.
-fn unless_it_holds_less(summary: FileSummary, item: &Item, records: u64) -> Result<FileSummary, Fault> {
+fn unless_it_holds_less(
+    summary: FileSummary,
+    item: &Item,
+    records: u64,
+    text: &Marker,
+) -> Result<FileSummary, Fault> {
     match (item.fewest_records, &summary.unreadable) {
         (Some(_), Some(cause)) => Err(Fault::Content(cause.clone())),
-        (Some(fewest), None) if records < fewest => {
+        (Some(fewest), None) if records < fewest && item.text_of_file != Some(text.mark_before_fill()) => {
             Err(Fault::Content(format!("its copy of {fewest} records would be read as {records}")))
         }
         _ => Ok(summary),
@@ -263,7 +268,7 @@ impl Crew {
             Some(error) => Err(Fault::Store(error)),
             None => as_of_its_version(read, item, &text, input.has_grown()),
         };
-        let read = read.and_then(|summary| unless_it_holds_less(summary, item, records));
+        let read = read.and_then(|summary| unless_it_holds_less(summary, item, records, &text));
         let results = &mut self.state.lock().results;
         results.spoiled |= read.is_err() && blocks > 0;
         (results.files[at].digest, results.files[at].in_place) = (input.digest(), in_place);

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use spoor_catalog::{FileEntry, Ledger};
-use spoor_model::Reading;
+use spoor_catalog::{FileEntry, Ledger, Snapshot, Undecoded};
+use spoor_model::{Reading, Timestamp};
 use spoor_store::{ReadError, Reader};
 
 use super::admit::{Admitted, trouble};
 use super::crew::FileResult;
 use super::held_blocks::{HeldBlocks, report_row};
 use super::origin::Origin;
-use super::whole_copy;
+use super::{index_copy, whole_copy};
 use crate::Error;
 use crate::node::{Node, Place};
 use crate::readable::can_be_read;
@@ -65,9 +65,17 @@ async fn use_copy(
     let Some(copy) = assembled.map_err(Error::unavailable)? else { return Ok(()) };
     // 0.1.0 and 0.2.0 cut many a record into its lines.
     let fewest_records = if entry.facts.reading == Reading::default() { 0 } else { copy.records() };
-    Arc::make_mut(item).fewest_records = Some(fewest_records);
-    Arc::make_mut(item).is_of_rows =
-        copy.blocks.first().is_some_and(|it| spoor_records::is_of_rows(&it.info));
+    let item = Arc::make_mut(item);
+    item.fewest_records = Some(fewest_records);
+    item.text_of_file = entry.facts.stream.as_ref().map(|it| it.mark);
+    item.is_of_rows = copy.blocks.first().is_some_and(|it| spoor_records::is_of_rows(&it.info));
+    item.is_decoded = true;
+    if item.source.settings.read.encoding.is_some() && entry.facts.undecoded != Undecoded::Nothing {
+        for block in &copy.blocks {
+            let text = index_copy::open(index, block).await.map_err(Error::unavailable)?;
+            item.is_decoded &= text.is_none_or(|it| str::from_utf8(&it).is_ok());
+        }
+    }
     *origin = Origin::Copy(Arc::new(copy));
     Ok(())
 }
@@ -80,6 +88,18 @@ pub(super) fn reads_worse(Admitted { origin, replaces, .. }: &Admitted, result: 
     copy.own_bytes.is_some()
         && (doubts.without_fields > old.facts.records_without_fields
             || doubts.guessed_times > old.facts.guessed_times)
+}
+
+/// A mistaken setting may date a gone file's lines past the retention, and nothing could bring them back.
+pub(super) fn would_expire(
+    snapshot: &Snapshot,
+    Admitted { origin, replaces, .. }: &Admitted,
+    result: &FileResult,
+) -> bool {
+    replaces.as_ref().filter(|_| !origin.is_current() && !result.time.is_empty()).is_some_and(|old| {
+        let bound = snapshot.source(old.file.source).map_or(Timestamp::MIN, |it| it.retained_from);
+        result.time.from < bound.min(old.time().from) || (result.time.to <= bound && bound < old.time().to)
+    })
 }
 
 async fn needs_its_copy(

@@ -441,6 +441,17 @@ impl Job {
             );
             return Ok(());
         }
+        let (snapshot, mut pairs) = (self.node.catalog.latest(), self.to_read.iter().zip(&results.files));
+        if let Some(at) = pairs.position(|(file, result)| from_copy::would_expire(&snapshot, file, result)) {
+            let admitted = self.to_read.remove(at);
+            self.give_up(
+                admitted,
+                Fault::Content(
+                    "it is gone, and these settings would date its lines past the retention".into(),
+                ),
+            );
+            return Ok(());
+        }
         if self.compare_again(&results.files).await? {
             return Ok(());
         }

@@ -27,7 +27,7 @@ async fn a_list_that_has_grown_at_either_end_leaves_no_gap_at_an_objects_first_o
 #[tokio::test(flavor = "multi_thread")]
 async fn windows_that_share_only_one_instant_show_it_once() {
     let mut scene = Scene::directory().await;
-    for numbers in [0..40, 36..81, 80..120] {
+    for numbers in [0..40, 36..73, 72..120] {
         scene.put("export", sparse(numbers, 1)).await;
         scene.rest().await;
     }
@@ -105,13 +105,13 @@ async fn another_time_field_changes_no_lines_identity() {
 async fn files_that_are_joined_and_deleted_are_shown_once() {
     for mut scene in [Scene::directory().await, Scene::bucket(false).await] {
         for part in 0..3 {
-            scene.put(&format!("hourly/{part}"), sparse(part * 10..part * 10 + 10, 1)).await;
+            scene.put(&format!("hourly/{part}.log"), sparse(part * 10..part * 10 + 10, 1)).await;
         }
         scene.rest().await;
         scene.put("daily/all.gz", gzip(&sparse(0..30, 1))).await;
         scene.look().await;
         for part in 0..3 {
-            scene.delete(&format!("hourly/{part}")).await;
+            scene.delete(&format!("hourly/{part}.log")).await;
         }
         scene.assert_once(&sparse(0..30, 1)).await;
     }
@@ -167,4 +167,16 @@ async fn known_issue_backup_beside_its_edited_log_doubles() {
     scene.rename("app.log", "app.log.bak");
     scene.put("app.log", sparse(0..10, 1) + &sparse(11..40, 1)).await;
     scene.assert_once(&sparse(0..40, 1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replacing_spares_the_lines_that_were_overwritten_before_it_was_set() {
+    let mut scene = Scene::directory().await;
+    for numbers in [0..8, 8..16, 16..24] {
+        scene.put("app.log", sparse(numbers, 1)).await;
+        scene.rest().await;
+    }
+    scene.set(|it| it.overwrites = spoor_model::Overwrites::Replace).await;
+    scene.put("app.log", sparse(24..32, 1)).await;
+    scene.assert_shown(&(sparse(0..16, 1) + &sparse(24..32, 1))).await;
 }

@@ -221,7 +221,7 @@ async fn a_late_line_in_a_regenerated_export_pages_for_a_newer_rule() {
     let late = dated(5, "evil and late") + &rows(0..20);
     assert_eq!(pages(CopyPolicy::Always, rows(20..22) + &rows(0..20)).await, 2);
     assert_eq!(pages(CopyPolicy::Always, late.clone()).await, 1);
-    assert_eq!(pages(CopyPolicy::Auto, late).await, 21);
+    assert_eq!(pages(CopyPolicy::Auto, late).await, 1);
 }
 
 /// The live alerts of a rule that is saved between two versions of an export.

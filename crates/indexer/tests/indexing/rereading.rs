@@ -5,9 +5,10 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, SystemTime};
 
+use object_store::ObjectStoreExt;
 use spoor_alerts::RuleFile;
 use spoor_catalog::Command;
-use spoor_model::{CopyPolicy, Overwrites, TimeRange, Timestamp};
+use spoor_model::{CopyPolicy, Overwrites, SourceSettings, TimeRange, Timestamp};
 
 use crate::cluster::{Cluster, LOGS};
 use crate::copies::of_old_release;
@@ -104,7 +105,7 @@ async fn lines_that_the_retention_has_dropped_do_not_alert_again_in_the_next_ver
         cluster.put("export", evil(0..10)).await;
         cluster.settle().await;
         let from = "2026-03-01T10:10:00Z".parse().unwrap();
-        let settings = spoor_model::SourceSettings { retention_days: Some(1), ..Default::default() };
+        let settings = SourceSettings { retention_days: Some(1), ..Default::default() };
         cluster.node().indexer.update_source("logs", settings).await.unwrap();
         catalog.commit(Command::Retain { source, from }).await.unwrap();
         cluster.settle().await;
@@ -112,5 +113,75 @@ async fn lines_that_the_retention_has_dropped_do_not_alert_again_in_the_next_ver
         cluster.put("export", evil(9..12)).await;
         cluster.settle().await;
         assert_eq!(alerts(&cluster).await, Vec::from_iter(evil(0..12).lines()), "{is_old}");
+    }
+}
+
+/// With a rule that meets `evil`.
+async fn with_a_deleted_file(text: impl Into<Vec<u8>>) -> Cluster {
+    let cluster = Cluster::of(1).await;
+    cluster.add_rule("evil").await;
+    with_copies(&cluster).await;
+    cluster.put("app.log", text).await;
+    cluster.settle().await;
+    cluster.bucket.delete(&"logs/app.log".into()).await.unwrap();
+    cluster.settle().await;
+    cluster
+}
+
+async fn reindex_with(
+    cluster: &Cluster,
+    change: impl FnOnce(&mut SourceSettings),
+) -> spoor_catalog::SourceTotals {
+    let (indexer, mut settings) = (&cluster.node().indexer, set_to(Overwrites::Keep, CopyPolicy::Always));
+    change(&mut settings);
+    let source = indexer.update_source("logs", settings).await.unwrap().id;
+    indexer.reindex(source, TimeRange::ALL).await.unwrap();
+    cluster.settle().await;
+    totals(cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_encoding_reaches_a_gone_file_once_and_repeats_no_alert() {
+    let cluster = with_a_deleted_file(b"2026-03-01T10:00:00Z evil M\xfcller\n").await;
+    let rule = RuleFile { name: "rule.yml".into(), text: "id: name\nquery: Müller\n".into() };
+    cluster.node().alerts.rules().add(vec![rule]).await.unwrap();
+    for _ in 0..2 {
+        reindex_with(&cluster, |it| it.read.encoding = Some("windows-1252".into())).await;
+        let expected = ["2026-03-01T10:00:00Z evil M\u{fffd}ller", "old: 2026-03-01T10:00:00Z evil Müller"];
+        assert_eq!(alerts(&cluster).await, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mistaken_format_can_be_taken_back_for_a_gone_file() {
+    let record = |n| format!("{{\n  \"time\": \"2026-03-01T10:00:0{n}Z\",\n  \"user\": \"ann\"\n}}\n");
+    let cluster = with_a_deleted_file(String::from_iter((0..3).map(record))).await;
+    assert_eq!(reindex_with(&cluster, |it| it.read.format = Some("text".into())).await.records, 12);
+    let after = reindex_with(&cluster, |_| {}).await;
+    assert_eq!((after.records, after.files_kept), (3, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gone_files_header_that_becomes_a_record_is_not_an_aside_too() {
+    let cluster =
+        with_a_deleted_file("time,user,worse\n2026-03-01T10:00:00Z,ann,1\n2026-03-01T10:00:01Z,bob,2\n")
+            .await;
+    cluster.add_rule("worse").await;
+    assert_eq!(reindex_with(&cluster, |it| it.read.format = Some("text".into())).await.records, 3);
+    assert_eq!(alerts(&cluster).await, ["old: time,user,worse"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mistaken_time_field_does_not_make_a_gone_file_expire() {
+    let now = spoor_model::Environment::system().now();
+    let cluster =
+        with_a_deleted_file(format!("{{\"time\":\"{now}\",\"born\":\"2020-03-01T10:00:00Z\"}}\n")).await;
+    let source = cluster.node().indexer.update_source("logs", crate::retention::keeping(7)).await.unwrap().id;
+    let from = now.minus(Duration::from_hours(8 * 24));
+    cluster.node().catalog.commit(Command::Retain { source, from }).await.unwrap();
+    for field in [Some("born".to_owned()), None] {
+        let after =
+            reindex_with(&cluster, |it| (it.retention_days, it.read.time_field) = (Some(7), field)).await;
+        assert_eq!(after.records, 1);
     }
 }

@@ -827,7 +827,8 @@ async fn generations_within_one_second_each_alert_wherever_in_the_source_the_fir
     assert_eq!(site.alerts().await.len(), 2);
     site.assert_shown(&["app.log", "app.log", "elsewhere", "elsewhere"], 0).await;
 
-    for (overwrites, word, lines) in [(Keep, "a third log", 4), (Replace, "a correction", 2)] {
+    // The correction replaces the third log. The second was overwritten before that was asked for.
+    for (overwrites, word) in [(Keep, "a third log"), (Replace, "a correction")] {
         site.cluster
             .node()
             .indexer
@@ -837,7 +838,7 @@ async fn generations_within_one_second_each_alert_wherever_in_the_source_the_fir
         site.append("next.tmp", dated(1, word) + &dated(1, "evil"));
         site.rename("next.tmp", "app.log");
         assert_eq!(site.alerts().await.len(), 3);
-        site.assert_shown(&[vec!["app.log"; lines], vec!["elsewhere"; 2]].concat(), 0).await;
+        site.assert_shown(&[vec!["app.log"; 4], vec!["elsewhere"; 2]].concat(), 0).await;
     }
 }
 
@@ -1574,8 +1575,7 @@ async fn an_uploaded_export_that_once_has_only_its_start_counts_and_alerts_each_
 #[tokio::test(flavor = "multi_thread")]
 async fn a_log_that_takes_in_the_one_before_it_counts_and_alerts_each_line_once() {
     let texts = vec![log_of_hour(1), log_of_hour(2), log_of_hour(2) + &log_of_hour(1)];
-    // With no copy, nothing shows that it has all of the first.
-    assert_eq!(after_overwrites(texts).await, (20, 0, 20, true));
+    assert_eq!(after_overwrites(texts).await, (20, 0, 20, false));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -1845,10 +1845,10 @@ async fn a_small_log_without_line_feeds_that_grows_and_is_copied_away_alerts_onc
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_regenerated_export_pages_a_newer_rule_for_old_lines_only_if_the_index_has_no_copy_of_them() {
+async fn a_regenerated_export_pages_a_newer_rule_for_no_old_line() {
     let row = |minute| format!(r#"{{"ts":"2026-03-01T10:0{minute}:00Z","m":"evil"}}"#);
     let array = |rows: u32| format!("[{}]", Vec::from_iter((0..rows).map(row)).join(","));
-    for (copy, paged) in [(CopyPolicy::Always, 3..4), (CopyPolicy::Auto, 0..4)] {
+    for copy in [CopyPolicy::Always, CopyPolicy::Auto] {
         let cluster = Cluster::of(1).await;
         cluster.node().indexer.add_source("logs", LOGS, set_to(Keep, copy)).await.unwrap();
         cluster.put("export.json", array(3)).await;
@@ -1856,7 +1856,7 @@ async fn a_regenerated_export_pages_a_newer_rule_for_old_lines_only_if_the_index
         cluster.add_rule("evil").await;
         cluster.put("export.json", array(4)).await;
         cluster.settle().await;
-        assert_eq!(alerts(&cluster).await, Vec::from_iter(paged.map(row)));
+        assert_eq!(alerts(&cluster).await, Vec::from_iter((3..4).map(row)));
     }
 }
 

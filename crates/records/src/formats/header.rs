@@ -3,8 +3,8 @@
 use fearless_simd::dispatch;
 use serde::{Deserialize, Serialize};
 
+use super::HEADER_FORMATS;
 use super::split::with_name;
-use super::{HEADER_FORMATS, vpc_flow, w3c, zeek};
 use crate::edition::Edition;
 use crate::fields::Fields;
 use crate::limits;
@@ -78,16 +78,6 @@ impl Header {
         };
         let cells = Vec::from_iter(self.columns.iter().map(cell));
         (self.format()?.name == CSV).then(|| cells.join(&delimiter.to_string()))
-    }
-
-    /// Lines that give this header again, if its format has such.
-    pub fn directives(&self) -> Vec<String> {
-        match self.format().map(|it| it.name).filter(|_| !self.columns.is_empty()) {
-            Some(name) if name == zeek::FORMAT.name => zeek::directives(self),
-            Some(name) if [w3c::FORMAT.name, w3c::CLOUDFRONT.name].contains(&name) => w3c::directives(self),
-            Some(name) if name == vpc_flow::FORMAT.name => vec![self.columns.join(" ")],
-            _ => Vec::new(),
-        }
     }
 
     fn format(&self) -> Option<&'static HeaderFormat> {

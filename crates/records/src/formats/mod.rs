@@ -118,6 +118,20 @@ const HEADER_FORMATS: &[HeaderFormat] = &[
     w3c::TOMCAT,
 ];
 
+/// Lines that give this header again, if its format has such.
+pub(crate) fn directives_of(header: &Header) -> Vec<String> {
+    match HEADER_FORMATS
+        .get(usize::from(header.format))
+        .map(|it| it.name)
+        .filter(|_| !header.columns.is_empty())
+    {
+        Some(name) if name == zeek::FORMAT.name => zeek::directives(header),
+        Some(name) if [w3c::FORMAT.name, w3c::CLOUDFRONT.name].contains(&name) => w3c::directives(header),
+        Some(name) if name == vpc_flow::FORMAT.name => vec![header.columns.join(" ")],
+        _ => Vec::new(),
+    }
+}
+
 const JSON: &str = "json";
 const SYSLOG: &str = "syslog";
 pub(crate) const AZURE_FLOW: &str = azure_flow::NAME;

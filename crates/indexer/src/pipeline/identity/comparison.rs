@@ -640,8 +640,11 @@ impl Comparison<'_> {
         let shared = |it: &Earlier| {
             (it.has_lines_at_hand() || (it.whole.is_some() && !it.entry.is_gap())).then(|| shared(it))
         };
-        let mut order =
-            Vec::from_iter(self.found.entries.iter().map(|it| (shared(it), it.entry.seq, it.entry.file.id)));
+        // What the replaced version can give must not be taken from one that stays.
+        let is_replaced = |it: &Earlier| is_replacing && self.subject.own == Some(&it.entry);
+        let mut order = Vec::from_iter(
+            self.found.entries.iter().map(|it| (is_replaced(it), shared(it), it.entry.seq, it.entry.file.id)),
+        );
         order.sort_unstable();
         let mut outcome = Outcome::Index;
         for (.., id) in order.into_iter().rev() {
@@ -890,8 +893,17 @@ impl Comparison<'_> {
     }
 
     async fn dismiss_earlier_versions(&mut self) -> Result<(), ReadError> {
-        let key = &self.file.key;
-        for giver in self.plan.givers.iter_mut().filter(|it| it.entry.name() == key && it.entry.is_listed()) {
+        // Earlier ones were replaced under another setting, unless a version that could not be read came between.
+        let (key, own) = (&self.file.key, self.subject.own);
+        let known =
+            self.found.entries.iter().map(|it| &it.entry).chain(self.plan.givers.iter().map(|it| &it.entry));
+        let newest = known.filter(|it| it.name() == key && it.is_displaced()).max_by_key(|it| it.seq);
+        let was_unread = own.is_some_and(|own| matches!(own.outcome, FileOutcome::Failed { .. }));
+        let before_unread = newest.filter(|_| was_unread).map(|it| it.file.id);
+        let is_replaced =
+            |it: &FileEntry| it.is_listed() && (!it.is_displaced() || Some(it.file.id) == before_unread);
+        for giver in self.plan.givers.iter_mut().filter(|it| it.entry.name() == key && is_replaced(&it.entry))
+        {
             giver.gift = match std::mem::replace(&mut giver.gift, Gift::None(Share::Dismissed)) {
                 whole @ Gift::Whole(_) => whole,
                 Gift::Lines { .. } | Gift::Matches(_) => Gift::Matches(Share::Dismissed),
@@ -904,7 +916,7 @@ impl Comparison<'_> {
             let is_version = *name == self.file.key && entry.file.source == self.subject.file.source;
             memories += usize::from(is_version && !entry.is_listed());
             if is_version
-                && (entry.is_listed() || memories > MEMORIES_KEPT)
+                && (is_replaced(entry) || (!entry.is_listed() && memories > MEMORIES_KEPT))
                 && self.holder_of(at).await?.is_none()
             {
                 self.give(at, Gift::None(Share::Dismissed));

@@ -97,7 +97,8 @@ pub(super) fn first_after_cut(
 }
 
 /// Whether a version starts with all that an earlier text said in its last instant, as a window does that includes both its ends.
-/// A log that repeats itself could too, so either the key has slid before, or it takes two lines of a text that repeats none.
+/// A log that repeats itself could too, so the text must repeat no line. And either the key has slid before, or they share two lines
+/// and span the same length of time.
 pub(super) fn starts_with_last_instant(
     survey: &Survey,
     saved: &[Line],
@@ -109,7 +110,9 @@ pub(super) fn starts_with_last_instant(
     let is_start =
         (1..).zip(&last).all(|(number, old)| survey.record(number).is_some_and(|new| new.hash == old.hash));
     let repeats_none = || HashSet::<u64>::from_iter(saved.iter().map(|it| it.hash)).len() == saved.len();
-    has_two_times(stated) && is_start && last.len() > usize::from(!has_slid) && repeats_none()
+    let span = |times: TimeRange| times.to.since(times.from);
+    let is_window = || has_slid || (last.len() > 1 && span(times_of(&survey.lines)) == span(stated));
+    has_two_times(stated) && !last.is_empty() && is_start && is_window() && repeats_none()
 }
 
 /// What a shared start makes of a namesake that is still there.
