@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
-use spoor_model::rotation::{are_namesakes, follows};
+use spoor_model::rotation::follows;
 
 use crate::history::{History, Look};
 use crate::spoor::Answers;
@@ -51,8 +51,6 @@ pub struct Score {
 pub struct Judge {
     /// Every event that was whole in a file when that was read.
     events: BTreeSet<Line>,
-    /// The keys under which each text was read.
-    keys_of: BTreeMap<String, BTreeSet<String>>,
     /// Each text as often as it was ever rightly shown.
     saved: Bag,
     /// The first of each kind.
@@ -86,7 +84,6 @@ impl Judge {
     pub fn after_read(&mut self, when: &str, look: &Look, key: &str, answers: &Answers) {
         if let Some(file) = look.files.get(key).filter(|file| look.is_late || file.holes.is_empty()) {
             self.events.extend(file.written().cloned());
-            file.written().for_each(|line| self.keys_of.entry(line.text()).or_default().extend([key.into()]));
         }
         let shown = Bag::from_iter(answers.lines.iter().cloned());
         let dropped = self.outside_gaps(self.saved.without(&shown), answers);
@@ -102,7 +99,7 @@ impl Judge {
 
     pub fn after_look(&mut self, when: &str, look: &Look, answers: &Answers) {
         if look.reads_all {
-            let unseen = found_by_grep(look, &self.keys_of).without(&answers.lines.iter().cloned().collect());
+            let unseen = found_by_grep(look, &self.events).without(&answers.lines.iter().cloned().collect());
             self.check("fewer lines than grep -r", when, &unseen);
         }
     }
@@ -154,7 +151,7 @@ impl Judge {
 }
 
 /// Without the files that are the start of another, and those that may still be waited for.
-fn found_by_grep(look: &Look, keys_of: &BTreeMap<String, BTreeSet<String>>) -> Bag {
+fn found_by_grep(look: &Look, events: &BTreeSet<Line>) -> Bag {
     let files = Vec::from_iter(look.keys.iter().filter_map(|key| Some((key, look.files.get(key)?))));
     let text_of = |file: &File| Vec::from_iter(file.written().map(Line::text));
     // A download of a log without times cannot be told from its next generation until it is still.
@@ -164,14 +161,13 @@ fn found_by_grep(look: &Look, keys_of: &BTreeMap<String, BTreeSet<String>>) -> B
             is_its_start && follows(key, log) && file.written().all(|line| line.time().is_none())
         })
     };
-    // Nor can a file that repeats a dated line of an unrelated one be told from that one's next version.
-    let may_be_rewrite = |key: &str, file: &File| {
-        let mut texts = file.written().filter(|line| line.time().is_some()).map(Line::text);
-        let is_unrelated = |other: &String| other != key && !are_namesakes(key, other);
-        texts.any(|text| keys_of.get(&text).is_some_and(|keys| keys.iter().any(is_unrelated)))
+    // Nor can a file that repeats another's dated event be told from that one's next version.
+    let may_be_rewrite = |file: &File| {
+        let mut others = events.iter().filter(|it| it.time().is_some() && !file.lines.contains(it));
+        others.any(|other| file.written().any(|line| line.text() == other.text()))
     };
     let is_due = |(key, file): &&(&String, &File)| {
-        file.holes.is_empty() && (look.is_late || !(may_be_download(key, file) || may_be_rewrite(key, file)))
+        file.holes.is_empty() && (look.is_late || !(may_be_download(key, file) || may_be_rewrite(file)))
     };
     let texts = BTreeSet::from_iter(files.iter().filter(is_due).map(|(_, file)| text_of(file)));
     let is_copy = |text: &Vec<String>| texts.iter().any(|other| other != text && other.starts_with(text));

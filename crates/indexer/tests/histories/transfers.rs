@@ -1,6 +1,9 @@
 //! Large files that are seen while they are written end with the same lines and alerts as if they had landed at once.
 
-use crate::scene::{LARGE, Scene, bulk, gzip};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::scene::{LARGE, Scene, bulk, gzip, sparse};
 
 async fn with(key: &str, bytes: impl Into<Vec<u8>>) -> Scene {
     let mut scene = Scene::directory().await;
@@ -127,4 +130,42 @@ async fn a_new_log_that_shares_only_times_and_words_with_another_does_not_wait()
     scene.put("web2.log", bulk(0..300).replace('\n', " on\n")).await;
     scene.look().await;
     assert_eq!(scene.spoor.alerts().await.len(), 6);
+}
+
+/// Three versions that grow or slide, each written in place or under a random name, and seen after any byte or line.
+async fn transfer_at_random(seed: u64) {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let (mut first, mut end) = (0, random.random_range(60..200));
+    let mut scene = with("web/app.log", sparse(first..end, 1)).await;
+    for _ in 0..3 {
+        first += [0, random.random_range(0..20)][random.random_range(0..2)];
+        end += random.random_range(40..100);
+        let (text, stamp) = (sparse(first..end, 1), random.random::<u32>());
+        let passing = match random.random_range(0..5) {
+            0 => "web/app.log".into(),
+            1 => format!("web/app.log.{stamp:x}z"),
+            2 => format!("web/t{stamp}"),
+            3 => format!("t{stamp}/app.log"),
+            _ => format!("spool/t{stamp}/part"),
+        };
+        let mut cuts = Vec::from_iter((0..4).map(|at| random.random_range(1..text.len() >> (2 * at))));
+        cuts.sort_unstable();
+        for cut in cuts.into_iter().chain([text.len()]) {
+            let line_end = text[cut..].find('\n').filter(|_| random.random()).map_or(0, |it| it + 1);
+            println!("seed {seed}: {} bytes of {first}..{end} in {passing}", cut + line_end);
+            scene.write_at(&passing, 0, &text[..cut + line_end]).await;
+            scene.look().await;
+        }
+        scene.rename(&passing, "web/app.log");
+        scene.look().await;
+    }
+    scene.assert_once(&sparse(0..end, 1)).await;
+}
+
+/// `SPOOR_TRANSFER_SEEDS` gives another number.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_result_of_a_transfer_does_not_depend_on_its_name_or_on_when_it_is_seen() {
+    for seed in 0..std::env::var("SPOOR_TRANSFER_SEEDS").map_or(30, |it| it.parse().unwrap()) {
+        transfer_at_random(seed).await;
+    }
 }

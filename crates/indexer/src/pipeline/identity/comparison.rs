@@ -460,6 +460,7 @@ impl Comparison<'_> {
                     _ if (has_own_lines || !shorter.is_empty())
                         && !relation.is_near()
                         && !relation.has_draft => {}
+                    _ if has_own_lines && self.may_only_repeat_own_text() => {}
                     Copying::Sure => shorter.push((at, bytes)),
                     _ if has_own_lines || self.subject.is_old || !shorter.is_empty() => {}
                     // The other is looked at again, and shows its lines if it stays.
@@ -519,6 +520,12 @@ impl Comparison<'_> {
         }
         shorter.into_iter().rev().for_each(|(at, bytes)| self.give(at, Gift::Whole(bytes)));
         Ok(Outcome::Index)
+    }
+
+    /// Whether the text that it has gone on with may have been other events of the same instant.
+    fn may_only_repeat_own_text(&self) -> bool {
+        self.subject.source.settings.overwrites == Overwrites::Keep
+            && self.plan.continued().is_some_and(|it| !has_two_times(it.stated()))
     }
 
     fn has_sample_of(&self, earlier: &Earlier) -> bool {

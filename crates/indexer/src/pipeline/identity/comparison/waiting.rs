@@ -7,6 +7,7 @@ use std::io::Read;
 use std::time::Duration;
 
 use spoor_model::TimeRange;
+use spoor_model::rotation::earlier_keys;
 use spoor_store::ReadError;
 
 use super::super::earlier::{Earlier, has_text};
@@ -167,9 +168,11 @@ impl Comparison<'_> {
                 self.samples.iter().filter(is_free).filter(is_held).map(|it| TimeRange::at(it.sample.time));
             let shared = shared.fold(TimeRange::EMPTY, TimeRange::hull);
             // Generations may say the same at the instant where they meet.
+            let is_generation = relation.is_namesake && !earlier_keys(&self.file.key).is_empty();
             let is_within = !shared.is_empty()
                 && shared.to < stated.to
-                && (shared.from > stated.from || (self.ends_in_a_record && !relation.is_namesake));
+                && (shared.from > stated.from
+                    || (!is_generation && (self.ends_in_a_record || is_older(other))));
             let is_its_next_log = relation.is_followed && relation.is_same_folder;
             if (has_two_times(shared) || is_within) && !is_its_next_log {
                 let last = self.samples.last().filter(is_held);
