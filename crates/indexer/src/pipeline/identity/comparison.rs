@@ -522,10 +522,13 @@ impl Comparison<'_> {
         Ok(Outcome::Index)
     }
 
-    /// Whether the text that it has gone on with may have been other events of the same instant.
+    /// Whether the text that it has gone on with was another file's, and may have been other events of the same instant.
     fn may_only_repeat_own_text(&self) -> bool {
+        let inode = self.file.version.etag.inode();
         self.subject.source.settings.overwrites == Overwrites::Keep
-            && self.plan.continued().is_some_and(|it| !has_two_times(it.stated()))
+            && self.plan.continued().is_some_and(|it| {
+                !has_two_times(it.stated()) && (inode.is_none() || inode != it.file.version.etag.inode())
+            })
     }
 
     fn has_sample_of(&self, earlier: &Earlier) -> bool {
@@ -792,8 +795,15 @@ impl Comparison<'_> {
         let saved = match has_lines {
             true => {
                 let old = earlier.old_version.as_deref();
-                saved::in_rows(self.context, entry, old, self.surveyor(), lines.tail.clone(), is_wanted)
-                    .await?
+                saved::in_rows(
+                    self.context,
+                    entry,
+                    old,
+                    self.surveyor().equality,
+                    lines.tail.clone(),
+                    is_wanted,
+                )
+                .await?
             }
             false => Some(saved::in_alerts(self.context, entry).await?),
         };

@@ -88,7 +88,7 @@ pub async fn taken_from(
         only_times: false,
     };
     let read = context.tools.read((subject.origin.clone(), file), |stored| surveyor.read(stored));
-    let Some(old) = read.await?.filter(|it| it.records > 0) else { return Ok(Taken::Unknown) };
+    let Some(old) = read.await?.transpose()?.filter(|it| it.records > 0) else { return Ok(Taken::Unknown) };
     let shared = Survey::of(shown).share(&old.lines, false);
     // Only a text that was near enough to be in doubt became a successor.
     let relation = Relation { is_same_key, is_namesake: true, is_same_folder: true, ..Relation::default() };

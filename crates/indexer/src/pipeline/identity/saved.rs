@@ -9,7 +9,7 @@ use spoor_records::{Block, BlockReader, Parser};
 use spoor_segment::Candidate;
 use spoor_store::{OldVersion, ReadError, Reader};
 
-use super::lines::{Line, Surveyor};
+use super::lines::{Equality, Line};
 use super::plan::add_matches_of;
 use super::recoded;
 use super::subject::{Context, unavailable};
@@ -30,7 +30,7 @@ pub(super) async fn in_rows(
     context: &Context<'_>,
     entry: &FileEntry,
     old: Option<&OldVersion>,
-    Surveyor { equality, settings, .. }: Surveyor,
+    equality: Equality,
     tail: Vec<u8>,
     is_wanted: impl Fn(&BlockInfo) -> bool,
 ) -> Result<Option<Saved>, ReadError> {
@@ -39,6 +39,8 @@ pub(super) async fn in_rows(
     let Some(mut rows) = held.take_undamaged(entry) else { return Ok(None) };
     rows.sort_by_key(|row| row.info.first_record);
     let wanted = Vec::from_iter(rows.iter().filter(|row| is_wanted(&row.info)).cloned());
+    let source = context.ledger.snapshot().source(entry.file.source);
+    let settings = source.map(|it| it.source.settings.read.clone()).unwrap_or_default();
     let add = move |saved: &mut Saved, block: &Block<'_>, _: &[u8]| {
         let mut parser = Parser::default();
         for raw in block.records() {

@@ -31,7 +31,7 @@ impl Comparison<'_> {
     async fn shared_with(&self, at: usize, survey: &Survey) -> Result<Shared, ReadError> {
         let (earlier, times) = (&self.found.entries[at], times_of(&survey.lines));
         let (entry, old) = (&earlier.entry, earlier.old_version.as_deref());
-        let saved = saved::in_rows(self.context, entry, old, self.surveyor(), Vec::new(), |row| {
+        let saved = saved::in_rows(self.context, entry, old, self.surveyor().equality, Vec::new(), |row| {
             row.time.overlaps(times)
         });
         Ok(saved.await?.map(|saved| survey.share(&saved.lines, false)).unwrap_or_default())
