@@ -255,7 +255,7 @@ async fn the_gap_of_a_denied_version_ends_when_it_is_allowed_and_shows_each_line
         &[(300, 1_010), (700, 1_020), (1_015, 1_030)],
         &[(800, 1_010), (200, 400)],
         &[(100, 500)],
-        &[(0, 1_010)],
+        &[(0, 600), (300, 1_010)],
     ];
     futures::future::join_all(histories.map(one_history)).await;
 }
