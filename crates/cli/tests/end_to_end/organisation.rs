@@ -420,3 +420,24 @@ async fn a_word_of_ascii_is_found_after_a_character_of_two_bytes() {
     assert_eq!(estate.settled_counts().await, "t,1");
     assert_eq!(estate.user.json(&["search", "mallory | count"]).await[0]["count"], 4);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_comes_back_with_its_expired_file() {
+    let estate = Estate::new().await;
+    let (user, line) = (&estate.user, "2020-03-04T10:00:00Z 203.0.113.9\n");
+    user.ok(&["source", "add", "t", "s3://logs/t/"]).await;
+    for count in [1, 2] {
+        estate.put("t/a", line.repeat(count).into()).await;
+        assert_eq!(estate.settled_counts().await, format!("t,{count}"));
+    }
+    user.ok(&["source", "set", "t", "--retention=10d", "--yes"]).await;
+    let has_expired = async || {
+        user.cluster.wait_until_indexed().await.unwrap();
+        user.json(&["files", "--source=t"]).await.is_empty()
+    };
+    eventually("the file expires", has_expired).await;
+    user.ok(&["source", "set", "t", "--retention="]).await;
+    assert_eq!(estate.settled_counts().await, "t,2");
+    bucket(&estate.store.endpoint(), "logs").unwrap().delete(&object_path("t/a")).await.unwrap();
+    assert_eq!(user.search(&["*113*"]).await.len(), 2);
+}

@@ -143,3 +143,28 @@ fn raw_deflate_after_text_may_hide_lines() {
     let file = [&lines.as_bytes()[..2_000], b"\n", &crate::harness::gzip(lines.as_bytes())[10..]].concat();
     assert!(Reading::default().run(&file).unwrap().summary.may_hide_lines);
 }
+
+#[test]
+fn a_cell_ends_with_its_line() {
+    let record = one(r#"{"message":"Started.\r\n\ta=1\r\n\tb=2\r\n\tHost=pwsh -w 1\r\nDetails: none"}"#);
+    assert_eq!(values(&record, "message.Host"), ["pwsh -w 1"]);
+}
+
+#[test]
+#[ignore = "known issue: a date in bare prose is taken as sure, in a log whose lines have no other"]
+fn known_issue_date_in_prose_is_no_guess() {
+    assert!(one("ann set the limit to 2020-01-01 00:00:00").time_is_guessed);
+}
+
+#[test]
+#[ignore = "known issue: a batch of OpenTelemetry's is one record"]
+fn known_issue_batch_is_one_record() {
+    let batch = r#"{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"timeUnixNano":"1772000000000000000"},{"timeUnixNano":"1772359200000000000"}]}]}]}"#;
+    assert_eq!(read(batch).records.len(), 2);
+}
+
+#[test]
+#[ignore = "known issue: an early LF joins the lines of a log that ends them with CR"]
+fn known_issue_early_line_feed_joins_lines() {
+    assert_eq!(read("user=ann\ruser=bob\nuser=eve\r").records.len(), 3);
+}

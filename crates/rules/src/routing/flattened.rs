@@ -3,6 +3,7 @@
 //! `{"rules":[{"port":22},{"port":80}]}` becomes `"rules[].port": "22,80"`. A rule says `rules.port`, and not which of
 //! those is a list, so every spelling is tried.
 
+use regex_syntax::ast::{self, AssertionKind, Ast};
 use spoor_query::{Comparison, Edge, Part, Pattern, Test};
 
 /// Each doubles the spellings. EC2's `ipPermissions.items.ipRanges.items.cidrIp` has its last list fourth.
@@ -24,6 +25,7 @@ pub fn of_any_item(test: &Test) -> Vec<Test> {
         Test::Pattern(pattern) => pattern.clone(),
         Test::Compare(Comparison::Equal, number) => Pattern::whole(&number.to_string()),
         &Test::Network { network, .. } => return vec![Test::Network { network, whole: false }],
+        Test::Regex(regex) => return vec![Test::Regex(anchored_at_commas(regex))],
         _ => return vec![test.clone()],
     };
     let side = |edge, is_at_comma| match is_at_comma {
@@ -36,4 +38,35 @@ pub fn of_any_item(test: &Test) -> Vec<Test> {
         Some(Test::Pattern(Pattern::new(start, parts, end).with_case(pattern.case_sensitive)))
     });
     inner.chain([test.clone()]).collect()
+}
+
+/// The expression, with a comma as good as the text's start or end.
+fn anchored_at_commas(regex: &str) -> String {
+    struct Anchors(Vec<ast::Span>);
+    impl ast::Visitor for Anchors {
+        type Output = Vec<ast::Span>;
+        type Err = ();
+
+        fn finish(self) -> Result<Self::Output, ()> {
+            Ok(self.0)
+        }
+
+        fn visit_pre(&mut self, node: &Ast) -> Result<(), ()> {
+            use AssertionKind::{EndLine, EndText, StartLine, StartText};
+            if let Ast::Assertion(it) = node
+                && matches!(it.kind, StartLine | EndLine | StartText | EndText)
+            {
+                self.0.push(it.span);
+            }
+            Ok(())
+        }
+    }
+    let tree = ast::parse::Parser::new().parse(regex).ok();
+    let anchors = tree.and_then(|tree| ast::visit(&tree, Anchors(Vec::new())).ok()).unwrap_or_default();
+    let mut widened = regex.to_owned();
+    for anchor in anchors.iter().rev() {
+        widened.insert_str(anchor.end.offset, "|,)");
+        widened.insert_str(anchor.start.offset, "(?:");
+    }
+    widened
 }

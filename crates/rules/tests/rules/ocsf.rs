@@ -75,6 +75,11 @@ const CLOUDTRAIL: &[[&str; 3]] = &[
         r#""requestParameters":{"hosts":[{"ip":"11.0.0.1"},{"ip":"110.0.0.1"}]}"#,
     ],
     [
+        "requestParameters.users.name|re: '^ro+t$'",
+        r#""requestParameters":{"users":[{"name":"ann"},{"name":"root"},{"name":"bob"}]}"#,
+        r#""requestParameters":{"users":[{"name":"groot"},{"name":"roots"}]}"#,
+    ],
+    [
         "resources.ARN|startswith: key/",
         r#""resources":[{"ARN":"bucket/a"},{"ARN":"key/b"}]"#,
         r#""resources":[{"ARN":"bucket/key/a"}]"#,
@@ -219,5 +224,16 @@ fn requests_lookups_and_kubernetes_events_meet_the_rules_of_their_kind() {
         let count =
             |value| matched_ids(&set, &source("s"), &format!("{{{}}}", members.replace('X', value))).len();
         assert_eq!([meets, misses].map(count), [1, 0], "{selection}");
+    }
+}
+
+#[test]
+#[ignore = "known issue: `gt` and `lt` see the text into which Security Lake has joined a list"]
+fn known_issue_joined_list_meets_no_comparison() {
+    let set = rule_set(&rule("product: aws", "requestParameters.rules.port|gt: 100", "it"));
+    for file in
+        in_each_form(&[event(r#""requestParameters":{"rules":[{"port":1},{"port":2},{"port":443}]}"#)])
+    {
+        assert_eq!(matches(&set, &source("s"), &file).len(), 1);
     }
 }

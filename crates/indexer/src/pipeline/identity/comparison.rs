@@ -163,7 +163,8 @@ impl Comparison<'_> {
             // A file that is indexed again keeps its copy only if it needs one.
             self.plan.needs_copy |= match earlier.stream() {
                 stream if is_own && self.subject.is_redone => stream.is_some_and(|it| it.needs_copy),
-                _ => earlier.is_copied,
+                // An expired text has lost its copy, but not its need of one.
+                stream => earlier.is_copied || stream.is_some_and(|it| it.needs_copy),
             };
             if !matches!(earlier.entry.outcome, FileOutcome::Indexed { records: 0, .. }) {
                 self.log.get_or_insert(earlier.log());

@@ -30,8 +30,8 @@ impl<'a> Cells<'a> {
         // A separator that no key follows is the value's own, but the last cell may be followed by others than pairs.
         let next_pair = pair_starts(rest, separator).next().filter(|_| separator == b'|');
         let next_pair = next_pair.filter(|&end| end >= word.len());
-        let cell =
-            rest[..next_pair.or_else(|| memchr(separator, rest)).unwrap_or(rest.len())].trim_ascii_end();
+        let cell = &rest[..next_pair.or_else(|| memchr(separator, rest)).unwrap_or(rest.len())];
+        let cell = cell[..memchr(b'\n', cell).unwrap_or(cell.len())].trim_ascii_end();
         // Pairs may stand side by side in a header before the cells, or in a message after them.
         let is_among_cells = opens_cell && pair_starts(rest, separator).next().is_some();
         (is_among_cells || !cell.get(word.len()..)?.contains(&b'=')).then_some(cell)
