@@ -418,7 +418,7 @@ async fn a_word_of_ascii_is_found_after_a_character_of_two_bytes() {
     estate.put("t/b", b"{\"m\":\"\x83\x55mallory \x83\x55203.0.113.9\"}\n".into()).await;
     estate.user.ok(&["source", "add", "t", "s3://logs/t/"]).await;
     assert_eq!(estate.settled_counts().await, "t,1");
-    assert_eq!(estate.user.json(&["search", "mallory | count"]).await[0]["count"], 4);
+    assert_eq!(estate.user.ok(&["search", "mallory | count", "-ocsv"]).await.lines().nth(1), Some("4"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
