@@ -13,6 +13,7 @@ mod duties;
 mod error;
 mod expiry;
 mod held;
+mod history;
 mod listing;
 mod lookup;
 mod patience;
@@ -44,6 +45,7 @@ pub use crate::destination::{
 };
 use crate::error::Result;
 pub use crate::error::{AlertsError, Failure};
+pub use crate::history::History;
 pub use crate::listing::{AlertFilter, ListedAlert};
 use crate::stored::Backend;
 

@@ -16,13 +16,21 @@ const SEGMENTS_PER_LOOKUP: usize = 4_096;
 const LOOKUPS_AT_ONCE: usize = 64;
 const BLOCKS_PER_READ: u32 = 2_048;
 
+/// Each with one of its records.
+pub(crate) type AuditFolders = BTreeMap<Path, Path>;
+
+pub(crate) fn audit_folder_and_key(entry: &FileEntry) -> (Path, Path) {
+    let key = format!("{AUDIT}/{}", entry.name());
+    (object_path(key.rsplit_once('/').map_or(AUDIT, |(folder, _)| folder)), object_path(&key))
+}
+
 #[derive(Default)]
 pub(crate) struct Changes {
     /// All that are live, whether or not the last backup has them.
     pub segments_with_copies: BTreeSet<SegmentId>,
     /// The folders of the audit records that were indexed since the last backup, each with one of those. A record may
     /// be stored long after the time in its key.
-    pub audit_folders: BTreeMap<Path, Path>,
+    pub audit_folders: AuditFolders,
     /// That of the last of them, with its commit.
     pub last_audit_folder: Option<(Seq, Path)>,
 }
@@ -87,10 +95,9 @@ impl Changes {
     }
 
     fn note_audit_file(&mut self, entry: &FileEntry) {
-        let key = format!("{AUDIT}/{}", entry.name());
-        let folder = object_path(key.rsplit_once('/').map_or(AUDIT, |(folder, _)| folder));
+        let (folder, key) = audit_folder_and_key(entry);
         self.last_audit_folder = self.last_audit_folder.take().max(Some((entry.seq, folder.clone())));
-        self.audit_folders.insert(folder, object_path(&key));
+        self.audit_folders.insert(folder, key);
     }
 }
 

@@ -7,9 +7,10 @@ use futures::TryStreamExt;
 use object_store::ObjectMeta;
 use spoor_catalog::{Ledger, Snapshot};
 use spoor_model::{ObjectId, ObjectKind};
-use spoor_store::{Path, Store, object_path};
+use spoor_store::{Path, Store};
 
 use crate::Error;
+use crate::changes::audit_folder_and_key;
 use crate::checker::{Checker, Checks, Item};
 use crate::copier::{Copier, Counter};
 use crate::listing::{AUDIT, list_replaced};
@@ -64,7 +65,7 @@ impl Filling {
 
     async fn copy_named(&self) -> Result<Vec<Path>, Error> {
         let held = list_replaced(&self.index).await?;
-        // Segments come first, which sort last: searches read them only from the index itself.
+        // Segments come first, which sort last.
         if let Some(key) = self.copier.copy_lacking(&self.objects, &held, is_as_long).await?.first() {
             return Err(Error::Refused(format!("{key} has left the backup, which later ones have replaced")));
         }
@@ -105,7 +106,7 @@ impl Filling {
         };
         let mut entries = self.ledger.files(audit.source.id, (Unbounded, Unbounded));
         while let Some(entry) = entries.try_next().await? {
-            let key = object_path(&format!("{AUDIT}/{}", entry.name()));
+            let (_, key) = audit_folder_and_key(&entry);
             unlisted.extend((!entry.facts.gone && !listed.contains(&key)).then_some(key));
         }
         self.copier.copy_all(unlisted).await

@@ -20,6 +20,7 @@ mod restore;
 mod restoring;
 mod revocations;
 mod save;
+mod scrub;
 
 pub use checker::Checks;
 pub use copier::{Copied, Counter};

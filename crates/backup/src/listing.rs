@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ListResult, ObjectMeta};
+use spoor_catalog::Snapshot;
 use spoor_model::ObjectKind;
-use spoor_store::{Path, ReadError, RefusalKind, Retry, Store, object_key};
+use spoor_store::{Location, Path, ReadError, RefusalKind, Retry, Store, object_key, object_path};
 
 use crate::Error;
 
@@ -79,12 +80,24 @@ pub(crate) async fn list_replaced(store: &Store) -> Result<Vec<ObjectMeta>, Erro
 
 /// All of an index that the catalog does not name and that is no audit record, such as the nodes' sealed key. Nothing is
 /// known of them, so any may be overwritten or deleted.
-pub(crate) async fn loose_objects(index: &Store) -> Result<Vec<ObjectMeta>, Error> {
+pub(crate) async fn loose_objects(index: &Store, logs: &[Path]) -> Result<Vec<ObjectMeta>, Error> {
     let known = Vec::from_iter(ObjectKind::ALL.map(ObjectKind::folder).into_iter().chain([CATALOG, AUDIT]));
-    let ListResult { mut objects, common_prefixes, .. } = children(index, &Path::default()).await?;
-    for folder in common_prefixes.iter().filter(|folder| !known.contains(&folder.as_ref())) {
-        objects.extend(all_below(index, folder).await?);
+    let (mut loose, mut folders) = (Vec::new(), vec![Path::default()]);
+    while let Some(folder) = folders.pop() {
+        let ListResult { objects, common_prefixes, .. } = children(index, &folder).await?;
+        loose.extend(objects);
+        folders.extend(
+            common_prefixes.into_iter().filter(|it| !known.contains(&it.as_ref()) && !logs.contains(it)),
+        );
     }
-    objects.retain(|object| !is_folder_marker(object));
-    Ok(objects)
+    Ok(loose)
+}
+
+/// Those of the sources that lie inside the index area, which is the folder above the audit log's.
+pub(crate) fn log_folders(snapshot: &Snapshot) -> Vec<Path> {
+    let sources = || snapshot.sources().map(|state| &state.source);
+    let audit = sources().find(|it| it.is_internal());
+    let index = audit.and_then(|it| Location::parse(it.url.strip_suffix(AUDIT)?).ok());
+    let folders = sources().filter_map(|it| index.as_ref()?.prefix_of(&Location::parse(&it.url).ok()?));
+    folders.filter(|it| !it.is_empty()).map(|it| object_path(&it)).collect()
 }

@@ -7,10 +7,11 @@ use bytes::Bytes;
 use object_store::{ObjectStoreExt, PutMode, UpdateVersion};
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{AlertPosition, BACKUP_MANIFEST, Image};
-use spoor_model::{Environment, ObjectId, SegmentId, Timestamp};
+use spoor_model::{Environment, ObjectId, ObjectKind, SegmentId, Timestamp};
 use spoor_store::{ReadError, RefusalKind, Retry, Store};
 
 use crate::Error;
+use crate::scrub::Scrubbed;
 
 const FORMAT: u32 = 1;
 /// The one before the newest lasts while a restore from it runs, and through one mistake that a backup has copied.
@@ -80,6 +81,8 @@ pub(crate) struct Backup {
     /// Those include the segments of files that are copied only in part. In format 4 they did not.
     #[serde(default)]
     pub has_partial_copies: bool,
+    #[serde(default)]
+    pub scrubbed: Scrubbed,
     /// By their keys in the index.
     pub loose_objects: BTreeMap<String, LooseObject>,
     #[serde(with = "as_base64")]
@@ -156,7 +159,11 @@ impl Manifest {
     pub fn add(&mut self, backup: Backup) {
         let first_kept = (backup.number + 1).saturating_sub(self.keep as u64);
         self.backups.push(backup);
+        // Backups share their alerts, so an earlier one has none of those that stay lost.
+        let lacks_only_lost_alerts = matches!(&self.backups[..], [.., before, last] if before.missing == last.missing
+            && last.missing.iter().all(|key| key.starts_with(ObjectKind::Alerts.folder())));
         let last_whole = self.backups.iter().rfind(|it| it.missing.is_empty()).map(|it| it.number);
+        let last_whole = last_whole.filter(|_| !lacks_only_lost_alerts);
         self.backups.retain(|it| it.number >= first_kept || Some(it.number) == last_whole);
         self.unfinished = None;
     }

@@ -12,7 +12,7 @@ use spoor_store::{ReadError, Store, object_path, put_immutable};
 use crate::Error;
 use crate::copier::{Copier, Counter};
 use crate::filling::Filling;
-use crate::listing::{is_folder, list_replaced, loose_objects};
+use crate::listing::{is_folder, list_replaced, log_folders, loose_objects};
 use crate::manifest::{Backup, Manifest};
 use crate::records::{LastBackup, Restored, encode};
 use crate::restoring::{MARKER, marker};
@@ -158,10 +158,14 @@ impl Plan {
     pub async fn begin(mut self, environment: &Environment) -> Result<Filling, Error> {
         self.mark_index().await?;
         let (index, restored) = (&self.filling.index, encode(&self.restored));
+        // A backup of format 4 may hold logs.
+        let logs = log_folders(self.snapshot());
+        let is_own =
+            |name: &str| !is_folder(name) && !logs.iter().any(|it| object_path(name).prefix_matches(it));
         // One that has survived is no older than its copy.
-        let left = loose_objects(index).await?.into_iter().filter(|it| it.size > 0);
+        let left = loose_objects(index, &logs).await?.into_iter().filter(|it| it.size > 0);
         let left = BTreeSet::from_iter(left.map(|it| it.location));
-        for (name, copy) in self.backup.loose_objects.iter().filter(|(name, _)| !is_folder(name)) {
+        for (name, copy) in self.backup.loose_objects.iter().filter(|(name, _)| is_own(name)) {
             let key = object_path(name);
             if !left.contains(&key)
                 && !self.filling.copier.copy_listed(&copy.key.as_str().into(), &key).await?

@@ -20,7 +20,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// Whether the index is still being filled. Clones share the answer.
 #[derive(Clone, Default)]
-pub struct Restoring(Arc<AtomicBool>);
+pub struct Restoring(Arc<AtomicBool>, Option<String>);
 
 impl Restoring {
     /// Gives the store that a node should use for its index. `open` is given the backup's URL.
@@ -39,9 +39,14 @@ impl Restoring {
         let backup = open(&url).map_err(|error| {
             Error::Refused(format!("the index is being restored from a backup that this node lacks: {error}"))
         })?;
-        let restoring = Self(Arc::new(true.into()));
+        let restoring = Self(Arc::new(true.into()), Some(url));
         tokio::spawn(until_filled(index.clone(), Arc::downgrade(&restoring.0)));
         Ok((with_fallback(index, backup, restoring.0.clone()), restoring))
+    }
+
+    /// If the restore was under way when this node started.
+    pub fn backup_url(&self) -> Option<&str> {
+        self.1.as_deref()
     }
 
     pub fn is_under_way(&self) -> bool {

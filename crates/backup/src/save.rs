@@ -18,7 +18,7 @@ use crate::Error;
 use crate::changes::Changes;
 use crate::checker::{Checker, Checks, Item};
 use crate::copier::{Copied, Copier, Counter};
-use crate::listing::{AUDIT, LOOSE, is_empty, loose_objects, replaced_objects};
+use crate::listing::{AUDIT, LOOSE, is_empty, log_folders, loose_objects, replaced_objects};
 use crate::manifest::{Alerts, Backup, LooseObject, Manifest, Segments};
 use crate::prune::prune;
 use crate::records::{LastBackup, Restored, encode};
@@ -183,19 +183,21 @@ impl Session {
             catalog.open(self.target.clone(), self.catalog.latest_format()).await?,
             self.manifest.backups.last().cloned(),
         );
-        let changes = Changes::since(last.as_ref(), &ledger, &self.copier.from).await?;
+        let mut changes = Changes::since(last.as_ref(), &ledger, &self.copier.from).await?;
         let mut missing =
             self.copy_items(self.needed(ledger.snapshot(), &changes.segments_with_copies)).await?;
         // An earlier backup may still have its copies.
-        let is_lost = |id: &&SegmentId| {
-            ledger.snapshot().segment(**id).is_some_and(|it| it.is_lost() && it.meta.holds_only_copies())
-        };
+        let is_lost = |id: &&SegmentId| ledger.snapshot().segment(**id).is_some_and(|it| it.is_lost());
         missing.extend(
             changes.segments_with_copies.iter().filter(is_lost).map(|id| id.key(ObjectKind::Segment)),
         );
         drop(pin);
 
-        self.copy_alerts(&ledger).await?;
+        let mut scrubbed = last.as_ref().map(|it| it.scrubbed.clone()).unwrap_or_default();
+        let old_folders = scrubbed.next_audit_folders(&ledger).await?;
+        changes.audit_folders = old_folders.into_iter().chain(changes.audit_folders).collect();
+        let old_batches = scrubbed.next_batches(&ledger, self.alerts.through).await?;
+        self.copy_alerts(&ledger, old_batches).await?;
         missing.extend(self.alerts.missing.iter().cloned());
         check_count(&missing)?;
         let (since, known) = last.as_ref().and_then(|it| Some((&it.catalog, it.last_expired?))).unzip();
@@ -206,9 +208,10 @@ impl Session {
             missing,
             hears_of_revocations: true,
             has_partial_copies: true,
+            scrubbed,
             alerts_through: self.alerts.through,
             audit_folder: self.copy_audit(last.as_ref(), &changes).await?,
-            loose_objects: self.copy_loose_objects(last.as_ref()).await?,
+            loose_objects: self.copy_loose_objects(last.as_ref(), ledger.snapshot()).await?,
             segments_with_copies: changes.segments_with_copies,
             catalog,
         })
@@ -263,9 +266,11 @@ impl Session {
         Ok(missing.iter().map(Path::to_string).collect())
     }
 
-    async fn copy_alerts(&mut self, ledger: &Ledger) -> Result<(), Stop> {
+    /// The `old` ones are only checked.
+    async fn copy_alerts(&mut self, ledger: &Ledger, old: Vec<ObjectId>) -> Result<(), Stop> {
         self.alerts.catalog = Image::of(ledger);
-        let mut once_missing = Vec::new();
+        let unsound = self.checker().mend(old.into_iter().map(Item::Alerts).collect()).await?;
+        let mut once_missing = Vec::from_iter(unsound.iter().map(Item::id));
         for object in Vec::from_iter(self.alerts.missing.iter().filter_map(|key| ObjectId::from_key(key))) {
             once_missing.extend(ledger.keeps_alerts(object).await?.then_some(object));
         }
@@ -321,9 +326,10 @@ impl Session {
     async fn copy_loose_objects(
         &self,
         last: Option<&Backup>,
+        snapshot: &Snapshot,
     ) -> Result<BTreeMap<String, LooseObject>, Error> {
         let mut copies = BTreeMap::new();
-        for object in loose_objects(&self.index).await? {
+        for object in loose_objects(&self.index, &log_folders(snapshot)).await? {
             let name = object_key(&object.location);
             let known = last.and_then(|last| last.loose_objects.get(&name));
             if let Some(copy) = known.filter(|copy| copy.etag.is_some() && copy.etag == object.e_tag)

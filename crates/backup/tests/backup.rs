@@ -609,3 +609,30 @@ async fn an_alert_that_does_not_expire_keeps_no_later_one_in_the_backup() {
         assert_eq!(backup.keys("alerts").await.len(), left);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_index_that_is_restored_without_its_copies_keeps_the_backup_that_has_them() {
+    let (index, backup, bucket) = (Index::new(restless()).await, Bucket::new(), Bucket::new());
+    let first = index.publish(0..1, true).await;
+    index.back_up(&backup).await;
+    index.bucket.delete(&index.merge(vec![first]).await.key(ObjectKind::Segment)).await;
+    index.back_up(&backup).await;
+    backup.plan(&bucket).await.begin(&Environment::system()).await.unwrap().finish().await.unwrap();
+    let restored = Index::start(bucket.clone(), bucket.store(), restless()).await;
+    for _ in 0..2 {
+        assert_eq!(restored.back_up(&backup).await.missing.len(), 1);
+    }
+    assert_eq!(backup.keys("segments").await, [first.key(ObjectKind::Segment)].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn alerts_that_no_backup_has_do_not_keep_an_old_one_for_ever() {
+    let (index, backup) = (Index::new(restless()).await, Bucket::new());
+    index.back_up(&backup).await;
+    index.publish(0..1, false).await;
+    index.bucket.delete(index.bucket.keys("alerts").await.first().unwrap()).await;
+    for _ in 0..3 {
+        assert_eq!(index.back_up(&backup).await.missing.len(), 1);
+    }
+    assert_eq!(Vec::from_iter(backup.plan(&Bucket::new()).await.others.into_keys()), [3]);
+}

@@ -175,7 +175,8 @@ impl Revival {
 
     /// Writes the snapshot and the head, whose runs must be readable through the index's store before a node starts.
     /// It is another catalog than the image's, so nodes that are left of that one do nothing here.
-    pub async fn create(self, environment: &Environment) -> Result<(), CatalogError> {
+    pub async fn create(mut self, environment: &Environment) -> Result<(), CatalogError> {
+        self.snapshot.note_fork(environment);
         let (old, index) = (&self.ledger.view().head, &self.index);
         // The leader deletes only objects of its own epoch and earlier ones.
         let epoch = old.leadership.epoch;

@@ -82,14 +82,14 @@ enum Command {
     Completions { shell: clap_complete::Shell },
     /// A search worker, started by a node
     #[command(hide = true)]
-    Worker,
+    Worker { restoring: Vec<String> },
     /// Reads a file that may crash its reader, started by a node
     #[command(hide = true)]
     Trial,
 }
 
 /// A node starts its children through `/proc`, so `ps` would call them `exe`.
-fn as_child<T>(run: fn() -> T) -> T {
+fn as_child<T>(run: impl FnOnce() -> T) -> T {
     let _ = std::fs::write("/proc/self/comm", "spoor");
     run()
 }
@@ -112,7 +112,7 @@ fn main() -> ExitCode {
 fn run(Cli { connection, command }: Cli) -> Result<ExitCode> {
     let client = || connection.client();
     match command {
-        Command::Worker => as_child(spoor_search::worker_main)?,
+        Command::Worker { restoring } => as_child(|| spoor_search::worker_main(restoring.try_into().ok()))?,
         Command::Trial => as_child(spoor_indexer::trial_main)?,
         Command::Completions { shell } => {
             let mut script = Vec::new();

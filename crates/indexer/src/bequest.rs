@@ -92,7 +92,11 @@ async fn memory(
         facts: FileFacts {
             // That of no settings, so rules that only read the other source judge the old lines, as history.
             reading: Reading { settings: 0, ..entry.facts.reading },
-            stream: Some(Stream { alerted_as: names_from_outside(&source.name, &entry), ..stream }),
+            stream: Some(Stream {
+                alerted_as: names_from_outside(&source.name, &entry),
+                origin: None,
+                ..stream
+            }),
             read_as_of: Some(ledger.snapshot().seq()),
             overwritten: entry.facts.overwritten,
             ..FileFacts::default()

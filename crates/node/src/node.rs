@@ -149,7 +149,12 @@ impl RunningNode {
             indexing,
         );
         started_indexer.get_or_init(|| indexer.clone());
-        let workers = Arc::new(WorkerCommand::new(config.program, vec!["worker".to_owned()]));
+        let index_and_backup = restoring.backup_url().map(|backup| [index_url.clone(), backup.to_owned()]);
+        let arguments = ["worker".to_owned()].into_iter().chain(index_and_backup.iter().flatten().cloned());
+        let workers = Arc::new(WorkerCommand::new(config.program, arguments.collect()));
+        let stores = spoor_search::real_stores(Cloud::of_this_process());
+        // A restored index uses the numbers of lost commits again.
+        let fork = catalog.latest().forks().last().map(|(number, _)| number.to_string()).unwrap_or_default();
         let threads_of = |name, lane: Lane| -> Result<Vec<_>> {
             (0..config.cores).map(|_| SideRuntime::new(name, 1, lane.niceness())).collect()
         };
@@ -157,10 +162,10 @@ impl RunningNode {
         let threads = hunt_threads.each_ref().map(|lane| lane.iter().map(SideRuntime::handle).collect());
         let search = spoor_search::Config {
             own_reads: Some(OwnReads {
-                opener: spoor_search::real_stores(Cloud::of_this_process()),
+                opener: index_and_backup.into_iter().fold(stores, spoor_search::with_backup),
                 threads,
             }),
-            cursor_key: authority.shared_key("cursors"),
+            cursor_key: authority.shared_key(&format!("cursors{fork}")),
             ..config.search
         };
         let searcher =

@@ -41,5 +41,6 @@ pub use reading::Turn;
 pub use running::Queries;
 pub use searcher::{Reservation, Searcher};
 pub use worker::{
-    Duplex, Launched, Launcher, Opener, Process, WorkerCommand, real_stores, serve_worker, worker_main,
+    Duplex, Launched, Launcher, Opener, Process, WorkerCommand, real_stores, serve_worker, with_backup,
+    worker_main,
 };

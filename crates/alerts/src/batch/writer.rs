@@ -22,6 +22,8 @@ pub struct MatchedLine<'a> {
     pub file: &'a FileRef,
     /// How often other text has taken the file's key.
     pub generation: u32,
+    /// If the file has been renamed, the key and generation that it had at first.
+    pub origin: Option<&'a (String, u32)>,
     pub record: u64,
     pub time: Timestamp,
     /// The file was already there when its source was added.
@@ -51,11 +53,13 @@ pub struct Batch {
 
 impl BatchWriter {
     pub fn push(&mut self, matched: Match<'_>, line: MatchedLine<'_>) {
-        let MatchedLine { source, file, generation, record, time, historical, raw } = line;
+        let MatchedLine { source, file, generation, origin, record, time, historical, raw } = line;
         let Match { rule, alerts, is_time_guessed, tallies } = matched;
         let counted = if is_time_guessed { Counted::NothingAtAGuessedTime } else { Counted::Nothing };
         let tallies = Vec::from_iter(tallies.into_iter().map(|tally| RecordedTally::new(tally, generation)));
-        let id = in_generation(alert_id(&rule.id, source.id, &file.key, record, raw), generation);
+        let (key, generation) =
+            origin.map_or((&file.key, generation), |(key, generation)| (key, *generation));
+        let id = in_generation(alert_id(&rule.id, source.id, key, record, raw), generation);
         let raw = String::from_utf8_lossy(raw).into_owned();
         self.files.insert(file.id);
         let label = Label {

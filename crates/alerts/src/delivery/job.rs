@@ -103,6 +103,8 @@ impl Job {
         let (at, section) =
             section.read_or_stand_in(self.backend.without_waiting(), self.rules.clone()).await?;
         let alerts = section.into_alerts(at).take(entries.end as usize).skip(entries.start as usize);
+        let history = crate::History::of(&self.backend.catalog.latest());
+        let alerts = alerts.map(|alert| ListedAlert { cursor: history.cursor_of(alert.cursor), ..alert });
         Ok(alerts.map(without_bulk).collect())
     }
 

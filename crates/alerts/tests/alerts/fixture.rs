@@ -293,6 +293,7 @@ impl Node {
                     let record = parser.parse(block, raw);
                     time = time.hull(TimeRange::at(record.time()));
                     let line = MatchedLine {
+                        origin: None,
                         source,
                         file: &file,
                         generation,

@@ -11,6 +11,8 @@ enum Stored {
     None,
     Third(ThirdStream),
     Current(Stream),
+    /// From format 5 on.
+    WithOrigin((Stream, (String, u32))),
 }
 
 #[derive(Deserialize)]
@@ -55,6 +57,7 @@ impl From<ThirdStream> for Stream {
             alerted_as: old.alerted_as,
             identity: old.local.map(|(identity, _)| identity),
             needs_copy: false,
+            origin: None,
         }
     }
 }
@@ -62,6 +65,9 @@ impl From<ThirdStream> for Stream {
 pub fn serialize<S: Serializer>(stream: &Option<Stream>, output: S) -> Result<S::Ok, S::Error> {
     match stream {
         None => output.serialize_unit_variant("Stored", 0, "None"),
+        Some(stream @ Stream { origin: Some(origin), .. }) => {
+            output.serialize_newtype_variant("Stored", 3, "WithOrigin", &(stream, origin))
+        }
         Some(stream) => output.serialize_newtype_variant("Stored", 2, "Current", stream),
     }
 }
@@ -71,5 +77,6 @@ pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Stream>
         Stored::None => None,
         Stored::Third(stream) => Some(stream.into()),
         Stored::Current(stream) => Some(stream),
+        Stored::WithOrigin((stream, origin)) => Some(Stream { origin: Some(origin), ..stream }),
     })
 }

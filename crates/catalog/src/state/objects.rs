@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use spoor_model::{ObjectId, ObjectKind, Seq};
+use spoor_model::{Environment, ObjectId, ObjectKind, Seq};
 
-use super::snapshot::{Register, Segment, Snapshot};
+use super::snapshot::{AlertPosition, Register, Segment, Snapshot};
 use crate::codec;
 
 /// The register that an import or a restore leaves if it found objects that it does not know.
 const SPARED: &str = "import/spared";
+/// The register of [`Snapshot::forks`].
+const FORKS: &str = "forks";
 /// Routers are large, and are built again if they are lost. No other register is taken to be derived.
 const ROUTER_REGISTERS: &str = "router/";
 
@@ -43,6 +45,17 @@ impl Snapshot {
 
     pub(crate) fn set_register(&mut self, name: &str, value: Bytes) {
         self.registers.insert_mut(name.into(), Register { version: self.seq, value, blobs: Vec::new() });
+    }
+
+    /// The restores that led here, oldest first. Each has a random number, and the last batch of alerts before
+    /// it. Later positions, and commits, may also have been used by the history that was lost.
+    pub fn forks(&self) -> Vec<(u32, AlertPosition)> {
+        self.register(FORKS).and_then(|it| codec::decode(&it.value).ok()).unwrap_or_default()
+    }
+
+    pub(crate) fn note_fork(&mut self, environment: &Environment) {
+        let forks = [self.forks(), vec![(environment.random() as u32, self.alert_position())]].concat();
+        self.set_register(FORKS, codec::encode(&forks));
     }
 
     fn segments_lacking(&self, is_stored: impl Fn(&ObjectId) -> bool) -> Vec<Segment> {

@@ -22,7 +22,7 @@ pub struct Reindexing {
     files: Option<u64>,
     #[serde(default)]
     pub(super) coverage: Coverage,
-    /// The commit that last dismissed gone lines, until all the source's times have been indexed again.
+    /// The last commit that may have erased lines, until all the source's times have been indexed again.
     pub(super) erased: Option<Seq>,
     /// When an order was last carried out after such a dismissal, and the times of all such orders.
     purge: Option<(Seq, TimeRange)>,
@@ -66,6 +66,8 @@ impl Reindexing {
     pub(super) fn order(&mut self, seq: Seq, time: TimeRange) {
         self.orders.retain(|(_, earlier)| !time.covers(*earlier));
         self.orders.push((seq, time));
+        // Lines that a new version has replaced are erased with no dismissal.
+        self.erased = self.erased.max(Some(seq - 1));
         self.upgrade.take_if(|upgrade| *upgrade == seq);
         self.files = None;
     }
@@ -136,4 +138,12 @@ impl Reindexing {
     pub fn is_counted(&self) -> bool {
         self.is_done() || (!self.is_behind() && self.files.is_some())
     }
+}
+
+#[test]
+fn an_order_purges_its_times_though_nothing_was_dismissed() {
+    let mut reindexing = Reindexing::nothing(spoor_model::Reading::VERSION);
+    reindexing.order(5, TimeRange::ALL);
+    reindexing.counted(7, 0);
+    assert_eq!((reindexing.purge, reindexing.erased), (Some((7, TimeRange::ALL)), None));
 }

@@ -51,6 +51,9 @@ pub struct Stream {
     pub identity: Option<u64>,
     /// The index keeps a copy of it whatever its source's settings say, since it may change.
     pub needs_copy: bool,
+    /// If it has been renamed, the key and generation that its alerts' IDs are made from.
+    #[serde(skip)]
+    pub origin: Option<(String, u32)>,
 }
 
 /// The file under whose name a link's or a copy's lines are visible.

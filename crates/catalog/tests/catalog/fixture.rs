@@ -169,6 +169,7 @@ pub fn amend(key: &str, id: u64, change: Amend) -> Command {
 
 pub fn with_text(id: u64, bytes: u64) -> FileFacts {
     let stream = Stream {
+        origin: None,
         links: Vec::new(),
         id,
         log: id,

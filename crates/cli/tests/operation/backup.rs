@@ -143,6 +143,16 @@ impl Site {
         wait_for("delivery", PATIENCE, all_are).await.unwrap()
     }
 
+    async fn cursors_after(&self, cursor: Option<&str>) -> Vec<String> {
+        let query = cursor.map(|it| format!("?cursor={it}")).unwrap_or_default();
+        let url = format!("{}/api/v1/alerts{query}", self.cluster.nodes[0].client.url());
+        let answer = reqwest::Client::new().get(url).bearer_auth(BOOTSTRAP).send().await.unwrap();
+        let text = answer.error_for_status().unwrap().text().await.unwrap();
+        let cursor_of =
+            |line| serde_json::from_str::<Value>(line).unwrap()["cursor"].as_str().unwrap().to_owned();
+        text.lines().map(cursor_of).collect()
+    }
+
     async fn add_detection(&self) {
         let rules = "id: root\nquery: action=sudo\n---\n\
             id: burst\nquery: 'action=denied | count by user | where count >= 3'\nwindow: 5m\n";
@@ -440,4 +450,154 @@ async fn the_copy_of_a_file_with_only_a_header_is_backed_up_into_a_folder_that_a
     site.run(PLAIN_RESTORE).await;
     site.start_restored().await;
     assert_eq!(site.run("search Microsoft").await.lines().count(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn alerts_and_audit_records_that_a_backup_has_lost_are_copied_again() {
+    let mut site = Site::new(false).await;
+    site.add_detection().await;
+    site.land("app/a.json", event(1, "sudo")).await;
+    site.delivered(1).await;
+    let old_record = "spoor/audit/2020/01/01/00/0000-0123456789abcdef.jsonl".into();
+    site.bucket("index-bucket").put(&old_record, event(1, "old").into()).await.unwrap();
+    for _ in 0..2 {
+        site.run("status --wait").await;
+        site.run(step("back up")).await;
+    }
+    let backup = site.bucket("backup-bucket");
+    let batch = backup.list(Some(&"spoor/alerts".into())).next().await.unwrap().unwrap().location;
+    for key in [&batch, &old_record] {
+        backup.delete(key).await.unwrap();
+    }
+    site.refusal("restore s3://backup-bucket/spoor --index s3://other-bucket", batch.filename().unwrap())
+        .await;
+    site.run(step("back up")).await;
+    backup.head(&old_record).await.unwrap();
+    site.lose_the_index().await;
+    site.run(PLAIN_RESTORE).await;
+    site.start_restored().await;
+    site.delivered(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn logs_that_lie_inside_the_index_area_are_neither_backed_up_nor_written() {
+    let mut site = Site::new(false).await;
+    let (index, log) = (site.bucket("index-bucket"), "spoor/var/app/a.json".into());
+    index.put(&log, event(1, "read").into()).await.unwrap();
+    site.run("source add app s3://index-bucket/spoor/var/app").await;
+    site.run("status --wait").await;
+    site.run(step("back up")).await;
+    site.lose_the_index().await;
+    site.run("restore s3://backup-bucket/spoor --index s3://index-bucket/spoor").await;
+    assert!(index.head(&log).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_alerts_cursor_from_after_the_backup_skips_nothing_after_the_restore() {
+    let mut site = Site::new(false).await;
+    site.add_detection().await;
+    site.run(step("back up")).await;
+    site.land("app/a.json", event(1, "sudo")).await;
+    site.delivered(1).await;
+    let stale = site.cursors_after(None).await.remove(0);
+    site.lose_the_index().await;
+    site.land("app/a.json", event(2, "sudo")).await;
+    site.run(PLAIN_RESTORE).await;
+    site.start_restored().await;
+    site.delivered(1).await;
+    let [new] = &site.cursors_after(Some(&stale)).await[..] else { panic!("the new alert was skipped") };
+    assert!(site.cursors_after(Some(new)).await.is_empty());
+    assert_eq!(site.run(&format!("alerts -ojsonl --range {new}..{new}")).await.lines().count(), 1);
+    site.refusal(&format!("alerts --range {stale}..{stale}"), "restored").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_alerts_under_the_same_id_though_its_log_was_rotated_before_the_restore() {
+    let mut site = Site::new(false).await;
+    let (folder, log) = (site.path("local"), site.path("local/app.log"));
+    std::fs::create_dir(&folder).unwrap();
+    std::fs::write(&log, event(1, "read")).unwrap();
+    site.add_detection().await;
+    site.run(&format!("source add local {folder}")).await;
+    site.run("status --wait").await;
+    site.run(step("back up")).await;
+    let mut writer = std::fs::File::options().append(true).open(&log).unwrap();
+    std::io::Write::write_all(&mut writer, event(2, "sudo").as_bytes()).unwrap();
+    site.delivered(1).await;
+    std::fs::rename(&log, format!("{log}.1")).unwrap();
+    site.run("status --wait").await;
+    // The same line in the same place is another event.
+    std::fs::write(&log, event(0, "start") + &event(2, "sudo")).unwrap();
+    let before = site.delivered(2).await;
+    site.lose_the_index().await;
+    site.run(PLAIN_RESTORE).await;
+    site.start_restored().await;
+    assert_eq!(site.delivered(2).await, before);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_search_cursor_from_before_a_restore_is_refused() {
+    let mut site = Site::new(false).await;
+    site.run("source add app s3://logs/app").await;
+    site.run(step("back up")).await;
+    site.land("app/a.json", event(1, "read") + &event(2, "read")).await;
+    site.run("status --wait").await;
+    let search = async |site: &Site, cursor: &Value| {
+        let url = format!("{}/api/v1/search", site.cluster.nodes[0].client.url());
+        let request = json!({ "query": "bob", "limit": 1, "cursor": cursor });
+        let answer = reqwest::Client::new().post(url).bearer_auth(BOOTSTRAP).json(&request).send().await;
+        serde_json::from_str::<Value>(answer.unwrap().text().await.unwrap().lines().last().unwrap()).unwrap()
+    };
+    let cursor = search(&site, &Value::Null).await["cursor"].take();
+    assert!(cursor.is_string() && search(&site, &cursor).await["error"].is_null());
+    site.lose_the_index().await;
+    site.run(PLAIN_RESTORE).await;
+    site.start_restored().await;
+    // Until the cursor's commit has been made again.
+    for number in 0..20 {
+        site.run(&format!("token create t{number}")).await;
+    }
+    assert!(search(&site, &cursor).await["error"].as_str().unwrap().contains("cursor"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn searches_read_from_the_backup_what_a_restore_has_yet_to_copy() {
+    let mut site = Site::new(false).await;
+    site.land("app/a.json", event(1, "read")).await;
+    site.run("source add app s3://logs/app").await;
+    site.run("status --wait").await;
+    site.run("backup s3://backup-bucket --segments all").await;
+    site.lose_the_index().await;
+    let backup = ("s3://backup-bucket".to_owned(), site.bucket("backup-bucket"));
+    let restore = spoor_backup::Restore::open(
+        backup,
+        site.bucket("other-bucket"),
+        None,
+        spoor_catalog::latest_format(),
+    );
+    let spoor_backup::Restore::New(plan) = restore.await.unwrap() else { panic!("it has begun") };
+    drop(spoor_node::begin_restore(*plan, &[]).await.unwrap());
+    site.start("s3://other-bucket").await;
+    for hunt_or_scan in ["search bob", "search /b.b/"] {
+        assert_eq!(site.run(hunt_or_scan).await.lines().count(), 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a restored index cannot count the overwrites that it missed"]
+async fn known_issue_an_object_that_was_overwritten_twice_since_the_backup_alerts_under_another_id() {
+    let mut site = Site::new(false).await;
+    site.add_detection().await;
+    for (second, action) in [(1, "read"), (2, "read"), (3, "sudo")] {
+        site.land("app/a.json", event(second, action)).await;
+        site.run("status --wait").await;
+        if second == 1 {
+            site.run(step("back up")).await;
+        }
+    }
+    let before = site.delivered(1).await;
+    site.lose_the_index().await;
+    site.run(PLAIN_RESTORE).await;
+    site.start_restored().await;
+    assert_eq!(site.delivered(1).await, before);
 }

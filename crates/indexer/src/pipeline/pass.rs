@@ -168,7 +168,19 @@ impl Pass {
                 let (generation, historical) =
                     (past.generation, *historical || past.is_historical(&line, end));
                 let (record, raw) = (raw.number, raw.bytes);
-                alerts.push(matched, MatchedLine { source, file, generation, record, time, historical, raw });
+                alerts.push(
+                    matched,
+                    MatchedLine {
+                        origin: past.origin.as_ref(),
+                        source,
+                        file,
+                        generation,
+                        record,
+                        time,
+                        historical,
+                        raw,
+                    },
+                );
             });
         }
         if added.len() < times.len() || findings.bytes_left_out > 0 {

@@ -45,6 +45,8 @@ pub(super) struct Past {
     /// The rules that have matched in the judged lines, if that is known.
     pub matched: Option<Vec<u32>>,
     pub generation: u32,
+    /// As in [`spoor_catalog::Stream`].
+    pub origin: Option<(String, u32)>,
 }
 
 /// A record that is to be judged.

@@ -6,7 +6,7 @@ use axum::http::StatusCode;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use spoor_alerts::{AlertFilter, ListedAlert};
+use spoor_alerts::{AlertFilter, History, ListedAlert};
 use spoor_model::{Level, Timestamp};
 
 use super::body::{self, Input, Params};
@@ -109,7 +109,9 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
         let place = if is_limited { node.searcher.unseal(&cursor, CURSOR_PURPOSE) } else { Some(cursor) };
         place.ok_or_else(|| ApiError::invalid("the cursor is not that of an alert"))
     };
-    let cursor = cursor.map(unsealed).transpose()?;
+    let (cursor, history) = (cursor.map(unsealed).transpose()?, History::of(&node.catalog.latest()));
+    let cursor = cursor.map(|cursor| history.place_of(&cursor, newest_first)).transpose()?;
+    let range = range.map(|range| history.places_of(&range)).transpose()?;
     let filter = AlertFilter {
         rule,
         sources,
@@ -170,6 +172,7 @@ fn shown_to(node: &Node, caller: &Caller, alert: ListedAlert) -> Option<ListedAl
     if !may_see(caller, &alert) {
         return None;
     }
+    let alert = ListedAlert { cursor: History::of(&node.catalog.latest()).cursor_of(alert.cursor), ..alert };
     if caller.sources.is_none() {
         return Some(alert);
     }

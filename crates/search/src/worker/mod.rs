@@ -20,4 +20,4 @@ pub use launch::{Duplex, Launched, Launcher, Process, WorkerCommand};
 pub use pool::Pool;
 pub use resident::Resident;
 pub use serve::{serve_worker, worker_main};
-pub use stores::{Opener, real_stores};
+pub use stores::{Opener, real_stores, with_backup};

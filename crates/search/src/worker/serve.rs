@@ -12,12 +12,12 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::launch::{Duplex, Link};
 use super::slice::{Host, SliceRunner};
-use super::stores::{Opener, Stores, real_stores};
+use super::stores::{Opener, Stores, real_stores, with_backup};
 use crate::Stats;
 use crate::protocol::{BEAT, Order, Report, Task};
 
-/// What `spoor worker` runs. Call it before starting any runtime or thread.
-pub fn worker_main() -> io::Result<()> {
+/// What `spoor worker` runs. Call it before starting any runtime or thread. `restoring` are the URLs of an index and its backup.
+pub fn worker_main(restoring: Option<[String; 2]>) -> io::Result<()> {
     let socket = std::os::unix::net::UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     if socket.local_addr().is_err() {
         return Err(io::Error::other("workers are started by a node, not by hand"));
@@ -28,7 +28,11 @@ pub fn worker_main() -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let served = runtime.block_on(async {
         let cloud = Cloud::of_a_worker(tokio::net::UnixStream::from_std(lender)?);
-        serve_worker(Box::new(tokio::net::UnixStream::from_std(socket)?), real_stores(cloud)).await;
+        serve_worker(
+            Box::new(tokio::net::UnixStream::from_std(socket)?),
+            restoring.into_iter().fold(real_stores(cloud), with_backup),
+        )
+        .await;
         Ok(())
     });
     runtime.shutdown_background();

@@ -20,6 +20,16 @@ pub fn real_stores(cloud: Arc<Cloud>) -> Opener {
     Arc::new(move |url, access| cloud.open(url, access).map_err(|error| error.to_string()))
 }
 
+/// For an index that is being restored: what it lacks is read from its backup.
+pub fn with_backup(open: Opener, [index, backup]: [String; 2]) -> Opener {
+    Arc::new(move |url, access| match url == index {
+        true => {
+            Ok(spoor_store::with_fallback(open(url, access)?, open(&backup, access)?, Arc::new(true.into())))
+        }
+        false => open(url, access),
+    })
+}
+
 /// Outlives slices, so that connections and what the hedger has learnt serve the next one.
 pub struct Stores {
     opener: Opener,

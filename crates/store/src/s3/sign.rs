@@ -6,6 +6,8 @@ use std::fmt::Write;
 use std::sync::Arc;
 
 use aws_lc_rs::{digest, hmac};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
 use http::HeaderValue;
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, DATE, HOST, USER_AGENT};
 use http_body_util::BodyExt;
@@ -60,7 +62,8 @@ impl Signer {
         while let Some(Ok(frame)) = body.frame().await {
             frame.data_ref().inspect(|data| payload.update(data));
         }
-        let (time, payload) = (now.strftime("%Y%m%dT%H%M%SZ").to_string(), hex::encode(payload.finish()));
+        let (is_upload, checksum) = (request.method() == http::Method::PUT, payload.finish());
+        let (time, payload) = (now.strftime("%Y%m%dT%H%M%SZ").to_string(), hex::encode(checksum));
         let value = |text: &str| HeaderValue::from_str(text).map_err(Refusal::lasting);
         if let Some(host) = request.uri().authority().map(|host| value(host.as_str())) {
             request.headers_mut().entry(HOST).or_insert(host?);
@@ -68,6 +71,10 @@ impl Signer {
         let headers = request.headers_mut();
         headers.insert("x-amz-date", value(&time)?);
         headers.insert("x-amz-content-sha256", value(&payload)?);
+        // A bucket under Object Lock refuses an upload without one.
+        if is_upload {
+            headers.insert("x-amz-checksum-sha256", value(&BASE64_STANDARD.encode(checksum))?);
+        }
         if let Some(token) = &keys.session_token {
             headers.insert("x-amz-security-token", value(token)?);
         }
@@ -130,6 +137,21 @@ mod tests {
     use object_store::aws::{AwsAuthorizer, AwsCredential};
 
     use super::*;
+
+    #[tokio::test]
+    async fn an_upload_has_the_checksum_that_object_lock_demands() {
+        let keys =
+            Keys::from(&AwsCredential { key_id: "id".into(), secret_key: "secret".into(), token: None });
+        let mut request = http::Request::put("https://host/b/a").body("abc".to_owned().into()).unwrap();
+        Signer::default()
+            .sign(&mut request, &keys, ("s3", "us-east-1"), Timestamp::UNIX_EPOCH)
+            .await
+            .unwrap();
+        assert_eq!(
+            request.headers()["x-amz-checksum-sha256"],
+            "ungWv48Bz+pBQUDeXa4iI7ADYaOWF3qctBD/YfIAFa0="
+        );
+    }
 
     #[tokio::test]
     async fn signatures_equal_the_librarys() {

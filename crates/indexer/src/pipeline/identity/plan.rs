@@ -52,6 +52,8 @@ pub struct Plan {
     /// It is the text of its key's entry, perhaps with more.
     pub continues_own: bool,
     pub generation: u32,
+    /// As in [`Stream`].
+    pub origin: Option<(String, u32)>,
     /// The batches and names of the givers' matches.
     pub(super) lineage: Lineage,
     /// The times of its earlier texts' lines that are past the retention.
@@ -139,6 +141,15 @@ impl Plan {
         self.givers.iter().find(|it| matches!(it.gift, Gift::Whole(_))).map(|it| &it.entry)
     }
 
+    /// A line must get one ID whether it is read before its log is renamed or after, as it is once more after a restore.
+    /// No other text gets that name and generation, since the catalog counts on under a key whose entry is taken.
+    pub fn origin_of(&self, file: &FileRef) -> Option<(String, u32)> {
+        let entry = self.continued().filter(|it| it.file.source == file.source && it.is_listed())?;
+        let earlier = entry.facts.stream.as_ref()?.origin.clone();
+        earlier
+            .or_else(|| (entry.name() != file.key).then(|| (entry.name().to_owned(), entry.facts.generation)))
+    }
+
     /// Whether it would change nothing but its own entry.
     pub fn only_continues_own(&self) -> bool {
         self.continues_own && self.givers.len() == 1
@@ -169,6 +180,7 @@ impl Plan {
             matched: matched.collect::<Option<Vec<_>>>().map(|it| it.concat()),
             generation: self.generation,
             expired: self.expired,
+            origin: self.origin.clone(),
             ..Past::default()
         };
         let lineage = Lineage { is_reframed, recounts: review == Review::Historical, ..self.lineage.clone() };
@@ -219,6 +231,7 @@ impl Plan {
             alerted_as: alerted_as.into_iter().collect(),
             identity: self.identity,
             needs_copy: self.needs_copy,
+            origin: self.origin.clone(),
         }
     }
 }
