@@ -30,6 +30,9 @@ last missed lines, changed its filters or changed its window. So a shard learns 
 Nodes of format 4 read all that is stored meanwhile. Lives and the list of saves trail the rules, the state of searches trails the windows, and a silent mute
 is one bit of its batch. Shapes of their own, a finding's several sources, an alert's readings and a partial replay wait for format 5.
 
+So do the searches of sums and for findings. The first version made them at once, and a run with the released program showed it reading those windows, but
+counting what was found beside its twin: 180 for two payments of 60. Until format 5, a sum alerts as it did, and such a reader's verdicts wait.
+
 ## Costs
 
 - A silenced threshold keeps the matches under its findings, at 88 bytes each, as one that a sequence reads always did.

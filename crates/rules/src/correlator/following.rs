@@ -81,7 +81,8 @@ impl Correlator {
             let Some((_, times)) = present.unread(rules, rule, &state.basis) else { continue };
             state.older.begin_round(present.at, present.complete_at(rules, rule));
             if counting.is_threshold() {
-                state.older.follow(&times);
+                // A node of format 4 would add each line that was found to its twin.
+                state.older.follow(if self.keeps_to_fourth_format { &[] } else { &times });
             }
         }
     }

@@ -199,13 +199,15 @@ impl Correlator {
 
     /// Matches of some rules could not be read, so the lines are searched for before any verdict that they could undo.
     pub fn note_lost(&mut self, rules: &RuleSet, is_lost: impl Fn(&str) -> bool) {
-        for (rule, ..) in rules.counting_in_order().filter(|(_, counting, _)| counting.can_be_undone()) {
+        for (rule, counting, _) in rules.counting_in_order().filter(|(_, it, _)| it.can_be_undone()) {
             if let Some(state) = self.rules.get_mut(&rule.info().id)
                 && rules.bases_of(rule).iter().any(|base| is_lost(&base.info().id))
             {
                 state.basis.doubt(self.newest_batch..=self.newest_batch);
                 state.older.start_over();
-                state.older.forget(&[TimeRange::ALL]);
+                if !(counting.is_threshold() && self.keeps_to_fourth_format) {
+                    state.older.forget(&[TimeRange::ALL]);
+                }
             }
         }
     }

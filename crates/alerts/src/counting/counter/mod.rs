@@ -295,8 +295,8 @@ impl<'a> Counter<'a> {
         self.follow_rules(ledger.snapshot()).await?;
         let is_replay = self.state.progress.replay_through.is_some();
         let (backend, config) = (&self.backend.with_one_wait(), self.config);
-        self.state.windows.follow_older_lines(&self.assignment.rules, &horizon);
         self.state.windows.keeps_to_fourth_format = !backend.has_fifth_format();
+        self.state.windows.follow_older_lines(&self.assignment.rules, &horizon);
         self.state.windows.spared.clone_from(&self.state.progress.spared.0);
         let read_ahead = &ReadAhead::for_one_of(self.memory.shards());
         let mut reading = Reading {
