@@ -124,7 +124,9 @@ impl Alerts {
         backend.cluster_key = config.cluster_key.clone();
         backend.store_clock = config.store_clock.clone();
         let alerts = Self {
-            rules: RuleBook::over(backend.clone()),
+            rules: RuleBook::over(backend.clone(), |snapshot| {
+                counting::Cursors::of(snapshot).map_or(0, |it| it.slowest())
+            }),
             backend,
             stopping: CancellationToken::new(),
             aborting: CancellationToken::new(),

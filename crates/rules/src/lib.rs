@@ -14,6 +14,7 @@ mod overlay;
 mod recorded_tally;
 mod routing;
 mod rule;
+mod saving;
 mod set;
 mod shared_engines;
 mod sigma;
@@ -29,9 +30,10 @@ pub use correlator::{
 pub use counting::{SomeReadings, Tally};
 pub use detector::{Detector, Match};
 pub use id::{alert_id, in_generation};
-pub use life::{Lives, SavePoint};
+pub use life::Lives;
 pub use recorded_tally::{RecordedTally, TallyReader};
 pub use rule::{Refusal, Rule, RuleKind, load, load_within, most_results};
+pub use saving::SavePoint;
 pub use set::RuleSet;
 pub use size::{Allowance, MAX_TOTAL_BYTES};
 pub use trial::{

@@ -8,7 +8,7 @@ use spoor_model::Timestamp;
 use spoor_rules::{MAX_TOTAL_BYTES, Refusal, Rule, RuleSet};
 
 use super::Saving;
-use super::history::Save;
+use super::save::Save;
 use crate::error::{AlertsError, Result};
 use crate::stored::{Trailing, pack, unpack};
 

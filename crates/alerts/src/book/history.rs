@@ -4,41 +4,12 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
 use spoor_catalog::AlertPosition;
 use spoor_model::Seq;
-use spoor_rules::{Lives, Rule, RuleSet, SavePoint};
+use spoor_rules::{Lives, RuleSet, SavePoint};
 
 use super::edition::Edition;
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Save {
-    /// The last batch before it.
-    after: AlertPosition,
-    /// The version of the edition that it replaced.
-    replaced: Seq,
-    /// Those that it changed, as they were. None for one that it added.
-    rules: BTreeMap<String, Option<Former>>,
-    lives: Lives,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-struct Former {
-    text: String,
-    version: u32,
-    is_inherited: bool,
-}
-
-impl Former {
-    fn of(rule: &Rule) -> Self {
-        Self { text: rule.text().to_owned(), version: rule.info().version, is_inherited: rule.is_inherited() }
-    }
-
-    fn rule(&self) -> Option<Rule> {
-        let rule = Rule::restore(&self.text, self.version).ok()?;
-        Some(if self.is_inherited { rule.inherited() } else { rule })
-    }
-}
+use super::save::{Former, Save};
 
 /// The rules under which a range of batches is counted.
 #[derive(Default)]

@@ -3,6 +3,7 @@
 mod copies;
 mod edition;
 mod history;
+mod save;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -19,7 +20,6 @@ pub(crate) use self::copies::loss;
 use self::edition::Edition;
 pub use self::edition::SaveOutcome;
 pub(crate) use self::history::Period;
-use crate::counting::Cursors;
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, compute, decode, encode};
 use crate::{FormerNames, Lineage, Recorded};
@@ -119,8 +119,12 @@ pub struct RuleBook(Arc<Shared>, Option<Guard>);
 /// Sees the rules before and after a change that is about to be committed, and may say why it is forbidden.
 pub type Guard = fn(before: &RuleSet, after: &RuleSet) -> Option<String>;
 
+/// The last batch for which nobody needs the earlier rules any more.
+type CountedThrough = fn(&Snapshot) -> AlertPosition;
+
 struct Shared {
     backend: Backend,
+    counted_through: CountedThrough,
     /// Held while reading, so that one read serves all.
     newest: Mutex<Newest>,
     /// Saves this node's own changes from racing each other.
@@ -151,8 +155,9 @@ enum IfLost {
 }
 
 impl RuleBook {
+    /// For reading. Unlike [`crate::Alerts::rules`], it knows nothing of counting, so its saves drop no earlier rules.
     pub fn new(catalog: Catalog, store: Store, environment: Environment) -> Self {
-        Self::over(Backend::new(catalog, store, environment))
+        Self::over(Backend::new(catalog, store, environment), |_| 0)
     }
 
     /// The commit that last changed the rules.
@@ -160,9 +165,9 @@ impl RuleBook {
         snapshot.register(REGISTER).map(|it| it.version)
     }
 
-    pub(crate) fn over(backend: Backend) -> Self {
+    pub(crate) fn over(backend: Backend, counted_through: CountedThrough) -> Self {
         let (newest, changing, loading) = Default::default();
-        Self(Arc::new(Shared { backend, newest, changing, loading }), None)
+        Self(Arc::new(Shared { backend, counted_through, newest, changing, loading }), None)
     }
 
     /// The same book, for someone whose changes have to pass the guard.
@@ -255,7 +260,7 @@ impl RuleBook {
                 batch: latest.alert_position(),
                 keeps_to_fourth_format: !backend.has_fifth_format(),
             };
-            let counted_through = Cursors::of(&latest).map_or(0, |cursors| cursors.slowest());
+            let counted_through = (self.0.counted_through)(&latest);
             let (bytes, edition) = compute(move || {
                 let edition =
                     next.succeeding((&before, expected.unwrap_or_default()), point, counted_through);

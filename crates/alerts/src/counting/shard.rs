@@ -12,8 +12,7 @@ use spoor_catalog::Snapshot;
 use spoor_model::Seq;
 use spoor_rules::{Family, RuleSet, ShardedRule};
 
-use super::progress::{REGISTER, read};
-use super::upgrade;
+use super::progress::{Progress, REGISTER, read};
 use crate::batch::RuleKey;
 use crate::book::Period;
 use crate::error::Result;
@@ -157,10 +156,12 @@ impl Assignment {
         let mut losers = duties(snapshot)
             .filter_map(Shard::of_duty)
             .filter(|it| size(pruned, it) != size(&self.partitions, it));
-        losers
-            .all(|shard| {
-                upgrade::progress(snapshot, shard).is_ok_and(|it| it.furthest() >= self.period.after)
-            })
-            .then_some(pruned)
+        let has_passed = |shard: Shard| {
+            read(snapshot, &shard.duty())
+                .ok()
+                .flatten()
+                .is_some_and(|it: Progress| it.furthest() >= self.period.after)
+        };
+        losers.all(has_passed).then_some(pruned)
     }
 }

@@ -8,6 +8,7 @@ use super::basis::Basis;
 use super::bounds::{Threshold, WHOLE};
 use super::event::{Event, Kind, Progress};
 use super::group::{Finding, Group};
+use super::lines::Lines;
 use super::older::{Knowledge, Older};
 use super::pages::{Pages, Presence};
 use super::ranges::{joined, overlaps, through, widened};
@@ -65,31 +66,6 @@ impl<'a> Session<'a> {
 
     pub fn feeds_temporal(&self) -> bool {
         self.output.feeds.iter().any(|feed| feed.measure.is_temporal())
-    }
-}
-
-/// What decides whether two matches are one line.
-#[derive(Clone, Copy)]
-pub struct Lines<'a> {
-    pub rule: &'a Counting,
-    pub sources: &'a Sources,
-    /// Of the counting rules that it reads, by input.
-    pub input_spans: &'a [Duration],
-    pub refiltered: Option<Refiltered>,
-}
-
-impl Lines<'_> {
-    /// Whether a search found it under other filters, or in a source that has since been removed. Read again, it would
-    /// double in a sum.
-    pub fn is_stale(&self, event: &Event) -> bool {
-        event.origin.is_searched()
-            && (self.refiltered.is_some_and(|it| it.hash != event.line.section)
-                || (self.rule.is_threshold() && event.source.is_some_and(|it| self.sources.is_removed(it))))
-    }
-
-    /// How far from a live finding the historical one of the same burst may lie, which it supersedes.
-    pub fn reach_of_findings(&self) -> Duration {
-        2 * self.input_spans.iter().copied().max().unwrap_or_default()
     }
 }
 

@@ -21,6 +21,7 @@ mod horizon;
 mod judge;
 mod judging;
 mod large;
+mod lines;
 mod lookup;
 mod observing;
 mod older;

@@ -7,7 +7,7 @@
 //! That pairing is exact only if the search is later than the match. So a new match at a time at which lines were found
 //! has that time searched again, and of equal lines only the latest search's count.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::hash::Hash;
 use std::time::Duration;
 
@@ -16,7 +16,6 @@ use spoor_model::{TimeRange, Timestamp};
 
 use super::basis::add_time;
 use super::event::{Event, Origin};
-use super::judge::Lines;
 use super::ranges::{joined, overlaps, without};
 use crate::Tally;
 
@@ -172,7 +171,7 @@ fn cover(times: &mut Vec<TimeRange>, time: Timestamp) {
 }
 
 /// What equal lines share. A file may have another name, and a line another number, each time that it is found.
-fn line(event: &Event) -> impl Hash + Eq + use<> {
+pub fn line(event: &Event) -> impl Hash + Eq + use<> {
     (event.source, event.time, event.text, event.value)
 }
 
@@ -185,35 +184,6 @@ pub fn drop_found_again(events: &mut Vec<Event>) {
     }
     if !latest.is_empty() {
         events.retain(|it| it.origin != Origin::Searched || latest[&line(it)] == it.line.entry);
-    }
-}
-
-impl Lines<'_> {
-    /// Whether the rule was given it before its filters last changed.
-    pub fn is_of_other_filters(&self, event: &Event) -> bool {
-        !event.origin.is_searched() && self.refiltered.is_some_and(|it| event.line.batch <= it.after)
-    }
-
-    /// Each once. A window is judged under the present filters alone, so a match from before them counts only if the
-    /// search of its time finds it too, or cannot.
-    pub fn that_count<'a>(&self, events: &'a [Event], unsearched: &[TimeRange]) -> Vec<&'a Event> {
-        let mut all = without_twins(events, self.input_spans);
-        if all.iter().any(|it| self.is_of_other_filters(it)) {
-            let lines = HashSet::<_>::from_iter(events.iter().filter(|it| it.origin.is_searched()).map(line));
-            let paired = pair_findings(events, self.input_spans).into_values().flatten();
-            let findings = HashSet::<_>::from_iter(paired.map(|at| (events[at].input, events[at].order())));
-            all.retain(|it| {
-                !self.is_of_other_filters(it)
-                    || overlaps(unsearched, TimeRange::at(it.time))
-                    || it.sources().iter().any(|source| self.sources.is_removed(*source))
-                    || if it.origin.is_finding() {
-                        findings.contains(&(it.input, it.order()))
-                    } else {
-                        lines.contains(&line(it))
-                    }
-            });
-        }
-        all
     }
 }
 

@@ -9,7 +9,7 @@ use spoor_model::{TimeRange, Timestamp};
 use super::event::{Event, Kind, Origin, Progress, all_sources};
 use super::gauge::{Gauge, Met};
 use super::group::{Finding, Group, Stretches, View};
-use super::judge::Lines;
+use super::lines::Lines;
 use super::older::{Knowledge, Older};
 use super::ranges::{overlaps, through};
 use crate::counting::{Counting, Measure, nearest_float};

@@ -12,7 +12,7 @@ use spoor_model::{SourceId, TimeRange, Timestamp};
 use super::Need;
 use crate::correlator::event::{Event, Kind, Order, Origin};
 use crate::correlator::group::Group;
-use crate::correlator::judge::Lines;
+use crate::correlator::lines::Lines;
 use crate::correlator::older::drop_found_again;
 use crate::correlator::replaced::{Evidence, LIKENESSES, Likeness, Sources};
 
