@@ -85,6 +85,8 @@ struct Record {
     slow: Option<(Duration, Instant)>,
     /// For each of `Reads`.
     stalls: [Stalls; 2],
+    /// A slice has stood still here, so until then it is no proof that the store is sound.
+    fitful_until: Option<Instant>,
 }
 
 /// What a slice has read. The logs may be out of a node's reach while the index is not.
@@ -117,6 +119,7 @@ impl Record {
     fn is_worth_keeping(&self, now: Instant) -> bool {
         self.workers > 0
             || self.is_avoided(now)
+            || lasts(self.fitful_until, now)
             || self.round_trip(now).is_some()
             || self.stalls.iter().any(|it| it.are_within(STALLS_KEPT_FOR, now))
     }
@@ -178,14 +181,18 @@ impl Placement {
 
     /// `winner` has done a slice that stood still on `stalled`. A node whose reads hang shows in no other way, since
     /// it pulses, and its attempts are cancelled before they fail. What hangs or is slow for all blames none: either
-    /// there is no winner, or the others finish slices too.
+    /// there is no winner, or the others finish slices too. Nor does a store that stalls now and then, since it does
+    /// so for the winner too.
     pub fn finished(&self, winner: &Assignment, reads: Reads, stalled: &[&Assignment]) {
         let (now, mut records) = (Instant::now(), self.0.lock());
-        records.entry(winner.node.clone()).or_default().stalls[reads as usize] =
-            Stalls { last_finished: Some(now), ..Stalls::default() };
+        let winner = records.entry(winner.node.clone()).or_default();
+        winner.stalls[reads as usize] = Stalls { last_finished: Some(now), ..Stalls::default() };
+        let is_winner_steady = !lasts(winner.fitful_until, now);
         for loser in stalled {
-            let stalls = &mut records.entry(loser.node.clone()).or_default().stalls[reads as usize];
-            if stalls.last_finished <= Some(loser.made) {
+            let record = records.entry(loser.node.clone()).or_default();
+            record.fitful_until = Some(now + AVOIDED_FOR);
+            let stalls = &mut record.stalls[reads as usize];
+            if is_winner_steady && stalls.last_finished <= Some(loser.made) {
                 let earlier = if stalls.are_within(STALLS_KEPT_FOR, now) { stalls.count } else { 0 };
                 (stalls.count, stalls.latest) = (earlier.saturating_add(1), Some(now));
             }
