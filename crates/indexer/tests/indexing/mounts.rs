@@ -52,3 +52,20 @@ async fn a_file_that_is_missing_only_on_this_node_is_not_gone() {
     let ledger = cluster.node().catalog.confirmed_ledger().await.unwrap();
     assert!(!ledger.file(source.id, "on the volume").await.unwrap().unwrap().facts.gone);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a lone node takes a bare mount point for an emptied folder"]
+async fn known_issue_a_failed_file_stays_failed_while_its_volume_is_away() {
+    let (cluster, scratch) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let folder = scratch.path().join("logs");
+    fs::create_dir(&folder).unwrap();
+    fs::write(folder.join("a.zip"), [&b"PK\x03\x04"[..], &[0; 99]].concat()).unwrap();
+    cluster.node().indexer.add_source("logs", folder.to_str().unwrap(), Default::default()).await.unwrap();
+    cluster.settle().await;
+    let before = cluster.ledger().await;
+    assert!(before["a.zip"].is_err());
+    fs::rename(&folder, scratch.path().join("away")).unwrap();
+    fs::create_dir(&folder).unwrap();
+    cluster.settle().await;
+    assert_eq!(cluster.ledger().await, before);
+}
