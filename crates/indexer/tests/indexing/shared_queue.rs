@@ -81,6 +81,8 @@ async fn start(
         cluster.add_node(|config| (config.cloud, config.threads) = (cloud, threads)).await;
         eventually(async || cluster.node().catalog.owner("any").is_some()).await;
     }
+    // Or the first would read the queue too, until it hears of the others.
+    eventually(async || cluster.nodes.iter().all(|node| node.catalog.members().len() == nodes)).await;
     // Until the next source is one that the last node discovers.
     for id in (1..).take_while(|id| !cluster.node().catalog.owns(&format!("discovery/{id}"))) {
         let (name, url) = (format!("s{id}"), format!("s3://bucket/s{id}"));
