@@ -18,3 +18,6 @@ No limit or expected value has changed.
 With about 10 runnable threads to a core, the drills' own store took 30 s to answer, and `a_file_that_is_refused_midway...`, which takes 20 s of a core, ran out of its two minutes. These are unchanged.
 
 The drills share one process, which held up to 13,000 descriptors, and ran out of its 20,000 under that load. Their gateways now keep 16 idle connections each, and the peak is 7,800.
+
+`after_an_outage_lag_is_first_not_known...` failed at eight runnable threads to a core. After a restart the lag counts from the source's watermark, as the manual says, but the test bounded it from the file's upload.
+So it passed only if adding the source and stopping the node took under about two seconds. Its upper bound now counts from the adding.

@@ -19,10 +19,11 @@ async fn lag_after_an_outage(clock_ahead: i64) {
         Cluster::start(Setup { s3_endpoint: Some(store.endpoint()), ..setup(scratch.path()) }, 1)
             .await
             .unwrap();
+    // After a restart of all nodes, a file counts from the source's watermark, which is still its start.
+    let added = Instant::now();
     cluster.add_source("logs", "s3://logs/app").await.unwrap();
     cluster.wait_until_indexed().await.unwrap();
     cluster.nodes[0].process.terminate().await.unwrap();
-    let sent = Instant::now();
     bucket(&store.endpoint(), "logs").unwrap().put(&"app/a.log".into(), "x".into()).await.unwrap();
     let landed = Instant::now();
     tokio::time::sleep(Duration::from_secs(4)).await;
@@ -47,7 +48,7 @@ async fn lag_after_an_outage(clock_ahead: i64) {
         Ok(client.status().await?["lag_seconds"].as_f64().map(|lag| (waited, lag)))
     };
     let (waited, lag) = wait_for("the lag to be known", PATIENCE, known).await.unwrap();
-    assert!(waited - 1.0 < lag && lag < sent.elapsed().as_secs_f64() + 3.0, "{lag} after {waited}");
+    assert!(waited - 1.0 < lag && lag < added.elapsed().as_secs_f64() + 3.0, "{lag} after {waited}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
