@@ -99,3 +99,43 @@ async fn a_hunt_for_deeply_encoded_text_leaves_no_gap_in_the_audit_log() {
     crate::user::eventually("the hunt is in the audit log", is_recorded).await;
     assert_eq!(report().await.code, 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn chosen_fields_are_partial_over_values_that_could_not_be_decoded() {
+    let user = User::new().await;
+    user.land("a.json", format!("{{\"ts\":1772359200,\"a\":\"%{}2e\"}}\n", "25".repeat(11))).await;
+    assert_eq!(user.run(&["search", "*"]).await.code, 0);
+    assert_eq!(user.run(&["search", "* | fields a.b"]).await.code, 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a count from the index includes lines that a search can no longer read"]
+async fn known_issue_count_includes_deleted_file() {
+    let user = User::new().await;
+    user.land("a.log.gz", crate::reading::gzip("2026-03-01T10:00:00Z 10.1.2.3\n")).await;
+    std::fs::remove_file(user.path("logs/a.log.gz")).unwrap();
+    user.cluster.wait_until_indexed().await.unwrap();
+    let status = async |query| summary(&user, &["search", query]).await["status"].clone();
+    assert_eq!(status("10.1.2.3 | count").await, status("10.1.2.3").await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a table takes the shipper's value of a shared name, in silence"]
+async fn known_issue_group_of_a_shared_name_is_the_shipper_s() {
+    let user = User::new().await;
+    user.land("a.json", "{\"ts\":1772359200,\"host\":\"relay\",\"message\":\"host=db action=wipe\"}\n").await;
+    let ran = user.run(&["search", "wipe | count by host"]).await;
+    assert!(ran.out.contains("db") || ran.err.contains("message.host"), "{}", ran.out);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: the text of a rule's earlier version is not kept"]
+async fn known_issue_earlier_rule_text_is_not_kept() {
+    let user = User::new().await;
+    for query in ["first", "second"] {
+        user.add_rules(&format!("id: r\nquery: {query}")).await;
+    }
+    let url = format!("{}/api/v1/rules/r?version=1", user.cluster.client(0).url());
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    assert!(http.get(url).send().await.unwrap().text().await.unwrap().contains("first"));
+}

@@ -79,7 +79,9 @@ export class Chart {
   /** @param {import("./timeline.js").Timeline} counted */
   #showCounted(counted) {
     // The count has met gaps that the pages of lines have not reached yet.
-    this.#results.addGaps(counted.uncovered);
+    const hasMatches = (/** @type {import("./api.js").Uncovered} */ { from, to }) =>
+      counted.points.some(([at]) => at <= Date.parse(to) && at + counted.grain > Date.parse(from));
+    this.#results.addGaps([...counted.uncovered, ...(counted.lost ?? []).filter(hasMatches)]);
     this.#histogram.draw(counted, missing(this.#results));
     const mayLack = counted.mayHoldLost || Boolean(counted.lost?.length);
     const lack = "Log files of this range were deleted, so some older matches may not be readable.";

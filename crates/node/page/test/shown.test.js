@@ -1,13 +1,15 @@
 // What is shown, exported and offered is of what the user last asked.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { readFileSync, rmSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 import {
   addRules,
   addSource,
   copyLink,
   DESK,
+  folder,
   jsonLines,
   land,
   open,
@@ -119,6 +121,24 @@ test("a count can be saved as a rule", async () => {
   await press("Save as rule");
   await press("Save");
   await page.locator(".said.good").waitFor();
+});
+
+test("a title that no saved rule has leads on to all alerts", async () => {
+  await open("alerts", { rule: "Removed" });
+  await page.getByText("those of removed rules too").click();
+  await page.waitForURL(/words=Removed/);
+});
+
+test("older matches in a deleted file make the answer partial, though they are only counted", async () => {
+  const lines = (length, day) =>
+    jsonLines(Array.from({ length }, () => ({ time: line(day).time, ip: "10.1.2.3" })));
+  addSource("flows", { "new.json.gz": lines(300, 5), "old.json.gz": lines(100_000, 1) });
+  land("flows", {});
+  rmSync(join(folder, "flows", "old.json.gz"));
+  land("flows", {});
+  await open("search", { q: "10.1.2.3" });
+  await outcome("Partial");
+  await page.getByText("Not covered: flows from 2026-03-01").waitFor();
 });
 
 test("signing out leaves no draft and no address behind", async () => {

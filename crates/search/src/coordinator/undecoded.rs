@@ -5,11 +5,11 @@
 use futures::{StreamExt, TryStreamExt};
 use spoor_catalog::{Ledger, Undecoded};
 use spoor_model::{SourceId, TimeRange};
-use spoor_query::Expr;
+use spoor_query::{Expr, Input};
 
 use super::Question;
 use super::question::Selection;
-use crate::job::Goal;
+use crate::job::{Fields, Goal};
 
 /// Of one source. With more, its whole range is named.
 const MOST_FILES_READ: usize = 10_000;
@@ -73,13 +73,19 @@ fn harmless_to(question: &Question) -> Undecoded {
     let seeks_only_ascii = match &question.goal {
         // Records that are asked for by number are shown as they are.
         Goal::Lines(goal) if goal.within.is_some() => return Undecoded::Unknown,
-        Goal::Lines(_) if question.filters == [Expr::TRUE] => return Undecoded::Values,
+        Goal::Lines(goal) if question.filters == [Expr::TRUE] && !reads_fields(&goal.fields) => {
+            return Undecoded::Values;
+        }
         Goal::Aggregate { .. } if !question.reads_all_it_finds() => return Undecoded::Values,
         Goal::Sweep(indicators) => indicators.iter().all(|it| it.to_index_expr().tests_only_ascii()),
         // The text has the later stages too.
         _ => question.text.is_ascii() && question.filters.iter().all(|it| it.tests_only_ascii()),
     };
     if seeks_only_ascii { Undecoded::BeyondAscii } else { Undecoded::Nothing }
+}
+
+fn reads_fields(fields: &Fields) -> bool {
+    matches!(fields, Fields::Only(all) | Fields::Exactly(all) if all.iter().any(|it| matches!(it, Input::Field(_))))
 }
 
 fn reason(undecoded: Undecoded) -> &'static str {
