@@ -29,7 +29,7 @@ export class Chart {
   /** After each page of lines. @param {import("./query-text.js").Outline} outline @param {boolean} hasMore */
   update(outline, hasMore) {
     const results = this.#results;
-    if (this.#counted) return this.#histogram.draw(this.#counted, missing(results));
+    if (this.#counted) return this.#drawCounted(this.#counted);
     if (!results.lines.length && !results.uncovered.length) return this.element.remove();
     this.#histogram.draw(timelineOfLines(outline, results.lines, results.uncovered));
     if (this.#isCounting) return;
@@ -77,12 +77,18 @@ export class Chart {
   }
 
   /** @param {import("./timeline.js").Timeline} counted */
+  #drawCounted(counted) {
+    const certain = missing(this.#results).filter((gap) => !counted.lost?.includes(gap));
+    this.#histogram.draw(counted, certain);
+  }
+
+  /** @param {import("./timeline.js").Timeline} counted */
   #showCounted(counted) {
     // The count has met gaps that the pages of lines have not reached yet.
     const hasMatches = (/** @type {import("./api.js").Uncovered} */ { from, to }) =>
       counted.points.some(([at]) => at <= Date.parse(to) && at + counted.grain > Date.parse(from));
     this.#results.addGaps([...counted.uncovered, ...(counted.lost ?? []).filter(hasMatches)]);
-    this.#histogram.draw(counted, missing(this.#results));
+    this.#drawCounted(counted);
     const mayLack = counted.mayHoldLost || Boolean(counted.lost?.length);
     const lack = "Log files of this range were deleted, so some older matches may not be readable.";
     this.#results.remark(...(mayLack ? [h("span", "warn", lack)] : []));
