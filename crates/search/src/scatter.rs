@@ -241,10 +241,8 @@ impl Scatter {
                     self.local.placement.avoid(&winner.node);
                 } else if is_direct && spent.store_requests > 0 {
                     let ids = self.watch.stalled_beside(slice_id, attempt_id);
+                    let stalled = slice.attempts.iter().filter(|it| ids.contains(&it.id));
                     let reads = if spent.raw_bytes > 0 { Reads::Logs } else { Reads::Index };
-                    // One that got some of its logs met a slow request, which says nothing of its node.
-                    let stalled =
-                        slice.attempts.iter().filter(|it| ids.contains(&it.id) && it.spent.raw_bytes == 0);
                     self.local.placement.finished(
                         winner,
                         reads,
