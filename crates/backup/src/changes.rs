@@ -1,28 +1,20 @@
 //! What the changed entries of the ledger call for: segments that hold copies of lines, and new audit records.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use spoor_catalog::{CatalogError, FileEntry, FileOutcome, Ledger, Segment};
 use spoor_model::{FIRST_ASIDE, SegmentId, Seq};
 use spoor_segment::{Scope, SegmentError, SegmentReader};
-use spoor_store::{Path, ReadError, Reader, object_path};
+use spoor_store::{Path, ReadError, Reader};
 
 use crate::Error;
-use crate::listing::AUDIT;
+use crate::listing::{AuditFolders, audit_folder_and_key};
 use crate::manifest::Backup;
 
 const SEGMENTS_PER_LOOKUP: usize = 4_096;
 const LOOKUPS_AT_ONCE: usize = 64;
 const BLOCKS_PER_READ: u32 = 2_048;
-
-/// Each with one of its records.
-pub(crate) type AuditFolders = BTreeMap<Path, Path>;
-
-pub(crate) fn audit_folder_and_key(entry: &FileEntry) -> (Path, Path) {
-    let key = format!("{AUDIT}/{}", entry.name());
-    (object_path(key.rsplit_once('/').map_or(AUDIT, |(folder, _)| folder)), object_path(&key))
-}
 
 #[derive(Default)]
 pub(crate) struct Changes {

@@ -10,9 +10,9 @@ use spoor_model::{ObjectId, ObjectKind};
 use spoor_store::{Path, Store};
 
 use crate::Error;
-use crate::changes::audit_folder_and_key;
 use crate::checker::{Checker, Checks, Item};
 use crate::copier::{Copier, Counter};
+use crate::listing::audit_folder_and_key;
 use crate::listing::{AUDIT, list_replaced};
 use crate::prune::delete;
 use crate::restoring::MARKER;

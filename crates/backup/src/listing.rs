@@ -1,16 +1,25 @@
 //! Listings of an index or a backup.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ListResult, ObjectMeta};
-use spoor_catalog::Snapshot;
+use spoor_catalog::{FileEntry, Snapshot};
 use spoor_model::ObjectKind;
 use spoor_store::{Location, Path, ReadError, RefusalKind, Retry, Store, object_key, object_path};
 
 use crate::Error;
 
 pub(crate) const AUDIT: &str = "audit";
+
+/// Each with one of its records.
+pub(crate) type AuditFolders = BTreeMap<Path, Path>;
+
+pub(crate) fn audit_folder_and_key(entry: &FileEntry) -> (Path, Path) {
+    let key = format!("{AUDIT}/{}", entry.name());
+    (object_path(key.rsplit_once('/').map_or(AUDIT, |(folder, _)| folder)), object_path(&key))
+}
+
 /// Where a backup keeps the index's [loose objects](loose_objects).
 pub(crate) const LOOSE: &str = "other";
 const CATALOG: &str = "catalog";

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use spoor_catalog::{AlertPosition, CatalogError, Ledger};
 use spoor_model::ObjectId;
 
-use crate::changes::{AuditFolders, audit_folder_and_key};
+use crate::listing::{AuditFolders, audit_folder_and_key};
 
 const BATCHES: usize = 1_024;
 const AUDIT_FOLDERS: usize = 16;
