@@ -546,3 +546,24 @@ async fn a_waiting_twin_that_excused_a_vanished_file_is_a_gap_if_it_goes_too() {
     cluster.bucket.delete(&"logs/first".into()).await.unwrap();
     assert_eq!(failed_once_indexed(&mut cluster).await, ["first"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dismissed_file_that_an_outdated_note_names_is_no_gap() {
+    let mut cluster = Cluster::of(0).await;
+    cluster.add_node(|config| config.threads = 0).await;
+    let source = cluster.add_source().await;
+    cluster.put("log", "a line\n").await;
+    until_noted(&cluster, true).await;
+    let snapshot = cluster.node().catalog.latest();
+    let (name, note) = snapshot.registers("waiting/").next().unwrap();
+    assert_eq!(failed_once_indexed(&mut cluster).await, [""; 0]);
+    cluster.bucket.delete(&"logs/log".into()).await.unwrap();
+    cluster.settle().await;
+    assert_eq!(cluster.node().indexer.dismiss_files(&source, &["log".into()]).await.unwrap(), 1);
+    until_noted(&cluster, false).await;
+    cluster.nodes.iter().for_each(|node| node.indexer.abort());
+    let registers = vec![RegisterUpdate::set(name, None, note.value.clone())];
+    cluster.node().catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await.unwrap();
+    (0..2).for_each(|node| cluster.kill(node));
+    assert_eq!(failed_once_indexed(&mut cluster).await, [""; 0]);
+}

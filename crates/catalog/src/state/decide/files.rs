@@ -216,6 +216,10 @@ fn amended(mut entry: FileEntry, change: &Amend, retained_from: Timestamp, seq: 
         Amend::ForgetIfGone if entry.facts.gone || entry.is_displaced() => {
             // A job that is indexing it again must be refused, or the lines would come back.
             entry.file.id.0 = entry.file.id.0.wrapping_add(1);
+            // A note of waiting files may still name it, and only its entry shows that it was read.
+            if !entry.is_displaced() {
+                return Some(memory(entry, FileOutcome::Forgotten));
+            }
             return amended(entry, &Amend::Forget, retained_from, seq);
         }
         Amend::Gone(true) if entry.facts.duplicate_of.is_some() => {
