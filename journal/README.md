@@ -127,6 +127,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [unreleased-work](unreleased-work.md) | Features and speed work that are in history and not in the tree |
 | [racy-tests](racy-tests.md) | Tests that failed now and then, and why |
 | [judging-changed-files](judging-changed-files.md) | Judges that keep saved lines, real tools, and the model test |
+| [strict-promise-check](strict-promise-check.md) | Six ways in which the independent check had been loosened, and its own mistakes |
 | [drills](drills.md) | A check in CI for each kind of fault behind the known bugs |
 | [second-readings](second-readings.md), [of rules](second-readings-of-rules.md), [of the known issues](second-readings-of-known-issues.md) | Whether the tests that fixes changed are as strict as before |
 | [changed-promises](changed-promises.md) | The promises whose wording a fix changed, and why |
