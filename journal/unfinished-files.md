@@ -11,13 +11,13 @@ guessed keys. Both now go by what a file holds. [The manual](../docs/changed-fil
 | Every new file waits until it is still | Each live log starts 90 s late, and may be truncated meanwhile |
 | A clue for a sample of every text's lines | One a megabyte misses a transfer's first look, and more would fill the ledger |
 | Compare with every file of the folder that has those times | Quadratic in the number of hosts, and blind to other folders |
-| **Hunt its first, middle and last dated record in the index** | Chosen. It also finds the entries of earlier releases |
+| **Hunt five of its dated records in the index** | Chosen. It also finds the entries of earlier releases |
 
-A new local file is framed once more, and costs three probes of each segment that has those instants. A backfill and a log that grows after its first 90 s pay nothing.
+A new local file is framed once more, and costs five probes of each segment that has those instants. A backfill and a log that grows after its first 90 s pay nothing.
 A compressed local file is read once more for holes, without inflating it.
 
 The first version waited for any shared line. The model test then held up generations that only said the same at the instant where they meet. It now takes lines of two instants,
-or one from inside the other's times.
+or one from inside the other's times. Files that only open and close with the same lines waited 30 s each, until that was told apart too.
 
 Two live logs can repeat each other for ever, as `syslog` and `kern.log` do, so a busy file waits at most 90 s. A transfer may take longer, so the wait goes on while its last
 line is still one of a text that has stood since before it was made, and for 60 s after that. A node remembers that in memory. Losing it only changes how long a file waits.

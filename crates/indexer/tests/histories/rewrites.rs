@@ -180,3 +180,17 @@ async fn replacing_spares_the_lines_that_were_overwritten_before_it_was_set() {
     scene.put("app.log", sparse(24..32, 1)).await;
     scene.assert_shown(&(sparse(0..16, 1) + &sparse(24..32, 1))).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stack_trace_that_a_transfer_was_cut_in_is_shown_once_when_it_is_resumed() {
+    let record =
+        |n| format!("{} ERROR request {n}\n\tat a.B.c(B.java:1)\n\tat a.B.d(B.java:2) for evil\n", at(n));
+    let text = |records| String::from_iter((0..records).map(record));
+    let (mut scene, part) = (Scene::directory().await, text(12));
+    for text in [&text(20), &part[..part.len() - 8], &text(30)] {
+        scene.put("app.log", text).await;
+        scene.rest().await;
+    }
+    let count = scene.spoor.answers(&scene.logs).await.count;
+    assert_eq!((count, scene.spoor.alerts().await.len()), (Some(90), 30));
+}

@@ -112,7 +112,7 @@ pub(super) struct Surveyor {
     pub reading: u16,
     pub equality: Equality,
     pub is_open: bool,
-    /// Records that start before this place in the text are passed over unparsed.
+    /// Records that have ended by this place in the text are passed over unparsed.
     pub from: u64,
     /// It stops at the first block that shows two times.
     pub only_times: bool,
@@ -128,7 +128,7 @@ impl Surveyor {
             let (offset, known) = (marker.borrow().bytes(), survey.lines.len());
             for raw in block
                 .records()
-                .filter(|raw| raw.number >= FIRST_ASIDE || offset + raw.offset as u64 >= self.from)
+                .filter(|raw| raw.number >= FIRST_ASIDE || offset + raw.range().end as u64 > self.from)
             {
                 let record = parser.parse(block, raw);
                 let line = Line::of(&record, raw.bytes, &self.file, self.equality);

@@ -50,8 +50,12 @@ pub(super) struct Samples {
     pub is_unfinished: bool,
     pub is_parquet: bool,
     pub opening: Option<Opening>,
-    /// From the start, the middle and the end, since an edit or a window may leave out any of those.
+    /// The first of each quarter and the last, since an edit or a window may leave out any of those.
     pub lines: Vec<Sample>,
+}
+
+fn quarters(length: usize) -> impl Iterator<Item = usize> {
+    (0..4).map(move |quarter| length * quarter / 4)
 }
 
 /// Identifiers and numbers first, and then the longest.
@@ -86,7 +90,7 @@ impl Samples {
                 })
             };
             let records = Vec::from_iter(block.records().filter(is_new));
-            for from in [0, records.len() / 2] {
+            for from in quarters(records.len()) {
                 all.extend(records[from..].iter().copied().take(RECORDS_SEARCHED).find_map(&mut sample));
             }
             all.extend(records.into_iter().rev().take(RECORDS_SEARCHED).find_map(sample));
@@ -96,8 +100,8 @@ impl Samples {
         let following = Following { is_open: of.is_open, on_text, earlier_asides: None };
         let read =
             follow_file(stored, of.file.clone(), &of.settings, Default::default(), following, &mut sink);
-        let places = [0, all.len() / 2, all.len().saturating_sub(1)];
-        let mut lines = Vec::from_iter(places.into_iter().filter_map(|at| all.get(at).cloned()));
+        let places = quarters(all.len()).chain([all.len().saturating_sub(1)]);
+        let mut lines = Vec::from_iter(places.filter_map(|at| all.get(at).cloned()));
         lines.dedup_by_key(|it| it.number);
         let summary = unless_undecodable(read)?.unwrap_or_default();
         let is_unfinished = summary.is_unfinished || summary.unreadable.is_some();

@@ -174,7 +174,10 @@ impl Comparison<'_> {
                 && (shared.from > stated.from
                     || (!is_generation && (self.ends_in_a_record || is_older(other))));
             let is_its_next_log = relation.is_followed && relation.is_same_folder;
-            if (has_two_times(shared) || is_within) && !is_its_next_log {
+            // Files of one kind may open and close with the same lines.
+            let shares_only_ends = matches!(&self.samples[..], [first, inner @ .., last]
+                if is_held(&first) && is_held(&last) && !inner.is_empty() && !inner.iter().any(|it| is_held(&it)));
+            if (has_two_times(shared) || is_within) && !is_its_next_log && !shares_only_ends {
                 let last = self.samples.last().filter(is_held);
                 repeats |= !self.plan.continues_own || is_older(other);
                 only_repeats |= stat.born.is_some()
