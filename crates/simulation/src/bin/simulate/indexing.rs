@@ -47,6 +47,7 @@ async fn publish(
         if world.plant == Some(Plant::AlertAgain) && overwrites(published.file.source) == Overwrites::Replace
         {
             published.alerts.clear();
+            published.facts.checksums.clear();
             published.facts.stream.iter_mut().for_each(|stream| stream.mark.hash ^= 1);
         }
     }
