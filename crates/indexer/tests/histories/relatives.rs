@@ -93,6 +93,9 @@ async fn generations_that_share_a_header_with_digits_are_found_when_they_move_by
                 let table = format!("time,user,ipv4,md5,sha1_sha256\n{}", rows(day..day + 1));
                 scene.put(&format!("edr.csv.{}.gz", days - day), gzip(&table)).await;
             }
+            for number in (1..=days).rev() {
+                scene.read(&format!("edr.csv.{number}.gz")).await;
+            }
             scene.assert_once(&rows(0..days)).await;
         }
     }

@@ -16,10 +16,13 @@ async fn with(key: &str, bytes: impl Into<Vec<u8>>) -> Scene {
 async fn the_holes_of_a_compressed_download_are_never_inflated() {
     for (stalls, order) in [(false, [0, 2, 1]), (true, [0, 2, 1]), (false, [2, 1, 0])] {
         let (mut scene, text) = (Scene::directory().await, bulk(0..LARGE));
-        let packed = gzip(&text);
-        let parts = Vec::from_iter(packed.chunks(packed.len().div_ceil(3)));
+        // What zeros inflate to depends on the codes. In a stored block they are sure to end up in a line.
+        let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::none());
+        std::io::Write::write_all(&mut encoder, text.as_bytes()).unwrap();
+        let packed = encoder.finish().unwrap();
+        let cuts = [0, 1_000_000, 1_002_000, packed.len()];
         for part in order {
-            scene.write_at("x.gz.Zk41", part * parts[0].len(), parts[part]).await;
+            scene.write_at("x.gz.Zk41", cuts[part], &packed[cuts[part]..cuts[part + 1]]).await;
             if stalls { scene.rest().await } else { scene.look().await }
         }
         scene.rename("x.gz.Zk41", "x.gz");
