@@ -41,6 +41,8 @@ pub(super) struct Past {
     pub expired_before: Option<Timestamp>,
     /// Earlier versions had lines of these times, which the index no longer has to compare.
     pub expired: Option<TimeRange>,
+    /// If not, a match of those times that was never recorded is of a new line.
+    pub has_newer_rules: bool,
     pub recorded: Recorded,
     /// The rules that have matched in the judged lines, if that is known.
     pub matched: Option<Vec<u32>>,
@@ -92,7 +94,7 @@ impl Past {
         let had_expired = line.time.is_some_and(|time| Some(time) < self.expired_before);
         is_before_source
             || had_expired
-            || self.may_be_expired(line)
+            || (self.has_newer_rules && self.may_be_expired(line))
             || (line.is_old && self.review == Review::Historical)
     }
 

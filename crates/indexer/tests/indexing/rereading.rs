@@ -185,3 +185,20 @@ async fn a_mistaken_time_field_does_not_make_a_gone_file_expire() {
         assert_eq!(after.records, 1);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_line_pages_though_its_time_was_once_past_the_retention() {
+    let cluster = Cluster::of(1).await;
+    let (source, node) = (with_copies(&cluster).await, cluster.node());
+    node.indexer.update_source("logs", crate::retention::keeping(1)).await.unwrap();
+    let from = "2026-03-02T00:00:00Z".parse().unwrap();
+    node.catalog.commit(Command::Retain { source, from }).await.unwrap();
+    node.indexer.update_source("logs", set_to(Overwrites::Keep, CopyPolicy::Always)).await.unwrap();
+    cluster.settle().await;
+    cluster.put("export", evil(0..5) + &evil(6..10)).await;
+    cluster.settle().await;
+    cluster.add_rule("evil").await;
+    cluster.put("export", evil(0..10)).await;
+    cluster.settle().await;
+    assert_eq!(alerts(&cluster).await, [evil(5..6).trim()]);
+}

@@ -980,6 +980,9 @@ impl Comparison<'_> {
         let others = self.found.entries.iter().map(|it| &it.entry).filter(is_its_own);
         let mut expired = Vec::from_iter(in_part.chain(others.filter(|_| self.plan.continued().is_none())));
         expired.retain(|entry| !expired_of(entry).is_empty());
+        let expired = saved::with_dropped_rows(self.context, expired).await?;
+        let rules_saved = spoor_alerts::RuleBook::version_in(self.context.ledger.snapshot());
+        let has_newer_rules = expired.iter().any(|entry| entry.facts.read_as_of < rules_saved);
         let expired_times = expired.iter().map(|it| expired_of(it)).fold(TimeRange::EMPTY, TimeRange::hull);
         for entry in Vec::from_iter(self.plan.sources().chain(expired)) {
             add_matches_of(self.context.ledger, entry, &mut lineage).await.map_err(unavailable)?;
@@ -1000,6 +1003,7 @@ impl Comparison<'_> {
                 .filter(|_| continues_own)
                 .map_or(next_generation(*own), |own| own.facts.generation),
             lineage,
+            has_newer_rules,
             expired: Some(expired_times).filter(|it| !it.is_empty()),
             ..self.plan
         })

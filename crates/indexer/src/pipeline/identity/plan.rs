@@ -58,6 +58,8 @@ pub struct Plan {
     pub(super) lineage: Lineage,
     /// The times of its earlier texts' lines that are past the retention.
     pub(super) expired: Option<TimeRange>,
+    /// Rules have been saved since those were read.
+    pub(super) has_newer_rules: bool,
 }
 
 pub(super) struct Giver {
@@ -180,6 +182,7 @@ impl Plan {
             matched: matched.collect::<Option<Vec<_>>>().map(|it| it.concat()),
             generation: self.generation,
             expired: self.expired,
+            has_newer_rules: self.has_newer_rules,
             origin: self.origin.clone(),
             ..Past::default()
         };

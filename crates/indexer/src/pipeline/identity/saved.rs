@@ -2,10 +2,10 @@
 //! or else those that alerted.
 
 use spoor_alerts::Lineage;
-use spoor_catalog::FileEntry;
+use spoor_catalog::{FileEntry, FileOutcome};
 use spoor_model::rotation::former_names;
 use spoor_model::{BlockInfo, TimeRange};
-use spoor_records::{Block, BlockReader, Parser};
+use spoor_records::{Block, BlockReader, Parser, is_asides, own_records};
 use spoor_segment::Candidate;
 use spoor_store::{OldVersion, ReadError, Reader};
 
@@ -52,6 +52,22 @@ pub(super) async fn in_rows(
         }
     };
     fold((context.node, entry), old, &wanted, Saved { rows, ..Saved::default() }, add).await
+}
+
+/// Those of which the index no longer has every record.
+pub(super) async fn with_dropped_rows<'a>(
+    context: &Context<'_>,
+    mut entries: Vec<&'a FileEntry>,
+) -> Result<Vec<&'a FileEntry>, ReadError> {
+    let mut held =
+        HeldBlocks::of(context.node, context.ledger, entries.clone()).await.map_err(unavailable)?;
+    entries.retain(|entry| {
+        let rows = held.take_rows(entry);
+        let records =
+            rows.iter().filter(|row| !is_asides(&row.info)).filter_map(|row| own_records(&row.info));
+        entry.outcome == FileOutcome::Expired || records.sum::<u64>() < entry.records()
+    });
+    Ok(entries)
 }
 
 /// `None` unless the index has a copy of it.
