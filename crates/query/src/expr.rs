@@ -178,8 +178,7 @@ impl Test {
         let network = Network::parse(text)?;
         // Lists of reserved networks have `::ffff:0:0/96`. They mean that spelling, and not all of IPv4.
         if text.contains(':') && Some(network) == Network::parse("0.0.0.0/0") {
-            let start = if whole { r"^\[?" } else { "(?:^|[^0-9a-f:])" };
-            return Some(Self::Regex(format!("(?i){start}(?:[0:]*::[0:]*|(?:0+:){{5}})ffff:[0-9a-f]+[.:]")));
+            return Some(Self::Regex(Network::regex_of_mapped(whole)));
         }
         Some(Self::Network { network, whole })
     }

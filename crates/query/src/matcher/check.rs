@@ -173,11 +173,11 @@ impl Check {
                     || with_stray_bytes_as_characters(text).is_some_and(|it| regex.is_match(it.as_bytes()))
             }
             Self::Networks { networks, whole: true } => {
-                parse_address(text).is_some_and(|it| networks.contains(it))
+                parse_address(text).is_some_and(|it| networks.holds(it, text))
             }
-            Self::Networks { networks, whole: false } => {
-                any_address(text, |found| networks.contains(found.address) && found.counts_in(record))
-            }
+            Self::Networks { networks, whole: false } => any_address(text, |found| {
+                networks.holds(found.address, &text[found.span.clone()]) && found.counts_in(record)
+            }),
             Self::Mac { mac, whole: true } => Mac::parse(text) == Some(*mac),
             Self::Mac { mac, whole: false } => {
                 let mut is_there = false;

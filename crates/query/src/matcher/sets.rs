@@ -133,15 +133,27 @@ pub(crate) struct NetworkSet([Vec<(Address, Address)>; 2]);
 impl NetworkSet {
     pub fn new(mut networks: Vec<Network>) -> Self {
         networks.sort_unstable_by_key(|&network| (network.is_ipv4(), network));
-        networks.dedup_by(|later, wider| wider.contains(later.first()));
+        networks.dedup_by(|later, wider| wider.is_ipv4() == later.is_ipv4() && wider.contains(later.first()));
         Self([false, true].map(|is_ipv4| {
             networks.iter().filter(|it| it.is_ipv4() == is_ipv4).map(|it| (it.first(), it.last())).collect()
         }))
     }
 
+    /// In some spelling.
     #[inline]
     pub fn contains(&self, address: Address) -> bool {
-        let ranges = &self.0[usize::from(Network::single(address).is_ipv4())];
+        self.0.iter().any(|ranges| Self::is_in(ranges, address))
+    }
+
+    /// As [`Network::holds`].
+    #[inline]
+    pub fn holds(&self, address: Address, spelling: &[u8]) -> bool {
+        let [ipv6, ipv4] = &self.0;
+        Self::is_in(ipv4, address) || Self::is_in(ipv6, address) && spelling.contains(&b':')
+    }
+
+    #[inline]
+    fn is_in(ranges: &[(Address, Address)], address: Address) -> bool {
         let index = ranges.partition_point(|&(_, last)| last < address);
         ranges.get(index).is_some_and(|&(first, _)| first <= address)
     }

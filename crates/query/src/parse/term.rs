@@ -273,7 +273,7 @@ fn contains(cursor: &mut Cursor<'_>, field: Option<&FieldPath>, subject: Subject
     let test = if let Some((regex, length)) = regex_ahead(cursor)? {
         let span = cursor.at..cursor.at + length;
         cursor.at = span.end;
-        if !looks_like_regex(&regex) {
+        if !looks_like_regex(&regex) && cursor.text[span.clone()].ends_with('/') {
             cursor.refuse(ambiguity::of_slashes(cursor, span.clone()));
         }
         cursor.regexes += 1;

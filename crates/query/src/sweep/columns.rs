@@ -35,6 +35,10 @@ impl Columns {
         !self.chosen.is_empty()
     }
 
+    pub fn are_numbered(&self) -> bool {
+        self.chosen.iter().any(|(name, _)| name.parse::<usize>().is_ok())
+    }
+
     pub fn is_chosen(&self, path: &str) -> bool {
         self.chosen.iter().any(|(name, _)| is_named(path, name))
     }

@@ -67,6 +67,10 @@ struct Reader<'a> {
     separator: Option<char>,
     /// Empty at the start, and after an empty line or a comment.
     previous: &'a str,
+    /// A heading such as `Domains` has come since the table's header.
+    is_under_heading: bool,
+    /// The lines since the last gap began with one that is no row of the table.
+    is_past_rows: bool,
 }
 
 impl<'a> Reader<'a> {
@@ -85,6 +89,8 @@ impl<'a> Reader<'a> {
             table: None,
             separator,
             previous: "",
+            is_under_heading: false,
+            is_past_rows: false,
         }
     }
 
@@ -115,6 +121,8 @@ impl<'a> Reader<'a> {
             // A heading such as `Domains` leaves the columns as they are.
             if open.is_none() || table.width() > 1 || columns.is_chosen(line.trim_matches(['#', ' ', '"'])) {
                 self.begin_table(table);
+            } else {
+                self.is_under_heading = true;
             }
             return Ok(length);
         }
@@ -126,7 +134,7 @@ impl<'a> Reader<'a> {
                     && !line.starts_with("# ")
                 {
                     self.previous = line;
-                    return table.add_row(&row, &mut self.builder).map(|()| row.text.len());
+                    return table.add_row(&row, false, &mut self.builder).map(|()| row.text.len());
                 }
                 table.add_comment(whole_line, &mut self.builder);
             }
@@ -138,18 +146,27 @@ impl<'a> Reader<'a> {
             self.builder.note_unsearched_in(REMARKS, line);
             return Ok(length);
         }
-        if self.table.is_none() && self.separator.is_some() && self.builder.columns.are_chosen() {
-            self.table = self.readers.untitled(whole_line).filter(|_| line.contains([',', ';', '\t']));
+        let columns = &self.builder.columns;
+        if self.table.is_none()
+            && (columns.are_chosen() && self.separator.is_some() && line.contains([',', ';', '\t'])
+                || columns.are_numbered() && line.contains('|') && (next.contains('|') || next.is_empty()))
+        {
+            self.table = self.readers.untitled(whole_line);
         }
         // A row may lack its last cells, but one of another width after a gap is more likely something else.
         let is_row = |table: &Table, width| {
             !is_verbatim(line) && (width == table.width() || !previous.is_empty() || table.width() == 0)
         };
-        if let Some(table) = &self.table
-            && let Some(row) = self.readers.row(table, text)
-            && (self.builder.columns.are_chosen() || is_row(table, row.cells.len()))
-        {
-            return table.add_row(&row, &mut self.builder).map(|()| row.text.len());
+        if let Some(table) = &self.table {
+            let row = self.readers.row(table, text);
+            let fits = row.as_ref().is_some_and(|row| is_row(table, row.cells.len()));
+            if previous.is_empty() {
+                self.is_past_rows = !fits;
+            }
+            if let Some(row) = row.filter(|_| fits || self.builder.columns.are_chosen()) {
+                let is_stray = !fits || self.is_past_rows || self.is_under_heading;
+                return table.add_row(&row, is_stray, &mut self.builder).map(|()| row.text.len());
+            }
         }
         if !json::read_fragment(line, &mut self.builder)? {
             self.add_free_text(previous, line, next.trim())?;
@@ -159,6 +176,7 @@ impl<'a> Reader<'a> {
 
     fn begin_table(&mut self, table: Table) {
         table.add_header(&mut self.builder);
+        (self.is_under_heading, self.is_past_rows) = (false, false);
         // Under one title, commas part nothing.
         self.separator = self.separator.filter(|_| table.width() > 1);
         self.table = Some(table).filter(|table| table.width() > 1);

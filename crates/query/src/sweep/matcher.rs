@@ -146,7 +146,7 @@ impl Finder {
         find_addresses(record.text(), |sighting| {
             for network in self.prefixes.iter().map(|&prefix| Network::new(sighting.address, prefix)) {
                 if self.known_networks.may_have(key_of_network(network))
-                    && network.contains(sighting.address)
+                    && network.holds(sighting.address, &record.text()[sighting.span.clone()])
                     && sighting.counts_in(record)
                 {
                     found.extend(self.chain(self.networks.get(&network).copied().unwrap_or(NONE)));

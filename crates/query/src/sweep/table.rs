@@ -25,6 +25,8 @@ pub(super) struct Table {
     /// Of [`DELIMITERS`].
     delimiter: usize,
     titles: Vec<Title>,
+    /// The bar that starts each row of a Markdown table opens no column.
+    has_frame: bool,
     /// Earlier tables, of which this one and its header may be just more rows.
     rivals: Vec<Table>,
 }
@@ -105,7 +107,7 @@ impl Readers {
         let has_chosen = cells.iter().any(|it| columns.is_chosen(it) && it.parse::<usize>().is_err());
         let is_sure = is_expected || cells.iter().filter(|it| is_known(it)).count() > 1;
         let title = |text: &String| Title { role: Role::of(text), end: End::of(text), text: text.clone() };
-        let table = Table { delimiter, titles: cells.iter().map(title).collect(), rivals: Vec::new() };
+        let table = Table { titles: cells.iter().map(title).collect(), ..Table::untitled(delimiter, &cells) };
         let has_end = |end| table.titles.iter().any(|it| it.end.is_some_and(|(it, _)| it == end));
         let is_header = is_sure && table.titles.iter().any(|it| it.role == Role::Listed)
             || has_end(End::First) && has_end(End::Last);
@@ -114,7 +116,7 @@ impl Readers {
 
     /// The table that the line would be the first row of. Its columns have only numbers.
     pub fn untitled(&mut self, line: &str) -> Option<Table> {
-        self.widest(line).map(|(delimiter, _)| Table { delimiter, titles: Vec::new(), rivals: Vec::new() })
+        self.widest(line).map(|(delimiter, cells)| Table::untitled(delimiter, &cells))
     }
 
     /// The row that starts the text. A line of one cell is something else.
@@ -162,6 +164,11 @@ impl Title {
 }
 
 impl Table {
+    fn untitled(delimiter: usize, first_row: &[String]) -> Self {
+        let has_frame = DELIMITERS[delimiter] == b'|' && first_row.first().is_some_and(String::is_empty);
+        Self { delimiter, titles: Vec::new(), has_frame, rivals: Vec::new() }
+    }
+
     pub fn width(&self) -> usize {
         self.titles.len()
     }
@@ -179,11 +186,9 @@ impl Table {
         })
     }
 
-    /// From 1. The bar that starts each row of a Markdown table opens no column.
+    /// From 1.
     fn number(&self, at: usize) -> String {
-        let has_frame =
-            DELIMITERS[self.delimiter] == b'|' && self.titles.first().is_some_and(|it| it.text.is_empty());
-        (at + usize::from(!has_frame)).to_string()
+        (at + usize::from(!self.has_frame)).to_string()
     }
 
     fn is_chosen(&self, at: usize, columns: &Columns) -> bool {
@@ -266,7 +271,8 @@ impl Table {
         if self.titles.is_empty() { 0 } else { width.saturating_sub(self.width()) }
     }
 
-    pub fn add_row(&self, Row { cells, text, .. }: &Row<'_>, builder: &mut Builder) -> Added {
+    /// No cell is left out of a row that `is_stray`, for it may be no row of this table.
+    pub fn add_row(&self, Row { cells, text, .. }: &Row<'_>, is_stray: bool, builder: &mut Builder) -> Added {
         let (mut ends, mut taken) = (Ends::default(), Vec::new());
         let (surplus, mut reach) = (self.surplus(cells.len()), 0);
         // Only a row that gives a chosen cell may have others left out.
@@ -280,7 +286,7 @@ impl Table {
                 // Nothing can have moved an indicator that comes first.
                 reach = if at == 0 && has_shape(cell) { 0 } else { at + surplus + 1 };
                 Role::Listed
-            } else if at < reach {
+            } else if at < reach || is_stray {
                 Role::Other
             } else {
                 if surplus > 0 {

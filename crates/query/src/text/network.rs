@@ -42,6 +42,21 @@ impl Network {
         Some(Self::new(parse_address(address.as_bytes())?, prefix))
     }
 
+    /// For every IPv6 spelling of an IPv4 address, as a whole value or within one.
+    pub(crate) fn regex_of_mapped(whole: bool) -> String {
+        let (zero, group, octet) = ("0{1,4}", "[0-9a-f]{1,4}", "(?:25[0-5]|2[0-4][0-9]|1?[0-9]{1,2})");
+        let head = format!("(?:(?:{zero}:){{5}}|(?:(?:{zero}:){{1,4}}|:):(?:{zero}:){{0,4}})ffff:");
+        let dotted = format!(r"{head}{octet}(?:\.{octet}){{3}}");
+        let hex = format!("(?:{head}{group}:{group}|(?:{zero}:){{5}}ffff:(?::|:{group}|{group}::))");
+        if whole {
+            return format!(r"(?i)^(?:{dotted}|{hex})(?:%[0-9a-z._~{{}}-]+)?$");
+        }
+        // A colon or a dot ends an address only if no further group or octet lies beyond it.
+        let before = "(?:(?:^|[^0-9a-z:]):?|[g-z][0-9a-f]*:)";
+        let after = r"(?:[:.]?$|[^0-9a-z:.]|\.[^0-9]|:(?:[^0-9a-z:]|[0-9a-f]*[g-z]|[0-9a-f]{5}))";
+        format!("(?i){before}(?:{dotted}(?:$|[^0-9a-z])|{hex}{after})")
+    }
+
     pub fn first(self) -> Address {
         self.first
     }
@@ -63,10 +78,16 @@ impl Network {
         self.first >> 32 == IPV4_BASE >> 32
     }
 
-    /// IPv4 is kept within the numbers of IPv6, but is in none of its networks.
+    /// By number alone. IPv4 is kept within the numbers of IPv6.
     #[inline]
     pub fn contains(self, address: Address) -> bool {
-        address & !host_bits(self.prefix) == self.first && self.is_ipv4() == Self::single(address).is_ipv4()
+        address & !host_bits(self.prefix) == self.first
+    }
+
+    /// An IPv6 network holds an IPv4 address only where that is spelt as IPv6.
+    #[inline]
+    pub fn holds(self, address: Address, spelling: &[u8]) -> bool {
+        self.contains(address) && (self.is_ipv4() || spelling.contains(&b':'))
     }
 }
 

@@ -180,4 +180,5 @@ fn a_path_does_not_swallow_the_terms_up_to_the_next_slash() {
     }
     check(r"/user=\w+ action=login/", &["user=ann action=login"], &[]);
     check("/file not found/ /a[ ]OR[ ]b/", &["file not found: a OR b"], &[]);
+    check("/failure user=root/i", &["Failure user=root"], &[]);
 }

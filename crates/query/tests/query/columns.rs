@@ -189,3 +189,27 @@ fn each_value_of_a_chosen_column_is_searched_for_or_reported() {
     assert!(lost.is_empty(), "{}", lost.join("\n"));
     assert!(searched > 14_000, "{searched}");
 }
+
+#[test]
+fn chosen_columns_cut_no_entry_below_their_table() {
+    let table = "id,indicator,source\n1,10.1.2.3,blog.example\n\n";
+    for rest in [
+        "evil.example, a.example",
+        "a.example, b.example\nevil.example, c.example, d.example",
+        "a.example\nevil.example, b.example",
+        "Domains\nevil.example, c2 server",
+        "Domains\n\nevil.example, a.example, b.example",
+    ] {
+        let list = read(&[table, rest].concat(), &["indicator"]).unwrap();
+        assert!(entries(&list).contains(&"evil.example"), "{rest}");
+    }
+    let list = read(&[table, "2,10.1.2.4,blog.example\n3,10.1.2.5"].concat(), &["indicator"]).unwrap();
+    assert_eq!((entries(&list), &list.unsearched), (vec!["10.1.2.3", "10.1.2.4", "10.1.2.5"], &None));
+}
+
+#[test]
+fn a_column_between_bars_can_be_chosen_by_number() {
+    for list in ["user|id\nKEY|7", "\"user\"|\"id\"\n\"KEY\"|\"7\"", "| who | id |\n|---|---|\n| KEY | 7 |"] {
+        assert!(entries(&read(list, &["1"]).unwrap()).contains(&KEY), "{list}");
+    }
+}

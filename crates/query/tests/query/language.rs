@@ -253,3 +253,18 @@ fn an_ipv6_network_holds_no_plain_ipv4_address() {
     check("ip in (::/0, 10.0.0.0/8)", &["ip=10.1.2.3", "ip=2001:db8::1"], &ipv4);
     check("ip=::ffff:0:0/96", &["ip=::ffff:203.0.113.9"], &ipv4);
 }
+
+#[test]
+fn a_mapped_address_is_in_just_the_ipv6_networks_that_cover_it() {
+    let mapped =
+        ["ip=::ffff:10.1.2.3", "ip=::FFFF:a01:203", "ip=0:0:0:0:0:ffff:a01:203", "ip=0:0:0:0:0:ffff::1"];
+    let others = ["ip=::ffff:1:2:3", "ip=::ffff:0:10.1.2.3", "ip=1::ffff:1:2", "ip=::ffff:1", "ip=10.1.2.3"];
+    for query in ["ip=::ffff:0:0/96", "::ffff:0:0/96"] {
+        check(query, &mapped, &others);
+    }
+    check("ip=::ffff:0:0/96", &[], &[r#"{"ip":"::ffff:10.1.2.3, 203.0.113.9"}"#, "ip=::ffff:1.2.3.256"]);
+    check("::ffff:0:0/96", &["src:0:0:0:0:0:ffff:a01:203: refused", "to [::ffff:10.1.2.3]:443"], &[]);
+    for query in ["ip=::/0", "::/8", "ip in (::/8, 192.0.2.0/24)"] {
+        check(query, &mapped, &["ip=10.1.2.3"]);
+    }
+}

@@ -165,10 +165,12 @@ fn passes(test: &Test, text: &[u8]) -> bool {
             places.iter().any(|&at| allows(pattern.end, text.get(at), text[..at].last()))
         }
         Test::Regex(regex) => compiled(regex).is_match(text),
-        Test::Network { network, whole: true } => parse_address(text).is_some_and(|it| network.contains(it)),
+        Test::Network { network, whole: true } => {
+            parse_address(text).is_some_and(|it| network.holds(it, text))
+        }
         Test::Network { network, whole: false } => {
             let mut found = false;
-            find_addresses(text, |it| found |= network.contains(it.address));
+            find_addresses(text, |it| found |= network.holds(it.address, &text[it.span]));
             found
         }
         Test::Domain(name) => {
