@@ -99,14 +99,14 @@ pub(crate) fn head(stored: &mut dyn Read) -> Vec<u8> {
     head
 }
 
-/// Where the first run of so many zeros begins that lies beyond `from`, and has more bytes after it.
-pub(super) fn first_hole(text: &mut dyn Read, from: u64, least: usize) -> Option<u64> {
+/// Where the first run of so many zeros begins that lies beyond `from`, and has more bytes after it from a place that `fits`.
+pub(super) fn first_hole(text: &mut dyn Read, from: u64, least: usize, fits: fn(u64) -> bool) -> Option<u64> {
     let (mut buffer, mut zeros, mut start) = (vec![0; READ_BYTES], 0, from);
     let _ = io::copy(&mut text.take(from), &mut io::sink());
     while let Ok(length @ 1..) = text.read(&mut buffer) {
         if zeros > 0 || buffer[..length].contains(&0) {
             for (at, &byte) in (start..).zip(&buffer[..length]) {
-                if byte != 0 && zeros >= least {
+                if byte != 0 && zeros >= least && fits(at) {
                     return Some(at - zeros as u64);
                 }
                 zeros = if byte == 0 { zeros + 1 } else { 0 };

@@ -194,3 +194,26 @@ async fn a_stack_trace_that_a_transfer_was_cut_in_is_shown_once_when_it_is_resum
     let count = scene.spoor.answers(&scene.logs).await.count;
     assert_eq!((count, scene.spoor.alerts().await.len()), (Some(90), 30));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn objects_of_two_hosts_that_say_the_same_both_alert() {
+    let text = |lines| sparse(0..lines, 1).into_bytes();
+    let cases = [
+        (("d/web1.parquet", parquet(0..5).0), ("d/web2.parquet", parquet(0..30).0), false, 35),
+        (("web1/cron.log", text(8)), ("db7/jobs.log", text(30)), true, 38),
+        (("web1/a.log", text(8)), ("web2/a.log.gz", gzip(&sparse(0..8, 1))), false, 16),
+        (("web.1.log", text(1)), ("web.2.log", text(1)), false, 2),
+    ];
+    for (first, second, is_deleted, alerts) in cases {
+        let mut scene = Scene::bucket(true).await;
+        scene.put(first.0, first.1).await;
+        scene.rest().await;
+        if is_deleted {
+            scene.delete(first.0).await;
+            scene.rest().await;
+        }
+        scene.put(second.0, second.1).await;
+        scene.rest().await;
+        assert_eq!(scene.spoor.alerts().await.len(), alerts, "{}", second.0);
+    }
+}

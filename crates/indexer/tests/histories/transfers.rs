@@ -20,7 +20,7 @@ async fn the_holes_of_a_compressed_download_are_never_inflated() {
         let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::none());
         std::io::Write::write_all(&mut encoder, text.as_bytes()).unwrap();
         let packed = encoder.finish().unwrap();
-        let cuts = [0, 1_000_000, 1_002_000, packed.len()];
+        let cuts = [0, 1_000_000, 245 << 12, packed.len()];
         for part in order {
             scene.write_at("x.gz.Zk41", cuts[part], &packed[cuts[part]..cuts[part + 1]]).await;
             if stalls { scene.rest().await } else { scene.look().await }
@@ -171,4 +171,14 @@ async fn the_result_of_a_transfer_does_not_depend_on_its_name_or_on_when_it_is_s
     for seed in 0..std::env::var("SPOOR_TRANSFER_SEEDS").map_or(30, |it| it.parse().unwrap()) {
         transfer_at_random(seed).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_is_compressed_to_zeros_is_no_hole() {
+    let (mut scene, packed) =
+        (Scene::directory().await, gzip(&("\0".repeat(3_000_000) + &sparse(0..100, 1))));
+    assert!(packed.windows(512).any(|it| it == [0; 512]));
+    scene.put("app.log.2.gz", &packed[..packed.len() - 8]).await;
+    scene.rest().await;
+    assert_eq!(scene.spoor.alerts().await.len(), 100);
 }

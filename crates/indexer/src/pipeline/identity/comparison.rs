@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use spoor_alerts::Lineage;
 use spoor_catalog::{FileEntry, FileOutcome, Mark, Original, Share};
-use spoor_model::rotation::{earlier_keys, follows, split, uncompressed};
+use spoor_model::rotation::{earlier_keys, follows, generation, split, uncompressed};
 use spoor_model::{BlockInfo, FIRST_ASIDE, Overwrites, Reading, SourceId, TimeRange, Timestamp};
 use spoor_store::ReadError;
 
@@ -376,6 +376,20 @@ impl Comparison<'_> {
         for at in 0..self.found.entries.len() {
             let (earlier, key) = (&self.found.entries[at], &*self.file.key);
             let relation = self.relation(earlier);
+            if self.file.stat.is_none() && !relation.is_near() && !relation.has_draft {
+                // A move makes the new object before the old one goes.
+                let went_before = !relation.is_namesake
+                    && earlier.entry.facts.gone
+                    && !earlier.entry.is_displaced()
+                    && !self.context.node.sightings.contain((&self.file.key, earlier.entry.file.id));
+                let has_its_name = uncompressed(split(key).1) == uncompressed(split(&earlier.name).1);
+                if went_before
+                    || (has_its_name && self.may_share_start(earlier) && self.holder_of(at).await?.is_some())
+                {
+                    self.found.entries[at].is_stranger = true;
+                    continue;
+                }
+            }
             if relation.is_same_folder
                 || relation.is_same_inode
                 || relation.has_draft
@@ -500,6 +514,8 @@ impl Comparison<'_> {
             let is_rotated = earlier.whole == Some(text.bytes)
                 && !times.is_empty()
                 && relation.follows
+                // `web.1.log` and `web.2.log` may be two servers.
+                && (generation(&self.file.key).is_some() || earlier_keys(earlier.first_name()).is_empty())
                 && !self.subject.is_old
                 && !was_written_after(&other, &self.file);
             let copying = match pair.copying(times, is_younger || is_rewritten) {

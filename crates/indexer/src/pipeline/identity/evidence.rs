@@ -34,7 +34,7 @@ impl Relation {
         let names = || earlier.links().iter().map(String::as_str).chain([name]);
         let has_draft = is_draft_of(name, key) || is_draft_of(key, name);
         if earlier.is_stranger {
-            return Self::default();
+            return Self { is_same_folder: split(key).0 == split(name).0, ..Self::default() };
         }
         Self {
             has_draft,

@@ -1,7 +1,7 @@
 //! A new file may be several others joined, as by `cat` or by a table's compaction.
 //!
 //! Its parts must be gone, or it could be a second log that says the same. But a table keeps the files that it has compacted for
-//! days, so a Parquet file is a copy if a larger one in its folder has all its rows.
+//! days, so a Parquet file is a copy once a new one in its folder is made of it and others.
 
 use std::ops::Bound;
 
@@ -39,7 +39,9 @@ impl Comparison<'_> {
 
     /// The file that it has been compacted into.
     pub(super) async fn find_whole(&self) -> Result<Option<Original>, ReadError> {
-        for (at, earlier) in self.found.entries.iter().enumerate().filter(|_| self.log.is_none()) {
+        let was_taken = self.subject.own.is_some_and(|own| own.facts.duplicate_of.is_some());
+        for (at, earlier) in self.found.entries.iter().enumerate().filter(|_| was_taken && self.log.is_none())
+        {
             if self.is_of_its_table(earlier)
                 && let Some(whole) = self.holder_of(at).await?
             {
@@ -87,6 +89,7 @@ impl Comparison<'_> {
         self.search.add_own(&mut self.found, entries);
         self.found.entries.extend(self.found.present.extract_if(.., |it| may_be_part(&it.entry)));
         self.find_old_versions().await?;
+        let mut parts = Vec::new();
         for at in (0..self.found.entries.len()).rev() {
             let earlier = &self.found.entries[at];
             let may_stay = self.is_parquet && self.relation(earlier).is_same_folder;
@@ -103,11 +106,14 @@ impl Comparison<'_> {
                     .map(|it| survey.take(&it)),
                 false => RecordSum::of_entry(&earlier.entry).and_then(|sum| survey.take_run(taken, sum)),
             };
-            if let Some(numbers) = numbers {
-                self.plan.taken.extend(numbers);
-                self.plan.marks.push(survey.mark);
-                self.give(at, Gift::Matches(Share::Lines { taken, rest: None }));
-            }
+            parts.extend(numbers.map(|numbers| (at, taken, numbers)));
+        }
+        // One with lines of its own may be another host's.
+        parts.retain(|_| !survey.has_free_records());
+        for (at, taken, numbers) in parts {
+            self.plan.taken.extend(numbers);
+            self.plan.marks.push(survey.mark);
+            self.give(at, Gift::Matches(Share::Lines { taken, rest: None }));
         }
         self.plan.taken.sort_unstable();
         Ok(())

@@ -21,6 +21,7 @@ use crate::pipeline::marks::{HEAD_BYTES, first_hole};
 const PATIENCES_OF_A_BUSY_FILE: u32 = 3;
 /// Compressed data has short runs of zeros of its own.
 const PACKED_HOLE_BYTES_MIN: usize = 512;
+const PAGE_BYTES: u64 = 4 << 10;
 /// More than the line ends and brackets after a text's last record.
 const CLOSING_BYTES: u64 = 64;
 
@@ -72,8 +73,15 @@ impl Comparison<'_> {
             _ if !self.may_wait() => None,
             Some(hole) => Some(hole),
             None if self.is_emptied().await? => None,
-            None if self.plan.head.is_empty() => self.first_packed_hole().await?,
-            None => self.read_text(move |text| first_hole(text, from, spoor_records::FILL_BYTES_MIN)).await?,
+            None if self.plan.head.is_empty() => self.first_packed_hole(|_| true).await?,
+            None if !self.is_plain().await? => match self.first_packed_hole(|_| true).await? {
+                Some(hole) if self.is_broken_off().await? => Some(hole),
+                _ => None,
+            },
+            None => {
+                self.read_text(move |text| first_hole(text, from, spoor_records::FILL_BYTES_MIN, |_| true))
+                    .await?
+            }
         };
         Ok(hole.is_some_and(|hole| self.is_recent(("hole", hole), 1) || self.is_young()))
     }
@@ -95,14 +103,23 @@ impl Comparison<'_> {
     }
 
     /// One at the end counts, since some downloads are made at full size.
-    async fn first_packed_hole(&self) -> Result<Option<u64>, ReadError> {
-        self.read_stored(|stored| first_hole(&mut stored.chain(&[1][..]), 0, PACKED_HOLE_BYTES_MIN)).await
+    async fn first_packed_hole(&self, fits: fn(u64) -> bool) -> Result<Option<u64>, ReadError> {
+        let padding = self.file.version.size.next_multiple_of(PAGE_BYTES) - self.file.version.size;
+        let size = self.file.version.size;
+        let find = move |stored: &mut dyn Read| {
+            let mut padded = stored.chain(std::io::repeat(0).take(padding)).chain(&[1][..]);
+            first_hole(&mut padded, 0, PACKED_HOLE_BYTES_MIN, fits)
+                .filter(|at| at + PACKED_HOLE_BYTES_MIN as u64 <= size)
+        };
+        self.read_stored(find).await
     }
 
+    /// Deflate writes a long run of one byte as zeros too. A hole ends where a page does, or the file, but for the odd zero
+    /// that the next part starts with.
     pub(super) async fn end_at_packed_hole(&mut self) -> Result<(), ReadError> {
         if self.file.stat.is_some()
             && !self.is_plain().await?
-            && let Some(hole) = self.first_packed_hole().await?
+            && let Some(hole) = self.first_packed_hole(|end| end % PAGE_BYTES < 3).await?
             && self.is_broken_off().await?
         {
             (self.file.readable_bytes, self.plan.readable_bytes) = (Some(hole), Some(hole));
@@ -153,6 +170,10 @@ impl Comparison<'_> {
         let Some(stat) = self.file.stat.as_ref().filter(|_| self.may_wait()) else {
             // An object is moved by a copy, and then a deletion.
             let may_be_moved = |it: &Earlier| it.whole.is_some() && !it.seems_gone() && it.entry.is_listed();
+            let sightings = &self.context.node.sightings;
+            others()
+                .filter(|it| may_be_moved(it))
+                .for_each(|it| _ = sightings.note((&self.file.key, it.entry.file.id)));
             return self.may_wait() && self.log.is_none() && others().any(may_be_moved);
         };
         // Two live logs can say the same for ever, but a text that has stood still runs out.
