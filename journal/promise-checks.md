@@ -517,3 +517,31 @@ Run by a model that had written none of the product, three at once on an otherwi
 All the violations follow from one answer. A limit had cut it just after a retention was made longer, and the range that it named as left out began at the old
 bound. Gaps older than the last line shown were dropped, while that range came from the segments alone. It now includes them
 (`the_range_that_a_limit_leaves_out_includes_the_gaps_in_it`). Its other plans were not run.
+
+## With the strict judge, for 0.4.0
+
+Run once each, three at a time, by a model that had written none of the product, with [the strict judge](strict-promise-check.md). Others loaded the 32 cores to between 40 and 290, and no limit was changed for that.
+The programs were replaced during `storm` and `stops`, so nodes that restarted after that ran 4c200db0. `peers` and the second `store` had `--replacing` for five sources.
+
+| Commit | Run | Seed | Checks | Violations |
+|---|---|--:|--:|---|
+| 51c1bb43 | `kills` | 9301 | 94,332 | 0 |
+| 51c1bb43 | `store` | 9302 | 331,448 | 1 line doubled by an export's skipped version, 1 T |
+| 51c1bb43 | extension, `kills` | 9303 | 228,457 | 468 IDs changed by the restore |
+| 5c432d3e | `storm` | 9401 | 280,306 | 27 H |
+| 4c200db0 | `peers` | 9402 | 269,539 | 12 H, 5 P, 51 J, 154 T |
+| 5c432d3e | `void` | 9403 | 120,663 | 9 H |
+| 5c432d3e | extension, `kills` | 9404 | 418,246 | 64 R |
+| 5c432d3e | `hangs` | 9405 | 294,842 | 26 H, 54 T |
+| 5c432d3e | `store` | 9406 | 208,258 | 13 H, 14 T |
+| 5c432d3e | `refusals` | 9407 | 150,576 | 14 H |
+| 5c432d3e | `stops` | 9408 | 358,045 | 43 H |
+| 5c432d3e | extension, `rolling` | 9409 | 406,203 | 46 R |
+
+| | Whose | Cause |
+|---|---|---|
+| H | System, since 422dbaf7 | A new line of a rewritten file is historical, and does not page, if it is dated before any bound that its source's retention has had. A script repeats it, and passes on 51c1bb43 |
+| R | System, known | After a restore an alert has another ID if, since the backup, its file was begun and renamed, or its key was written more than once |
+| P | System | A file that had failed, having been deleted unread, was listed as pending again for up to 40 s. Seen once, and not traced |
+| J | Judge | The true gap of a file that was overwritten just after its retention was made longer |
+| T | Not settled | Time limits: slow answers, indexing and commits. In `peers`, 27 are from a leader that changed while a follower could not be called, and one from a retention that was not seen in force within 120 s. In `hangs` the lag also grew between faults, and the slow answers that were looked at used under 3 s of CPU. That points to the load, but only a quiet machine can tell |

@@ -26,8 +26,17 @@ Retention under the default needs one allowance, which P21 states: the expired l
 The last gave two violations in an `outage` run of 51c1bb43. A sweep ran for 202 s, across four bounds. Under the first it seemed to show a later version of one file, and so
 to mix two commits. The judge then owed that version to the next sweep. Under the second bound, which had been acknowledged 44 s before, both answers are right.
 
-The first strict judge was wrong too, with 1,965 violations in two runs. It wanted an overwritten file's gap to cover lines that had expired, and took the alert of one text of a name for another's.
+The first strict judge was wrong too, with nearly 2,000 violations in two runs. It wanted an overwritten file's gap to cover lines that had expired, and took the alert of one text of a name for another's.
 
 ## Can it fail?
 
 The extension's judge had no proof. `newer_tamper.py` makes 47 changes to a record with a restore, and it caught all.
+The main judge has nine more changes, 63 in all, and caught each on one of two records. Three were missed at first, since they looked for a complete answer of a source that now has gaps; they were rewritten.
+The other 60 were not tried again after the two corrections below.
+
+## Later corrections
+
+The first runs of the fixes showed two more mistakes. A listing within 30 s of a denial was not taken as proof that an overwritten file had failed (27 violations).
+And the gap of a file that grew, and was overwritten before that was read, had to cover the unread lines too (10). Both records were judged again, not run again.
+
+One is left. A file that is overwritten after a retention was made longer, and before it is read again, is rightly a gap for some seconds. The judge calls that blaming a sound file.
