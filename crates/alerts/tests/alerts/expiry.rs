@@ -161,3 +161,19 @@ async fn an_alert_from_a_fast_clock_keeps_no_later_one_from_expiring() {
     seconds(HOUR).await;
     assert_eq!(files_listed(&node).await, ["misdated", "young"]);
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: a restore or a move dates alerts' objects anew, so they stay for one more retention"]
+async fn known_issue_restore_restarts_the_retention_of_alerts() {
+    let cluster = Cluster::with_one_clock(8);
+    let node = cluster.start("a").await;
+    node.add_rules([word_rule("evil")]).await;
+    node.land("a.log", "evil").await;
+    cluster.skip_ahead(40.0 * DAY);
+    let source = node.catalog.latest().source_named("logs").unwrap().source.id;
+    let object = node.catalog.ledger().file(source, "a.log").await.unwrap().unwrap().alerts[0];
+    cluster.damage(&object.key(ObjectKind::Alerts), Some).await;
+    node.keep_alerts_for(Some(30)).await;
+    seconds(HOUR).await;
+    assert_eq!(files_listed(&node).await.len(), 0);
+}

@@ -49,7 +49,7 @@ impl Site {
 
 impl User {
     /// The first source's, once everything has been listed afresh.
-    async fn settled(&self) -> Value {
+    pub async fn settled(&self) -> Value {
         self.cluster.wait_until_indexed().await.unwrap();
         self.cluster.client(0).status().await.unwrap()["sources"][0].take()
     }
@@ -272,21 +272,7 @@ async fn reindexing_clears_an_erased_line_from_the_index_area_though_other_sourc
     let mut user = User::new().await;
     user.cluster.setup.node_args.push("--retired-grace=1s".into());
     user.cluster.restart().await.unwrap();
-    // Copies are compressed, so each frame that an object may hold is unpacked.
-    let holders = || {
-        let holds = |path: &std::path::PathBuf| {
-            let bytes = std::fs::read(path).unwrap_or_default();
-            let frames = (0..bytes.len()).filter(|at| bytes[*at..].starts_with(&[0x28, 0xb5, 0x2f, 0xfd]));
-            let unpack = |at: usize| {
-                let mut text = Vec::new();
-                let _ = zstd::Decoder::new(&bytes[at..]).unwrap().single_frame().read_to_end(&mut text);
-                text
-            };
-            frames.map(unpack).chain([bytes.clone()]).any(|it| it.windows(7).any(|it| it == b"hunter2"))
-        };
-        let paths = walkdir::WalkDir::new(user.path("index")).into_iter().flatten().map(|it| it.into_path());
-        paths.filter(holds).count()
-    };
+    let holders = || holders_of_the_secret(&user);
     let day = |day: u32, text: &str| line(format!("2026-03-{day:02}T10:00:00Z").parse().unwrap(), text);
     let log = |secret: &str| day(1, "a") + &day(2, "b") + secret + &day(4, "c");
     for number in 0..40 {
@@ -410,4 +396,50 @@ async fn a_file_that_waits_in_a_new_version_is_listed_once() {
     eventually("the new version to be found", waits).await;
     let rows = site.user.json(&["files"]).await;
     assert!(rows.len() == 1 && rows[0]["state"] == "pending", "{rows:?}");
+}
+
+/// Copies are compressed, so each frame that an object may hold is unpacked.
+fn holders_of_the_secret(user: &User) -> usize {
+    let holds = |path: &std::path::PathBuf| {
+        let bytes = std::fs::read(path).unwrap_or_default();
+        let frames = (0..bytes.len()).filter(|at| bytes[*at..].starts_with(&[0x28, 0xb5, 0x2f, 0xfd]));
+        let unpack = |at: usize| {
+            let mut text = Vec::new();
+            let _ = zstd::Decoder::new(&bytes[at..]).unwrap().single_frame().read_to_end(&mut text);
+            text
+        };
+        frames.map(unpack).chain([bytes.clone()]).any(|it| it.windows(7).any(|it| it == b"hunter2"))
+    };
+    let paths = walkdir::WalkDir::new(user.path("index")).into_iter().flatten().map(|it| it.into_path());
+    paths.filter(holds).count()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: an erased line's bytes stay in the copy of lines that were trimmed off earlier"]
+async fn known_issue_erased_line_stays_in_an_earlier_rest() {
+    let mut user = User::new().await;
+    user.cluster.setup.node_args.push("--retired-grace=1s".into());
+    user.cluster.restart().await.unwrap();
+    let day = |day: u32, text: &str| line(format!("2026-03-{day:02}T10:00:00Z").parse().unwrap(), text);
+    let (old, new, secret) = (day(1, "a") + &day(2, "b"), day(20, "c") + &day(21, "d"), day(22, "hunter2"));
+    user.land("app.log", format!("{old}{new}{secret}")).await;
+    user.land("app.log", format!("{new}{secret}")).await;
+    std::fs::rename(user.path("logs/app.log"), user.path("logs/app.log.1")).unwrap();
+    user.settled().await;
+    user.land("app.log.1", new).await;
+    user.ok(&["source", "dismiss", "logs", "app.log.1"]).await;
+    user.ok(&["source", "reindex", "logs", "--from=2026-03-19"]).await;
+    eventually("the erasure", async || holders_of_the_secret(&user) == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: indexing again takes older lines for alerted if a later one with their text has"]
+async fn known_issue_reindex_skips_equal_older_lines() {
+    let (user, older) = (User::new().await, "first\nevil\nsecond\nevil\n");
+    user.land("app.log", older).await;
+    user.add_rules("id: evil\nquery: evil").await;
+    user.land("app.log", format!("{older}evil\n")).await;
+    user.ok(&["source", "reindex", "logs"]).await;
+    user.settled().await;
+    assert_eq!(user.json(&["alerts"]).await.len(), 3);
 }

@@ -75,3 +75,14 @@ async fn a_retention_that_takes_much_of_a_source_must_be_confirmed() {
     user.ok(&["source", "set", "logs", "--retention=365d"]).await;
     eventually("the expiry", async || user.search(&["old"]).await.len() == 10).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a longer retention does not bring back a file that was excluded after it was indexed"]
+async fn known_issue_longer_retention_skips_excluded_files() {
+    let user = User::new().await;
+    user.land("old.log", lines("old", [100])).await;
+    user.ok(&["source", "set", "logs", "--exclude=old.log", "--retention=30d", "--yes"]).await;
+    eventually("the expiry", async || user.settled().await["files_indexed"] == 0).await;
+    user.ok(&["source", "set", "logs", "--retention="]).await;
+    assert_finds(&user, 1, "lifted").await;
+}

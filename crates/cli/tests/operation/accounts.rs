@@ -298,3 +298,25 @@ async fn a_profile_takes_a_session_from_minio() {
     cluster.wait_until_indexed().await.unwrap();
     assert_eq!(scan(&cluster, "ne.dle").await, 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a node that cannot open a source still takes its leases and slices"]
+async fn known_issue_node_without_a_sources_profile_makes_answers_partial() {
+    let scratch = tempfile::tempdir().unwrap();
+    let server = Server::start(Args::local(scratch.path().join("store"))).await.unwrap();
+    let setup = Setup { s3_endpoint: Some(server.endpoint()), ..crate::setup(scratch.path()) };
+    let start = async |profile: &str| {
+        let (mut command, file) = (setup.command(), scratch.path().join(profile));
+        std::fs::write(&file, format!("[{profile}]\naws_access_key_id=x\naws_secret_access_key=x\n"))
+            .unwrap();
+        command.env("AWS_SHARED_CREDENTIALS_FILE", file);
+        Node::start_as(command, &setup).await.unwrap()
+    };
+    bucket(&server.endpoint(), "logs").unwrap().put(&"app/a.log".into(), "evil\n".into()).await.unwrap();
+    let mut cluster = Cluster { setup: setup.clone(), nodes: vec![start("logs").await] };
+    cluster.run(&["source", "add", "app", "s3://logs/app", "--profile=logs"]).await.unwrap();
+    cluster.wait_until_indexed().await.unwrap();
+    cluster.nodes.push(start("other").await);
+    cluster.wait_until_joined().await.unwrap();
+    assert_eq!(cluster.client(1).search("evil").await.unwrap().complete_lines().unwrap().len(), 1);
+}

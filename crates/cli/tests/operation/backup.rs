@@ -601,3 +601,25 @@ async fn known_issue_an_object_that_was_overwritten_twice_since_the_backup_alert
     site.start_restored().await;
     assert_eq!(site.delivered(1).await, before);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: after a restore onto copied logs, `status --wait` can return before they are rebuilt"]
+async fn known_issue_wait_after_a_restore_leaves_copied_logs_unbuilt() {
+    let mut site = Site::new(true).await;
+    let (logs, old) = (site.path("logs"), site.path("old"));
+    std::fs::create_dir(&logs).unwrap();
+    for second in 0..30 {
+        let packed = zstd::encode_all(event(second, "login").as_bytes(), 1).unwrap();
+        std::fs::write(format!("{logs}/host{second}x.json.zst"), packed).unwrap();
+    }
+    for line in [&format!("source add app {logs}"), "status --wait", "backup s3://backup-bucket/spoor"] {
+        site.run(line).await;
+    }
+    site.lose_the_index().await;
+    std::fs::rename(&logs, &old).unwrap();
+    assert!(std::process::Command::new("cp").args(["-a", &old, &logs]).status().unwrap().success());
+    site.run("restore s3://backup-bucket/spoor --index s3://index-bucket/restored").await;
+    site.start("s3://index-bucket/restored").await;
+    site.run("status --wait").await;
+    assert_eq!(site.run("search login").await.lines().count(), 30);
+}
