@@ -441,3 +441,10 @@ async fn a_copy_comes_back_with_its_expired_file() {
     bucket(&estate.store.endpoint(), "logs").unwrap().delete(&object_path("t/a")).await.unwrap();
     assert_eq!(user.search(&["*113*"]).await.len(), 2);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_message_after_the_last_of_barred_pairs_does_not_hide_its_value() {
+    let user = crate::user::User::new().await;
+    user.land("a.log", "2026-03-01T10:00:00Z INFO req=17|src=10.0.0.1|user=bob - Password changed\n").await;
+    assert_eq!(user.search(&["user=bob"]).await.len(), 1);
+}

@@ -14,7 +14,7 @@ use futures::future::{BoxFuture, Shared};
 use serde_json::{Value, json};
 use spoor_catalog::{Catalog, RetentionClock};
 use spoor_model::{Environment, Timestamp};
-use spoor_store::{Location, Store};
+use spoor_store::{Cloud, Location, Store};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::source::allowed_settings;
@@ -31,6 +31,7 @@ const SHORT_PATIENCE: Duration = Duration::from_secs(2);
 pub(crate) struct Audit {
     uploads: Uploads,
     source: Arc<OwnSource>,
+    place: Option<Location>,
     catalog: Catalog,
     environment: Environment,
 }
@@ -85,10 +86,12 @@ fn folder_of(index_url: &str) -> String {
 
 impl Audit {
     pub fn start(catalog: Catalog, store: Store, index_url: &str, environment: Environment) -> Self {
+        let place = Location::parse(index_url).ok();
         let source = OwnSource::start(catalog.clone(), folder_of(index_url));
         Self {
             uploads: Uploads::new(store, environment.clone(), source.clone()),
             source,
+            place,
             catalog,
             environment,
         }
@@ -141,10 +144,12 @@ impl Audit {
     /// By a clock that is far behind, a record would be past its retention as it is written.
     fn now(&self) -> Timestamp {
         let (own, agreed) = (self.environment.now(), self.catalog.latest().retention_clock());
-        agreed
-            .map(|clock| clock.time)
-            .filter(|time| time.since(own) > RetentionClock::AHEAD_AT_MOST)
-            .unwrap_or(own)
+        let is_far_ahead = |time: &Timestamp| time.since(own) > RetentionClock::AHEAD_AT_MOST;
+        // The cluster's clock may itself have followed a fast one, so the store's decides.
+        let of_store =
+            || Some(Cloud::of_this_process().time_at(self.place.as_ref()?, &Default::default())?.from);
+        let is_right = |time: &Timestamp| is_far_ahead(time) && of_store().as_ref().is_none_or(is_far_ahead);
+        agreed.map(|clock| clock.time).filter(is_right).unwrap_or(own)
     }
 
     fn head(&self, caller: &Caller) -> Value {
@@ -210,12 +215,15 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_node_whose_clock_is_a_year_slow_dates_its_records_by_the_cluster() {
-        let (audit, _) = audit_under(Faults::default()).await;
+        let (mut audit, _) = audit_under(Faults::default()).await;
         let added_at = audit.environment.now().plus(Duration::from_hours(24 * 365));
         let add =
             Command::AddSource { name: "a".into(), url: "/a".into(), added_at, settings: Default::default() };
         audit.catalog.commit(add).await.unwrap();
         assert_eq!(audit.now(), added_at);
+        // A directory has this machine's clock, so now the cluster's is the odd one out.
+        audit.place = Some(Location::Directory("/".into()));
+        assert!(audit.now() <= audit.environment.now());
     }
 
     #[tokio::test(start_paused = true)]

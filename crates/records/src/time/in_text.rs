@@ -31,11 +31,13 @@ pub(crate) fn in_text(line: &[u8], rules: &TimeRules) -> Option<(usize, Written)
     }
     let further = further_in(line, rules, marked);
     let Some((length, counted)) = first_cell(line, rules) else { return further };
-    // A number just before a date is more likely an ID, and a date that agrees with it may be the finer one.
+    // The number may be an ID, so it beats only a date in running text. One that agrees with it may be the finer one.
     let is_better = |&(index, written): &(usize, Written)| {
         let day_around = counted.minus(DAY)..counted.plus(DAY);
-        let is_beside = line.get(length..index).is_some_and(|it| !it.iter().any(u8::is_ascii_alphanumeric));
-        is_beside
+        let before = line.get(length..index).and_then(|it| it.strip_suffix(b" "));
+        let word =
+            before.and_then(|it| it.rsplit(u8::is_ascii_whitespace).next()).filter(|it| !it.is_empty());
+        !word.is_some_and(|it| it.iter().all(u8::is_ascii_alphabetic) && !is_level(it))
             || !is_labelled(&line[..index])
                 && rules.place(written).value().is_some_and(|it| day_around.contains(&it))
     };

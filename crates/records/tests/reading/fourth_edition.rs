@@ -168,3 +168,14 @@ fn known_issue_batch_is_one_record() {
 fn known_issue_early_line_feed_joins_lines() {
     assert_eq!(read("user=ann\ruser=bob\nuser=eve\r").records.len(), 3);
 }
+
+#[test]
+fn an_id_in_the_first_cell_does_not_beat_a_time_that_the_line_states() {
+    for rest in [
+        " user=bob time=2026-03-01T10:00:00Z a=1",
+        ",bob,2026-03-01T10:00:00Z,x",
+        " INFO 2026-03-01T10:00:00Z bob",
+    ] {
+        assert_eq!(one(&format!("1759064000{rest}")).time, one("2026-03-01T10:00:00Z x").time, "{rest}");
+    }
+}

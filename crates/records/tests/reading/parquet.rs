@@ -156,3 +156,21 @@ fn two_files_in_one_do_not_pass_for_the_first() {
     let joined = [table(r#"{"a":"x"}"#), table(r#"{"a":"y"}"#)].concat();
     assert!(glance(&joined).unwrap_err().to_string().contains("joined"));
 }
+
+#[test]
+fn a_value_in_the_page_index_is_no_seam_between_files() {
+    use ::parquet::data_type::ByteArrayType;
+    let schema = ::parquet::schema::parser::parse_message_type("message m { required binary a (STRING); }");
+    let writer = ::parquet::file::writer::SerializedFileWriter::new(
+        Vec::new(),
+        schema.unwrap().into(),
+        Default::default(),
+    );
+    let mut writer = writer.unwrap();
+    let mut group = writer.next_row_group().unwrap();
+    let mut column = group.next_column().unwrap().unwrap();
+    column.typed::<ByteArrayType>().write_batch(&["zgrab PAR1PAR1".into()], None, None).unwrap();
+    column.close().unwrap();
+    group.close().unwrap();
+    assert!(glance(&writer.into_inner().unwrap()).is_ok());
+}

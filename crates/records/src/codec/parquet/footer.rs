@@ -49,8 +49,13 @@ pub(super) fn read(file: &Spool) -> Result<ParquetMetaData, ReadError> {
 fn has_seam_before(start: u64, footer: &ParquetMetaData, file: &Spool) -> Result<bool, ReadError> {
     const SEAM: &[u8] = b"PAR1PAR1\x15";
     const STEP: usize = 1 << 20;
-    let ranges = footer.row_groups().iter().flat_map(|group| group.columns()).map(|it| it.byte_range());
-    let end = ranges.map(|(offset, length)| offset + length).max().unwrap_or(0);
+    let columns = footer.row_groups().iter().flat_map(|group| group.columns());
+    // A column's index holds some of its values.
+    let ends = columns.map(|it| {
+        let (offset, length) = it.byte_range();
+        (offset + length).max(it.column_index_range().map_or(0, |range| range.end))
+    });
+    let end = ends.max().unwrap_or(0);
     for from in (end..start).step_by(STEP) {
         let part = file.get_bytes(from, (STEP + SEAM.len()).min((start - from) as usize))?;
         if memchr::memmem::find(&part, SEAM).is_some() {

@@ -1,0 +1,11 @@
+# An ID in the first cell was taken for the time
+
+**Found by** the tester of the fixes to files and reading (a model).
+
+**How it showed.** `1759064000 user=bob time=...` was dated 15 months early, as sure.
+
+**Cause.** The [fix for dates in SQL](audit_row_dated_by_its_sql.md) let a recent number in the first cell beat nearly any date.
+
+**Fix.** It beats only a date that follows a plain word, as in a sentence. `ID bob DATE` still looks like that.
+
+**Test.** `an_id_in_the_first_cell_does_not_beat_a_time_that_the_line_states` in `crates/records/tests/reading/fourth_edition.rs`.
