@@ -20,4 +20,4 @@ With about 10 runnable threads to a core, the drills' own store took 30 s to ans
 The drills share one process, which held up to 13,000 descriptors, and ran out of its 20,000 under that load. Their gateways now keep 16 idle connections each, and the peak is 7,800.
 
 `after_an_outage_lag_is_first_not_known...` failed at eight runnable threads to a core. After a restart the lag counts from the source's watermark, as the manual says, but the test bounded it from the file's upload.
-So it passed only if adding the source and stopping the node took under about two seconds. Its upper bound now counts from the adding.
+So it passed only if adding the source and stopping the node took under about two seconds. A bound from before the adding was found looser by a second reader (a model). The old bound now holds unless the stored watermark, plus 2 s, is later.

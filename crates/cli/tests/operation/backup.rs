@@ -623,3 +623,20 @@ async fn known_issue_wait_after_a_restore_leaves_copied_logs_unbuilt() {
     site.run("status --wait").await;
     assert_eq!(site.run("search login").await.lines().count(), 30);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: the copy of a backup that an index was restored from is told of no revocation"]
+async fn known_issue_revocation_skips_a_copied_backup() {
+    let mut site = Site::new(true).await;
+    let token = site.run("token create leaver").await;
+    site.run("backup s3://backup-bucket/spoor").await;
+    site.lose_the_index().await;
+    std::fs::rename(site.path("backup-bucket/spoor"), site.path("backup-bucket/copy")).unwrap();
+    site.run("restore s3://backup-bucket/copy --index s3://index-bucket/first").await;
+    site.start("s3://index-bucket/first").await;
+    site.run("token revoke leaver").await;
+    site.lose_the_index().await;
+    site.run("restore s3://backup-bucket/copy --index s3://index-bucket/second").await;
+    site.start("s3://index-bucket/second").await;
+    assert!(site.try_as(&token, "status").await.is_err());
+}

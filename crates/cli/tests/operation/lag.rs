@@ -19,11 +19,10 @@ async fn lag_after_an_outage(clock_ahead: i64) {
         Cluster::start(Setup { s3_endpoint: Some(store.endpoint()), ..setup(scratch.path()) }, 1)
             .await
             .unwrap();
-    // After a restart of all nodes, a file counts from the source's watermark, which is still its start.
-    let added = Instant::now();
     cluster.add_source("logs", "s3://logs/app").await.unwrap();
     cluster.wait_until_indexed().await.unwrap();
     cluster.nodes[0].process.terminate().await.unwrap();
+    let sent = Instant::now();
     bucket(&store.endpoint(), "logs").unwrap().put(&"app/a.log".into(), "x".into()).await.unwrap();
     let landed = Instant::now();
     tokio::time::sleep(Duration::from_secs(4)).await;
@@ -48,7 +47,15 @@ async fn lag_after_an_outage(clock_ahead: i64) {
         Ok(client.status().await?["lag_seconds"].as_f64().map(|lag| (waited, lag)))
     };
     let (waited, lag) = wait_for("the lag to be known", PATIENCE, known).await.unwrap();
-    assert!(waited - 1.0 < lag && lag < added.elapsed().as_secs_f64() + 3.0, "{lag} after {waited}");
+    // After a restart of all nodes, a file counts from the source's watermark, which is still its start by the store's clock.
+    let (now, since_sent) = (jiff::Timestamp::now(), sent.elapsed().as_secs_f64());
+    let sources = cluster.run(&["source", "list", "-ojsonl"]).await.unwrap();
+    let source: serde_json::Value =
+        serde_json::from_str(sources.lines().find(|it| it.contains("s3://logs/app")).unwrap()).unwrap();
+    let watermark: jiff::Timestamp = source["added_at"].as_str().unwrap().parse().unwrap();
+    let since_watermark = now.duration_since(watermark).as_secs_f64() + clock_ahead as f64;
+    let most = (since_sent + 3.0).max(since_watermark + 2.0);
+    assert!(waited - 1.0 < lag && lag < most, "{lag} after {waited}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

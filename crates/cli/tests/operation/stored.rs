@@ -172,6 +172,7 @@ async fn check(site: &Site, token: &str) {
         assert_eq!(found.len() - 1, expected, "{query}");
         // Those releases read some files otherwise, so only the upgrade can show that nothing is missing.
         let summary: serde_json::Value = serde_json::from_str(found[expected]).unwrap();
+        assert_eq!(output.status.success(), summary["status"] != "partial", "{summary}");
         let mut gaps = summary["uncovered"].as_array().into_iter().flatten();
         assert!(gaps.all(|gap| gap["reason"].to_string().contains("await a new reading")), "{summary}");
     }
