@@ -25,7 +25,7 @@ async fn churn(catalog: &Catalog, model: &mut Model, seed: u64, commits: u64) {
         catalog.commit(Command::Publish { files, segments: vec![], alerts }).await.unwrap();
         model.extend(batch);
         if let Some((key, id)) = model.remove_entry(&key()) {
-            for change in [Amend::Gone(true), Amend::ForgetIfGone] {
+            for change in [Amend::Gone(true), Amend::Forget] {
                 catalog.commit(amend(&key, id, change)).await.unwrap();
             }
         }

@@ -421,7 +421,12 @@ async fn known_issue_erased_line_stays_in_an_earlier_rest() {
     user.cluster.setup.node_args.push("--retired-grace=1s".into());
     user.cluster.restart().await.unwrap();
     let day = |day: u32, text: &str| line(format!("2026-03-{day:02}T10:00:00Z").parse().unwrap(), text);
-    let (old, new, secret) = (day(1, "a") + &day(2, "b"), day(20, "c") + &day(21, "d"), day(22, "hunter2"));
+    let minute = |day: u32| {
+        String::from_iter(
+            (0..30).map(|it| line(format!("2026-03-{day:02}T09:59:{it:02}Z").parse().unwrap(), "fine")),
+        )
+    };
+    let (old, new, secret) = (minute(1), minute(21), day(21, "hunter2"));
     user.land("app.log", format!("{old}{new}{secret}")).await;
     user.land("app.log", format!("{new}{secret}")).await;
     std::fs::rename(user.path("logs/app.log"), user.path("logs/app.log.1")).unwrap();

@@ -312,11 +312,16 @@ async fn known_issue_node_without_a_sources_profile_makes_answers_partial() {
         command.env("AWS_SHARED_CREDENTIALS_FILE", file);
         Node::start_as(command, &setup).await.unwrap()
     };
-    bucket(&server.endpoint(), "logs").unwrap().put(&"app/a.log".into(), "evil\n".into()).await.unwrap();
+    let logs = bucket(&server.endpoint(), "logs").unwrap();
+    for number in 0..60 {
+        logs.put(&format!("app/{number}.log").into(), format!("evil {number}\n").into()).await.unwrap();
+    }
     let mut cluster = Cluster { setup: setup.clone(), nodes: vec![start("logs").await] };
     cluster.run(&["source", "add", "app", "s3://logs/app", "--profile=logs"]).await.unwrap();
     cluster.wait_until_indexed().await.unwrap();
     cluster.nodes.push(start("other").await);
     cluster.wait_until_joined().await.unwrap();
-    assert_eq!(cluster.client(1).search("evil").await.unwrap().complete_lines().unwrap().len(), 1);
+    for node in [1, 0] {
+        assert_eq!(cluster.client(node).search("evil").await.unwrap().complete_lines().unwrap().len(), 60);
+    }
 }

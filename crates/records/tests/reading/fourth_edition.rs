@@ -176,6 +176,6 @@ fn an_id_in_the_first_cell_does_not_beat_a_time_that_the_line_states() {
         ",bob,2026-03-01T10:00:00Z,x",
         " INFO 2026-03-01T10:00:00Z bob",
     ] {
-        assert_eq!(one(&format!("1759064000{rest}")).time, one("2026-03-01T10:00:00Z x").time, "{rest}");
+        assert_eq!(one(format!("1759064000{rest}")).time, one("2026-03-01T10:00:00Z x").time, "{rest}");
     }
 }

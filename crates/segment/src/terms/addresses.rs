@@ -62,7 +62,8 @@ pub fn network_ranges(network: Network) -> Vec<(Table, Keys)> {
     if network.is_ipv4() {
         return vec![ipv4(first, last)];
     }
-    let all_of_ipv4 = network.contains(IPV4_BASE).then(|| ipv4(0, u32::MAX.into()));
+    // An address that is written as `::ffff:10.1.2.3` has the keys of IPv4.
+    let all_of_ipv4 = (first..=last).contains(&IPV4_BASE).then(|| ipv4(0, u32::MAX.into()));
     let ipv6 = (Table::Ipv6Networks, ipv6_network_key(first)..=ipv6_network_key(last));
     [ipv6].into_iter().chain(all_of_ipv4).collect()
 }
