@@ -21,3 +21,8 @@ The drills share one process, which held up to 13,000 descriptors, and ran out o
 
 `after_an_outage_lag_is_first_not_known...` failed at eight runnable threads to a core. After a restart the lag counts from the source's watermark, as the manual says, but the test bounded it from the file's upload.
 So it passed only if adding the source and stopping the node took under about two seconds. A bound from before the adding was found looser by a second reader (a model). The old bound now holds unless the stored watermark, plus 2 s, is later.
+
+`planted_faults_are_caught` failed on two commits and passed on one between others. The stale snapshot is caught by 22 of 90 seeds, both on 51c1bb43 and after the fixes, so the judge
+had lost nothing, but 5 of 30 is then missed one time in eight. That plant now has 120 seeds, and the same share must show it.
+
+`a_file_that_is_refused_midway...` again ran out of its two minutes at eight runnable threads to a core. It still takes 20 s of one.
