@@ -25,7 +25,9 @@ async fn churn(catalog: &Catalog, model: &mut Model, seed: u64, commits: u64) {
         catalog.commit(Command::Publish { files, segments: vec![], alerts }).await.unwrap();
         model.extend(batch);
         if let Some((key, id)) = model.remove_entry(&key()) {
-            for change in [Amend::Gone(true), Amend::Forget] {
+            // A dismissal leaves a memory under the next ID.
+            for (id, change) in [(id, Amend::Gone(true)), (id, Amend::ForgetIfGone), (id + 1, Amend::Forget)]
+            {
                 catalog.commit(amend(&key, id, change)).await.unwrap();
             }
         }

@@ -426,12 +426,16 @@ async fn known_issue_erased_line_stays_in_an_earlier_rest() {
             (0..30).map(|it| line(format!("2026-03-{day:02}T09:59:{it:02}Z").parse().unwrap(), "fine")),
         )
     };
-    let (old, new, secret) = (minute(1), minute(21), day(21, "hunter2"));
+    let (old, new, secret) = (minute(1), minute(21), day(21, &"hunter2 ".repeat(200)));
     user.land("app.log", format!("{old}{new}{secret}")).await;
-    user.land("app.log", format!("{new}{secret}")).await;
+    let replace = async |name: &str, text: String| {
+        std::fs::rename(user.write("draft", text), user.path(&format!("logs/{name}"))).unwrap();
+        user.settled().await;
+    };
+    replace("app.log", format!("{new}{secret}")).await;
     std::fs::rename(user.path("logs/app.log"), user.path("logs/app.log.1")).unwrap();
     user.settled().await;
-    user.land("app.log.1", new).await;
+    replace("app.log.1", new).await;
     user.ok(&["source", "dismiss", "logs", "app.log.1"]).await;
     user.ok(&["source", "reindex", "logs", "--from=2026-03-19"]).await;
     eventually("the erasure", async || holders_of_the_secret(&user) == 0).await;
