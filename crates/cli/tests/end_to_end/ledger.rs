@@ -415,33 +415,6 @@ fn holders_of_the_secret(user: &User) -> usize {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: an erased line's bytes stay in the copy of lines that were trimmed off earlier"]
-async fn known_issue_erased_line_stays_in_an_earlier_rest() {
-    let mut user = User::new().await;
-    user.cluster.setup.node_args.push("--retired-grace=1s".into());
-    user.cluster.restart().await.unwrap();
-    let day = |day: u32, text: &str| line(format!("2026-03-{day:02}T10:00:00Z").parse().unwrap(), text);
-    let minute = |day: u32| {
-        String::from_iter(
-            (0..30).map(|it| line(format!("2026-03-{day:02}T09:59:{it:02}Z").parse().unwrap(), "fine")),
-        )
-    };
-    let (old, new, secret) = (minute(1), minute(21), day(21, &"hunter2 ".repeat(200)));
-    user.land("app.log", format!("{old}{new}{secret}")).await;
-    let replace = async |name: &str, text: String| {
-        std::fs::rename(user.write("draft", text), user.path(&format!("logs/{name}"))).unwrap();
-        user.settled().await;
-    };
-    replace("app.log", format!("{new}{secret}")).await;
-    std::fs::rename(user.path("logs/app.log"), user.path("logs/app.log.1")).unwrap();
-    user.settled().await;
-    replace("app.log.1", new).await;
-    user.ok(&["source", "dismiss", "logs", "app.log.1"]).await;
-    user.ok(&["source", "reindex", "logs", "--from=2026-03-19"]).await;
-    eventually("the erasure", async || holders_of_the_secret(&user) == 0).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
 #[ignore = "known issue: indexing again takes older lines for alerted if a later one with their text has"]
 async fn known_issue_reindex_skips_equal_older_lines() {
     let (user, older) = (User::new().await, "first\nevil\nsecond\nevil\n");

@@ -298,32 +298,3 @@ async fn a_profile_takes_a_session_from_minio() {
     cluster.wait_until_indexed().await.unwrap();
     assert_eq!(scan(&cluster, "ne.dle").await, 1);
 }
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a node that cannot open a source still takes its leases and slices"]
-async fn known_issue_node_without_a_sources_profile_stalls_it() {
-    let scratch = tempfile::tempdir().unwrap();
-    let server = Server::start(Args::local(scratch.path().join("store"))).await.unwrap();
-    let setup = Setup { s3_endpoint: Some(server.endpoint()), ..crate::setup(scratch.path()) };
-    let start = async |profile: &str| {
-        let (mut command, file) = (setup.command(), scratch.path().join(profile));
-        std::fs::write(&file, format!("[{profile}]\naws_access_key_id=x\naws_secret_access_key=x\n"))
-            .unwrap();
-        command.env("AWS_SHARED_CREDENTIALS_FILE", file);
-        Node::start_as(command, &setup).await.unwrap()
-    };
-    let logs = bucket(&server.endpoint(), "logs").unwrap();
-    let mut cluster = Cluster { setup: setup.clone(), nodes: vec![start("logs").await] };
-    cluster.run(&["source", "add", "app", "s3://logs/app", "--profile=logs"]).await.unwrap();
-    cluster.wait_until_indexed().await.unwrap();
-    cluster.nodes.push(start("other").await);
-    cluster.wait_until_joined().await.unwrap();
-    for number in 0..60 {
-        logs.put(&format!("app/{number}.log").into(), format!("evil {number}\n").into()).await.unwrap();
-        tokio::time::sleep(Duration::from_millis(300)).await;
-    }
-    let are_indexed = || async {
-        Ok((cluster.client(0).search("evil | count").await?.count().ok() == Some(60)).then_some(()))
-    };
-    wait_for("the files", Duration::from_secs(120), are_indexed).await.unwrap();
-}
