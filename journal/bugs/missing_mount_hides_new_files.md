@@ -11,6 +11,8 @@ and its folder has another inode, the listing fails and the node declines the so
 
 Two ways lost. A stored inode of the root would refuse a folder that was replaced on purpose, and miss a volume below the root. The table of mounts does not say which node is right.
 
-**Left.** A lone node cannot tell, and marks files as gone until the volume is back. Nor is a mount point noticed that has files of its own, while no file of the volume is listed as present.
+At first a `.keep` under a mount point made the sound node decline, as a tester (a model) found. Names of drafts no longer count.
+
+**Left.** An old log under a mount point still does that, once the volume lacks it. A lone node cannot tell, and marks files as gone until the volume is back. Nor is a mount point noticed that has files of its own, while no file of the volume is listed as present.
 
 **Test.** `indexer/tests/indexing/mounts.rs`, and the one in `discovery/mounts.rs`.

@@ -186,11 +186,12 @@ impl FileEntry {
         }
     }
 
-    /// Whether that version of its bytes is a later upload, with an ID that will outlast the one that the index has.
+    /// Whether that version of its bytes is another upload than the index has: a later one, or an earlier one
+    /// that is current again.
     pub fn was_uploaded_again(&self, now: &FileVersion) -> bool {
         let known = self.facts.successors.last().map_or(self.file.version.modified, |(_, date)| *date);
         // Only a listing gives parts of a second.
-        self.records() > 0 && self.file.version.id.is_some() && now.modified.seconds() > known.seconds()
+        self.records() > 0 && self.file.version.id.is_some() && now.modified.seconds() != known.seconds()
     }
 
     fn until_landed(&self) -> TimeRange {

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use spoor_model::{Source, SourceId};
 use spoor_net::{Services, call, serve};
+use spoor_store::is_draft;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
 
@@ -51,8 +52,10 @@ impl Unseen {
     /// In the same folder it does not count: the file has landed since, or a network file system's cache is behind.
     fn is_seen_in(&self, root: &Path) -> bool {
         let path = root.join(&self.key);
+        // A mount point may hold a placeholder, such as `.keep`.
+        let counts = |entry: fs::DirEntry| !is_draft(&entry.file_name().to_string_lossy());
         folder_inode(&root.join(&self.folder)).is_some_and(|inode| inode != self.inode)
-            && (path.is_file() || fs::read_dir(path).is_ok_and(|mut names| names.next().is_some()))
+            && (path.is_file() || fs::read_dir(path).is_ok_and(|names| names.flatten().any(counts)))
     }
 }
 
@@ -135,4 +138,22 @@ fn what_one_node_lacks_counts_only_if_another_has_it_in_another_folder() {
         assert!(!is_seen(mounted, key, mounted) && !is_seen(mounted, key, bare), "{key}");
     }
     assert!(!is_seen(bare, "web/deleted.log", mounted));
+}
+
+#[cfg(test)]
+fn is_emptied_volume_blamed_for(name: &str) -> bool {
+    let (volume, mount_point) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    fs::write(mount_point.path().join(name), "x").unwrap();
+    Unseen::of(volume.path(), String::new()).unwrap().is_seen_in(mount_point.path())
+}
+
+#[test]
+fn a_placeholder_under_a_mount_point_blames_no_sound_node() {
+    assert!(!is_emptied_volume_blamed_for(".keep"));
+}
+
+#[test]
+#[ignore = "known issue: an old log under another node's mount point makes a sound node give its source up"]
+fn known_issue_an_old_log_under_a_mount_point_blames_no_sound_node() {
+    assert!(!is_emptied_volume_blamed_for("1.log"));
 }

@@ -291,3 +291,15 @@ async fn a_deleted_object_that_could_not_be_indexed_again_is_once_its_version_is
     crate::cluster::eventually(async || export.alerts().await == (0, 40)).await;
     assert_eq!(totals(&export.cluster).await.files_kept, 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_earlier_upload_that_is_current_again_counts_as_another() {
+    let export = Export::new().await;
+    export.write(0..40).await;
+    let ledger = export.cluster.node().catalog.confirmed_ledger().await.unwrap();
+    let entry = ledger.file(export.source.id, KEY).await.unwrap().unwrap();
+    let mut current = entry.file.version.clone();
+    assert!(!entry.was_uploaded_again(&current));
+    current.modified = current.modified.minus(std::time::Duration::from_secs(5));
+    assert!(entry.was_uploaded_again(&current));
+}

@@ -9,6 +9,11 @@ use crate::discovery::waiting::Noted;
 use crate::pipeline::has_drafts_name;
 use crate::task::{Reason, Task};
 
+/// Hadoop and Spark rename these, which changes the ETag of an upload in parts.
+fn is_hadoop_draft(key: &str) -> bool {
+    key.ends_with("._COPYING_") || key.split('/').any(|name| name == "_temporary")
+}
+
 impl Discoverer {
     /// Call it once their keys have been looked at. Nearly all wait or are just done by then, and cost no request.
     pub(super) fn trace(&mut self, files: Vec<(String, FileVersion)>, reply: Reply) {
@@ -18,7 +23,9 @@ impl Discoverer {
         });
         let may_be_lost = |task: &Task| {
             task.version.size > 0
-                && task.version.written_by() >= self.source.added_at
+                // An event is dated by the end of its upload, some only to the second.
+                && task.version.modified.seconds() >= self.source.added_at.seconds()
+                && !is_hadoop_draft(&task.key)
                 && !has_drafts_name(&task.key)
                 && !self.pending.knows(task)
                 && !self.pending.has_heir_of(task)
