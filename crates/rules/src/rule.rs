@@ -209,7 +209,7 @@ impl Rule {
         let Some(query) = query else { return Vec::new() };
         match spoor_query::parse_new_rule(&query) {
             Ok(_) => spoor_query::hints(&query),
-            Err(error) => vec![format!("It runs as it was saved, with this read as text: {error}.")],
+            Err(error) => vec![format!("It runs as it was saved, but would be refused today: {error}.")],
         }
     }
 

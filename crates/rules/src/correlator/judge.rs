@@ -202,11 +202,13 @@ impl Judge<'_> {
         };
         // While counting is behind, `now` is earlier than what it has read.
         let now = group.events.iter().map(|event| event.arrived).fold(self.now, Timestamp::max);
+        // Refunds are rare, and a search may fail for good. To wait for it would lose true alerts.
+        let goes_without = rule.measure == Measure::Sum && self.older.has_failed();
         Slider {
             rule,
             expired,
             missing,
-            unsearched: &self.older.unknown,
+            unsearched: if goes_without { &[] } else { &self.older.unknown },
             input_spans,
             is_silenced,
             now,

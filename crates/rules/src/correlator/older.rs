@@ -81,6 +81,11 @@ impl Older {
         !self.wanted.is_empty()
     }
 
+    /// A search was made, and could not read all that was wanted.
+    pub fn has_failed(&self) -> bool {
+        self.has_tried && self.retry_at.is_some()
+    }
+
     pub fn is_retry_due(&self, now: Timestamp) -> bool {
         self.retry_at.is_some_and(|due| due <= now)
     }

@@ -291,18 +291,28 @@ async fn a_sum_that_older_values_undo_gives_its_reader_no_finding() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_sum_and_a_reader_of_findings_wait_visibly_for_a_search_too() {
-    for (rule, alert) in [(large_sum(), "plain 120"), (reader("lt: 2", &bursts()), "plain 1")] {
-        let (mut rig, gaps) = with_failing_search().await;
-        rig.land(&[31, 50, 51].map(|second| pays("other", second, "-50")).concat()).await;
-        assert!(rig.save(&rule).await);
-        rig.land(&["other", "plain"].map(|user| pays(user, 30, "60") + &pays(user, 32, "60")).concat()).await;
-        assert_eq!(rig.outcome().await, NONE);
-        assert!(rig.status().await.not_judged.contains_key("r"));
-        rig.suffer("restart").await;
-        gaps.store(0, Relaxed);
-        assert_eq!((rig.outcome().await, rig.status().await), (vec![alert.into()], Default::default()));
-    }
+async fn a_reader_of_findings_waits_visibly_for_a_search_too() {
+    let (mut rig, gaps) = with_failing_search().await;
+    rig.land(&[31, 50, 51].map(|second| pays("other", second, "-50")).concat()).await;
+    assert!(rig.save(&reader("lt: 2", &bursts())).await);
+    rig.land(&["other", "plain"].map(|user| pays(user, 30, "60") + &pays(user, 32, "60")).concat()).await;
+    assert_eq!(rig.outcome().await, NONE);
+    assert!(rig.status().await.not_judged.contains_key("r"));
+    rig.suffer("restart").await;
+    gaps.store(0, Relaxed);
+    assert_eq!((rig.outcome().await, rig.status().await), (vec!["plain 1".into()], Default::default()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sliding_sum_alerts_on_what_is_known_if_its_search_fails() {
+    let (mut rig, gaps) = with_failing_search().await;
+    rig.land(&[31, 50, 51].map(|second| pays("other", second, "-50")).concat()).await;
+    assert!(rig.save(&large_sum()).await);
+    rig.land(&["other", "plain"].map(|user| pays(user, 30, "60") + &pays(user, 32, "60")).concat()).await;
+    assert_eq!(rig.outcome().await, ["plain 120"]);
+    rig.suffer("restart").await;
+    gaps.store(0, Relaxed);
+    assert_eq!((rig.outcome().await, rig.status().await), (vec!["plain 120".into()], Default::default()));
 }
 
 #[tokio::test(start_paused = true)]
