@@ -126,6 +126,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [ci-time](ci-time.md) | All tests in one pool |
 | [unreleased-work](unreleased-work.md) | Features and speed work that are in history and not in the tree |
 | [passing-failures](passing-failures.md) | Telling a failure that passes from a loss |
+| [cost-of-format-5](cost-of-format-5.md) | What the fixes cost indexing and hunts |
 | [racy-tests](racy-tests.md) | Tests that failed now and then, and why |
 | [judging-changed-files](judging-changed-files.md) | Judges that keep saved lines, real tools, and the model test |
 | [strict-promise-check](strict-promise-check.md) | Six ways in which the independent check had been loosened, and its own mistakes |

@@ -6,6 +6,6 @@
 
 **Cause.** The [fix for values between bars](value_between_bars_is_cut.md) ran the last cell to the line's end.
 
-**Fix.** The last pair has both spellings.
+**Fix.** Every pair has both spellings. At first only the last had, and the next tester (a model) broke that with a remark in a middle cell.
 
 **Test.** `a_message_after_the_last_of_barred_pairs_does_not_hide_its_value` in `crates/cli/tests/end_to_end/organisation.rs`. It has the input of the tester's script, which was seen to fail.

@@ -446,5 +446,6 @@ async fn a_copy_comes_back_with_its_expired_file() {
 async fn a_message_after_the_last_of_barred_pairs_does_not_hide_its_value() {
     let user = crate::user::User::new().await;
     user.land("a.log", "2026-03-01T10:00:00Z INFO req=17|src=10.0.0.1|user=bob - Password changed\n").await;
-    assert_eq!(user.search(&["user=bob"]).await.len(), 1);
+    user.land("b.log", "2026-03-01T11:00:00Z INFO req=18|user=bob (admin)|c=3\n").await;
+    assert_eq!(user.search(&["user=bob"]).await.len(), 2);
 }

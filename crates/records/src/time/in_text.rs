@@ -29,29 +29,18 @@ pub(crate) fn in_text(line: &[u8], rules: &TimeRules) -> Option<(usize, Written)
     if let Some(found) = at_start {
         return Some((0, found));
     }
-    let further = further_in(line, rules, marked);
-    let Some((length, counted)) = first_cell(line, rules) else { return further };
-    // The number may be an ID, so it beats only a date in running text. One that agrees with it may be the finer one.
-    let is_better = |&(index, written): &(usize, Written)| {
-        let day_around = counted.minus(DAY)..counted.plus(DAY);
-        let before = line.get(length..index).and_then(|it| it.strip_suffix(b" "));
-        let word =
-            before.and_then(|it| it.rsplit(u8::is_ascii_whitespace).next()).filter(|it| !it.is_empty());
-        !word.is_some_and(|it| it.iter().all(u8::is_ascii_alphabetic) && !is_level(it))
-            || !is_labelled(&line[..index])
-                && rules.place(written).value().is_some_and(|it| day_around.contains(&it))
-    };
-    further.filter(is_better).or(Some((0, Written::Instant(counted))))
+    // The number may be an ID, so any date that the line states comes first.
+    further_in(line, rules, marked).or_else(|| Some((0, Written::Instant(first_cell(line, rules)?))))
 }
 
-/// A whole number since 1970 that a line starts with, and where it ends. One that gives no recent time is more likely an ID.
-fn first_cell(line: &[u8], rules: &TimeRules) -> Option<(usize, Timestamp)> {
+/// A whole number since 1970 that a line starts with. One that gives no recent time is more likely an ID.
+fn first_cell(line: &[u8], rules: &TimeRules) -> Option<Timestamp> {
     rules.edition.since_fifth().then_some(())?;
     let start = usize::from(line.starts_with(b"\""));
     let end = start + line[start..].iter().take_while(|byte| byte.is_ascii_digit()).count();
     let is_cell = matches!(end - start, 10 | 13 | 16 | 19) && b"\",;| \t".contains(line.get(end)?);
     let Written::Instant(time) = is_cell.then(|| epoch(&line[start..end]))?? else { return None };
-    (rules.file_time.minus(1000 * DAY)..=rules.latest()).contains(&time).then_some((end, time))
+    (rules.file_time.minus(1000 * DAY)..=rules.latest()).contains(&time).then_some(time)
 }
 
 fn further_in(

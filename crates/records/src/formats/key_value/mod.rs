@@ -111,11 +111,8 @@ pub(super) fn each_pair<'a>(
                 cells.value(start - 1 - key.len(), start..start + length, is_first).filter(|_| is_bare);
             // A client's text later in a line of prose can pass for cells, and must not hide the first pair's word.
             let (bytes, other) = match in_cell {
-                // A message may follow the last.
-                Some(cell) if !is_first => {
-                    (cell, (!rest[cell.len()..].contains(&b'=')).then_some(value.bytes))
-                }
-                Some(cell) if before.is_empty() => (cell, Some(value.bytes)),
+                // What follows the word may be a remark.
+                Some(cell) if !is_first || before.is_empty() => (cell, Some(value.bytes)),
                 _ => (value.bytes, in_cell),
             };
             found(key, PairValue { bytes, other: other.filter(|it| *it != bytes), ..value });
