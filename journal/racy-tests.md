@@ -26,3 +26,7 @@ So it passed only if adding the source and stopping the node took under about tw
 had lost nothing, but 5 of 30 is then missed one time in eight. That plant now has 120 seeds, and the same share must show it.
 
 `a_file_that_is_refused_midway...` again ran out of its two minutes at eight runnable threads to a core. It still takes 20 s of one.
+
+The counting drill once lacked the historical verdict of each of its six rules that more lines could undo. Its load starts before its rules are saved, and the nodes' logs show searches for
+lines from before the save. By the code, a historical window in the hour of such a line waits until that is indexed again, as on 51c1bb43. The drill's lines are now two hours old, not ten minutes.
+Its demands are the same. No second reader has checked this change.

@@ -190,7 +190,9 @@ impl Script<'_> {
 }
 
 pub async fn run(stage: &Stage) -> anyhow::Result<()> {
-    let epoch = Timestamp::from_second(Timestamp::now().as_second() - 600)?;
+    // Not in the hour of the load's lines. One of those may be indexed before the rules are saved, and a historical
+    // verdict of its hour then rightly waits for it to be indexed again.
+    let epoch = Timestamp::from_second(Timestamp::now().as_second() - 7_200)?;
     let mut script = Script { stage, epoch, owed: Default::default() };
     stage.clients.save_rules(&rules()).await?;
     script.land("old", &[BeforeTheSource]).await?;
