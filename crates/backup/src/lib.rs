@@ -18,7 +18,6 @@ mod prune;
 mod records;
 mod restore;
 mod restoring;
-mod revocations;
 mod save;
 mod scrub;
 
@@ -28,7 +27,6 @@ pub use error::Error;
 pub use filling::Filling;
 pub use manifest::Segments;
 pub use records::{LastBackup, Restored};
-pub use restore::{Gap, Plan, Restore};
+pub use restore::{Gap, Plan, Purpose, Restore};
 pub use restoring::Restoring;
-pub use revocations::note_revocations;
 pub use save::{Options, Report, Session};

@@ -68,9 +68,6 @@ pub(crate) struct Backup {
     pub taken_at: Timestamp,
     /// The keys that the catalog named, and that were missing or corrupt in the index.
     pub missing: BTreeSet<String>,
-    /// Its index notes each later revocation beside it. Those of format 4 did not.
-    #[serde(default)]
-    pub hears_of_revocations: bool,
     pub alerts_through: AlertPosition,
     /// The last batch that has expired.
     #[serde(default)]

@@ -20,6 +20,9 @@ pub struct Restored {
     pub number: u64,
     pub taken_at: Timestamp,
     pub(crate) image: u64,
+    /// The URL at which the operator has told it to take its original's place. That does not hold for a copy elsewhere.
+    #[serde(default)]
+    pub takes_over_at: Option<String>,
 }
 
 impl LastBackup {

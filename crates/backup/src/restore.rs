@@ -16,7 +16,6 @@ use crate::listing::{is_folder, list_replaced, log_folders, loose_objects};
 use crate::manifest::{Backup, Manifest};
 use crate::records::{LastBackup, Restored, encode};
 use crate::restoring::{MARKER, marker};
-use crate::revocations;
 
 pub enum Restore {
     New(Box<Plan>),
@@ -30,11 +29,15 @@ pub struct Plan {
     pub others: BTreeMap<u64, Timestamp>,
     /// What the catalog needs, cannot derive, and will not have.
     pub missing: BTreeSet<String>,
-    /// The hashes that were [noted](crate::note_revocations) as revoked.
-    pub revoked: BTreeSet<String>,
     backup: Backup,
     revival: Revival,
     filling: Filling,
+}
+
+/// Only the operator knows it: an original that was lost looks like one that runs out of sight.
+pub enum Purpose {
+    Trial,
+    TakeOver { index_url: String },
 }
 
 /// The times of a source that are not searchable until its files have been indexed again.
@@ -79,7 +82,6 @@ impl Restore {
         let copies = copies.flat_map(|it| &it.meta.objects).map(|id| id.key(ObjectKind::Segment));
         let mut missing = backup.missing.clone();
         missing.extend(blobs.chain(copies).filter(|key| !held.contains(&key.as_str().into())));
-        let revoked = revocations::noted(&source).await?;
         let filling = Filling {
             copier: Copier::new(source, index.clone(), counter.clone()),
             index: index.clone(),
@@ -93,10 +95,12 @@ impl Restore {
             return Ok(Self::Begun(filling.into(), snapshot));
         }
 
-        let revival = Revival::plan(ledger, index, &will_come).await?;
+        let mut revival = Revival::plan(ledger, index, &will_come).await?;
+        // That the backup is a trial's says nothing of what it is restored for.
+        revival.remove_register(Snapshot::TRIAL);
         let Backup { number, taken_at, .. } = backup;
-        let restored = Restored { url, number, taken_at, image: backup.catalog.id() };
-        Ok(Self::New(Plan { restored, others, missing, revoked, backup, revival, filling }.into()))
+        let restored = Restored { url, number, taken_at, image: backup.catalog.id(), takes_over_at: None };
+        Ok(Self::New(Plan { restored, others, missing, backup, revival, filling }.into()))
     }
 }
 
@@ -119,9 +123,15 @@ impl Plan {
         self.revival.snapshot()
     }
 
-    /// If not, [`Self::revoked`] may lack some.
-    pub fn has_heard_of_revocations(&self) -> bool {
-        self.backup.hears_of_revocations
+    pub fn reads_a_queue(&self) -> bool {
+        self.snapshot().sources().any(|state| state.source.settings.sqs_queue_url.is_some())
+    }
+
+    pub fn set_purpose(&mut self, purpose: Purpose) {
+        match purpose {
+            Purpose::Trial => self.set_register(Snapshot::TRIAL, Bytes::new()),
+            Purpose::TakeOver { index_url } => self.restored.takes_over_at = Some(index_url),
+        }
     }
 
     pub fn index(&self) -> &Store {

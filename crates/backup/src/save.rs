@@ -206,7 +206,6 @@ impl Session {
             number: last.as_ref().map_or(1, |last| last.number + 1),
             taken_at,
             missing,
-            hears_of_revocations: true,
             has_partial_copies: true,
             scrubbed,
             alerts_through: self.alerts.through,

@@ -173,6 +173,10 @@ impl Revival {
         self.snapshot.set_register(name, value);
     }
 
+    pub fn remove_register(&mut self, name: &str) {
+        self.snapshot.remove_register(name);
+    }
+
     /// Writes the snapshot and the head, whose runs must be readable through the index's store before a node starts.
     /// It is another catalog than the image's, so nodes that are left of that one do nothing here.
     pub async fn create(mut self, environment: &Environment) -> Result<(), CatalogError> {

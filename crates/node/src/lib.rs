@@ -15,7 +15,6 @@ mod node;
 mod older_lines;
 mod page;
 mod restore;
-mod revocations;
 mod rule_scope;
 mod rule_trial;
 mod server;
@@ -29,7 +28,6 @@ pub use identity::{Keys, authority_certificate};
 pub use names::names_like;
 pub use node::RunningNode;
 pub use restore::{
-    CHECKS, begin_restore, restored_tokens_that_work, revoke_before_restore, revoked_since_backup,
-    tokens_to_restore,
+    CHECKS, begin_restore, restored_tokens_that_work, revoke_before_restore, token_names, tokens_to_restore,
 };
 pub use rule_trial::{RuleTrial, load_rules};

@@ -18,7 +18,6 @@ use spoor_upkeep::Upkeep;
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::access::Tokens;
 use crate::area::open_index;
@@ -39,7 +38,6 @@ pub struct RunningNode {
     node: Arc<Node>,
     server: Server,
     upkeep: Upkeep,
-    _revocations: AbortOnDropHandle<()>,
     merge_runtime: SideRuntime,
     hunt_threads: [Vec<SideRuntime>; 2],
 }
@@ -103,13 +101,11 @@ impl RunningNode {
         }
 
         if let Some(area) = former_index(&catalog, &index_url) {
-            crate::trial::begin_if_running(&catalog, &area).await?;
+            crate::trial::begin_if_running(&catalog, &index_url, &area).await?;
         }
         if catalog.latest().is_trial() {
             tracing::warn!("{}", crate::trial::NOTICE);
         }
-        let revocations =
-            AbortOnDropHandle::new(tokio::spawn(crate::revocations::keep_telling(catalog.clone())));
 
         let started_indexer = Arc::new(OnceLock::new());
         let started_node = Arc::new(OnceLock::new());
@@ -202,7 +198,7 @@ impl RunningNode {
         started_node.get_or_init(|| Arc::downgrade(&node));
         server.open(api::router(node.clone()));
         tracing::info!(%listening, advertised = me, index = index_url, "node started");
-        Ok(Self { _revocations: revocations, node, server, upkeep, merge_runtime, hunt_threads })
+        Ok(Self { node, server, upkeep, merge_runtime, hunt_threads })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -216,7 +212,7 @@ impl RunningNode {
 
     /// Takes no new work, lets what is under way finish, and hands on the node's duties.
     pub async fn drain(self) {
-        let Self { node, server, upkeep, merge_runtime, hunt_threads: _until_drained, _revocations } = self;
+        let Self { node, server, upkeep, merge_runtime, hunt_threads: _until_drained } = self;
         tracing::info!("draining");
         node.draining.cancel();
         drop((upkeep, merge_runtime));

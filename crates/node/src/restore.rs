@@ -1,7 +1,9 @@
 //! The part of a restore that knows tokens and the audit log.
 //!
-//! A token that was revoked after the backup is left out, if the backup was told. The operator is shown the others before
-//! any node accepts one.
+//! No backup can know which tokens were revoked after it, so those that the operator does not vouch for are revoked in
+//! the new index's first snapshot.
+
+use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
@@ -20,10 +22,9 @@ pub const CHECKS: Checks = Checks {
     batch_is_corrupt: spoor_alerts::batch_is_corrupt,
 };
 
-/// Their names.
-pub fn revoked_since_backup(plan: &Plan) -> Vec<String> {
-    let tokens = valid_hashes(plan.snapshot()).into_iter();
-    tokens.filter(|(_, hash)| plan.revoked.contains(hash)).map(|(name, _)| name).collect()
+/// Of those that work.
+pub fn token_names(snapshot: &Snapshot) -> BTreeSet<String> {
+    valid_hashes(snapshot).into_iter().map(|(name, _)| name).collect()
 }
 
 /// The names of the backup's tokens that the new index accepts.

@@ -1,6 +1,10 @@
-//! A copy of an index that first starts while its original runs is a *trial*. It must not page the original's destinations
-//! or empty its queues. That lasts until an admin ends it, or an outage of the original would send all that it has held.
+//! A *trial* is a copy of an index that must not page the original's destinations or empty its queues. That lasts until an
+//! admin ends it, or an outage of the original would send all that it has held.
+//!
+//! A restore asks its operator. Nobody is asked about a copy that other tools make, so that is one if its first node sees
+//! the original run.
 
+use spoor_backup::Restored;
 use spoor_catalog::{Catalog, Command, CommitError, Refusal, RegisterUpdate, Revival, Snapshot};
 
 use crate::error::ApiError;
@@ -9,7 +13,14 @@ pub(crate) const NOTICE: &str = "This index is a trial copy of another. It sends
     you run `spoor take-over`.";
 
 /// Call it before any duty starts. `original` is the URL that the index had before.
-pub(crate) async fn begin_if_running(catalog: &Catalog, original: &str) -> anyhow::Result<()> {
+pub(crate) async fn begin_if_running(
+    catalog: &Catalog,
+    index_url: &str,
+    original: &str,
+) -> anyhow::Result<()> {
+    if Restored::of(&catalog.latest()).is_some_and(|it| it.takes_over_at.as_deref() == Some(index_url)) {
+        return Ok(());
+    }
     let Ok(area) = spoor_store::open(original) else { return Ok(()) };
     if !catalog.latest().is_trial() && catalog.sees_a_cluster_on(area.clone()).await? {
         // Nodes that start on an emptied bucket make an empty index, which stands in for nothing.

@@ -47,6 +47,10 @@ impl Snapshot {
         self.registers.insert_mut(name.into(), Register { version: self.seq, value, blobs: Vec::new() });
     }
 
+    pub(crate) fn remove_register(&mut self, name: &str) {
+        self.registers.remove_mut(name);
+    }
+
     /// The restores that led here, oldest first. Each has a random number, and the last batch of alerts before
     /// it. Later positions, and commits, may also have been used by the history that was lost.
     pub fn forks(&self) -> Vec<(u32, AlertPosition)> {

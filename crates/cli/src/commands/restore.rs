@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use spoor_backup::{Filling, Gap, Plan, Restore, Restored};
+use spoor_backup::{Filling, Gap, Plan, Purpose, Restore, Restored};
 use spoor_catalog::Snapshot;
 use spoor_model::Environment;
 use spoor_store::Location;
 
-use crate::output::{EXIT_PARTIAL, Format, ProgressLine, bytes, cell, duration, note, print_list, say};
+use crate::output::{EXIT_PARTIAL, Format, ProgressLine, bytes, duration, note, print_list, say};
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(1);
 
@@ -25,16 +25,22 @@ pub struct Args {
     /// Restore this backup, and not the newest
     #[arg(long, value_name = "N")]
     number: Option<u64>,
-    /// Revoke this token before any node can accept it; may be repeated
-    #[arg(long, value_name = "NAME")]
-    revoke: Vec<String>,
-    /// Revoke every token. Only the nodes' own SPOOR_TOKEN will work
-    #[arg(long, conflicts_with = "revoke")]
-    revoke_all: bool,
-    /// Say that no other token was revoked since. Only a backup that an earlier release made cannot tell
+    /// Let this token work again; may be repeated. Unless you choose, all are revoked
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["keep_tokens", "revoke", "revoke_all"])]
+    keep_token: Vec<String>,
+    /// Let every token work again, since none was revoked after the backup
     #[arg(long, conflicts_with = "revoke_all")]
     keep_tokens: bool,
-    /// Send no alerts and read no queue, even if the new nodes cannot see the original run
+    /// Let every token work again but this one; may be repeated
+    #[arg(long, value_name = "NAME")]
+    revoke: Vec<String>,
+    /// Revoke every token, as by default. Only the nodes' own SPOOR_TOKEN will work
+    #[arg(long, conflicts_with = "revoke")]
+    revoke_all: bool,
+    /// Send alerts and read queues in the original's place. If there are any, give this or --trial
+    #[arg(long, conflicts_with = "trial")]
+    take_over: bool,
+    /// Send no alerts and read no queue
     #[arg(long)]
     trial: bool,
     /// Only say what would be restored
@@ -45,29 +51,37 @@ pub struct Args {
     yes: bool,
 }
 
+impl Args {
+    fn keeps(&self, token: &String) -> bool {
+        let keeps_others = self.keep_tokens || !self.revoke.is_empty();
+        self.keep_token.contains(token) || (keeps_others && !self.revoke.contains(token))
+    }
+}
+
 pub async fn run(args: Args) -> Result<ExitCode> {
     let (backup, index) = (Location::of_index(&args.url)?, Location::of_index(&args.index)?);
     let is_apart = backup.prefix_of(&index).or(index.prefix_of(&backup)).is_none();
     ensure!(is_apart, "the index must lie apart from its backup");
     let source = (backup.to_string(), spoor_store::open(&args.url)?);
-    let (_, store) = spoor_node::open_index(&args.index)?;
+    let (index_url, store) = spoor_node::open_index(&args.index)?;
     let filling = match Restore::open(source, store, args.number, spoor_catalog::latest_format()).await? {
         Restore::New(mut plan) => {
             let revoked = revoke(&mut plan, &args)?;
             if args.trial {
-                plan.set_register(Snapshot::TRIAL, Default::default());
+                plan.set_purpose(Purpose::Trial);
+            } else if args.take_over {
+                plan.set_purpose(Purpose::TakeOver { index_url });
             }
-            describe(&plan)?;
+            describe(&plan, &revoked)?;
             if args.dry_run {
                 return Ok(ExitCode::SUCCESS);
             }
-            let has_chosen = args.keep_tokens || args.revoke_all || !args.revoke.is_empty();
+            let reaches_out =
+                plan.reads_a_queue() || !spoor_alerts::destination_names(plan.snapshot()).is_empty();
             ensure!(
-                has_chosen
-                    || plan.has_heard_of_revocations()
-                    || spoor_node::tokens_to_restore(&plan).is_empty(),
-                "this backup cannot tell which tokens were revoked after it: give `--revoke NAME` for each, \
-                 `--revoke-all` or `--keep-tokens`"
+                args.trial || args.take_over || !reaches_out,
+                "nothing was restored: this index delivers to destinations or reads a queue. Give `--take-over` if it \
+                 replaces the original, or `--trial` if it is to leave those alone"
             );
             ensure!(args.yes || !std::io::stdin().is_terminal() || is_confirmed()?, "nothing was restored");
             spoor_node::begin_restore(*plan, &revoked).await?
@@ -91,7 +105,19 @@ fn check_was_begun_so(filling: &Filling, catalog: &Snapshot, args: &Args) -> Res
         !args.trial || catalog.is_trial(),
         "this restore was not begun as a trial; restore to another place"
     );
-    for name in spoor_node::restored_tokens_that_work(filling, catalog) {
+    ensure!(
+        !args.take_over || !catalog.is_trial(),
+        "this restore was begun as a trial; run `spoor take-over` on a node and then this again"
+    );
+    let working = spoor_node::restored_tokens_that_work(filling, catalog);
+    for name in spoor_node::token_names(filling.snapshot()) {
+        ensure!(
+            working.contains(&name) || !args.keeps(&name),
+            "this restore has made its catalog already, in which token `{name}` is revoked. Restore to another place, \
+             or run this again with no choice of tokens"
+        );
+    }
+    for name in working {
         ensure!(
             !args.revoke_all && !args.revoke.contains(&name),
             "this restore has made its catalog already, in which token `{name}` works. Restore to another place, or \
@@ -102,17 +128,17 @@ fn check_was_begun_so(filling: &Filling, catalog: &Snapshot, args: &Args) -> Res
 }
 
 fn revoke(plan: &mut Plan, args: &Args) -> Result<Vec<String>> {
-    let all = spoor_node::tokens_to_restore(plan).into_iter().map(|token| cell(&token["name"]).into_owned());
-    let names = if args.revoke_all {
-        all.collect()
-    } else {
-        [args.revoke.clone(), spoor_node::revoked_since_backup(plan)].concat()
-    };
+    let mut names = spoor_node::token_names(plan.snapshot());
+    for name in &args.keep_token {
+        ensure!(names.contains(name), "the backup has no token named `{name}` that works");
+    }
+    names.retain(|name| !args.keeps(name));
+    names.extend(args.revoke.iter().cloned());
     names.iter().try_for_each(|name| spoor_node::revoke_before_restore(plan, name))?;
-    Ok(names)
+    Ok(Vec::from_iter(names))
 }
 
-fn describe(plan: &Plan) -> Result<()> {
+fn describe(plan: &Plan, revoked: &[String]) -> Result<()> {
     let Restored { url, number, taken_at, .. } = &plan.restored;
     let age = duration(Environment::system().now().since(*taken_at).as_secs_f64());
     say(&format!("Backup {number} in {url} holds the index as of {taken_at}, {age} ago."))?;
@@ -125,14 +151,18 @@ fn describe(plan: &Plan) -> Result<()> {
     ))?;
     let destinations = spoor_alerts::destination_names(plan.snapshot());
     if !destinations.is_empty() && !plan.snapshot().is_trial() {
+        say(&format!("With `--take-over`, alerts go to: {}.", destinations.join(", ")))?;
+    }
+    if !revoked.is_empty() {
         say(&format!(
-            "Unless the original still runs when nodes start here, alerts will go to: {}.",
-            destinations.join(", ")
+            "\nThese tokens will be revoked: {}. The backup cannot tell which were revoked after it, so only those work \
+             that you choose with `--keep-token NAME` or `--keep-tokens`, and the nodes' own SPOOR_TOKEN.",
+            revoked.join(", ")
         ))?;
     }
     let tokens = spoor_node::tokens_to_restore(plan);
     if !tokens.is_empty() {
-        say("\nThese tokens will work. `--revoke NAME` leaves one out.")?;
+        say("\nThese tokens will work.")?;
         print_list(Format::Table, &["name", "role", "sources", "created_at"], &tokens)?;
     }
     let gap = |Gap { source, time }| json!({ "source": source, "from": time.from, "to": time.to });

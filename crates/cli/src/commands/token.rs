@@ -34,10 +34,7 @@ pub async fn run(command: Command, client: Client) -> Result<()> {
             note("Keep it now: it is not shown again.");
         }
         Command::List(list) => print_list(list.output, &[], &client.get(&["tokens"]).list().await?)?,
-        Command::Revoke { name } => {
-            let answer = client.delete(&["tokens", &name]).json().await?;
-            answer["warnings"].as_array().into_iter().flatten().for_each(|it| note(&cell(it)));
-        }
+        Command::Revoke { name } => drop(client.delete(&["tokens", &name]).json().await?),
     }
     Ok(())
 }

@@ -206,7 +206,7 @@ async fn follow_the_guide(mut site: Site) {
 
     let told = site.run(step("see what would come back")).await;
     assert!(["Backup 2 ", "Every change after", "pager", "analyst"].iter().all(|it| told.contains(it)));
-    assert!(!(told + &site.run(step("restore")).await).contains("contractor"));
+    assert!(site.run(step("restore")).await.contains("will be revoked: contractor."));
     site.start_restored().await;
     site.run(step("wait until all is searchable")).await;
 
@@ -230,7 +230,7 @@ async fn follow_the_guide(mut site: Site) {
 async fn nodes_detect_while_a_restore_is_unfinished_and_name_what_they_cannot_search() {
     let mut site = Site::new(false).await;
     site.add_detection().await;
-    site.run("token create contractor").await;
+    site.run("token create analyst").await;
     site.run("token create forgotten").await;
     site.land("app/kept.json", event(50, "sudo")).await;
     site.land("app/deleted.json", event(10, "read")).await;
@@ -253,7 +253,8 @@ async fn nodes_detect_while_a_restore_is_unfinished_and_name_what_they_cannot_se
     }
     restore.kill().await.unwrap();
     assert!(told.contains("not searchable") && told.contains("2026-03-01T00:00:10Z"), "{told}");
-    site.refusal(&format!("{PLAIN_RESTORE} --revoke forgotten"), "`forgotten` works").await;
+    site.refusal(&format!("{PLAIN_RESTORE} --revoke forgotten --revoke analyst"), "`analyst` works").await;
+    site.refusal(&format!("{PLAIN_RESTORE} --keep-tokens"), "`forgotten` is revoked").await;
 
     site.start_restored().await;
     site.land("app/new.json", event(55, "sudo")).await;
@@ -344,7 +345,7 @@ async fn a_backup_goes_only_to_a_place_of_its_own_and_is_never_taken_for_logs() 
     site.refusal("backup s3://logs/backup", "another index").await;
 }
 
-const PLAIN_RESTORE: &str = "restore s3://backup-bucket/spoor --index s3://index-bucket/restored";
+const PLAIN_RESTORE: &str = "restore s3://backup-bucket/spoor --index s3://index-bucket/restored --take-over";
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_names_corrupt_blobs_and_alerts_and_does_not_count_as_whole() {
@@ -381,7 +382,8 @@ async fn a_token_that_was_revoked_after_the_backup_stays_so_and_the_others_work(
     site.run("token revoke leaver").await;
     site.run("token create leaver").await;
     site.lose_the_index().await;
-    site.run(PLAIN_RESTORE).await;
+    site.refusal(&format!("{PLAIN_RESTORE} --keep-token typo"), "no token named").await;
+    site.run(step("restore")).await;
     site.start_restored().await;
     site.try_as(&analyst, "status").await.unwrap();
     assert!(site.try_as(&leaver, "status").await.unwrap_err().contains("revoked"));
@@ -394,9 +396,9 @@ async fn a_copy_that_starts_beside_its_original_pages_nobody_until_it_takes_over
     site.run("status --wait").await;
     site.run(step("back up")).await;
     site.run("rule remove root").await;
-    site.run(PLAIN_RESTORE).await;
+    site.run(step("try a restore")).await;
     let original = std::mem::take(&mut site.cluster.nodes);
-    site.start_restored().await;
+    site.start("s3://index-bucket/trial").await;
     drop(original);
     site.land("app/a.json", event(1, "sudo")).await;
     assert!(site.run("status --wait").await.contains("sends no alerts"));
@@ -469,8 +471,11 @@ async fn alerts_and_audit_records_that_a_backup_has_lost_are_copied_again() {
     for key in [&batch, &old_record] {
         backup.delete(key).await.unwrap();
     }
-    site.refusal("restore s3://backup-bucket/spoor --index s3://other-bucket", batch.filename().unwrap())
-        .await;
+    site.refusal(
+        "restore s3://backup-bucket/spoor --index s3://other-bucket --trial",
+        batch.filename().unwrap(),
+    )
+    .await;
     site.run(step("back up")).await;
     backup.head(&old_record).await.unwrap();
     site.lose_the_index().await;
@@ -625,8 +630,7 @@ async fn known_issue_wait_after_a_restore_leaves_copied_logs_unbuilt() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: the copy of a backup that an index was restored from is told of no revocation"]
-async fn known_issue_revocation_skips_a_copied_backup() {
+async fn a_copied_backup_revives_no_revoked_token() {
     let mut site = Site::new(true).await;
     let token = site.run("token create leaver").await;
     site.run("backup s3://backup-bucket/spoor").await;
@@ -639,4 +643,61 @@ async fn known_issue_revocation_skips_a_copied_backup() {
     site.run("restore s3://backup-bucket/copy --index s3://index-bucket/second").await;
     site.start("s3://index-bucket/second").await;
     assert!(site.try_as(&token, "status").await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn naming_the_revoked_tokens_keeps_the_others() {
+    let mut site = Site::new(false).await;
+    let [analyst, leaver] = [site.run("token create analyst").await, site.run("token create leaver").await];
+    site.run(step("back up")).await;
+    site.lose_the_index().await;
+    site.run(&format!("{PLAIN_RESTORE} --revoke leaver")).await;
+    site.start_restored().await;
+    site.try_as(&analyst, "status").await.unwrap();
+    assert!(site.try_as(&leaver, "status").await.unwrap_err().contains("revoked"));
+}
+
+const UNDECIDED_RESTORE: &str = "restore s3://backup-bucket/spoor --index s3://index-bucket/restored";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_that_would_page_or_read_a_queue_must_be_told_whether_to() {
+    for has_queue in [false, true] {
+        let mut site = Site::new(false).await;
+        let queue = format!("source add app s3://logs/app --sqs-queue-url {}1/queue", site.hook);
+        site.run(&if has_queue { queue } else { format!("destination add pager {}", site.hook) }).await;
+        site.run(step("back up")).await;
+        site.lose_the_index().await;
+        site.refusal(UNDECIDED_RESTORE, "--take-over").await;
+        assert!(site.bucket("index-bucket").list(Some(&"restored".into())).next().await.is_none());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_from_the_backup_of_a_trial_that_still_runs_sends_its_alerts() {
+    let mut site = Site::new(false).await;
+    site.add_detection().await;
+    site.run(step("back up")).await;
+    site.lose_the_index().await;
+    site.run(step("try a restore")).await;
+    site.start("s3://index-bucket/trial").await;
+    site.land("app/a.json", event(1, "sudo")).await;
+    site.run("status --wait").await;
+    site.run("backup s3://backup-bucket/trial").await;
+    let _trial = std::mem::take(&mut site.cluster.nodes);
+    site.run("restore s3://backup-bucket/trial --index s3://index-bucket/restored --take-over").await;
+    site.start_restored().await;
+    assert!(!site.run("status").await.contains("sends no alerts"));
+    site.delivered(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_nobody_told_to_take_over_is_a_trial_beside_its_original() {
+    let mut site = Site::new(false).await;
+    site.run("source add app s3://logs/app").await;
+    site.run("status --wait").await;
+    site.run(step("back up")).await;
+    site.run(UNDECIDED_RESTORE).await;
+    let _original = std::mem::take(&mut site.cluster.nodes);
+    site.start_restored().await;
+    assert!(site.run("status").await.contains("sends no alerts"));
 }

@@ -6,6 +6,6 @@ mod origin;
 mod tokens;
 
 pub(crate) use caller::Caller;
-pub(crate) use tokens::{Grant, Role, Tokens, revoked_hashes, revoked_in, valid_hashes, valid_in};
+pub(crate) use tokens::{Grant, Role, Tokens, revoked_in, valid_hashes, valid_in};
 
 pub(crate) const AUDIT_SOURCE: &str = "_audit";

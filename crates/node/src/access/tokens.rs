@@ -16,7 +16,6 @@ const RANDOM_DIGITS: usize = 64;
 /// The users that have no stored token, as the audit log names them.
 const BOOTSTRAP: &str = "bootstrap";
 const LOCAL: &str = "local";
-const EARLIER_KEPT: usize = 100;
 const PATIENCE_WITH_STORE: Duration = Duration::from_secs(5);
 
 /// Each may do all that those before it may.
@@ -45,9 +44,6 @@ struct Stored {
     sha256: String,
     created_at: Timestamp,
     revoked_at: Option<Timestamp>,
-    /// The hashes of the latest tokens that had its name before, newest first. A backup may not have heard of their end.
-    #[serde(default)]
-    earlier: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -83,10 +79,6 @@ impl Grant {
 impl Stored {
     fn revoked(self, now: Timestamp) -> Self {
         Self { revoked_at: self.revoked_at.or(Some(now)), ..self }
-    }
-
-    fn revoked_hashes(&self) -> Vec<String> {
-        self.revoked_at.map(|_| &self.sha256).into_iter().chain(&self.earlier).cloned().collect()
     }
 
     fn encode(&self) -> Vec<u8> {
@@ -205,14 +197,8 @@ impl Tokens {
         }
         let random = [(); 4].map(|()| format!("{:016x}", environment.random())).concat();
         let secret = format!("spoor_{}_{random}", grant.name);
-        let earlier = previous.iter().flat_map(|(_, it)| it.revoked_hashes()).take(EARLIER_KEPT).collect();
-        let token = Stored {
-            grant,
-            earlier,
-            sha256: sha256(&secret),
-            created_at: environment.now(),
-            revoked_at: None,
-        };
+        let token =
+            Stored { grant, sha256: sha256(&secret), created_at: environment.now(), revoked_at: None };
         self.save(&token, previous.map(|(version, _)| version)).await?;
         Ok(secret)
     }
@@ -263,10 +249,6 @@ fn listed(snapshot: &Snapshot) -> impl Iterator<Item = Listed> {
         created_at,
         revoked_at,
     })
-}
-
-pub(crate) fn revoked_hashes(snapshot: &Snapshot) -> BTreeSet<String> {
-    all_in(snapshot).flat_map(|token| token.revoked_hashes()).collect()
 }
 
 /// The name and hash of each token that works.

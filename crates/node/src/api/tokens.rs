@@ -9,7 +9,6 @@ use super::change::Change;
 use super::{Reply, Shared, check_name};
 use crate::access::{AUDIT_SOURCE, Caller, Grant, Role};
 use crate::error::ApiError;
-use crate::revocations::tell_backups;
 
 pub(super) async fn whoami(caller: Caller) -> Json<Grant> {
     Json(Grant::clone(&caller))
@@ -55,9 +54,5 @@ pub(super) async fn revoke(
     caller.require(Role::Admin)?;
     let change = Change::record_urgent(&node, &caller, "token.revoke", json!({ "name": name })).await?;
     change.make(node.tokens.revoke(&name, node.environment.now()), |()| json!({})).await?;
-    let (mut answer, warnings) = (json!({ "revoked": name }), tell_backups(&node.catalog.latest()).await);
-    if !warnings.is_empty() {
-        answer["warnings"] = warnings.into();
-    }
-    Ok(Json(answer))
+    Ok(Json(json!({ "revoked": name })))
 }
