@@ -8,7 +8,7 @@ use spoor_catalog::{AlertPosition, Command, ExpiredBatch, RecordedBatch, Snapsho
 use spoor_model::{ObjectId, ObjectKind, Timestamp};
 use spoor_store::{Location, object_path, store_time};
 
-use crate::batch::{READ_AHEAD, SectionRef, sections_of};
+use crate::batch::{READ_AHEAD, SectionRef, leave_traces, sections_of};
 use crate::destination::Stored;
 use crate::error::{AlertsError, Result};
 use crate::retention::{REGISTER, guard, retention_days};
@@ -65,11 +65,28 @@ async fn expire(backend: &Backend, expired_through: &mut AlertPosition) -> Resul
             return Ok(());
         }
         let is_last = due.len() < found;
-        backend.catalog.commit(Command::ExpireAlerts { register: guard(snapshot)?, batches: due }).await?;
+        commit(backend, snapshot, &due).await?;
         if is_last {
             return Ok(());
         }
     }
+}
+
+async fn commit(backend: &Backend, snapshot: &Snapshot, mut due: &[(ExpiredBatch, ObjectId)]) -> Result<()> {
+    let expire = |due: &[(ExpiredBatch, ObjectId)]| {
+        let batches = due.iter().map(|(batch, _)| *batch).collect();
+        guard(snapshot).map(|register| Command::ExpireAlerts { register, batches })
+    };
+    if !backend.has_fifth_format() {
+        return Ok(backend.catalog.commit(expire(due)?).await.map(drop)?);
+    }
+    while !due.is_empty() {
+        let objects = due.iter().map(|(batch, object)| (!batch.keep_object).then_some(*object));
+        let (done, traces) = leave_traces(backend, objects.collect()).await?;
+        backend.catalog.commit(Command::Together(vec![expire(&due[..done])?, traces])).await?;
+        due = &due[done..];
+    }
+    Ok(())
 }
 
 /// The batches up to the first that is younger by the store's clock. A slow one may have recorded it.
@@ -77,9 +94,9 @@ async fn stored_before(
     backend: &Backend,
     time: Timestamp,
     batches: Vec<(ExpiredBatch, ObjectId)>,
-) -> Result<Vec<ExpiredBatch>> {
+) -> Result<Vec<(ExpiredBatch, ObjectId)>> {
     let backend = &backend.with_one_wait();
-    let if_old = async |(batch, object): (ExpiredBatch, ObjectId)| match backend
+    let if_old = async |batch @ (_, object): (ExpiredBatch, ObjectId)| match backend
         .store()
         .head(&object_path(&object.key(ObjectKind::Alerts)))
         .await

@@ -74,6 +74,11 @@ impl Ledger {
         Ok(self.get(&Table::AlertObjects.object_key(object)).await?.is_some())
     }
 
+    /// As [`Command::NoteAlertTraces`](crate::Command::NoteAlertTraces) has left it.
+    pub async fn alert_traces(&self, batch: ObjectId) -> Result<Option<bytes::Bytes>, CatalogError> {
+        self.get(&Table::AlertTraces.object_key(batch)).await
+    }
+
     /// The entries of the files that had this key before its present one.
     pub async fn displaced(&self, source: SourceId, key: &str) -> Result<Vec<FileEntry>, CatalogError> {
         let (first, last) = (displaced_key(key, 0), displaced_key(key, u64::MAX));

@@ -5,6 +5,7 @@
 
 mod recorded;
 mod reframed;
+mod trace;
 mod writer;
 
 use std::ops::Range;
@@ -17,7 +18,9 @@ use spoor_catalog::{AlertPosition, Ledger, RecordedBatch};
 use spoor_model::{AlertId, Level, ObjectId, ObjectKind, RuleInfo, SourceId, Timestamp};
 use spoor_rules::{RecordedTally, RecordedWindow, SomeReadings, Window};
 
-pub use self::recorded::{FormerNames, Lineage, MatchedText, Recorded};
+pub use self::recorded::{Claim, FormerNames, Lineage, Recorded};
+pub use self::trace::MatchedText;
+pub(crate) use self::trace::leave_traces;
 pub use self::writer::{Batch, BatchWriter, MatchedLine};
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, decode, unpack};

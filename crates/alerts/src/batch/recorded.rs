@@ -2,17 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, stream};
-use spoor_model::{AlertId, ObjectId, ObjectKind, SourceId, Timestamp};
-use spoor_rules::{Tally, alert_id};
+use spoor_model::{ObjectId, ObjectKind, Timestamp};
+use spoor_rules::Tally;
 
 use super::reframed::MatchedTexts;
+use super::trace::{MatchedText, Trace, Traces, each_section, unless_damaged};
 use super::{Entry, READ_AHEAD, RuleKey, Section};
-use crate::error::{AlertsError, Result};
-use crate::stored::{Backend, unpack};
-
-const FRAME_START: [u8; 4] = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
+use crate::error::Result;
+use crate::stored::Backend;
 
 /// Gives the names that a key may have had before it was rotated.
 pub type FormerNames = fn(&str) -> Vec<String>;
@@ -41,15 +41,21 @@ impl Lineage {
     }
 }
 
-/// A rule and a text that it matched, wherever that stood.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct MatchedText(AlertId);
+/// What a line that is judged again takes for done, by its text alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Claim(MatchedText, Done);
 
-impl MatchedText {
-    pub fn of(rule: &str, text: &str) -> Self {
-        Self(alert_id(rule, SourceId(0), "", 0, text.as_bytes()))
-    }
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Done {
+    Recorded,
+    /// For this counting rule, in this shape.
+    Counted(RuleKey, u64),
+    /// As one of this rule's expired matches, within other bounds.
+    Reframed(RuleKey),
 }
+
+/// A line's number when it matched, and the start of the ID that it got.
+type Lines = Vec<(u64, [u8; 4])>;
 
 /// A line that one rule or more have matched.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,40 +68,88 @@ pub struct RecordedLine {
 #[derive(Debug, Default)]
 pub struct Recorded {
     pub lines: BTreeSet<RecordedLine>,
-    counts: HashMap<MatchedText, u32>,
+    matches: HashMap<MatchedText, Lines>,
     /// With each counting rule that it was counted for, and that rule's shape if it is known.
-    counted: HashSet<(MatchedText, RuleKey, Option<u64>)>,
-    /// The numbers of the records that had each text.
-    numbers: HashMap<MatchedText, Vec<u64>>,
+    counted: HashMap<(MatchedText, RuleKey, Option<u64>), Lines>,
     /// By number, the lengths of the texts that were counted. A record has several if it was seen half written.
     counted_lengths: HashMap<u64, BTreeSet<usize>>,
+    lengths: HashMap<MatchedText, usize>,
     /// By rule, if records may have been reframed.
     texts: HashMap<String, MatchedTexts>,
-    /// Some of the matches have expired, or are damaged.
+    /// Likewise, those that have expired.
+    traced: HashMap<RuleKey, Vec<MatchedText>>,
+    /// Some of the matches are damaged, or have expired without a trace.
     pub is_incomplete: bool,
 }
 
 impl Recorded {
     pub fn is_empty(&self) -> bool {
-        self.counts.is_empty()
+        self.matches.is_empty()
     }
 
     pub fn count(&self, matched: MatchedText) -> u32 {
-        self.counts.get(&matched).copied().unwrap_or_default()
+        self.matches.get(&matched).map_or(0, |lines| lines.len() as u32)
     }
 
-    /// Whether the text was, whole or when it was half written.
-    pub fn has_counted(&self, rule: &str, text: &str, tally: &Tally) -> bool {
+    /// If a line with this text was.
+    pub fn as_recorded(&self, rule: &str, text: &str) -> Option<Claim> {
+        let text = MatchedText::of(rule, text);
+        self.matches.contains_key(&text).then_some(Claim(text, Done::Recorded))
+    }
+
+    /// Likewise, whole or when it was half written.
+    pub fn as_counted(&self, rule: &str, text: &str, tally: &Tally) -> Option<Claim> {
         let (whole, counter) = (MatchedText::of(rule, text), RuleKey::of(tally.rule()));
-        let is_counted = |text: MatchedText| {
-            [Some(tally.shape()), None]
-                .into_iter()
-                .any(|shape| self.counted.contains(&(text, counter, shape)))
+        let numbers = self.matches.get(&whole).into_iter().flatten();
+        let lengths = numbers.filter_map(|(number, _)| self.counted_lengths.get(number)).flatten();
+        let beginnings = lengths.filter(|it| **it < text.len()).filter_map(|&length| text.get(..length));
+        let mut texts = [whole].into_iter().chain(beginnings.map(|it| MatchedText::of(rule, it)));
+        let is_counted = texts.any(|it| self.counted_as(it, counter, tally.shape()).next().is_some());
+        is_counted.then_some(Claim(whole, Done::Counted(counter, tally.shape())))
+    }
+
+    fn counted_as(&self, text: MatchedText, counter: RuleKey, shape: u64) -> impl Iterator<Item = &Lines> {
+        [Some(shape), None].into_iter().filter_map(move |shape| self.counted.get(&(text, counter, shape)))
+    }
+
+    /// If the records may have been cut otherwise, and the rule has matches of which only hashes are left.
+    pub fn as_reframed(&self, rule: &str, text: &str) -> Option<Claim> {
+        let key = RuleKey::of(rule);
+        self.traced.contains_key(&key).then(|| Claim(MatchedText::of(rule, text), Done::Reframed(key)))
+    }
+
+    /// Of all of a file's claims, each with its line's number, those that no match is left for. They come sorted.
+    ///
+    /// A match stands for one line: that with its number, or else the last, since a rule meets a log's later lines first.
+    pub fn unfounded(&self, mut claims: Vec<(Claim, u64)>) -> Vec<(Claim, u64)> {
+        claims.sort_unstable();
+        let is_met = |text: &MatchedText| {
+            claims.binary_search_by_key(&Claim(*text, Done::Recorded), |(claim, _)| *claim).is_ok()
         };
-        let numbers = self.numbers.get(&whole).into_iter().flatten();
-        let lengths = numbers.filter_map(|number| self.counted_lengths.get(number)).flatten();
-        let mut beginnings = lengths.filter_map(|&length| text.get(..length));
-        is_counted(whole) || beginnings.any(|it| is_counted(MatchedText::of(rule, it)))
+        let all_met = self.traced.iter().filter(|(_, texts)| texts.iter().all(is_met));
+        let (all_met, mut unfounded) = (HashSet::from_iter(all_met.map(|(rule, _)| *rule)), Vec::new());
+        for equal in claims.chunk_by(|a, b| a.0 == b.0) {
+            let Claim(text, done) = equal[0].0;
+            let recorded = self.matches.get(&text).into_iter().flatten();
+            let lines = match done {
+                Done::Recorded => BTreeSet::from_iter(recorded),
+                Done::Counted(counter, shape) => {
+                    let begun = recorded.filter(|(number, _)| self.was_counted_in_part(text, *number));
+                    self.counted_as(text, counter, shape).flatten().chain(begun).collect()
+                }
+                Done::Reframed(rule) if all_met.contains(&rule) => BTreeSet::new(),
+                Done::Reframed(_) => continue,
+            };
+            let numbers = HashSet::from_iter(lines.iter().map(|(number, _)| *number));
+            let moved = equal.iter().filter(|(_, number)| !numbers.contains(number));
+            unfounded.extend(moved.take(equal.len().saturating_sub(lines.len())));
+        }
+        unfounded
+    }
+
+    fn was_counted_in_part(&self, text: MatchedText, number: u64) -> bool {
+        let shortest = self.counted_lengths.get(&number).and_then(BTreeSet::first);
+        shortest.is_some_and(|it| Some(it) < self.lengths.get(&text))
     }
 
     /// Whether the rule matched this text, perhaps within other bounds.
@@ -116,13 +170,18 @@ impl Recorded {
         }
         let (ledger, backend) = (&backend.catalog.ledger(), &backend.with_one_wait());
         let read = |(object, readers): (ObjectId, Vec<usize>)| async move {
-            let bytes = match ledger.keeps_alerts(object).await {
-                Ok(true) => backend.read(ObjectKind::Alerts, object, None).await,
-                // There is no need to wait and see whether it stays gone.
-                Ok(false) => backend.read_once(ObjectKind::Alerts, object, None).await,
-                Err(error) => Err(error.into()),
+            let read = async {
+                let bytes = match ledger.keeps_alerts(object).await? {
+                    true => backend.read(ObjectKind::Alerts, object, None).await,
+                    false if let Some(traces) = Traces::read(backend, ledger, object).await? => {
+                        return Ok(Some(Kept::Traces(traces)));
+                    }
+                    // There is no need to wait and see whether it stays gone.
+                    false => backend.read_once(ObjectKind::Alerts, object, None).await,
+                };
+                Result::Ok(unless_damaged(bytes)?.map(Kept::Whole))
             };
-            (bytes, readers)
+            (read.await, readers)
         };
         let mut objects = stream::iter(readers).map(read).buffer_unordered(READ_AHEAD);
         let mut all: Vec<Self> = lineages.iter().map(|_| Self::default()).collect();
@@ -145,7 +204,19 @@ impl Recorded {
                     }
                 }
             };
-            if !unless_damaged(object)?.map_or(Ok(false), |object| each_section(&object, add))? {
+            let is_whole = match object? {
+                Some(Kept::Whole(object)) => each_section(&object, add)?,
+                Some(Kept::Traces(Traces(traces))) => {
+                    for ((source, file, rule), traces) in &traces {
+                        for at in concerned(source, file) {
+                            all[at].add_expired(*rule, traces, &lineages[at]);
+                        }
+                    }
+                    true
+                }
+                None => false,
+            };
+            if !is_whole {
                 readers.iter().for_each(|&at| all[at].is_incomplete = true);
             }
             // A long history must not keep the node's other tasks from this thread.
@@ -154,45 +225,40 @@ impl Recorded {
         Ok(all)
     }
 
-    fn add(&mut self, rule: &str, Entry { raw: text, tallies, record, time, .. }: &Entry, lineage: &Lineage) {
+    fn add(&mut self, rule: &str, entry: &Entry, lineage: &Lineage) {
+        let Entry { raw: text, record, time, .. } = entry;
         if lineage.lists_lines {
             self.lines.insert(RecordedLine { record: *record, time: *time, text: text.clone() });
         }
-        let matched = MatchedText::of(rule, text);
-        *self.counts.entry(matched).or_default() += 1;
-        if lineage.recounts {
-            self.numbers.entry(matched).or_default().push(*record);
-            if !tallies.is_empty() {
-                self.counted_lengths.entry(*record).or_default().insert(text.len());
-            }
-            self.counted
-                .extend(tallies.iter().map(|tally| (matched, RuleKey::of(tally.rule()), tally.shape())));
-        }
+        self.add_trace(&Trace::of(rule, entry), lineage);
         if lineage.is_reframed {
             self.texts.entry(rule.to_owned()).or_default().add(text);
         }
     }
-}
 
-/// Whether all of them were sound.
-fn each_section(mut rest: &[u8], mut visit: impl FnMut(Section)) -> Result<bool> {
-    let mut sound = true;
-    while let Some(start) = rest.windows(FRAME_START.len()).position(|it| it == FRAME_START) {
-        rest = &rest[start..];
-        let length = zstd::zstd_safe::find_frame_compressed_size(rest).unwrap_or_default();
-        let section = unless_damaged(unpack::<Section>(&rest[..length]))?;
-        rest = &rest[if section.is_some() { length } else { FRAME_START.len() }..];
-        sound &= section.map(&mut visit).is_some();
-    }
-    Ok(sound)
-}
-
-fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
-    match outcome {
-        Err(error @ AlertsError::Damaged(_)) => {
-            tracing::warn!(%error, "a file's earlier alerts are unreadable");
-            Ok(None)
+    fn add_expired(&mut self, rule: RuleKey, traces: &[Trace], lineage: &Lineage) {
+        traces.iter().for_each(|trace| self.add_trace(trace, lineage));
+        if lineage.is_reframed {
+            self.traced.entry(rule).or_default().extend(traces.iter().map(|it| it.text));
         }
-        outcome => outcome.map(Some),
     }
+
+    fn add_trace(&mut self, &Trace { text, record, id, length, ref tallies }: &Trace, lineage: &Lineage) {
+        self.matches.entry(text).or_default().push((record, id));
+        if lineage.recounts {
+            self.lengths.insert(text, length);
+            if !tallies.is_empty() {
+                self.counted_lengths.entry(record).or_default().insert(length);
+            }
+            for &(counter, shape) in tallies {
+                self.counted.entry((text, counter, shape)).or_default().push((record, id));
+            }
+        }
+    }
+}
+
+/// What the index has of a batch.
+enum Kept {
+    Whole(Bytes),
+    Traces(Traces),
 }

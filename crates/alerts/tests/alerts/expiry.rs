@@ -72,6 +72,34 @@ async fn only_old_alerts_that_every_destination_has_had_expire() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_expired_match_is_told_from_a_new_one_of_its_rule() {
+    use object_store::ObjectStoreExt;
+
+    let cluster = Cluster::with_one_clock(1);
+    let node = cluster.start("a").await;
+    node.add_rules([word_rule("evil")]).await;
+    node.land("a.log", "evil old\nevil old\n").await;
+    cluster.skip_ahead(2.0 * DAY);
+    node.keep_alerts_for(Some(1)).await;
+    seconds(HOUR).await;
+    assert!(is_collectable(&node, "logs", "a.log").await);
+    let ledger = node.catalog.ledger();
+    let source = ledger.snapshot().source_named("logs").unwrap().source.id;
+    let batch = ledger.file(source, "a.log").await.unwrap().unwrap().alerts[0];
+    cluster.store.delete(&batch.key(ObjectKind::Alerts).into()).await.unwrap();
+
+    let (source, names, batches) = ("logs".into(), ["a.log".into()].into(), [batch].into());
+    let lineage = spoor_alerts::Lineage { source, names, batches, is_reframed: true, ..Default::default() };
+    let recorded = node.alerts.rules().recorded(&[lineage], |_| vec![]).await.unwrap().remove(0);
+    assert!(!recorded.is_incomplete && recorded.as_recorded("evil", "evil new").is_none());
+    let old = recorded.as_recorded("evil", "evil old").unwrap();
+    let new = recorded.as_reframed("evil", "evil new").unwrap();
+    assert_eq!(recorded.unfounded(vec![(old, 1), (old, 2), (old, 3)]), [(old, 3)]);
+    assert_eq!(recorded.unfounded(vec![(old, 1), (old, 2), (new, 3)]), [(new, 3)]);
+    assert_eq!(recorded.unfounded(vec![(new, 1)]), [], "it may be the old match, cut otherwise");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_local_log_does_not_alert_again_once_its_alerts_have_expired() {
     let cluster = Cluster::with_one_clock(2);
     let node = cluster.start("a").await;

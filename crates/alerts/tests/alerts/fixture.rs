@@ -311,7 +311,7 @@ impl Node {
                         } else if landing == Landing::Again {
                             matched
                                 .tallies
-                                .retain(|tally| !earlier.has_counted(&matched.rule.id, &raw, tally));
+                                .retain(|tally| earlier.as_counted(&matched.rule.id, &raw, tally).is_none());
                             matched.alerts = false;
                             writer.push(matched, line);
                         }

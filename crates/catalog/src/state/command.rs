@@ -144,6 +144,8 @@ pub enum Command {
         #[serde(with = "as_json")]
         settings: SourceSettings,
     },
+    /// From format 5 on. Keeps for each alert batch where its traces are, which only `spoor-alerts` reads.
+    NoteAlertTraces(Vec<(ObjectId, Vec<u8>)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -51,6 +51,8 @@ pub enum Table {
     GoneByTime = 20,
     /// The rows of `Files` again, for the files with text that could not be decoded, unless that was dismissed.
     UndecodedFiles = 21,
+    /// Object of an expired alert batch, to where the hashes of its matches are.
+    AlertTraces = 30,
 }
 
 const FILE_PREFIX_BYTES: usize = 5;

@@ -415,8 +415,7 @@ fn holders_of_the_secret(user: &User) -> usize {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: indexing again takes older lines for alerted if a later one with their text has"]
-async fn known_issue_reindex_skips_equal_older_lines() {
+async fn indexing_again_alerts_for_older_lines_that_equal_an_alerted_one() {
     let (user, older) = (User::new().await, "first\nevil\nsecond\nevil\n");
     user.land("app.log", older).await;
     user.add_rules("id: evil\nquery: evil").await;

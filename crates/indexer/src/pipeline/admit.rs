@@ -120,6 +120,8 @@ pub(super) struct Admitted {
     pub historical_bytes: u64,
     /// Once reading it has shown that the text which it continues was cut into other records, how those were cut.
     pub old_cuts: Option<Vec<u64>>,
+    /// Likewise, the lines that only have the text of one that was recorded.
+    pub unfounded: Vec<(spoor_alerts::Claim, u64)>,
 }
 
 impl Admitted {
@@ -245,6 +247,7 @@ pub(super) async fn admit(
             plan,
             historical_bytes: 0,
             old_cuts: None,
+            unfounded: Vec::new(),
         })
     };
     stream::iter(files.into_iter().enumerate()).map(admit_one).buffered(LOOKUPS_AT_ONCE).collect().await

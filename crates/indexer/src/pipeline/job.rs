@@ -660,7 +660,7 @@ async fn recall(node: &Node, ledger: &Ledger, mut files: Vec<&mut Admitted>) -> 
         let unmarked = plan.continued().filter(|it| it.facts.stream.is_none());
         let has_expired = unread.chain(unmarked).any(|it| it.outcome == FileOutcome::Expired);
         past.expired_before = state.filter(|_| has_expired).map(|it| it.retained_from);
-        past.historical_bytes = file.historical_bytes;
+        (past.historical_bytes, past.unfounded) = (file.historical_bytes, file.unfounded.clone());
         if let Some(cuts) = &file.old_cuts {
             past.old_cuts = cuts.clone();
             (past.review, past.cut, lineage.is_reframed) = (Review::Live, None, true);
@@ -703,6 +703,12 @@ async fn note_misjudgement(
     {
         Arc::make_mut(&mut admitted.item).is_open = false;
         return true;
+    }
+    if admitted.unfounded.is_empty() {
+        admitted.unfounded = past.recorded.unfounded(findings.claims.clone());
+        if !admitted.unfounded.is_empty() {
+            return true;
+        }
     }
     let is_recut = admitted.item.runs_rules && past.cut.is_some_and(|cut| !findings.was_cut_as(cut));
     if is_recut {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::OnceLock;
 
-use spoor_alerts::{BatchWriter, MatchedLine};
+use spoor_alerts::{BatchWriter, Claim, MatchedLine};
 use spoor_model::{SourceId, TimeRange, Timestamp};
 use spoor_records::{Block, Parser, RawRecord};
 use spoor_rules::{Detector, Match, RuleSet, Tally};
@@ -30,6 +30,8 @@ pub(super) struct Findings {
     pub bytes_left_out: u64,
     pub sum: RecordSum,
     pub matched: BTreeSet<u32>,
+    /// Each with its line's number.
+    pub claims: Vec<(Claim, u64)>,
     /// Sums of a hash of each record's place and format: of all, and of those that had been judged.
     pub cut: u64,
     old_cut: u64,
@@ -46,6 +48,7 @@ impl Default for Findings {
             bytes_left_out: 0,
             sum: RecordSum::default(),
             matched: BTreeSet::new(),
+            claims: Vec::new(),
             cut: 0,
             old_cut: 0,
             begun_cut: 0,
@@ -67,6 +70,7 @@ impl Findings {
         self.sum = self.sum.plus(more.sum);
         self.begun_cut = self.begun_cut.wrapping_add(more.begun_cut);
         self.matched.extend(more.matched);
+        self.claims.extend(more.claims);
         (self.cut, self.old_cut) = (self.cut.wrapping_add(more.cut), self.old_cut.wrapping_add(more.old_cut));
     }
 }
@@ -159,7 +163,7 @@ impl Pass {
                     return;
                 }
                 findings.matched.insert(rule_hash(rule));
-                let Some(mut matched) = past.sift(matched, &line) else { return };
+                let Some(mut matched) = past.sift(matched, &line, &mut findings.claims) else { return };
                 for (_, counted) in earlier.iter().filter(|(earlier, _)| earlier == rule) {
                     matched.alerts = false;
                     // The writer may have paused inside the value that the line is counted under.

@@ -1,6 +1,6 @@
 //! Which of a version's matches are new, so that each line of a log is judged once.
 
-use spoor_alerts::{MatchedText, Recorded};
+use spoor_alerts::{Claim, Recorded};
 use spoor_catalog::Mark;
 use spoor_model::{FIRST_ASIDE, TimeRange, Timestamp};
 use spoor_rules::Match;
@@ -44,6 +44,8 @@ pub(super) struct Past {
     /// If not, a match of those times that was never recorded is of a new line.
     pub has_newer_rules: bool,
     pub recorded: Recorded,
+    /// The claims that an earlier pass has shown to be wrong, sorted.
+    pub unfounded: Vec<(Claim, u64)>,
     /// The rules that have matched in the judged lines, if that is known.
     pub matched: Option<Vec<u32>>,
     pub generation: u32,
@@ -102,8 +104,14 @@ impl Past {
         self.expired.zip(line.time).is_some_and(|(expired, time)| expired.contains(time))
     }
 
-    /// Leaves of a match what has not been recorded.
-    pub fn sift<'a>(&self, matched: Match<'a>, line: &Line<'_>) -> Option<Match<'a>> {
+    /// Leaves of a match what has not been recorded. Only the whole file shows whether it has more equal lines than were, so
+    /// it adds to `claims` what it has taken for granted.
+    pub fn sift<'a>(
+        &self,
+        matched: Match<'a>,
+        line: &Line<'_>,
+        claims: &mut Vec<(Claim, u64)>,
+    ) -> Option<Match<'a>> {
         if !line.is_old && !self.may_be_expired(line) {
             return Some(matched);
         }
@@ -114,13 +122,22 @@ impl Past {
             return None;
         }
         let text = String::from_utf8_lossy(line.text);
-        if self.recorded.count(MatchedText::of(rule, &text)) > 0 {
-            let mut tallies = matched.tallies;
+        let is_reviewed = line.is_old && self.review == Review::Historical;
+        let mut holds = |claim: Claim| {
+            claims.extend(is_reviewed.then_some((claim, line.number)));
+            self.unfounded.binary_search(&(claim, line.number)).is_err()
+        };
+        if let Some(claim) = self.recorded.as_recorded(rule, &text) {
+            let (is_recorded, mut tallies) = (holds(claim), matched.tallies);
             tallies.retain(|tally| {
-                self.review == Review::Historical && !self.recorded.has_counted(rule, &text, tally)
+                self.review == Review::Historical
+                    && !self.recorded.as_counted(rule, &text, tally).is_some_and(&mut holds)
             });
-            (!tallies.is_empty()).then_some(Match { alerts: false, tallies, ..matched })
-        } else if self.recorded.has_reframed(rule, &text) {
+            let alerts = matched.alerts && !is_recorded;
+            (!is_recorded || !tallies.is_empty()).then_some(Match { alerts, tallies, ..matched })
+        } else if self.recorded.has_reframed(rule, &text)
+            || (line.is_old && self.recorded.as_reframed(rule, &text).is_some_and(holds))
+        {
             // It is recorded, since later versions know a match only by its new text.
             Some(Match { alerts: false, tallies: Vec::new(), ..matched })
         } else {

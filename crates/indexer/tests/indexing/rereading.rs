@@ -81,6 +81,27 @@ async fn known_issue_indexing_again_renumbers_gone_lines() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn equal_lines_get_one_alert_each_however_often_they_move_and_are_indexed_again() {
+    let cluster = Cluster::of(1).await;
+    let source = with_copies(&cluster).await;
+    let text =
+        |from, twins| String::from_iter((from..5).map(|it| dated(it, "fine"))) + &evil(5..6).repeat(twins);
+    cluster.put("app.log", text(0, 3)).await;
+    cluster.settle().await;
+    cluster.add_rule("evil").await;
+    for (from, alerts) in [(0, 2), (1, 5), (2, 5)] {
+        cluster.put("app.log", text(from, 5)).await;
+        cluster.settle().await;
+        if from > 0 {
+            cluster.node().indexer.reindex(source, TimeRange::ALL).await.unwrap();
+            cluster.settle().await;
+        }
+        let found = cluster.alerts().await;
+        assert_eq!((found.len(), found.iter().filter(|it| !it.2).count()), (alerts, 2));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_oldest_alerts_of_a_trimmed_log_are_not_recorded_again() {
     let cluster = Cluster::of(1).await;
     cluster.add_rule("evil").await;

@@ -222,6 +222,12 @@ impl<'a> Draft<'a> {
                 self.transact(std::slice::from_ref(register), &[])?;
                 return self.expire_alerts(batches);
             }
+            Command::NoteAlertTraces(places) => {
+                for (batch, place) in places {
+                    self.write(Table::AlertTraces.object_key(*batch), Some(place.clone().into()));
+                }
+                return Ok(());
+            }
             Command::AddSource { name, url, added_at, settings } => {
                 Some(self.add_source(name, url, *added_at, settings)?)
             }
