@@ -71,7 +71,7 @@ pub use preview::{Preview, PreviewRecord, preview};
 pub use read::{FileSummary, Following, ReadOptions, check_settings, follow_file, loose_file, read_file};
 pub use record::{Parser, Record};
 pub use reopen::BlockReader;
-pub use resume::{SectionSum, is_asides, narrow, needs_sidecar, own_records, section_sums};
+pub use resume::{SectionSum, is_asides, narrow, needs_sidecar, own_numbers, own_records, section_sums};
 pub use sections::Sections;
 pub use time::TimeDoubt;
 pub use view::Field;

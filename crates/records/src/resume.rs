@@ -202,6 +202,13 @@ pub fn own_records(info: &BlockInfo) -> Option<u64> {
     }
 }
 
+/// Their numbers, in order.
+pub fn own_numbers(info: &BlockInfo) -> Option<Vec<u64>> {
+    let indexes = Resume::decode(&info.resume).ok()?.owned_indexes(info);
+    let indexes = indexes.unwrap_or_else(|| (0..info.records).collect());
+    Some(indexes.into_iter().map(|index| info.first_record + u64::from(index)).collect())
+}
+
 /// What a section's text can be known by, wherever it stands.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct SectionSum {

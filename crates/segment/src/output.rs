@@ -5,10 +5,10 @@ use std::mem;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use spoor_model::{BlockInfo, ObjectId, SegmentMeta, SourceId, TimeRange};
+use spoor_model::{ObjectId, SegmentMeta, SourceId, TimeRange};
 
 use crate::Generation;
-use crate::codec::blocks::{BlockWriter, Totals};
+use crate::codec::blocks::{BlockWriter, Stored, Totals};
 use crate::codec::entries::EntryWriter;
 use crate::key::{Key, Table};
 use crate::lists::postings::{Coding, ListCodec, Postings};
@@ -126,8 +126,8 @@ pub struct BlocksOutput<'a> {
 }
 
 impl BlocksOutput<'_> {
-    pub fn push(&mut self, info: BlockInfo, sidecar: &[u8]) {
-        self.blocks.push(info, sidecar);
+    pub fn push(&mut self, block: Stored) {
+        self.blocks.push(block);
         if self.blocks.waiting_bytes() >= self.output.packer.part_bytes {
             self.blocks.write_frames();
             self.output.packer.pack_cut(&mut self.blocks.table);

@@ -86,7 +86,7 @@ async fn an_expired_match_is_told_from_a_new_one_of_its_rule() {
     let ledger = node.catalog.ledger();
     let source = ledger.snapshot().source_named("logs").unwrap().source.id;
     let batch = ledger.file(source, "a.log").await.unwrap().unwrap().alerts[0];
-    cluster.store.delete(&batch.key(ObjectKind::Alerts).into()).await.unwrap();
+    cluster.bucket.delete(&batch.key(ObjectKind::Alerts).into()).await.unwrap();
 
     let (source, names, batches) = ("logs".into(), ["a.log".into()].into(), [batch].into());
     let lineage = spoor_alerts::Lineage { source, names, batches, is_reframed: true, ..Default::default() };

@@ -103,6 +103,8 @@ pub enum Share {
     Nothing,
     /// The source's owner wants only the newest version. The entry is remembered for its alerts; a memory is deleted.
     Dismissed,
+    /// From format 5 on. As `Unknown`, but the records that it lacks are known to lie in this time, and so does the gap.
+    AllBut { time: TimeRange, given: Vec<u64> },
 }
 
 /// The records of a copy that a new version lacks. They are in the commit's segments.

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::OnceLock;
 
 use spoor_alerts::{BatchWriter, Claim, MatchedLine};
-use spoor_model::{SourceId, TimeRange, Timestamp};
+use spoor_model::{Reading, SourceId, TimeRange, Timestamp};
 use spoor_records::{Block, Parser, RawRecord};
 use spoor_rules::{Detector, Match, RuleSet, Tally};
 use spoor_segment::Builder;
@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::admit::Item;
 use super::doubts::Doubts;
-use super::identity::{RecordSum, has_own_time};
+use super::identity::{Print, RecordSum, has_own_time};
 use super::past::{Line, rule_hash};
 use super::pending_blocks::Row;
 use super::strays;
@@ -80,6 +80,8 @@ pub(super) struct Pass {
     parser: Parser,
     builder: Builder,
     times: Vec<Timestamp>,
+    /// Likewise one for each record, if the block needs them.
+    prints: Vec<Print>,
     /// The indexes of the records that the builder has.
     added: Vec<u32>,
     pub detectors: HashMap<SourceId, Detector>,
@@ -88,8 +90,8 @@ pub(super) struct Pass {
 
 impl Pass {
     pub fn new(rules: RuleSet) -> Self {
-        let (parser, builder, times, added, detectors, alerts) = Default::default();
-        Self { rules, parser, builder, times, added, detectors, alerts }
+        let (parser, builder, times, prints, added, detectors, alerts) = Default::default();
+        Self { rules, parser, builder, times, prints, added, detectors, alerts }
     }
 
     /// `offset` is where the block starts in its file's text.
@@ -100,14 +102,16 @@ impl Pass {
         offset: u64,
         is_alive: &dyn Fn(),
     ) -> (Vec<Row>, Findings) {
-        let Self { rules, parser, builder, times, added, detectors, alerts } = self;
+        let Self { rules, parser, builder, times, prints, added, detectors, alerts } = self;
         let Item { file, source, also_in, historical, past, .. } = item;
         BEFORE_EACH_BLOCK.get().inspect(|trap| trap(&file.key));
         let mut detector = item
             .runs_rules
             .then(|| detectors.entry(source.id).or_insert_with(|| Detector::new(rules, source)));
         let (mut range, mut findings) = (TimeRange::EMPTY, Findings::default());
+        let needs_prints = !block.is_copied() && item.reading.version > Reading::OF_FORMAT_4;
         times.clear();
+        prints.clear();
         added.clear();
         builder.start_block(block);
         for raw in block.records() {
@@ -154,6 +158,7 @@ impl Pass {
                 builder.add_record(&record);
             }
             times.push(time);
+            prints.extend(needs_prints.then(|| Print::of(&record, raw.bytes, file)));
             let is_judged = !is_old || past.reviews(|| cut_of(record.format(), end, raw.bytes.len()));
             let Some(detector) = detector.as_mut().filter(|_| is_judged) else { continue };
             let line = Line { number: raw.number, text: raw.bytes, is_old, time: is_dated.then_some(time) };
@@ -190,12 +195,12 @@ impl Pass {
         if added.len() < times.len() || findings.bytes_left_out > 0 {
             return (self.index_by_time(block, &item.left_out), findings);
         }
-        builder.end_block(block.info(range), block.sidecar());
+        builder.end_block_with_prints(block.info(range), block.sidecar(), &Print::pack(prints));
         (vec![Row { blocks: builder.take(), time: range, is_stray: false }], findings)
     }
 
     fn index_by_time(&mut self, block: &Block<'_>, left_out: &[u64]) -> Vec<Row> {
-        let Self { parser, builder, times, added, .. } = self;
+        let Self { parser, builder, times, prints, added, .. } = self;
         if times.is_empty() {
             builder.take();
             return Vec::new();
@@ -205,10 +210,13 @@ impl Pass {
         let index_row = |(position, indexes): (usize, &Vec<u32>)| {
             let instants = indexes.iter().map(|&index| TimeRange::at(times[index as usize]));
             let time = instants.fold(TimeRange::EMPTY, TimeRange::hull);
+            let prints = Print::pack(&Vec::from_iter(
+                indexes.iter().filter_map(|&it| prints.get(it as usize).copied()),
+            ));
             let is_built = position == 0 && indexes == added;
             let indexes = &Vec::from_iter(indexes.iter().map(|&index| kept[index as usize]));
             if is_built {
-                builder.end_block(block.info_of(indexes, time), block.sidecar());
+                builder.end_block_with_prints(block.info_of(indexes, time), block.sidecar(), &prints);
             } else {
                 let part = (indexes.len() < block.record_count()).then(|| block.part(indexes));
                 let part = part.as_ref().map(|part| part.as_block());
@@ -216,7 +224,7 @@ impl Pass {
                 builder.take();
                 builder.start_block(part);
                 part.records().for_each(|raw| builder.add_record(&parser.parse(part, raw)));
-                builder.end_block(part.info(time), part.sidecar());
+                builder.end_block_with_prints(part.info(time), part.sidecar(), &prints);
             }
             Row { blocks: builder.take(), time, is_stray: position > 0 }
         };

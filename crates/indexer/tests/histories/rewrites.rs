@@ -148,8 +148,7 @@ async fn known_issue_compaction_that_splits_a_file_doubles_its_rows() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: without versions or a copy, a first overwrite that drops lines leaves a gap over all the old ones"]
-async fn known_issue_first_overwrite_cannot_tell_which_lines_it_keeps() {
+async fn a_first_overwrite_leaves_a_gap_over_only_the_lines_that_it_drops() {
     let mut scene = Scene::bucket(false).await;
     for numbers in [0..40, 4..44] {
         scene.put("export", sparse(numbers, 100)).await;

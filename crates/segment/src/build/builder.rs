@@ -41,6 +41,7 @@ type Sightings<K> = Box<[Sighting<K>]>;
 pub(super) struct IndexedBlock {
     pub info: BlockInfo,
     pub sidecar: Box<[u8]>,
+    pub prints: Box<[u8]>,
     pub has_sections: bool,
     /// These may be anywhere in the block.
     pub terms: Box<[u64]>,
@@ -90,6 +91,7 @@ impl IndexedBlocks {
         let bytes = size_of_val(&block)
             + block.info.resume.len()
             + block.sidecar.len()
+            + block.prints.len()
             + size_of_val(&*block.terms)
             + size_of_val(&*block.identifiers)
             + size_of_val(&*block.short_terms)
@@ -139,6 +141,11 @@ impl Builder {
 
     /// Closes the block that holds the records added since the last call.
     pub fn end_block(&mut self, info: BlockInfo, sidecar: &[u8]) {
+        self.end_block_with_prints(info, sidecar, &[]);
+    }
+
+    /// Likewise, with what becomes its [`Candidate::prints`](crate::Candidate::prints).
+    pub fn end_block_with_prints(&mut self, info: BlockInfo, sidecar: &[u8], prints: &[u8]) {
         self.end_section();
         let (ipv4, ipv6) = self.addresses.take();
         let mut numbers = Vec::new();
@@ -147,6 +154,7 @@ impl Builder {
         self.closed.push(IndexedBlock {
             info,
             sidecar: sidecar.into(),
+            prints: prints.into(),
             has_sections: self.section > 1,
             terms: found.long[..].into(),
             identifiers: found.identifiers[..].into(),

@@ -10,6 +10,7 @@ use spoor_records::Sections;
 use super::builder::{IndexedBlock, IndexedBlocks, PLACE_BITS, Sighting};
 use super::sort::sort_in_pieces;
 use crate::Generation;
+use crate::codec::blocks::Stored;
 use crate::key::{Key, Table};
 use crate::lists::postings::{Coding, ListCodec, Postings};
 use crate::names::Names;
@@ -63,7 +64,9 @@ pub fn build_segment(
         writer.finish();
     }
     let mut writer = output.blocks(Share::WHOLE);
-    blocks.into_iter().for_each(|block| writer.push(block.info, &block.sidecar));
+    blocks.into_iter().for_each(|block| {
+        writer.push(Stored { info: block.info, sidecar: block.sidecar, prints: block.prints })
+    });
     writer.finish();
 
     let (written, objects) = output.finish();

@@ -1,6 +1,7 @@
 //! Frames of the block table, and of the zones that summarise it.
 //!
-//! A frame of blocks is their rows, compressed. Their sidecars follow, unless they are in its heap.
+//! A frame of blocks is their rows, compressed. Their sidecars follow, unless they are in its heap. Their prints, which no
+//! search reads, end the heap, and the lengths and checksums of those follow the rows.
 
 use std::borrow::Cow;
 use std::cell::RefCell;
@@ -93,13 +94,20 @@ impl Totals {
     }
 }
 
+/// A block with all that is stored of it.
+pub struct Stored {
+    pub info: BlockInfo,
+    pub sidecar: Box<[u8]>,
+    pub prints: Box<[u8]>,
+}
+
 /// Takes consecutive blocks, from the start of a zone.
 pub struct BlockWriter {
     pub table: TableWriter,
     /// The number of the first that waits.
     next: u32,
-    /// With their sidecars. Frames are cut once the sizes of a whole part are known.
-    waiting: Vec<(BlockInfo, Vec<u8>)>,
+    /// Frames are cut once the sizes of a whole part are known.
+    waiting: Vec<Stored>,
     waiting_bytes: usize,
     first_zone: u32,
     zones: Vec<Totals>,
@@ -122,7 +130,8 @@ impl BlockWriter {
         Self { table, next: first, waiting, waiting_bytes, first_zone, zones, times, sources, compressor }
     }
 
-    pub fn push(&mut self, info: BlockInfo, sidecar: &[u8]) {
+    pub fn push(&mut self, block: Stored) {
+        let Stored { info, sidecar, prints } = &block;
         if (self.next + self.waiting.len() as u32).is_multiple_of(ZONE_BLOCKS) {
             self.zones.push(Totals::default());
         }
@@ -135,8 +144,8 @@ impl BlockWriter {
         });
         self.times.push(info.time);
         self.sources.insert(info.file.source);
-        self.waiting_bytes += ROW_BYTES as usize + info.resume.len() + sidecar.len();
-        self.waiting.push((info, sidecar.to_vec()));
+        self.waiting_bytes += ROW_BYTES as usize + info.resume.len() + sidecar.len() + prints.len();
+        self.waiting.push(block);
     }
 
     pub fn waiting_bytes(&self) -> usize {
@@ -147,7 +156,7 @@ impl BlockWriter {
     pub fn write_frames(&mut self) {
         let (blocks, mut end) = (mem::take(&mut self.waiting), 0);
         self.waiting_bytes = 0;
-        let span = |(number, (info, sidecar)): (Key, &(BlockInfo, Vec<u8>))| {
+        let span = |(number, Stored { info, sidecar, .. }): (Key, &Stored)| {
             let beside = Some(sidecar.len() as u64).filter(|bytes| *bytes <= BESIDE_BYTES_MAX);
             let start = end;
             end += ROW_BYTES + info.resume.len() as u64 + beside.unwrap_or(0);
@@ -160,11 +169,11 @@ impl BlockWriter {
         }
     }
 
-    fn write_stretch(&mut self, mut blocks: &[(BlockInfo, Vec<u8>)], frame_blocks: usize) {
+    fn write_stretch(&mut self, mut blocks: &[Stored], frame_blocks: usize) {
         let (mut frames, mut sizes) = (Vec::new(), Vec::new());
         while !blocks.is_empty() {
             let mut size = Sizes { blocks: 0, log_bytes: 0, rows: FRAME_HEADER_BYTES, sidecars: 0 };
-            for (info, sidecar) in blocks.iter().take(frame_blocks) {
+            for Stored { info, sidecar, .. } in blocks.iter().take(frame_blocks) {
                 size.blocks += 1;
                 size.log_bytes += u64::from(info.bytes);
                 size.sidecars += sidecar.len() as u64;
@@ -181,7 +190,8 @@ impl BlockWriter {
         let arranged = arrange(&sizes);
         for ((own, mut body), beside) in frames.into_iter().zip(arranged.beside) {
             let mut heap = Vec::new();
-            own.iter().for_each(|(_, sidecar)| if beside { &mut body } else { &mut heap }.extend(sidecar));
+            own.iter().for_each(|it| if beside { &mut body } else { &mut heap }.extend(&it.sidecar));
+            own.iter().for_each(|it| heap.extend(&it.prints));
             let first = Key::from(self.next);
             self.next += own.len() as u32;
             self.table.push(first..=Key::from(self.next - 1), &body, &heap);
@@ -209,9 +219,9 @@ impl BlockWriter {
     }
 }
 
-fn rows(blocks: &[(BlockInfo, Vec<u8>)]) -> Vec<u8> {
+fn rows(blocks: &[Stored]) -> Vec<u8> {
     let (mut file, mut after_last) = (None, Expected::default());
-    let rows = blocks.iter().map(|(info, sidecar)| {
+    let rows = blocks.iter().map(|Stored { info, sidecar, .. }| {
         let new_file = file.replace(&info.file) != Some(&info.file);
         let expected = if new_file { after_last.in_new_file() } else { after_last };
         after_last = Expected::after(info);
@@ -229,7 +239,13 @@ fn rows(blocks: &[(BlockInfo, Vec<u8>)]) -> Vec<u8> {
             sidecar_checksum: crc32fast::hash(sidecar),
         }
     });
-    postcard::to_stdvec(&rows.collect::<Vec<_>>()).expect("rows are plain data")
+    let rows = postcard::to_stdvec(&rows.collect::<Vec<_>>()).expect("rows are plain data");
+    if blocks.iter().all(|it| it.prints.is_empty()) {
+        return rows;
+    }
+    let prints =
+        Vec::from_iter(blocks.iter().map(|it| (it.prints.len() as u32, crc32fast::hash(&it.prints))));
+    postcard::to_extend(&prints, rows).expect("numbers are plain data")
 }
 
 /// The numbers that a frame of `count` rows stands for.
@@ -253,7 +269,7 @@ pub fn read_blocks(frame: &Frame) -> Result<Vec<Candidate>, Malformed> {
     let packed_bytes = zstd::zstd_safe::find_frame_compressed_size(&beside).map_err(|_| BAD)?;
     let packed = beside.split_to(packed_bytes.min(beside.len()));
     let plain = DECOMPRESSOR.with_borrow_mut(|it| it.decompress(&packed, most)).map_err(|_| BAD)?;
-    let rows: Vec<Row<'_>> = postcard::from_bytes(&plain).map_err(|_| BAD)?;
+    let (rows, more): (Vec<Row<'_>>, _) = postcard::take_from_bytes(&plain).map_err(|_| BAD)?;
     let (mut file, mut expected, mut heap_used) = (None, Expected::default(), 0);
     let mut blocks = Vec::with_capacity(rows.len());
     for (number, row) in numbers_of(frame, rows.len())?.zip(rows) {
@@ -284,7 +300,18 @@ pub fn read_blocks(frame: &Frame) -> Result<Vec<Candidate>, Malformed> {
             }
         };
         let sidecar = Sidecar { place, bytes: row.sidecar_bytes, checksum: row.sidecar_checksum };
-        blocks.push(Candidate { number, info, sidecar });
+        blocks.push(Candidate { number, info, sidecar, prints: None });
+    }
+    if !more.is_empty() {
+        let prints: Vec<(u32, u32)> = postcard::from_bytes(more).map_err(|_| BAD)?;
+        let mut start = if beside.is_empty() { heap_used } else { 0 };
+        for (block, (bytes, checksum)) in blocks.iter_mut().zip(prints).filter(|(_, (bytes, _))| *bytes > 0) {
+            let within = start..start + u64::from(bytes);
+            start = within.end;
+            ensure(start <= frame.heap.len(), "prints lie outside their heap")?;
+            block.prints =
+                Some(Sidecar { place: Place::Heap(frame.heap.slice(within)), bytes, checksum }.into());
+        }
     }
     Ok(blocks)
 }

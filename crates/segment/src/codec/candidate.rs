@@ -33,4 +33,7 @@ pub struct Candidate {
     /// Of the block, or of those of its sections that matter.
     pub info: BlockInfo,
     pub sidecar: Sidecar,
+    /// What its records can be known by once its file has changed. Only `spoor-indexer` reads them.
+    #[serde(skip)]
+    pub prints: Option<Box<Sidecar>>,
 }

@@ -10,7 +10,7 @@ use super::new_owners::NewOwners;
 use super::renumber::Renumbering;
 use super::{OpenInput, upload};
 use crate::SegmentError;
-use crate::codec::blocks::read_blocks;
+use crate::codec::blocks::{Stored, read_blocks};
 use crate::error::{Malformed, ensure};
 use crate::key::Table;
 use crate::output::BlocksOutput;
@@ -67,7 +67,9 @@ fn copy_frame(
         if let Some(number) = renumbering.new_number(block.number).filter(|number| left.contains(number)) {
             ensure(left.next() == Some(number), "a block is missing")?;
             owners.inspect(|owners| owners.rename(&mut block.info.file));
-            output.push(block.info, block.sidecar.within(frame, heap)?);
+            let sidecar = block.sidecar.within(frame, heap)?.into();
+            let prints = block.prints.as_ref().map(|it| it.within(frame, heap)).transpose()?;
+            output.push(Stored { info: block.info, sidecar, prints: prints.unwrap_or_default().into() });
         }
     }
     Ok(())

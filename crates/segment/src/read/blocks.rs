@@ -62,7 +62,7 @@ impl SegmentReader {
         let keep = |block: Candidate| {
             if in_scope(&block.info) {
                 let info = narrow(&block.info, blocks.sections(block.number)).unwrap_or(block.info);
-                found.push(Candidate { info, ..block });
+                found.push(Candidate { info, prints: None, ..block });
             }
         };
         self.each_block(blocks, keep).await?;

@@ -62,6 +62,11 @@ impl Entries<'_> {
                 Some(gone(FileEntry { segments: (self.segments_of)(old.file.source, &rest.facts), ..rest }))
             }
             Share::Unknown { checksums, given } => Some(gone(gap_of(&old, checksums, given, new))),
+            Share::AllBut { time, given } => {
+                let mut gap = gap_of(&old, &[], given, new);
+                gap.facts.lost = Some(*time);
+                Some(gone(gap))
+            }
             Share::Dismissed if !old.is_listed() && old.is_displaced() => None,
             Share::Nothing if old.alerts.is_empty() && old.outcome != FileOutcome::Forgotten => None,
             Share::Nothing | Share::Dismissed => Some(displaced(memory(old.clone(), FileOutcome::Forgotten))),
@@ -79,7 +84,7 @@ fn is_accounted_for(old: &FileEntry, share: &Share, new: &PublishedFile, source:
     let keeps_copy = new.facts.copied || !old.facts.copied;
     match share {
         _ if old.records() == 0 && !old.is_gap() => true,
-        Share::Nothing | Share::Unknown { .. } => true,
+        Share::Nothing | Share::Unknown { .. } | Share::AllBut { .. } => true,
         Share::Whole if old.is_gap() && new.outcome == old.outcome => true,
         Share::Dismissed => source.source.settings.overwrites == Overwrites::Replace,
         // Another reading of the same bytes may cut them otherwise.

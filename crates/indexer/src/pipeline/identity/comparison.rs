@@ -822,7 +822,16 @@ impl Comparison<'_> {
                 )
                 .await?
             }
-            false => Some(saved::in_alerts(self.context, entry).await?),
+            false if entry.records() == 0 => None,
+            false => {
+                saved::in_rows(self.context, entry, None, self.surveyor().equality, Vec::new(), |_| true)
+                    .await?
+            }
+        };
+        let knows_all = saved.is_some();
+        let saved = match saved {
+            None if !has_lines => Some(saved::in_alerts(self.context, entry).await?),
+            saved => saved,
         };
         let Some(mut saved) = saved else {
             // Neither a copy nor an old version is of use without its rows.
@@ -832,8 +841,8 @@ impl Comparison<'_> {
             return Box::pin(self.take_from(at, lines, times)).await;
         };
         let start =
-            whole.or_else(|| self.shared_start(lines, &saved.lines).filter(|_| may_start && has_lines));
-        if has_lines
+            whole.or_else(|| self.shared_start(lines, &saved.lines).filter(|_| may_start && knows_all));
+        if knows_all
             && pair.overwrites == Overwrites::Keep
             && let Some(first) =
                 first_after_cut(&lines.survey, &saved.lines, stated_in_all(earlier), earlier.has_given_start)
@@ -853,7 +862,7 @@ impl Comparison<'_> {
             && self.plan.continued().is_some_and(was_cut)
             && (shared.has_first() || (saved.completes_tail && shared.records() == 0));
         let has_slid = earlier.stream().is_some_and(|it| it.log != it.id);
-        let is_next_window = has_lines
+        let is_next_window = knows_all
             && pair.relation.is_same_key
             && starts_with_last_instant(&lines.survey, &saved.lines, stated_in_all(earlier), has_slid);
         // A compressed text that breaks off is no finished log, but a transfer that has failed.
@@ -862,17 +871,22 @@ impl Comparison<'_> {
                 .is_some_and(|it| pair.relation.is_same_key || (pair.is_local && has_two_times(it.times)));
         let has_evidence = is_resumed
             || is_next_window
-            || (!has_lines && pair.is_shown_by_overlap(&lines.survey.lines, entry.stated()))
+            || (!knows_all && pair.is_shown_by_overlap(&lines.survey.lines, entry.stated()))
             || is_broken_off
             || start.is_some_and(|start| pair.is_shown_by_start(start))
             || pair.is_shown_by_line(&shared, stated_in_all(earlier));
         self.plan.has_saved_tail |= has_evidence && saved.completes_tail;
         let is_taken = has_evidence && shared.records() > 0;
+        let numbers = if is_taken { shared.numbers() } else { Vec::new() };
+        if is_taken && knows_all && !has_lines {
+            let share = self.share_without_copy(earlier, &lines.survey, &saved.lines, &numbers).await?;
+            self.plan.taken.extend(lines.survey.take(&shared));
+            self.give(at, Gift::Matches(share));
+            return Ok(Outcome::Index);
+        }
         if is_taken {
             self.plan.taken.extend(lines.survey.take(&shared));
         }
-        let mut numbers = Vec::from_iter(shared.given.iter().map(|line| line.number).filter(|_| is_taken));
-        numbers.sort_unstable();
         if has_lines {
             if is_taken {
                 let start = start.filter(|it| !it.is_whole).map(|_| lines.whole.1);
@@ -889,7 +903,7 @@ impl Comparison<'_> {
                 Outcome::Index
             });
         }
-        // Without a copy nothing tells which of its other lines the subject has, so it must not be counted too.
+        // Without a copy or prints nothing tells which of its other lines the subject has, so it must not be counted too.
         let Relation { is_same_key, is_same_inode, is_namesake, .. } = pair.relation;
         let is_of_its_log = whole.is_some() || is_namesake || pair.is_next_part();
         let is_in_doubt = is_taken || is_same_key || is_same_inode || (may_start && is_of_its_log);
@@ -904,6 +918,29 @@ impl Comparison<'_> {
             (false, None) => {}
         }
         Ok(Outcome::Index)
+    }
+
+    /// For a text of which the index has only the prints, if the subject takes the lines with these numbers. The others are lost.
+    async fn share_without_copy(
+        &self,
+        earlier: &Earlier,
+        survey: &Survey,
+        saved: &[Line],
+        taken: &[u64],
+    ) -> Result<Share, ReadError> {
+        let entry = &earlier.entry;
+        let lost = saved.iter().filter(|it| !it.is_aside() && taken.binary_search(&it.number).is_err());
+        let lost = lost.map(|it| it.time().map_or(entry.time(), TimeRange::at));
+        // What could not be read of it may have had any time.
+        let time = lost.reduce(TimeRange::hull).map(|it| if entry.is_unread() { entry.time() } else { it });
+        let Some(time) = time else {
+            return Ok(Share::Lines {
+                taken: taken.partition_point(|it| *it < FIRST_ASIDE) as u64,
+                rest: None,
+            });
+        };
+        let given = survey.share(&saved::in_alerts(self.context, entry).await?.lines, false).numbers();
+        Ok(Share::AllBut { time, given })
     }
 
     /// If the subject's records stand in the same places in a copy, as far as both go.

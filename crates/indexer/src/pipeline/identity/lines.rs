@@ -8,23 +8,14 @@ use std::sync::Arc;
 
 use spoor_catalog::Mark;
 use spoor_model::{CopyPolicy, FIRST_ASIDE, FileRef, Overwrites, ReadSettings, TimeRange, Timestamp};
-use spoor_records::{Block, Following, Parser, ReadOptions, Record, TimeDoubt, follow_file};
+use spoor_records::{Block, Following, Parser, ReadOptions, Record, follow_file};
 use spoor_store::ReadError;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::prints::{Dating, Print};
 use super::record_sum::RecordSum;
 use crate::pipeline::decoding::unless_undecodable;
 use crate::pipeline::marks::Marker;
-
-/// Whether the record's time comes from its text, and not from its file's date.
-pub fn has_own_time(record: &Record<'_>, file: &FileRef) -> bool {
-    !record.is_aside()
-        && match record.time_doubt() {
-            None => true,
-            Some(TimeDoubt::FromFile) => false,
-            Some(_) => record.time() != file.version.modified,
-        }
-}
 
 /// What two records must share to be equal.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,23 +42,24 @@ pub(super) struct Line {
 
 impl Line {
     pub fn of(record: &Record<'_>, text: &[u8], file: &FileRef, equality: Equality) -> Self {
-        let (number, is_dated) = (record.number(), has_own_time(record, file));
-        let is_inferred = || matches!(record.time_doubt(), Some(TimeDoubt::Inferred(_)));
-        let hash = match equality {
-            Equality::TextAndPlace if !record.is_aside() && !is_dated => xxh3_64_with_seed(text, number),
-            Equality::TextAndPlace if is_dated && (is_inferred() || !record.states_time()) => {
-                xxh3_64_with_seed(text, record.time().0 as u64)
-            }
-            _ => xxh3_64(text),
+        Self::of_print(Print::of(record, text, file), record.number(), equality)
+    }
+
+    pub fn of_print(Print { hash, time, dating }: Print, number: u64, equality: Equality) -> Self {
+        let at = |place| xxh3_64_with_seed(&hash.to_le_bytes(), place);
+        let hash = match (equality, dating) {
+            (Equality::TextAndPlace, Dating::None) if number < FIRST_ASIDE => at(number),
+            (Equality::TextAndPlace, Dating::Placed) => at(time.0 as u64),
+            _ => hash,
         };
-        Self { hash, number, time: if is_dated { record.time() } else { Timestamp::MIN } }
+        Self { hash, number, time: if dating == Dating::None { Timestamp::MIN } else { time } }
     }
 
     /// An alert does not say how its line was dated, so these are all that the line could be. At most one fits.
     pub fn of_alert(text: &[u8], number: u64, time: Timestamp) -> [Self; 3] {
-        let undated = Self { hash: xxh3_64_with_seed(text, number), number, time: Timestamp::MIN };
-        let dated = |hash| Self { hash, number, time };
-        [dated(xxh3_64(text)), dated(xxh3_64_with_seed(text, time.0 as u64)), undated]
+        [Dating::Stated, Dating::Placed, Dating::None].map(|dating| {
+            Self::of_print(Print { hash: xxh3_64(text), time, dating }, number, Equality::TextAndPlace)
+        })
     }
 
     pub fn time(&self) -> Option<Timestamp> {
@@ -184,6 +176,13 @@ impl Shared {
     /// Of the records that were surveyed.
     pub fn has_first(&self) -> bool {
         self.taken.first() == Some(&0)
+    }
+
+    /// Those of the earlier text's, sorted.
+    pub fn numbers(&self) -> Vec<u64> {
+        let mut numbers = Vec::from_iter(self.given.iter().map(|line| line.number));
+        numbers.sort_unstable();
+        numbers
     }
 
     pub fn records(&self) -> u64 {

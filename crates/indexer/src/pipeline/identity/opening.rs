@@ -3,7 +3,7 @@
 use spoor_records::{Block, Parser};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::lines::has_own_time;
+use super::prints::has_own_time;
 
 /// A banner or a title is no longer.
 const RECORDS_SEARCHED: usize = 16;

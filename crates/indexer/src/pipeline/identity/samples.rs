@@ -14,8 +14,9 @@ use spoor_segment::{Candidate, Plan, Scope, SegmentError, SegmentReader};
 use spoor_store::ReadError;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::lines::{Surveyor, has_own_time};
+use super::lines::Surveyor;
 use super::opening::Opening;
+use super::prints::has_own_time;
 use super::subject::{Context, Subject, blocking, unavailable};
 use crate::pipeline::decoding::unless_undecodable;
 use crate::readable::is_damage;

@@ -1,16 +1,17 @@
 //! The lines that are still known of a text which has left its file: those of the index's copy or the bucket's old version,
-//! or else those that alerted.
+//! or else its prints, or else those that alerted.
 
 use spoor_alerts::Lineage;
 use spoor_catalog::{FileEntry, FileOutcome};
 use spoor_model::rotation::former_names;
 use spoor_model::{BlockInfo, TimeRange};
-use spoor_records::{Block, BlockReader, Parser, is_asides, own_records};
-use spoor_segment::Candidate;
+use spoor_records::{Block, BlockReader, Parser, is_asides, own_numbers, own_records};
+use spoor_segment::{Candidate, Sidecar};
 use spoor_store::{OldVersion, ReadError, Reader};
 
 use super::lines::{Equality, Line};
 use super::plan::add_matches_of;
+use super::prints::Print;
 use super::recoded;
 use super::subject::{Context, unavailable};
 use crate::node::Node;
@@ -25,7 +26,7 @@ pub(super) struct Saved {
     pub rows: Vec<Candidate>,
 }
 
-/// Reads the rows that are `wanted`. `None` if one is damaged for good.
+/// Reads the rows that are `wanted`. `None` if one is damaged for good, or has neither text nor prints.
 pub(super) async fn in_rows(
     context: &Context<'_>,
     entry: &FileEntry,
@@ -38,7 +39,10 @@ pub(super) async fn in_rows(
     held.require_settled(entry).map_err(unavailable)?;
     let Some(mut rows) = held.take_undamaged(entry) else { return Ok(None) };
     rows.sort_by_key(|row| row.info.first_record);
-    let wanted = Vec::from_iter(rows.iter().filter(|row| is_wanted(&row.info)).cloned());
+    let wanted = rows.iter().filter(|row| is_wanted(&row.info)).cloned();
+    let (wanted, printed): (Vec<_>, Vec<_>) =
+        wanted.partition(|row| old.is_some() || row.info.raw.is_empty());
+    let Some(lines) = in_prints(context.node, entry, &printed, equality).await? else { return Ok(None) };
     let source = context.ledger.snapshot().source(entry.file.source);
     let settings = source.map(|it| it.source.settings.read.clone()).unwrap_or_default();
     let add = move |saved: &mut Saved, block: &Block<'_>, _: &[u8]| {
@@ -51,7 +55,31 @@ pub(super) async fn in_rows(
                 !tail.is_empty() && raw.bytes.len() > tail.len() && raw.bytes.starts_with(&tail);
         }
     };
-    fold((context.node, entry), old, &wanted, Saved { rows, ..Saved::default() }, add).await
+    fold((context.node, entry), old, &wanted, Saved { lines, rows, ..Saved::default() }, add).await
+}
+
+async fn in_prints(
+    node: &Node,
+    entry: &FileEntry,
+    rows: &[Candidate],
+    equality: Equality,
+) -> Result<Option<Vec<Line>>, ReadError> {
+    let Some(places) = rows.iter().map(|row| row.prints.as_deref()).collect::<Option<Vec<_>>>() else {
+        return Ok(None);
+    };
+    let stored = match Sidecar::read_all(&node.config.index.clone().into(), &places).await {
+        Ok(stored) => stored,
+        Err(error) => return Err(unavailable(report_row(node, entry, error).await)),
+    };
+    let mut lines = Vec::new();
+    for (row, stored) in rows.iter().zip(stored) {
+        let Some((prints, numbers)) = Print::unpack(&stored).zip(own_numbers(&row.info)) else {
+            return Ok(None);
+        };
+        lines
+            .extend(prints.into_iter().zip(numbers).map(|(it, number)| Line::of_print(it, number, equality)));
+    }
+    Ok(Some(lines))
 }
 
 /// Those of which the index no longer has every record.
