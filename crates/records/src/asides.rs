@@ -46,9 +46,9 @@ impl Asides {
     }
 
     /// Another reading may take a title, a header or a directive for a record. The first two lie in the first block.
-    pub fn meet_records(&mut self, block: &Block<'_>) {
+    pub fn meet_records(&mut self, block: &Block<'_>, is_first: bool) {
         let Some(met) = &mut self.met else { return };
-        for record in block.records().filter(|it| block.first_record == 1 || it.bytes.starts_with(b"#")) {
+        for record in block.records().filter(|it| is_first || it.bytes.starts_with(b"#")) {
             met.insert(xxh3_128(record.bytes));
         }
     }

@@ -38,6 +38,7 @@ mod framing;
 mod garbled;
 pub mod limits;
 mod nodes;
+mod numbering;
 mod own_text;
 mod part;
 mod path;
@@ -65,10 +66,13 @@ pub use error::ReadError;
 pub use field_set::{FieldSet, Sighted};
 pub use fields::Value;
 pub use nodes::Kind;
+pub use numbering::Numbering;
 pub use path::FieldPath;
 pub use preamble::{is_of_rows, line_end_of, preamble_of};
 pub use preview::{Preview, PreviewRecord, preview};
-pub use read::{FileSummary, Following, ReadOptions, check_settings, follow_file, loose_file, read_file};
+pub use read::{
+    FileSummary, Following, ReadOptions, check_settings, follow_excerpt, follow_file, loose_file, read_file,
+};
 pub use record::{Parser, Record};
 pub use reopen::BlockReader;
 pub use resume::{SectionSum, is_asides, narrow, needs_sidecar, own_numbers, own_records, section_sums};

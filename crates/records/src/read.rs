@@ -17,6 +17,7 @@ use crate::formats::Context;
 use crate::formats::LogFormat;
 use crate::framing::{Detected, Framer, Progress, split_lines};
 use crate::nodes::Span;
+use crate::numbering::Numbering;
 use crate::resume::{Cut, Head, Resume};
 use crate::shape::Shape;
 use crate::time::{TimeRules, TimeSettings};
@@ -122,6 +123,19 @@ pub fn follow_file(
     file: Arc<FileRef>,
     settings: &ReadSettings,
     options: ReadOptions,
+    following: Following<'_>,
+    sink: &mut dyn FnMut(&Block<'_>) -> ControlFlow<()>,
+) -> Result<FileSummary, ReadError> {
+    follow_excerpt(input, Numbering::default(), file, settings, options, following, sink)
+}
+
+/// Likewise for an input that has only some of its file's records.
+pub fn follow_excerpt(
+    input: &mut dyn Read,
+    mut numbering: Numbering,
+    file: Arc<FileRef>,
+    settings: &ReadSettings,
+    options: ReadOptions,
     Following { is_open, on_text, earlier_asides }: Following<'_>,
     sink: &mut dyn FnMut(&Block<'_>) -> ControlFlow<()>,
 ) -> Result<FileSummary, ReadError> {
@@ -177,8 +191,10 @@ pub fn follow_file(
     // Asides have the time of the first record, so that a search of the records' time finds them.
     let (mut first_time, mut flow) = (None, ControlFlow::Continue(()));
     while !content.is_finished() && flow.is_continue() {
+        let (first_record, most) = numbering.next_run();
         let Framed { progress, starts, oversized } =
-            frame_next(&mut content, &mut framer, &mut spans, is_open, settings)?;
+            frame_next(&mut content, &mut framer, &mut spans, most, is_open, settings)?;
+        numbering.advance(spans.len() as u64);
         progress.asides.iter().for_each(|aside| aside.add_to(&mut asides, content.bytes()));
         let framed = progress.position;
         if !spans.is_empty() {
@@ -187,10 +203,8 @@ pub fn follow_file(
             context.envelopes = progress.envelopes;
             dating::learn_date_order(&mut context, content.bytes(), &spans);
             let is_last_block = content.has_all() && framed == content.bytes().len();
-            let (records, sections) = (
-                (content.bytes(), &spans[..], summary.records + 1),
-                starts.iter().map(|it| it.records_before),
-            );
+            let (records, sections) =
+                ((content.bytes(), &spans[..], first_record), starts.iter().map(|it| it.records_before));
             carry.pass_through(&mut context, records, sections, is_last_block);
             let offsets: Vec<usize> = starts.iter().map(|start| start.offset).collect();
             let locations = content.locate(&offsets, length);
@@ -199,7 +213,7 @@ pub fn follow_file(
             let resume = describe(bytes, starts, &locations, progress.plain_lines, &context);
             let block = Block {
                 file: file.clone(),
-                first_record: summary.records + 1,
+                first_record,
                 bytes,
                 spans: &spans,
                 context: &context,
@@ -211,7 +225,7 @@ pub fn follow_file(
             if summary.records == 0 {
                 first_time = Some(Parser::default().parse(&block, block.record(0)).time());
             }
-            asides.meet_records(&block);
+            asides.meet_records(&block, summary.records == 0);
             flow = sink(&block);
             summary.records += spans.len() as u64;
             summary.blocks += 1;
@@ -395,6 +409,7 @@ fn frame_next(
     content: &mut Content<'_>,
     framer: &mut Framer,
     spans: &mut Vec<Span>,
+    most_records: Option<u64>,
     is_open: bool,
     settings: &ReadSettings,
 ) -> Result<Framed, ReadError> {
@@ -403,9 +418,16 @@ fn frame_next(
     let trusts_quotes = settings.format.as_deref() == Some(formats::CSV);
     let mut progress = Progress { may_grow: is_open, trusts_quotes, ..Progress::default() };
     let mut starts = Vec::<SectionStart>::new();
-    'cuts: for cut in content.next_cuts()? {
+    let mut cuts = content.next_cuts()?.into_iter().peekable();
+    let mut starts_section = true;
+    'cuts: while let Some(&end) = cuts.peek()
+        && most_records.is_none_or(|most| (spans.len() as u64) < most)
+    {
+        // To stop after so many records, it takes them one by one.
+        let before = progress.position;
+        let cut = if most_records.is_some() { end.min(before + 1) } else { end };
         // No section is left without a record.
-        if starts.last().is_none_or(|last| last.records_before < spans.len()) {
+        if starts_section && starts.last().is_none_or(|last| last.records_before < spans.len()) {
             let (offset, records_before) = (progress.position, spans.len());
             starts.push(SectionStart { offset, records_before, framer: framer.clone() });
         }
@@ -422,6 +444,7 @@ fn frame_next(
             oversized = Some(Rest::Passed);
             break;
         }
+        starts_section = cuts.next_if(|_| cut == end || progress.position == before).is_some();
     }
     progress.kept = progress.held_from.unwrap_or(progress.position);
     // Half a line could match what the whole one does not.

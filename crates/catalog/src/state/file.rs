@@ -171,6 +171,16 @@ impl FileEntry {
         }
     }
 
+    /// Of all the text in its blocks. Those of a rest also hold lines that other files have taken, and may have erased since.
+    pub(super) fn time_of_text(&self) -> TimeRange {
+        match self.facts.stream.as_ref().filter(|it| it.is_rest) {
+            // Each later version dates such lines anew.
+            Some(text) if text.stated.is_empty() => TimeRange { to: Timestamp::MAX, ..self.time() },
+            Some(text) => self.time().hull(text.stated),
+            None => self.time(),
+        }
+    }
+
     /// Whether a longer retention could not bring back its lines. It then counts as cut short, which every release takes
     /// for a gap.
     pub fn lacks_expired_lines(&self) -> bool {

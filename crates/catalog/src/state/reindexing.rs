@@ -99,7 +99,12 @@ impl Reindexing {
         self.purge.is_some_and(|(done, time)| segment.id.born <= done && time.overlaps(segment.time))
     }
 
-    pub(super) fn count_off(&mut self) {
+    pub(super) fn count_off(&mut self, entry: &super::FileEntry) {
+        // Its segments may lie outside the order's times.
+        if entry.time_of_text() != entry.time() && self.is_asked_for(entry) {
+            let (done, time) = self.purge.unwrap_or((0, TimeRange::EMPTY));
+            self.purge = Some((done, time.hull(entry.time())));
+        }
         self.files = self.files.map(|files| files.saturating_sub(1));
     }
 
@@ -116,7 +121,7 @@ impl Reindexing {
     /// Whether a user's order has made the file due.
     pub fn is_asked_for(&self, entry: &super::FileEntry) -> bool {
         let mut asked = self.orders.iter().filter(|(order, _)| Some(*order) != self.upgrade);
-        asked.any(|(order, time)| entry.seq < *order && time.overlaps(entry.time()))
+        asked.any(|(order, time)| entry.seq < *order && time.overlaps(entry.time_of_text()))
     }
 
     pub(super) fn count(&self) -> Option<u64> {

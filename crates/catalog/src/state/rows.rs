@@ -52,7 +52,7 @@ pub enum Table {
     /// The rows of `Files` again, for the files with text that could not be decoded, unless that was dismissed.
     UndecodedFiles = 21,
     /// Object of an expired alert batch, to where the hashes of its matches are.
-    AlertTraces = 30,
+    AlertTraces = 22,
 }
 
 const FILE_PREFIX_BYTES: usize = 5;

@@ -152,8 +152,8 @@ impl SourceState {
         now: Timestamp,
     ) {
         let due = |entry: Option<&FileEntry>| entry.is_some_and(|entry| self.must_reindex(entry));
-        if due(old) && !due(new) {
-            self.reindexing.count_off();
+        if let Some(old) = old.filter(|_| due(old) && !due(new)) {
+            self.reindexing.count_off(old);
         }
         self.no_logs.replace(old, new);
         old.inspect(|entry| self.totals.count(entry, u64::saturating_sub));
@@ -349,7 +349,7 @@ impl SourceState {
     pub fn must_reindex(&self, entry: &FileEntry) -> bool {
         matches!(entry.outcome, FileOutcome::Indexed { .. })
             && entry.time().to > self.retained_from
-            && self.reindexing.covers(entry.seq, entry.time())
+            && self.reindexing.covers(entry.seq, entry.time_of_text())
     }
 
     /// Until they have been counted, all that are indexed. It is 0 only once that is certain.

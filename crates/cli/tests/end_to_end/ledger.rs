@@ -297,6 +297,26 @@ async fn reindexing_clears_an_erased_line_from_the_index_area_though_other_sourc
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn reindexing_its_time_clears_an_erased_line_from_the_copy_of_lines_that_were_trimmed_off_earlier() {
+    let mut user = User::new().await;
+    user.cluster.setup.node_args.push("--retired-grace=1s".into());
+    user.cluster.restart().await.unwrap();
+    let at = |minute: u32| {
+        let text = if minute == 3 { "hunter2" } else { "fine" };
+        line(format!("2026-03-01T10:0{minute}:00Z").parse().unwrap(), text)
+    };
+    user.land("app.log", [1, 2, 3, 4, 5].map(at).concat()).await;
+    user.land("app.log", [2, 3, 4, 5].map(at).concat()).await;
+    std::fs::rename(user.path("logs/app.log"), user.path("logs/app.log.1")).unwrap();
+    user.settled().await;
+    user.land("app.log.1", [2, 4, 5].map(at).concat()).await;
+    user.ok(&["source", "dismiss", "logs", "app.log.1"]).await;
+    user.ok(&["source", "reindex", "logs", "--from=2026-03-01T10:03:00Z", "--to=2026-03-02"]).await;
+    eventually("the erasure", async || holders_of_the_secret(&user) == 0).await;
+    assert_eq!(user.search(&["*"]).await.len(), 4);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn reindexing_applies_new_settings_and_rules_to_a_range_and_nothing_alerts_or_counts_twice() {
     let user = User::new().await;
     let burst = "id: burst\nquery: 'evil | count | where count >= 3'\nwindow: 1h";

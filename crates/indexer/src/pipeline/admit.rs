@@ -12,7 +12,7 @@ use spoor_catalog::{FileEntry, FileOutcome, Ledger, Mark, Overlap};
 use spoor_model::{
     CopyPolicy, FileId, FileRef, FileVersion, ReadSettings, Reading, Source, SourceId, Timestamp,
 };
-use spoor_records::ReadOptions;
+use spoor_records::{Numbering, ReadOptions};
 use spoor_store::ReadError;
 
 use super::filled::{is_filled_further, may_be_mapped};
@@ -64,6 +64,7 @@ pub(super) struct Item {
     pub readable_bytes: Option<u64>,
     /// That copy is of Parquet.
     pub is_of_rows: bool,
+    pub numbering: Numbering,
 }
 
 impl Item {
@@ -88,6 +89,7 @@ impl Item {
             is_decoded: false,
             readable_bytes: None,
             is_of_rows: false,
+            numbering: Numbering::default(),
         }
     }
 

@@ -13,7 +13,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use spoor_alerts::Batch;
 use spoor_catalog::Mark;
 use spoor_model::{Environment, LogSource, ObjectId, Seq, SourceId, TimeRange, Timestamp, VersionId};
-use spoor_records::{Block, FileSummary, Following, OwnedBlock, ReadOptions, follow_file};
+use spoor_records::{Block, FileSummary, Following, OwnedBlock, ReadOptions, follow_excerpt};
 use spoor_rules::RuleSet;
 use spoor_segment::{BuiltSegment, build_segment};
 use spoor_store::ReadError;
@@ -249,8 +249,9 @@ impl Crew {
             (&item.settings(), Following { is_open: item.is_open, on_text, earlier_asides });
         let read = contain(|| {
             let mut stored = std::io::Read::take(&mut input, item.readable_bytes.unwrap_or(u64::MAX));
-            follow_file(
+            follow_excerpt(
                 &mut stored,
+                item.numbering.clone(),
                 file.clone(),
                 settings,
                 item.options(self.plan.options),

@@ -70,6 +70,7 @@ async fn use_copy(
     item.text_of_file = entry.facts.stream.as_ref().map(|it| it.mark);
     item.is_of_rows = copy.blocks.first().is_some_and(|it| spoor_records::is_of_rows(&it.info));
     item.is_decoded = true;
+    item.numbering = copy.numbering();
     if item.source.settings.read.encoding.is_some() && entry.facts.undecoded != Undecoded::Nothing {
         for block in &copy.blocks {
             let text = index_copy::open(index, block).await.map_err(Error::unavailable)?;

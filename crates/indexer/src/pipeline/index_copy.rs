@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use spoor_records::{Block, BlockReader, line_end_of, own_records};
+use spoor_records::{Block, BlockReader, Numbering, line_end_of, own_numbers, own_records};
 use spoor_segment::Candidate;
 use spoor_store::{ReadError, Reader};
 
@@ -30,6 +30,11 @@ impl IndexCopy {
             if self.own_bytes.is_some() { own_records(info).unwrap_or(0) } else { u64::from(info.records) }
         };
         self.blocks.iter().map(|row| records(&row.info)).sum()
+    }
+
+    pub fn numbering(&self) -> Numbering {
+        let rows = self.blocks.iter().filter(|_| self.own_bytes.is_some());
+        rows.filter_map(|row| own_numbers(&row.info)).flatten().collect()
     }
 
     /// Its asides as a file of their own. Even an empty one tells the reader that its input is a copy.

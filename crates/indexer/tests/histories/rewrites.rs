@@ -36,12 +36,25 @@ async fn windows_that_share_only_one_instant_show_it_once() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_log_that_is_cut_back_and_says_its_last_line_again_alerts_again() {
-    let mut scene = Scene::directory().await;
-    for text in [sparse(0..21, 1), sparse(0..8, 1) + &sparse(20..24, 1)] {
-        scene.put("app.log", text).await;
+    let (mut scene, start) = (Scene::directory().await, sparse(0..1, 1) + &sparse(0..8, 1));
+    for end in [sparse(8..21, 1), sparse(20..40, 1)] {
+        scene.write_at("app.log", 0, start.clone() + &end).await;
         scene.rest().await;
     }
-    scene.assert_once(&(sparse(0..24, 1) + &sparse(20..21, 1))).await;
+    scene.assert_once(&(start + &sparse(8..21, 1) + &sparse(20..40, 1))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn erasing_the_lines_before_the_last_leaves_that_one_once() {
+    for is_bucket in [false, true] {
+        let mut scene = Scene::of(crate::logs::Logs::new(is_bucket, true)).await;
+        let twin = sparse(0..u64::from(!is_bucket), 1);
+        for text in [sparse(0..21, 1), sparse(0..8, 1) + &sparse(20..24, 1)] {
+            scene.put("app.log", twin.clone() + &text).await;
+            scene.rest().await;
+        }
+        scene.assert_once(&(twin + &sparse(0..24, 1))).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

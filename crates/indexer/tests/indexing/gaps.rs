@@ -42,11 +42,11 @@ async fn after(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_gap_is_no_wider_than_the_version_that_was_lost() {
+async fn the_gap_is_no_wider_than_the_lines_that_were_lost() {
     let at =
         |minute: u32| TimeRange::at(format!("2026-03-01T10:{minute:02}:00Z").parse::<Timestamp>().unwrap());
     let (lines, _, gap) = after(&[&[A, B, C], &[B, C, D, E]], Default::default()).await;
-    assert_eq!((lines, gap), (texts(&[B, C, D, E]), Some(at(A.0).hull(at(C.0)))));
+    assert_eq!((lines, gap), (texts(&[B, C, D, E]), Some(at(A.0))));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -65,18 +65,18 @@ async fn the_lost_version_ends_its_gap_when_it_comes_back_and_takes_its_lines_fr
     assert_eq!(ended, (texts(&[A, B, C, mended, D, E]), texts(&[A]), None));
 }
 
-/// Without a copy, only the old version's matches are compared, and a next log may repeat one of the last instant.
+/// A next log may repeat a line of the last instant.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_match_of_the_lost_versions_last_instant_alerts_again_unless_the_source_merges_or_copies() {
+async fn a_match_of_the_lost_versions_last_instant_alerts_again_unless_an_earlier_line_is_shared_too() {
     let (first, last) = ((A.0, "fine a"), (D.0, "evil d"));
     let (merging, mut copying) =
         (SourceSettings { overwrites: Overwrites::Merge, ..Default::default() }, SourceSettings::default());
     copying.read.copy = CopyPolicy::Always;
-    // With two earlier times it is a rewrite. With one it may be a next log that starts with a late line.
+    // With an earlier line it is a rewrite. With only its time it may be a next log that starts with a late line.
     let late = (C.0, "fine late");
     for (second, settings, times) in [
         (&[B, C, last, E][..], Default::default(), 1),
-        (&[C, last, E], Default::default(), 2),
+        (&[C, last, E], Default::default(), 1),
         (&[late, last, E], Default::default(), 2),
         (&[C, last, E], merging, 1),
         (&[C, last, E], copying, 1),

@@ -118,7 +118,7 @@ async fn an_old_version_that_is_denied_or_was_not_kept_leaves_a_gap_and_misses_n
         export.cluster.add_rule("event").await;
         export.write(600..1_010).await;
         export.assert_shows(600..1_010, true).await;
-        assert_eq!(export.alerts().await, (410, 0));
+        assert_eq!(export.alerts().await, (10, 0));
     }
 }
 

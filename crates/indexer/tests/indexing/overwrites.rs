@@ -122,7 +122,7 @@ async fn lines_that_slide_out_of_an_export_without_a_copy_are_a_gap_until_they_a
         snapshot.source(source.id).unwrap().gap().map(|(time, _)| time.to.seconds() / 60 % 60)
     };
     // Only the first version has no copy.
-    for (start, end, records) in [(0, None, 20), (2, Some(19), 20), (17, Some(19), 35)] {
+    for (start, end, records) in [(0, None, 20), (2, Some(1), 20), (17, Some(1), 35)] {
         cluster.put("latest", rows(start..start + 20)).await;
         assert_eq!((gap_end().await, totals(&cluster).await.records), (end, records));
     }
@@ -205,14 +205,12 @@ async fn the_saved_lines_that_an_unsorted_export_lost_stay_when_it_slides_on() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_sliding_export_pages_a_newer_rule_for_old_lines_only_if_the_index_has_no_copy_of_them() {
-    assert_eq!(pages_of_a_newer_rule(CopyPolicy::Always, rows(0..20), rows(10..22)).await, 2);
-    // With no copy of the first version, nothing tells its lines from late ones that it lacked.
+async fn a_sliding_export_pages_a_newer_rule_for_late_lines_and_not_for_old_ones() {
     let lacking = rows(0..10) + &rows(10..20).replace("evil", "fine");
-    for first in [rows(0..20), lacking.clone()] {
-        assert_eq!(pages_of_a_newer_rule(CopyPolicy::Auto, first, rows(10..22)).await, 12);
+    for copy in [CopyPolicy::Always, CopyPolicy::Auto] {
+        assert_eq!(pages_of_a_newer_rule(copy, rows(0..20), rows(10..22)).await, 2);
+        assert_eq!(pages_of_a_newer_rule(copy, lacking.clone(), rows(10..22)).await, 12);
     }
-    assert_eq!(pages_of_a_newer_rule(CopyPolicy::Always, lacking, rows(10..22)).await, 12);
 }
 
 #[tokio::test(flavor = "multi_thread")]

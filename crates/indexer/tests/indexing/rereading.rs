@@ -66,8 +66,48 @@ async fn rows_that_were_cut_out_of_a_table_keep_their_fields_when_they_are_index
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: indexing again numbers the lines that were cut out of a file from 1"]
-async fn known_issue_indexing_again_renumbers_gone_lines() {
+async fn scattered_gone_lines_keep_their_numbers_in_any_format() {
+    let formats = [
+        ("", "@ who\n", ""),
+        ("time,user\r\n", "@,\"who\r\nagain\"\r\n", ""),
+        ("#Fields: x-time user\n", "@ who\n", ""),
+        ("{\"Records\":[", "{\"eventTime\":\"@\",\n\"user\":\"who\"},", "{}]}"),
+        (
+            r#"{"messageType":"DATA_MESSAGE","logGroup":"g","logEvents":["#,
+            r#"{"timestamp":"@","message":"who"},"#,
+            "{}]}",
+        ),
+    ];
+    for (start, record, end) in formats {
+        let (cluster, cut) = (Cluster::of(1).await, [3, 6, 7, 13, 14, 15, 19]);
+        let source = with_copies(&cluster).await;
+        let line = |number: u64| {
+            // One is a stray.
+            let time = Timestamp::from_seconds(
+                1_772_359_200 + if number == 14 { -9_000_000 } else { number as i64 },
+            );
+            record
+                .replace('@', &time.to_string())
+                .replace("who", if cut.contains(&number) { "worse" } else { "fine" })
+        };
+        for left_out in [&[][..], &cut] {
+            let body = String::from_iter((1..=20).filter(|it| !left_out.contains(it)).map(line));
+            cluster.put("app.log", format!("{start}{body}{end}")).await;
+            cluster.settle().await;
+        }
+        for has_rule in [false, true] {
+            if has_rule {
+                cluster.add_rule("worse").await;
+            }
+            cluster.node().indexer.reindex(source, TimeRange::ALL).await.unwrap();
+            assert_eq!(totals(&cluster).await.files_kept, 0, "{record}");
+        }
+        assert_eq!(Vec::from_iter(cluster.alerts().await.into_iter().map(|it| it.1)), cut, "{record}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn indexing_again_keeps_the_number_of_a_gone_line() {
     let cluster = Cluster::of(1).await;
     let source = with_copies(&cluster).await;
     for text in [evil(0..5) + &dated(5, "worse") + &evil(6..9), evil(0..5) + &evil(6..9)] {

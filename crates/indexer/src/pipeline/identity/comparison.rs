@@ -822,7 +822,7 @@ impl Comparison<'_> {
                 )
                 .await?
             }
-            false if entry.records() == 0 => None,
+            false if entry.records() == 0 || earlier.stream().is_none() => None,
             false => {
                 saved::in_rows(self.context, entry, None, self.surveyor().equality, Vec::new(), |_| true)
                     .await?
@@ -842,12 +842,15 @@ impl Comparison<'_> {
         };
         let start =
             whole.or_else(|| self.shared_start(lines, &saved.lines).filter(|_| may_start && knows_all));
+        let mut cut_off = Vec::new();
+        // A writer whose log is cut back keeps its file.
         if knows_all
+            && (pair.relation.is_same_inode || !pair.is_local)
             && pair.overwrites == Overwrites::Keep
             && let Some(first) =
                 first_after_cut(&lines.survey, &saved.lines, stated_in_all(earlier), earlier.has_given_start)
         {
-            saved.lines.retain(|line| line.number < first || line.is_aside());
+            cut_off.extend(saved.lines.extract_if(.., |line| line.number >= first && !line.is_aside()));
         }
         // A replaced version is remembered with all its alerts, also of the lines that the later ones have carried on.
         let is_memory = pair.overwrites == Overwrites::Replace && !entry.is_listed();
@@ -879,6 +882,7 @@ impl Comparison<'_> {
         let is_taken = has_evidence && shared.records() > 0;
         let numbers = if is_taken { shared.numbers() } else { Vec::new() };
         if is_taken && knows_all && !has_lines {
+            saved.lines.extend(cut_off);
             let share = self.share_without_copy(earlier, &lines.survey, &saved.lines, &numbers).await?;
             self.plan.taken.extend(lines.survey.take(&shared));
             self.give(at, Gift::Matches(share));

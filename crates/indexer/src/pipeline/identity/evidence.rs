@@ -74,7 +74,8 @@ pub(super) struct SharedStart {
 /// If a version may be an earlier text that was cut back and has gone on, the number of its first line after the cut.
 ///
 /// It then has the text's start in place, lacks some of the rest, and says nothing more from before the text's last instant.
-/// What it says of that instant may be new events, however alike. `has_given_start` is for a start that `saved` lacks.
+/// If the log has ever repeated a line, what it says of that instant may be new events, however alike.
+/// `has_given_start` is for a start that `saved` lacks.
 pub(super) fn first_after_cut(
     survey: &Survey,
     saved: &[Line],
@@ -93,7 +94,11 @@ pub(super) fn first_after_cut(
         return None;
     }
     let cut = Vec::from_iter(saved.iter().copied().filter(|old| old.number >= first && !old.is_aside()));
-    (survey.share(&cut, false).given.len() < cut.len()).then_some(first)
+    (survey.share(&cut, false).given.len() < cut.len() && repeats_a_line(saved)).then_some(first)
+}
+
+fn repeats_a_line(lines: &[Line]) -> bool {
+    HashSet::<u64>::from_iter(lines.iter().map(|it| it.hash)).len() < lines.len()
 }
 
 /// Whether a version starts with all that an earlier text said in its last instant, as a window does that includes both its ends.
@@ -109,10 +114,9 @@ pub(super) fn starts_with_last_instant(
     let last = Vec::from_iter(saved.iter().filter(is_last));
     let is_start =
         (1..).zip(&last).all(|(number, old)| survey.record(number).is_some_and(|new| new.hash == old.hash));
-    let repeats_none = || HashSet::<u64>::from_iter(saved.iter().map(|it| it.hash)).len() == saved.len();
     let span = |times: TimeRange| times.to.since(times.from);
     let is_window = || has_slid || (last.len() > 1 && span(times_of(&survey.lines)) == span(stated));
-    has_two_times(stated) && !last.is_empty() && is_start && is_window() && repeats_none()
+    has_two_times(stated) && !last.is_empty() && is_start && is_window() && !repeats_a_line(saved)
 }
 
 /// What a shared start makes of a namesake that is still there.
