@@ -63,7 +63,7 @@ pub struct FileFacts {
     /// For a gap, the numbers of the alerted lines that other files have taken, sorted.
     pub given: Vec<u64>,
     /// For a local file that was deleted before it was read, how its text began. For an indexed object, a mark of no bytes
-    /// whose hash is the clue that its opening left.
+    /// whose hash is the clue that its opening left. For a duplicate whose lines were all found in other entries, its text.
     pub start: Option<Mark>,
     pub undecoded: Undecoded,
     /// Its owner has accepted that.

@@ -20,7 +20,7 @@ use spoor_store::ReadError;
 use tokio::sync::mpsc;
 
 use super::admit::Item;
-use super::identity::Opening;
+use super::identity::{Opening, Sample};
 use super::input::FileInput;
 use super::marks::{HEAD_BYTES, Marker};
 use super::pass::{Findings, Pass};
@@ -67,6 +67,7 @@ pub(super) struct FileResult {
     pub mark: Mark,
     pub head: Mark,
     pub opening: Option<Opening>,
+    pub first_row: Option<Sample>,
     pub digest: Option<u64>,
     pub version_id: Option<VersionId>,
     /// Some block has no copy.
@@ -129,6 +130,7 @@ pub(super) fn index(plan: Plan, inputs: Vec<FileInput>) -> ReadResults {
         mark: Mark::default(),
         head: Mark::default(),
         opening: None,
+        first_row: None,
     };
     let results = ReadResults { files: plan.items.iter().map(unread).collect(), ..ReadResults::default() };
     let crew = Arc::new(Crew {
@@ -222,9 +224,9 @@ impl Crew {
             records += block.record_count() as u64;
             in_place |= !block.is_copied();
             if blocks == 1 {
-                let opening = Opening::of(block);
+                let (opening, first_row) = (Opening::of(block), Sample::of_first_rows(block));
                 let file = &mut self.state.lock().results.files[at];
-                (file.starts_in_place, file.opening) = (in_place, opening);
+                (file.starts_in_place, file.opening, file.first_row) = (in_place, opening, first_row);
             }
             *bytes_read += block.bytes().len() as u64;
             // The reader learns of ambiguous dates only from blocks that it indexes itself.

@@ -514,7 +514,9 @@ impl Job {
     /// True if some file has turned out to need that, so that what was read is of no use.
     async fn compare_again(&mut self, results: &[FileResult]) -> Result<bool, Outcome> {
         let ledger = self.node.catalog.ledger();
-        let found = kin::find(&ledger, &mut self.to_read, results).await.map_err(trouble)?;
+        let (node, tools) = (&*self.node, &self.tools);
+        let context = Context { node, ledger: &ledger, tools, divisions: Vec::new(), lost_rows: None };
+        let found = kin::find(&context, &mut self.to_read, results).await?;
         let mut others = Vec::new();
         for ((mut file, kin), result) in std::mem::take(&mut self.to_read).into_iter().zip(found).zip(results)
         {

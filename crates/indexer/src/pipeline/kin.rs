@@ -9,10 +9,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use spoor_catalog::{CatalogError, Clue, Guard, Lead, Ledger};
 use spoor_model::rotation::are_namesakes;
 
-use super::admit::Admitted;
+use super::admit::{Admitted, trouble};
 use super::crew::FileResult;
-use super::identity::has_two_times;
+use super::identity::{Context, has_two_times};
 use super::origin::Origin;
+use crate::task::Outcome;
 
 const LOOKUPS_AT_ONCE: usize = 64;
 
@@ -27,12 +28,14 @@ pub(super) enum Kin {
 
 /// One for each file. It gives each object the clue that it is to leave.
 pub(super) async fn find(
-    ledger: &Ledger,
+    context: &Context<'_>,
     files: &mut [Admitted],
     results: &[FileResult],
-) -> Result<Vec<Kin>, CatalogError> {
-    let leads = stream::iter(0..files.len()).map(|at| leads_of(ledger, &files[at], &results[at]));
-    let leads: Vec<_> = leads.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+) -> Result<Vec<Kin>, Outcome> {
+    let leads = stream::iter(0..files.len()).map(|at| leads_of(context.ledger, &files[at], &results[at]));
+    let leads: Vec<_> = leads.buffered(LOOKUPS_AT_ONCE).try_collect().await.map_err(trouble)?;
+    let repeats = stream::iter(0..files.len()).map(|at| repeats_a_row(context, &files[at], &results[at]));
+    let repeats: Vec<_> = repeats.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
     let (mut found, mut in_batch) = (vec![Kin::None; files.len()], HashMap::<_, Vec<String>>::new());
     let mut order = Vec::from_iter(0..files.len());
     order.sort_by_key(|&at| is_uncompared(&files[at]));
@@ -45,7 +48,7 @@ pub(super) async fn find(
         let may_be_moved = has_two_times(result.findings.stated) && !file.item.historical;
         let may_be_kin = |other: &String| may_be_moved || are_namesakes(key, other);
         let others = in_batch.entry((file.item.file.source, hash)).or_default();
-        if leads[at].iter().flatten().map(|lead| &lead.name).any(may_be_kin) {
+        if repeats[at] || leads[at].iter().flatten().map(|lead| &lead.name).any(may_be_kin) {
             found[at] = Kin::InLedger;
         } else if is_uncompared(file) && others.iter().any(may_be_kin) {
             found[at] = Kin::InBatch;
@@ -66,6 +69,12 @@ pub(super) async fn find(
 
 fn is_uncompared(file: &Admitted) -> bool {
     !file.plan.can_change && !file.item.is_redone
+}
+
+async fn repeats_a_row(context: &Context<'_>, file: &Admitted, result: &FileResult) -> Result<bool, Outcome> {
+    let is_new = is_uncompared(file) && !file.item.historical && has_two_times(result.findings.stated);
+    let Some(row) = result.first_row.as_ref().filter(|_| is_new) else { return Ok(false) };
+    Ok(!row.holders(context, &file.subject(context.node)).await.map_err(trouble)?.is_empty())
 }
 
 /// For each of its opening's clues.

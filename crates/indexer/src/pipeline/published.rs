@@ -23,7 +23,7 @@ pub(super) fn duplicate(admitted: &Admitted, original: Original) -> PublishedFil
     let outcome = FileOutcome::Indexed { records: 0, log_bytes: 0, time: TimeRange::EMPTY, warning: None };
     let succession = Succession { takes: admitted.plan.succession().takes, ..Succession::default() };
     let mut file = published(admitted, outcome, succession);
-    file.facts.duplicate_of = Some(original);
+    (file.facts.duplicate_of, file.facts.start) = (Some(original), admitted.plan.spent);
     file
 }
 

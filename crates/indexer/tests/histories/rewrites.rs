@@ -130,6 +130,21 @@ async fn files_that_are_joined_and_deleted_are_shown_once() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn objects_that_were_joined_and_deleted_while_no_node_ran_are_shown_once() {
+    let mut scene = Scene::bucket(true).await;
+    for part in 0..3 {
+        scene.put(&format!("hourly/{part}.log"), sparse(part * 10..part * 10 + 10, 1)).await;
+    }
+    scene.rest().await;
+    for part in 0..3 {
+        scene.delete(&format!("hourly/{part}.log")).await;
+    }
+    scene.rest().await;
+    scene.put("weekly/all.gz", gzip(&sparse(0..30, 1))).await;
+    scene.assert_once(&sparse(0..30, 1)).await;
+}
+
 fn parquet(numbers: std::ops::Range<u64>) -> (Vec<u8>, String) {
     let rows = String::from_iter(numbers.map(|n| format!("{{\"by\":\"evil\",\"time\":\"{}\"}}\n", at(n))));
     let mut file = Vec::new();
@@ -155,9 +170,27 @@ async fn rows_that_are_compacted_twice_are_shown_once_before_and_after_their_old
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: rows double if compaction spreads one file over several"]
-async fn known_issue_compaction_that_splits_a_file_doubles_its_rows() {
+async fn a_compaction_that_spreads_a_file_over_several_shows_its_rows_once_in_either_order() {
     compact(&[0..5, 5..15, 0..8, 8..15]).await;
+    let mut scene = Scene::bucket(false).await;
+    for (name, numbers) in [0..5, 5..15, 8..15, 0..8].into_iter().enumerate() {
+        scene.put(&format!("table/{name}.parquet"), parquet(numbers).0).await;
+        scene.look().await;
+    }
+    scene.assert_once(&parquet(0..15).1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_parts_of_a_compacted_file_that_is_deleted_do_not_alert_again() {
+    for mut scene in [Scene::bucket(false).await, Scene::directory().await] {
+        for (name, numbers) in [("a", 0..5), ("b", 5..6), ("c", 6..15), ("whole", 0..15)] {
+            scene.put(&format!("table/{name}.parquet"), parquet(numbers).0).await;
+            scene.rest().await;
+        }
+        scene.assert_once(&parquet(0..15).1).await;
+        scene.delete("table/whole.parquet").await;
+        scene.assert_once(&parquet(0..15).1).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -171,14 +204,39 @@ async fn a_first_overwrite_leaves_a_gap_over_only_the_lines_that_it_drops() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a backup beside its edited log doubles its lines and alerts"]
-async fn known_issue_backup_beside_its_edited_log_doubles() {
-    let mut scene = Scene::directory().await;
-    scene.put("app.log", sparse(0..40, 1)).await;
-    scene.rest().await;
-    scene.rename("app.log", "app.log.bak");
-    scene.put("app.log", sparse(0..10, 1) + &sparse(11..40, 1)).await;
-    scene.assert_once(&sparse(0..40, 1)).await;
+async fn a_backup_beside_its_edited_log_doubles_nothing_whichever_is_read_first_or_goes_on() {
+    let (old, added) = (sparse(0..40, 1), sparse(20..21, 1).replace("n20", "added"));
+    let edits = [
+        (sparse(0..10, 1) + &sparse(11..40, 1), ""),
+        (sparse(1..20, 1) + &added + &sparse(21..40, 1), &added),
+        (sparse(0..20, 1) + &added + &sparse(20..40, 1), &added),
+    ];
+    for (edited, added) in edits {
+        for (backup, first, is_copied) in [
+            ("app.log.bak", "app.log", false),
+            ("app.log.orig", "app.log.orig", false),
+            ("app.log.1", "app.log", true),
+        ] {
+            let mut scene = Scene::directory().await;
+            scene.put("app.log", old.clone()).await;
+            scene.rest().await;
+            if is_copied {
+                scene.put(backup, old.clone()).await;
+                scene.rest().await;
+            } else {
+                scene.rename("app.log", backup);
+            }
+            scene.put("app.log", edited.clone()).await;
+            scene.read(first).await;
+            scene.assert_once(&(old.clone() + added)).await;
+            scene.write_at(backup, old.len(), sparse(40..45, 1)).await;
+            scene.assert_once(&(sparse(0..45, 1) + added)).await;
+            scene.write_at("app.log", edited.len(), sparse(45..50, 1)).await;
+            scene.assert_once(&(sparse(0..50, 1) + added)).await;
+            scene.delete(first).await;
+            scene.assert_once(&(sparse(0..50, 1) + added)).await;
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,6 +3,7 @@
 //! Growth, a rename and compression are settled by marks alone. Records are hashed only when a gone text is in reach.
 
 mod joined;
+mod rewritten;
 mod waiting;
 
 use std::cmp::Reverse;
@@ -127,13 +128,16 @@ impl Comparison<'_> {
         self.note_strangers().await?;
         let mut outcome = self.settle_copies().await?;
         if outcome == Outcome::Index {
-            outcome = match self.find_whole().await? {
+            outcome = match self.find_heir().await? {
                 Some(original) => Outcome::Copy(original),
                 None => self.take_gone_lines().await?,
             };
         }
         if outcome == Outcome::Index {
-            self.take_parts().await?;
+            outcome = self.take_from_backup().await?;
+        }
+        if outcome == Outcome::Index {
+            outcome = self.take_parts().await?;
         }
         if outcome == Outcome::Index && self.repeats_another_text() {
             outcome = Outcome::Wait;
@@ -346,7 +350,8 @@ impl Comparison<'_> {
         let (is_local, is_new) = (self.file.stat.is_some(), self.log.is_none());
         let has_more = self.text.is_none_or(|text| text.bytes > self.plan.old_bytes);
         let is_wanted = match is_local {
-            true => !self.subject.is_old && (is_new || (has_more && self.may_wait() && self.is_young())),
+            true if self.subject.is_old => is_new && self.was_copy(),
+            true => is_new || (has_more && self.may_wait() && self.is_young()),
             false => is_new,
         };
         if !is_wanted || self.plan.head.is_empty() {

@@ -3,10 +3,10 @@
 //! Nothing is taken for a correction. A line that leaves its file stays, and two equal lines are one only on evidence:
 //!
 //! 1. A file shows all its records, once its writer has finished them.
-//! 2. A copy shows none: a second name of an inode, or a file that a namesake starts with.
+//! 2. A copy shows none: a second name of an inode, a file that a namesake starts with, or one that was rewritten as others.
 //! 3. Lines that leave a file stay as *gone* lines, from the index's copy or else as a gap.
 //! 4. A file takes equal lines, one for one, from its own last text, its copies, and the gone texts for which there is
-//!    [`evidence`]. It takes none from another file that still shows them.
+//!    [`evidence`]. It takes none from another file that still shows them, unless it is a rewrite of that.
 //! 5. Rules judge exactly the lines that were not taken.
 //! 6. The index copies what can change.
 //! 7. Sources do not matter: a file that its source has given up is gone for the source that has its path now.
@@ -42,4 +42,5 @@ pub(super) use plan::{Plan, Text, Verdict, leave_out_rivals};
 pub(super) use prints::{Print, has_own_time};
 pub(super) use record_sum::RecordSum;
 pub(super) use rest::write_rests;
+pub(super) use samples::Sample;
 pub(super) use subject::{Context, Subject};

@@ -51,6 +51,8 @@ pub struct Plan {
     pub has_saved_tail: bool,
     /// It is the text of its key's entry, perhaps with more.
     pub continues_own: bool,
+    /// If it is a copy whose lines were all found in other entries, its text.
+    pub spent: Option<Mark>,
     pub generation: u32,
     /// As in [`Stream`].
     pub origin: Option<(String, u32)>,

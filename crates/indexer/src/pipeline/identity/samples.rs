@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use spoor_catalog::FileEntry;
 use spoor_model::{CopyPolicy, FIRST_ASIDE, FileId, TimeRange, Timestamp};
 use spoor_query::{Expr, Pattern, Test};
-use spoor_records::{Block, BlockReader, Following, Parser, RawRecord, follow_file};
+use spoor_records::{Block, BlockReader, Following, Parser, RawRecord, follow_file, is_of_rows};
 use spoor_segment::{Candidate, Plan, Scope, SegmentError, SegmentReader};
 use spoor_store::ReadError;
 use xxhash_rust::xxh3::xxh3_64;
@@ -30,7 +30,7 @@ const BLOCKS_MAX: usize = 64;
 
 /// A dated record.
 #[derive(Clone)]
-pub(super) struct Sample {
+pub struct Sample {
     pub number: u64,
     /// Where it ends in the text.
     pub end: u64,
@@ -80,16 +80,7 @@ impl Samples {
             opening = opening.or_else(|| Opening::of(block));
             let is_new =
                 |raw: &RawRecord<'_>| raw.number < FIRST_ASIDE && offset.get() + raw.offset as u64 >= of.from;
-            let mut sample = |raw: RawRecord<'_>| {
-                let record = parser.parse(block, raw);
-                has_own_time(&record, &of.file).then(|| Sample {
-                    number: raw.number,
-                    end: offset.get() + raw.range().end as u64,
-                    time: record.time(),
-                    hash: xxh3_64(raw.bytes),
-                    words: rarest_words(raw.bytes),
-                })
-            };
+            let mut sample = |raw| Sample::of(&mut parser, block, raw, offset.get());
             let records = Vec::from_iter(block.records().filter(is_new));
             for from in quarters(records.len()) {
                 all.extend(records[from..].iter().copied().take(RECORDS_SEARCHED).find_map(&mut sample));
@@ -121,6 +112,24 @@ fn unless_damaged<T>(read: Result<T, SegmentError>) -> Result<Option<T>, ReadErr
 }
 
 impl Sample {
+    /// `offset` is where the block starts in the text.
+    fn of(parser: &mut Parser, block: &Block<'_>, raw: RawRecord<'_>, offset: u64) -> Option<Self> {
+        let record = parser.parse(block, raw);
+        has_own_time(&record, block.file()).then(|| Self {
+            number: raw.number,
+            end: offset + raw.range().end as u64,
+            time: record.time(),
+            hash: xxh3_64(raw.bytes),
+            words: rarest_words(raw.bytes),
+        })
+    }
+
+    /// For a file's first block, if that is of Parquet. A compaction may begin one with any row of another.
+    pub fn of_first_rows(block: &Block<'_>) -> Option<Self> {
+        let mut parser = is_of_rows(&block.info(TimeRange::EMPTY)).then(Parser::default)?;
+        block.records().take(RECORDS_SEARCHED).find_map(|raw| Self::of(&mut parser, block, raw, 0))
+    }
+
     /// The entries of the subject's source that have an equal line, or may have if that cannot be read.
     pub async fn holders(
         &self,
@@ -166,8 +175,11 @@ impl Sample {
         subject: &Subject<'_>,
         row: Candidate,
     ) -> Result<bool, ReadError> {
-        // An object is written whole, so marks tell all that matters.
-        let Some(folder) = subject.folder.clone() else { return Ok(true) };
+        // An object is written whole, so marks tell all that matters of any but a table's.
+        let folder = subject.folder.clone();
+        if folder.is_none() && !is_of_rows(&row.info) {
+            return Ok(true);
+        }
         let Some(sidecar) =
             unless_damaged(row.sidecar.read(&context.node.config.index.clone().into()).await)?
         else {
@@ -177,7 +189,7 @@ impl Sample {
         let has_it = move || {
             let mut raw = vec![0; (info.raw.end - info.raw.start) as usize];
             if !raw.is_empty() {
-                folder.open(&info.file.key).ok()?.0.read_exact_at(&mut raw, info.raw.start).ok()?;
+                folder?.open(&info.file.key).ok()?.0.read_exact_at(&mut raw, info.raw.start).ok()?;
             }
             let mut reader = BlockReader::default();
             let block = reader.open(&info, &raw, &sidecar).ok()?;

@@ -1,25 +1,17 @@
 //! A new file may be several others joined, as by `cat` or by a table's compaction.
 //!
 //! Its parts must be gone, or it could be a second log that says the same. But a table keeps the files that it has compacted for
-//! days, so a Parquet file is a copy once a new one in its folder is made of it and others.
+//! days, and may spread one over several. So a Parquet file takes its rows from any others of its folder that have them all.
 
-use std::ops::Bound;
-
-use futures::{StreamExt, TryStreamExt};
-use spoor_catalog::{FileEntry, Original, Share};
+use spoor_catalog::{FileEntry, Share};
 use spoor_model::rotation::split;
 use spoor_store::ReadError;
 
 use super::super::earlier::Earlier;
-use super::super::lines::{Shared, Survey, has_two_times, times_of};
+use super::super::lines::{has_two_times, times_of};
 use super::super::plan::Gift;
 use super::super::record_sum::RecordSum;
-use super::super::saved;
-use super::super::subject::unavailable;
-use super::Comparison;
-
-/// Of the folder that one part was found in.
-const ENTRIES_SEARCHED: usize = 100_000;
+use super::{Comparison, Outcome};
 
 impl Comparison<'_> {
     /// The others of its table that have one of its rows.
@@ -28,36 +20,7 @@ impl Comparison<'_> {
         self.is_parquet && self.has_sample_of(earlier) && relation.is_same_folder && !relation.is_same_key
     }
 
-    async fn shared_with(&self, at: usize, survey: &Survey) -> Result<Shared, ReadError> {
-        let (earlier, times) = (&self.found.entries[at], times_of(&survey.lines));
-        let (entry, old) = (&earlier.entry, earlier.old_version.as_deref());
-        let saved = saved::in_rows(self.context, entry, old, self.surveyor().equality, Vec::new(), |row| {
-            row.time.overlaps(times)
-        });
-        Ok(saved.await?.map(|saved| survey.share(&saved.lines, false)).unwrap_or_default())
-    }
-
-    /// The file that it has been compacted into.
-    pub(super) async fn find_whole(&self) -> Result<Option<Original>, ReadError> {
-        let was_taken = self.subject.own.is_some_and(|own| own.facts.duplicate_of.is_some());
-        for (at, earlier) in self.found.entries.iter().enumerate().filter(|_| was_taken && self.log.is_none())
-        {
-            if self.is_of_its_table(earlier)
-                && let Some(whole) = self.holder_of(at).await?
-            {
-                let survey = self.survey(self.surveyor()).await?;
-                if has_two_times(times_of(&survey.lines))
-                    && survey.records < earlier.entry.records()
-                    && self.shared_with(at, &survey).await?.records() == survey.records
-                {
-                    return Ok(Some(Original { key: whole.key, etag: whole.version.etag }));
-                }
-            }
-        }
-        Ok(None)
-    }
-
-    pub(super) async fn take_parts(&mut self) -> Result<(), ReadError> {
+    pub(super) async fn take_parts(&mut self) -> Result<Outcome, ReadError> {
         let inode = self.file.version.etag.inode();
         let is_first_part = |it: &&FileEntry| {
             let is_other_file =
@@ -66,56 +29,75 @@ impl Comparison<'_> {
                 && self.text.is_some_and(|text| text.bytes > self.plan.old_bytes)
                 && has_two_times(it.stated())
         };
-        let of_table =
-            || self.found.entries.iter().chain(&self.found.present).find(|it| self.is_of_its_table(it));
-        let Some(part) = self.plan.continued().filter(is_first_part).or_else(|| Some(&of_table()?.entry))
-        else {
-            return Ok(());
+        let others = || self.found.entries.iter().chain(&self.found.present);
+        // By itself, an object that went before this one came is no evidence.
+        let went_before = others().filter(|it| it.whole.is_some() && it.seems_gone() && self.log.is_none());
+        let first =
+            self.plan.continued().into_iter().chain(went_before.map(|it| &it.entry)).find(is_first_part);
+        let takes_back = self.is_parquet && self.was_copy();
+        let of_table = || others().find(|it| self.is_of_its_table(it)).map(|it| &it.entry);
+        let Some(part) = first.or_else(of_table).or(self.subject.own.filter(|_| takes_back)) else {
+            return Ok(Outcome::Index);
         };
         let folder = split(part.name()).0.to_owned();
+        let is_table = self.is_parquet && folder == split(&self.file.key).0;
         let mut survey = self.lines(self.plan.old_bytes).await?.survey;
         survey.take_numbers(&self.plan.taken);
         let (times, records) = (times_of(&survey.lines), survey.records);
-        let may_be_part = |it: &FileEntry| {
-            (1..records).contains(&it.records()) && has_two_times(it.stated()) && times.covers(it.stated())
+        let is_dated = has_two_times(times) || takes_back || self.plan.continued().is_some();
+        let may_be_part = |it: &FileEntry| match is_table {
+            true => it.records() > 0 && is_dated && times.overlaps(it.stated()),
+            false => {
+                (1..records).contains(&it.records())
+                    && has_two_times(it.stated())
+                    && times.covers(it.stated())
+            }
         };
-        let end = format!("{folder}{}", char::MAX);
-        let entries = self
-            .context
-            .ledger
-            .entries(self.subject.file.source, (Bound::Included(&folder), Bound::Excluded(&end)));
-        let entries = entries.take(ENTRIES_SEARCHED).try_filter(|it| std::future::ready(may_be_part(it)));
-        let entries = entries.try_collect().await.map_err(unavailable)?;
-        self.search.add_own(&mut self.found, entries);
-        self.found.entries.extend(self.found.present.extract_if(.., |it| may_be_part(&it.entry)));
-        self.find_old_versions().await?;
+        self.find_in_folder(&folder, may_be_part).await?;
+        // Those that it must have all of come last, and so give first.
+        self.found.entries.sort_by_key(|it| (it.seems_gone(), times.covers(it.entry.stated())));
         let mut parts = Vec::new();
         for at in (0..self.found.entries.len()).rev() {
             let earlier = &self.found.entries[at];
-            let may_stay = self.is_parquet && self.relation(earlier).is_same_folder;
-            if !may_be_part(&earlier.entry)
+            if !survey.has_free_records()
+                || !may_be_part(&earlier.entry)
                 || split(&earlier.name).0 != folder
-                || (!may_stay && self.holder_of(at).await?.is_some())
+                || (!is_table && self.holder_of(at).await?.is_some())
             {
                 continue;
             }
             let taken = earlier.entry.records();
-            let numbers = match earlier.has_lines_at_hand() {
-                true => Some(self.shared_with(at, &survey).await?)
-                    .filter(|it| it.records() == taken)
-                    .map(|it| survey.take(&it)),
-                false => RecordSum::of_entry(&earlier.entry).and_then(|sum| survey.take_run(taken, sum)),
-            };
-            parts.extend(numbers.map(|numbers| (at, taken, numbers)));
+            let whole = Gift::Matches(Share::Lines { taken, rest: None });
+            if earlier.has_lines_at_hand() {
+                match self.shared_with(at, &survey).await? {
+                    (shared, _) if shared.records() == taken => parts.push((at, survey.take(&shared), whole)),
+                    (shared, some) if shared.records() > 0 && is_table => {
+                        parts.push((at, survey.take(&shared), some))
+                    }
+                    _ => {}
+                }
+            } else if let Some(sum) = RecordSum::of_entry(&earlier.entry) {
+                parts.extend(survey.take_run(taken, sum).map(|numbers| (at, numbers, whole)));
+            }
         }
         // One with lines of its own may be another host's.
-        parts.retain(|_| !survey.has_free_records());
-        for (at, taken, numbers) in parts {
+        if survey.has_free_records() {
+            return Ok(Outcome::Index);
+        }
+        // So may one that only repeats a single file, unless the compaction's next file leaves a rest of that.
+        if let [(at, ..)] = parts[..]
+            && self.log.is_none()
+            && !takes_back
+            && !self.found.entries[at].is_rest()
+        {
+            return Ok(if self.may_wait() { Outcome::Wait } else { Outcome::Index });
+        }
+        for (at, numbers, gift) in parts {
             self.plan.taken.extend(numbers);
             self.plan.marks.push(survey.mark);
-            self.give(at, Gift::Matches(Share::Lines { taken, rest: None }));
+            self.give(at, gift);
         }
         self.plan.taken.sort_unstable();
-        Ok(())
+        Ok(Outcome::Index)
     }
 }
