@@ -51,6 +51,10 @@ pub struct Score {
 pub struct Judge {
     /// Every event that was whole in a file when that was read.
     events: BTreeSet<Line>,
+    /// For each dated text, the events that have it, each with the inodes that it was read from.
+    read_from: BTreeMap<String, BTreeSet<(u32, u32)>>,
+    /// The inodes that have stood still with lines, and so are new no longer.
+    settled: BTreeSet<u32>,
     /// Each text as often as it was ever rightly shown.
     saved: Bag,
     /// The first of each kind.
@@ -84,6 +88,10 @@ impl Judge {
     pub fn after_read(&mut self, when: &str, look: &Look, key: &str, answers: &Answers) {
         if let Some(file) = look.files.get(key).filter(|file| look.is_late || file.holes.is_empty()) {
             self.events.extend(file.written().cloned());
+            for line in file.written().filter(|line| line.time().is_some()) {
+                self.read_from.entry(line.text()).or_default().insert((line.serial, file.inode));
+                self.settled.extend(look.is_late.then_some(file.inode));
+            }
         }
         let shown = Bag::from_iter(answers.lines.iter().cloned());
         let dropped = self.outside_gaps(self.saved.without(&shown), answers);
@@ -97,9 +105,19 @@ impl Judge {
         }
     }
 
+    /// The manual lets a file wait while it is new, and repeats dated lines of another file.
+    fn may_be_rewrite(&self, file: &File) -> bool {
+        let mut equals = file.written().filter_map(|line| self.read_from.get(&line.text())).flatten();
+        let is_anothers = |&(serial, inode): &(u32, u32)| {
+            inode != file.inode && file.lines.iter().all(|line| line.serial != serial)
+        };
+        !self.settled.contains(&file.inode) && equals.any(is_anothers)
+    }
+
     pub fn after_look(&mut self, when: &str, look: &Look, answers: &Answers) {
         if look.reads_all {
-            let unseen = found_by_grep(look, &self.events).without(&answers.lines.iter().cloned().collect());
+            let unseen = found_by_grep(look, |file| self.may_be_rewrite(file))
+                .without(&answers.lines.iter().cloned().collect());
             self.check("fewer lines than grep -r", when, &unseen);
         }
     }
@@ -151,7 +169,7 @@ impl Judge {
 }
 
 /// Without the files that are the start of another, and those that may still be waited for.
-fn found_by_grep(look: &Look, events: &BTreeSet<Line>) -> Bag {
+fn found_by_grep(look: &Look, may_be_rewrite: impl Fn(&File) -> bool) -> Bag {
     let files = Vec::from_iter(look.keys.iter().filter_map(|key| Some((key, look.files.get(key)?))));
     let text_of = |file: &File| Vec::from_iter(file.written().map(Line::text));
     // A download of a log without times cannot be told from its next generation until it is still.
@@ -160,11 +178,6 @@ fn found_by_grep(look: &Look, events: &BTreeSet<Line>) -> Bag {
             let is_its_start = start.written().next().is_some() && text_of(file).starts_with(&text_of(start));
             is_its_start && follows(key, log) && file.written().all(|line| line.time().is_none())
         })
-    };
-    // Nor can a file that repeats another's dated event be told from that one's next version.
-    let may_be_rewrite = |file: &File| {
-        let mut others = events.iter().filter(|it| it.time().is_some() && !file.lines.contains(it));
-        others.any(|other| file.written().any(|line| line.text() == other.text()))
     };
     let is_due = |(key, file): &&(&String, &File)| {
         file.holes.is_empty() && (look.is_late || !(may_be_download(key, file) || may_be_rewrite(file)))

@@ -458,9 +458,12 @@ impl Comparison<'_> {
             if !is_alike || !has_lines {
                 continue;
             }
-            let is_namesake = self.relation(earlier).is_namesake;
             let may_be_its_archive =
                 self.has_sample_of(earlier) && self.file.stat.is_some() && !earlier.is_stranger;
+            // The ledger may still have it under a download's passing name.
+            let is_one_now = |other: Seen| Relation::of(&self.file.key, &other.key, earlier).is_near();
+            let is_namesake = self.relation(earlier).is_namesake
+                || (may_be_its_archive && self.holder_of(at).await?.is_some_and(is_one_now));
             if !(is_namesake
                 || (may_be_its_archive && earlier.whole.is_none() && self.is_broken_off().await?))
             {
