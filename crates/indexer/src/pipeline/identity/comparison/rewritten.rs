@@ -59,7 +59,11 @@ impl Comparison<'_> {
 
     /// If it is spent, a file that shows some of its lines. Once there is none, it takes them back.
     pub(super) async fn find_heir(&mut self) -> Result<Option<Original>, ReadError> {
-        let has_left_rest = self.found.entries.iter().any(|it| it.is_rest() && self.is_exactly(it));
+        let has_left_rest = self
+            .found
+            .entries
+            .iter()
+            .any(|it| it.is_rest() && self.is_exactly(it) && self.relation(it).is_same_inode);
         if self.log.is_some() || !(self.was_copy() || has_left_rest) {
             return Ok(None);
         }
