@@ -41,8 +41,17 @@ fn batch(detector: &mut Detector, source: &Source, number: u64, groups: u64, obj
         let group = random.random_range(0..if record % 10 == 0 { 100 } else { groups });
         let text = format!(r#"{{"action":"deny","src":"u{group}"}}"#);
         let raw = text.as_bytes();
-        let line =
-            MatchedLine { source, file, origin: None, generation: 0, record, time, historical: false, raw };
+        let line = MatchedLine {
+            source,
+            file,
+            origin: None,
+            log: None,
+            generation: 0,
+            record,
+            time,
+            historical: false,
+            raw,
+        };
         detector.detect(&parser.parse_line(raw), |matched| writer.push(matched, line));
     }
     writer.finish(object).expect("every line matches")

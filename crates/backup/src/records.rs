@@ -23,6 +23,9 @@ pub struct Restored {
     /// The URL at which the operator has told it to take its original's place. That does not hold for a copy elsewhere.
     #[serde(default)]
     pub takes_over_at: Option<String>,
+    /// When a backup of format 4 was restored. Its original may have sent alerts for earlier lines, under that format's IDs.
+    #[serde(default)]
+    pub has_old_ids_before: Option<Timestamp>,
 }
 
 impl LastBackup {

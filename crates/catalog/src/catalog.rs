@@ -24,6 +24,7 @@ const RESIGNATION_LIMIT: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 pub struct Catalog {
     node: Arc<Node>,
+    rider: Option<Arc<Command>>,
     _stop_when_dropped: Arc<DropGuard>,
 }
 
@@ -48,7 +49,8 @@ impl Catalog {
         let replica = Replica::open_or_create(bucket, config.ledger_cache_bytes, &environment).await?;
         let node = Node::new(replica, transport, me, environment, config);
         cluster::join(&node, services);
-        let catalog = Self { _stop_when_dropped: Arc::new(node.stop.clone().drop_guard()), node };
+        let catalog =
+            Self { _stop_when_dropped: Arc::new(node.stop.clone().drop_guard()), node, rider: None };
         // So that the member list is right from the start, if there is a leader to give it.
         let _ =
             timeout(FIRST_CONTACT_LIMIT, catalog.node.contact.subscribe().wait_for(Option::is_some)).await;
@@ -124,7 +126,15 @@ impl Catalog {
     /// Takes effect at most once, however often it has to be sent. On success and on refusal alike,
     /// [`Self::latest`] has caught up with the answer.
     pub async fn commit(&self, command: Command) -> Result<Committed, CommitError> {
-        self.node.commit(command).await
+        match self.rider.as_deref().filter(|_| matches!(command, Command::Publish { .. })) {
+            Some(rider) => self.node.commit(Command::Together(vec![command, rider.clone()])).await,
+            None => self.node.commit(command).await,
+        }
+    }
+
+    /// A handle through which files are published only together with this.
+    pub fn publishing_with(&self, rider: Option<Command>) -> Self {
+        Self { rider: rider.map(Arc::new), ..self.clone() }
     }
 
     /// The ledger as of [`Self::latest`], with no I/O.

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
-use spoor_model::{FileRef, ObjectId, ObjectKind, SegmentId, SourceId, Timestamp};
+use spoor_model::{FileRef, ObjectId, ObjectKind, SegmentId, SourceId, TimeRange, Timestamp};
 use spoor_store::Path;
 
 use crate::log::{Bucket, RunRef};
 use crate::replica::{Replica, View};
 use crate::runs::filter;
 use crate::runs::scan::{self, Blocks};
+use crate::state::alerted::{Alerted, AlertedLately};
 use crate::state::rows::{self, Key, Table};
 use crate::state::succession::displaced_key;
 use crate::{AlertPosition, CatalogError, FileEntry, Lead, RecordedBatch, Snapshot, SourceTotals, codec};
@@ -90,6 +91,24 @@ impl Ledger {
     pub fn gone_since(&self, source: SourceId, name: &str, from: Timestamp) -> Entries {
         let [start, end] = [from, Timestamp::MAX].map(|time| rows::gone_by_time_key(source, name, time));
         self.values(start..end, move |key, value| FileEntry::decode(source, key, value))
+    }
+
+    /// All notes of a log that overlap these times of one day, among later ones, unless there are `most`.
+    pub async fn alerted(
+        &self,
+        log: u64,
+        time: TimeRange,
+        most: usize,
+    ) -> Result<Vec<Alerted>, CatalogError> {
+        let lately =
+            self.get(&AlertedLately::key(log)).await?.map(|row| codec::decode::<AlertedLately>(&row));
+        if !lately.transpose()?.is_some_and(|it| it.may_meet(time, 0)) {
+            return Ok(Vec::new());
+        }
+        self.values(Alerted::keys_from(log, time.from), |_, row| codec::decode::<Alerted>(row))
+            .take(most)
+            .try_collect()
+            .await
     }
 
     /// The newest streams that have this [`Clue`](crate::Clue), newest first.

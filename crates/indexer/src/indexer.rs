@@ -213,7 +213,7 @@ impl Indexer {
         try_join_all(sources.iter().map(|state| self.catch_up(&state.source))).await?;
         self.node.catalog.confirmed().await?;
         reindex::finished(&self.node).await;
-        rebuild::finished(&self.node).await;
+        rebuild::finished(&self.node).await?;
         try_join_all(sources.iter().map(|state| recheck::tighten_gap(&self.node, state.source.id))).await?;
         Ok(())
     }

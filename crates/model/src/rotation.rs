@@ -64,6 +64,11 @@ pub fn former_names(key: &str) -> Vec<String> {
     stamp_last.chain(stamp_before_extension).chain(only_compressed).chain(extended).collect()
 }
 
+/// The name that a file shares with the other generations of its log.
+pub fn log_name(key: &str) -> String {
+    former_names(key).first().map_or_else(|| key.to_owned(), |former| log_name(former))
+}
+
 /// The log and the number of a numbered file.
 pub fn generation(key: &str) -> Option<(&str, u32)> {
     let (log, number) = uncompressed(key).rsplit_once('.')?;

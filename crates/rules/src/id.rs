@@ -1,7 +1,17 @@
 //! Alert IDs. They are stored and sent to others, so how they are made must never change.
 
 use sha2::{Digest, Sha256};
-use spoor_model::{AlertId, SourceId};
+use spoor_model::{AlertId, SourceId, Timestamp};
+
+/// For a line that has a time of its own. It is the same wherever the line stands in any file of its log.
+pub fn line_id(rule: &str, log: &str, time: Timestamp, raw: &[u8]) -> AlertId {
+    digest([b"line", rule.as_bytes(), log.as_bytes(), &time.0.to_le_bytes(), raw])
+}
+
+/// For one that so many equal lines of its log have alerted before.
+pub fn nth_id(first: AlertId, before: u64) -> AlertId {
+    if before == 0 { first } else { digest([&b"repeat"[..], &first.0, &before.to_le_bytes()]) }
+}
 
 /// The same for every attempt at, and every version of, a file that has this line in this place.
 pub fn alert_id(rule: &str, source: SourceId, key: &str, record: u64, raw: &[u8]) -> AlertId {

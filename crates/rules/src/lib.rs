@@ -29,7 +29,7 @@ pub use correlator::{
 };
 pub use counting::{SomeReadings, Tally};
 pub use detector::{Detector, Match};
-pub use id::{alert_id, in_generation};
+pub use id::{alert_id, in_generation, line_id, nth_id};
 pub use life::Lives;
 pub use recorded_tally::{RecordedTally, TallyReader};
 pub use rule::{Refusal, Rule, RuleKind, load, load_within, most_results};

@@ -4,11 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use spoor_model::{AlertBatchMeta, FileId, FileRef, ObjectId, RuleInfo, Source, SourceId, Timestamp};
-use spoor_rules::{CountedAlert, Match, RecordedTally, alert_id, in_generation};
+use foldhash::HashMap;
+use spoor_model::{
+    AlertBatchMeta, AlertId, FileId, FileRef, ObjectId, RuleInfo, Source, SourceId, Timestamp,
+};
+use spoor_rules::{CountedAlert, Match, RecordedTally, alert_id, in_generation, line_id};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Counted, Entry, Label, RuleKey, Section, SummaryEntry};
-use crate::stored::{encode, pack};
+use crate::error::Result;
+use crate::stored::{decode, encode, pack, unpack};
 
 /// A section is the unit of reading and of delivery, so neither may grow with a storm.
 const SECTION_MATCHES: usize = 4_000;
@@ -24,11 +29,27 @@ pub struct MatchedLine<'a> {
     pub generation: u32,
     /// If the file has been renamed, the key and generation that it had at first.
     pub origin: Option<&'a (String, u32)>,
+    /// If it has a time of its own, the name of its log. Its batch must then be [numbered](super::Numbering). Without,
+    /// its ID follows from its place.
+    pub log: Option<&'a str>,
     pub record: u64,
     pub time: Timestamp,
     /// The file was already there when its source was added.
     pub historical: bool,
     pub raw: &'a [u8],
+}
+
+/// A label and rule version, and a number among the batch's entries that have those.
+type EntryPlace = ((Label, u32), usize);
+
+/// An alert whose ID is that of the first of its log's equal lines.
+#[derive(Clone, Debug)]
+pub(super) struct DatedAlert {
+    pub log: u64,
+    pub time: Timestamp,
+    pub id: AlertId,
+    pub id_of_place: AlertId,
+    pub place: EntryPlace,
 }
 
 /// Takes the matches of any number of files. It compresses as it goes.
@@ -40,6 +61,8 @@ pub struct BatchWriter {
     frames: Vec<u8>,
     summary: Vec<SummaryEntry>,
     files: BTreeSet<FileId>,
+    counts: HashMap<(Label, u32), usize>,
+    dated: Vec<DatedAlert>,
 }
 
 /// Upload `bytes` as `meta.object`, of kind `Alerts`, then commit `meta`. The bytes do not depend on the ID.
@@ -49,18 +72,49 @@ pub struct Batch {
     pub bytes: Bytes,
     /// The files that have a match here, sorted.
     pub files: Vec<FileId>,
+    pub(super) dated: Vec<DatedAlert>,
+}
+
+impl Batch {
+    /// Call it last. Unlike its object's date, this one survives a copy of the index.
+    pub fn dated(mut self, store_time: Option<Timestamp>) -> Self {
+        self.meta.summary =
+            postcard::to_extend(&store_time, self.meta.summary).expect("a time always encodes");
+        self
+    }
+
+    pub(super) fn with_ids(mut self, ids: &HashMap<EntryPlace, AlertId>) -> Result<Self> {
+        let mut summary: Vec<SummaryEntry> = decode(&self.meta.summary)?;
+        let (mut frames, mut counts) = (Vec::new(), HashMap::default());
+        for listed in &mut summary {
+            let mut section: Section = unpack(&self.bytes.split_to(listed.bytes as usize))?;
+            for entry in &mut section.entries {
+                let place = next_place(&mut counts, (listed.label, section.rule.version));
+                entry.id = ids.get(&place).copied().unwrap_or(entry.id);
+            }
+            let frame = pack(&section);
+            listed.bytes = frame.len() as u64;
+            frames.extend(frame);
+        }
+        (self.meta.summary, self.bytes) = (encode(&summary), frames.into());
+        Ok(self)
+    }
+}
+
+fn next_place(counts: &mut HashMap<(Label, u32), usize>, key: (Label, u32)) -> EntryPlace {
+    (key, *counts.entry(key).and_modify(|count| *count += 1).or_default())
 }
 
 impl BatchWriter {
     pub fn push(&mut self, matched: Match<'_>, line: MatchedLine<'_>) {
-        let MatchedLine { source, file, generation, origin, record, time, historical, raw } = line;
+        let MatchedLine { source, file, generation, origin, log, record, time, historical, raw } = line;
         let Match { rule, alerts, is_time_guessed, tallies } = matched;
         let counted = if is_time_guessed { Counted::NothingAtAGuessedTime } else { Counted::Nothing };
         let tallies = Vec::from_iter(tallies.into_iter().map(|tally| RecordedTally::new(tally, generation)));
         let (key, generation) =
             origin.map_or((&file.key, generation), |(key, generation)| (key, *generation));
-        let id = in_generation(alert_id(&rule.id, source.id, key, record, raw), generation);
-        let raw = String::from_utf8_lossy(raw).into_owned();
+        let id_of_place = || in_generation(alert_id(&rule.id, source.id, key, record, raw), generation);
+        let id = log.map_or_else(id_of_place, |log| line_id(&rule.id, log, time, raw));
         self.files.insert(file.id);
         let label = Label {
             rule: RuleKey::of(&rule.id),
@@ -70,6 +124,12 @@ impl BatchWriter {
             alerts,
             has_tallies: !tallies.is_empty(),
         };
+        if alerts {
+            let place = next_place(&mut self.counts, (label, rule.version));
+            let log = log.map(|log| xxh3_64(log.as_bytes()));
+            self.dated.extend(log.map(|log| DatedAlert { log, time, id, id_of_place: id_of_place(), place }));
+        }
+        let raw = String::from_utf8_lossy(raw).into_owned();
         self.add(
             label,
             rule,
@@ -146,19 +206,20 @@ impl BatchWriter {
 
     /// Call [`Self::finish`] whenever this is more than you can spare.
     pub fn memory_bytes(&self) -> usize {
-        self.open_bytes + self.frames.capacity()
+        self.open_bytes + self.frames.capacity() + size_of_val(&self.dated[..])
     }
 
     /// None if there were no matches. The writer is then empty, and can be used again.
     pub fn finish(&mut self, object: ObjectId) -> Option<Batch> {
         self.close_all();
-        let Self { frames, summary, files, .. } = std::mem::take(self);
+        let Self { frames, summary, files, dated, .. } = std::mem::take(self);
         let alerts = summary.iter().filter(|it| it.label.alerts).map(|it| u64::from(it.matches)).sum();
         let meta = AlertBatchMeta { object, alerts, summary: encode(&summary) };
         (!summary.is_empty()).then(|| Batch {
             meta,
             bytes: frames.into(),
             files: files.into_iter().collect(),
+            dated,
         })
     }
 }

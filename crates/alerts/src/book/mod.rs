@@ -22,7 +22,7 @@ pub use self::edition::SaveOutcome;
 pub(crate) use self::history::Period;
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, compute, decode, encode};
-use crate::{FormerNames, Lineage, Recorded};
+use crate::{FormerNames, Lineage, Numbering, Recorded};
 
 pub(crate) const REGISTER: &str = "rules";
 /// A file's name is repeated for each of its documents, so of a longer one only the end is.
@@ -199,6 +199,16 @@ impl RuleBook {
     /// One for each lineage, for [`crate::BatchWriter::push`].
     pub async fn recorded(&self, lineages: &[Lineage], former_names: FormerNames) -> Result<Vec<Recorded>> {
         Recorded::read(&self.0.backend, lineages, former_names).await
+    }
+
+    /// For [`crate::Batch::dated`].
+    pub fn store_time(&self) -> Option<spoor_model::Timestamp> {
+        (self.0.backend.store_clock)()
+    }
+
+    /// For the batches of one commit.
+    pub fn numbering(&self) -> Numbering {
+        Numbering::new(self.0.backend.clone())
     }
 
     async fn edition(&self, snapshot: &Snapshot) -> Result<(Option<Seq>, Arc<Edition>)> {

@@ -191,9 +191,10 @@ async fn an_alert_from_a_fast_clock_keeps_no_later_one_from_expiring() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known issue: a restore or a move dates alerts' objects anew, so they stay for one more retention"]
-async fn known_issue_restore_restarts_the_retention_of_alerts() {
-    let cluster = Cluster::with_one_clock(8);
+async fn a_copy_of_the_index_does_not_restart_the_retention_of_alerts() {
+    let mut cluster = Cluster::with_one_clock(8);
+    let clock = spoor_model::Environment::seeded(8, cluster.clock.clone());
+    cluster.config.store_clock = std::sync::Arc::new(move || Some(clock.now()));
     let node = cluster.start("a").await;
     node.add_rules([word_rule("evil")]).await;
     node.land("a.log", "evil").await;

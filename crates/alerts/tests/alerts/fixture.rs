@@ -31,7 +31,7 @@ use spoor_store::{Store, object_path, put_immutable};
 use tokio::time::Instant;
 
 /// Follows tokio's clock, which most tests pause.
-struct TestClock {
+pub struct TestClock {
     started: Instant,
     skipped: Mutex<Duration>,
 }
@@ -90,7 +90,7 @@ pub struct Cluster {
     pub cores: u32,
     pub catalog_config: spoor_catalog::Config,
     pub bucket: Store,
-    clock: Arc<TestClock>,
+    pub clock: Arc<TestClock>,
     seeds: AtomicU64,
     landed: Landed,
 }
@@ -294,6 +294,7 @@ impl Node {
                     time = time.hull(TimeRange::at(record.time()));
                     let line = MatchedLine {
                         origin: None,
+                        log: None,
                         source,
                         file: &file,
                         generation,
@@ -324,6 +325,7 @@ impl Node {
         book.note_recognised(source.id, &detector.recognised()).await.unwrap();
         let mut alerts = Vec::new();
         if let Some(batch) = writer.finish(ObjectId::new(&self.environment, snapshot.seq())) {
+            let batch = batch.dated(book.store_time());
             let (store, path): (Store, _) =
                 (Arc::new(self.store.clone()), batch.meta.object.key(ObjectKind::Alerts));
             put_immutable(&store, &object_path(&path), batch.bytes).await.unwrap();

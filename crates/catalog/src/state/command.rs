@@ -7,6 +7,7 @@ use spoor_model::{
     TimeRange, Timestamp,
 };
 
+use super::alerted::Alerted;
 use super::file::FileOutcome;
 use super::{AlertPosition, FileEntry, FileFacts, Kept, Succession, as_json};
 
@@ -146,6 +147,11 @@ pub enum Command {
     },
     /// From format 5 on. Keeps for each alert batch where its traces are, which only `spoor-alerts` reads.
     NoteAlertTraces(Vec<(ObjectId, Vec<u8>)>),
+    /// From format 5 on. Refused if one of the logs may have alerted at those times after commit `as_of`.
+    NoteAlerted {
+        as_of: Seq,
+        notes: Vec<Alerted>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -282,6 +288,8 @@ pub enum Refusal {
     /// The register of a [`Proviso`](crate::Proviso) has changed.
     #[error("`{0}` no longer allows this")]
     Lapsed(String),
+    #[error("other alerts of the same log and times were recorded meanwhile")]
+    AlertedMeanwhile,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]

@@ -1,5 +1,6 @@
 //! The state machine. Nothing here does I/O or reads a clock.
 
+pub(crate) mod alerted;
 mod change;
 mod command;
 mod coverage;

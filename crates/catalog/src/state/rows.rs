@@ -53,6 +53,8 @@ pub enum Table {
     UndecodedFiles = 21,
     /// Object of an expired alert batch, to where the hashes of its matches are.
     AlertTraces = 22,
+    /// Log, to its last commits of alerts. Log, day, last time and batch, to an [`Alerted`](crate::Alerted).
+    Alerted = 25,
 }
 
 const FILE_PREFIX_BYTES: usize = 5;

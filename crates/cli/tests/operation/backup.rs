@@ -18,7 +18,7 @@ use crate::setup;
 
 const GUIDE: &str = include_str!("../../../../docs/backup.md");
 const BOOTSTRAP: &str = "the nodes' own token";
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
 /// The guide's command that has this comment.
 fn step(comment: &str) -> &'static str {
@@ -27,18 +27,18 @@ fn step(comment: &str) -> &'static str {
 }
 
 /// The guide's buckets, and a webhook.
-struct Site {
+pub struct Site {
     scratch: tempfile::TempDir,
     server: Server,
     cluster: Cluster,
     /// In place of the guide's buckets.
     directories: bool,
     hook: String,
-    paged: Arc<Mutex<Vec<String>>>,
+    pub paged: Arc<Mutex<Vec<String>>>,
 }
 
 impl Site {
-    async fn new(directories: bool) -> Self {
+    pub async fn new(directories: bool) -> Self {
         let scratch = tempfile::tempdir().unwrap();
         let server = Server::start(Args::local(scratch.path().join("store"))).await.unwrap();
         let (paged, listener) =
@@ -57,7 +57,7 @@ impl Site {
         site
     }
 
-    fn path(&self, name: &str) -> String {
+    pub fn path(&self, name: &str) -> String {
         self.scratch.path().join(name).display().to_string()
     }
 
@@ -69,11 +69,11 @@ impl Site {
             .fold(text.into(), to_directory)
     }
 
-    fn bucket(&self, name: &str) -> Store {
+    pub fn bucket(&self, name: &str) -> Store {
         bucket(&self.server.endpoint(), name).unwrap()
     }
 
-    async fn land(&self, key: &str, text: String) {
+    pub async fn land(&self, key: &str, text: String) {
         self.bucket("logs").put(&object_path(key), text.into()).await.unwrap();
     }
 
@@ -87,12 +87,12 @@ impl Site {
         self.cluster.nodes = futures::future::try_join_all([start(), start()]).await.unwrap();
     }
 
-    async fn start_restored(&mut self) {
+    pub async fn start_restored(&mut self) {
         self.start(step("restore").split_whitespace().skip_while(|it| *it != "--index").nth(1).unwrap())
             .await;
     }
 
-    async fn lose_the_index(&mut self) {
+    pub async fn lose_the_index(&mut self) {
         self.cluster.nodes.clear();
         if self.directories {
             return std::fs::remove_dir_all(self.path("index-bucket")).unwrap();
@@ -120,7 +120,7 @@ impl Site {
         if status.success() { Ok(text(stdout)) } else { Err(format!("{status}: {}", text(stderr))) }
     }
 
-    async fn run(&self, line: &str) -> String {
+    pub async fn run(&self, line: &str) -> String {
         self.try_as(BOOTSTRAP, line).await.unwrap_or_else(|error| panic!("spoor {line}: {error}"))
     }
 
@@ -153,7 +153,7 @@ impl Site {
         text.lines().map(cursor_of).collect()
     }
 
-    async fn add_detection(&self) {
+    pub async fn add_detection(&self) {
         let rules = "id: root\nquery: action=sudo\n---\n\
             id: burst\nquery: 'action=denied | count by user | where count >= 3'\nwindow: 5m\n";
         std::fs::write(self.path("rules.yml"), rules).unwrap();
@@ -345,7 +345,8 @@ async fn a_backup_goes_only_to_a_place_of_its_own_and_is_never_taken_for_logs() 
     site.refusal("backup s3://logs/backup", "another index").await;
 }
 
-const PLAIN_RESTORE: &str = "restore s3://backup-bucket/spoor --index s3://index-bucket/restored --take-over";
+pub const PLAIN_RESTORE: &str =
+    "restore s3://backup-bucket/spoor --index s3://index-bucket/restored --take-over";
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_names_corrupt_blobs_and_alerts_and_does_not_count_as_whole() {
@@ -589,8 +590,7 @@ async fn searches_read_from_the_backup_what_a_restore_has_yet_to_copy() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a restored index cannot count the overwrites that it missed"]
-async fn known_issue_an_object_that_was_overwritten_twice_since_the_backup_alerts_under_another_id() {
+async fn an_object_that_was_overwritten_twice_since_the_backup_alerts_under_the_same_id() {
     let mut site = Site::new(false).await;
     site.add_detection().await;
     for (second, action) in [(1, "read"), (2, "read"), (3, "sudo")] {
@@ -608,8 +608,7 @@ async fn known_issue_an_object_that_was_overwritten_twice_since_the_backup_alert
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: after a restore onto copied logs, `status --wait` can return before they are rebuilt"]
-async fn known_issue_wait_after_a_restore_leaves_copied_logs_unbuilt() {
+async fn a_wait_after_a_restore_lasts_until_copied_logs_are_rebuilt() {
     let mut site = Site::new(true).await;
     let (logs, old) = (site.path("logs"), site.path("old"));
     std::fs::create_dir(&logs).unwrap();

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use spoor_alerts::Numbering;
 use spoor_catalog::{
     Amend, Amendment, Command, CommitError, FileEntry, FileOutcome, Kept, Ledger, Original, PublishedFile,
     Refusal, Snapshot,
@@ -26,6 +27,7 @@ use super::from_old_version::use_old_versions;
 use super::identity::{self, Context, Verdict as Identity};
 use super::input::FileInput;
 use super::kin::{self, Kin};
+use super::log_name::LogName;
 use super::lost_rows::LostRows;
 use super::old_logs::OldLogs;
 use super::origin::Origin;
@@ -76,6 +78,7 @@ struct Uploaded {
     segments: Vec<SegmentMeta>,
     alerts: Vec<AlertBatchMeta>,
     alerts_of: HashMap<FileId, Vec<ObjectId>>,
+    numbering: Option<Numbering>,
 }
 
 impl Job {
@@ -546,7 +549,7 @@ impl Job {
         indexed: Vec<(usize, PublishedFile)>,
         uploaded: Uploaded,
     ) -> Result<(), Outcome> {
-        let Uploaded { mut segments, alerts, .. } = uploaded;
+        let Uploaded { mut segments, alerts, mut numbering, .. } = uploaded;
         let totals = crate::Totals {
             files: indexed.len() as u64,
             records: segments.iter().map(|meta| meta.records).sum(),
@@ -575,7 +578,19 @@ impl Job {
             file.log.iter_mut().for_each(|log| log.takes.extend(takes.clone()));
         }
         let command = Command::Publish { files, segments, alerts };
-        match (self.node.config.publish)(self.node.catalog.clone(), command).await {
+        let verdict = loop {
+            let catalog = self.node.catalog.publishing_with(numbering.as_ref().and_then(Numbering::command));
+            match ((self.node.config.publish)(catalog, command.clone()).await, &mut numbering) {
+                (Err(CommitError::Refused(Refusal::AlertedMeanwhile)), Some(numbering)) => {
+                    if !numbering.still_holds().await.map_err(trouble)? {
+                        // Another job has had an equal line, so the files are read again.
+                        return Ok(());
+                    }
+                }
+                (verdict, _) => break verdict,
+            }
+        };
+        match verdict {
             Ok(_) => {
                 for (at, outcome) in positions.into_iter().zip(outcomes) {
                     self.outcomes[at] = Some(outcome);
@@ -676,6 +691,8 @@ async fn recall(node: &Node, ledger: &Ledger, mut files: Vec<&mut Admitted>) -> 
     let recorded = node.rules.recorded(&lineages, former_names).await.map_err(trouble)?;
     for ((file, mut past), recorded) in files.iter_mut().zip(pasts).zip(recorded) {
         past.recorded = recorded;
+        let first_key = past.origin.as_ref().map_or(&file.item.file.key, |(key, _)| key);
+        past.log = LogName::of(&node.catalog, &file.item.source, first_key);
         past.recorded.is_incomplete |= file.plan.sources().any(FileEntry::may_have_unlisted_alerts);
         Arc::make_mut(&mut file.item).past = Arc::new(past);
     }
@@ -734,9 +751,9 @@ fn judge(fault: Fault, troubles: u8) -> Result<Failure, Outcome> {
     }
 }
 
-async fn upload(node: &Node, mut products: mpsc::Receiver<Product>) -> object_store::Result<Uploaded> {
+async fn upload(node: &Node, mut products: mpsc::Receiver<Product>) -> Result<Uploaded, String> {
     let put = |key: String, bytes: Bytes| async move {
-        put_immutable(&node.config.index, &object_path(&key), bytes).await
+        put_immutable(&node.config.index, &object_path(&key), bytes).await.map_err(|error| error.to_string())
     };
     let upload = |mut product| async move {
         match &mut product {
@@ -748,10 +765,20 @@ async fn upload(node: &Node, mut products: mpsc::Receiver<Product>) -> object_st
                 put(batch.meta.object.key(ObjectKind::Alerts), std::mem::take(&mut batch.bytes)).await?
             }
         }
-        object_store::Result::<_>::Ok(product)
+        Ok::<_, String>(product)
     };
-    let mut uploads =
-        stream::poll_fn(|context| products.poll_recv(context)).map(upload).buffer_unordered(UPLOADS_AT_ONCE);
+    let mut numbering = node.rules.numbering();
+    let numbered = stream::try_unfold((&mut products, &mut numbering), |(products, numbering)| async move {
+        let product = match products.recv().await {
+            Some(Product::Alerts(batch)) => {
+                let batch = numbering.number(batch).await.map_err(|error| error.to_string())?;
+                Some(Product::Alerts(batch.dated(node.rules.store_time())))
+            }
+            other => other,
+        };
+        Ok(product.map(|product| (product, (products, numbering))))
+    });
+    let mut uploads = numbered.map_ok(upload).try_buffer_unordered(UPLOADS_AT_ONCE).boxed();
     let mut uploaded = Uploaded::default();
     while let Some(product) = uploads.try_next().await? {
         match product {
@@ -765,5 +792,6 @@ async fn upload(node: &Node, mut products: mpsc::Receiver<Product>) -> object_st
             }
         }
     }
-    Ok(uploaded)
+    drop(uploads);
+    Ok(Uploaded { numbering: Some(numbering), ..uploaded })
 }

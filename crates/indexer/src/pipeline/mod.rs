@@ -23,6 +23,7 @@ mod input;
 mod job;
 mod kin;
 mod local;
+mod log_name;
 mod lost_rows;
 mod marks;
 mod neighbours;

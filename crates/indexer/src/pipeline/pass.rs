@@ -181,6 +181,7 @@ impl Pass {
                     matched,
                     MatchedLine {
                         origin: past.origin.as_ref(),
+                        log: past.log.as_ref().zip(line.time).and_then(|(log, time)| log.for_line_at(time)),
                         source,
                         file,
                         generation,

@@ -6,6 +6,8 @@ use spoor_model::{FIRST_ASIDE, TimeRange, Timestamp};
 use spoor_rules::Match;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::log_name::LogName;
+
 /// Whether the lines that have been judged are judged again, and what is made of a match that is only then found.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Review {
@@ -51,6 +53,7 @@ pub(super) struct Past {
     pub generation: u32,
     /// As in [`spoor_catalog::Stream`].
     pub origin: Option<(String, u32)>,
+    pub log: Option<LogName>,
 }
 
 /// A record that is to be judged.

@@ -4,6 +4,7 @@
 //! over its sources' whole ledger, which must not be made once for each of thousands. One node makes that pass, and has
 //! all nodes index the files, newest first. Answers become complete from the present backwards.
 
+mod asking;
 mod damage;
 mod examine;
 pub(crate) mod lasting;
@@ -12,9 +13,10 @@ mod round;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use spoor_catalog::{Segment, Snapshot};
+use spoor_catalog::{FIFTH, Segment, Snapshot};
 use spoor_model::{SegmentId, Seq, SourceId};
 use tokio::time::{Instant, sleep};
 
@@ -38,6 +40,8 @@ struct Outset {
     files_gone: u64,
     /// Rises with a change of settings or an order, after which more files may be rebuilt.
     revised: Option<Seq>,
+    /// Rises when someone waits.
+    asked: Seq,
 }
 
 impl Outset {
@@ -54,6 +58,7 @@ impl Outset {
             reported: damaged.filter(can_begin).map(|it| it.meta.id).collect(),
             files_gone: snapshot.sources().map(|state| state.totals.files_gone).sum(),
             revised: snapshot.sources().map(|state| state.revised).max(),
+            asked: asking::asked(&snapshot),
         }
     }
 
@@ -62,13 +67,18 @@ impl Outset {
     }
 }
 
-/// Returns once each file of each damaged segment has been tried.
-pub(crate) async fn finished(node: &Node) {
+/// Returns once each file of each damaged segment has been tried since the call. One that failed before may be back.
+pub(crate) async fn finished(node: &Node) -> Result<(), Error> {
+    let has_damage = node.catalog.latest().segments().any(|segment| segment.damaged.is_some());
+    // A node of format 4 would never answer.
+    let asked = if has_damage && node.catalog.format() >= FIFTH { asking::ask(node).await? } else { 0 };
     let all_were_tried = |snapshot: &Arc<Snapshot>| {
+        let is_answered = asking::answered(snapshot) >= asked;
         let mut damaged = snapshot.segments().filter(|segment| segment.damaged.is_some());
-        damaged.all(|segment| snapshot.unrebuilt(segment).all_were_tried())
+        damaged.all(|segment| is_answered && snapshot.unrebuilt(segment).all_were_tried())
     };
     let _ = node.catalog.changes().wait_for(all_were_tried).await;
+    Ok(())
 }
 
 pub(crate) async fn run(node: Arc<Node>) {
@@ -80,8 +90,10 @@ pub(crate) async fn run(node: Arc<Node>) {
             continue;
         }
         let now = Outset::of(&node);
-        let has_news =
-            now.has_more_damage_than(&last) || now.files_gone < last.files_gone || now.revised > last.revised;
+        let has_news = now.has_more_damage_than(&last)
+            || now.files_gone < last.files_gone
+            || now.revised > last.revised
+            || now.asked > last.asked;
         let known = std::mem::replace(&mut last, now);
         if last.reported.is_empty() {
             // A failure leaves them to the next look.
@@ -98,7 +110,8 @@ pub(crate) async fn run(node: Arc<Node>) {
             let snapshot = node.catalog.latest();
             let is_untried =
                 |id| snapshot.segment(id).is_some_and(|it| !snapshot.unrebuilt(it).all_were_tried());
-            let was_cut_short = last.reported.iter().copied().any(is_untried);
+            let was_cut_short =
+                last.reported.iter().copied().any(is_untried) || asking::answered(&snapshot) < last.asked;
             retry_at = Instant::now() + if was_cut_short { FIRST_PAUSE } else { pause };
         }
     }
@@ -117,13 +130,20 @@ async fn rebuild(node: &Arc<Node>, known: &Outset, outset: &mut Outset) -> Resul
     }
     let (began, outset, missing) = (Instant::now(), &*outset, &missing);
     let damage = Damage::new(examine(node, outset.reported.iter().copied().collect()).await);
+    let was_cut_short = &AtomicBool::new(false);
     let should_end = |surveyed_in: Duration| async move {
         let snapshot = node.catalog.latest();
         let sample = first_objects(missing.iter().filter_map(|id| snapshot.segment(*id)).take(1));
         let is_back = async { !sample.is_empty() && !examine::is_missing(node, sample[0].1).await };
-        !node.catalog.owns(DUTY)
+        let ends = !node.catalog.owns(DUTY)
             || (began.elapsed() >= surveyed_in * SURVEY_SHARE
-                && (Outset::of(node).has_more_damage_than(outset) || is_back.await))
+                && (Outset::of(node).has_more_damage_than(outset) || is_back.await));
+        was_cut_short.store(ends, Relaxed);
+        ends
     };
-    round::run(node, &damage, should_end).await
+    let surveyed_in = round::run(node, &damage, should_end).await?;
+    if !was_cut_short.load(Relaxed) {
+        asking::answer(node, outset.asked).await?;
+    }
+    Ok(surveyed_in)
 }

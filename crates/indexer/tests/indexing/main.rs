@@ -1,5 +1,6 @@
 //! Whole clusters in one process, with the real catalog, rules and segments.
 
+mod alert_ids;
 mod archiving;
 mod cluster;
 mod copies;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::{FutureExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
-use spoor_catalog::{Catalog, Command, FileEntry, RegisterUpdate, Segment};
+use spoor_catalog::{Catalog, Command, FileEntry, RegisterUpdate, Segment, Unrebuilt};
 use spoor_model::{CopyPolicy, ObjectKind, ReadSettings, SourceId, SourceSettings, TimeRange, Timestamp};
 use spoor_store::object_path;
 use tokio::sync::watch;
@@ -236,4 +236,30 @@ async fn the_gaps_of_two_deleted_files_spare_the_times_between_them() {
         })
     };
     eventually(async || (0..20).filter(is_in_a_gap).eq([3, 7])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wait_has_the_files_tried_again_that_an_earlier_round_could_not_read() {
+    let cluster = Cluster::of(1).await;
+    cluster.put("a.log", "2026-03-01T00:00:00Z a line\n").await;
+    cluster.add_source().await;
+    cluster.settle().await;
+    // What a round leaves that meets a copied log before a listing has noted its new tag.
+    let (catalog, mut commands) = (&cluster.node().catalog, Vec::new());
+    let snapshot = catalog.latest();
+    for Segment { meta, .. } in snapshot.segments() {
+        for object in &meta.objects {
+            cluster.index.delete(&object_path(&object.key(ObjectKind::Segment))).await.unwrap();
+        }
+        let tried = Unrebuilt { unreadable: [(SOURCE, meta.time)].into(), ..Unrebuilt::NOTHING };
+        commands.push(Command::MarkDamaged { segment: meta.id, cause: "it is missing".into() });
+        commands.push(Command::Transact {
+            registers: vec![tried.update(&snapshot, meta.id)],
+            alerts: Vec::new(),
+        });
+    }
+    catalog.commit(Command::Together(commands)).await.unwrap();
+    cluster.settle().await;
+    assert!(catalog.latest().segments().all(|it| it.damaged.is_none()));
+    assert_eq!(cluster.records_in_segments(), 1);
 }

@@ -72,6 +72,8 @@ impl Verdict {
             self;
         let values = window.group.iter().map(|(_, value)| value.clone());
         let start = may_share_line.then(|| format!("{} {historical}", window.time.from.0));
+        // Equal lines that are only counted share an ID, and a historical window does not mute a live one.
+        let start = start.or_else(|| historical.then(|| "historical".to_owned()));
         let id = window_id(
             &rule.id,
             &Vec::from_iter(values.chain(start).chain(life.map(|it| it.to_string()))),

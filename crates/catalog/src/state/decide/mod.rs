@@ -1,5 +1,6 @@
 //! From a command to its effects, or to the reason that it has none.
 
+mod alerted;
 mod clues;
 mod coverage;
 mod files;
@@ -217,6 +218,7 @@ impl<'a> Draft<'a> {
             Command::Merge { inputs, output, dropped } => {
                 return self.merge(inputs, output.as_ref(), dropped);
             }
+            Command::NoteAlerted { as_of, notes } => return self.note_alerted(*as_of, notes),
             Command::Transact { registers, alerts } => return self.transact(registers, alerts),
             Command::ExpireAlerts { register, batches } => {
                 self.transact(std::slice::from_ref(register), &[])?;

@@ -1,0 +1,119 @@
+//! An alert's ID must not depend on which versions and names of its log were seen, and no two alerts may share one.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use object_store::ObjectStoreExt;
+use spoor_catalog::{Command, FIFTH};
+
+use crate::cluster::{Cluster, eventually};
+
+/// One line for each second, of which the odd ones alert.
+fn text(seconds: &[u32]) -> String {
+    let word = |second: &u32| ["fine", "evil"][*second as usize % 2];
+    seconds.iter().map(|second| format!("2026-03-01T00:00:{second:02}Z {}\n", word(second))).collect()
+}
+
+async fn prepared(cluster: Cluster) -> Cluster {
+    cluster.add_rule("evil").await;
+    cluster.add_source().await;
+    cluster
+}
+
+async fn distinct_ids(cluster: &Cluster) -> BTreeSet<String> {
+    let listed = cluster.node().alerts.list(Default::default()).await.unwrap();
+    let ids: Vec<_> = listed.map_ok(|it| it.id).try_collect().await.unwrap();
+    let distinct = BTreeSet::from_iter(ids.clone());
+    assert_eq!(distinct.len(), ids.len(), "two alerts share an ID");
+    distinct
+}
+
+async fn ids_after(uploads: &[(&str, &[u32])]) -> BTreeSet<String> {
+    let cluster = prepared(Cluster::of(1).await).await;
+    for (key, seconds) in uploads {
+        cluster.put(key, text(seconds)).await;
+        cluster.settle().await;
+    }
+    distinct_ids(&cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_has_one_id_under_any_name_number_and_generation() {
+    let first = ids_after(&[("app.log", &[10, 11, 11])]).await;
+    assert_eq!(first.len(), 2);
+    assert_eq!(ids_after(&[("app.log.2", &[10, 11, 11])]).await, first);
+    assert_eq!(ids_after(&[("app.log", &[11, 11, 12])]).await, first);
+    assert_eq!(ids_after(&[("app.log", &[2, 4]), ("app.log", &[10, 11, 11])]).await, first);
+    assert!(ids_after(&[("other.log", &[10, 11, 11])]).await.is_disjoint(&first));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn equal_lines_of_one_log_have_ids_of_their_own() {
+    let uploads: [(_, &[_]); 3] =
+        [("app.log", &[0, 1]), ("app.log", &[0, 1, 1, 1]), ("app.log", &[0, 1, 1, 1, 3, 1])];
+    assert_eq!(ids_after(&uploads).await.len(), 5);
+    assert_eq!(ids_after(&uploads).await, ids_after(&uploads[2..]).await);
+    // More than one section holds.
+    assert_eq!(ids_after(&[("app.log", &[1; 9_000])]).await.len(), 9_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_equal_line_whose_alert_cannot_be_read_keeps_its_id_to_itself() {
+    let cluster = prepared(Cluster::of(1).await).await;
+    cluster.put("app.log", text(&[0, 1])).await;
+    cluster.settle().await;
+    let batch = cluster.index.list(Some(&"alerts".into())).next().await.unwrap().unwrap().location;
+    cluster.index.rename(&batch, &"away".into()).await.unwrap();
+    cluster.put("app.log", text(&[0, 1, 1])).await;
+    cluster.settle().await;
+    cluster.index.rename(&"away".into(), &batch).await.unwrap();
+    assert_eq!(distinct_ids(&cluster).await.len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_jobs_that_meet_equal_lines_at_once_give_them_two_ids() {
+    const OLDER: &str = "app-2026-03-01.log";
+    // The second only lies within the same times.
+    for other in [&[5, 6], &[3, 4]] {
+        let [has_come, may_go] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
+        let (mut cluster, flags) = (Cluster::of(0).await, (has_come.clone(), may_go.clone()));
+        let hold = move |config: &mut spoor_indexer::Config| {
+            config.publish = Arc::new(move |catalog, command| {
+                let is_held =
+                    matches!(&command, Command::Publish { files, .. } if files[0].file.key == OLDER);
+                let (has_come, may_go) = flags.clone();
+                async move {
+                    has_come.fetch_or(is_held, SeqCst);
+                    eventually(move || std::future::ready(!is_held || may_go.load(SeqCst))).await;
+                    catalog.commit(command).await
+                }
+                .boxed()
+            })
+        };
+        cluster.add_node(hold).await;
+        let cluster = prepared(cluster).await;
+        cluster.put(OLDER, text(&[0, 1, 5])).await;
+        eventually(async || has_come.load(SeqCst)).await;
+        cluster.put("app-2026-03-02.log", text(other)).await;
+        eventually(async || cluster.alerts().await.len() == 1).await;
+        may_go.store(true, SeqCst);
+        cluster.settle().await;
+        assert_eq!(distinct_ids(&cluster).await.len(), 3);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn format_4_keeps_its_ids() {
+    let mut cluster = Cluster::of(0).await;
+    cluster.catalog_config.latest_format = FIFTH - 1;
+    cluster.add_node(|_| {}).await;
+    cluster.add_rule("evil").await;
+    let source = cluster.add_source().await.id;
+    cluster.put("app.log", text(&[1])).await;
+    cluster.settle().await;
+    let record = cluster.alerts().await[0].1;
+    let id = spoor_rules::alert_id("evil", source, "app.log", record, text(&[1]).trim().as_bytes());
+    assert_eq!(distinct_ids(&cluster).await, [id.to_string()].into());
+}
