@@ -33,7 +33,9 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 pub use self::stored::StoreClock;
-pub use crate::batch::{Batch, BatchWriter, Claim, FormerNames, Lineage, MatchedLine, MatchedText, Numbering, Recorded};
+pub use crate::batch::{
+    Batch, BatchWriter, Claim, FormerNames, Lineage, MatchedLine, MatchedText, Numbering, Recorded,
+};
 pub use crate::book::{ListedRule, RuleBook, RuleFile, SaveOutcome, SavedRule, Saving};
 pub use crate::checksums::{batch_is_corrupt, blob_is_corrupt};
 pub use crate::counting::{CountingStatus, IndexingLag, LineSearch, Searched};

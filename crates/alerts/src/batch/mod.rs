@@ -19,10 +19,10 @@ use spoor_catalog::{AlertPosition, Ledger, RecordedBatch};
 use spoor_model::{AlertId, Level, ObjectId, ObjectKind, RuleInfo, SourceId, Timestamp};
 use spoor_rules::{RecordedTally, RecordedWindow, SomeReadings, Window};
 
+pub use self::numbering::Numbering;
 pub use self::recorded::{Claim, FormerNames, Lineage, Recorded};
 pub use self::trace::MatchedText;
 pub(crate) use self::trace::leave_traces;
-pub use self::numbering::Numbering;
 pub use self::writer::{Batch, BatchWriter, MatchedLine};
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, Trailing, decode, unpack};
