@@ -8,7 +8,7 @@ use spoor_catalog::{AlertPosition, Command, ExpiredBatch, RecordedBatch, Snapsho
 use spoor_model::{ObjectId, ObjectKind, Timestamp};
 use spoor_store::{Location, object_path, store_time};
 
-use crate::batch::{READ_AHEAD, SectionRef, leave_traces, sections_of};
+use crate::batch::{READ_AHEAD, SectionRef, date_of, leave_traces, sections_of};
 use crate::destination::Stored;
 use crate::error::{AlertsError, Result};
 use crate::retention::{REGISTER, guard, retention_days};
@@ -55,7 +55,8 @@ async fn expire(backend: &Backend, expired_through: &mut AlertPosition) -> Resul
                 continue;
             }
             if !batch.is_expired() {
-                due.extend(readers.release(&batch)?.map(|it| (it, batch.meta.object)));
+                let date = date_of(&batch)?;
+                due.extend(readers.release(&batch)?.map(|it| (it, batch.meta.object, date)));
             } else if batch.position == *expired_through + 1 {
                 *expired_through = batch.position;
             }
@@ -93,30 +94,32 @@ async fn commit(backend: &Backend, snapshot: &Snapshot, mut due: &[(ExpiredBatch
 async fn stored_before(
     backend: &Backend,
     time: Timestamp,
-    batches: Vec<(ExpiredBatch, ObjectId)>,
+    batches: Vec<(ExpiredBatch, ObjectId, Option<Timestamp>)>,
 ) -> Result<Vec<(ExpiredBatch, ObjectId)>> {
     let backend = &backend.with_one_wait();
-    let if_old = async |batch @ (_, object): (ExpiredBatch, ObjectId)| match backend
-        .store()
-        .head(&object_path(&object.key(ObjectKind::Alerts)))
-        .await
-    {
-        Ok(meta) => {
-            Ok((Timestamp::from_millis(meta.last_modified.timestamp_millis()) < time).then_some(batch))
-        }
-        Err(object_store::Error::NotFound { .. }) => {
-            match backend.read(ObjectKind::Alerts, object, Some(0..1)).await {
-                Err(AlertsError::Damaged(_)) => Ok(Some(batch)),
-                found => found.map(|_| None),
-            }
-        }
-        Err(error) => Err(AlertsError::Unavailable(error.to_string())),
+    let if_old = async |(batch, object, date): (ExpiredBatch, ObjectId, Option<Timestamp>)| {
+        let is_old = date.is_some_and(|date| date < time) || is_older(backend, object, time).await?;
+        Result::Ok(is_old.then_some((batch, object)))
     };
     let (mut checks, mut old) = (stream::iter(batches).map(if_old).buffered(READ_AHEAD).boxed(), Vec::new());
     while let Some(Some(batch)) = checks.try_next().await? {
         old.push(batch);
     }
     Ok(old)
+}
+
+/// By its object's date, which starts anew when the index is copied.
+async fn is_older(backend: &Backend, object: ObjectId, time: Timestamp) -> Result<bool> {
+    match backend.store().head(&object_path(&object.key(ObjectKind::Alerts))).await {
+        Ok(meta) => Ok(Timestamp::from_millis(meta.last_modified.timestamp_millis()) < time),
+        Err(object_store::Error::NotFound { .. }) => {
+            match backend.read(ObjectKind::Alerts, object, Some(0..1)).await {
+                Err(AlertsError::Damaged(_)) => Ok(true),
+                found => found.map(|_| false),
+            }
+        }
+        Err(error) => Err(AlertsError::Unavailable(error.to_string())),
+    }
 }
 
 /// All that may still need a batch.

@@ -30,7 +30,7 @@ fn step(comment: &str) -> &'static str {
 pub struct Site {
     scratch: tempfile::TempDir,
     server: Server,
-    cluster: Cluster,
+    pub cluster: Cluster,
     /// In place of the guide's buckets.
     directories: bool,
     hook: String,

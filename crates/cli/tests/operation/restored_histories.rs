@@ -42,6 +42,10 @@ struct Answers {
     alerts: Vec<Value>,
 }
 
+fn parsed(lines: &[u8]) -> Vec<Value> {
+    serde_json::Deserializer::from_slice(lines).into_iter().map(Result::unwrap).collect()
+}
+
 fn burst_of(line_or_alert: &Value) -> Burst {
     serde_json::from_str::<Value>(line_or_alert["raw"].as_str().unwrap()).unwrap()["user"].as_u64().unwrap()
 }
@@ -146,17 +150,16 @@ impl History {
         }
     }
 
-    async fn list(&self, command: &str) -> Vec<Value> {
-        self.site.run(command).await.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
-    }
-
     /// Once all is counted and delivered.
     async fn answers(&self) -> Answers {
         self.site.run("status --wait").await;
-        let lines = self.list("search action=* --limit 10000 -ojsonl").await;
+        let request = json!({ "query": "action=*", "limit": 10_000 });
+        let mut lines = parsed(&self.site.cluster.nodes[0].client.post("search", &request).await.unwrap());
+        assert_eq!(lines.last().unwrap()["status"], "complete", "seed {}: {:?}", self.seed, lines.last());
+        lines.retain(|event| event["type"] == "line");
         let bursts = BTreeSet::from_iter(lines.iter().map(burst_of));
         let all_alerts = || async {
-            let alerts = self.list("alerts --limit 10000 -ojsonl").await;
+            let alerts = parsed(self.site.run("alerts --limit 10000 -ojsonl").await.as_bytes());
             let counted = BTreeSet::from_iter(alerts.iter().filter(|it| it["rule"] == "burst").map(burst_of));
             let are_sent = alerts.iter().all(|it| it["delivery"]["pager"] != "pending");
             Ok((are_sent && counted.is_superset(&bursts)).then_some(alerts))
