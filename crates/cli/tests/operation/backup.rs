@@ -30,7 +30,7 @@ fn step(comment: &str) -> &'static str {
 pub struct Site {
     scratch: tempfile::TempDir,
     server: Server,
-    pub cluster: Cluster,
+    cluster: Cluster,
     /// In place of the guide's buckets.
     directories: bool,
     hook: String,
@@ -141,6 +141,12 @@ impl Site {
             Ok((ids.len() == count).then_some(ids))
         };
         wait_for("delivery", PATIENCE, all_are).await.unwrap()
+    }
+
+    pub async fn search(&self, request: &Value) -> String {
+        let url = format!("{}/api/v1/search", self.cluster.nodes[0].client.url());
+        let answer = reqwest::Client::new().post(url).bearer_auth(BOOTSTRAP).json(request).send().await;
+        answer.unwrap().text().await.unwrap()
     }
 
     async fn cursors_after(&self, cursor: Option<&str>) -> Vec<String> {
@@ -549,10 +555,8 @@ async fn a_search_cursor_from_before_a_restore_is_refused() {
     site.land("app/a.json", event(1, "read") + &event(2, "read")).await;
     site.run("status --wait").await;
     let search = async |site: &Site, cursor: &Value| {
-        let url = format!("{}/api/v1/search", site.cluster.nodes[0].client.url());
-        let request = json!({ "query": "bob", "limit": 1, "cursor": cursor });
-        let answer = reqwest::Client::new().post(url).bearer_auth(BOOTSTRAP).json(&request).send().await;
-        serde_json::from_str::<Value>(answer.unwrap().text().await.unwrap().lines().last().unwrap()).unwrap()
+        let answer = site.search(&json!({ "query": "bob", "limit": 1, "cursor": cursor })).await;
+        serde_json::from_str::<Value>(answer.lines().last().unwrap()).unwrap()
     };
     let cursor = search(&site, &Value::Null).await["cursor"].take();
     assert!(cursor.is_string() && search(&site, &cursor).await["error"].is_null());

@@ -154,7 +154,7 @@ impl History {
     async fn answers(&self) -> Answers {
         self.site.run("status --wait").await;
         let request = json!({ "query": "action=*", "limit": 10_000 });
-        let mut lines = parsed(&self.site.cluster.nodes[0].client.post("search", &request).await.unwrap());
+        let mut lines = parsed(self.site.search(&request).await.as_bytes());
         assert_eq!(lines.last().unwrap()["status"], "complete", "seed {}: {:?}", self.seed, lines.last());
         lines.retain(|event| event["type"] == "line");
         let bursts = BTreeSet::from_iter(lines.iter().map(burst_of));
