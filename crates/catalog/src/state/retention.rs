@@ -59,6 +59,11 @@ impl SourceState {
         entry.outcome == FileOutcome::Expired && entry.seq < self.bound_moved_back
     }
 
+    /// The same, while the files are being read again.
+    pub fn is_restoring(&self, entry: &FileEntry) -> bool {
+        self.restoration_step() == Some(RestorationStep::Reading) && self.must_restore(entry)
+    }
+
     /// Whether merges may have dropped lines of it that are within retention again, and that its file still has.
     pub fn lacks_lines_of(&self, entry: &FileEntry) -> bool {
         let is_unrestored =

@@ -77,12 +77,26 @@ async fn a_retention_that_takes_much_of_a_source_must_be_confirmed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a longer retention does not bring back a file that was excluded after it was indexed"]
-async fn known_issue_longer_retention_skips_excluded_files() {
+async fn a_longer_retention_brings_back_what_an_excluded_file_had_and_no_more() {
     let user = User::new().await;
-    user.land("old.log", lines("old", [100])).await;
-    user.ok(&["source", "set", "logs", "--exclude=old.log", "--retention=30d", "--yes"]).await;
+    user.add_rules("id: old\nquery: old").await;
+    for (key, ages) in [
+        ("x/same.log", 100..101),
+        ("x/grown.log", 110..112),
+        ("x/deleted.log", 120..124),
+        ("x/replaced.log", 130..138),
+    ] {
+        user.land(key, lines("old", ages.rev())).await;
+    }
+    let alerted = user.alerts("old", 15).await;
+    user.ok(&["source", "set", "logs", "--exclude=x/*", "--retention=30d", "--yes"]).await;
     eventually("the expiry", async || user.settled().await["files_indexed"] == 0).await;
+    let mut grown = fs::File::options().append(true).open(user.path("logs/x/grown.log")).unwrap();
+    grown.write_all(lines("old", [90]).as_bytes()).unwrap();
+    fs::remove_file(user.path("logs/x/deleted.log")).unwrap();
+    user.land("x/replaced.log", lines("old", [80])).await;
+    user.land("x/new.log", lines("old", [70])).await;
     user.ok(&["source", "set", "logs", "--retention="]).await;
-    assert_finds(&user, 1, "lifted").await;
+    assert_finds(&user, 3, "lifted").await;
+    assert_eq!(user.alerts("old", 15).await, alerted);
 }

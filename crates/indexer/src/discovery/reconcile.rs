@@ -16,7 +16,7 @@ use spoor_catalog::{
 };
 use spoor_model::rotation::follows;
 use spoor_model::{FileId, FileRef, FileVersion, Seq, Source, SourceId, Tag, Timestamp};
-use spoor_store::{Abilities, ReadError, Reader, is_addressable};
+use spoor_store::{Abilities, ReadError, Reader, is_addressable, object_path};
 use tokio::time::{Instant, timeout};
 
 use super::absences::Absences;
@@ -27,7 +27,7 @@ use super::mapped::MappedLogs;
 use super::migration::migrate;
 use super::mounts::MountCheck;
 use super::overflow_store::Run;
-use super::page::{ListedFile, content_hash};
+use super::page::{ListedFile, content_hash, uploaded_by};
 use super::pending::Lost;
 use super::ranges::{Ranges, Scan};
 use super::remote::{Order, order};
@@ -392,7 +392,8 @@ impl Reconciler {
         let ledger = self.ledger().await?;
         let takers = Takers::of(&self.node, ledger.snapshot(), &self.source)?;
         let mut entries = ledger.entries(self.source.id, keys);
-        let (mut given_up, mut lost) = (Vec::new(), Vec::new());
+        let (mut given_up, mut lost, mut excluded) = (Vec::new(), Vec::new(), Vec::new());
+        let state = ledger.snapshot().source(self.source.id);
         let mut pairs: Vec<Pair> = files.into_iter().map(|file| (file, None)).collect();
         let (mut at, mut amendments) = (0, Vec::new());
         while let Some(entry) = self.stalls.watch(entries.try_next()).await.map_err(text)? {
@@ -413,8 +414,18 @@ impl Reconciler {
             let in_denied_folder = in_denied_folder || (self.is_local() && is_denied_link());
             let pair = pairs.get_mut(at).filter(|(file, _)| file.key == *key);
             let change = review.of(&entry, pair.as_ref().map(|(file, _)| file));
-            let is_only_unseen = |change: &Amend| {
-                *change == Amend::Gone(true) && (in_denied_folder || self.lister.excludes(key))
+            // It was indexed before it was excluded, so a longer retention brings it back.
+            let may_return = entry.outcome == FileOutcome::Expired
+                && !entry.is_displaced()
+                && self.lister.excludes(key)
+                && takers.find(key).is_none();
+            if may_return && state.is_some_and(|it| it.is_restoring(&entry)) {
+                excluded.push(entry.clone());
+            }
+            let is_only_unseen = |change: &Amend| match change {
+                Amend::Gone(true) => in_denied_folder || self.lister.excludes(key),
+                Amend::Forget => may_return,
+                _ => false,
             };
             // Lines that could never be read are lost with their file, and answers say so until that is dismissed.
             let is_lost = was_unreadable(&entry)
@@ -462,7 +473,34 @@ impl Reconciler {
             .extend(self.turned_up(lost, &pairs).await.iter().map(|it| (it.amend(Amend::Forget), true)));
         self.amend(amendments).await?;
         self.let_go(&ledger, given_up).await?;
+        pairs.extend(self.still_there(excluded).await?);
         Ok(pairs)
+    }
+
+    /// Asks for each entry's version, of files that no listing shows.
+    async fn still_there(&self, entries: Vec<FileEntry>) -> Result<Vec<Pair>, String> {
+        let ask = |entry: FileEntry| async move {
+            let FileRef { key, version, .. } = entry.file.clone();
+            match self.stalls.watch(self.reader.range(&object_path(&key), 0..1, Some(&version.etag))).await {
+                Err(ReadError::Missing) => Ok(Vec::new()),
+                Err(ReadError::Changed) if !self.may_have_grown(&entry).await => Ok(Vec::new()),
+                Err(error @ ReadError::Unavailable(_)) => Err(text(error)),
+                _ => Ok(vec![(
+                    ListedFile { key, landed_by: uploaded_by(&version), version, obstacle: None },
+                    Some(entry),
+                )]),
+            }
+        };
+        let with_text = entries.into_iter().filter(|it| it.file.version.size > 0);
+        stream::iter(Vec::from_iter(with_text)).map(ask).buffered(REQUESTS_AT_ONCE).try_concat().await
+    }
+
+    /// A local log's old version can be read then.
+    async fn may_have_grown(&self, entry: &FileEntry) -> bool {
+        let head = entry.facts.stream.as_ref().and_then(|it| it.head).filter(|_| self.is_local());
+        let (source, key) = (self.source.clone(), entry.file.key.clone());
+        let read = move || head.is_some_and(|head| begins_with(Path::new(&source.url), &key, head));
+        self.stalls.watch(tokio::task::spawn_blocking(read)).await.unwrap_or_default()
     }
 
     /// Those of the logs that were deleted unread whose text has since been indexed under a rotated name.

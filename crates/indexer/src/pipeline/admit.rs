@@ -198,9 +198,6 @@ pub(super) async fn admit(
     let admit_one = |(position, leased): (usize, LeasedFile)| async move {
         let (task, (source, origin, exclusions, folder)) =
             (&leased.task, sources[&leased.task.source].clone()?);
-        if task.reason.redoes().is_none() && exclusions.contain(&task.key) {
-            return Err(Outcome::Stale);
-        }
         let replaces = ledger.file(task.source, &task.key).await.map_err(trouble)?;
         let id = FileId(node.environment.random());
         let key = replaces.as_ref().map_or(&*task.key, FileEntry::name).to_owned();
@@ -222,6 +219,12 @@ pub(super) async fn admit(
             }
             // No listing would ever bring its entry up to date.
             None if task.reason.redoes().is_some() && exclusions.contain(&task.key) => item.is_leaving = true,
+            // A longer retention brings back the version that was indexed before it was excluded, and no later one.
+            None if exclusions.contain(&task.key) => {
+                let has_expired =
+                    |it: &FileEntry| it.outcome == FileOutcome::Expired && task.rechecks == Some(it.file.id);
+                replaces.as_ref().filter(|it| has_expired(it)).ok_or(Outcome::Stale)?;
+            }
             None => check_version(node, &leased, &mut item, replaces.as_ref(), folder.clone()).await?,
         }
         if item.is_redone
