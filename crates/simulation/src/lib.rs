@@ -5,7 +5,7 @@ mod lockstep;
 mod process;
 mod samples;
 
-pub use link::{Link, Traffic};
+pub use link::{Lie, Link, Traffic};
 pub use lockstep::Lockstep;
 pub use process::{Process, Status};
 pub use samples::Samples;

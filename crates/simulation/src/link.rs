@@ -29,12 +29,32 @@ pub struct Traffic {
     pub bytes_written: u64,
 }
 
+/// A false answer to a read.
+#[derive(Clone, Copy, Debug)]
+pub enum Lie {
+    Missing,
+    Denied,
+    /// A page of something on the way to the store.
+    Gateway,
+}
+
+impl Lie {
+    fn about(self, location: &Path) -> object_store::Error {
+        let (path, source) = (location.to_string(), "a lie".into());
+        match self {
+            Self::Missing => object_store::Error::NotFound { path, source },
+            Self::Denied => object_store::Error::PermissionDenied { path, source },
+            Self::Gateway => object_store::Error::Generic { store: "a gateway", source },
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Link {
     store: FaultyStore,
     process: Arc<Process>,
     traffic: Arc<Mutex<Traffic>>,
-    denied_area: Arc<Mutex<Option<&'static str>>>,
+    lie: Arc<Mutex<Option<(&'static str, Lie)>>>,
     hidden_folders: Option<&'static str>,
 }
 
@@ -45,12 +65,12 @@ impl Link {
     }
 
     pub fn new(bucket: Store, process: Arc<Process>, seed: u64) -> Self {
-        let (traffic, denied_area, hidden_folders) = Default::default();
+        let (traffic, lie, hidden_folders) = Default::default();
         Self {
             store: FaultyStore::new(bucket, seed, Self::usual_faults()),
             process,
             traffic,
-            denied_area,
+            lie,
             hidden_folders,
         }
     }
@@ -59,9 +79,9 @@ impl Link {
         self.store.set_faults(faults);
     }
 
-    /// Has the store say of keys that hold this text that there is no such object.
-    pub fn deny_existence(&self, area: Option<&'static str>) {
-        *self.denied_area.lock() = area;
+    /// Has the store say that of the keys that hold this text.
+    pub fn lie(&self, lie: Option<(&'static str, Lie)>) {
+        *self.lie.lock() = lie;
     }
 
     /// The same link, but its lists of folders leave out those that start so. Logs and index share one store here.
@@ -136,11 +156,8 @@ impl ObjectStore for Link {
             self.traffic.lock().gets += 1;
             let has_body = !options.head;
             let reply = self.store.get_opts(location, options).await?;
-            if self.denied_area.lock().is_some_and(|area| location.as_ref().contains(area)) {
-                return Err(object_store::Error::NotFound {
-                    path: location.to_string(),
-                    source: "a lie".into(),
-                });
+            if let Some((_, lie)) = self.lie.lock().filter(|(area, _)| location.as_ref().contains(area)) {
+                return Err(lie.about(location));
             }
             let bytes = if has_body { reply.range.end - reply.range.start } else { 0 };
             self.traffic.lock().bytes_read += bytes;

@@ -28,6 +28,13 @@ fn a_deleted_index_comes_back_from_backups_that_were_made_through_faults() {
 }
 
 #[test]
+fn answers_are_exact_again_after_chores_and_overwrites_under_false_answers_of_the_store() {
+    let (passed, report) = simulate(&["--count", "60", "--chores"]);
+    let chores = ["reindexes=", "dismissals=", "retentions=", "lost segments="];
+    assert!(passed && chores.iter().all(|it| report.contains(it)), "{report}");
+}
+
+#[test]
 fn the_others_carry_on_while_a_loop_of_the_leader_keeps_panicking() {
     for name in ["dispatch", "discovery", "indexing", "counting", "destinations", "heartbeats", "elections"] {
         let (passed, report) = simulate(&["--count", "5", "--doom", name]);

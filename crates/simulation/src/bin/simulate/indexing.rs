@@ -1,6 +1,7 @@
 //! Starts the real indexer, and records and disturbs its commits.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::FutureExt;
 use spoor_catalog::{Catalog, Command, CommitError, Committed, FileOutcome, Refusal};
@@ -36,6 +37,9 @@ async fn publish(
     catalog: Catalog,
     mut command: Command,
 ) -> Result<Committed, CommitError> {
+    if world.has_own_logs.load(Relaxed) {
+        return catalog.commit(command).await;
+    }
     let Command::Publish { files, .. } = &mut command else { unreachable!("jobs only publish") };
     for published in files {
         assert!(

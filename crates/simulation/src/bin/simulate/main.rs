@@ -4,6 +4,7 @@
 //! network and the store are stand-ins.
 
 mod backups;
+mod chores;
 mod copies;
 mod crews;
 mod determinism;
@@ -54,28 +55,35 @@ struct Options {
     /// Backs up through the faults, and ends by deleting the index and restoring it.
     #[arg(long)]
     restore: bool,
+    /// Instead overwrites, rebuilds, dismisses and changes the retention, while the store gives false answers.
+    #[arg(long, conflicts_with_all = ["plant", "doom", "restore"])]
+    chores: bool,
     /// Prints every event.
     #[arg(long)]
     trace: bool,
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Options { seed, count, plant, doom, restore, trace } = Options::parse();
-    let failures = if count == 1 {
-        run_one(seed, plant, doom, restore, trace)?
-    } else {
-        run_many(seed..seed + count, plant, doom, restore)?
-    };
+    let options = Options::parse();
+    let failures = if options.count == 1 { run_one(options)? } else { run_many(options)? };
     Ok(if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn run_one(
-    seed: u64,
-    plant: Option<Plant>,
-    doom: Option<String>,
-    restore: bool,
-    trace: bool,
-) -> anyhow::Result<usize> {
+async fn run(Options { seed, plant, doom, restore, chores, trace, .. }: Options) -> anyhow::Result<String> {
+    let world = world::World::new(seed, plant, trace);
+    let mut violation = world.violation.subscribe();
+    let play = async {
+        if chores { chores::play(&world).await } else { scenario::play(&world, doom, restore).await }
+    };
+    tokio::select! {
+        biased;
+        first = violation.wait_for(Option::is_some) => Err(anyhow::anyhow!(first?.clone().unwrap_or_default())),
+        outcome = play => outcome.map(|()| world.summary()),
+    }
+}
+
+fn run_one(options: Options) -> anyhow::Result<usize> {
+    let seed = options.seed;
     // Tokio would otherwise swallow a panic in a background task.
     std::panic::set_hook(Box::new(move |panic| {
         println!("seed {seed}: FAILED: {panic}");
@@ -83,7 +91,7 @@ fn run_one(
     }));
     // Never dropped, because that would wait for a blocking thread whose turn no longer comes.
     let runtime = std::mem::ManuallyDrop::new(determinism::runtime()?);
-    let outcome = runtime.block_on(scenario::run(seed, plant, doom, restore, trace));
+    let outcome = runtime.block_on(run(options));
     match &outcome {
         Ok(summary) => println!("seed {seed}: {summary}"),
         Err(violation) => println!("seed {seed}: FAILED: {violation:#}"),
@@ -91,13 +99,8 @@ fn run_one(
     Ok(outcome.is_err().into())
 }
 
-fn run_many(
-    seeds: std::ops::Range<u64>,
-    plant: Option<Plant>,
-    doom: Option<String>,
-    restore: bool,
-) -> anyhow::Result<usize> {
-    let (program, count) = (std::env::current_exe()?, seeds.end - seeds.start);
+fn run_many(Options { seed, count, plant, doom, restore, chores, .. }: Options) -> anyhow::Result<usize> {
+    let (program, seeds) = (std::env::current_exe()?, seed..seed + count);
     let plant =
         plant.and_then(|plant| plant.to_possible_value()).map(|name| format!("--plant={}", name.get_name()));
     let doom = doom.map(|name| format!("--doom={name}"));
@@ -107,6 +110,7 @@ fn run_many(
             .args(&plant)
             .args(&doom)
             .args(restore.then_some("--restore"))
+            .args(chores.then_some("--chores"))
             .status()
     };
     let statuses: Vec<_> = seeds.into_par_iter().map(run).collect::<Result<_, _>>()?;

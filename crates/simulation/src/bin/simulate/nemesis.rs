@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use spoor_model::Environment;
-use spoor_simulation::Status;
+use spoor_simulation::{Lie, Status};
 use spoor_store::testing::Faults;
 use tokio::time::{Instant, sleep};
 
@@ -18,7 +18,7 @@ use crate::{copies, half_broken, panics};
 /// Lets every node be heard between episodes, so that only a long one can make a pin lapse.
 const REST: Duration = Duration::from_secs(3);
 /// One that lasts a minute is believed.
-const LIE_MAX: Duration = Duration::from_secs(30);
+pub const LIE_MAX: Duration = Duration::from_secs(30);
 const STEPS_MAX: u64 = 60;
 
 pub async fn episode(world: &Arc<World>, size: usize, heads: &mut Heads) {
@@ -170,10 +170,10 @@ fn strike(world: &Arc<World>, heads: &mut Heads) {
             area.into_iter()
                 .flat_map(Objects::within)
                 .for_each(|it| world.outages.lock().begin(Outage::Lies(it)));
-            liars.iter().for_each(|machine| machine.link.deny_existence(area));
+            liars.iter().for_each(|machine| machine.link.lie(area.map(|it| (it, Lie::Missing))));
             tokio::spawn(async move {
                 sleep(LIE_MAX).await;
-                liars.iter().for_each(|machine| machine.link.deny_existence(None));
+                liars.iter().for_each(|machine| machine.link.lie(None));
             });
             "and perhaps the others are told that objects do not exist"
         }
@@ -234,7 +234,7 @@ async fn mend(world: &Arc<World>, size: usize) {
         machine.process.set(Status::Running);
         machine.process.set_message_fault_rate(0.0);
         machine.link.set_faults(world.usual_faults());
-        machine.link.deny_existence(None);
+        machine.link.lie(None);
     }
     // A crashed machine gives up its address first.
     sleep(Duration::from_millis(1)).await;

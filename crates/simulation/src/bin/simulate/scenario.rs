@@ -18,7 +18,7 @@ use crate::displacing::Heads;
 use crate::logs::{FileName, RULES, START, Version, overwrites, source_name, source_url};
 use crate::workload::{every_file, every_line};
 use crate::world::{Machine, Node, World};
-use crate::{Plant, crews, half_broken, nemesis, searching};
+use crate::{crews, half_broken, nemesis, searching};
 
 const EPISODES: usize = 10;
 /// The last is removed midway.
@@ -29,23 +29,7 @@ const CLOCK_AT_THE_END: i64 = 3 * 86_400;
 /// The span of `census`, and the grace after it.
 const WINDOW_WAIT: Duration = Duration::from_secs(240);
 
-pub async fn run(
-    seed: u64,
-    plant: Option<Plant>,
-    doom: Option<String>,
-    restore: bool,
-    trace: bool,
-) -> Result<String> {
-    let world = World::new(seed, plant, trace);
-    let mut violation = world.violation.subscribe();
-    tokio::select! {
-        biased;
-        first = violation.wait_for(Option::is_some) => Err(anyhow!(first?.clone().unwrap_or_default())),
-        outcome = play(&world, doom, restore) => outcome.map(|()| world.summary()),
-    }
-}
-
-async fn play(world: &Arc<World>, doom: Option<String>, restore: bool) -> Result<()> {
+pub async fn play(world: &Arc<World>, doom: Option<String>, restore: bool) -> Result<()> {
     let size = (1 + world.below(5) as usize).max(if doom.is_some() { 2 } else { 1 });
     world.network.set_delay(world.up_to(0.02));
     let machines: Vec<_> = (0..size).map(|number| world.boot(format!("node{number}"))).collect();
@@ -106,7 +90,7 @@ async fn play(world: &Arc<World>, doom: Option<String>, restore: bool) -> Result
     in_the_end(async || settled(world, &node, waits).await).await
 }
 
-async fn in_the_end(check: impl AsyncFn() -> Result<()>) -> Result<()> {
+pub async fn in_the_end(check: impl AsyncFn() -> Result<()>) -> Result<()> {
     let mut unmet = anyhow!("the checks did not finish");
     let checks = async {
         while let Err(error) = check().await {
@@ -133,7 +117,7 @@ async fn check_restore(world: &Arc<World>, backups: &Backups, environment: Envir
     .await
 }
 
-async fn started(machine: &Machine) -> Result<Node> {
+pub async fn started(machine: &Machine) -> Result<Node> {
     let mut node = machine.node.subscribe();
     let node = timeout(RECOVERY_LIMIT, node.wait_for(Option::is_some)).await;
     node.ok().and_then(|node| node.ok()?.clone()).context("a node did not start")

@@ -63,9 +63,9 @@ impl Launcher for WorkerTasks {
 }
 
 #[derive(Default)]
-struct Answer {
-    lines: Vec<Line>,
-    gaps: Vec<Uncovered>,
+pub struct Answer {
+    pub lines: Vec<Line>,
+    pub gaps: Vec<Uncovered>,
 }
 
 /// For every line, at times in pages, or for the user of one file.

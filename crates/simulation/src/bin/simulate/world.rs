@@ -42,6 +42,8 @@ pub struct World {
     pub backup_bucket: Store,
     /// From then on the history's commits are not the catalog's.
     pub is_restored: AtomicBool,
+    /// The run writes and judges logs that the history knows nothing of.
+    pub has_own_logs: AtomicBool,
     pub network: Network,
     pub plant: Option<Plant>,
     pub history: Mutex<History>,
@@ -98,6 +100,7 @@ impl World {
             bucket: Arc::new(InMemory::new()),
             backup_bucket: Arc::new(InMemory::new()),
             is_restored: false.into(),
+            has_own_logs: false.into(),
             network: Network::default(),
             plant,
             history: Mutex::default(),
@@ -243,7 +246,7 @@ impl World {
             searching::start(self, catalog.clone(), transport, &services, Arc::new(machine.link.clone()));
         let node = Node { catalog, alerts, indexer, searcher, store, environment };
         machine.node.send_replace(Some(node.clone()));
-        if is_restored {
+        if is_restored || self.has_own_logs.load(Relaxed) {
             return std::future::pending().await;
         }
         let started = Instant::now();
