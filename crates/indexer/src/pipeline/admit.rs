@@ -56,7 +56,7 @@ pub(super) struct Item {
     pub left_out: Arc<[u64]>,
     /// If it is read from its only copy, the fewest records and asides that may replace that.
     pub fewest_records: Option<u64>,
-    /// If that copy proves to be exactly this, it reads as the file would, into however few records.
+    /// If its text proves to be exactly this, it is the version that was indexed, and a copy may be read into fewer records.
     pub text_of_file: Option<Mark>,
     /// It is read from a copy to which an encoding has been applied, or that needs none.
     pub is_decoded: bool,
@@ -223,7 +223,8 @@ pub(super) async fn admit(
             None if exclusions.contain(&task.key) => {
                 let has_expired =
                     |it: &FileEntry| it.outcome == FileOutcome::Expired && task.rechecks == Some(it.file.id);
-                replaces.as_ref().filter(|it| has_expired(it)).ok_or(Outcome::Stale)?;
+                let entry = replaces.as_ref().filter(|it| has_expired(it)).ok_or(Outcome::Stale)?;
+                item.text_of_file = entry.facts.stream.as_ref().map(|it| it.mark);
             }
             None => check_version(node, &leased, &mut item, replaces.as_ref(), folder.clone()).await?,
         }

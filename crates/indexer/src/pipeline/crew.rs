@@ -181,6 +181,7 @@ fn as_of_its_version(
     has_grown: bool,
 ) -> Result<FileSummary, Fault> {
     let changed = Fault::Store(ReadError::Changed);
+    let has_grown = has_grown && item.text_of_file != Some(text.mark_before_fill());
     let mut summary = read.map_err(|fault| if has_grown { changed.clone() } else { fault })?;
     let is_judged_otherwise =
         item.past.marks.iter().any(|&mark| {
@@ -198,11 +199,16 @@ fn unless_it_holds_less(
     summary: FileSummary,
     item: &Item,
     records: u64,
-    text: &Marker,
+    (text, preamble_lines): (&Marker, usize),
 ) -> Result<FileSummary, Fault> {
+    // Of what lies before a copy's first record, only a row of names is sure to come back as it was.
+    let can_be_undone = item.text_of_file == Some(text.mark_before_fill()) && preamble_lines <= 1;
     match (item.fewest_records, &summary.unreadable) {
         (Some(_), Some(cause)) => Err(Fault::Content(cause.clone())),
-        (Some(fewest), None) if records < fewest && item.text_of_file != Some(text.mark_before_fill()) => {
+        (Some(1..), None) if summary.records == 0 => {
+            Err(Fault::Content("its copy would be read as no records".into()))
+        }
+        (Some(fewest), None) if records < fewest && !can_be_undone => {
             Err(Fault::Content(format!("its copy of {fewest} records would be read as {records}")))
         }
         _ => Ok(summary),
@@ -219,7 +225,9 @@ impl Crew {
         let (item, mut blocks, mut records, mut in_place) = (&self.plan.items[at], 0, 0, false);
         let stops = item.past.marks.iter().map(|mark| mark.bytes).chain([HEAD_BYTES]);
         let (mut text, offset) = (Marker::stopping_at(stops), Cell::new(0));
+        let (is_in_preamble, mut preamble_lines) = (Cell::new(true), 0);
         let mut sink = |block: &Block<'_>| {
+            is_in_preamble.set(false);
             blocks += 1;
             records += block.record_count() as u64;
             in_place |= !block.is_copied();
@@ -239,6 +247,10 @@ impl Crew {
         };
         let on_text = &mut |bytes: &[u8]| {
             text.add(bytes);
+            if is_in_preamble.get() {
+                preamble_lines +=
+                    bytes.split(|byte| b"\n\r\0".contains(byte)).filter(|it| !it.is_empty()).count();
+            }
             offset.update(|offset| offset + bytes.len() as u64);
         };
         let mut file = item.file.clone();
@@ -271,7 +283,8 @@ impl Crew {
             Some(error) => Err(Fault::Store(error)),
             None => as_of_its_version(read, item, &text, input.has_grown()),
         };
-        let read = read.and_then(|summary| unless_it_holds_less(summary, item, records, &text));
+        let read =
+            read.and_then(|summary| unless_it_holds_less(summary, item, records, (&text, preamble_lines)));
         let results = &mut self.state.lock().results;
         results.spoiled |= read.is_err() && blocks > 0;
         (results.files[at].digest, results.files[at].in_place) = (input.digest(), in_place);

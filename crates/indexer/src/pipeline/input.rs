@@ -55,6 +55,10 @@ impl FileInput {
         }
     }
 
+    pub(super) fn file(&self) -> &Arc<FileRef> {
+        &self.file
+    }
+
     pub(super) fn watched_by(self, stall_detector: &StallDetector) -> Self {
         let asides = self.asides.map(|it| it.watched_by(stall_detector).into());
         Self { stall_detector: stall_detector.clone(), asides, ..self }

@@ -1,6 +1,6 @@
 //! What the ledger is to say of a file once it has been read, has failed, or has turned out to be a copy.
 
-use spoor_catalog::{FileFacts, FileOutcome, Mark, Original, PublishedFile, Stream, Succession};
+use spoor_catalog::{FileEntry, FileFacts, FileOutcome, Mark, Original, PublishedFile, Stream, Succession};
 use spoor_model::{FIRST_ASIDE, FileRef, ObjectId, TimeRange};
 use spoor_records::FileSummary;
 
@@ -29,11 +29,16 @@ pub(super) fn duplicate(admitted: &Admitted, original: Original) -> PublishedFil
 
 pub(super) fn indexed(
     admitted: &Admitted,
-    summary: FileSummary,
+    mut summary: FileSummary,
     result: FileResult,
     alerts: Vec<ObjectId>,
 ) -> PublishedFile {
     let Admitted { item, plan, replaces, origin, .. } = admitted;
+    let copied = replaces.as_ref().filter(|_| matches!(origin, Origin::Copy(_)));
+    // A copy may lack what follows its file's last record.
+    if let Some(old) = copied.filter(|_| item.text_of_file != Some(result.mark)) {
+        summary.ends_in_list = ended_in_list(old);
+    }
     let FileResult {
         time,
         findings: Findings { doubts, asides, matched, cut, stated, bytes_left_out, sum, .. },
@@ -94,14 +99,21 @@ pub(super) fn indexed(
         (facts.stream, facts.digest) =
             (old.facts.stream.clone().map(known), old.facts.digest.filter(|_| item.left_out.is_empty()));
         (facts.gone, facts.overwritten, facts.unfinished) = (old.facts.gone, old.facts.overwritten, false);
-        if let Origin::Copy(_) = origin {
-            let has_warned = matches!(&old.outcome, FileOutcome::Indexed { warning: Some(it), .. } if it.contains(ENDS_IN_LIST));
-            facts.cut_short = old.facts.cut_short.clone().or(has_warned.then(|| ENDS_IN_LIST.into()));
+        if copied.is_some() {
+            facts.cut_short =
+                old.facts.cut_short.clone().or(summary.ends_in_list.then(|| ENDS_IN_LIST.into()));
         }
         file.file = FileRef { key: old.file.key.clone(), ..file.file };
         file.log = None;
     }
     file
+}
+
+/// An earlier release only warned, and did so too if it had read a copy that was shorter than the file.
+fn ended_in_list(old: &FileEntry) -> bool {
+    let whole = old.facts.stream.as_ref().map_or(0, |it| it.mark.bytes);
+    matches!(&old.outcome, FileOutcome::Indexed { warning: Some(it), log_bytes, .. }
+        if it.contains(ENDS_IN_LIST) && (*log_bytes >= whole || old.facts.cut_short.is_some()))
 }
 
 /// Why the file lacks its end, if it does.

@@ -63,8 +63,9 @@ impl Trial {
 
     /// Only after `Survived` can it be used again.
     pub fn read(&mut self, item: &Item, mut input: FileInput) -> Verdict {
+        // A copy's text is not as long as its file.
         let case =
-            Case { file: item.file.clone(), source: serde_json::to_vec(&item.source).unwrap_or_default() };
+            Case { file: input.file().clone(), source: serde_json::to_vec(&item.source).unwrap_or_default() };
         match (self.exchange(&case, &mut input), input.take_error()) {
             (Ok(()), _) => Verdict::Survived,
             (Err(_), Some(error)) => Verdict::Unread(error),

@@ -195,7 +195,7 @@ fn trial_child() {
 }
 
 /// It has a trial process that dies on any file of more than 100 KB.
-async fn add_node_with_trials(cluster: &mut Cluster, breadcrumbs: Option<&Path>) {
+pub async fn add_node_with_trials(cluster: &mut Cluster, breadcrumbs: Option<&Path>) {
     let script = r#"stdbuf -o0 head -c 100000 | SPOOR_TEST_TRIAL_CHILD=1 "$0" --exact faults::trial_child"#;
     let command = vec!["sh".into(), "-c".into(), script.into(), std::env::current_exe().unwrap().into()];
     cluster

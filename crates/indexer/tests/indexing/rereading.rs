@@ -223,6 +223,52 @@ async fn a_mistaken_format_can_be_taken_back_for_a_gone_file() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn no_mistaken_setting_turns_a_gone_files_records_into_a_header_for_good() {
+    let table = |rows| {
+        let rows = (0..rows).map(|n| format!("2026-03-01T10:00:00Z,user{n},host{n}\n"));
+        "time,user,host\n".to_owned() + &String::from_iter(rows)
+    };
+    let line_end: fn(&mut SourceSettings) = |it| it.read.line_end = Some(spoor_model::LineEnd::Cr);
+    for (text, records, mistake) in [
+        (table(20), 20, line_end),
+        (table(5_000), 5_000, line_end),
+        ("2026-03-01T10:00:00Z ann, bob\n".into(), 1, |it| it.read.format = Some("csv".into())),
+    ] {
+        let cluster = with_a_deleted_file(text).await;
+        reindex_with(&cluster, mistake).await;
+        let after = reindex_with(&cluster, |_| {}).await;
+        assert_eq!((after.records, after.files_kept), (records, 0));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gone_list_of_records_is_cut_only_if_its_file_was() {
+    let record = |n| format!(r#"{{"eventTime":"2026-03-01T10:00:0{n}Z","pad":"{}"}}"#, "x".repeat(110_000));
+    let list = format!(r#"{{"Records": [{}"#, Vec::from_iter((0..10).map(record)).join(", "));
+    for (end, is_cut) in [("]}", false), ("", true), (", ", true)] {
+        let cluster = with_a_deleted_file(list.clone() + end).await;
+        for zone in ["UTC", "Europe/Berlin"] {
+            let after = reindex_with(&cluster, |it| it.read.timezone = Some(zone.into())).await;
+            assert_eq!((after.records, after.files_cut_short), (10, is_cut.into()), "`{end}`");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gone_file_that_was_being_read_in_a_crash_is_indexed_again() {
+    // Its copy has no mark of its encoding, and so is shorter.
+    let text = "\u{feff}2026-03-01T10:00:00Z ann\n".encode_utf16().flat_map(u16::to_le_bytes);
+    let (mut cluster, disk) = (with_a_deleted_file(Vec::from_iter(text)).await, tempfile::tempdir().unwrap());
+    let source = cluster.node().catalog.latest().source_named("logs").unwrap().source.id;
+    let crumb = xxhash_rust::xxh3::xxh3_64_with_seed(b"app.log", source.0.into());
+    std::fs::write(disk.path().join("0.crumb"), crumb.to_le_bytes()).unwrap();
+    cluster.kill(0);
+    crate::faults::add_node_with_trials(&mut cluster, Some(disk.path())).await;
+    let after = reindex_with(&cluster, |_| {}).await;
+    assert_eq!((after.records, after.files_kept), (1, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_gone_files_header_that_becomes_a_record_is_not_an_aside_too() {
     let cluster =
         with_a_deleted_file("time,user,worse\n2026-03-01T10:00:00Z,ann,1\n2026-03-01T10:00:01Z,bob,2\n")
