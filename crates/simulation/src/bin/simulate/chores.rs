@@ -65,7 +65,7 @@ impl Logs {
         Ok(())
     }
 
-    async fn check_exact(&self, world: &World, node: &Node) -> Result<()> {
+    async fn check_exact(&self, node: &Node) -> Result<()> {
         let answer = every_line(node).await.context("the search got no answer")?;
         ensure!(answer.gaps.is_empty(), "the fault has passed, but an answer leaves out {:?}", answer.gaps);
         check_answer(&answer, &self.written)?;
@@ -127,7 +127,7 @@ pub async fn play(world: &Arc<World>) -> Result<()> {
     for key in &keys {
         logs.change(world, key).await?;
     }
-    in_the_end(async || logs.check_exact(world, node).await).await?;
+    in_the_end(async || logs.check_exact(node).await).await?;
     for episode in 0..EPISODES {
         // The old log's lines may be past the retention meanwhile.
         let saved = &logs.written - &BTreeSet::from_iter(logs.files[OLD_LOG].clone());
@@ -150,7 +150,7 @@ pub async fn play(world: &Arc<World>) -> Result<()> {
         }
         tokio::select! {
             biased;
-            exact = in_the_end(async || logs.check_exact(world, node).await) => exact?,
+            exact = in_the_end(async || logs.check_exact(node).await) => exact?,
             wrong = keep_searching(world, node, &saved) => wrong?,
         }
     }
