@@ -56,7 +56,14 @@ async fn expire(backend: &Backend, expired_through: &mut AlertPosition) -> Resul
             }
             if !batch.is_expired() {
                 let date = date_of(&batch)?;
-                due.extend(readers.release(&batch)?.map(|it| (it, batch.meta.object, date)));
+                due.extend(
+                    readers
+                        .release(&batch, backend.has_fifth_format())?
+                        .map(|it| (it, batch.meta.object, date)),
+                );
+            } else if backend.has_fifth_format() && ledger.keeps_alerts(batch.meta.object).await? {
+                let kept = ExpiredBatch { position: batch.position, keep_object: false };
+                due.push((kept, batch.meta.object, Some(Timestamp::MIN)));
             } else if batch.position == *expired_through + 1 {
                 *expired_through = batch.position;
             }
@@ -135,9 +142,9 @@ impl<'a> Readers<'a> {
         Ok(Self { snapshot, destinations, counting })
     }
 
-    fn release(&self, batch: &RecordedBatch) -> Result<Option<ExpiredBatch>> {
+    fn release(&self, batch: &RecordedBatch, leaves_traces: bool) -> Result<Option<ExpiredBatch>> {
         let sections = sections_of(batch)?;
-        let keep_object = sections.iter().any(|section| self.is_of_a_directory(section));
+        let keep_object = !leaves_traces && sections.iter().any(|section| self.is_of_a_directory(section));
         let is_awaited = sections.iter().any(|section| self.awaits(section));
         Ok((!is_awaited).then_some(ExpiredBatch { position: batch.position, keep_object }))
     }
@@ -148,7 +155,7 @@ impl<'a> Readers<'a> {
         self.counting.may_need(section) || states.any(|state| state != DeliveryState::Delivered)
     }
 
-    /// Its logs grow and are rotated, and only the stored matches keep their lines from alerting again.
+    /// Its logs grow and are rotated, and without traces only the stored matches keep their lines from alerting again.
     fn is_of_a_directory(&self, section: &SectionRef) -> bool {
         let source = self.snapshot.source(section.label.source);
         source.is_some_and(|state| matches!(Location::parse(&state.source.url), Ok(Location::Directory(_))))

@@ -13,7 +13,7 @@ use crate::Error;
 use crate::checker::{Checker, Checks, Item};
 use crate::copier::{Copier, Counter};
 use crate::listing::audit_folder_and_key;
-use crate::listing::{AUDIT, list_replaced};
+use crate::listing::{AUDIT, is_as_long, list_replaced};
 use crate::prune::delete;
 use crate::restoring::MARKER;
 
@@ -31,11 +31,6 @@ pub struct Filling {
     /// What the backup was known to lack.
     pub(crate) missing: BTreeSet<String>,
     pub(crate) checks: Option<Checks>,
-}
-
-/// Whatever took the catalog may have cut other objects short.
-fn is_as_long(backed_up: &ObjectMeta, held: &ObjectMeta) -> bool {
-    held.size >= backed_up.size
 }
 
 impl Filling {
@@ -59,6 +54,7 @@ impl Filling {
         let mut lacking = self.copy_named().await?;
         lacking.extend(self.copy_alerts().await?);
         lacking.extend(self.copy_audit().await?);
+        self.ledger.check().await?;
         delete(&self.index, &[MARKER.into()]).await?;
         Ok(lacking.iter().map(Path::to_string).chain(self.missing).collect())
     }

@@ -13,6 +13,7 @@ mod copier;
 mod error;
 mod filling;
 mod listing;
+mod lost_copies;
 mod manifest;
 mod prune;
 mod records;

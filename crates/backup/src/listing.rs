@@ -7,6 +7,7 @@ use object_store::{ListResult, ObjectMeta};
 use spoor_catalog::{FileEntry, Snapshot};
 use spoor_model::ObjectKind;
 use spoor_store::{Location, Path, ReadError, RefusalKind, Retry, Store, object_key, object_path};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Error;
 
@@ -77,8 +78,14 @@ pub(crate) async fn keys_in(store: &Store, folder: &Path) -> Result<BTreeSet<Pat
     Ok(children(store, folder).await?.objects.into_iter().map(|object| object.location).collect())
 }
 
-pub(crate) async fn replaced_objects(store: &Store) -> Result<BTreeSet<Path>, Error> {
-    Ok(list_replaced(store).await?.into_iter().map(|object| object.location).collect())
+/// If not, the copy has been cut short.
+pub(crate) fn is_as_long(origin: &ObjectMeta, copy: &ObjectMeta) -> bool {
+    copy.size >= origin.size
+}
+
+/// Changes whenever the object is written.
+pub(crate) fn fingerprint(ObjectMeta { location, size, e_tag, .. }: &ObjectMeta) -> u64 {
+    xxh3_64(format!("{location} {size} {}", e_tag.as_deref().unwrap_or_default()).as_bytes())
 }
 
 pub(crate) async fn list_replaced(store: &Store) -> Result<Vec<ObjectMeta>, Error> {

@@ -44,6 +44,9 @@ pub(crate) struct Manifest {
     /// The segments and blobs whose copies have passed their checks.
     #[serde(default)]
     pub checked: BTreeSet<ObjectId>,
+    /// The [fingerprints](crate::listing::fingerprint) of the objects that the newest backup relies on, as it left them.
+    #[serde(default)]
+    pub fingerprints: BTreeSet<u64>,
     /// Oldest first.
     pub backups: Vec<Backup>,
     /// How far a backup had come that did not finish, so that the next goes on from there.
@@ -93,11 +96,17 @@ pub(crate) struct LooseObject {
     pub key: String,
 }
 
+impl Backup {
+    fn lacks_at_most_alerts(&self) -> bool {
+        self.missing.iter().all(|key| key.starts_with(ObjectKind::Alerts.folder()))
+    }
+}
+
 impl Manifest {
     pub fn empty() -> Self {
         let (nonce, segments, alerts_pruned_through, backups, unfinished, version) = Default::default();
         let (format, keep) = (FORMAT, KEPT_BY_DEFAULT);
-        let (alerts_passed_over, checked) = Default::default();
+        let (alerts_passed_over, checked, fingerprints) = Default::default();
         Self {
             format,
             nonce,
@@ -106,6 +115,7 @@ impl Manifest {
             alerts_pruned_through,
             alerts_passed_over,
             checked,
+            fingerprints,
             backups,
             unfinished,
             version,
@@ -152,16 +162,21 @@ impl Manifest {
         Ok(())
     }
 
+    pub fn last_with_all_lines(&self) -> Option<&Backup> {
+        self.backups.iter().rfind(|it| it.lacks_at_most_alerts())
+    }
+
     /// Adds one, and lets go of the oldest. Backups that lack objects never push out the last whole one.
     pub fn add(&mut self, backup: Backup) {
         let first_kept = (backup.number + 1).saturating_sub(self.keep as u64);
         self.backups.push(backup);
         // Backups share their alerts, so an earlier one has none of those that stay lost.
         let lacks_only_lost_alerts = matches!(&self.backups[..], [.., before, last] if before.missing == last.missing
-            && last.missing.iter().all(|key| key.starts_with(ObjectKind::Alerts.folder())));
+            && last.lacks_at_most_alerts());
         let last_whole = self.backups.iter().rfind(|it| it.missing.is_empty()).map(|it| it.number);
         let last_whole = last_whole.filter(|_| !lacks_only_lost_alerts);
-        self.backups.retain(|it| it.number >= first_kept || Some(it.number) == last_whole);
+        let spared = [last_whole, self.last_with_all_lines().map(|it| it.number)];
+        self.backups.retain(|it| it.number >= first_kept || spared.contains(&Some(it.number)));
         self.unfinished = None;
     }
 }

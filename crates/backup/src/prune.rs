@@ -59,10 +59,10 @@ async fn prune_alerts(
     while let Some(batches) = steps.try_next().await.map_err(|failed| failed.1)? {
         let mut keys = Vec::new();
         for batch in &batches {
-            if !batch.is_expired() {
+            if !batch.is_expired() || ledger.keeps_alerts(batch.meta.object).await? {
                 let before = passed_over.pop_if(|last| last.end() + 1 == batch.position);
                 passed_over.push(before.map_or(batch.position, |it| *it.start())..=batch.position);
-            } else if !ledger.keeps_alerts(batch.meta.object).await? {
+            } else {
                 keys.push(batch.meta.object.key(ObjectKind::Alerts).into());
             }
         }

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use object_store::ObjectMeta;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{Catalog, CatalogError, Command, Image, Ledger, RecordedBatch, RegisterUpdate, Snapshot};
 use spoor_model::{Environment, ObjectId, ObjectKind, SegmentId, Seq, Timestamp};
@@ -18,7 +19,10 @@ use crate::Error;
 use crate::changes::Changes;
 use crate::checker::{Checker, Checks, Item};
 use crate::copier::{Copied, Copier, Counter};
-use crate::listing::{AUDIT, LOOSE, is_empty, log_folders, loose_objects, replaced_objects};
+use crate::listing::{
+    AUDIT, LOOSE, fingerprint, is_as_long, is_empty, list_replaced, log_folders, loose_objects,
+};
+use crate::lost_copies::lost_copies;
 use crate::manifest::{Alerts, Backup, LooseObject, Manifest, Segments};
 use crate::prune::prune;
 use crate::records::{LastBackup, Restored, encode};
@@ -62,8 +66,10 @@ pub struct Session {
     counter: Counter,
     copier: Copier,
     checks: Option<Checks>,
-    /// Of the target's [`replaced_objects`].
+    /// Of those that [`list_replaced`] gives for the target.
     held: BTreeSet<Path>,
+    /// Those of them that are not known to be as the last backup left them.
+    doubted: BTreeSet<Path>,
 }
 
 enum Stop {
@@ -119,6 +125,7 @@ impl Session {
             copier,
             checks: None,
             held,
+            doubted: BTreeSet::new(),
         })
     }
 
@@ -136,9 +143,19 @@ impl Session {
         // This also ends any backup to the same place that is still under way.
         self.save_progress().await?;
         // Listed before the commit is chosen, so what that does not name of these, no later commit will.
-        let listed = replaced_objects(&self.target).await?;
+        let objects = list_replaced(&self.target).await?;
+        let changed = objects.iter().filter(|it| !self.manifest.fingerprints.contains(&fingerprint(it)));
+        self.doubted = changed.map(|it| it.location.clone()).collect();
+        let listed = BTreeSet::from_iter(objects.into_iter().map(|it| it.location));
         self.held = listed.clone();
+        let trusted = &listed - &self.doubted;
         let backup = self.attempt_until_current().await?;
+        let is_sound = |it: &ObjectMeta| match trusted.contains(&it.location) {
+            true => self.manifest.fingerprints.contains(&fingerprint(it)),
+            false => !self.doubted.contains(&it.location),
+        };
+        let objects = list_replaced(&self.target).await?;
+        self.manifest.fingerprints = objects.iter().filter(|it| is_sound(it)).map(fingerprint).collect();
         let Backup { number, taken_at, .. } = backup;
         let (commit, missing) = (backup.catalog.seq(), backup.missing.clone());
         self.manifest.add(backup);
@@ -178,6 +195,7 @@ impl Session {
         if let Some(key) = self.copy_named(catalog.objects()).await?.first() {
             return Err(CatalogError::Missing(key.clone()).into());
         }
+        self.mend_catalog(&catalog).await?;
         // From here on the copy is read: that checks it, and no compaction deletes it.
         let (ledger, last) = (
             catalog.open(self.target.clone(), self.catalog.latest_format()).await?,
@@ -192,6 +210,7 @@ impl Session {
             changes.segments_with_copies.iter().filter(is_lost).map(|id| id.key(ObjectKind::Segment)),
         );
         drop(pin);
+        missing.extend(self.copies_lost_by(&ledger).await?.iter().map(|id| id.key(ObjectKind::Segment)));
 
         let mut scrubbed = last.as_ref().map(|it| it.scrubbed.clone()).unwrap_or_default();
         let old_folders = scrubbed.next_audit_folders(&ledger).await?;
@@ -216,6 +235,44 @@ impl Session {
         })
     }
 
+    /// Only what the last backup lacked is read otherwise. Kept backups share these objects, so none is replaced unless
+    /// its origin is sound.
+    async fn mend_catalog(&mut self, catalog: &Image) -> Result<(), Stop> {
+        let (format, last) = (self.catalog.latest_format(), self.manifest.backups.last());
+        let old = BTreeSet::from_iter(last.into_iter().flat_map(|it| it.catalog.objects()));
+        let doubted = Vec::from_iter(catalog.objects().into_iter().filter(|key| self.doubted.contains(key)));
+        if doubted.iter().any(|key| old.contains(key))
+            && catalog.check(self.target.clone(), format).await.is_err()
+        {
+            match catalog.check(self.index.clone(), format).await {
+                Err(CatalogError::Missing(_)) => return Err(Stop::Outdated),
+                checked => checked?,
+            }
+            if !self.copier.copy_all(doubted.clone()).await?.is_empty() {
+                return Err(Stop::Outdated);
+            }
+            catalog.check(self.target.clone(), format).await?;
+        }
+        doubted.iter().for_each(|key| _ = self.doubted.remove(key));
+        Ok(())
+    }
+
+    async fn copies_lost_by(&self, ledger: &Ledger) -> Result<BTreeSet<SegmentId>, CatalogError> {
+        let Some(earlier) = self.manifest.last_with_all_lines() else { return Ok(BTreeSet::new()) };
+        let lost = async {
+            lost_copies(
+                ledger,
+                &earlier.catalog.open(self.target.clone(), self.catalog.latest_format()).await?,
+            )
+            .await
+        };
+        match lost.await {
+            // That backup can give nothing back.
+            Err(CatalogError::Missing(_) | CatalogError::Corrupt(_)) => Ok(BTreeSet::new()),
+            lost => lost,
+        }
+    }
+
     /// What the snapshot names, but for what can be derived again.
     fn needed(&self, snapshot: &Snapshot, with_copies: &BTreeSet<SegmentId>) -> Vec<Item> {
         let takes_all = self.manifest.segments == Segments::All;
@@ -227,9 +284,12 @@ impl Session {
 
     /// Gives the keys of those that are missing or corrupt. They are tried each time, since someone may put them right.
     async fn copy_items(&mut self, mut items: Vec<Item>) -> Result<BTreeSet<String>, Stop> {
-        let is_held = |item: &&Item| item.keys().iter().all(|key| self.held.contains(key));
+        let is_held = |item: &&Item| {
+            item.keys().iter().all(|key| self.held.contains(key) && !self.doubted.contains(key))
+        };
         self.manifest.checked =
             &self.manifest.checked & &items.iter().filter(is_held).map(Item::id).collect();
+        items.iter().flat_map(Item::keys).for_each(|key| _ = self.doubted.remove(&key));
         let mut missing = self.copy_named(items.iter().flat_map(Item::keys).collect()).await?;
         items.retain(|item| {
             !self.manifest.checked.contains(&item.id())
@@ -318,7 +378,7 @@ impl Session {
     /// backup is to begin.
     async fn copy_audit(&self, last: Option<&Backup>, changes: &Changes) -> Result<String, Error> {
         let first = object_path(last.map_or(AUDIT, |last| &last.audit_folder));
-        self.copier.mirror_tree(AUDIT, &first, &changes.audit_folders, |_, _| true, |_| {}).await?;
+        self.copier.mirror_tree(AUDIT, &first, &changes.audit_folders, is_as_long, |_| {}).await?;
         Ok(object_key(changes.last_audit_folder.as_ref().map_or(&first, |(_, folder)| folder)))
     }
 
@@ -333,6 +393,7 @@ impl Session {
             let known = last.and_then(|last| last.loose_objects.get(&name));
             if let Some(copy) = known.filter(|copy| copy.etag.is_some() && copy.etag == object.e_tag)
                 && self.held.contains(&copy.key.as_str().into())
+                && !self.doubted.contains(&copy.key.as_str().into())
             {
                 copies.insert(name, copy.clone());
                 continue;

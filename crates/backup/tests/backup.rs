@@ -13,8 +13,8 @@ use spoor_backup::{
     Error, Filling, LastBackup, Options, Plan, Report, Restore, Restoring, Segments, Session,
 };
 use spoor_catalog::{
-    Catalog, Command, Config, ExpiredBatch, FileFacts, FileOutcome, Member, PublishedFile, RegisterChange,
-    RegisterUpdate,
+    Amend, Catalog, Command, Config, ExpiredBatch, FileFacts, FileOutcome, Member, PublishedFile,
+    RegisterChange, RegisterUpdate, Share, Succession,
 };
 use spoor_model::{
     AlertBatchMeta, BlockInfo, Environment, FileId, FileRef, FileVersion, ObjectId, ObjectKind, Reading,
@@ -635,4 +635,82 @@ async fn alerts_that_no_backup_has_do_not_keep_an_old_one_for_ever() {
         assert_eq!(index.back_up(&backup).await.missing.len(), 1);
     }
     assert_eq!(Vec::from_iter(backup.plan(&Bucket::new()).await.others.into_keys()), [3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_copy_of_lines_that_have_become_a_gap_stays_until_that_is_dismissed() {
+    // The gap of a file that never had a copy keeps no backup.
+    for copied in [true, false] {
+        let (index, backup) = (Index::new(restless()).await, Bucket::new());
+        let lost = index.publish(0..1, copied).await;
+        index.back_up(&backup).await;
+        let old = index.catalog.ledger().file(SOURCE, "00000000").await.unwrap().unwrap();
+        let takes = vec![old.take(Share::Unknown { checksums: Vec::new(), given: Vec::new() })];
+        let (replaces, log) = (Some(old.file.id), Some(Succession { takes, ..Default::default() }));
+        let files = vec![PublishedFile { replaces, log, ..file(SOURCE, old.file.key, true) }];
+        let segments = vec![segment(index.upload(ObjectKind::Segment).await)];
+        index.commit(Command::Publish { files, segments, alerts: Vec::new() }).await;
+        index.commit(Command::Merge { inputs: vec![lost], output: None, dropped: Vec::new() }).await;
+        let first_is_kept = async || {
+            for _ in 0..3 {
+                index.back_up(&backup).await;
+            }
+            backup.plan(&Bucket::new()).await.others.contains_key(&1)
+        };
+        assert_eq!(index.back_up(&backup).await.missing.contains(&lost.key(ObjectKind::Segment)), copied);
+        assert_eq!(first_is_kept().await, copied);
+
+        let gap = index.catalog.ledger().troubled_files(SOURCE).try_next().await.unwrap().unwrap();
+        index.commit(Command::Amend { source: SOURCE, files: vec![gap.amend(Amend::ForgetIfGone)] }).await;
+        assert!(!first_is_kept().await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_is_damaged_in_the_backups_place_is_copied_again() {
+    let damages: [fn(&mut Vec<u8>); 2] =
+        [|it| it.truncate(it.len() / 2), |it| it.iter_mut().for_each(|byte| *byte ^= 1)];
+    for (folder, damage) in
+        ["segments", "catalog", "other", "audit"].into_iter().flat_map(|it| damages.map(|how| (it, how)))
+    {
+        let (index, backup) = (Index::new(restless()).await, Bucket::new());
+        for key in ["cluster/identity", "audit/1/a"] {
+            index.bucket.put(key).await;
+        }
+        for number in 0..10 {
+            index.publish_blocks(&number.to_string(), &[true]).await;
+        }
+        sleep(Duration::from_secs(60)).await;
+        index.back_up(&backup).await;
+        for key in backup.keys(folder).await {
+            let mut bytes = backup.get(&key).await;
+            // An audit record has no checksum.
+            (if folder == "audit" { damages[0] } else { damage })(&mut bytes);
+            backup.direct.put(&key.into(), bytes.into()).await.unwrap();
+        }
+        assert!(index.back_up(&backup).await.missing.is_empty());
+        let restored = Bucket::new();
+        let filling = backup.plan(&restored).await.begin(&Environment::system()).await.unwrap();
+        assert!(filling.finish().await.unwrap().is_empty(), "{folder}");
+        for key in ["cluster/identity", "audit/1/a"] {
+            assert_eq!(restored.get(key).await, key.as_bytes());
+        }
+        assert_eq!(
+            Index::start(restored.clone(), restored.store(), Config::default()).await.files().await,
+            10
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sound_copy_that_was_only_written_again_is_not_replaced_by_a_corrupt_origin() {
+    let (index, backup) = (Index::new(restless()).await, Bucket::new());
+    let key = index.publish_blocks("a", &[true]).await.pop_first().unwrap();
+    index.back_up(&backup).await;
+    for key in backup.keys("").await {
+        backup.direct.put(&key.as_str().into(), backup.get(&key).await.into()).await.unwrap();
+    }
+    let sound = index.bucket.corrupt(&key).await;
+    assert!(index.back_up(&backup).await.missing.is_empty());
+    assert_eq!(backup.get(&key).await, sound);
 }

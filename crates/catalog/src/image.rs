@@ -67,6 +67,11 @@ impl Image {
         let replica = Replica::load(bucket_knowing(store, latest_format), CACHE_BYTES, Some(stored)).await?;
         Ok(Ledger::new(replica.clone(), replica.view()))
     }
+
+    /// Reads all its objects there.
+    pub async fn check(&self, store: Store, latest_format: u16) -> Result<(), CatalogError> {
+        self.open(store, latest_format).await?.check().await
+    }
 }
 
 fn runs_of(image: Option<&Image>) -> &[RunRef] {
@@ -104,6 +109,11 @@ impl Snapshot {
 }
 
 impl Ledger {
+    /// Reads every run.
+    pub async fn check(&self) -> Result<(), CatalogError> {
+        self.exact_rows().try_for_each(|_| std::future::ready(Ok(()))).await
+    }
+
     /// Every entry that differs from the one in an earlier image, and others that compactions have rewritten, some of
     /// them outdated. It reads, and so checks, every run that the image lacks, and no other.
     pub fn entries_since(

@@ -110,7 +110,10 @@ async fn a_local_log_does_not_alert_again_once_its_alerts_have_expired() {
     node.land_in("local", "syslog", "evil\n", false).await;
     cluster.skip_ahead(2.0 * DAY);
     seconds(HOUR).await;
-    assert!(files_listed(&node).await.is_empty() && !is_collectable(&node, "local", "syslog").await);
+    assert!(files_listed(&node).await.is_empty() && is_collectable(&node, "local", "syslog").await);
+    let source = node.catalog.latest().source_named("local").unwrap().source.id;
+    let batch = node.catalog.ledger().file(source, "syslog").await.unwrap().unwrap().alerts[0];
+    cluster.damage(&batch.key(ObjectKind::Alerts), |_| None).await;
     node.land_in("local", "syslog", "evil\nevil again\n", false).await;
     assert_eq!(files_listed(&node).await.len(), 1);
 }
@@ -205,4 +208,32 @@ async fn a_copy_of_the_index_does_not_restart_the_retention_of_alerts() {
     node.keep_alerts_for(Some(30)).await;
     seconds(HOUR).await;
     assert_eq!(files_listed(&node).await.len(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_text_of_a_directorys_alerts_expires_too() {
+    let cluster = Cluster::with_one_clock(9);
+    let node = cluster.start("a").await;
+    let (name, url, settings) = ("local".into(), "/var/log".into(), Default::default());
+    node.catalog.commit(Command::AddSource { name, url, added_at: Timestamp(0), settings }).await.unwrap();
+    node.add_rules([word_rule("evil")]).await;
+    for key in ["a.log", "b.log"] {
+        node.land_in("local", key, "evil", false).await;
+    }
+    // As format 4 left the first.
+    let batches = vec![spoor_catalog::ExpiredBatch { position: 1, keep_object: true }];
+    node.catalog
+        .commit(Command::ExpireAlerts { register: RegisterUpdate::set("any", None, ""), batches })
+        .await
+        .unwrap();
+    cluster.skip_ahead(2.0 * DAY);
+    node.keep_alerts_for(Some(1)).await;
+    seconds(HOUR).await;
+    for key in ["a.log", "b.log"] {
+        assert!(is_collectable(&node, "local", key).await, "{key}");
+        let ledger = node.catalog.ledger();
+        let source = ledger.snapshot().source_named("local").unwrap().source.id;
+        let batch = ledger.file(source, key).await.unwrap().unwrap().alerts[0];
+        assert!(ledger.alert_traces(batch).await.unwrap().is_some());
+    }
 }
