@@ -138,3 +138,42 @@ async fn only_what_a_mapped_log_held_when_its_source_was_added_is_historical() {
         assert_eq!(alerts, [(1, true), (2, false), (3, false)]);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_undated_log_that_is_compressed_under_any_name_alerts_once_in_each_generation() {
+    for is_seen_between in [false, true] {
+        let (mut scene, text) = (Scene::directory().await, "evil came\nevil went\n");
+        scene.put("current", text).await;
+        scene.rest().await;
+        scene.rename("current", "previous");
+        scene.put("current", "").await;
+        scene.put("processed", gzip(text)).await;
+        if is_seen_between {
+            scene.look().await;
+        }
+        scene.delete("previous").await;
+        scene.rename("processed", "@1.s");
+        scene.assert_once(text).await;
+        // The next one says the same, and is never seen as it was written.
+        scene.delete("@1.s").await;
+        scene.put("@2.s", gzip(text)).await;
+        scene.assert_once(&text.repeat(2)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_is_appended_to_an_archive_and_emptied_alerts_once() {
+    for is_seen_between in [false, true] {
+        let mut scene = Scene::directory().await;
+        for start in [0, 12, 24] {
+            scene.put("app.log", evil(start..start + 10)).await;
+            scene.rest().await;
+            scene.write_at("old/archive", evil(0..start).len(), evil(start..start + 12)).await;
+            if is_seen_between {
+                scene.look().await;
+            }
+            scene.put("app.log", "").await;
+            scene.assert_once(&evil(0..start + 12)).await;
+        }
+    }
+}

@@ -52,6 +52,7 @@ pub async fn compare(context: &Context<'_>, subject: &Subject<'_>) -> Result<Ver
         samples: Vec::new(),
         ends_in_a_record: false,
         is_parquet: false,
+        is_packed: false,
         plan: Plan::default(),
     };
     Ok(match comparison.run().await? {
@@ -87,6 +88,8 @@ struct Comparison<'a> {
     samples: Vec<Hunted>,
     ends_in_a_record: bool,
     is_parquet: bool,
+    /// It is local and compressed.
+    is_packed: bool,
     plan: Plan,
 }
 
@@ -139,7 +142,10 @@ impl Comparison<'_> {
         if outcome == Outcome::Index {
             outcome = self.take_parts().await?;
         }
-        if outcome == Outcome::Index && self.repeats_another_text() {
+        if outcome == Outcome::Index {
+            outcome = self.take_appended().await?;
+        }
+        if outcome == Outcome::Index && (self.repeats_another_text() || self.is_being_packed()) {
             outcome = Outcome::Wait;
         }
         if outcome != Outcome::Wait && subject.source.settings.overwrites == Overwrites::Replace {
@@ -194,6 +200,7 @@ impl Comparison<'_> {
             (self.plan.identity, self.file.stat) = (Some(stat.identity), Some(stat));
         }
         self.plan.head = self.read_text(|text| bytes_of(text, 0, HEAD_BYTES)).await?;
+        self.is_packed = self.file.stat.is_some() && !self.is_plain().await?;
         self.end_at_packed_hole().await
     }
 
@@ -587,8 +594,19 @@ impl Comparison<'_> {
             may_be_archive: earlier.is_overwritten
                 || earlier.entry.facts.overwritten
                 || self.text.is_some_and(|text| text.bytes != self.file.version.size),
+            is_packed_form: self.is_exactly(earlier) && self.may_pack(earlier),
             overwrites: self.subject.source.settings.overwrites,
         }
+    }
+
+    /// Whether it is a new compressed file beside a plain one, which it may be made from under whatever name.
+    fn may_pack(&self, earlier: &Earlier) -> bool {
+        let version = &earlier.entry.file.version;
+        self.is_packed
+            && self.log.is_none()
+            && !self.subject.is_old
+            && self.relation(earlier).is_same_folder
+            && earlier.stream().is_some_and(|it| !it.is_rest && it.mark.bytes == version.size)
     }
 
     /// Whether the subject may start with its text, or be the start of that.

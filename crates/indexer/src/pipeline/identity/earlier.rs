@@ -290,18 +290,15 @@ impl<'a> Search<'a> {
         let mut clues: Vec<(u64, GuardOf)> = Vec::new();
         clues.extend(Clue::of_inode(&version.etag).map(|hash| (hash, Guard::Any as _)));
         let of_inode = clues.len();
-        if let Some((line, has_digits)) = opening(head) {
+        if let Some(line) = opening(head) {
             let names = links.iter().chain([key]).map(|name| split(name).1.trim_start_matches('.'));
             for first_word in BTreeSet::from_iter(names.filter_map(|name| name.split(['.', '_', '-']).next()))
             {
                 clues.push((xxh3_64_with_seed(line, xxh3_64(first_word.as_bytes())), Guard::Namesakes));
             }
-            if has_digits && self.subject.folder.is_some() {
+            if self.subject.folder.is_some() {
                 // Any number of files may open alike, so only the first two are kept from passing each other.
-                clues.push((
-                    xxh3_64_with_seed(line, 1),
-                    |it| if it == 0 { Guard::Any(0) } else { Guard::None },
-                ));
+                clues.push((clue_of_line(line), |it| if it == 0 { Guard::Any(0) } else { Guard::None }));
             }
         }
         for (at, (hash, guard)) in clues.into_iter().enumerate() {
@@ -319,6 +316,16 @@ impl<'a> Search<'a> {
             }
         }
         Ok(())
+    }
+
+    /// The local texts that open as this part of its own does.
+    pub async fn by_part(&self, given: &[FileId], part: &[u8]) -> Result<Vec<Earlier>, CatalogError> {
+        let mut found = Found { given: given.to_vec(), ..Found::default() };
+        if let Some(line) = opening(part) {
+            self.follow(&mut found, &self.scopes[0], clue_of_line(line)).await?;
+        }
+        found.entries.retain(|it| it.may_start_like(part));
+        Ok(found.entries)
     }
 
     /// The objects that open as it does, under any key.
@@ -371,11 +378,16 @@ pub fn clue_of_name(key: &str) -> u64 {
     xxh3_64_with_seed(key.as_bytes(), 2)
 }
 
+/// It leads to the local texts that open with the line.
+fn clue_of_line(line: &[u8]) -> u64 {
+    xxh3_64_with_seed(line, 1)
+}
+
 /// The first line that could state a time, since all tables of a kind share their first. Or else the first line.
-fn opening(head: &[u8]) -> Option<(&[u8], bool)> {
+fn opening(head: &[u8]) -> Option<&[u8]> {
     let has_digits = |line: &&[u8]| line.iter().filter(|it| it.is_ascii_digit()).count() >= DIGITS_OF_A_TIME;
     let lines = || head.split(|byte| b"\n\r\0".contains(byte)).filter(|line| !line.is_empty());
-    lines().find(has_digits).map(|line| (line, true)).or_else(|| Some((lines().next()?, false)))
+    lines().find(has_digits).or_else(|| lines().next())
 }
 
 /// For the memory of a removed source's file, which may be renamed before its new source reads it.

@@ -140,6 +140,8 @@ pub(super) struct Pair {
     pub is_old: bool,
     /// The version is compressed, or the text's file was truncated, as it is after a copy has been made.
     pub may_be_archive: bool,
+    /// The version is exactly the text of a plain local file, compressed in its folder.
+    pub is_packed_form: bool,
     pub overwrites: Overwrites,
 }
 
@@ -185,7 +187,7 @@ impl Pair {
             && !start.times.is_empty();
         let is_telling =
             has_two_times(start.times) || is_archived || (is_related && self.overwrites != Overwrites::Keep);
-        self.needs_no_evidence() || self.is_next_part() || (may_be_it && is_telling)
+        self.needs_no_evidence() || self.is_next_part() || self.is_packed_form || (may_be_it && is_telling)
     }
 
     /// For a text of which only the alerted lines are known. A version with two of its earlier times is no next log.

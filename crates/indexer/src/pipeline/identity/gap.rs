@@ -98,6 +98,7 @@ pub async fn taken_from(
         is_local: false,
         is_old: false,
         may_be_archive: false,
+        is_packed_form: false,
         overwrites,
     };
     Ok(match pair.is_shown_by_line(&shared, stated) {

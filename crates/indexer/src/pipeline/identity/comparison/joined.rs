@@ -11,13 +11,58 @@ use super::super::earlier::Earlier;
 use super::super::lines::{has_two_times, times_of};
 use super::super::plan::Gift;
 use super::super::record_sum::RecordSum;
-use super::{Comparison, Outcome};
+use super::super::subject::unavailable;
+use super::{Comparison, Outcome, bytes_of};
+use crate::pipeline::marks::HEAD_BYTES;
 
 impl Comparison<'_> {
     /// The others of its table that have one of its rows.
     fn is_of_its_table(&self, earlier: &Earlier) -> bool {
         let relation = self.relation(earlier);
         self.is_parquet && self.has_sample_of(earlier) && relation.is_same_folder && !relation.is_same_key
+    }
+
+    /// An archive grows by whole logs, each of which is then emptied.
+    pub(super) async fn take_appended(&mut self) -> Result<Outcome, ReadError> {
+        let from = self.plan.old_bytes;
+        if self.file.stat.is_none() || from == 0 || self.text.is_none_or(|text| text.bytes <= from) {
+            return Ok(Outcome::Index);
+        }
+        let part = self.read_text(move |text| bytes_of(text, from, HEAD_BYTES)).await?;
+        let is_log = |it: &FileEntry| {
+            it.records() > 0
+                && has_two_times(it.stated())
+                && it.facts.stream.as_ref().is_some_and(|it| !it.is_rest)
+        };
+        let found = self.search.by_part(&self.found.given, &part).await.map_err(unavailable)?;
+        let Some(first) = found.into_iter().find(|it| is_log(&it.entry)) else { return Ok(Outcome::Index) };
+        let mut lines = self.lines(from).await?;
+        lines.survey.take_numbers(&self.plan.taken);
+        let times = times_of(&lines.survey.lines);
+        let may_be_part = |it: &FileEntry| {
+            it.file.id == first.entry.file.id
+                || (is_log(it) && it.name() == first.name && times.covers(it.stated()))
+        };
+        self.find_in_folder(split(&first.name).0, may_be_part).await?;
+        for at in (0..self.found.entries.len()).rev() {
+            let entry = &self.found.entries[at].entry;
+            if !may_be_part(entry) || !lines.survey.has_free_records() {
+                continue;
+            }
+            let (taken, (shared, _)) = (entry.records(), self.shared_with(at, &lines.survey).await?);
+            if self.holder_of(at).await?.is_some() {
+                let may_be_moved = has_two_times(times_of(&shared.given)) && self.may_wait();
+                if may_be_moved && self.is_recent(("appended", from), 1) {
+                    return Ok(Outcome::Wait);
+                }
+            } else if shared.records() == taken {
+                self.plan.taken.extend(lines.survey.take(&shared));
+                self.plan.marks.push(lines.whole.1);
+                self.give(at, Gift::Matches(Share::Lines { taken, rest: None }));
+            }
+        }
+        self.plan.taken.sort_unstable();
+        Ok(Outcome::Index)
     }
 
     pub(super) async fn take_parts(&mut self) -> Result<Outcome, ReadError> {

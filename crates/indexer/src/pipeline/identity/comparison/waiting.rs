@@ -40,12 +40,12 @@ impl Comparison<'_> {
     }
 
     /// Whether the file has been in this state for fewer patiences.
-    fn is_recent(&self, state: (&str, u64), patiences: u32) -> bool {
+    pub(super) fn is_recent(&self, state: (&str, u64), patiences: u32) -> bool {
         self.context.node.sightings.note((self.plan.identity, state)) < self.patience() * patiences
     }
 
     /// Whether a place in the file is the same place in its text.
-    async fn is_plain(&self) -> Result<bool, ReadError> {
+    pub(super) async fn is_plain(&self) -> Result<bool, ReadError> {
         Ok(self.read_stored(|stored| bytes_of(stored, 0, HEAD_BYTES)).await? == self.plan.head)
     }
 
@@ -117,8 +117,7 @@ impl Comparison<'_> {
     /// Deflate writes a long run of one byte as zeros too. A hole ends where a page does, or the file, but for the odd zero
     /// that the next part starts with.
     pub(super) async fn end_at_packed_hole(&mut self) -> Result<(), ReadError> {
-        if self.file.stat.is_some()
-            && !self.is_plain().await?
+        if self.is_packed
             && let Some(hole) = self.first_packed_hole(|end| end % PAGE_BYTES < 3).await?
             && self.is_broken_off().await?
         {
@@ -160,6 +159,16 @@ impl Comparison<'_> {
         let is_ring = earlier.may_start_like(&self.plan.head)
             && times_of(&self.survey(self.surveyor()).await?.lines).to > stream.stated.to;
         Ok(!is_ring && is_recent())
+    }
+
+    /// Whether the plain file that it starts like may be about to go.
+    pub(super) fn is_being_packed(&self) -> bool {
+        let mut others = self.found.entries.iter().chain(&self.found.present);
+        self.may_wait()
+            && self.is_young()
+            && others.any(|it| {
+                it.entry.records() > 0 && !it.seems_gone() && self.may_pack(it) && self.may_share_start(it)
+            })
     }
 
     /// Whether it has lines of another text that it could not take. It may yet replace that, or turn out to be all of it.
