@@ -201,6 +201,12 @@ impl RuleBook {
         Recorded::read(&self.0.backend, lineages, former_names).await
     }
 
+    /// The IDs of the rules that were added or changed at this time or later, sorted.
+    pub async fn saved_since(&self, snapshot: &Snapshot, time: Timestamp) -> Result<Vec<String>> {
+        let (_, edition) = self.edition(snapshot).await?;
+        Ok(edition.pages.iter().filter(|(_, page)| page.saved_at >= time).map(|(id, _)| id.clone()).collect())
+    }
+
     /// For [`crate::Batch::dated`].
     pub fn store_time(&self) -> Option<spoor_model::Timestamp> {
         (self.0.backend.store_clock)()

@@ -175,7 +175,7 @@ impl Pass {
                     matched.tallies.retain(|tally| !counted.contains(tally));
                 }
                 let (generation, historical) =
-                    (past.generation, *historical || past.is_historical(&line, end));
+                    (past.generation, *historical || past.is_historical(rule, &line, end));
                 let (record, raw) = (raw.number, raw.bytes);
                 alerts.push(
                     matched,

@@ -43,8 +43,8 @@ pub(super) struct Past {
     pub expired_before: Option<Timestamp>,
     /// Earlier versions had lines of these times, which the index no longer has to compare.
     pub expired: Option<TimeRange>,
-    /// If not, a match of those times that was never recorded is of a new line.
-    pub has_newer_rules: bool,
+    /// Sorted. For any other rule, a match of those times that was never recorded is of a new line.
+    pub newer_rules: Vec<String>,
     pub recorded: Recorded,
     /// The claims that an earlier pass has shown to be wrong, sorted.
     pub unfounded: Vec<(Claim, u64)>,
@@ -93,13 +93,13 @@ impl Past {
     }
 
     /// `end` is where the record ends in the text.
-    pub fn is_historical(&self, line: &Line<'_>, end: u64) -> bool {
+    pub fn is_historical(&self, rule: &String, line: &Line<'_>, end: u64) -> bool {
         let is_before_source =
             self.historical_bytes > 0 && (end <= self.historical_bytes || line.number >= FIRST_ASIDE);
         let had_expired = line.time.is_some_and(|time| Some(time) < self.expired_before);
         is_before_source
             || had_expired
-            || (self.has_newer_rules && self.may_be_expired(line))
+            || (self.may_be_expired(line) && self.newer_rules.binary_search(rule).is_ok())
             || (line.is_old && self.review == Review::Historical)
     }
 

@@ -181,6 +181,25 @@ async fn a_compaction_that_spreads_a_file_over_several_shows_its_rows_once_in_ei
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: rows double if a table's rewrite only splits or thins a single file"]
+async fn known_issue_rewrite_of_a_single_parquet_file_doubles_its_rows() {
+    compact(&[0..15, 0..8, 8..15]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_backup_of_an_edited_log_doubles_nothing_when_it_is_compressed() {
+    let mut scene = Scene::directory().await;
+    scene.put("app.log", sparse(0..40, 1)).await;
+    scene.rest().await;
+    scene.rename("app.log", "app.log.bak");
+    scene.put("app.log", sparse(0..10, 1) + &sparse(11..40, 1)).await;
+    scene.rest().await;
+    scene.put("app.log.bak.gz", gzip(&sparse(0..40, 1))).await;
+    scene.delete("app.log.bak").await;
+    scene.assert_once(&sparse(0..40, 1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_parts_of_a_compacted_file_that_is_deleted_do_not_alert_again() {
     for mut scene in [Scene::bucket(false).await, Scene::directory().await] {
         for (name, numbers) in [("a", 0..5), ("b", 5..6), ("c", 6..15), ("whole", 0..15)] {

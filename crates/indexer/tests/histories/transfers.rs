@@ -182,3 +182,17 @@ async fn a_run_that_is_compressed_to_zeros_is_no_hole() {
     scene.rest().await;
     assert_eq!(scene.spoor.alerts().await.len(), 100);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: the lines that a stalled download's hole cuts are read as they stand"]
+async fn known_issue_line_that_a_lasting_hole_cuts_alerts_twice() {
+    let (mut scene, text) = (Scene::directory().await, sparse(0..100, 1));
+    let cuts = [0, sparse(0..10, 1).len() + 30, sparse(0..90, 1).len() + 5, text.len()];
+    for part in [0, 2, 1] {
+        scene.write_at("app.log", cuts[part], &text[cuts[part]..cuts[part + 1]]).await;
+        if part == 2 {
+            scene.rest().await;
+        }
+    }
+    scene.assert_once(&text).await;
+}

@@ -177,6 +177,27 @@ async fn lines_that_the_retention_has_dropped_do_not_alert_again_in_the_next_ver
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_line_among_expired_ones_pages_though_another_rule_was_saved_meanwhile() {
+    let cluster = Cluster::of(1).await;
+    cluster.add_rule("evil").await;
+    let (source, node) = (with_copies(&cluster).await, cluster.node());
+    cluster.put("export", evil(0..4) + &dated(4, "worse") + &evil(6..10)).await;
+    cluster.settle().await;
+    node.indexer.update_source("logs", crate::retention::keeping(1)).await.unwrap();
+    let from = "2026-03-01T10:10:00Z".parse().unwrap();
+    node.catalog.commit(Command::Retain { source, from }).await.unwrap();
+    let has_expired = async || {
+        node.catalog.ledger().file(source, "export").await.unwrap().is_some_and(|it| !it.is_listed())
+    };
+    crate::cluster::eventually(has_expired).await;
+    cluster.add_rule("worse").await;
+    cluster.put("export", dated(4, "worse") + &evil(5..12)).await;
+    cluster.settle().await;
+    let expected = evil(0..4) + &evil(5..12) + "old: " + &dated(4, "worse");
+    assert_eq!(alerts(&cluster).await, Vec::from_iter(expected.lines()));
+}
+
 /// With a rule that meets `evil`.
 async fn with_a_deleted_file(text: impl Into<Vec<u8>>) -> Cluster {
     let cluster = Cluster::of(1).await;

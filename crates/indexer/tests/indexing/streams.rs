@@ -532,6 +532,28 @@ async fn growing_and_rotating_need_none_of_a_logs_alerts() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: once a file's alerts are lost without a trace, their rule finds nothing new in it"]
+async fn known_issue_untraced_alerts_hide_new_matches_of_their_rule() {
+    let cluster = Cluster::of(1).await;
+    cluster.add_rule("evil").await;
+    cluster.put("a.log", "evil\nworse\n").await;
+    let source = cluster.add_source().await.id;
+    cluster.settle().await;
+    expire_alerts(&cluster).await;
+    let text = "id: evil\ntitle: evil\nquery: evil OR worse\n".into();
+    cluster
+        .node()
+        .alerts
+        .rules()
+        .add(vec![spoor_alerts::RuleFile { name: "rule.yml".into(), text }])
+        .await
+        .unwrap();
+    cluster.node().indexer.reindex(source, TimeRange::ALL).await.unwrap();
+    cluster.settle().await;
+    assert_eq!(cluster.node().catalog.latest().alert_count(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn indexing_again_runs_a_new_rule_on_a_file_whose_alerts_have_expired() {
     let cluster = Cluster::of(1).await;
     cluster.add_rule("evil").await;

@@ -145,7 +145,7 @@ impl Comparison<'_> {
         if outcome == Outcome::Index {
             outcome = self.take_appended().await?;
         }
-        if outcome == Outcome::Index && (self.repeats_another_text() || self.is_being_packed()) {
+        if outcome == Outcome::Index && (self.repeats_another_text() || self.is_being_packed().await?) {
             outcome = Outcome::Wait;
         }
         if outcome != Outcome::Wait && subject.source.settings.overwrites == Overwrites::Replace {
@@ -1065,7 +1065,13 @@ impl Comparison<'_> {
         expired.retain(|entry| !expired_of(entry).is_empty());
         let expired = saved::with_dropped_rows(self.context, expired).await?;
         let rules_saved = spoor_alerts::RuleBook::version_in(self.context.ledger.snapshot());
-        let has_newer_rules = expired.iter().any(|entry| entry.facts.read_as_of < rules_saved);
+        let outdated = expired.iter().filter(|entry| entry.facts.read_as_of < rules_saved);
+        let mut newer_rules = Vec::new();
+        // A rule that was saved before a file landed has met it.
+        if let Some(landed) = outdated.map(|entry| entry.file.version.modified).min() {
+            let rules = self.context.node.rules.saved_since(self.context.ledger.snapshot(), landed);
+            newer_rules = rules.await.map_err(unavailable)?;
+        }
         let expired_times = expired.iter().map(|it| expired_of(it)).fold(TimeRange::EMPTY, TimeRange::hull);
         for entry in Vec::from_iter(self.plan.sources().chain(expired)) {
             add_matches_of(self.context.ledger, entry, &mut lineage).await.map_err(unavailable)?;
@@ -1086,7 +1092,7 @@ impl Comparison<'_> {
                 .filter(|_| continues_own)
                 .map_or(next_generation(*own), |own| own.facts.generation),
             lineage,
-            has_newer_rules,
+            newer_rules,
             expired: Some(expired_times).filter(|it| !it.is_empty()),
             ..self.plan
         })

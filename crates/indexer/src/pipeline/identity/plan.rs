@@ -60,8 +60,8 @@ pub struct Plan {
     pub(super) lineage: Lineage,
     /// The times of its earlier texts' lines that are past the retention.
     pub(super) expired: Option<TimeRange>,
-    /// Rules have been saved since those were read.
-    pub(super) has_newer_rules: bool,
+    /// The rules that may not have met those, sorted.
+    pub(super) newer_rules: Vec<String>,
 }
 
 pub(super) struct Giver {
@@ -184,7 +184,7 @@ impl Plan {
             matched: matched.collect::<Option<Vec<_>>>().map(|it| it.concat()),
             generation: self.generation,
             expired: self.expired,
-            has_newer_rules: self.has_newer_rules,
+            newer_rules: self.newer_rules.clone(),
             origin: self.origin.clone(),
             ..Past::default()
         };

@@ -59,11 +59,13 @@ impl Comparison<'_> {
 
     /// If it is spent, a file that shows some of its lines. Once there is none, it takes them back.
     pub(super) async fn find_heir(&mut self) -> Result<Option<Original>, ReadError> {
-        let has_left_rest = self
-            .found
-            .entries
-            .iter()
-            .any(|it| it.is_rest() && self.is_exactly(it) && self.relation(it).is_same_inode);
+        let is_its_rest = |it: &Earlier| {
+            let relation = self.relation(it);
+            it.is_rest()
+                && self.is_exactly(it)
+                && (relation.is_same_inode || (self.is_packed && relation.follows))
+        };
+        let has_left_rest = self.found.entries.iter().any(is_its_rest);
         if self.log.is_some() || !(self.was_copy() || has_left_rest) {
             return Ok(None);
         }

@@ -12,6 +12,7 @@ use spoor_store::ReadError;
 
 use super::super::earlier::{Earlier, has_text};
 use super::super::lines::{Surveyor, has_two_times, times_of};
+use super::super::presence::{Proof, holder_of};
 use super::super::samples::Hunted;
 use super::super::saved;
 use super::{Comparison, bytes_of};
@@ -161,14 +162,22 @@ impl Comparison<'_> {
         Ok(!is_ring && is_recent())
     }
 
-    /// Whether the plain file that it starts like may be about to go.
-    pub(super) fn is_being_packed(&self) -> bool {
-        let mut others = self.found.entries.iter().chain(&self.found.present);
-        self.may_wait()
-            && self.is_young()
-            && others.any(|it| {
-                it.entry.records() > 0 && !it.seems_gone() && self.may_pack(it) && self.may_share_start(it)
-            })
+    /// Whether the plain file that it starts like may be about to go. A namesake's compressed form is known as a copy.
+    pub(super) async fn is_being_packed(&self) -> Result<bool, ReadError> {
+        if !self.may_wait() || !self.is_young() {
+            return Ok(false);
+        }
+        for other in self.found.entries.iter().chain(&self.found.present) {
+            if self.may_pack(other)
+                && self.may_share_start(other)
+                && other.entry.records() > 1
+                && !self.relation(other).is_namesake
+                && holder_of(self.context, self.subject, other, Proof::Head).await?.is_some()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether it has lines of another text that it could not take. It may yet replace that, or turn out to be all of it.
