@@ -13,6 +13,8 @@ pub struct Timestamp(pub i64);
 impl Timestamp {
     pub const MIN: Self = Self(i64::MIN);
     pub const MAX: Self = Self(i64::MAX);
+    /// A guessed time may be this much too early, as one whose zone was guessed. Other guesses must err late.
+    pub const GUESS_MARGIN: Duration = Duration::from_hours(14);
 
     pub const fn from_seconds(seconds: i64) -> Self {
         Self(seconds.saturating_mul(1_000_000_000))

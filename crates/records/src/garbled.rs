@@ -1,5 +1,8 @@
 //! Counts the records that hold what is no text, even once their file is recoded.
 
+use std::collections::HashSet;
+
+use flate2::{Decompress, FlushDecompress};
 use memchr::{memchr_iter, memmem};
 
 use crate::codec::{Origin, is_binary, signatures};
@@ -27,6 +30,39 @@ pub(crate) fn may_hide_lines(bytes: &[u8], spans: &[Span], origin: Origin) -> bo
     };
     spans.iter().map(|span| span.of(bytes)).any(|text| hides(text) && is_garbled(text, origin))
         || has_long_noise(bytes, spans)
+        || has_deflate(bytes)
+}
+
+/// Whether text comes of inflating from some place shortly before the first stray byte of a line.
+fn has_deflate(bytes: &[u8]) -> bool {
+    /// Fewer than half of all bytes look like text, so no more of a stream's first ones do.
+    const REACH: usize = 24;
+    let is_control = |byte: &u8| *byte < b' ' && !b"\t\n\r\x1b".contains(byte);
+    let (mut inflater, mut text) = (Decompress::new(false), [0; 256]);
+    let mut inflates = |start: usize| {
+        // Only a block with codes. A stored one shows its text.
+        matches!(bytes[start] >> 1 & 3, 1 | 2) && {
+            inflater.reset(false);
+            let is_sound = inflater.decompress(&bytes[start..], &mut text, FlushDecompress::None).is_ok();
+            let text = &text[..inflater.total_out() as usize];
+            let stray_bytes: usize = text.utf8_chunks().map(|it| it.invalid().len()).sum();
+            // Noise can decode to one letter and a long copy of it.
+            is_sound
+                && HashSet::<_>::from_iter(text).len() >= 8
+                && !text.iter().any(is_control)
+                && stray_bytes * 24 <= text.len()
+        }
+    };
+    let mut line_starts = std::iter::once(0).chain(memchr_iter(b'\n', bytes).map(|at| at + 1));
+    line_starts.any(|start| {
+        let mut line = bytes[start..].iter().take_while(|&&byte| byte != b'\n');
+        line.position(|byte| !byte.is_ascii() || is_control(byte)).is_some_and(|offset| {
+            // Text in a code page has none, and would cost a try for each line.
+            let at = start + offset;
+            bytes[at..].iter().take(256).any(is_control)
+                && (at.saturating_sub(REACH)..=at + 1).filter(|it| *it < bytes.len()).any(&mut inflates)
+        })
+    })
 }
 
 /// Raw deflate and Brotli have no signature, but go on for longer than a client's greeting, with no line of text between.

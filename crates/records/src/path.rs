@@ -26,6 +26,10 @@ impl FieldPath {
     /// Docker, Fluent Bit, Beats and journald put another program's whole record in such a field.
     pub const WRAPPERS: [&str; 2] = ["log", "message"];
 
+    /// Of a key in Security Lake's `unmapped`, rules try this many names as lists. A key with a later list is also a field
+    /// whose only `[]` are after its first name, and perhaps its last.
+    pub const LISTS_TRIED: usize = 5;
+
     pub fn new(path: impl Into<String>) -> Self {
         Self(path.into())
     }

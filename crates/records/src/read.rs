@@ -9,13 +9,13 @@ use spoor_model::rotation::uncompressed;
 use spoor_model::{FileId, FileRef, FileVersion, ReadSettings, Reading, SourceId, Tag, Timestamp};
 
 use crate::asides::Asides;
-use crate::bookkeeping::is_bookkeeping;
+use crate::bookkeeping::Bookkeeping;
 use crate::codec::{Content, FILL_BYTES_MIN, Location, checksum, encoding_named};
 use crate::dating::{self, Carry};
 use crate::edition::Edition;
 use crate::formats::Context;
 use crate::formats::LogFormat;
-use crate::framing::{Detected, Framer, Progress, split_lines};
+use crate::framing::{Detected, Framer, Progress, returns, split_lines};
 use crate::nodes::Span;
 use crate::numbering::Numbering;
 use crate::resume::{Cut, Head, Resume};
@@ -145,11 +145,20 @@ pub fn follow_excerpt(
     let mut context = Context { time, log_format: LogFormat::of(&shape)?, shape, ..Context::default() };
     let edition = Edition::of_reading(options.reading);
     (context.edition, context.time.edition) = (edition, edition);
-    if edition.since_fifth() && is_bookkeeping(&file.key) {
-        let warning = Some("it is a table's own bookkeeping, and no log".into());
-        return Ok(FileSummary { warning, ..FileSummary::default() });
+    let (bookkeeping, mut start) =
+        (Bookkeeping::named(&file.key).filter(|_| edition.since_fifth()), Vec::new());
+    let no_log = || FileSummary {
+        warning: Some("it is a table's own bookkeeping, and no log".into()),
+        ..FileSummary::default()
+    };
+    if let Some(kind) = bookkeeping {
+        (&mut *input).take(Bookkeeping::LONGEST_MAGIC).read_to_end(&mut start)?;
+        if kind.has_magic(&start) {
+            return Ok(no_log());
+        }
     }
-    let mut content = Content::open(input, options.block_bytes.clamp(1, 16 << 20), settings)?;
+    let mut input = start.chain(input);
+    let mut content = Content::open(&mut input, options.block_bytes.clamp(1, 16 << 20), settings)?;
     let mut summary = FileSummary { encodings: content.encodings(), ..FileSummary::default() };
 
     if is_open {
@@ -167,11 +176,16 @@ pub fn follow_excerpt(
     }
     let mut asides = Asides::new(earlier_asides.is_some());
     let is_json_lines = content.is_json_lines() || options.is_of_rows;
+    let has_returns =
+        edition.since_fifth() && settings.line_end.is_none() && goes_on_with_returns(&mut content)?;
     let head = read_head(&mut content)?;
+    if bookkeeping.is_some_and(|kind| kind.fills(head)) {
+        return Ok(no_log());
+    }
     let Detected { mut framer, preamble, is_unnamed_table } = if is_json_lines {
         Detected::json_lines()
     } else {
-        Framer::detect(head, &file.key, settings, context.log_format.as_deref())
+        Framer::detect(head, &file.key, settings, context.log_format.as_deref(), has_returns)
     };
     framer.edition = edition;
     let mut above = Vec::new();
@@ -296,6 +310,19 @@ fn skip_zeros(content: &mut Content<'_>, on_text: &mut dyn FnMut(&[u8])) -> Resu
         }
         on_text(&content.bytes()[..zeros]);
         content.advance(zeros);
+    }
+}
+
+/// Reads ahead for as long as that is open.
+fn goes_on_with_returns(content: &mut Content<'_>) -> Result<bool, ReadError> {
+    let mut length = HEAD_BYTES;
+    loop {
+        content.fill(length + 1)?;
+        let seen = &content.bytes()[..content.bytes().len().min(length)];
+        match returns::end_lines(seen, seen.len() == content.bytes().len(), HEAD_BYTES) {
+            None if length < limits::RECORD_BYTES => length *= 2,
+            verdict => return Ok(verdict == Some(true)),
+        }
     }
 }
 

@@ -14,6 +14,7 @@ mod csv;
 mod csv_header;
 mod escapes;
 mod exported;
+mod flattened;
 mod habits;
 mod header;
 mod iis;

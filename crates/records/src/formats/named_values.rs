@@ -50,6 +50,9 @@ pub(crate) fn name_values(raw: &[u8], table: &mut Table) {
             list.add_fields(raw, table);
         }
     }
+    if table.edition.since_fifth() {
+        super::flattened::respell_deep_keys(raw, table);
+    }
 }
 
 impl List {

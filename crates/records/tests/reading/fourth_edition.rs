@@ -111,24 +111,6 @@ fn a_value_is_whole_between_bars_or_tabs_and_in_check_points_brackets() {
 }
 
 #[test]
-fn a_tables_bookkeeping_is_no_log() {
-    let records = |key, file: &[u8]| {
-        let summary = Reading { key, ..Reading::default() }.run(file).unwrap().summary;
-        assert_eq!(summary.warning.is_some(), summary.records == 0);
-        summary.records
-    };
-    assert_eq!(records("WAF/2.0/metadata/5e1f-m0.avro", b"Obj\x01"), 0);
-    assert_eq!(records("metadata/snap-1.avro", b"Obj\x01"), 0);
-    for key in ["t/metadata/00001-5e1f.metadata.json", "_delta_log/0.json", "t/.a.parquet.crc", "t/_SUCCESS"]
-    {
-        assert_eq!(records(key, br#"{"a":1}"#), 0, "{key}");
-    }
-    for key in ["metadata/app.json", "app.metadata.json", "a.crc", "_delta_log"] {
-        assert_eq!(records(key, br#"{"a":1}"#), 1, "{key}");
-    }
-}
-
-#[test]
 fn what_a_writer_has_only_begun_is_no_whole_file() {
     assert!(Reading::default().run(b"PAR1").unwrap_err().to_string().contains("still being written"));
     assert!(Reading { key: "a.json.gz", ..Reading::default() }.run(&[0; 4096]).is_err());
@@ -150,22 +132,10 @@ fn a_cell_ends_with_its_line() {
 }
 
 #[test]
-#[ignore = "known issue: a date in bare prose is taken as sure, in a log whose lines have no other"]
-fn known_issue_date_in_prose_is_no_guess() {
-    assert!(one("ann set the limit to 2020-01-01 00:00:00").time_is_guessed);
-}
-
-#[test]
 #[ignore = "known issue: a batch of OpenTelemetry's is one record"]
 fn known_issue_batch_is_one_record() {
     let batch = r#"{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"timeUnixNano":"1772000000000000000"},{"timeUnixNano":"1772359200000000000"}]}]}]}"#;
     assert_eq!(read(batch).records.len(), 2);
-}
-
-#[test]
-#[ignore = "known issue: an early LF joins the lines of a log that ends them with CR"]
-fn known_issue_early_line_feed_joins_lines() {
-    assert_eq!(read("user=ann\ruser=bob\nuser=eve\r").records.len(), 3);
 }
 
 #[test]
@@ -180,8 +150,155 @@ fn an_id_in_the_first_cell_does_not_beat_a_time_that_the_line_states() {
     }
 }
 
+fn with_layout(layout: &str, file: &str) -> (Timestamp, bool) {
+    let settings = ReadSettings { time_format: Some(layout.into()), ..ReadSettings::default() };
+    dated(&Reading::with(settings).run(file.as_bytes()).unwrap().records[0])
+}
+
 #[test]
-#[ignore = "known issue: a date in prose beats a number of milliseconds in the first cell"]
-fn known_issue_date_in_prose_beats_the_first_cell() {
+fn a_date_in_prose_is_a_guess_that_retention_can_bear() {
+    let recent = time(FILE_TIME).minus(std::time::Duration::from_hours(2)).to_string();
+    for line in [
+        "ann set the limit to DATE",
+        "ann set limit 7 to [DATE] for bob",
+        "purged through DATE by ann",
+        "user7 -> limit (DATE)",
+        "将期限设为 DATE",
+        "a=1 b=2 c=3 moved back to DATE",
+    ] {
+        for far in ["2020-01-01 00:00:00", "2031-01-01 00:00:00"] {
+            assert_redated(&line.replace("DATE", far), FILE_TIME, true);
+        }
+        assert_redated(&line.replace("DATE", &recent), &recent, true);
+        let settled = with_layout("%Y-%m-%d %H:%M:%S", &line.replace("DATE", "2020-01-01 00:00:00"));
+        assert_eq!(settled, (time("2020-01-01T00:00:00Z"), false), "{line}");
+    }
+    let below_an_entry = read(format!("{TEN} hello\nset limit 7 to 2020-01-01 00:00:00"));
+    assert_eq!(dated(&below_an_entry.records[1]), (time(TEN), true));
+}
+
+#[test]
+fn a_date_in_a_header_a_cell_or_a_field_stays_sure() {
+    for line in [
+        "alpha DATE up",
+        "alpha sshd[7]: DATE up",
+        "prod web DATE INFO up",
+        "[my own tag] DATE up",
+        "bob logged in,DATE",
+        "bob logged in | DATE | x",
+        "bob   remote login  DATE",
+        "app - main - DATE - up",
+        "login of bob failed when=\"DATE\"",
+        "login failed time: DATE",
+    ] {
+        let line = line.replace("DATE", "2020-01-01 00:00:00");
+        assert_eq!(dated(&one(&line)), (time("2020-01-01T00:00:00Z"), false), "{line}");
+    }
+}
+
+#[test]
+fn a_first_cell_and_a_date_that_disagree_give_the_later_time() {
+    let fresh = time(FILE_TIME).seconds();
+    assert_redated(&format!("{fresh}123 ann set the expiry to 2020-01-01 00:00:00"), FILE_TIME, false);
     assert_redated("1772359200123 ann set the expiry to 2020-01-01 00:00:00", TEN, false);
+    const NEW_YEAR: &str = "2026-01-01T00:00:00Z";
+    for line in [
+        "1767225600 ann set the expiry to 2020-01-01 00:00:00",
+        "1767225600 ann set the expiry to 2031-01-01 00:00:00",
+        "1767225600|ann|2020-01-01 00:00:00|x",
+        "1759064000 bob logged in at 2026-01-01 00:00:00",
+    ] {
+        assert_redated(line, NEW_YEAR, true);
+    }
+    assert_eq!(dated(&one("1767225600 bob left at 2026-01-01 00:00:00")), (time(NEW_YEAR), false));
+}
+
+#[test]
+fn bookkeeping_is_known_by_its_name_and_what_it_holds() {
+    let records = |key, file: &[u8]| {
+        let summary = Reading { key, read_bytes: 3, ..Reading::default() }.run(file).unwrap().summary;
+        assert_eq!(summary.warning.is_some(), summary.records == 0, "{key}");
+        summary.records
+    };
+    let iceberg = format!(
+        "{{\n \"format-version\" : 2,\n \"last-updated-ms\" : 1,\n \"snapshots\" : [{}{{}}]}}",
+        "{\"a\":1},".repeat(20_000)
+    );
+    let delta = "{\"add\":{\"path\":\"a\"}}\n".repeat(9_000);
+    let wide = format!("{{\"metaData\":{{\"schemaString\":\"{}\"}}}}", "x".repeat(99_000));
+    for (key, own) in [
+        ("WAF/2.0/metadata/5e1f-m0.avro", &b"Obj\x01"[..]),
+        ("metadata/snap-1.avro", b"Obj\x01"),
+        ("metadata/a.stats", b"PFA1"),
+        ("metadata/version-hint.text", b"12\n"),
+        ("metadata/v1.metadata.json", iceberg.as_bytes()),
+        ("metadata/v1.gz.metadata.json", &crate::harness::gzip(iceberg.as_bytes())),
+        ("_delta_log/0.json", delta.as_bytes()),
+        ("_delta_log/1.json", wide.as_bytes()),
+        ("_delta_log/_last_checkpoint", br#"{"version":10,"size":13}"#),
+        ("_delta_log/.0.json.crc", b"crc\0\0\0\x02\0"),
+        ("_spark_metadata/0", b"v1\n{\"path\":\"a\",\"isDir\":false,\"blockReplication\":1}"),
+        (".hoodie/hoodie.properties", b"#Saved\nhoodie.table.name=t\n"),
+        (".hoodie/1.commit", br#"{"partitionToWriteStats":{}}"#),
+        ("t/_committed_7", br#"{"added":["a"],"removed":[]}"#),
+        ("t/_SUCCESS", b""),
+    ] {
+        assert_eq!(records(key, own), 0, "{key}");
+        for log in [r#"{"a":1}"#, r#"{"add":1,"user":"ann"}"#, "ann logged in", r#"{"user":"#] {
+            assert_eq!(records(key, log.as_bytes()), 1, "{key}: {log}");
+        }
+    }
+    assert_eq!(records("_delta_log/0.json", b"{\"add\":{}}\n{\"user\":\"ann\"}"), 2);
+    for key in ["metadata/app.json", "app.metadata.json", "a.crc", "_delta_log"] {
+        assert_eq!(records(key, br#"{"add":{}}"#), 1, "{key}");
+    }
+    assert!(
+        Reading { key: "_delta_log/logs.zip", ..Reading::default() }.run(b"PK\x03\x04\x14\0\0\0").is_err()
+    );
+}
+
+#[test]
+fn an_early_line_feed_joins_no_lines_that_end_in_returns() {
+    assert_eq!(read("user=ann\ruser=bob\nuser=eve\r").records.len(), 3);
+    let lines = |count| "user=eve\r".repeat(count);
+    for (file, count) in [
+        (format!("Started\n{}", lines(5)), 6),
+        (format!("Started\r\n{}", lines(5)), 6),
+        (format!("Started\n{}user=bob\n", lines(20_000)), 20_002),
+        (format!("a\n{}", lines(99)).repeat(200), 20_000),
+    ] {
+        for file in [crate::harness::gzip(file.as_bytes()), file.into_bytes()] {
+            let reading = Reading { block_bytes: 20_000, ..Reading::default() };
+            assert_eq!(reading.run(&file).unwrap().records.len(), count);
+        }
+    }
+}
+
+#[test]
+fn a_clients_returns_split_no_line_however_many_they_are() {
+    for (end, last_end) in [("\n", "\n"), ("\n", ""), ("\r\n", "\r"), ("\n\r", "\n\r"), ("\r\r\n", "\r\r")] {
+        for count in [3, 5_000] {
+            let file = vec!["name=a\rb\rc\rd"; count].join(end) + last_end;
+            assert_eq!(read(file).records.len(), count, "{end:?}");
+        }
+    }
+}
+
+#[test]
+fn the_shortest_deflate_after_text_may_hide_lines_and_noise_does_not() {
+    use std::io::Read;
+
+    use flate2::read::{DeflateEncoder, ZlibEncoder};
+    let text = "2026-03-01 10:00:00 ann logged in\n".repeat(200);
+    let hides = |text: &str, rest: &[u8]| read([text.as_bytes(), rest].concat()).summary.may_hide_lines;
+    for count in 1..60u64 {
+        let lines =
+            String::from_iter((0..count).map(|it| format!("user{} logged in\n", (it + count).pow(3))));
+        let (mut raw, mut zlib) = (Vec::new(), Vec::new());
+        DeflateEncoder::new(lines.as_bytes(), Default::default()).read_to_end(&mut raw).unwrap();
+        ZlibEncoder::new(lines.as_bytes(), Default::default()).read_to_end(&mut zlib).unwrap();
+        assert!(hides(&text, &raw) && hides(text.trim_end(), &raw) && hides(&text, &zlib), "{count}");
+        let noise = (0..40).flat_map(|it| xxhash_rust::xxh3::xxh3_64_with_seed(&[it], count).to_le_bytes());
+        assert!(!hides(&text, &Vec::from_iter(noise)), "{count}");
+    }
 }

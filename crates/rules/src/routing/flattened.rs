@@ -5,18 +5,29 @@
 
 use regex_syntax::ast::{self, AssertionKind, Ast};
 use spoor_query::{Comparison, Edge, Part, Pattern, Test};
+use spoor_records::FieldPath;
 
-/// Each doubles the spellings. EC2's `ipPermissions.items.ipRanges.items.cidrIp` has its last list fourth.
-const LIST_DEPTH_MAX: usize = 5;
+use super::number_regex;
 
 /// The keys that the path has if it leads through any lists.
 pub fn through_lists(path: &str) -> impl Iterator<Item = String> {
     let names = Vec::from_iter(path.split('.'));
-    (1..1u32 << names.len().min(LIST_DEPTH_MAX)).map(move |lists| {
+    (1..1u32 << names.len().min(FieldPath::LISTS_TRIED)).map(move |lists| {
         let spelt =
             |(name, at)| format!("{name}{}", if lists.unbounded_shr(at) & 1 == 1 { "[]" } else { "" });
         Vec::from_iter(names.iter().zip(0..).map(spelt)).join(".")
     })
+}
+
+/// The fields that stand for a whole path in `unmapped`, if it has lists further in than [`through_lists`] tries.
+pub fn through_deep_lists(path: &str) -> impl Iterator<Item = String> {
+    let is_deep = path.matches('.').count() > FieldPath::LISTS_TRIED;
+    let plain = path
+        .match_indices('.')
+        .nth(1)
+        .filter(|_| is_deep)
+        .map(|(at, _)| format!("{}[]{}", &path[..at], &path[at..]));
+    plain.into_iter().flat_map(|it| [format!("{it}[]"), it])
 }
 
 /// What values that are joined by commas must pass one of, for one of them to pass the test.
@@ -24,6 +35,12 @@ pub fn of_any_item(test: &Test) -> Vec<Test> {
     let pattern = match test {
         Test::Pattern(pattern) => pattern.clone(),
         Test::Compare(Comparison::Equal, number) => Pattern::whole(&number.to_string()),
+        &Test::Compare(comparison, number) => {
+            return [test.clone()]
+                .into_iter()
+                .chain(number_regex::of_item(comparison, number).map(Test::Regex))
+                .collect();
+        }
         &Test::Network { network, .. } => return vec![Test::Network { network, whole: false }],
         Test::Regex(regex) => return vec![Test::Regex(anchored_at_commas(regex))],
         _ => return vec![test.clone()],

@@ -10,6 +10,7 @@ mod endpoints;
 mod flattened;
 mod mapping;
 mod names;
+mod number_regex;
 mod ocsf;
 mod paths;
 mod router;

@@ -110,7 +110,9 @@ fn followed_by(marked: &'static str, rest: &str) -> Vec<(String, Reach)> {
         return vec![(format!("{name}{rest}"), reach)];
     }
     let in_lists = flattened::through_lists(rest).map(|rest| (format!("{name}{rest}"), Reach::Items));
-    [(format!("{name}{rest}"), Reach::Whole)].into_iter().chain(in_lists).collect()
+    let whole = format!("{name}{rest}");
+    let in_deep_lists = flattened::through_deep_lists(&whole).map(|it| (it, Reach::Items));
+    [(whole.clone(), Reach::Whole)].into_iter().chain(in_lists).chain(in_deep_lists).collect()
 }
 
 #[derive(Clone, PartialEq)]

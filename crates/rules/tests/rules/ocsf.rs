@@ -228,12 +228,50 @@ fn requests_lookups_and_kubernetes_events_meet_the_rules_of_their_kind() {
 }
 
 #[test]
-#[ignore = "known issue: `gt` and `lt` see the text into which Security Lake has joined a list"]
-fn known_issue_joined_list_meets_no_comparison() {
-    let set = rule_set(&rule("product: aws", "requestParameters.rules.port|gt: 100", "it"));
-    for file in
-        in_each_form(&[event(r#""requestParameters":{"rules":[{"port":1},{"port":2},{"port":443}]}"#)])
-    {
-        assert_eq!(matches(&set, &source("s"), &file).len(), 1);
+fn a_comparison_meets_each_item_of_a_joined_list_as_in_the_original() {
+    const NUMBERS: [f64; 14] =
+        [-101.0, -100.0, -0.5, 0.0, 0.05, 0.5, 0.55, 9.0, 99.0, 100.0, 100.01, 101.0, 190.0, 1000.0];
+    for modifier in ["gt", "gte", "lt", "lte"] {
+        for bound in NUMBERS {
+            let set = rule_set(&rule(
+                "product: aws",
+                &format!("requestParameters.rules.port|{modifier}: {bound}"),
+                "it",
+            ));
+            let other = if modifier.starts_with('g') { -5000 } else { 5000 };
+            for port in NUMBERS {
+                let holds =
+                    if port == bound { modifier.ends_with('e') } else { (port > bound) == (other < 0) };
+                let rules = json!({"rules": [{"port": other}, {"port": port}, {"port": other}]});
+                for file in in_each_form(&[event(&format!(r#""requestParameters":{rules}"#))]) {
+                    assert_eq!(
+                        matches(&set, &source("s"), &file).len(),
+                        usize::from(holds),
+                        "{port} {modifier} {bound}"
+                    );
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn lists_are_followed_to_any_depth() {
+    let names = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"];
+    for (depth, test) in [(5, ": x"), (6, ": x"), (7, "|gt: 4"), (12, "|startswith: x")] {
+        let path = names[..depth].join(".");
+        let set = rule_set(&rule("product: aws", &format!("requestParameters.{path}{test}"), "it"));
+        for lists in (0..1 << depth).step_by(if depth > 7 { 37 } else { 1 }) {
+            for (value, count) in [(if depth == 7 { "5" } else { "x" }, 1), ("3", 0)] {
+                let nested = (0..depth).rev().fold([json!("1"), json!(value)], |[other, it], at| {
+                    let both =
+                        if lists >> at & 1 == 1 { [json!([other]), json!([other, it])] } else { [other, it] };
+                    both.map(|it| json!({names[at]: it}))
+                });
+                for file in in_each_form(&[event(&format!(r#""requestParameters":{}"#, nested[1]))]) {
+                    assert_eq!(matches(&set, &source("s"), &file).len(), count, "{}", nested[1]);
+                }
+            }
+        }
     }
 }
