@@ -177,7 +177,7 @@ impl Test {
     pub fn of_network(text: &str, whole: bool) -> Option<Self> {
         let network = Network::parse(text)?;
         // Lists of reserved networks have `::ffff:0:0/96`. They mean that spelling, and not all of IPv4.
-        if text.contains(':') && Some(network) == Network::parse("0.0.0.0/0") {
+        if network.is_all_mapped(text) {
             return Some(Self::Regex(Network::regex_of_mapped(whole)));
         }
         Some(Self::Network { network, whole })

@@ -71,6 +71,8 @@ pub(super) struct Builder {
     pub has_unmistakable: bool,
     /// Whether the text being read only stands beside the list's entries.
     pub is_beside: bool,
+    /// How often text has become an entry, been refused or named, or proved to hold no value.
+    pub outcomes: usize,
 }
 
 impl Builder {
@@ -81,9 +83,9 @@ impl Builder {
         Ok(Self { columns: Columns::new(chosen_columns), column: REMARKS.into(), line: 1, ..Self::default() })
     }
 
-    /// Choosing columns leaves out the remarks too.
     pub fn note_unsearched_in(&mut self, column: &str, text: &str) {
-        if column != REMARKS || !self.columns.are_chosen() {
+        if column != REMARKS || !self.columns.leave_out_remarks() {
+            self.outcomes += 1;
             self.columns.note_unsearched(column, self.line, text);
         }
     }
@@ -182,6 +184,7 @@ impl Builder {
                 self.note_unsearched(&it.text)
             }
             Ok(indicator) => {
+                self.outcomes += 1;
                 self.has_unmistakable |= indicator.target.kind() != "text";
                 variants(&indicator).into_iter().for_each(|(text, kind)| self.doubt(&text, kind));
                 let is_url = indicator.target.kind() == "url";
@@ -193,7 +196,10 @@ impl Builder {
                     self.add(Ok(plain))?;
                 }
             }
-            Err((text, reason)) => self.list.rejected.push(Rejected::new(self.line, text, reason)),
+            Err((text, reason)) => {
+                self.outcomes += 1;
+                self.list.rejected.push(Rejected::new(self.line, text, reason));
+            }
         }
         let longest = self.list.indicators.len().max(self.list.rejected.len());
         if longest > MAX_INDICATORS { Err(ListError::TooLong) } else { Ok(()) }

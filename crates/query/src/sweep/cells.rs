@@ -37,6 +37,7 @@ impl Builder {
             Err(_) if holds_any(line) => Vec::new(),
             Err(reason) => return self.reject(line, reason),
         };
+        self.outcomes += usize::from(remarks::is_only_layout(content));
         self.account_for(content, &entries);
         self.add_among(line, entries)?;
         self.add_abbreviated_addresses(line, separator.is_some_and(|it| it != '\t'))
@@ -79,6 +80,7 @@ impl Builder {
         let is_blank = cell.trim_matches(['-', ':']).is_empty()
             || cell.len() < 8 && is_among(BLANKS, &cell.to_ascii_lowercase());
         if is_label || is_blank {
+            self.outcomes += 1;
             return Ok(());
         }
         column.clone_into(&mut self.column);

@@ -39,6 +39,16 @@ impl Columns {
         self.chosen.iter().any(|(name, _)| name.parse::<usize>().is_ok())
     }
 
+    pub fn are_titled(&self) -> bool {
+        self.chosen.iter().any(|(name, _)| name.parse::<usize>().is_err())
+    }
+
+    /// The entries of free text are its first column. Any other that is chosen may be among the remarks.
+    pub fn leave_out_remarks(&self) -> bool {
+        let numbers = self.chosen.iter().filter_map(|(name, _)| name.parse::<usize>().ok());
+        numbers.max() == Some(1)
+    }
+
     pub fn is_chosen(&self, path: &str) -> bool {
         self.chosen.iter().any(|(name, _)| is_named(path, name))
     }

@@ -21,12 +21,19 @@ pub(super) fn is_among(words: &str, word: &str) -> bool {
 pub(super) fn host(text: &str) -> Option<Target> {
     let text = without_service(text);
     let bare = split_port(text).0;
-    let network = Network::parse(text)
-        .or_else(|| Network::parse(bare.trim_matches(['[', ']'])))
+    let network = listed_network(text)
+        .or_else(|| listed_network(bare.trim_matches(['[', ']'])))
         .or_else(|| network_with_stars(text))
         .or_else(|| network_with_mask(text));
     let name = || domain_name(written_name(text));
     network.map(Target::Network).or_else(|| name().filter(|name| is_host_name(name)).map(Target::Domain))
+}
+
+/// Lists of reserved networks have `::ffff:0:0/96`. They mean that spelling, but its numbers are all of IPv4. So the
+/// next wider network, which is one of IPv6, stands for it. Its other half is reserved too, and has no use.
+fn listed_network(text: &str) -> Option<Network> {
+    let network = Network::parse(text)?;
+    Some(if network.is_all_mapped(text) { Network::new(network.first(), network.prefix() - 1) } else { network })
 }
 
 /// The name in its own letters. Block lists write `||evil.com^`, and reports `@evil.com` for any sender.

@@ -130,6 +130,8 @@ impl Feed<'_> {
         for above in (1..self.path.len()).map(|keys| self.path[..keys].join(".")) {
             is_chosen |= columns.is_chosen(&above) && columns.take(&above);
         }
+        // Keys say for sure that a value is in no column that is chosen by its title.
+        self.builder.outcomes += usize::from(!is_chosen && columns.are_titled());
         is_chosen.then_some(Role::Listed)
     }
 
@@ -149,7 +151,9 @@ impl Feed<'_> {
     fn add_bare(&mut self, text: &str) {
         if self.builder.columns.are_chosen() {
             self.add(Role::Other, text);
-        } else if !text.is_empty() {
+        } else if text.is_empty() {
+            self.builder.outcomes += 1;
+        } else {
             self.builder.note_unsearched_in(self.path.last().map_or(REMARKS, |key| key), text);
         }
     }
@@ -268,6 +272,7 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
     }
 
     fn visit_unit<E>(self) -> Result<Self::Value, E> {
+        self.feed.builder.outcomes += 1;
         Ok(None)
     }
 

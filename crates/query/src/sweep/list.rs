@@ -1,6 +1,8 @@
 //! Reads a list of indicators, each part by its kind: [JSON](super::json), a [table](super::table), a
 //! comment, or a line of [free text](super::remarks).
 
+use super::account::{Account, Part};
+use super::doubts::DoubtKind;
 use super::builder::{Added, Builder, IndicatorList, ListError, MAX_LINES, MAX_LIST_BYTES};
 use super::columns::REMARKS;
 use super::encoding::{list_text, plain_lines};
@@ -8,10 +10,10 @@ use super::entry::{has_shape, is_verbatim, refang};
 use super::hosts::host;
 use super::json::{self, Documents};
 use super::ranges::across_lines;
-use super::remarks::{common_separator, has_even_rows, tidy, with_masks_joined};
+use super::remarks::{common_separator, content, is_only_layout, has_even_rows, tidy, with_masks_joined};
 use super::shorthand::are_all_neighbours;
 use super::spot::holds_any;
-use super::table::{Readers, Table, is_comment};
+use super::table::{Readers, Standing, Table, is_comment};
 
 impl IndicatorList {
     /// Reads pasted text, tables, a hosts file or a JSON feed, in UTF-8 or UTF-16.
@@ -32,7 +34,9 @@ impl IndicatorList {
         let mut reader = Reader::new(&text, Builder::new(columns)?);
         let (mut rest, mut lines_read) = (&*text, 0);
         while !rest.is_empty() {
-            let (part, after) = rest.split_at(reader.read_part(rest)?);
+            let (kind, length) = reader.read_part(rest)?;
+            let (part, after) = rest.split_at(length);
+            reader.end_part(kind, part);
             reader.builder.line += part.matches('\n').count();
             rest = after;
             // Repeats do not count against the limit on indicators. The last line end was added above.
@@ -59,6 +63,7 @@ impl IndicatorList {
 
 struct Reader<'a> {
     builder: Builder,
+    account: Account,
     documents: Documents,
     readers: Readers,
     /// Of the last header.
@@ -67,8 +72,8 @@ struct Reader<'a> {
     separator: Option<char>,
     /// Empty at the start, and after an empty line or a comment.
     previous: &'a str,
-    /// A heading such as `Domains` has come since the table's header.
-    is_under_heading: bool,
+    /// Of the table's next row, at best. None before its first.
+    standing: Option<Standing>,
     /// The lines since the last gap began with one that is no row of the table.
     is_past_rows: bool,
 }
@@ -77,6 +82,7 @@ impl<'a> Reader<'a> {
     fn new(text: &'a str, mut builder: Builder) -> Self {
         let lines =
             text.lines().map(str::trim).filter(|it| !it.is_empty() && !is_comment(it)).take(MAX_LINES);
+        let account = Account::new(lines.clone());
         let separator = common_separator(lines.clone());
         builder.numbers_are_cells = separator.is_some_and(|separator| {
             let rows = lines.filter(|it| it.contains(separator));
@@ -84,29 +90,40 @@ impl<'a> Reader<'a> {
         });
         Self {
             builder,
+            account,
             documents: Documents::within(text),
             readers: Readers::new(),
             table: None,
             separator,
             previous: "",
-            is_under_heading: false,
+            standing: None,
             is_past_rows: false,
         }
     }
 
+    fn end_part(&mut self, kind: Part, text: &str) {
+        self.account.settle(kind, text, &mut self.builder);
+        self.standing = self.standing.max(match kind {
+            Part::TitledRow | Part::UntitledRow => Some(Standing::Sure),
+            Part::Layout => self.standing.and(Some(Standing::Likely)),
+            Part::FreeText if text.contains(char::is_alphabetic) && is_only_layout(content(text.trim())) => Some(Standing::Stray),
+            Part::FreeText | Part::Document => Some(Standing::Likely),
+        });
+    }
+
     /// Reads the document, row or line that starts the text, and gives its length.
-    fn read_part(&mut self, text: &'a str) -> Result<usize, ListError> {
+    fn read_part(&mut self, text: &'a str) -> Result<(Part, usize), ListError> {
         let (whole_line, after) = text.split_once('\n').unwrap_or((text, ""));
         if !self.table.as_ref().is_some_and(|table| table.has_bracketed_first_cell(whole_line))
             && let Some(length) = self.documents.read(text, &mut self.builder)?
         {
-            return Ok(length);
+            return Ok((Part::Document, length));
         }
         let (line, length) = (whole_line.trim(), text.len() - after.len());
         if is_wrapping(line) {
             self.previous = "";
             self.builder.has_unmistakable &= !line.is_empty();
-            return Ok(length);
+            return Ok((Part::Layout, length));
         }
         let previous = std::mem::replace(&mut self.previous, if is_comment(line) { "" } else { line });
         // Among rows, `hostname,web7` is another row.
@@ -122,9 +139,9 @@ impl<'a> Reader<'a> {
             if open.is_none() || table.width() > 1 || columns.is_chosen(line.trim_matches(['#', ' ', '"'])) {
                 self.begin_table(table);
             } else {
-                self.is_under_heading = true;
+                self.standing = Some(Standing::Stray);
             }
-            return Ok(length);
+            return Ok((Part::Layout, length));
         }
         if is_comment(line) {
             if let Some(table) = &self.table {
@@ -134,22 +151,26 @@ impl<'a> Reader<'a> {
                     && !line.starts_with("# ")
                 {
                     self.previous = line;
-                    return table.add_row(&row, false, &mut self.builder).map(|()| row.text.len());
+                    table.add_row(&row, self.standing.unwrap_or(Standing::Sure), &mut self.builder)?;
+return Ok((kind_of_row(table), row.text.len()));
                 }
                 table.add_comment(whole_line, &mut self.builder);
             }
             self.builder.add_citations(line.trim_start_matches(['#', ';', '/']));
-            return Ok(length);
+            return Ok((Part::Layout, length));
         }
         let next = after.trim_start().lines().next().unwrap_or_default();
         if self.builder.is_empty() && self.table.is_none() && self.is_title_of_table(line, next) {
-            self.builder.note_unsearched_in(REMARKS, line);
-            return Ok(length);
+            match self.builder.columns.are_chosen() {
+                true => self.builder.doubt(line.trim_end_matches([',', ';']), DoubtKind::Cited),
+                false => self.builder.note_unsearched_in(REMARKS, line),
+            }
+            return Ok((Part::Layout, length));
         }
         let columns = &self.builder.columns;
         if self.table.is_none()
             && (columns.are_chosen() && self.separator.is_some() && line.contains([',', ';', '\t'])
-                || columns.are_numbered() && line.contains('|') && (next.contains('|') || next.is_empty()))
+                || columns.are_numbered() && line.contains('|'))
         {
             self.table = self.readers.untitled(whole_line);
         }
@@ -164,19 +185,25 @@ impl<'a> Reader<'a> {
                 self.is_past_rows = !fits;
             }
             if let Some(row) = row.filter(|_| fits || self.builder.columns.are_chosen()) {
-                let is_stray = !fits || self.is_past_rows || self.is_under_heading;
-                return table.add_row(&row, is_stray, &mut self.builder).map(|()| row.text.len());
+                let own = match () {
+                    _ if !fits || self.is_past_rows => Standing::Stray,
+                    _ if row.cells.len() < table.width() => Standing::Likely,
+                    _ => Standing::Sure,
+                };
+                table.add_row(&row, self.standing.map_or(own, |it| it.max(own)), &mut self.builder)?;
+                return Ok((kind_of_row(table), row.text.len()));
             }
         }
-        if !json::read_fragment(line, &mut self.builder)? {
-            self.add_free_text(previous, line, next.trim())?;
+        if json::read_fragment(line, &mut self.builder)? {
+            return Ok((Part::Document, length));
         }
-        Ok(length)
+        self.add_free_text(previous, line, next.trim())?;
+        Ok((Part::FreeText, length))
     }
 
     fn begin_table(&mut self, table: Table) {
         table.add_header(&mut self.builder);
-        (self.is_under_heading, self.is_past_rows) = (false, false);
+        (self.standing, self.is_past_rows) = (None, false);
         // Under one title, commas part nothing.
         self.separator = self.separator.filter(|_| table.width() > 1);
         self.table = Some(table).filter(|table| table.width() > 1);
@@ -209,6 +236,10 @@ impl<'a> Reader<'a> {
         }
         builder.add_line(line, self.separator)
     }
+}
+
+fn kind_of_row(table: &Table) -> Part {
+    if table.width() == 0 { Part::UntitledRow } else { Part::TitledRow }
 }
 
 /// An empty line, the fence of a Markdown block, or a sheet's `sep=;`.

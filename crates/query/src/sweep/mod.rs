@@ -1,5 +1,6 @@
 //! Indicators for sweeps: reading a list of them, and finding them all in one pass.
 
+mod account;
 mod anchors;
 mod builder;
 mod cells;

@@ -117,6 +117,12 @@ pub(super) fn content(line: &str) -> &str {
     }
 }
 
+/// Whether a line's [`content`] is nothing, or a heading such as `Domains`.
+pub(super) fn is_only_layout(content: &str) -> bool {
+    let whole = unwrapped(content.trim());
+    whole.is_empty() || is_heading(whole)
+}
+
 /// The entries of a line's [`content`], or why it is not searched for.
 pub(super) fn entries(line: &str, separator: Option<char>) -> Result<Vec<&str>, &'static str> {
     static REMARK: LazyLock<Regex> = LazyLock::new(|| {
@@ -130,7 +136,7 @@ pub(super) fn entries(line: &str, separator: Option<char>) -> Result<Vec<&str>, 
     }
     let line = line.split(" ;").next().unwrap_or(line);
     let whole = unwrapped(line.trim());
-    if whole.is_empty() || is_heading(whole) {
+    if is_only_layout(line) {
         return Ok(Vec::new());
     }
     let value = labelled(whole).map_or(whole, |(_, value)| value);

@@ -6,14 +6,14 @@ use foldhash::HashSet;
 use super::builder::{Added, Builder};
 use super::columns::Columns;
 use super::doubts::DoubtKind;
-use super::entry::has_shape;
+use super::entry::{has_shape, kind_named};
 use super::hosts::is_file_name;
 use super::ranges::{End, Ends};
-use super::remarks::QUOTES;
+use super::remarks::{QUOTES, content};
 use super::titles::{Role, heads_kinds, is_field_name, is_known};
 
 /// In a tie the later wins.
-const DELIMITERS: [u8; 4] = *b"|\t;,";
+pub(super) const DELIMITERS: [u8; 4] = *b"|\t;,";
 const MOST_RIVALS: usize = 4;
 const MOST_BYTES_OF_A_HEADER: usize = 16 << 10;
 
@@ -37,6 +37,17 @@ pub(super) struct Row<'a> {
     pub text: &'a str,
     /// Each cell that opens with a quote closes with it, and doubles those between.
     has_sound_quotes: bool,
+}
+
+/// How sure it is that a line is a row of the table above it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Standing {
+    /// It is in the unbroken run of rows that the table starts with. Only then are cells left out unseen.
+    Sure,
+    /// It may as well start something else.
+    Likely,
+    /// No cell is left out.
+    Stray,
 }
 
 #[derive(Clone)]
@@ -141,6 +152,11 @@ fn is_value(cell: &str) -> bool {
     has_shape(cell) || is_file_name(cell)
 }
 
+/// Of the first cell, if the others are its remark.
+fn may_be_text_entry(cells: &[String]) -> bool {
+    cells[0].parse::<u16>().is_err() && kind_named(&cells[0]).is_none() && !cells.iter().any(|it| has_shape(it))
+}
+
 fn is_soundly_quoted(cell: &str) -> bool {
     let is_closed =
         |rest: &str| rest.strip_suffix('"').is_some_and(|it| !it.replace("\"\"", "").contains('"'));
@@ -148,7 +164,7 @@ fn is_soundly_quoted(cell: &str) -> bool {
 }
 
 /// A sheet keeps the zeros of a number by writing `="0123"`.
-fn bare_cell(cell: &str) -> String {
+pub(super) fn bare_cell(cell: &str) -> String {
     let cell = cell.trim();
     cell.strip_prefix("=\"").unwrap_or(cell).trim_matches(QUOTES).trim().to_owned()
 }
@@ -165,7 +181,7 @@ impl Title {
 
 impl Table {
     fn untitled(delimiter: usize, first_row: &[String]) -> Self {
-        let has_frame = DELIMITERS[delimiter] == b'|' && first_row.first().is_some_and(String::is_empty);
+        let has_frame = DELIMITERS[delimiter] == b'|' && matches!(first_row, [first, .., last] if first.is_empty() && last.is_empty());
         Self { delimiter, titles: Vec::new(), has_frame, rivals: Vec::new() }
     }
 
@@ -271,8 +287,7 @@ impl Table {
         if self.titles.is_empty() { 0 } else { width.saturating_sub(self.width()) }
     }
 
-    /// No cell is left out of a row that `is_stray`, for it may be no row of this table.
-    pub fn add_row(&self, Row { cells, text, .. }: &Row<'_>, is_stray: bool, builder: &mut Builder) -> Added {
+    pub fn add_row(&self, Row { cells, text, .. }: &Row<'_>, standing: Standing, builder: &mut Builder) -> Added {
         let (mut ends, mut taken) = (Ends::default(), Vec::new());
         let (surplus, mut reach) = (self.surplus(cells.len()), 0);
         // Only a row that gives a chosen cell may have others left out.
@@ -286,11 +301,15 @@ impl Table {
                 // Nothing can have moved an indicator that comes first.
                 reach = if at == 0 && has_shape(cell) { 0 } else { at + surplus + 1 };
                 Role::Listed
-            } else if at < reach || is_stray {
+            } else if at < reach || standing == Standing::Stray {
                 Role::Other
             } else {
-                if surplus > 0 {
+                if surplus > 0 || standing == Standing::Likely {
                     builder.add_citations(cell);
+                }
+                // Free text has its entry first.
+                if at == 0 && standing == Standing::Likely && may_be_text_entry(cells) {
+                    builder.doubt(content(cell), DoubtKind::Wrapped);
                 }
                 continue;
             };

@@ -42,6 +42,11 @@ impl Network {
         Some(Self::new(parse_address(address.as_bytes())?, prefix))
     }
 
+    /// Whether it is `::ffff:0:0/96`, which only its spelling tells from `0.0.0.0/0`.
+    pub(crate) fn is_all_mapped(self, spelling: &str) -> bool {
+        self.is_ipv4() && self.prefix == IPV4_PREFIX && spelling.contains(':')
+    }
+
     /// For every IPv6 spelling of an IPv4 address, as a whole value or within one.
     pub(crate) fn regex_of_mapped(whole: bool) -> String {
         let (zero, group, octet) = ("0{1,4}", "[0-9a-f]{1,4}", "(?:25[0-5]|2[0-4][0-9]|1?[0-9]{1,2})");

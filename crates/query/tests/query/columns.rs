@@ -213,3 +213,56 @@ fn a_column_between_bars_can_be_chosen_by_number() {
         assert!(entries(&read(list, &["1"]).unwrap()).contains(&KEY), "{list}");
     }
 }
+
+#[test]
+fn what_follows_a_row_or_a_table_costs_no_entry() {
+    for (list, column) in [
+        ("KEY|7\n# c\nabcd|8", "1"),
+        ("KEY|7\nHosts\nabcd|8", "1"),
+        ("id,indicator\n1,10.1.2.3\nDomains\nKEY.example, c2 server", "indicator"),
+    ] {
+        assert!(entries(&read(list, &[column]).unwrap()).iter().any(|it| it.trim_end_matches(".example") == KEY), "{list}");
+    }
+}
+
+#[test]
+fn a_listed_network_of_mapped_addresses_is_not_all_of_ipv4() {
+    for list in ["::ffff:0:0/96", "network,note\n::ffff:0.0.0.0/96,mapped", "[\"0:0:0:0:0:ffff::/96\"]"] {
+        let list = read(list, &[]).unwrap();
+        assert!(crate::published::finds(&list, "from ::ffff:10.1.2.3"));
+        assert!(!crate::published::finds(&list, "from 10.1.2.3"));
+    }
+}
+
+/// Each row has a value of its own. It must be searched for, unless the list is refused or something is named.
+#[test]
+fn every_row_is_searched_for_or_named_whatever_stands_between_the_rows() {
+    let between = ["", "", "", "", "\n", "# c\n", "Domains\n", "Seen last week\n", "## Users\n", "---\n", "Hosts:\n", "; a|b\n", "{}\n"];
+    let others = ["7", "", "x y", "a,b", "a;b;c", "a|b", "10.9.9.9", "host", "#1", "value", "[1]", "n/a"];
+    let (mut clean, mut lost) = (0, Vec::new());
+    for seed in 0..20_000 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (mark, width) = (pick(random, &[",", ";", "\t", "|", " | ", ", "]), random.random_range(2..4));
+        let (chosen, has_header) = (random.random_range(0..width), random.random_bool(0.3));
+        let mut titles = ["case", "note", "owner"][..width].to_vec();
+        titles[chosen] = "indicator";
+        let mut list = if has_header { titles.join(mark) + "\n" } else { String::new() };
+        let values = &["svc_backup", "abcd", "evil.example", "Mallory"][..random.random_range(1..5)];
+        for value in values {
+            let mut other = || Some(pick(random, &others)).filter(|it| !it.contains(mark.trim_matches(' ')));
+            let row = Vec::from_iter((0..width).map(|at| if at == chosen { value } else { other().unwrap_or("8") }));
+            list += &format!("{}\n{}", row.join(mark), pick(random, &between));
+        }
+        let column = if has_header && random.random_bool(0.5) { "indicator".into() } else { (chosen + 1).to_string() };
+        let Ok(read) = read(&list, &[&column]) else { continue };
+        if read.unsearched.is_none() && read.rejected.is_empty() {
+            clean += 1;
+            let searched = Vec::from_iter(read.indicators.iter().chain(&read.doubtful).map(|it| &it.target));
+            if !values.iter().all(|it| searched.contains(&&spoor_query::Indicator::parse(it).unwrap().target)) {
+                lost.push(format!("seed {seed}: column {column} of {list:?} gives {:?}", entries(&read)));
+            }
+        }
+    }
+    assert!(lost.is_empty(), "{} lists, such as\n{}", lost.len(), lost[..lost.len().min(20)].join("\n"));
+    assert!(clean > 10_000, "{clean}");
+}

@@ -10,7 +10,7 @@ fn read(list: &str) -> IndicatorList {
     IndicatorList::read(list.replace("HASH", HASH).as_bytes()).unwrap()
 }
 
-fn finds(list: &IndicatorList, line: &str) -> bool {
+pub fn finds(list: &IndicatorList, line: &str) -> bool {
     let (sweep, mut found) = (IndicatorMatcher::new(&list.indicators), false);
     for_each_record(line.as_bytes(), |record| {
         found |= !sweep.find(record, &mut SweepBuffers::default()).is_empty()
