@@ -196,6 +196,14 @@ impl Alerts {
         }
     }
 
+    /// The object that the ledger names for the file that raised it.
+    pub async fn batch_of(&self, alert: &ListedAlert) -> Result<Option<spoor_model::ObjectId>> {
+        let position = listing::parse_mark(&alert.cursor, 0)?.0.batch;
+        let mut batches = self.backend.catalog.ledger().alert_batches(position.saturating_sub(1));
+        let batch = futures::TryStreamExt::try_next(&mut batches).await?;
+        Ok(batch.filter(|it| it.position == position).map(|it| it.meta.object))
+    }
+
     /// As this node last heard it, so it works while the catalog has no leader.
     pub async fn status(&self) -> Result<AlertsStatus> {
         let ledger = self.backend.catalog.ledger();

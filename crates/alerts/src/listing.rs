@@ -144,7 +144,7 @@ impl Section {
 type Mark = (Place, usize);
 
 /// Reads `BATCH.SECTION.ENTRY`, or `BATCH.SECTION` for the entry `otherwise`.
-fn parse_mark(text: &str, otherwise: usize) -> Result<Mark> {
+pub(crate) fn parse_mark(text: &str, otherwise: usize) -> Result<Mark> {
     let parse = || match text.split('.').collect::<Vec<_>>()[..] {
         [batch, section, ref entry @ ..] if entry.len() < 2 => Some((
             Place { batch: batch.parse().ok()?, section: section.parse().ok()? },

@@ -94,6 +94,10 @@ impl Client {
         self.call(Method::DELETE, path)
     }
 
+    pub async fn needs_token(&self) -> Result<bool> {
+        Ok(self.get(&["whoami"]).0.send().await?.status() == reqwest::StatusCode::UNAUTHORIZED)
+    }
+
     fn call(&self, method: Method, path: &[&str]) -> Call {
         let mut url = self.server.clone();
         url.path_segments_mut()

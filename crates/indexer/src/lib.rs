@@ -50,7 +50,7 @@ mod transitions;
 mod version_retry;
 
 pub use config::{Config, OpenSource, Publish};
-pub use discovery::baseline_is_corrupt;
+pub use discovery::{baseline_is_corrupt, is_hidden_log};
 pub use error::Error;
 pub use expiry::Expiry;
 pub use former_index::exclude_former_index;

@@ -16,8 +16,8 @@ mod sweep;
 pub mod text;
 
 pub use aggregate::{
-    Choice, MEMORY_LIMIT, Origin, Partial, Readings, TooLarge, exact_field, project, project_exactly,
-    project_field,
+    Choice, MEMORY_LIMIT, Origin, Partial, Readings, TooLarge, Unsettled, exact_field, project,
+    project_exactly, project_field,
 };
 pub use expr::{Comparison, Expr, Leaf, Relation, Test, TimeUnit, UrlPart};
 pub use matcher::{Interner, InvalidRegex, Matcher, SharedLists};

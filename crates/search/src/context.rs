@@ -12,6 +12,7 @@ use spoor_model::{FIRST_ASIDE, FileId, TimeRange};
 use tokio::time::Instant;
 
 use crate::coordinator::{Question, source_named};
+use crate::position::version_name;
 use crate::{ContextRequest, Event, Events, Line, Reservation, SearchError, Searcher, Status};
 
 const MOST_LINES: u64 = 1_000;
@@ -157,24 +158,36 @@ impl Searcher {
     ) -> Result<Option<(Place, Found)>, SearchError> {
         let ledger = self.local.catalog.confirmed_ledger().await?;
         let source = source_named(ledger.snapshot(), &request.source)?.source.id;
-        let current = match ledger.file(source, file).await? {
+        let present = ledger.file(source, file).await?;
+        let current = match present.clone() {
             Some(entry) => self.around_in(request, &ledger, entry, started).await?,
             None => None,
         };
-        if request.time.is_none() && request.raw.is_none() && request.gone != Some(true) {
+        if request.time.is_none()
+            && request.raw.is_none()
+            && request.gone != Some(true)
+            && request.version.is_none()
+            && request.alerted_in.is_none()
+        {
             return Ok(current);
         }
         let (mut fitting, otherwise) = match current {
             Some(around) if !around.1.is_another => (vec![around], None),
             other => (Vec::new(), other),
         };
-        for entry in ledger.displaced(source, file).await? {
+        let displaced = ledger.displaced(source, file).await?;
+        let meant = request.version_among(displaced.iter().chain(&present));
+        for entry in displaced {
             if request.time.is_some_and(|time| !entry.time().contains(time)) {
                 continue;
             }
             let around = self.around_in(request, &ledger, entry, started).await?;
             // A version that was read in place has no lines left here, but may have under a rotated name.
             fitting.extend(around.filter(|(_, found)| !found.is_another && !found.sizes.is_empty()));
+            if fitting.iter().any(|(place, _)| Some(place.file) == meant) {
+                fitting.retain(|(place, _)| Some(place.file) == meant);
+                break;
+            }
             // The mark only breaks a tie, since a line may have gone, or come back, since it was shown.
             let is_as_marked = |(_, found): &(Place, Found)| request.gone == Some(found.is_gone);
             if fitting.iter().any(is_as_marked) {
@@ -190,7 +203,7 @@ impl Searcher {
                      (`time`, `raw` and `gone` in the API)"
                 )));
             }
-            // No answer shows any difference between these lines, so no request could name one.
+            // The request names no version, or one that has been indexed again since.
             if let Some(Event::Summary(summary)) = &mut first.last {
                 summary.warnings.push(format!("These are the lines of one version, but {several}."));
             }
@@ -387,6 +400,18 @@ fn is_rotation_of(name: &str, other: &str) -> bool {
 }
 
 impl ContextRequest {
+    /// A version has the batches of those before it too, so the earliest that has the alert's is the one that raised it.
+    fn version_among<'a>(&self, entries: impl Iterator<Item = &'a FileEntry>) -> Option<FileId> {
+        let is_named = |entry: &&FileEntry| {
+            self.version.as_ref().is_some_and(|it| *it == version_name(entry.file.id))
+                || self.alerted_in.is_some_and(|batch| entry.alerts.contains(&batch))
+        };
+        entries
+            .filter(is_named)
+            .min_by_key(|it| (it.alerts.len(), it.file.version.modified))
+            .map(|it| it.file.id)
+    }
+
     /// Whether it stands in the place of the line that was asked for.
     fn is_another(&self, line: &Line) -> bool {
         line.record == self.record && !self.describes(line)

@@ -11,7 +11,7 @@ use spoor_model::{BlockInfo, FileRef, SegmentId, Timestamp};
 use spoor_records::{Kind, Record};
 
 use crate::Line;
-use crate::position::{Position, version_of};
+use crate::position::{Position, version_name, version_of};
 
 const PATH_BYTES_PER_BYTE: usize = 8;
 const SPARE_PATH_BYTES: usize = 16 << 10;
@@ -153,6 +153,7 @@ impl Hit {
             time,
             time_guessed: self.time_guessed,
             gone,
+            version: gone.then(|| version_name(self.position.version.1)),
             raw,
             raw_base64,
             fields,

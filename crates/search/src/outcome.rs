@@ -22,7 +22,7 @@ pub const USUAL_TABLE_BYTES: usize = 48 << 20;
 pub struct Outcome {
     pub lines: Vec<BlockLines>,
     pub partial: Option<Partial>,
-    /// By a sweep's indicator.
+    /// By a sweep's indicator, or by what a table's lines leave [unsettled](spoor_query::Unsettled::all_of).
     pub seen: BTreeMap<u32, Seen>,
     /// The answers of routers.
     pub routed: Vec<(ObjectId, Named)>,

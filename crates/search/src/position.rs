@@ -56,6 +56,11 @@ pub fn version_of(file: &FileRef) -> (Timestamp, FileId) {
     (file.version.modified, file.id)
 }
 
+/// What clients know a version by.
+pub fn version_name(file: FileId) -> String {
+    format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&file.0.to_le_bytes()))
+}
+
 fn last_instant(time: TimeRange) -> Timestamp {
     Timestamp(time.to.0.saturating_sub(1))
 }

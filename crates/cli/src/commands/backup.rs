@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use spoor_store::Location;
 
 use crate::client::Client;
-use crate::output::{EXIT_PARTIAL, ProgressLine, bytes, cell, note, say};
+use crate::output::{EXIT_PARTIAL, ProgressLine, bytes, cell, note, say, say_json};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,7 +29,7 @@ pub async fn run(Args { url, keep, segments, json }: Args, client: Client) -> Re
     let request = json!({ "url": url, "keep": keep, "segments": segments });
     let summary = follow(&client, &request).await?;
     if json {
-        say(&summary.to_string())?;
+        say_json(&summary)?;
     } else {
         let (number, time) = (&summary["number"], cell(&summary["taken_at"]));
         say(&format!("Backup {number} in {url} holds the index as of {time}. Copied {}.", copied(&summary)))?;

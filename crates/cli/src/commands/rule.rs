@@ -263,7 +263,9 @@ fn test(
             printed = printer.row(&["time", "rule", "file", "record", "raw"], &found);
         }
     };
-    for path in files_under(logs, |_| true)? {
+    for path in files_under(logs, |path, is_hidden| {
+        !is_hidden || spoor_indexer::is_hidden_log(&path.to_string_lossy(), path)
+    })? {
         let file = File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let modified = jiff::Timestamp::try_from(file.metadata()?.modified()?)?;
         trial.read(&path.to_string_lossy(), modified.into(), file, &mut show)?;
@@ -291,23 +293,33 @@ fn rule_files(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
         path.extension()
             .is_some_and(|end| end.eq_ignore_ascii_case("yml") || end.eq_ignore_ascii_case("yaml"))
     };
-    let files = files_under(paths, is_yaml)?;
+    let files = files_under(paths, |path, is_hidden| !is_hidden && is_yaml(path))?;
     ensure!(!files.is_empty(), "there are no .yml or .yaml files there");
     Ok(files)
 }
 
-/// The files that are named, and the wanted ones in the folders that are, hidden ones aside.
-fn files_under(paths: &[PathBuf], wanted: impl Fn(&Path) -> bool) -> Result<Vec<PathBuf>> {
+/// The files that are named, and the wanted ones in the folders that are. `wanted` is told if one is hidden there.
+fn files_under(paths: &[PathBuf], wanted: impl Fn(&Path, bool) -> bool) -> Result<Vec<PathBuf>> {
     let mut files = Vec::new();
     for path in paths {
-        let shown = |entry: &walkdir::DirEntry| {
-            entry.depth() == 0 || !entry.file_name().as_encoded_bytes().starts_with(b".")
+        let is_hidden = |entry: &Path| {
+            entry
+                .strip_prefix(path)
+                .is_ok_and(|it| it.iter().any(|name| name.as_encoded_bytes().starts_with(b".")))
         };
-        for entry in WalkDir::new(path).follow_links(true).sort_by_file_name().into_iter().filter_entry(shown)
-        {
+        for entry in WalkDir::new(path).follow_links(true).sort_by_file_name() {
+            // Editors keep their locks as hidden links that lead nowhere.
+            if entry
+                .as_ref()
+                .is_err_and(|error| error.path().is_some_and(|it| is_hidden(it) && !wanted(it, true)))
+            {
+                continue;
+            }
             // The error's text already holds its cause, which would otherwise be printed twice.
             let entry = entry.map_err(|error| anyhow!("{error}"))?;
-            if !entry.file_type().is_dir() && (entry.depth() == 0 || wanted(entry.path())) {
+            if !entry.file_type().is_dir()
+                && (entry.depth() == 0 || wanted(entry.path(), is_hidden(entry.path())))
+            {
                 files.push(entry.into_path());
             }
         }

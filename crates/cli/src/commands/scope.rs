@@ -26,6 +26,10 @@ pub struct Scope {
 }
 
 impl Scope {
+    pub fn is_relative(&self) -> bool {
+        self.since.is_some()
+    }
+
     /// The request with this scope added.
     pub fn apply(&self, mut request: Value) -> Value {
         request["from"] = json!(self.from.or(self.since.map(|span| SystemClock.now().minus(span))));

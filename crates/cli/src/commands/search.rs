@@ -9,7 +9,7 @@ use spoor_search::Explanation;
 
 use super::scope::Scope;
 use crate::client::Client;
-use crate::output::{Format, bytes, say, scan_cost, show_answer};
+use crate::output::{Format, bytes, say, say_json, scan_cost, show_answer};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -59,6 +59,12 @@ pub struct ContextArgs {
     /// The line is marked as gone; with `=false`, it is in the present file
     #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     gone: Option<bool>,
+    /// The `version` of a gone line, which tells it from an identical one
+    #[arg(long, value_name = "VERSION")]
+    of_version: Option<String>,
+    /// An alert that the line raised, which does the same
+    #[arg(long, value_name = "ID")]
+    alert: Option<String>,
     /// How many lines on each side
     #[arg(long, short = 'n', default_value_t = 10)]
     lines: u64,
@@ -70,7 +76,11 @@ pub async fn run(args: Args, client: Client) -> Result<ExitCode> {
     let request =
         args.scope.apply(json!({ "query": args.query, "limit": args.limit, "cursor": args.cursor }));
     show_answer(
-        client.post(&["search"], &request).lines().await?,
+        client
+            .post(&["search"], &request)
+            .param("relative_from", args.scope.is_relative().then_some(true))
+            .lines()
+            .await?,
         &args.query,
         args.shown.output,
         args.shown.stats,
@@ -89,14 +99,15 @@ pub async fn context(args: ContextArgs, client: Client) -> Result<ExitCode> {
         "before": args.lines,
         "after": args.lines,
     });
-    show_answer(client.post(&["context"], &request).lines().await?, "", args.shown.output, args.shown.stats)
-        .await
+    let call =
+        client.post(&["context"], &request).param("version", args.of_version).param("alert", args.alert);
+    show_answer(call.lines().await?, "", args.shown.output, args.shown.stats).await
 }
 
 pub async fn explain(args: ExplainArgs, client: Client) -> Result<()> {
     let answer = client.post(&["explain"], &args.scope.apply(json!({ "query": args.query }))).json().await?;
     if args.json {
-        return Ok(say(&answer.to_string())?);
+        return Ok(say_json(&answer)?);
     }
     let Explanation {
         query,

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use super::ListArgs;
 use crate::client::Client;
-use crate::output::{Format, Printer, ProgressLine, bytes, cell, duration, lag, print_list, say};
+use crate::output::{Format, Printer, ProgressLine, bytes, cell, duration, lag, print_list, say, say_json};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 const FILE_TROUBLES: [(&str, &str, &str); 3] = [
@@ -38,7 +38,7 @@ pub struct FilesArgs {
 
 pub async fn run(args: Args, client: Client) -> Result<()> {
     let status = if args.wait { settle(&client).await? } else { client.get(&["status"]).json().await? };
-    Ok(if args.json { say(&status.to_string()) } else { show(&status) }?)
+    Ok(if args.json { say_json(&status) } else { show(&status) }?)
 }
 
 pub async fn files(args: FilesArgs, client: Client) -> Result<()> {

@@ -45,6 +45,12 @@ pub async fn run(args: Args, connection: &Connection) -> Result<()> {
     )
     .await?;
     let prepare = async |client: &Client| match &args.logs {
+        Some(logs) if connection.token.is_none() && client.needs_token().await? => {
+            note(&format!(
+                "This index has tokens. If {logs} is not one of its sources yet, set SPOOR_TOKEN to add it."
+            ));
+            Ok(())
+        }
         Some(logs) => add_once(client, logs).await,
         None => Ok(()),
     };

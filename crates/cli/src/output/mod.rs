@@ -14,11 +14,13 @@ use serde_json::Value;
 pub use spoor_model::size_text as bytes;
 use spoor_search::Cost;
 
-/// Spells out the characters with which text could steer a terminal or reorder what it shows.
+/// Whether text could steer a terminal with it, or reorder what that shows.
+fn steers(c: char) -> bool {
+    (c.is_control() && c != '\t') || matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+/// Spells out the characters that [steer](steers).
 pub fn inert(text: &str) -> Cow<'_, str> {
-    let steers = |c: char| {
-        (c.is_control() && c != '\t') || matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
-    };
     if !text.contains(steers) {
         return text.into();
     }
@@ -37,6 +39,12 @@ pub fn note(message: &str) {
 pub fn say(message: &str) -> std::io::Result<()> {
     let mut stdout = std::io::stdout().lock();
     message.lines().try_for_each(|line| writeln!(stdout, "{}", inert(line)))
+}
+
+/// As [`say`], but with JSON's own escapes, so that a program reads the same value.
+pub fn say_json(value: &Value) -> std::io::Result<()> {
+    let spell = |c| if steers(c) { format!("\\u{:04x}", u32::from(c)) } else { c.to_string() };
+    say(&String::from_iter(value.to_string().chars().map(spell)))
 }
 
 /// A JSON value as a table shows it.

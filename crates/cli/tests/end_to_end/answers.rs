@@ -23,7 +23,34 @@ async fn later_pages_start_where_the_first_did() {
     let user = user().await;
     let first = summary(&user, &["search", "wipe", "--from=2026-03-01T10:00:00Z", "--limit=2"]).await;
     let cursor = first["cursor"].as_str().unwrap();
-    assert_eq!(user.search(&["wipe", "--from=2026-03-01T10:00:03Z", "--cursor", cursor]).await.len(), 2);
+    assert_eq!(user.search(&["wipe", "--since=1s", "--cursor", cursor]).await.len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_later_page_keeps_to_a_narrower_start() {
+    let user = user().await;
+    let first = summary(&user, &["search", "wipe", "--limit=2"]).await;
+    let cursor = first["cursor"].as_str().unwrap();
+    for (from, lines) in [("--from=2026-03-01T10:00:02Z", 1), ("--from=2026-03-01T10:00:04Z", 0)] {
+        assert_eq!(user.search(&["wipe", from, "--cursor", cursor]).await.len(), lines);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn json_stays_json_whatever_characters_it_holds() {
+    let told = user().await.ok(&["explain", "--json", "a=/wipe\u{202e}\u{9b}/"]).await;
+    assert!(told.is_ascii(), "{told}");
+    assert!(serde_json::from_str::<Value>(&told).unwrap()["query"].as_str().unwrap().contains('\u{202e}'));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rule_s_test_reads_the_hidden_logs_that_a_source_does() {
+    let user = User::new().await;
+    for name in ["sample/.pm2/out.log", "sample/.app.log.1", "sample/.app.log.swp", "sample/.git/config"] {
+        user.write(name, "2026-03-01T10:00:00Z wipe\n");
+    }
+    let (rule, folder) = (user.write("r.yml", "id: r\nquery: wipe"), user.path("sample"));
+    assert_eq!(user.json(&["rule", "test", &rule, folder.to_str().unwrap()]).await.len(), 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -109,23 +136,50 @@ async fn chosen_fields_are_partial_over_values_that_could_not_be_decoded() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a count from the index includes lines that a search can no longer read"]
-async fn known_issue_count_includes_deleted_file() {
+async fn a_complete_count_omits_no_line_of_a_deleted_file() {
     let user = User::new().await;
     user.land("a.log.gz", crate::reading::gzip("2026-03-01T10:00:00Z 10.1.2.3\n")).await;
     std::fs::remove_file(user.path("logs/a.log.gz")).unwrap();
     user.cluster.wait_until_indexed().await.unwrap();
-    let status = async |query| summary(&user, &["search", query]).await["status"].clone();
-    assert_eq!(status("10.1.2.3 | count").await, status("10.1.2.3").await);
+    assert_eq!(summary(&user, &["search", "10.1.2.3"]).await["status"], "partial");
+    for query in ["10.1.2.3 | count", "* | count", "10.1.2.0/24 | count", "10.1.2.3 @file:a.log | count"] {
+        let events = user.json(&["search", query]).await;
+        let count = events.iter().find_map(|it| it["values"]["count"].as_u64()).unwrap();
+        assert_eq!(count == 1, events.last().unwrap()["status"] == "complete", "{query}: {events:?}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a table takes the shipper's value of a shared name, in silence"]
-async fn known_issue_group_of_a_shared_name_is_the_shipper_s() {
+async fn a_table_tells_of_a_name_that_a_shipper_and_its_line_share() {
     let user = User::new().await;
     user.land("a.json", "{\"ts\":1772359200,\"host\":\"relay\",\"message\":\"host=db action=wipe\"}\n").await;
     let ran = user.run(&["search", "wipe | count by host"]).await;
     assert!(ran.out.contains("db") || ran.err.contains("message.host"), "{}", ran.out);
+    let warns = async |query| summary(&user, &["search", query]).await["warnings"][0].is_string();
+    for query in ["wipe | count by message.host", "wipe | count by @shipper.host", "wipe | count by action"] {
+        assert!(!warns(query).await, "{query}");
+    }
+    user.ok(&["source", "set", "logs", "--wrapper=message"]).await;
+    user.land("b.json", "{\"ts\":1772359201,\"host\":\"relay\",\"message\":\"host=db action=copy\"}\n").await;
+    assert!(!warns("copy | count by host").await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sum_tells_of_numbers_that_their_column_does_not_settle() {
+    let user = User::new().await;
+    user.land(
+        "a.csv",
+        "time,open,settled\n2026-03-01 10:07:00,999,0.25\n2026-03-01 10:07:01,\"1,500\",\"1,500\"\n",
+    )
+    .await;
+    for (query, warns) in [("sum(open)", true), ("sum(settled)", false), ("count by open", false)] {
+        let summary = summary(&user, &["search", &format!("* | stats {query}")]).await;
+        assert_eq!(
+            summary["warnings"].to_string().contains("In 1 of the lines"),
+            warns,
+            "{query}: {summary}"
+        );
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -120,3 +120,36 @@ async fn a_line_that_was_cut_out_of_its_log_is_shown_with_no_strangers() {
     assert_eq!(ran.out.trim(), line(30), "{}", ran.err);
     assert!(ran.err.contains("left out"), "{}", ran.err);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn identical_lines_and_their_alerts_each_have_their_own_context() {
+    let user = User::new().await;
+    user.add_rules("id: r\nquery: same").await;
+    let log = |n| {
+        [&format!("a{n}"), "same", &format!("b{n}")].map(|it| format!("2026-03-02T10:00:00Z {it}\n")).concat()
+    };
+    let logs = [1, 2, 3].map(log);
+    for log in &logs {
+        user.land("app.log", log).await;
+    }
+    let context = async |gone: &str, which: String| {
+        let line = [
+            "context",
+            "logs",
+            "app.log",
+            "2",
+            "--time=2026-03-02T10:00:00Z",
+            "--raw=2026-03-02T10:00:00Z same",
+        ];
+        user.ok(&[&line[..], &[gone, &which]].concat()).await
+    };
+    for (alert, log) in user.alerts("r", 3).await.iter().zip(&logs) {
+        assert_eq!(&context("--gone=false", format!("--alert={}", alert["id"].as_str().unwrap())).await, log);
+    }
+    let mut shown = Vec::new();
+    for version in user.json(&["search", "same"]).await.iter().filter_map(|line| line["version"].as_str()) {
+        shown.push(context("--gone", format!("--of-version={version}")).await);
+    }
+    shown.sort();
+    assert_eq!(shown, logs[..2]);
+}

@@ -345,6 +345,7 @@ async fn a_kind_that_is_split_off_keeps_all_that_its_parent_had() {
     user.ok(&["source", "reindex", "aws-waf"]).await;
     assert_eq!(estate.settled_counts().await, "aws-cloudtrail,1 aws-waf,6");
     assert_eq!(user.alerts("other", 6).await.len(), 6);
+    assert_eq!(user.json(&["rule", "backtest", "other"]).await.last().unwrap()["lines"], 6);
 }
 
 #[tokio::test(flavor = "multi_thread")]

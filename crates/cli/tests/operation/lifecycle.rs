@@ -119,3 +119,22 @@ async fn a_preview_warns_of_dates_that_read_both_ways() {
     let shown = String::from_utf8(command.output().unwrap().stdout).unwrap();
     assert!(shown.lines().any(|line| line.starts_with("  ! ") && line.contains("order")), "{shown}");
 }
+
+#[tokio::test]
+async fn up_goes_on_serving_an_index_that_has_tokens() {
+    let scratch = tempfile::tempdir().unwrap();
+    let logs = tempfile::tempdir().unwrap();
+    for expected in [200, 401] {
+        let mut command = setup(scratch.path()).command();
+        command.current_dir(scratch.path()).arg("up").arg(logs.path());
+        command.args(["--nodes=1", "--listen=127.0.0.1:0", "--", "--cores=1"]);
+        let mut up = command.stdout(Stdio::piped()).spawn().unwrap();
+        let ready = BufReader::new(up.stdout.take().unwrap()).lines().next().expect("it has exited").unwrap();
+        let grant = serde_json::json!({ "name": "ada", "role": "admin" });
+        let (status, _) =
+            crate::request(&ready.replace("listening on ", ""), None, "POST /api/v1/tokens", grant).await;
+        kill_process(Pid::from_child(&up), Signal::TERM).unwrap();
+        assert!(up.wait().unwrap().success());
+        assert_eq!(status, expected);
+    }
+}

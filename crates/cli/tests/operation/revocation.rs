@@ -113,6 +113,12 @@ async fn queries_are_listed_and_cancelled_or_refused_while_the_store_hangs() {
         let (status, reply) = request(server, created["token"].as_str(), call, Value::Null).await;
         assert!(status == 503 && reply.contains("cannot confirm your access"), "{call}: {reply}");
     };
-    let calls = [("GET /api/v1/queries", 200), ("DELETE /api/v1/queries/5f0c1e9a7b3d2c41", 404)];
+    let calls = [
+        ("GET /api/v1/queries", 200),
+        ("DELETE /api/v1/queries/5f0c1e9a7b3d2c41", 404),
+        ("GET /api/v1/status", 200),
+        ("GET /api/v1/whoami", 200),
+        ("GET /metrics", 200),
+    ];
     tokio::time::timeout(PATIENCE, futures::future::join_all(calls.map(check))).await.unwrap();
 }

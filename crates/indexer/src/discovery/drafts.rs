@@ -82,7 +82,7 @@ pub(super) fn may_be_log(path: &Path, names: &dyn Fn(&Path, &str) -> Vec<String>
 }
 
 /// For a dot file, or a file under a dot folder.
-pub(super) fn is_hidden_log(name: &str, path: &Path) -> bool {
+pub fn is_hidden_log(name: &str, path: &Path) -> bool {
     let is_named_so = ends_like_log(name) || earlier_keys(name).iter().any(|it| ends_like_log(it));
     is_named_so && path.is_file() && !is_binary(path)
 }

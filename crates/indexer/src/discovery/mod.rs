@@ -34,6 +34,7 @@ mod watermark;
 
 pub use baseline::baseline_is_corrupt;
 pub(crate) use baseline::{inherit_baseline, note_baseline, register_name as baseline_register};
+pub use drafts::is_hidden_log;
 pub(crate) use lister::Lister;
 pub(crate) use one_key::tasks_for_key;
 pub(crate) use overflow_store::register_prefix as overflow_registers;

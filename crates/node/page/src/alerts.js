@@ -304,6 +304,6 @@ function alertRow(alert) {
     const listed = facts
       .filter(([, value]) => value)
       .flatMap(([name, value]) => [h("dt", {}, name), h("dd", {}, value)]);
-    return [h("dl", {}, ...listed), ...evidence(alert, null)];
+    return [h("dl", {}, ...listed), ...evidence(alert, null, alert.id)];
   });
 }

@@ -60,8 +60,11 @@ function neighbour({ record, raw }, isHit) {
   return element;
 }
 
-/** Where a line is, its text, and a button for the lines around it. @param {import("./api.js").Line} line @param {Finder} finder */
-export function evidence(line, finder) {
+/**
+ * Where a line is, its text, and a button for the lines around it.
+ * @param {import("./api.js").Line} line @param {Finder} finder @param {string} [alert] the ID of one that it raised
+ */
+export function evidence(line, finder, alert) {
   const { source, file, record } = line;
   const around = h("div", "around");
   let reading = new AbortController();
@@ -73,7 +76,8 @@ export function evidence(line, finder) {
     const body = { source, file, record, time: line.time, raw: line.raw, gone: line.gone ?? false };
     /** @type {import("./api.js").Line[]} */
     const lines = [];
-    const summary = await answer("context", { body, signal: reading.signal }, (event) => {
+    const twin = new URLSearchParams(alert ? { alert } : line.version ? { version: line.version } : {});
+    const summary = await answer(twin.size ? `context?${twin}` : "context", { body, signal: reading.signal }, (event) => {
       if (event.type === "line") lines.push(event);
     });
     const distance = (/** @type {import("./api.js").Line} */ it) => Math.abs(it.record - record);

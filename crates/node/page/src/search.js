@@ -1,6 +1,6 @@
 // The search view.
 
-import { answer, missing } from "./api.js";
+import { answer, call, missing } from "./api.js";
 import { Chart } from "./chart.js";
 import { button, fill, h, moreButton } from "./dom.js";
 import { exportButtons } from "./export.js";
@@ -71,13 +71,17 @@ export function searchView(main, params, signal) {
     exportButtons(() => exported(), end),
     linkButton(state, end),
   );
-  const counts = () => /\|\s*(count|stats)\b/i.test(results.outline?.stages ?? "");
-  if (!isSweep)
-    actions.append(
-      button("Save as rule", () =>
-        go("rules", { query, sources: state.sources, counts: counts() ? "yes" : undefined }),
-      ),
-    );
+  async function saveAsRule() {
+    const { for_rule = query, stages } = await call("outline", { body: request, signal });
+    if (for_rule === null) throw new Error("A rule cannot test @file, since files are renamed. Search without it.");
+    // The node knows which sources the query's @source leaves.
+    const named = for_rule === query ? undefined : await call("explain", { body: request, signal });
+    const counts = /\|\s*(count|stats)\b/i.test(stages) ? "yes" : undefined;
+    go("rules", { query: for_rule, sources: named?.sources.join(",") ?? state.sources, counts });
+  }
+  const unsaved = h("span", "warn");
+  const save = () => saveAsRule().catch((error) => fill(unsaved, error.message));
+  if (!isSweep) actions.append(button("Save as rule", save), unsaved);
   fill(
     main,
     bar,

@@ -123,6 +123,18 @@ test("a count can be saved as a rule", async () => {
   await page.locator(".said.good").waitFor();
 });
 
+test("a search that names its source can be saved as a rule of that source", async () => {
+  addSource("other", { "a.json": jsonLines([line(1)]) });
+  await open("search", { q: "@source=oth* user=ann | count by user | where count > 1" });
+  await press("Save as rule");
+  await press("Save");
+  await page.locator(".said.good").waitFor();
+  assert.match(await page.getByLabel("Rule", { exact: true }).inputValue(), /sources: \["other"\]/);
+  await open("search", { q: "@file:a user=ann" });
+  await press("Save as rule");
+  await page.getByText("A rule cannot test @file").waitFor();
+});
+
 test("a title that no saved rule has leads on to all alerts", async () => {
   await open("alerts", { rule: "Removed" });
   await page.getByText("those of removed rules too").click();

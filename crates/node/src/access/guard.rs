@@ -8,6 +8,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use futures::StreamExt;
 
+use super::tokens::Pass;
 use super::{Caller, Tokens};
 use crate::error::ApiError;
 
@@ -36,6 +37,19 @@ pub(crate) async fn reads(
             Ok::<_, axum::Error>(chunk.transpose()?.map(|chunk| (chunk, (chunks, tokens, caller))))
         }))
     }))
+}
+
+/// Within [`reads`], for an answer from memory. A node that is cut off from the store has heard of no revocation.
+pub(crate) async fn confirmed(
+    State(tokens): State<Arc<Tokens>>,
+    caller: Caller,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    if matches!(caller.pass, Pass::Stored(_)) {
+        tokens.confirm_soon(&caller.pass).await?;
+    }
+    Ok(next.run(request).await)
 }
 
 /// A change runs to its end and its audit record even if its client leaves. Its commits check the token.

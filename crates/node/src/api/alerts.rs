@@ -163,6 +163,14 @@ pub(super) async fn show(
     shown.map(Json).ok_or_else(|| ApiError::no_such("alert", &id))
 }
 
+/// None if the alert has expired, or is not the caller's to see.
+pub(super) async fn batch_of(node: &Node, caller: &Caller, id: &str) -> Reply<Option<spoor_model::ObjectId>> {
+    match node.alerts.find(id, rights_of(caller)).await?.filter(|alert| may_see(caller, alert)) {
+        Some(alert) => Ok(node.alerts.batch_of(&alert).await?),
+        None => Ok(None),
+    }
+}
+
 fn rights_of(caller: &Caller) -> AlertFilter {
     let sources = caller.sources.clone().map(Vec::from_iter);
     AlertFilter { without_namesakes: sources.is_some(), sources, ..AlertFilter::default() }

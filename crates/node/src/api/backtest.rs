@@ -165,10 +165,11 @@ impl Plan {
                 .collect::<Reply<_>>()?,
             // The audit log too, if a rule names it.
             None => {
-                let is_read_by = |rule, name: &str| rules.bases_of(rule).iter().any(|base| base.reads(name));
+                let is_read_by =
+                    |rule, source: &Source| rules.bases_of(rule).iter().any(|base| base.reads_source(source));
                 let is_read =
-                    |name: &str| caller.may_read(name) && chosen.iter().any(|rule| is_read_by(rule, name));
-                let read = snapshot.sources().filter(|state| is_read(&state.source.name));
+                    |it: &Source| caller.may_read(&it.name) && chosen.iter().any(|rule| is_read_by(rule, it));
+                let read = snapshot.sources().filter(|state| is_read(&state.source));
                 read.map(|state| Source::clone(&state.source)).collect()
             }
         };

@@ -86,7 +86,9 @@ pub(super) async fn plan_rules(
     let snapshot = node.catalog.confirmed().await?;
     let saved = node.alerts.rules().for_snapshot(&snapshot).await?;
     let mapped = snapshot.sources().filter(|state| !state.source.settings.field_map.is_empty());
-    let mapped = Vec::from_iter(mapped.map(|state| state.source.name.clone()));
+    let mapped = Vec::from_iter(
+        mapped.flat_map(|state| state.source.settings.split_from.iter().chain([&state.source.name])).cloned(),
+    );
     let plan = move || draft.load().map(|drafts| RulePlan::of(&saved, &drafts, &draft.remove, &mapped));
     let plan = node.searcher.work_on_rules(&caller.name, plan).await?;
     plan.map(Json).map_err(|error| ApiError::invalid(format!("{error:#}")))

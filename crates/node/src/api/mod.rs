@@ -41,6 +41,7 @@ type Reply<T = Response> = Result<T, ApiError>;
 
 pub(crate) fn router(node: Arc<Node>) -> Router {
     let reads = from_fn_with_state(node.tokens.clone(), guard::reads);
+    let confirmed = || from_fn_with_state(node.tokens.clone(), guard::confirmed);
     let reading = Router::new()
         .route("/search", post(search::search))
         .route("/explain", post(search::explain))
@@ -49,7 +50,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/sweep-lists", post(sweep::read_list))
         .route("/context", post(search::context))
         .route("/queries", get(queries::list))
-        .route("/status", get(status::status))
+        .route("/status", get(status::status).route_layer(confirmed()))
         .route("/files", get(files::list))
         .route("/sources", get(sources::list))
         .route("/preview", post(sources::preview))
@@ -63,7 +64,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/alert-retention", get(alerts::retention))
         .route("/destinations", get(destinations::list))
         .route("/tokens", get(tokens::list))
-        .route("/whoami", get(tokens::whoami))
+        .route("/whoami", get(tokens::whoami).route_layer(confirmed()))
         .route_layer(from_fn_with_state(node.clone(), body::charge_answer));
     let changing = Router::new()
         .route("/queries/{id}", delete(queries::cancel))
@@ -94,7 +95,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         );
     Router::new()
         .nest("/api/v1", api.route_layer(map_request(refuse_unreadable_names)))
-        .route("/metrics", get(metrics::metrics).route_layer(reads))
+        .route("/metrics", get(metrics::metrics).route_layer(confirmed()).route_layer(reads))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(status::ready))
         .merge(page::router())

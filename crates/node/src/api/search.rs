@@ -10,7 +10,7 @@ use serde_json::json;
 use spoor_indexer::Lag;
 use spoor_search::{ContextRequest, Event, Events, Explanation, SearchRequest};
 
-use super::body::{self, Input};
+use super::body::{self, Input, Params};
 use super::{Reply, Shared};
 use crate::access::Caller;
 use crate::error::ApiError;
@@ -18,11 +18,20 @@ use crate::guesses;
 use crate::hints::hinted;
 use crate::state::Node;
 
+/// Not in the body, where the nodes of an earlier release would refuse it.
+#[derive(serde::Deserialize)]
+pub(super) struct Paging {
+    #[serde(default)]
+    relative_from: bool,
+}
+
 pub(super) async fn search(
     State(node): Shared,
     caller: Caller,
+    Params(paging): Params<Paging>,
     Input(mut request): Input<SearchRequest>,
 ) -> Reply {
+    request.is_from_relative = paging.relative_from;
     let details = json!({
         // A longer one is refused.
         "query": request.query[..request.query.floor_char_boundary(spoor_query::MAX_QUERY_BYTES)],
@@ -53,10 +62,18 @@ pub(super) async fn explain(
     Ok(Json(Explanation { hints: node.searcher.read_query(&request, spoor_query::hints).await?, ..plan }))
 }
 
+/// What tells a line from an identical twin. Like [`Paging`], it is not in the body.
+#[derive(serde::Deserialize)]
+pub(super) struct Twin {
+    version: Option<String>,
+    alert: Option<String>,
+}
+
 pub(super) async fn context(
     State(node): Shared,
     caller: Caller,
-    Input(request): Input<ContextRequest>,
+    Params(Twin { version, alert }): Params<Twin>,
+    Input(mut request): Input<ContextRequest>,
 ) -> Reply {
     let entry = node.audit.begin(
         &caller,
@@ -71,6 +88,10 @@ pub(super) async fn context(
         }),
     );
     caller.check_sources([&request.source])?;
+    request.version = version;
+    if let Some(id) = alert {
+        request.alerted_in = super::alerts::batch_of(&node, &caller, &id).await?;
+    }
     let lag = lag_of(&node, &caller, Some(std::slice::from_ref(&request.source)));
     let request =
         ContextRequest { principal: caller.name.clone(), default_sources: caller.sources.clone(), ..request };

@@ -10,6 +10,7 @@ mod row_reader;
 mod sorted;
 mod steps;
 mod sum;
+mod unsettled;
 
 use serde::{Deserialize, Serialize};
 use spoor_model::TimeRange;
@@ -19,6 +20,7 @@ use self::cell::Cell;
 use self::groups::Groups;
 pub use self::readings::{Choice, Readings, exact_field};
 use self::sorted::SortedLines;
+pub use self::unsettled::Unsettled;
 use crate::pipeline::Row;
 use crate::{Input, Pipeline};
 

@@ -5,7 +5,7 @@ use serde::Serialize;
 use super::columns::Subject;
 use super::cursor::Cursor;
 use super::{ParseError, filter, parse};
-use crate::{Aggregate, Expr, Input, Key, Part, Pipeline, RowOperator, Test};
+use crate::{Aggregate, Expr, Input, Key, Part, Pipeline, Query, RowOperator, Test};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Outline {
@@ -21,6 +21,8 @@ pub struct Outline {
     pub field_columns: Vec<String>,
     /// The texts, names, addresses and networks that it looks for, without those that it excludes.
     pub sought: Vec<String>,
+    /// Without its conditions on `@source`, since a rule lists its sources. None if it tests `@file`, as no rule can.
+    pub for_rule: Option<String>,
 }
 
 pub fn outline(text: &str) -> Result<Outline, ParseError> {
@@ -42,7 +44,18 @@ pub fn outline(text: &str) -> Result<Outline, ParseError> {
         columns,
         field_columns,
         sought,
+        for_rule: for_rule(query, text),
     })
+}
+
+fn for_rule(mut query: Query, text: &str) -> Option<String> {
+    let (origins, mut tests_file) = (std::mem::take(&mut query.origins), false);
+    for condition in &origins {
+        condition.for_each_leaf(&mut |leaf| {
+            tests_file |= leaf.field.as_ref().is_some_and(|it| it.as_str() == Input::FILE_PATH)
+        });
+    }
+    (!tests_file).then(|| if origins.is_empty() { text.to_owned() } else { query.to_string() })
 }
 
 /// The spelling nearest to the typed one whose meaning a further term cannot change.

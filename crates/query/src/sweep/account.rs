@@ -38,7 +38,8 @@ impl Account {
         let all = DELIMITERS.map(char::from);
         let rows = lines.filter(|line| line.contains(all));
         let delimiters = all.into_iter().filter(|&it| rows.clone().all(|row| row.contains(it))).collect();
-        let is_markdown = rows.clone().any(|row| row.contains("--") && row.chars().all(|c| "|-:+ ".contains(c)));
+        let is_markdown =
+            rows.clone().any(|row| row.contains("--") && row.chars().all(|c| "|-:+ ".contains(c)));
         Self { delimiters, is_markdown, outcomes: 0 }
     }
 

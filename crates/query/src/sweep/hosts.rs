@@ -33,7 +33,11 @@ pub(super) fn host(text: &str) -> Option<Target> {
 /// next wider network, which is one of IPv6, stands for it. Its other half is reserved too, and has no use.
 fn listed_network(text: &str) -> Option<Network> {
     let network = Network::parse(text)?;
-    Some(if network.is_all_mapped(text) { Network::new(network.first(), network.prefix() - 1) } else { network })
+    Some(if network.is_all_mapped(text) {
+        Network::new(network.first(), network.prefix() - 1)
+    } else {
+        network
+    })
 }
 
 /// The name in its own letters. Block lists write `||evil.com^`, and reports `@evil.com` for any sender.

@@ -2,15 +2,15 @@
 //! comment, or a line of [free text](super::remarks).
 
 use super::account::{Account, Part};
-use super::doubts::DoubtKind;
 use super::builder::{Added, Builder, IndicatorList, ListError, MAX_LINES, MAX_LIST_BYTES};
 use super::columns::REMARKS;
+use super::doubts::DoubtKind;
 use super::encoding::{list_text, plain_lines};
 use super::entry::{has_shape, is_verbatim, refang};
 use super::hosts::host;
 use super::json::{self, Documents};
 use super::ranges::across_lines;
-use super::remarks::{common_separator, content, is_only_layout, has_even_rows, tidy, with_masks_joined};
+use super::remarks::{common_separator, content, has_even_rows, is_only_layout, tidy, with_masks_joined};
 use super::shorthand::are_all_neighbours;
 use super::spot::holds_any;
 use super::table::{Readers, Standing, Table, is_comment};
@@ -106,7 +106,9 @@ impl<'a> Reader<'a> {
         self.standing = self.standing.max(match kind {
             Part::TitledRow | Part::UntitledRow => Some(Standing::Sure),
             Part::Layout => self.standing.and(Some(Standing::Likely)),
-            Part::FreeText if text.contains(char::is_alphabetic) && is_only_layout(content(text.trim())) => Some(Standing::Stray),
+            Part::FreeText if text.contains(char::is_alphabetic) && is_only_layout(content(text.trim())) => {
+                Some(Standing::Stray)
+            }
             Part::FreeText | Part::Document => Some(Standing::Likely),
         });
     }
@@ -152,7 +154,7 @@ impl<'a> Reader<'a> {
                 {
                     self.previous = line;
                     table.add_row(&row, self.standing.unwrap_or(Standing::Sure), &mut self.builder)?;
-return Ok((kind_of_row(table), row.text.len()));
+                    return Ok((kind_of_row(table), row.text.len()));
                 }
                 table.add_comment(whole_line, &mut self.builder);
             }

@@ -154,7 +154,9 @@ fn is_value(cell: &str) -> bool {
 
 /// Of the first cell, if the others are its remark.
 fn may_be_text_entry(cells: &[String]) -> bool {
-    cells[0].parse::<u16>().is_err() && kind_named(&cells[0]).is_none() && !cells.iter().any(|it| has_shape(it))
+    cells[0].parse::<u16>().is_err()
+        && kind_named(&cells[0]).is_none()
+        && !cells.iter().any(|it| has_shape(it))
 }
 
 fn is_soundly_quoted(cell: &str) -> bool {
@@ -181,7 +183,8 @@ impl Title {
 
 impl Table {
     fn untitled(delimiter: usize, first_row: &[String]) -> Self {
-        let has_frame = DELIMITERS[delimiter] == b'|' && matches!(first_row, [first, .., last] if first.is_empty() && last.is_empty());
+        let has_frame = DELIMITERS[delimiter] == b'|'
+            && matches!(first_row, [first, .., last] if first.is_empty() && last.is_empty());
         Self { delimiter, titles: Vec::new(), has_frame, rivals: Vec::new() }
     }
 
@@ -287,7 +290,12 @@ impl Table {
         if self.titles.is_empty() { 0 } else { width.saturating_sub(self.width()) }
     }
 
-    pub fn add_row(&self, Row { cells, text, .. }: &Row<'_>, standing: Standing, builder: &mut Builder) -> Added {
+    pub fn add_row(
+        &self,
+        Row { cells, text, .. }: &Row<'_>,
+        standing: Standing,
+        builder: &mut Builder,
+    ) -> Added {
         let (mut ends, mut taken) = (Ends::default(), Vec::new());
         let (surplus, mut reach) = (self.surplus(cells.len()), 0);
         // Only a row that gives a chosen cell may have others left out.

@@ -221,7 +221,10 @@ fn what_follows_a_row_or_a_table_costs_no_entry() {
         ("KEY|7\nHosts\nabcd|8", "1"),
         ("id,indicator\n1,10.1.2.3\nDomains\nKEY.example, c2 server", "indicator"),
     ] {
-        assert!(entries(&read(list, &[column]).unwrap()).iter().any(|it| it.trim_end_matches(".example") == KEY), "{list}");
+        assert!(
+            entries(&read(list, &[column]).unwrap()).iter().any(|it| it.trim_end_matches(".example") == KEY),
+            "{list}"
+        );
     }
 }
 
@@ -237,7 +240,21 @@ fn a_listed_network_of_mapped_addresses_is_not_all_of_ipv4() {
 /// Each row has a value of its own. It must be searched for, unless the list is refused or something is named.
 #[test]
 fn every_row_is_searched_for_or_named_whatever_stands_between_the_rows() {
-    let between = ["", "", "", "", "\n", "# c\n", "Domains\n", "Seen last week\n", "## Users\n", "---\n", "Hosts:\n", "; a|b\n", "{}\n"];
+    let between = [
+        "",
+        "",
+        "",
+        "",
+        "\n",
+        "# c\n",
+        "Domains\n",
+        "Seen last week\n",
+        "## Users\n",
+        "---\n",
+        "Hosts:\n",
+        "; a|b\n",
+        "{}\n",
+    ];
     let others = ["7", "", "x y", "a,b", "a;b;c", "a|b", "10.9.9.9", "host", "#1", "value", "[1]", "n/a"];
     let (mut clean, mut lost) = (0, Vec::new());
     for seed in 0..20_000 {
@@ -250,15 +267,19 @@ fn every_row_is_searched_for_or_named_whatever_stands_between_the_rows() {
         let values = &["svc_backup", "abcd", "evil.example", "Mallory"][..random.random_range(1..5)];
         for value in values {
             let mut other = || Some(pick(random, &others)).filter(|it| !it.contains(mark.trim_matches(' ')));
-            let row = Vec::from_iter((0..width).map(|at| if at == chosen { value } else { other().unwrap_or("8") }));
+            let row = Vec::from_iter(
+                (0..width).map(|at| if at == chosen { value } else { other().unwrap_or("8") }),
+            );
             list += &format!("{}\n{}", row.join(mark), pick(random, &between));
         }
-        let column = if has_header && random.random_bool(0.5) { "indicator".into() } else { (chosen + 1).to_string() };
+        let column =
+            if has_header && random.random_bool(0.5) { "indicator".into() } else { (chosen + 1).to_string() };
         let Ok(read) = read(&list, &[&column]) else { continue };
         if read.unsearched.is_none() && read.rejected.is_empty() {
             clean += 1;
             let searched = Vec::from_iter(read.indicators.iter().chain(&read.doubtful).map(|it| &it.target));
-            if !values.iter().all(|it| searched.contains(&&spoor_query::Indicator::parse(it).unwrap().target)) {
+            if !values.iter().all(|it| searched.contains(&&spoor_query::Indicator::parse(it).unwrap().target))
+            {
                 lost.push(format!("seed {seed}: column {column} of {list:?} gives {:?}", entries(&read)));
             }
         }

@@ -48,6 +48,9 @@ pub struct Line {
     /// It is no longer in its file, and comes from the index's copy.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub gone: bool,
+    /// Of a gone line's text. It tells the line from an identical one in another version of its file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<String>,
     pub raw: String,
     /// The exact bytes, if they are not UTF-8 and `raw` therefore shows replacement characters.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::CatalogError;
 use spoor_catalog::Snapshot;
-use spoor_model::{SourceId, TimeRange, Timestamp, size_text};
+use spoor_model::{ObjectId, SourceId, TimeRange, Timestamp, size_text};
 use spoor_query::{Expr, ParseError};
 
 use super::Cost;
@@ -27,6 +27,9 @@ pub struct SearchRequest {
     pub limit: Option<u64>,
     /// From the summary of the page before, with the same query.
     pub cursor: Option<String>,
+    /// `from` is reckoned from the present, so that of the cursor's first page is meant.
+    #[serde(skip)]
+    pub is_from_relative: bool,
     /// Adds each line's parsed fields.
     pub fields: bool,
     /// The most uncompressed logs to read, in place of the node's limit.
@@ -86,6 +89,12 @@ pub struct ContextRequest {
     /// Whether it was shown as gone, which chooses among versions of the file that each have such a line.
     #[serde(default)]
     pub gone: Option<bool>,
+    /// The `version` that it was shown with, which chooses among those that are gone.
+    #[serde(skip)]
+    pub version: Option<String>,
+    /// The batch of the alert that it raised, which chooses too.
+    #[serde(skip)]
+    pub alerted_in: Option<ObjectId>,
     #[serde(default = "default_context_lines")]
     pub before: u64,
     #[serde(default = "default_context_lines")]

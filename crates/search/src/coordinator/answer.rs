@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use spoor_model::Timestamp;
-use spoor_query::{Indicator, Partial, Pipeline, TooLarge};
+use spoor_query::{Indicator, Partial, Pipeline, TooLarge, Unsettled};
 use tokio::time::Instant;
 
 use super::merge::Merge;
@@ -156,6 +156,10 @@ async fn merge_all(session: &mut Session<'_>, mut total: Outcome) -> Result<Outc
 
 async fn rows(session: &mut Session<'_>, pipeline: &Pipeline) -> Result<(), Halt> {
     let total = merge_all(session, Outcome { partial: Partial::new(pipeline), ..Outcome::default() }).await?;
+    let unsettled = (0..).zip(Unsettled::all_of(pipeline));
+    session
+        .warnings
+        .extend(unsettled.filter_map(|(number, it)| Some(it.warning(total.seen.get(&number)?.lines))));
     let is_quick =
         total.table_bytes() < MOST_BYTES_OF_A_QUICK_TABLE && Readers::is_quick(&session.question.text);
     let (held, mut growth) = (total.found_bytes(), session.outlet.ticket.claim.another());

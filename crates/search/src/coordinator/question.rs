@@ -119,7 +119,11 @@ impl Question {
             .cursor
             .map(|cursor| Cursor::decode(&cursor, &request.query, &local.config.cursor_key))
             .transpose()?;
-        let scope = Scope::new(request.from, request.to, request.sources, request.default_sources)?;
+        // The cursor carries no gaps from before its first page's start.
+        let first_from = cursor.as_ref().and_then(|it| it.carried.from);
+        let from =
+            if request.is_from_relative { first_from.or(request.from) } else { first_from.max(request.from) };
+        let scope = Scope::new(from, request.to, request.sources, request.default_sources)?;
         let (filters, filter_of_source) = match request.filters {
             None => (vec![query.filter.clone()], None),
             Some(by_source) => distinct_filters(by_source, &query.filter)?,
@@ -238,7 +242,6 @@ impl Question {
 
     /// The same question, for the lines after the cursor's.
     pub fn after(mut self, cursor: Cursor) -> Self {
-        self.scope.time.from = cursor.carried.from.unwrap_or(self.scope.time.from);
         self.scope.time.to = self.scope.time.to.min(TimeRange::at(cursor.last.time).to);
         if let Goal::Lines(goal) = &mut self.goal {
             goal.below = Some(cursor.last.clone());

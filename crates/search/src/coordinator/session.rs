@@ -58,6 +58,7 @@ pub struct Session<'a> {
     pub outlet: &'a mut Outlet,
     pub coverage: Coverage,
     pub gone: GoneFiles,
+    pub warnings: Vec<String>,
     /// As of the start, when it is nearest to the snapshot.
     ledger: Ledger,
     /// Lines or rows.
@@ -89,6 +90,7 @@ impl<'a> Session<'a> {
             ledger: local.catalog.ledger(),
             gather,
             outlet,
+            warnings: Vec::new(),
             sent: 0,
             last_line: None,
             waiting_bytes: 0,
@@ -287,6 +289,7 @@ impl<'a> Session<'a> {
                 .map(warn)
                 .chain(kept)
                 .chain(Coverage::retention_warnings(selection, has_shown_lines))
+                .chain(self.warnings)
                 .collect(),
         }
     }

@@ -2,7 +2,8 @@
 
 use spoor_model::{BlockInfo, SegmentId, TimeRange};
 use spoor_query::{
-    Expr, MEMORY_LIMIT, Origin, Partial, Pipeline, ScanBuffers, SweepBuffers, project, project_exactly,
+    Expr, MEMORY_LIMIT, Origin, Partial, Pipeline, ScanBuffers, SweepBuffers, Unsettled, project,
+    project_exactly,
 };
 use spoor_records::{Block, Parser, Record, is_asides, own_records};
 
@@ -71,13 +72,19 @@ impl<'a> Sifter<'a> {
             Goal::Lines(goal) => self.lines(segment, block, info, source, goal, outcome),
             Goal::Aggregate { pipeline, .. } => {
                 let (partial, origin) = (self.partial(outcome, pipeline)?, origin(source, info));
+                let mut unsettled = Vec::from_iter(Unsettled::all_of(pipeline).into_iter().map(|it| (it, 0)));
                 self.each_match(block, info, source, |record| {
+                    unsettled.iter_mut().for_each(|(it, lines)| *lines += u64::from(it.is_in(record)));
                     let added = match read.times_only {
                         true => partial.add_unread(0, TimeRange::at(record.time()), origin).map(drop),
                         false => partial.add(record, origin),
                     };
                     added.map_err(|error| error.to_string())
-                })
+                })?;
+                for (number, (_, lines)) in (0..).zip(unsettled).filter(|(_, (_, lines))| *lines > 0) {
+                    outcome.see(number, lines, TimeRange::EMPTY, []);
+                }
+                Ok(())
             }
             Goal::Sweep(_) => {
                 self.sweep(block, read, giving(source, info), outcome);
