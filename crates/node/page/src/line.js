@@ -77,9 +77,13 @@ export function evidence(line, finder, alert) {
     /** @type {import("./api.js").Line[]} */
     const lines = [];
     const twin = new URLSearchParams(alert ? { alert } : line.version ? { version: line.version } : {});
-    const summary = await answer(twin.size ? `context?${twin}` : "context", { body, signal: reading.signal }, (event) => {
-      if (event.type === "line") lines.push(event);
-    });
+    const summary = await answer(
+      twin.size ? `context?${twin}` : "context",
+      { body, signal: reading.signal },
+      (event) => {
+        if (event.type === "line") lines.push(event);
+      },
+    );
     const distance = (/** @type {import("./api.js").Line} */ it) => Math.abs(it.record - record);
     const [hit] = lines.filter((it) => it.raw === line.raw).sort((a, b) => distance(a) - distance(b));
     const now = hit ?? lines[0] ?? line;

@@ -73,7 +73,8 @@ export function searchView(main, params, signal) {
   );
   async function saveAsRule() {
     const { for_rule = query, stages } = await call("outline", { body: request, signal });
-    if (for_rule === null) throw new Error("A rule cannot test @file, since files are renamed. Search without it.");
+    if (for_rule === null)
+      throw new Error("A rule cannot test @file, since files are renamed. Search without it.");
     // The node knows which sources the query's @source leaves.
     const named = for_rule === query ? undefined : await call("explain", { body: request, signal });
     const counts = /\|\s*(count|stats)\b/i.test(stages) ? "yes" : undefined;

@@ -3,7 +3,8 @@
 import { test } from "node:test";
 import { addRules, addSource, land, open, page, press, setUp, spoor } from "./rig.js";
 
-const log = (/** @type {string} */ word) => [word, "same", `${word}-end`].map((it) => `2026-03-02T10:00:00Z ${it}\n`).join("");
+const log = (/** @type {string} */ word) =>
+  [word, "same", `${word}-end`].map((it) => `2026-03-02T10:00:00Z ${it}\n`).join("");
 
 setUp(() => {
   addRules("id: twin\nquery: same");
