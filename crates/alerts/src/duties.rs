@@ -8,6 +8,7 @@ use spoor_catalog::Snapshot;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::stopwatch::Stopwatch;
 use crate::stored::Backend;
 use crate::{Config, RuleBook, counting, delivery, destination};
 
@@ -29,11 +30,20 @@ impl Duty {
 }
 
 /// Each kind has a loop of its own name, so that a node where that panics declines the kind.
-pub(crate) async fn run(backend: Backend, rules: RuleBook, config: Config, stopping: CancellationToken) {
+pub(crate) async fn run(
+    backend: Backend,
+    rules: RuleBook,
+    config: Config,
+    stopwatch: Stopwatch,
+    stopping: CancellationToken,
+) {
     let kinds = [destination::PREFIX.trim_end_matches('/'), counting::REGISTER];
-    let (backend, rules, config, stopping) = (&backend, &rules, &config, &stopping);
-    let keep =
-        |kind| backend.catalog.keep_running(kind, move || supervise(kind, backend, rules, config, stopping));
+    let (backend, rules, config, stopwatch, stopping) = (&backend, &rules, &config, &stopwatch, &stopping);
+    let keep = |kind| {
+        backend
+            .catalog
+            .keep_running(kind, move || supervise(kind, backend, rules, config, stopwatch, stopping))
+    };
     futures::future::join_all(kinds.map(keep)).await;
 }
 
@@ -42,6 +52,7 @@ async fn supervise(
     backend: &Backend,
     rules: &RuleBook,
     config: &Config,
+    stopwatch: &Stopwatch,
     stopping: &CancellationToken,
 ) {
     let catalog = backend.catalog.clone();
@@ -59,7 +70,7 @@ async fn supervise(
         for name in ours {
             running
                 .entry(name.to_owned())
-                .or_insert_with(|| start(name, backend, rules, config, memory.clone()));
+                .or_insert_with(|| start(name, backend, rules, config, memory.clone(), stopwatch.clone()));
         }
         // Most commits change no duty, and finding owners among a thousand members is not free.
         let other_duties = changes.wait_for(|now| !duties(now).eq(duties(&snapshot)));
@@ -80,7 +91,14 @@ fn duties(snapshot: &Snapshot) -> impl Iterator<Item = &str> {
 }
 
 /// A duty returns when its state in the catalog is no longer the one it knows, and then starts afresh from there.
-fn start(duty: &str, backend: &Backend, rules: &RuleBook, config: &Config, memory: counting::Memory) -> Duty {
+fn start(
+    duty: &str,
+    backend: &Backend,
+    rules: &RuleBook,
+    config: &Config,
+    memory: counting::Memory,
+    stopwatch: Stopwatch,
+) -> Duty {
     let (duty, backend, rules, config) = (duty.to_owned(), backend.clone(), rules.clone(), config.clone());
     let stop = CancellationToken::new();
     let stopped = stop.clone();
@@ -89,7 +107,9 @@ fn start(duty: &str, backend: &Backend, rules: &RuleBook, config: &Config, memor
             while !stopped.is_cancelled() {
                 let outcome = match counting::Shard::of_duty(&duty) {
                     Some(shard) => stopped
-                        .run_until_cancelled(counting::run(&backend, &rules, &config, &memory, shard))
+                        .run_until_cancelled(counting::run(
+                            &backend, &rules, &config, &memory, &stopwatch, shard,
+                        ))
                         .await
                         .unwrap_or(Ok(())),
                     None => {

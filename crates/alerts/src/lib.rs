@@ -30,15 +30,15 @@ use spoor_catalog::Catalog;
 use spoor_model::{AlertId, Environment};
 use spoor_store::Store;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 pub use self::stored::StoreClock;
 pub use crate::batch::{
     Batch, BatchWriter, Claim, FormerNames, Lineage, MatchedLine, MatchedText, Numbering, Recorded,
 };
-pub use crate::book::{ListedRule, RuleBook, RuleFile, SaveOutcome, SavedRule, Saving};
+pub use crate::book::{IndexingLag, ListedRule, RuleBook, RuleFile, SaveOutcome, SavedRule, Saving};
 pub use crate::checksums::{batch_is_corrupt, blob_is_corrupt};
-pub use crate::counting::{CountingStatus, IndexingLag, LineSearch, Searched};
+pub use crate::counting::{CountingStatus, LineSearch, Searched};
 pub use crate::delivery::{HttpSender, Outcome, Request, Sender};
 pub use crate::destination::cursor::DeliveryState;
 pub use crate::destination::{
@@ -117,6 +117,8 @@ pub struct Alerts {
     stopping: CancellationToken,
     aborting: CancellationToken,
     tasks: TaskTracker,
+    /// Matches are recorded, and rules saved, also once this node has given up its duties.
+    _timekeeping: std::sync::Arc<AbortOnDropHandle<Option<()>>>,
 }
 
 impl Alerts {
@@ -125,17 +127,25 @@ impl Alerts {
         let mut backend = Backend::new(catalog, store, environment);
         backend.cluster_key = config.cluster_key.clone();
         backend.store_clock = config.store_clock.clone();
+        let rules = RuleBook::over(backend.clone(), counting::slowest, config.indexing_lag.clone());
+        let (stopwatch, aborting) = (stopwatch::Stopwatch::start(), CancellationToken::new());
+        let timekeeping = stopwatch.clone().keep_going(backend.clone(), rules.clone());
+        let timekeeping = tokio::spawn(aborting.clone().run_until_cancelled_owned(timekeeping));
         let alerts = Self {
-            rules: RuleBook::over(backend.clone(), |snapshot| {
-                counting::Cursors::of(snapshot).map_or(0, |it| it.slowest())
-            }),
+            rules,
             backend,
             stopping: CancellationToken::new(),
-            aborting: CancellationToken::new(),
+            aborting,
             tasks: TaskTracker::new(),
+            _timekeeping: AbortOnDropHandle::new(timekeeping).into(),
         };
-        let duties =
-            duties::run(alerts.backend.clone(), alerts.rules.clone(), config, alerts.stopping.clone());
+        let duties = duties::run(
+            alerts.backend.clone(),
+            alerts.rules.clone(),
+            config,
+            stopwatch,
+            alerts.stopping.clone(),
+        );
         alerts.tasks.spawn(alerts.aborting.clone().run_until_cancelled_owned(duties));
         let this = alerts.clone();
         let chores = async move {

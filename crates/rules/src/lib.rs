@@ -23,7 +23,7 @@ mod trial;
 mod yaml;
 
 pub use correlator::{
-    Appendix, Changes, Correlator, CountedAlert, Expired, Family, HashRange, Horizon, Limits, Line,
+    Appendix, Changes, Correlator, CountedAlert, Expired, Family, GRACE, HashRange, Horizon, Limits, Line,
     LinePlace, Observed, OlderSearch, RecordedWindow, Recovery, ShardedRule, SourceLag, SpilledPage,
     Unstored, Verdict, Window,
 };

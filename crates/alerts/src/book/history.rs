@@ -4,45 +4,50 @@
 
 use std::collections::BTreeMap;
 
-use spoor_catalog::AlertPosition;
 use spoor_model::Seq;
 use spoor_rules::{Lives, RuleSet, SavePoint};
 
 use super::edition::Edition;
-use super::save::{Former, Save};
+use super::save::{Ending, Former, Save, SavePlace};
 
 /// The rules under which a range of batches is counted.
 #[derive(Default)]
 pub(crate) struct Period {
     pub rules: RuleSet,
     pub version: Seq,
-    pub after: AlertPosition,
+    pub start: SavePlace,
     /// None for the newest rules.
-    pub through: Option<AlertPosition>,
+    pub end: Option<SavePlace>,
+    /// Its own, if it has one, and those of the later periods.
+    pub endings: Vec<Ending>,
 }
 
 impl Edition {
-    /// As it is saved in the place of the version `replaced`. Counting has no batch left up to `counted_through`.
+    /// As it is saved in the place of the version `replaced`. Counting has passed the saves up to `counted`.
     pub fn succeeding(
         mut self,
         (before, replaced): (&Self, Seq),
         point: SavePoint,
-        counted_through: AlertPosition,
+        ending: Option<Ending>,
+        counted: SavePlace,
     ) -> Self {
         let lives = self.set.lives_after(&before.set, point);
         self.set = self.set.with_lives(&lives);
-        self.saves.retain(|save| save.after > counted_through);
+        self.saves.retain(|save| save.place() > counted);
         if self.saves.is_empty()
-            && (point.batch <= counted_through || before.set.counting_ids().next().is_none())
+            && ending.is_none()
+            && (point.batch <= counted.batch || before.set.counting_ids().next().is_none())
         {
             return self;
         }
-        // No batch is counted under an edition that lasted for none.
-        let mut save = self.saves.pop_if(|last| last.after >= point.batch).unwrap_or_else(|| Save {
+        // An edition that lasted for no batch is passed over, unless a window may have fallen due under it.
+        let is_passed_over = |last: &mut Save| last.after >= point.batch && ending.is_none();
+        let mut save = self.saves.pop_if(is_passed_over).unwrap_or_else(|| Save {
             after: point.batch,
             replaced,
             rules: BTreeMap::new(),
             lives: Lives::new(),
+            ending,
         });
         for id in self.pages.keys() {
             let [old, new] = [before, &self].map(|it| it.set.get(id));
@@ -57,12 +62,12 @@ impl Edition {
         self
     }
 
-    /// That of the batch after this one. `version` is this edition's.
-    pub fn period_after(&self, version: Seq, batch: AlertPosition) -> Period {
-        let (passed, ahead) = self.saves.split_at(self.saves.partition_point(|save| save.after <= batch));
-        let after = passed.last().map_or(0, |save| save.after);
+    /// That of a shard which has come so far. `version` is this edition's.
+    pub fn period_after(&self, version: Seq, place: SavePlace) -> Period {
+        let (passed, ahead) = self.saves.split_at(self.saves.partition_point(|save| save.place() <= place));
+        let start = passed.last().map(Save::place).unwrap_or_default();
         let Some(next) = ahead.first() else {
-            return Period { rules: self.set.clone(), version, after, through: None };
+            return Period { rules: self.set.clone(), version, start, end: None, endings: Vec::new() };
         };
         let (mut former, mut lives) = (BTreeMap::new(), self.set.lives());
         for save in ahead.iter().rev() {
@@ -77,8 +82,9 @@ impl Edition {
         Period {
             rules: RuleSet::compile(rules).with_lives(&lives),
             version: next.replaced,
-            after,
-            through: Some(next.after),
+            start,
+            end: Some(next.place()),
+            endings: ahead.iter().filter_map(|save| save.ending.clone()).collect(),
         }
     }
 }

@@ -7,10 +7,11 @@ mod save;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{AlertPosition, Catalog, Register, RegisterUpdate, Snapshot};
+use spoor_catalog::{Catalog, Register, RegisterUpdate, Snapshot};
 use spoor_model::{Environment, LogSource, ObjectId, RuleInfo, Seq, SourceId, Timestamp};
 use spoor_rules::{Allowance, Refusal, Rule, RuleKind, RuleSet, SavePoint};
 use spoor_store::Store;
@@ -20,6 +21,7 @@ pub(crate) use self::copies::loss;
 use self::edition::Edition;
 pub use self::edition::SaveOutcome;
 pub(crate) use self::history::Period;
+pub(crate) use self::save::{Ending, SavePlace};
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, compute, decode, encode};
 use crate::{FormerNames, Lineage, Numbering, Recorded};
@@ -119,12 +121,17 @@ pub struct RuleBook(Arc<Shared>, Option<Guard>);
 /// Sees the rules before and after a change that is about to be committed, and may say why it is forbidden.
 pub type Guard = fn(before: &RuleSet, after: &RuleSet) -> Option<String>;
 
-/// The last batch for which nobody needs the earlier rules any more.
-type CountedThrough = fn(&Snapshot) -> AlertPosition;
+/// Up to where nobody needs the earlier rules any more.
+type CountedThrough = fn(&Snapshot) -> SavePlace;
+
+/// How long a file of a source may have waited to be indexed: one where files have been landing, and any.
+/// `None` if that is not known.
+pub type IndexingLag = Arc<dyn Fn(SourceId) -> [Option<Duration>; 2] + Send + Sync>;
 
 struct Shared {
     backend: Backend,
     counted_through: CountedThrough,
+    indexing_lag: IndexingLag,
     /// Held while reading, so that one read serves all.
     newest: Mutex<Newest>,
     /// Saves this node's own changes from racing each other.
@@ -157,7 +164,11 @@ enum IfLost {
 impl RuleBook {
     /// For reading. Unlike [`crate::Alerts::rules`], it knows nothing of counting, so its saves drop no earlier rules.
     pub fn new(catalog: Catalog, store: Store, environment: Environment) -> Self {
-        Self::over(Backend::new(catalog, store, environment), |_| 0)
+        Self::over(
+            Backend::new(catalog, store, environment),
+            |_| SavePlace::default(),
+            Arc::new(|_| [None; 2]),
+        )
     }
 
     /// The commit that last changed the rules.
@@ -165,9 +176,9 @@ impl RuleBook {
         snapshot.register(REGISTER).map(|it| it.version)
     }
 
-    pub(crate) fn over(backend: Backend, counted_through: CountedThrough) -> Self {
+    pub(crate) fn over(backend: Backend, counted_through: CountedThrough, indexing_lag: IndexingLag) -> Self {
         let (newest, changing, loading) = Default::default();
-        Self(Arc::new(Shared { backend, counted_through, newest, changing, loading }), None)
+        Self(Arc::new(Shared { backend, counted_through, indexing_lag, newest, changing, loading }), None)
     }
 
     /// The same book, for someone whose changes have to pass the guard.
@@ -180,10 +191,10 @@ impl RuleBook {
         Ok(self.edition(snapshot).await?.1.set.clone())
     }
 
-    /// The rules under which the batch after this one is counted.
-    pub(crate) async fn period_after(&self, snapshot: &Snapshot, batch: AlertPosition) -> Result<Period> {
+    /// The rules under which a shard counts that has come so far.
+    pub(crate) async fn period_after(&self, snapshot: &Snapshot, place: SavePlace) -> Result<Period> {
         let (version, edition) = self.edition(snapshot).await?;
-        compute(move || edition.period_after(version.unwrap_or_default(), batch)).await
+        compute(move || edition.period_after(version.unwrap_or_default(), place)).await
     }
 
     /// The saved rules, for [`Self::decode`] in another process.
@@ -270,16 +281,22 @@ impl RuleBook {
             };
             let (next, answer) = compute(guarded_change).await??;
             let Some(next) = next else { return Ok(answer) };
-            let latest = backend.catalog.latest();
+            let has_ending = backend.has_fifth_format() && before.set.has_windows_that_wait();
+            // The lag comes first, so that a file which it no longer shows is before the save.
+            let waited_for = snapshot.sources().filter(|_| has_ending).map(|it| it.source.id);
+            let lags = BTreeMap::from_iter(waited_for.map(|id| (id, (self.0.indexing_lag)(id)[0])));
+            let latest =
+                if has_ending { backend.catalog.confirmed().await? } else { backend.catalog.latest() };
             let point = SavePoint {
                 commit: latest.seq(),
                 batch: latest.alert_position(),
                 keeps_to_fourth_format: !backend.has_fifth_format(),
             };
             let counted_through = (self.0.counted_through)(&latest);
+            let ending = has_ending.then(|| Ending::of(&latest, lags));
             let (bytes, edition) = compute(move || {
                 let edition =
-                    next.succeeding((&before, expected.unwrap_or_default()), point, counted_through);
+                    next.succeeding((&before, expected.unwrap_or_default()), point, ending, counted_through);
                 (edition.to_bytes().into(), Arc::new(edition))
             })
             .await?;

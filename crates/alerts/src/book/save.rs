@@ -1,10 +1,11 @@
 //! What one save replaced, as it is stored with the rules.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spoor_catalog::AlertPosition;
-use spoor_model::Seq;
+use spoor_catalog::{AlertPosition, Snapshot};
+use spoor_model::{Seq, SourceId};
 use spoor_rules::{Lives, Rule};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -16,6 +17,44 @@ pub(super) struct Save {
     /// Those that it changed, as they were. None for one that it added.
     pub rules: BTreeMap<String, Option<Former>>,
     pub lives: Lives,
+    /// None if the edition that it replaced had no window that waits, and before format 5.
+    pub ending: Option<Ending>,
+}
+
+/// Where a save comes among the batches, and among the saves that follow the same batch.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SavePlace {
+    pub batch: AlertPosition,
+    pub version: Seq,
+}
+
+impl Save {
+    pub fn place(&self) -> SavePlace {
+        // Without an ending, a shard passes it by reading the last batch.
+        SavePlace { batch: self.after, version: if self.ending.is_some() { self.replaced + 1 } else { 0 } }
+    }
+}
+
+/// What decides which of an edition's waiting windows were due when it was replaced.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Ending {
+    /// The last one before the save.
+    pub commit: Seq,
+    /// The indexing lag of each, if it was known, and whether it was being indexed again.
+    sources: BTreeMap<SourceId, (Option<Duration>, bool)>,
+}
+
+impl Ending {
+    pub(super) fn of(snapshot: &Snapshot, lags: BTreeMap<SourceId, Option<Duration>>) -> Self {
+        let is_reindexing = |id| snapshot.source(id).is_some_and(|it| !it.reindexing.is_done());
+        let sources = lags.into_iter().map(|(id, lag)| (id, (lag, is_reindexing(id))));
+        Self { commit: snapshot.seq(), sources: sources.collect() }
+    }
+
+    /// A source that was added later had no file waiting.
+    pub fn state_of(&self, source: SourceId) -> (Option<Duration>, bool) {
+        self.sources.get(&source).copied().unwrap_or((Some(Duration::ZERO), false))
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -25,11 +25,9 @@ mod status;
 mod threads;
 mod upgrade;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use spoor_catalog::RegisterUpdate;
-use spoor_model::SourceId;
 
 use self::counter::Counter;
 pub(crate) use self::memory::Memory;
@@ -39,18 +37,14 @@ pub(crate) use self::searching::no_search;
 pub use self::searching::{LineSearch, Searched};
 pub(crate) use self::shard::{Shard, duties};
 pub use self::status::CountingStatus;
-pub(crate) use self::status::{Cursors, status};
+pub(crate) use self::status::{Cursors, slowest, status};
 use crate::error::Result;
-use crate::stopwatch::TICK;
+use crate::stopwatch::{Stopwatch, TICK};
 use crate::stored::{Backend, encode};
 use crate::{Config, Failure, RuleBook};
 
 /// How often a verdict that is held back looks at the lag again.
 const HOLD_CHECKED_EVERY: Duration = Duration::from_secs(1);
-
-/// How long a file of a source may have waited to be indexed: one where files have been landing, and any.
-/// `None` if that is not known.
-pub type IndexingLag = Arc<dyn Fn(SourceId) -> [Option<Duration>; 2] + Send + Sync>;
 
 /// Returns when another node has changed the state.
 pub(crate) async fn run(
@@ -58,9 +52,10 @@ pub(crate) async fn run(
     rules: &RuleBook,
     config: &Config,
     memory: &Memory,
+    stopwatch: &Stopwatch,
     shard: Shard,
 ) -> Result<()> {
-    let outcome = count(backend, rules, config, memory, shard).await;
+    let outcome = count(backend, rules, config, memory, stopwatch, shard).await;
     if let Err(error) = &outcome {
         report(backend, &shard.register(ERROR_REGISTER), error.to_string()).await?;
     }
@@ -83,19 +78,21 @@ async fn count(
     book: &RuleBook,
     config: &Config,
     memory: &Memory,
+    stopwatch: &Stopwatch,
     shard: Shard,
 ) -> Result<()> {
     let (catalog, duty) = (&backend.catalog, &shard.duty());
     let mut changes = catalog.changes();
     let memory = memory.share(shard);
-    let mut counter = catalog.attend(duty, Counter::load(backend, book, config, memory)).await?;
+    let mut counter = catalog.attend(duty, Counter::load(backend, book, config, memory, stopwatch)).await?;
     loop {
         changes.mark_unchanged();
         // The lag comes before the ledger, so that a file which it no longer shows is in that.
         let horizon = counter.horizon(&catalog.latest())?;
         let agenda = counter.agenda(&horizon);
         // A window that closes on too few matches must not be judged on a stale view.
-        let ledger = if agenda.is_due { catalog.confirmed_ledger().await? } else { catalog.ledger() };
+        let may_close = agenda.is_due || counter.may_read_due_windows(&horizon);
+        let ledger = if may_close { catalog.confirmed_ledger().await? } else { catalog.ledger() };
         if !counter.is_current(ledger.snapshot()) {
             return Ok(());
         }

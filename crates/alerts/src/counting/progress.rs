@@ -1,13 +1,14 @@
 //! How far a shard has come, as the catalog keeps it. Each shard has a register of each of these kinds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{AlertPosition, Snapshot};
-use spoor_model::Timestamp;
+use spoor_model::{Seq, Timestamp};
 
 use crate::batch::Place;
+use crate::book::SavePlace;
 use crate::error::Result;
 use crate::stored::{Trailing, decode};
 
@@ -41,9 +42,24 @@ pub(super) struct Progress {
     pub not_judged: Vec<(String, u64)>,
     /// The rules whose windows the replay leaves as they are. None before format 5.
     pub spared: Trailing<BTreeSet<String>>,
+    pub saves: Trailing<Saves>,
+}
+
+/// What a shard knows of the saves of the rules.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Saves {
+    /// It is done with the earlier versions. Nodes of format 4 do not tell, and follow the newest.
+    pub version: Option<Seq>,
+    /// When those ahead were made, by the stopwatch. Each is named by the last commit before it.
+    pub times: BTreeMap<Seq, Timestamp>,
 }
 
 impl Progress {
+    /// It has passed the saves up to there.
+    pub fn place(&self) -> SavePlace {
+        SavePlace { batch: self.furthest(), version: self.saves.0.version.unwrap_or(Seq::MAX) }
+    }
+
     /// The last batch that was ever counted.
     pub fn furthest(&self) -> AlertPosition {
         self.replay_through.unwrap_or(self.counted_through)

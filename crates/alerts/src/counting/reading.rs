@@ -20,6 +20,7 @@ use super::searching::{LineSearch, Searched};
 use super::threads::compute;
 use crate::batch::{Entry, READ_AHEAD, RuleKey, Section, SectionRef};
 use crate::error::{AlertsError, Result};
+use crate::stopwatch::Stopwatch;
 use crate::stored::{Backend, pack, unpack};
 
 const SEARCH_AGAIN_AFTER: Duration = Duration::from_secs(120);
@@ -51,6 +52,7 @@ pub(super) struct Reading<'a> {
     pub largest_group: usize,
     /// By the stopwatch.
     pub now: Timestamp,
+    pub stopwatch: &'a Stopwatch,
     pub is_replay: bool,
     pub windows: Correlator,
     pub verdicts: Vec<Verdict>,
@@ -92,6 +94,7 @@ impl Reading<'_> {
     fn observe(&mut self, at: &SectionRef, section: Section, own: &BTreeSet<&str>) {
         let (source, historical) = (at.label.source, at.label.historical);
         self.windows.note_source(source, &section.source);
+        let arrived = self.stopwatch.recorded_by(at.place.batch).min(self.now);
         let settings = self.source(source, section.source);
         let mut reader = TallyReader::new(&self.rules, &settings);
         for (Entry { file, record, time, raw, mut tallies, counted, .. }, entry) in
@@ -102,14 +105,14 @@ impl Reading<'_> {
             if let Some(mut alert) = counted.into_window() {
                 reader.read_group(&section.rule.id, &mut alert.window, &raw);
                 let sources = self.sources_named(&alert.sources, at);
-                self.windows.recall(&self.rules, &section.rule, &alert, sources, matched, self.now);
+                self.windows.recall(&self.rules, &section.rule, &alert, sources, matched, arrived);
             }
             let observe = if self.is_replay { Correlator::observe_again } else { Correlator::observe };
             // A match has the tallies of every shard's rules.
             tallies.retain(|tally| own.contains(tally.rule()));
             let mut tallies = reader.read(tallies, &raw);
             reader.adopt(&mut tallies, &raw, line.batch);
-            observe(&mut self.windows, &self.rules, matched, tallies, self.now);
+            observe(&mut self.windows, &self.rules, matched, tallies, arrived);
         }
     }
 

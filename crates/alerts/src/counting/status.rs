@@ -13,6 +13,7 @@ use super::shard::{Partitions, Shard, duties};
 use super::upgrade::progress;
 use crate::Failure;
 use crate::batch::{SectionRef, sections_of};
+use crate::book::SavePlace;
 use crate::error::Result;
 
 const LOSS_SHOWN_FOR: Duration = Duration::from_secs(7 * 86_400);
@@ -61,17 +62,18 @@ impl Cursors {
                 .any(|(shard, progress)| cursor(progress) < section.place.batch && reads(shard))
     }
 
-    /// No shard will count a batch up to this one for the first time.
-    pub fn slowest(&self) -> AlertPosition {
-        self.shards.iter().map(|(_, it)| it.furthest()).min().unwrap_or_default()
-    }
-
     pub fn may_need(&self, section: &SectionRef) -> bool {
         // A rebuild learns from the alerts what is muted.
         let may_mute = section.label.alerts
             && self.shards.iter().any(|(_, it)| it.needed_after < it.furthest().min(section.place.batch));
         may_mute || self.precede(section, |progress| progress.needed_after)
     }
+}
+
+/// Every shard has passed the saves up to there.
+pub(crate) fn slowest(snapshot: &Snapshot) -> SavePlace {
+    let shards = Cursors::of(snapshot).into_iter().flat_map(|it| it.shards);
+    shards.map(|(_, progress)| progress.place()).min().unwrap_or_default()
 }
 
 pub(crate) async fn status(ledger: &Ledger, now: Timestamp) -> Result<CountingStatus> {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::waiting::delay_of;
 use crate::counting::{Counting, Feed, stable_hash};
 use crate::{Rule, RuleSet};
 
@@ -31,6 +32,11 @@ impl RuleSet {
     /// No match bears on a window that lies further from it.
     pub fn longest_span(&self) -> Duration {
         self.counting_in_order().map(|(_, counting, _)| counting.span).max().unwrap_or_default()
+    }
+
+    /// Whether the mere passing of time can raise an alert.
+    pub fn has_windows_that_wait(&self) -> bool {
+        self.counting_in_order().any(|(_, counting, _)| !delay_of(counting).is_zero())
     }
 
     pub fn counting_ids(&self) -> impl Iterator<Item = &str> {

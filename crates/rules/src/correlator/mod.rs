@@ -68,7 +68,7 @@ use stored::Stored;
 pub use stored::{Appendix, Changes, Unstored};
 pub use tidying::Limits;
 pub use verdict::{CountedAlert, Line, Verdict, Window};
-pub(crate) use waiting::GRACE;
+pub use waiting::GRACE;
 
 use crate::RuleSet;
 

@@ -222,7 +222,8 @@ impl Closer<'_> {
             last: window.last()?.time,
             sources: all_sources(window.iter().map(|event| event.sources())),
             times_guessed: window.iter().any(|event| event.is_time_guessed),
-            at: self.now,
+            // Its readers wait from when it fell due, however much later it is judged.
+            at: window.iter().copied().fold(Arrivals::default(), Arrivals::with).due(rule, self.delay),
             is_replayed: false,
             was_passed_on: false,
         })

@@ -40,7 +40,7 @@ impl Counter<'_> {
             if of_batch.iter().any(|section| section.label.has_tallies) {
                 self.assign(ledger.snapshot()).await?;
             }
-            if counts && self.assignment.period.through.is_some_and(|last| last < batch.position) {
+            if counts && self.assignment.period.end.is_some_and(|end| end.batch < batch.position) {
                 break;
             }
             for section in of_batch {

@@ -3,6 +3,7 @@
 mod committing;
 mod copying;
 mod dividing;
+mod ending;
 mod intake;
 
 use std::collections::BTreeSet;
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use spoor_catalog::{Ledger, Snapshot};
 use spoor_model::{Seq, Timestamp};
-use spoor_rules::{Correlator, Horizon, Recovery, SourceLag};
+use spoor_rules::{Correlator, GRACE, Horizon, Recovery, SourceLag};
 use tokio::time::Instant;
 
 use super::log::WindowLog;
@@ -75,8 +76,9 @@ impl<'a> Counter<'a> {
         book: &'a RuleBook,
         config: &'a Config,
         memory: MemoryShare,
+        stopwatch: &Stopwatch,
     ) -> Result<Self> {
-        let ledger = backend.catalog.confirmed_ledger().await?;
+        let ledger = stopwatch.look(&backend.catalog).await?;
         let (snapshot, shard) = (ledger.snapshot(), memory.shard);
         let (saved, register) = (upgrade::progress(snapshot, shard)?, snapshot.register(&shard.duty()));
         let mut counter = Self {
@@ -90,7 +92,7 @@ impl<'a> Counter<'a> {
             store_by: None,
             is_unstored: false,
             assignment: Assignment::default(),
-            stopwatch: Stopwatch::resume(saved.stopwatch),
+            stopwatch: stopwatch.resume(saved.stopwatch, register.map(|register| register.version)),
             retried_at: saved.stopwatch,
             all_read: Horizon::at(Timestamp::MIN),
             unsaved_loss: None,
@@ -202,6 +204,11 @@ impl<'a> Counter<'a> {
         }
     }
 
+    /// Whether a match that has not been read may have waited long enough for its verdict.
+    pub fn may_read_due_windows(&self, horizon: &Horizon) -> bool {
+        self.all_read.at.plus(GRACE) <= horizon.at
+    }
+
     /// Whether no other node has committed a round since this one's last.
     pub fn is_current(&self, snapshot: &Snapshot) -> bool {
         snapshot.register(&self.duty).map(|register| register.version) == self.version
@@ -221,9 +228,10 @@ impl<'a> Counter<'a> {
 
     async fn assign(&mut self, snapshot: &Snapshot) -> Result<()> {
         if self.assignment.versions != Assignment::versions_in(snapshot) {
-            let period = self.book.period_after(snapshot, self.state.progress.furthest());
+            let period = self.book.period_after(snapshot, self.state.progress.place());
             let period = self.backend.catalog.attend(&self.duty, period).await?;
             self.assignment = Assignment::new(self.state.shard, snapshot, period)?;
+            self.date_saves();
         }
         Ok(())
     }
@@ -231,7 +239,7 @@ impl<'a> Counter<'a> {
     /// Whether the next batch is counted under later rules.
     pub fn has_reached_a_save(&self) -> bool {
         self.assignment.versions != [None; 2]
-            && self.assignment.period.through.is_some_and(|last| last <= self.state.progress.furthest())
+            && self.assignment.period.end.is_some_and(|end| end <= self.state.progress.place())
     }
 
     pub fn has_pages_to_recut(&self) -> bool {
@@ -266,6 +274,7 @@ impl<'a> Counter<'a> {
     pub fn has_unsaved(&self) -> bool {
         self.unsaved_loss.is_some()
             || self.is_stored_before_a_save()
+            || self.ending().is_some()
             || self.state.progress.replay_through.is_some()
             || self.state.progress.unreadable.len() != self.saved.unreadable.len()
             || self.state.progress.counted_through > self.saved.counted_through + UNSAVED_BATCHES
@@ -273,7 +282,7 @@ impl<'a> Counter<'a> {
 
     /// The earlier rules are kept until it is not.
     fn is_stored_before_a_save(&self) -> bool {
-        self.saved.furthest() < self.assignment.period.after
+        self.saved.place() < self.assignment.period.start
     }
 
     pub fn has_read_all(&self, ledger: &Ledger) -> bool {
@@ -298,6 +307,8 @@ impl<'a> Counter<'a> {
         self.state.windows.keeps_to_fourth_format = !backend.has_fifth_format();
         self.state.windows.follow_older_lines(&self.assignment.rules, &horizon);
         self.state.windows.spared.clone_from(&self.state.progress.spared.0);
+        let at_ending = self.horizon_at_ending(&horizon);
+        let is_last = at_ending.is_some();
         let read_ahead = &ReadAhead::for_one_of(self.memory.shards());
         let mut reading = Reading {
             duty: &self.duty,
@@ -305,7 +316,7 @@ impl<'a> Counter<'a> {
             backend_for_pages: &self.backend_for_windows(),
             ledger,
             search: &config.search,
-            search_until: self.can_detach().then(|| Instant::now() + SHARED_SEARCH_TIME),
+            search_until: (self.can_detach() && !is_last).then(|| Instant::now() + SHARED_SEARCH_TIME),
             rules: self.assignment.rules.clone(),
             memory: &self.memory,
             turn: None,
@@ -313,6 +324,7 @@ impl<'a> Counter<'a> {
             is_replay,
             largest_group: config.counting_group_bytes,
             now: self.stopwatch.read(),
+            stopwatch: &self.stopwatch,
             windows: std::mem::take(&mut self.state.windows),
             verdicts: Vec::new(),
             unreadable: Vec::new(),
@@ -320,9 +332,9 @@ impl<'a> Counter<'a> {
         };
         // Matches that are not read yet may belong in an open window.
         let is_complete = self.state.progress.counted_through >= ledger.snapshot().alert_position()
-            && self.assignment.period.through.is_none()
+            && self.assignment.period.end.is_none()
             && !is_replay;
-        let horizon = if is_complete { horizon } else { self.all_read.clone() };
+        let horizon = if is_complete { horizon } else { at_ending.unwrap_or_else(|| self.all_read.clone()) };
         let outcome = reading.count(sections, (!is_replay).then_some([&self.all_read, &horizon])).await;
         let Reading { windows, verdicts, unreadable, .. } = { reading };
         match outcome {
@@ -333,6 +345,9 @@ impl<'a> Counter<'a> {
             outcome => outcome?,
         }
         (self.state.windows, self.all_read) = (windows, horizon);
+        if is_last {
+            self.state.progress.saves.0.version = self.assignment.period.end.map(|end| end.version);
+        }
         if let Some((_, error)) = unreadable.last() {
             let matches: u64 = unreadable.iter().map(|(section, _)| section.matches).sum();
             self.note_loss(&format!("goes on without {matches} matches until they can be read"), error);

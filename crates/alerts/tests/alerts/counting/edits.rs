@@ -253,9 +253,8 @@ async fn lines_that_a_former_rule_counted_count_again_once_and_alert_under_an_id
     }
 }
 
-#[ignore = "known issue: a window waits from when counting reads it, so a backlog's may still wait when its rule starts afresh"]
 #[tokio::test(start_paused = true)]
-async fn known_issue_window_of_a_long_backlog_is_dropped_with_its_rule() {
+async fn a_window_of_a_long_backlog_gets_its_verdict_though_its_rule_has_begun_afresh() {
     let mut rig = Rig::new(&count("< 3")).await;
     rig.stop().await;
     rig.land(&a("bob", [0])).await;
