@@ -24,8 +24,8 @@ mod yaml;
 
 pub use correlator::{
     Appendix, Changes, Correlator, CountedAlert, Expired, Family, GRACE, HashRange, Horizon, Limits, Line,
-    LinePlace, Observed, OlderSearch, RecordedWindow, Recovery, ShardedRule, SourceLag, SpilledPage,
-    Unstored, Verdict, Window,
+    LinePlace, Observed, OlderSearch, Passage, RecordedWindow, Recording, Recovery, ShardedRule, SourceLag,
+    SpilledPage, Unstored, Verdict, Window,
 };
 pub use counting::{SomeReadings, Tally};
 pub use detector::{Detector, Match};

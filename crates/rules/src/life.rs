@@ -2,7 +2,7 @@
 //!
 //! A counting rule's *life* lasts for as long as it matches, counts and groups the same, and so do its counts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use spoor_model::Seq;
@@ -14,6 +14,8 @@ pub type Lives = BTreeMap<String, Life>;
 pub struct Life {
     /// Its tallies have it, and those of no other life.
     pub(crate) shape: u64,
+    /// Those that it had before edits under format 4, whose nodes take a shape from the text.
+    pub(crate) former_shapes: BTreeSet<u64>,
     /// An earlier life of the rule may have alerted on the same lines.
     pub(crate) is_later: bool,
     /// The IDs of its inputs, as its tallies number them.

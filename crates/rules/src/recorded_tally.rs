@@ -126,7 +126,8 @@ impl<'a> TallyReader<'a> {
     /// new one counts. Those count for it which it would have made itself.
     pub fn adopt(&mut self, tallies: &mut [Tally], line: &str, batch: u64) {
         for tally in tallies {
-            let is_outdated = self.rules.counting(&tally.rule).is_some_and(|(shape, _)| shape != tally.shape);
+            let is_outdated = self.rules.counting(&tally.rule).is_some()
+                && self.rules.counting_of(&tally.rule, tally.shape).is_none();
             if is_outdated
                 && self.rules.life(&tally.rule).and_then(|it| it.began_after).is_some_and(|last| last < batch)
             {

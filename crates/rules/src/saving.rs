@@ -18,7 +18,7 @@ pub struct SavePoint {
     pub commit: Seq,
     /// The last batch of matches that is.
     pub batch: u64,
-    /// Nodes of format 4 work out each shape from the rules' text alone.
+    /// Nodes of format 4 work out each shape, and the numbers of the inputs, from the rules' text alone.
     pub keeps_to_fourth_format: bool,
 }
 
@@ -82,7 +82,8 @@ impl RuleSet {
             let goes_on = |&old: &usize| {
                 before.meaning(old) == self.meaning(index)
                     && !links.inputs.iter().any(|input| begun.contains(input))
-                    && (!save.keeps_to_fourth_format || before.linked.links[old].shape == links.shape)
+                    && (!save.keeps_to_fourth_format
+                        || before.life_at(old).inputs == self.life_at(index).inputs)
             };
             let life = match old.filter(goes_on) {
                 Some(old) => self.continued(index, (before, old), save),
@@ -123,6 +124,9 @@ impl RuleSet {
             life.recut_at = Some(rules[1].info().version);
             // A threshold drops the matches that it has no use for.
             may_lack_lines |= matches!((old_cut, cut), (Some((_, true)), Some((_, false))));
+        }
+        if let Some(shape) = self.linked.links[index].shape.filter(|_| save.keeps_to_fourth_format) {
+            life.former_shapes.insert(std::mem::replace(&mut life.shape, shape));
         }
         let hash = self.filtering(index);
         if hash != before.filtering(old) {

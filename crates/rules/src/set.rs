@@ -1,6 +1,6 @@
 //! All the rules that run together, and their matching tables.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -17,8 +17,8 @@ use crate::{Refusal, Rule, RuleKind};
 #[derive(Clone, Default)]
 pub struct RuleSet {
     pub(crate) linked: Arc<Linked>,
-    /// In one shard's view of the rules, the counting rules whose alerts another shard raises.
-    pub(crate) copies: Arc<BTreeSet<usize>>,
+    /// In one shard's view of the rules, the counting rules that are another shard's, and whether they alert there.
+    pub(crate) copies: Arc<BTreeMap<usize, bool>>,
     tables: Arc<Mutex<HashMap<Routing, Arc<Tables>>>>,
     shared: Arc<SharedEngines>,
 }

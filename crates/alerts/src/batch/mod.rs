@@ -17,7 +17,7 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{AlertPosition, Ledger, RecordedBatch};
 use spoor_model::{AlertId, Level, ObjectId, ObjectKind, RuleInfo, SourceId, Timestamp};
-use spoor_rules::{RecordedTally, RecordedWindow, SomeReadings, Window};
+use spoor_rules::{RecordedTally, RecordedWindow, Window};
 
 pub use self::numbering::Numbering;
 pub use self::recorded::{Claim, FormerNames, Lineage, Recorded};
@@ -49,6 +49,7 @@ pub(crate) struct Label {
     pub source: SourceId,
     pub historical: bool,
     /// False for matches that only feed counting rules, or are only noted so that they do not alert later.
+    /// Also for the findings of a counting rule that go only to the rules that read it.
     pub alerts: bool,
     pub has_tallies: bool,
 }
@@ -90,26 +91,19 @@ pub(crate) enum Counted {
     /// A plain match. It is here because an entry has no room for another field.
     NothingAtAGuessedTime,
     /// Since format 5.
-    UnderReadings {
-        sources: Vec<String>,
-        window: Window,
-        times_guessed: bool,
-        readings: Box<SomeReadings>,
-    },
+    Found(Box<RecordedWindow>),
 }
 
 impl Counted {
     pub fn into_window(self) -> Option<RecordedWindow> {
-        let (sources, window, times_guessed, readings) = match self {
+        let (sources, window, times_guessed) = match self {
             Self::Nothing | Self::NothingAtAGuessedTime => return None,
-            Self::InUnknownSources(window) => (Vec::new(), window, false, None),
-            Self::In(sources, window) => (sources, window, false, None),
-            Self::AtGuessedTimes(sources, window) => (sources, window, true, None),
-            Self::UnderReadings { sources, window, times_guessed, readings } => {
-                (sources, window, times_guessed, Some(*readings))
-            }
+            Self::InUnknownSources(window) => (Vec::new(), window, false),
+            Self::In(sources, window) => (sources, window, false),
+            Self::AtGuessedTimes(sources, window) => (sources, window, true),
+            Self::Found(found) => return Some(*found),
         };
-        Some(RecordedWindow { window, sources, times_guessed, readings })
+        Some(RecordedWindow { window, sources, times_guessed, readings: None, passage: None })
     }
 }
 

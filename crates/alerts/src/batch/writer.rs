@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use spoor_model::{
     AlertBatchMeta, AlertId, FileId, FileRef, ObjectId, RuleInfo, Source, SourceId, Timestamp,
 };
-use spoor_rules::{CountedAlert, Match, RecordedTally, alert_id, in_generation, line_id};
+use spoor_rules::{CountedAlert, Line, Match, RecordedTally, RecordedWindow, Verdict, alert_id, in_generation, line_id};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Counted, Entry, Label, RuleKey, Section, SummaryEntry};
@@ -138,27 +138,24 @@ impl BatchWriter {
         );
     }
 
-    pub(crate) fn push_counted(
-        &mut self,
-        CountedAlert { alert, window, sources, times_guessed, readings }: CountedAlert,
-        name: impl Fn(SourceId) -> String,
-    ) {
+    pub(crate) fn push_counted(&mut self, verdict: Verdict, line: Line, name: impl Fn(SourceId) -> String) {
+        let alerts = !verdict.is_silent();
+        let CountedAlert { alert, window, sources, times_guessed, readings, passage } =
+            verdict.with_line(line);
         let spoor_model::Alert { id, rule, source, file, record, time, historical, raw } = alert;
         let label = Label {
             rule: RuleKey::of(&rule.id),
             level: rule.level,
             source,
             historical,
-            alerts: true,
+            alerts,
             has_tallies: false,
         };
-        let counted = match (sources.map(|all| Vec::from_iter(all.into_iter().map(&name))), readings) {
-            (sources, Some(readings)) => Counted::UnderReadings {
-                sources: sources.unwrap_or_default(),
-                window,
-                times_guessed,
-                readings: readings.into(),
-            },
+        let counted = match (sources.map(|all| Vec::from_iter(all.into_iter().map(&name))), passage) {
+            (sources, passage @ Some(_)) => {
+                let sources = sources.unwrap_or_default();
+                Counted::Found(RecordedWindow { window, sources, times_guessed, readings, passage }.into())
+            }
             (sources, None) if times_guessed => Counted::AtGuessedTimes(sources.unwrap_or_default(), window),
             (Some(sources), None) => Counted::In(sources, window),
             (None, None) => Counted::InUnknownSources(window),

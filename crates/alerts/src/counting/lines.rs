@@ -20,7 +20,8 @@ pub(super) async fn write_alerts(
     read_ahead: &ReadAhead,
     ledger: &Ledger,
     verdicts: Vec<Verdict>,
-) -> Result<BatchWriter> {
+    writer: &mut BatchWriter,
+) -> Result<()> {
     let mut by_section = BTreeMap::<_, Vec<Verdict>>::new();
     for verdict in verdicts {
         by_section.entry((verdict.line.batch, verdict.line.section)).or_default().push(verdict);
@@ -29,8 +30,6 @@ pub(super) async fn write_alerts(
         (fetch(backend, read_ahead, ledger, verdicts[0].line).await, verdicts)
     };
     let mut sections = stream::iter(by_section.into_values()).map(fetch).buffered(READ_AHEAD);
-    let name = |id| ledger.snapshot().source(id).map_or("(removed)", |it| &it.source.name).into();
-    let mut writer = BatchWriter::default();
     while let Some((fetched, verdicts)) = sections.next().await {
         let (source, entries) = open(backend, fetched?).await?;
         for verdict in verdicts {
@@ -39,12 +38,21 @@ pub(super) async fn write_alerts(
                 Line { id, source, file: file.clone(), record, time, raw: raw.clone() }
             });
             let line = recorded.unwrap_or_else(|| stand_in(source, &verdict));
-            let mut alert = verdict.with_line(line);
-            alert.readings.take_if(|_| !backend.has_fifth_format());
-            writer.push_counted(alert, name);
+            writer.push_counted(verdict, line, |id| name_of(ledger, id));
         }
     }
-    Ok(writer)
+    Ok(())
+}
+
+/// Its line stays where it was recorded.
+pub(super) fn write_silent(ledger: &Ledger, verdict: Verdict, writer: &mut BatchWriter) {
+    let (id, time, (file, raw)) = (AlertId([0; 16]), verdict.window.time.from, Default::default());
+    let line = Line { id, source: SourceId(0), file, record: 0, time, raw };
+    writer.push_counted(verdict, line, |id| name_of(ledger, id));
+}
+
+fn name_of(ledger: &Ledger, source: SourceId) -> String {
+    ledger.snapshot().source(source).map_or("(removed)", |it| &it.source.name).into()
 }
 
 /// None if the section has expired.

@@ -43,7 +43,7 @@ use crate::stopwatch::{Stopwatch, TICK};
 use crate::stored::{Backend, encode};
 use crate::{Config, Failure, RuleBook};
 
-/// How often a verdict that is held back looks at the lag again.
+/// How often a verdict that is held back looks at the lag again, and a copy at its original.
 const HOLD_CHECKED_EVERY: Duration = Duration::from_secs(1);
 
 /// Returns when another node has changed the state.
@@ -114,7 +114,10 @@ async fn count(
             return Ok(());
         }
         if counter.family_with_new_copy(ledger.snapshot()).is_some() {
-            catalog.attend(duty, counter.go_back_for_copies(ledger.snapshot())).await?;
+            match counter.awaits_an_original(ledger.snapshot())? {
+                true => tokio::time::sleep(HOLD_CHECKED_EVERY).await,
+                false => catalog.attend(duty, counter.go_back_for_copies(ledger.snapshot())).await?,
+            }
             continue;
         }
         let has_news = has_news || intake.has_matches;

@@ -6,6 +6,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{AlertPosition, Snapshot};
 use spoor_model::{Seq, Timestamp};
+use spoor_rules::Recording;
 
 use crate::batch::Place;
 use crate::book::SavePlace;
@@ -43,6 +44,8 @@ pub(super) struct Progress {
     /// The rules whose windows the replay leaves as they are. None before format 5.
     pub spared: Trailing<BTreeSet<String>>,
     pub saves: Trailing<Saves>,
+    /// None before format 5.
+    pub recording: Trailing<Option<Recording>>,
 }
 
 /// What a shard knows of the saves of the rules.

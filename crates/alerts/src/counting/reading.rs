@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use spoor_catalog::Ledger;
@@ -14,16 +13,15 @@ use spoor_rules::{
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep_until};
 
+use super::lines::write_silent;
 use super::memory::{MemoryShare, UNJUDGED_BYTES};
 use super::read_ahead::ReadAhead;
 use super::searching::{LineSearch, Searched};
 use super::threads::compute;
-use crate::batch::{Entry, READ_AHEAD, RuleKey, Section, SectionRef};
+use crate::batch::{BatchWriter, Entry, READ_AHEAD, RuleKey, Section, SectionRef};
 use crate::error::{AlertsError, Result};
 use crate::stopwatch::Stopwatch;
 use crate::stored::{Backend, pack, unpack};
-
-const SEARCH_AGAIN_AFTER: Duration = Duration::from_secs(120);
 
 enum Pass {
     AsOf(Horizon),
@@ -56,6 +54,8 @@ pub(super) struct Reading<'a> {
     pub is_replay: bool,
     pub windows: Correlator,
     pub verdicts: Vec<Verdict>,
+    /// Takes the silent ones at once, of which there may be one for each match and rule.
+    pub batch: BatchWriter,
     pub unreadable: Vec<(SectionRef, AlertsError)>,
 }
 
@@ -93,7 +93,9 @@ impl Reading<'_> {
 
     fn observe(&mut self, at: &SectionRef, section: Section, own: &BTreeSet<&str>) {
         let (source, historical) = (at.label.source, at.label.historical);
-        self.windows.note_source(source, &section.source);
+        if at.label.has_tallies || at.label.alerts {
+            self.windows.note_source(source, &section.source);
+        }
         let arrived = self.stopwatch.recorded_by(at.place.batch).min(self.now);
         let settings = self.source(source, section.source);
         let mut reader = TallyReader::new(&self.rules, &settings);
@@ -159,7 +161,7 @@ impl Reading<'_> {
 
     async fn search_older_lines(&mut self, mut older: OlderSearch) -> Result<()> {
         if !self.windows.can_keep(&older) {
-            self.windows.note_searched(older, vec![TimeRange::ALL], self.now.plus(SEARCH_AGAIN_AFTER));
+            self.windows.note_searched(&self.rules, older, vec![TimeRange::ALL], self.now);
             return Ok(());
         }
         self.turn = None;
@@ -172,6 +174,7 @@ impl Reading<'_> {
             slow_rules,
             verdicts,
             unreadable,
+            batch: BatchWriter::default(),
             turn: None,
             is_replay: false,
             ..*self
@@ -203,6 +206,7 @@ impl Reading<'_> {
             }
             if rows.take_result().is_some() {
                 self.slow_rules.insert(id.to_owned());
+                older.was_cut_short = true;
                 gaps.push(time);
                 break;
             }
@@ -216,13 +220,7 @@ impl Reading<'_> {
             self.take_found(&older, &mut inputs.windows).await?;
             inputs.restore().await?;
         }
-        // A slow rule tries again as soon as it has a shard of its own.
-        let pause = if self.search_until.is_some() && self.slow_rules.contains(id) {
-            Duration::from_secs(1)
-        } else {
-            SEARCH_AGAIN_AFTER
-        };
-        self.windows.note_searched(older, gaps, self.now.plus(pause));
+        self.windows.note_searched(&self.rules, older, gaps, self.stopwatch.read());
         Ok(())
     }
 
@@ -282,7 +280,12 @@ impl Reading<'_> {
         })
         .await?;
         self.memory.note(self.windows.bytes());
-        self.verdicts.extend(verdicts);
+        for verdict in verdicts {
+            match verdict.is_silent() {
+                true => write_silent(self.ledger, verdict, &mut self.batch),
+                false => self.verdicts.push(verdict),
+            }
+        }
         let uploads =
             pages.into_iter().map(|(id, bytes)| self.backend.upload(ObjectKind::Blob, id, bytes.into()));
         stream::iter(Vec::from_iter(uploads)).buffer_unordered(READ_AHEAD).try_collect().await

@@ -63,8 +63,8 @@ impl Cursors {
     }
 
     pub fn may_need(&self, section: &SectionRef) -> bool {
-        // A rebuild learns from the alerts what is muted.
-        let may_mute = section.label.alerts
+        // A rebuild learns from the findings what is muted, and what was passed on.
+        let may_mute = (section.label.alerts || !section.label.has_tallies)
             && self.shards.iter().any(|(_, it)| it.needed_after < it.furthest().min(section.place.batch));
         may_mute || self.precede(section, |progress| progress.needed_after)
     }

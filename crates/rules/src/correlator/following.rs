@@ -22,7 +22,7 @@ impl Correlator {
     pub fn follows(&self, rules: &RuleSet) -> bool {
         let is_followed = |(id, state): (&String, &RuleState)| {
             let Basis { shape, version, in_force, .. } = state.basis;
-            rules.counting_of(id, shape).is_some()
+            rules.counting(id).is_some_and(|(present, _)| present == shape)
                 && rules.get(id).is_some_and(|rule| {
                     rule.info().version == version && in_force.is_some_and(|it| it.holds_for(rules, rule))
                 })
@@ -43,6 +43,7 @@ impl Correlator {
             let (id, switches) = (&rule.info().id, rules.switches(rule));
             let Some((shape, _)) = rules.counting(id) else { continue };
             let state = self.rules.entry(id.clone()).or_insert_with(|| RuleState::new(shape));
+            state.basis.shape = shape;
             let kept = state.basis.in_force.filter(|it| it.holds_for(rules, rule));
             if state.needs_recutting(rules, id) {
                 state.recut(counting);
@@ -83,6 +84,21 @@ impl Correlator {
             if counting.is_threshold() {
                 // A node of format 4 would add each line that was found to its twin.
                 state.older.follow(if self.keeps_to_fourth_format { &[] } else { &times });
+                // It is due however far behind counting is.
+                if state.older.is_retry_due(present.at) {
+                    state.older.retry_at = Some(Timestamp::MIN);
+                }
+                state.older.is_last_search = false;
+            }
+        }
+    }
+
+    /// Call it after that, before the last round under these rules.
+    pub fn give_sums_their_last_search(&mut self, rules: &RuleSet) {
+        for (id, state) in &mut self.rules {
+            if rules.counting(id).is_some_and(|(_, rule)| rule.is_threshold()) {
+                state.older.retry_at = state.older.retry_at.and(Some(Timestamp::MIN));
+                state.older.is_last_search = true;
             }
         }
     }

@@ -35,6 +35,8 @@ pub struct Session<'a> {
     pub missing: &'a [TimeRange],
     /// The matches were judged once before, and the alerts that they gave are known.
     pub is_replay: bool,
+    /// So are the findings that raised none.
+    pub recalls_findings: bool,
     /// A rule that is not raises nothing, so it must mute nothing.
     pub is_enabled: bool,
     /// Its findings go only to the rules that read it, for now.
@@ -61,7 +63,12 @@ impl<'a> Session<'a> {
     }
 
     pub fn raises(&self) -> bool {
-        self.is_enabled && (!self.is_replay || !(self.output.alerts || self.output.feeds.is_empty()))
+        let is_known = self.recalls_findings || self.output.alerts || self.output.feeds.is_empty();
+        self.is_enabled && !(self.is_replay && is_known)
+    }
+
+    pub fn finds_moments(&self) -> bool {
+        self.feeds_temporal() && !self.recalls_findings
     }
 
     pub fn feeds_temporal(&self) -> bool {
@@ -104,8 +111,7 @@ impl Judge<'_> {
     /// The alerts and the moments. A group stays `changed` if it gives `most` of either, or waits for a page.
     pub fn group(&mut self, key: &[String], group: &mut Group, most: usize) -> [Vec<Finding>; 2] {
         // Only an alert mutes an alert.
-        let silent =
-            if self.session.output.alerts { group.alerted.take_silent() } else { Default::default() };
+        let silent = if self.session.is_silenced { Default::default() } else { group.alerted.take_silent() };
         let mut found = self.unless_muted(key, group, most);
         found[0].iter_mut().for_each(|finding| finding.note_if_among(&silent, self.session.rule));
         group.alerted.join(silent);
@@ -202,13 +208,11 @@ impl Judge<'_> {
         };
         // While counting is behind, `now` is earlier than what it has read.
         let now = group.events.iter().map(|event| event.arrived).fold(self.now, Timestamp::max);
-        // Refunds are rare, and a search may fail for good. To wait for it would lose true alerts.
-        let goes_without = rule.measure == Measure::Sum && self.older.has_failed();
         Slider {
             rule,
             expired,
             missing,
-            unsearched: if goes_without { &[] } else { &self.older.unknown },
+            unsearched: &self.older.unknown,
             input_spans,
             is_silenced,
             now,
@@ -226,7 +230,7 @@ impl Judge<'_> {
         let mut put_off = Vec::new();
         let alerts = if self.session.raises() { slider.alerts(group, &mut put_off) } else { Vec::new() };
         let moments =
-            if self.session.feeds_temporal() { slider.moments(group, &mut put_off) } else { Vec::new() };
+            if self.session.finds_moments() { slider.moments(group, &mut put_off) } else { Vec::new() };
         group.changed = alerts.len().max(moments.len()) == most;
         if !group.changed {
             self.finish_sliding(group, newest, &put_off);

@@ -7,16 +7,17 @@ use spoor_model::TimeRange;
 
 use super::Correlator;
 use super::bounds::Threshold;
-use super::event::{Event, Kind, Origin};
+use super::event::{Event, Origin};
 use super::group::Finding;
 use super::horizon::Horizon;
 use super::judge::Session;
-use super::ranges::{joined, through, widened};
+use super::ranges::{joined, widened};
+use super::recording::Recording;
 use super::state::Findings;
-use super::verdict::{Verdict, Window};
+use super::verdict::Verdict;
 use super::waiting::delay_of;
 use crate::RuleSet;
-use crate::counting::{Counting, Feed, READING, Reading, stable_hash, value_in_key};
+use crate::counting::{Counting, Feed, Reading, stable_hash, value_in_key};
 
 /// What the findings of one pass may take in the rules that read them.
 const PASSED_ON_BYTES: usize = 64 << 20;
@@ -91,8 +92,10 @@ impl Correlator {
                         input_reach: rules.input_reach(rule),
                         missing: &missing,
                         is_replay,
+                        recalls_findings: is_replay
+                            && self.recording.as_ref().is_some_and(Recording::covers_round),
                         is_enabled: rule.is_enabled(),
-                        is_silenced: !output.alerts && !rules.is_copy(rule),
+                        is_silenced: !output.alerts && !rules.alerts_elsewhere(rule),
                         refiltered: state.basis.refiltered(rules, &info.id),
                         sources: &self.sources,
                         input_spans: &rules.input_spans(rule),
@@ -100,9 +103,10 @@ impl Correlator {
                         largest_group: horizon.largest_group,
                     });
                 }
-                // Those windows closed before the copy had a reader.
-                let copied_at = state.basis.copied_at;
-                found.alerts.retain(|(_, it)| !it.is_replayed || Some(it.shown.line.batch) >= copied_at);
+                // Earlier windows closed before the copy had a reader, and what later ones gave is recalled.
+                let unrecorded = state.basis.copied_at.unwrap_or(0)
+                    ..=self.recording.as_ref().map_or(u64::MAX, |it| it.after);
+                found.alerts.retain(|(_, it)| !it.is_replayed || unrecorded.contains(&it.shown.line.batch));
                 last_reading = state.basis.last_reading;
                 if last_reading != Reading::default() && output.alerts {
                     state.pending.alerts.extend_from_slice(&found.alerts);
@@ -121,30 +125,37 @@ impl Correlator {
                 if is_replay && self.spared.contains(&feed.rule) {
                     continue;
                 }
-                let is_of_moments = feed.measure.is_temporal() && counting.is_threshold();
-                let findings = if is_of_moments { &found.moments } else { &found.alerts };
+                let findings = if feed.takes_moments_of(counting) { &found.moments } else { &found.alerts };
                 for (key, finding) in findings.iter().filter(|(_, it)| !it.was_passed_on) {
                     self.pass_on(rules, (counting, key, last_reading), finding, feed, is_replay);
                 }
             }
-            let of_only_reading = found.alerts.into_iter().filter(|_| last_reading == Reading::default());
-            let alerts = (of_only_reading.map(|(key, it)| (key, it, None)))
-                .chain(of_readings.into_iter().map(|(key, it, readings)| (key, it, Some(readings))));
-            for (key, finding, readings) in alerts.filter(|(_, it, _)| output.alerts && !it.is_replayed) {
-                let Finding { shown, value, first, last, sources, times_guessed, .. } = finding;
-                let group = counting.group_by.iter().cloned().chain([READING.to_owned()]).zip(key).collect();
-                verdicts.push(Verdict {
-                    line: shown.line,
-                    rule: info.clone(),
-                    historical: shown.kind == Kind::Historical,
-                    window: Window { group, value, time: through(first, last) },
-                    sources,
-                    times_guessed,
-                    readings,
-                    life: rules.life(&info.id).and_then(|it| it.mark()),
-                    may_share_line: shown.origin == Origin::Finding
-                        || rules.life(&info.id).is_some_and(|it| it.recut_at.is_some()),
+            if is_replay {
+                continue;
+            }
+            let verdict = |found: (_, Finding, _), is_moment: bool| {
+                let is_told =
+                    |it: &&Feed| it.takes_moments_of(counting) == is_moment && !found.1.was_passed_on;
+                let passage = self.recording.as_ref().map(|it| {
+                    let (mutes, readers) =
+                        ((!is_moment).then_some(&*info.id), output.feeds.iter().filter(is_told));
+                    it.passage(rules, mutes, readers, &found.1.shown, is_moment || !output.alerts)
                 });
+                Verdict::new(rules, (rule, counting), found, passage)
+            };
+            let has_readings = last_reading != Reading::default();
+            let under_own_reading = |(key, finding): (Vec<String>, Finding)| {
+                let readings = has_readings.then(|| counting.readings_of(&key, last_reading));
+                (key, finding, readings)
+            };
+            let of_readings = of_readings.into_iter().map(|(key, it, readings)| (key, it, Some(readings)));
+            let apart = found.alerts.into_iter().filter(|_| !(has_readings && output.alerts));
+            let alerts = apart.map(under_own_reading).chain(of_readings).filter(|(_, it, _)| !it.is_replayed);
+            if output.alerts || self.recording.is_some() {
+                verdicts.extend(alerts.map(|it| verdict(it, false)));
+            }
+            if self.recording.is_some() {
+                verdicts.extend(found.moments.into_iter().map(|it| verdict(under_own_reading(it), true)));
             }
         }
         verdicts

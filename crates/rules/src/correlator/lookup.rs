@@ -15,7 +15,8 @@ impl RuleSet {
 
     /// The rule, if what was tallied or stored under `shape` is still what it counts.
     pub(crate) fn counting_of(&self, id: &str, shape: u64) -> Option<&Counting> {
-        self.counting(id).filter(|(present, _)| *present == shape).map(|(_, rule)| rule)
+        let was_its_own = || self.life(id).is_some_and(|life| life.former_shapes.contains(&shape));
+        self.counting(id).filter(|(present, _)| *present == shape || was_its_own()).map(|(_, rule)| rule)
     }
 
     /// A hash of which of a rule and those below it are enabled.
@@ -62,7 +63,12 @@ impl RuleSet {
     }
 
     pub(crate) fn is_copy(&self, rule: &Rule) -> bool {
-        self.position(rule).is_some_and(|at| self.copies.contains(&at))
+        self.position(rule).is_some_and(|at| self.copies.contains_key(&at))
+    }
+
+    /// Whether it is a copy whose original alerts. It must be muted alike, or it would find other bursts.
+    pub(crate) fn alerts_elsewhere(&self, rule: &Rule) -> bool {
+        self.position(rule).and_then(|at| self.copies.get(&at)) == Some(&true)
     }
 
     /// The links to the rules that read this counting rule.

@@ -31,6 +31,7 @@ mod pending;
 mod pieces;
 mod ranges;
 mod readings;
+mod recording;
 mod recovery;
 mod recutting;
 mod repeats;
@@ -55,6 +56,7 @@ pub use basis::Expired;
 pub use event::LinePlace;
 pub use horizon::{Horizon, SourceLag};
 pub use observing::Observed;
+pub use recording::{Passage, Recording};
 pub use recovery::{RecordedWindow, Recovery};
 use replaced::Sources;
 pub use searching::OlderSearch;
@@ -96,6 +98,9 @@ pub struct Correlator {
     /// The rules that keep their windows through the rebuild that is under way.
     #[serde(skip)]
     pub spared: BTreeSet<String>,
+    /// If it is set, a pass also gives the findings that raise no alert. See [`Verdict::is_silent`].
+    #[serde(skip)]
+    pub recording: Option<Recording>,
 }
 
 impl Correlator {

@@ -67,8 +67,12 @@ impl Correlator {
             return found.push((tally, event));
         }
         let Tally { rule, shape, input, group, readings, measured, .. } = tally;
-        let Some(counting) = rules.counting_of(&rule, shape) else { return };
+        let Some((shape, counting)) = rules.counting_of(&rule, shape).and(rules.counting(&rule)) else {
+            return;
+        };
         self.oldest_batch = self.oldest_batch.into_iter().chain([event.line.batch]).min();
+        let unjudged_from =
+            self.recording.as_ref().filter(|_| is_replay).and_then(|it| it.unjudged_from.get(&rule));
         let state = self.rules.entry(rule).or_insert_with(|| RuleState::new(shape));
         if state.basis.shape != shape {
             (*state, self.stored.has_same_rules) = (RuleState::new(shape), false);
@@ -76,6 +80,9 @@ impl Correlator {
         state.older.note_line(&event);
         if is_replay && !counting.is_threshold() && event.line.batch < state.basis.judged_before {
             event.progress = Progress::Replayed;
+        }
+        if unjudged_from.is_some_and(|first| *first <= event.line.batch) {
+            (event.progress, state.older.retry_at) = (Progress::Withheld, Some(Timestamp::MIN));
         }
         let (before, values) = (state.bytes(), measured.values(counting.measure).into_iter());
         let events = values.map(|(value, exact)| Event { input, value, ..event.clone() }.with_exact(exact));

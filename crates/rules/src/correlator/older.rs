@@ -33,6 +33,9 @@ pub struct Older {
     survey_at: Option<Timestamp>,
     /// By the stopwatch, after a search that failed. Until then, verdicts that need one are withheld.
     pub retry_at: Option<Timestamp>,
+    /// No later round could judge its sums under the same rule.
+    #[serde(skip)]
+    pub is_last_search: bool,
     /// The times on which the older lines bear, less those searched.
     #[serde(skip)]
     pub unknown: Vec<TimeRange>,
@@ -52,6 +55,8 @@ pub struct Course {
     found_times: Vec<TimeRange>,
     has_looked_ahead: bool,
     files: OlderFiles,
+    /// Of a sum: the times whose last search failed.
+    failed: Vec<TimeRange>,
 }
 
 /// Those that were being indexed when the rule was saved. It is not shown them, and a search may be too early for them.
@@ -81,9 +86,17 @@ impl Older {
         !self.wanted.is_empty()
     }
 
-    /// A search was made, and could not read all that was wanted.
-    pub fn has_failed(&self) -> bool {
-        self.has_tried && self.retry_at.is_some()
+    /// For a sum, whose search of these times has failed. Gives whether any are worth another.
+    ///
+    /// Lines may be unreadable for good, and to wait for them would lose true alerts. So a time that fails twice is
+    /// done without for this round.
+    pub fn note_failure(&mut self, time: TimeRange) -> bool {
+        let failed_before =
+            if self.is_last_search { vec![TimeRange::ALL] } else { self.course.failed.clone() };
+        let given_up = joined(failed_before.iter().map(|it| it.intersect(time)));
+        self.unknown = self.unknown.iter().flat_map(|it| without(*it, &given_up)).collect();
+        add_time(&mut self.course.failed, time);
+        !without(time, &given_up).is_empty()
     }
 
     pub fn is_retry_due(&self, now: Timestamp) -> bool {
@@ -155,6 +168,7 @@ impl Older {
 
     pub fn note_searched(&mut self, times: Vec<TimeRange>) {
         self.course.searches += 1;
+        self.course.failed = self.course.failed.iter().flat_map(|it| without(*it, &times)).collect();
         self.searched = joined(times.into_iter().chain(self.searched.drain(..)));
         let unknown = std::mem::take(&mut self.unknown);
         self.follow(&unknown);

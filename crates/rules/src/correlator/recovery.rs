@@ -8,11 +8,12 @@ use spoor_model::{RuleInfo, SourceId, Timestamp};
 
 use super::Correlator;
 use super::basis::{Basis, Expired};
-use super::event::{Event, Kind, file_hash};
+use super::event::{Event, Kind, Progress, file_hash};
 use super::group::{Finding, Stretch};
 use super::horizon::Horizon;
 use super::judging::Pass;
 use super::observing::{Intake, Observed};
+use super::recording::Passage;
 use super::replaced::{Removals, Sources};
 use super::state::RuleState;
 use super::verdict::{Verdict, Window};
@@ -26,7 +27,8 @@ pub struct Recovery {
     removals: Removals,
 }
 
-/// What was recorded of a counting rule's alert, beside its line.
+/// What was recorded of a counting rule's finding, beside its line.
+#[derive(Serialize, Deserialize)]
 pub struct RecordedWindow {
     pub window: Window,
     /// The names of its matches' sources, if they are known.
@@ -34,6 +36,8 @@ pub struct RecordedWindow {
     pub times_guessed: bool,
     /// None if its rule had only one.
     pub readings: Option<SomeReadings>,
+    /// None before format 5, when only alerts were recorded.
+    pub passage: Option<Passage>,
 }
 
 impl Recovery {
@@ -77,41 +81,38 @@ impl Correlator {
         self.take(rules, seen, tallies, now, Intake::Replayed);
     }
 
-    /// Takes an alert that was recorded, in its place among the matches. `sources` are those that it names, if known.
+    /// Takes a finding that was recorded, in its place among the matches. `sources` are those that it names, if known.
     pub fn recall(
         &mut self,
         rules: &RuleSet,
         rule: &RuleInfo,
-        RecordedWindow { window, times_guessed, readings, .. }: &RecordedWindow,
+        RecordedWindow { window, times_guessed, readings, passage, .. }: &RecordedWindow,
         sources: Option<BTreeSet<SourceId>>,
         seen: Observed<'_>,
         at: Timestamp,
     ) {
-        let (Some((_, counting)), Some(state)) = (rules.counting(&rule.id), self.rules.get_mut(&rule.id))
-        else {
+        let key = Vec::from_iter(window.group.iter().map(|(_, value)| value.clone()));
+        let Some((_, counting)) = rules.counting(&rule.id).filter(|_| self.scope.has(&rule.id, &key)) else {
             return;
         };
-        let key = Vec::from_iter(window.group.iter().map(|(_, value)| value.clone()));
-        // The original may be ahead of a copy, which has yet to pass that finding on.
-        if self.spared.contains(&rule.id)
-            || !self.scope.has(&rule.id, &key)
-            || rules.get(&rule.id).is_some_and(|it| rules.is_copy(it))
-        {
+        let is_silent = passage.as_ref().is_some_and(|it| it.is_silent);
+        let recorded = self.recording.as_ref().zip(passage.as_ref());
+        let recorded = recorded.filter(|(all, it)| all.covers(it) || !counting.is_threshold());
+        let mutes = !self.spared.contains(&rule.id)
+            && match recorded {
+                Some((recording, passage)) => recording.is_muted_by(rules, &rule.id, passage),
+                None => !is_silent && self.is_muted_by_bare_alert(rules, rule, &key),
+            };
+        let was_told = |feed: &&Feed| match recorded {
+            _ if self.spared.contains(&feed.rule) => false,
+            Some((recording, passage)) => recording.was_told(rules, &feed.rule, passage),
+            None => mutes && !feed.takes_moments_of(counting),
+        };
+        let readers = Vec::from_iter(rules.feeds_of_findings(&rule.id).iter().filter(was_told));
+        let Some(state) = self.rules.get_mut(&rule.id).filter(|_| mutes || !readers.is_empty()) else {
             return;
-        }
+        };
         let matches = state.groups.get(&key);
-        // With no match before it, the alert of an earlier version of the rule may be of something else.
-        let is_current = rules.get(&rule.id).is_some_and(|now| now.info().version == rule.version);
-        if !is_current && matches.is_none() && state.pages.is_empty() {
-            return;
-        }
-        // A silenced threshold is judged again, since the rules that read it need its findings.
-        if counting.is_threshold()
-            && !rules.feeds_of_findings(&rule.id).is_empty()
-            && rules.get(&rule.id).is_some_and(|it| !rules.alerts_by_itself(it))
-        {
-            return;
-        }
         let batches = matches.into_iter().flat_map(|group| group.batches(Timestamp::MIN));
         let batch = batches.max().unwrap_or(seen.line.batch);
         self.oldest_batch = self.oldest_batch.into_iter().chain([batch]).min();
@@ -124,7 +125,7 @@ impl Correlator {
         }
         let own = last.and_earlier().filter(|it| readings.as_ref().is_none_or(|some| some.has(*it)));
         let keys = Vec::from_iter(own.map(|it| it.key(counting.values_in(&key))));
-        for key in &keys {
+        for key in keys.iter().filter(|_| mutes) {
             state.groups.update(key.clone(), |group| {
                 group.alerted.add(Stretch {
                     first,
@@ -132,15 +133,21 @@ impl Correlator {
                     kind,
                     at,
                     batch,
-                    is_silent: false,
+                    is_silent,
                 });
+                if is_silent && !counting.is_threshold() {
+                    // It has had its verdict, though the rule may now alert by itself.
+                    let judged = group.events.iter_mut().filter(|it| window.time.contains(it.time));
+                    judged.for_each(|event| event.progress = Progress::Replayed);
+                }
                 group.changed = true;
             });
         }
-        // Muted, the window is not found again, so the rules that read this one get it from the alert.
+        // Muted, the window is not found again, so the rules that read this one get it from the record.
         let Observed { line, source, file, record, time, .. } = seen;
+        let shown = Event { line, file: file_hash(source, file, 0), record, kind, ..Event::new(time, at) };
         let finding = Finding {
-            shown: Event { line, file: file_hash(source, file, 0), record, kind, ..Event::new(time, at) },
+            shown: passage.iter().fold(shown, |shown, passage| passage.shown(shown)),
             value: window.value,
             first,
             last: window.time.to.minus(Duration::from_nanos(1)),
@@ -150,13 +157,29 @@ impl Correlator {
             is_replayed: true,
             was_passed_on: false,
         };
-        let is_of_moments = |feed: &&Feed| feed.measure.is_temporal() && counting.is_threshold();
-        for feed in rules.feeds_of_findings(&rule.id).iter().filter(|it| !is_of_moments(it)) {
+        for feed in readers {
             keys.iter().for_each(|key| self.pass_on(rules, (counting, key, last), &finding, feed, true));
         }
     }
 
-    /// In place of `advance` while rebuilding. Windows that wait to close wait again, and only they can alert later.
+    /// For an alert that was recorded without a [`Passage`].
+    fn is_muted_by_bare_alert(&self, rules: &RuleSet, raised_by: &RuleInfo, key: &[String]) -> bool {
+        let Some((rule, state)) = rules.get(&raised_by.id).zip(self.rules.get(&raised_by.id)) else {
+            return false;
+        };
+        // With no match before it, the alert of an earlier version of the rule may be of something else.
+        let is_own = rule.info().version == raised_by.version
+            || state.groups.get(key).is_some()
+            || !state.pages.is_empty();
+        // The rules that read a silenced threshold need its findings.
+        let is_judged_again = rule.body.counting.as_ref().is_some_and(|it| it.is_threshold())
+            && !rules.feeds_of_findings(&raised_by.id).is_empty()
+            && !rules.alerts_by_itself(rule);
+        // The original may be ahead of a copy, which has yet to pass that finding on.
+        is_own && !is_judged_again && !rules.is_copy(rule)
+    }
+
+    /// In place of `advance` while rebuilding. Only the windows that wait to close can alert later.
     /// The verdicts are of the rules that are spared.
     pub fn advance_silently(&mut self, rules: &RuleSet, largest_group: usize) -> Vec<Verdict> {
         self.judge(rules, &Horizon { largest_group, ..Horizon::at(Timestamp::MIN) }, Pass::Replay)

@@ -11,11 +11,21 @@ use super::Correlator;
 use super::basis::add_time;
 use super::event::{Event, LinePlace, Origin, Progress};
 use super::observing::Observed;
-use super::ranges::{joined, overlaps, widened, without};
+use super::ranges::{joined, widened, without};
+use super::state::RuleState;
 use crate::{RuleSet, Tally};
+
+/// How long after a failure a search is made again.
+const AGAIN_AFTER: Duration = Duration::from_secs(120);
+/// A window may wait out another's pause and then its own, and must still alert within two minutes.
+const AGAIN_FOR_A_SUM: Duration = Duration::from_secs(30);
+/// By then the rule has a shard of its own.
+const AGAIN_WHEN_CUT_SHORT: Duration = Duration::from_secs(1);
 
 pub struct OlderSearch {
     pub rule: String,
+    /// It kept other rules waiting, and has not failed.
+    pub was_cut_short: bool,
     /// Of the matches and findings that are wanted.
     wanted: TimeRange,
     /// How far from a finding the lines may lie that bear on it. Zero if none is wanted.
@@ -53,8 +63,15 @@ impl Correlator {
         let mut searches = Vec::new();
         for (id, state) in &mut self.rules {
             for wanted in state.older.take_outdated() {
-                let (reach, is_ahead, put_off) = Default::default();
-                searches.push(OlderSearch { rule: id.clone(), wanted, reach, is_ahead, put_off });
+                let (reach, is_ahead, put_off, was_cut_short) = Default::default();
+                searches.push(OlderSearch {
+                    rule: id.clone(),
+                    wanted,
+                    reach,
+                    is_ahead,
+                    put_off,
+                    was_cut_short,
+                });
             }
         }
         searches
@@ -79,7 +96,15 @@ impl Correlator {
             }
             let ahead = older.look_ahead(date.plus(reach)).map(|time| (time, true));
             for (wanted, is_ahead) in times.into_iter().map(|time| (time, false)).chain(ahead) {
-                searches.push(OlderSearch { rule: id.clone(), wanted, reach, is_ahead, put_off: Vec::new() });
+                let (put_off, was_cut_short) = Default::default();
+                searches.push(OlderSearch {
+                    rule: id.clone(),
+                    wanted,
+                    reach,
+                    is_ahead,
+                    put_off,
+                    was_cut_short,
+                });
             }
         }
         searches
@@ -131,16 +156,30 @@ impl Correlator {
     }
 
     /// Ends a search, of which `gaps` could not be read.
-    pub fn note_searched(&mut self, search: OlderSearch, gaps: Vec<TimeRange>, retry_at: Timestamp) {
-        let Some(state) = self.rules.get_mut(&search.rule) else { return };
+    pub fn note_searched(
+        &mut self,
+        rules: &RuleSet,
+        search: OlderSearch,
+        gaps: Vec<TimeRange>,
+        now: Timestamp,
+    ) {
+        let Some(RuleState { older, .. }) = self.rules.get_mut(&search.rule) else { return };
         // One missing line can change any later finding.
         let gaps =
             if gaps.is_empty() || search.reach.is_zero() { joined(gaps) } else { vec![TimeRange::ALL] };
-        if !search.is_ahead && overlaps(&gaps, search.wanted) {
-            state.older.retry_at = Some(retry_at);
-        }
+        let unread = joined(gaps.iter().map(|it| it.intersect(search.wanted)));
         // Part of some equal lines may have taken the place of them all.
-        state.older.forget(&joined(gaps.iter().map(|it| it.intersect(search.wanted))));
-        state.older.note_searched(without(search.wanted, &joined([gaps, search.put_off].concat())));
+        older.forget(&unread);
+        older.note_searched(without(search.wanted, &joined([gaps, search.put_off].concat())));
+        let is_sum = rules.counting(&search.rule).is_some_and(|(_, rule)| rule.is_threshold());
+        for time in unread.into_iter().filter(|_| !search.is_ahead) {
+            let pause = match is_sum {
+                _ if search.was_cut_short => AGAIN_WHEN_CUT_SHORT,
+                true if older.note_failure(time) => AGAIN_FOR_A_SUM,
+                true => continue,
+                false => AGAIN_AFTER,
+            };
+            older.retry_at = Some(now.plus(pause));
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! Follows the inputs of a `temporal_ordered` rule through time.
 //!
 //! Matches of one instant are in the order of their file. Between files nothing tells, so either may be first.
+//! A line does not come after itself, so it is no two steps of one sequence.
 
 use spoor_model::Timestamp;
 
@@ -54,7 +55,7 @@ impl Sequences {
         let mut starts = match step.checked_sub(1).and_then(|step| self.steps.get(step)) {
             None => Starts { any: Some(event.time), live: None },
             Some((before, ties)) => {
-                let earlier = ties.iter().filter(|tie| tie.file != event.file || tie.record <= event.record);
+                let earlier = ties.iter().filter(|tie| tie.file != event.file || tie.record < event.record);
                 earlier.fold(*before, |all, tie| all.or(tie.starts))
             }
         };

@@ -4,6 +4,7 @@
 //! its rules group by, so a finding is always in the shard of the matches that it rests on.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -26,12 +27,12 @@ pub struct ShardedRule {
 impl ShardedRule {
     /// Whether it raises its alerts here, and is still what the rules count.
     pub fn is_in(&self, rules: &RuleSet) -> bool {
-        !self.is_copy && rules.counting_of(&self.id, self.shape).is_some()
+        !self.is_copy && !self.is_outdated(rules)
     }
 
-    /// Whether the rule has gone, or has begun afresh.
+    /// Whether the rule has gone, or has another shape. Nodes of format 4 must agree, or two shards would count it.
     pub fn is_outdated(&self, rules: &RuleSet) -> bool {
-        rules.counting_of(&self.id, self.shape).is_none()
+        rules.counting(&self.id).is_none_or(|(shape, _)| shape != self.shape)
     }
 }
 
@@ -88,7 +89,8 @@ impl RuleSet {
         }
         let mut rules = self.clone();
         rules.linked = linked.into();
-        rules.copies = BTreeSet::from_iter(needed.into_iter().filter(|at| !is_own(*at))).into();
+        let copies = needed.into_iter().filter(|at| !is_own(*at));
+        rules.copies = Arc::new(copies.map(|at| (at, self.linked.links[at].findings.alerts)).collect());
         rules
     }
 
@@ -137,7 +139,7 @@ impl RuleSet {
             id: id(at),
             shape: links[at].shape.unwrap_or_default(),
             fields: shared.iter().filter_map(|field| position(at, field)).collect(),
-            is_copy: self.copies.contains(&at),
+            is_copy: self.copies.contains_key(&at),
         };
         let inputs = members.iter().flat_map(|&at| &links[at].inputs).copied();
         let bases = BTreeSet::from_iter(inputs.filter(|&at| self.linked.matches_records(at)));
@@ -186,7 +188,15 @@ impl Correlator {
 
     fn with_rules(&mut self, rules: BTreeMap<String, RuleState>) -> Self {
         self.stored.has_same_rules = false;
-        let (stored, scope) = Default::default();
-        Self { rules, sources: self.sources.clone(), stored, scope, spared: self.spared.clone(), ..*self }
+        let (stored, scope, recording) = Default::default();
+        Self {
+            rules,
+            sources: self.sources.clone(),
+            stored,
+            scope,
+            recording,
+            spared: self.spared.clone(),
+            ..*self
+        }
     }
 }

@@ -87,11 +87,16 @@ impl RuleState {
         self.groups.withheld() + self.pages.summaries().map(|it| it.withheld).sum::<u64>()
     }
 
+    /// The earliest with a match that may yet get a verdict with no other coming.
+    pub fn awaited_batch(&self) -> Option<u64> {
+        let in_pages = self.pages.summaries().filter_map(|it| it.awaited_batch);
+        self.groups.iter().filter_map(|(_, group)| group.awaited_batch()).chain(in_pages).min()
+    }
+
     /// A rebuild is to raise nothing for them, as far as their matches have had a verdict.
     pub fn close_batches_before(&mut self, batch: u64) {
-        let in_pages = self.pages.summaries().filter_map(|it| it.awaited_batch);
-        let awaited = self.groups.iter().filter_map(|(_, group)| group.awaited_batch()).chain(in_pages);
-        self.basis.judged_before = self.basis.judged_before.max(awaited.fold(batch, u64::min));
+        self.basis.judged_before =
+            self.basis.judged_before.max(batch.min(self.awaited_batch().unwrap_or(batch)));
     }
 
     pub fn has_read_more(&self, unread: &[TimeRange]) -> bool {
@@ -105,17 +110,19 @@ impl RuleState {
 
     /// Has the withheld windows looked at again, if any may get its verdict now.
     fn release(&mut self, session: &Session<'_>) {
-        let is_retry_due = self.older.retry_at.take_if(|due| *due <= session.at).is_some();
-        let Some((unread, to_search)) = &session.unread else { return };
-        if !session.rule.is_threshold() {
-            self.older.follow(to_search);
-        }
-        if (is_retry_due || self.has_read_more(unread)) && self.withheld() > 0 {
+        let is_retry_due =
+            self.older.retry_at.take_if(|due| *due <= session.at && !session.is_replay).is_some();
+        let has_read_more = session.unread.as_ref().is_some_and(|(unread, _)| self.has_read_more(unread));
+        if (is_retry_due || has_read_more) && self.withheld() > 0 {
             self.groups.extract(|_, group| {
                 group.release();
                 false
             });
             self.pages.want_withheld();
+        }
+        let Some((unread, to_search)) = &session.unread else { return };
+        if !session.rule.is_threshold() {
+            self.older.follow(to_search);
         }
         self.unread.clone_from(unread);
     }

@@ -6,9 +6,13 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use spoor_model::{Alert, AlertId, RuleInfo, SourceId, TimeRange, Timestamp};
 
-use super::event::LinePlace;
-use crate::counting::{EMPTY_VALUE, SomeReadings};
+use super::event::{Kind, LinePlace, Origin};
+use super::group::Finding;
+use super::ranges::through;
+use super::recording::Passage;
+use crate::counting::{Counting, EMPTY_VALUE, READING, SomeReadings};
 use crate::id::window_id;
+use crate::{Rule, RuleSet};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CountedAlert {
@@ -21,6 +25,7 @@ pub struct CountedAlert {
     pub times_guessed: bool,
     /// Those under which it mutes its group. None if its rule had only one.
     pub readings: Option<SomeReadings>,
+    pub passage: Option<Passage>,
 }
 
 /// What a counting rule found.
@@ -64,12 +69,51 @@ pub struct Verdict {
     /// Another window may show its line: that stands for a finding, or was under a mute that has been shortened.
     pub(super) may_share_line: bool,
     pub(super) life: Option<u64>,
+    pub(super) passage: Option<Passage>,
 }
 
 impl Verdict {
+    pub(super) fn new(
+        rules: &RuleSet,
+        (rule, counting): (&Rule, &Counting),
+        (key, finding, readings): (Vec<String>, Finding, Option<SomeReadings>),
+        passage: Option<Passage>,
+    ) -> Self {
+        let Finding { shown, value, first, last, sources, times_guessed, .. } = finding;
+        let group = counting.group_by.iter().cloned().chain([READING.to_owned()]).zip(key).collect();
+        let life = rules.life(&rule.info().id);
+        Self {
+            line: shown.line,
+            rule: rule.info().clone(),
+            historical: shown.kind == Kind::Historical,
+            window: Window { group, value, time: through(first, last) },
+            sources,
+            times_guessed,
+            readings,
+            life: life.and_then(|it| it.mark()),
+            may_share_line: shown.origin == Origin::Finding || life.is_some_and(|it| it.recut_at.is_some()),
+            passage,
+        }
+    }
+
+    /// It is no alert, and is recorded only for a rebuild, which does not need its line.
+    pub fn is_silent(&self) -> bool {
+        self.passage.as_ref().is_some_and(|it| it.is_silent)
+    }
+
     pub fn with_line(self, Line { id, source, file, record, time, raw }: Line) -> CountedAlert {
-        let Self { rule, historical, window, sources, times_guessed, readings, may_share_line, life, .. } =
-            self;
+        let Self {
+            rule,
+            historical,
+            window,
+            sources,
+            times_guessed,
+            readings,
+            may_share_line,
+            life,
+            passage,
+            ..
+        } = self;
         let values = window.group.iter().map(|(_, value)| value.clone());
         let start = may_share_line.then(|| format!("{} {historical}", window.time.from.0));
         // Equal lines that are only counted share an ID, and a historical window does not mute a live one.
@@ -85,6 +129,7 @@ impl Verdict {
             sources,
             times_guessed,
             readings,
+            passage,
         }
     }
 }

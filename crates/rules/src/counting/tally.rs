@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::measured::Measured;
-use super::{Direction, Measure, SomeReadings};
+use super::{Counting, Direction, Measure, SomeReadings};
 
 /// A longer value of a group keeps [`KEPT_OF_VALUE`] bytes and a hash.
 pub const LONGEST_VALUE: usize = KEPT_OF_VALUE + 20;
@@ -59,6 +59,11 @@ pub struct Feed {
 }
 
 impl Feed {
+    /// Whether its rule is told of every match at which the input holds, and not just of each span's finding.
+    pub fn takes_moments_of(&self, input: &Counting) -> bool {
+        self.measure.is_temporal() && input.is_threshold()
+    }
+
     /// None when the match lacks what is measured. `read` gives a field's values.
     pub fn tally(&self, read: impl Fn(&str) -> Vec<String>) -> Option<Tally> {
         let [keys, values] =

@@ -2,7 +2,7 @@
 
 use spoor_catalog::Snapshot;
 use spoor_model::Timestamp;
-use spoor_rules::{Correlator, Family, Horizon};
+use spoor_rules::{Correlator, Family, Horizon, ShardedRule};
 
 use super::Counter;
 use crate::counting::log::WindowLog;
@@ -15,6 +15,32 @@ impl Counter<'_> {
     pub fn family_with_new_copy(&self, snapshot: &Snapshot) -> Option<&Family> {
         let has_one = |family: &&Family| family.rules.iter().any(|rule| self.state.windows.is_new_copy(rule));
         self.assignment.families.iter().find(has_one).filter(|_| self.is_assigned(snapshot))
+    }
+
+    fn shards_with_original(&self, snapshot: &Snapshot, copy: &ShardedRule) -> Vec<Shard> {
+        let is_original = |it: &ShardedRule| it.id == copy.id && it.is_in(&self.assignment.rules);
+        let has_original = |shard: &Shard| {
+            self.assignment
+                .partitions
+                .all
+                .get(&shard.partition)
+                .is_some_and(|it| it.rules.iter().any(is_original))
+        };
+        duties(snapshot).filter_map(Shard::of_duty).filter(has_original).collect()
+    }
+
+    /// Whether the original of a new copy has yet to record what it found before the save.
+    pub fn awaits_an_original(&self, snapshot: &Snapshot) -> Result<bool> {
+        let all = self.assignment.families.iter().flat_map(|family| &family.rules);
+        for copy in all.filter(|rule| self.backend.has_fifth_format() && self.state.windows.is_new_copy(rule))
+        {
+            for shard in self.shards_with_original(snapshot, copy) {
+                if upgrade::progress(snapshot, shard)?.place() < self.assignment.period.start {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     pub async fn go_back_for_copies(&mut self, snapshot: &Snapshot) -> Result<()> {
@@ -31,13 +57,14 @@ impl Counter<'_> {
         windows.spared.clone_from(&self.state.progress.spared.0);
         windows.forget_matches(self.state.progress.counted_through);
         for copy in copies {
-            let has_original = |shard: &Shard| {
-                let partition = self.assignment.partitions.all.get(&shard.partition);
-                partition.is_some_and(|it| it.rules.iter().any(|it| it.id == copy.id && it.is_in(rules)))
-            };
-            let mut originals = Vec::new();
-            for shard in Vec::from_iter(duties(snapshot).filter_map(Shard::of_duty).filter(has_original)) {
-                after = after.min(upgrade::progress(snapshot, shard)?.needed_after);
+            let (mut originals, birth) = (Vec::new(), self.state.progress.furthest());
+            for shard in self.shards_with_original(snapshot, copy) {
+                let stored = upgrade::progress(snapshot, shard)?;
+                after = after.min(stored.needed_after);
+                if let Some(own) = &mut self.state.progress.recording.0 {
+                    own.after = own.after.max(stored.recording.0.map_or(birth, |it| it.after.min(birth)));
+                    own.copies.insert(copy.id.clone(), self.assignment.period.version);
+                }
                 originals.push(self.original(snapshot, shard, copy.waits(rules)).await?);
             }
             windows.base_copy_on(copy, &originals);

@@ -31,6 +31,8 @@ impl Counter<'_> {
         );
         let (mut batches, most) = (ledger.alert_batches(through), self.config.counting_round_matches);
         let (mut sections, mut matches, mut has_matches) = (Vec::new(), 0, false);
+        let last_unrecorded = self.state.progress.recording.0.as_ref().map(|it| it.after);
+        let last_unrecorded = last_unrecorded.filter(|last| replay_through.is_some() && through < *last);
         // The alerts of the last round lie past the matches that it counted, so a replay's last round reads to the end.
         while (matches < most || replay_through == Some(through))
             && let Some(batch) = batches.try_next().await?
@@ -43,11 +45,15 @@ impl Counter<'_> {
             if counts && self.assignment.period.end.is_some_and(|end| end.batch < batch.position) {
                 break;
             }
+            // A replay judges the one kind of batch again and not the other, so no round has both.
+            if counts && Some(through) == last_unrecorded {
+                break;
+            }
             for section in of_batch {
                 let label = section.label;
                 has_matches |= label.has_tallies && self.state.shard == Shard::ROOT;
                 let is_own = label.has_tallies && !self.assignment.passed_over.contains(&label.rule);
-                let is_recalled = !label.has_tallies && label.alerts && replayed.contains(&label.rule);
+                let is_recalled = !label.has_tallies && replayed.contains(&label.rule);
                 // A replay raises nothing, so it must not be the first to count a section.
                 let is_awaited =
                     replay_through.is_some() && self.state.progress.unreadable.contains(&section.place);

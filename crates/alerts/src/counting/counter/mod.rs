@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use spoor_catalog::{Ledger, Snapshot};
 use spoor_model::{Seq, Timestamp};
-use spoor_rules::{Correlator, GRACE, Horizon, Recovery, SourceLag};
+use spoor_rules::{Correlator, GRACE, Horizon, Recording, Recovery, SourceLag};
 use tokio::time::Instant;
 
 use super::log::WindowLog;
@@ -28,7 +28,7 @@ use crate::error::{AlertsError, Result};
 use crate::retention::retention_days;
 use crate::stopwatch::Stopwatch;
 use crate::stored::{Backend, encode};
-use crate::{Config, Failure, RuleBook};
+use crate::{BatchWriter, Config, Failure, RuleBook};
 
 /// Batches with nothing to count are passed over in memory. This bounds how many a new owner passes again.
 const UNSAVED_BATCHES: u64 = 5_000;
@@ -217,6 +217,10 @@ impl<'a> Counter<'a> {
     /// Whether the snapshot calls for a round: the rules have changed, or an error is to be cleared.
     pub async fn look_at(&mut self, snapshot: &Snapshot) -> bool {
         self.state.windows.follow_sources(&Vec::from_iter(snapshot.sources().map(|it| &*it.source)));
+        if self.backend.has_fifth_format() {
+            let after = self.state.progress.furthest();
+            self.state.progress.recording.0.get_or_insert(Recording { after, ..Recording::default() });
+        }
         if self.has_reached_a_save() {
             self.assignment.versions = Default::default();
         }
@@ -307,8 +311,14 @@ impl<'a> Counter<'a> {
         self.state.windows.keeps_to_fourth_format = !backend.has_fifth_format();
         self.state.windows.follow_older_lines(&self.assignment.rules, &horizon);
         self.state.windows.spared.clone_from(&self.state.progress.spared.0);
+        let (version, through) = (self.assignment.period.version, self.state.progress.counted_through);
+        self.state.windows.recording =
+            self.state.progress.recording.0.clone().map(|it| Recording { version, through, ..it });
         let at_ending = self.horizon_at_ending(&horizon);
         let is_last = at_ending.is_some();
+        if is_last {
+            self.state.windows.give_sums_their_last_search(&self.assignment.rules);
+        }
         let read_ahead = &ReadAhead::for_one_of(self.memory.shards());
         let mut reading = Reading {
             duty: &self.duty,
@@ -327,6 +337,7 @@ impl<'a> Counter<'a> {
             stopwatch: &self.stopwatch,
             windows: std::mem::take(&mut self.state.windows),
             verdicts: Vec::new(),
+            batch: BatchWriter::default(),
             unreadable: Vec::new(),
             slow_rules: &mut self.slow_rules,
         };
@@ -336,7 +347,7 @@ impl<'a> Counter<'a> {
             && !is_replay;
         let horizon = if is_complete { horizon } else { at_ending.unwrap_or_else(|| self.all_read.clone()) };
         let outcome = reading.count(sections, (!is_replay).then_some([&self.all_read, &horizon])).await;
-        let Reading { windows, verdicts, unreadable, .. } = { reading };
+        let Reading { windows, verdicts, mut batch, unreadable, .. } = { reading };
         match outcome {
             Err(error @ AlertsError::Damaged(_)) if !upgrade::is_needed(ledger.snapshot()) => {
                 self.start_over(ledger.snapshot(), &error)?;
@@ -365,11 +376,11 @@ impl<'a> Counter<'a> {
         }
 
         let mut commit = Commit::after(ledger.snapshot());
-        let mut alerts = backend
+        backend
             .catalog
-            .attend(&self.duty, lines::write_alerts(backend, read_ahead, ledger, verdicts))
+            .attend(&self.duty, lines::write_alerts(backend, read_ahead, ledger, verdicts, &mut batch))
             .await?;
-        alerts
+        batch
             .finish(backend.new_object())
             .into_iter()
             .for_each(|batch| commit.record(batch.dated((backend.store_clock)())));

@@ -1074,3 +1074,15 @@ async fn a_like_line_of_another_source_counts_beside_a_removed_sources_match() {
     }
     assert_eq!(raised, [["ann 2"]; 3]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_line_is_no_two_steps_of_a_sequence() {
+    let both = |user| line(0, user, r#""a":true,"b":true"#);
+    let inner = count(">= 1").replace("id: r", "---\nid: inner");
+    for first in ["a", "inner"] {
+        let sequence = correlation(&format!("type: temporal_ordered, rules: [{first}, b]"));
+        let mut rig = Rig::new(&(sequence + &inner)).await;
+        rig.land(&(both("once") + &both("twice").repeat(2) + &both("then") + &b("then", 1))).await;
+        assert_eq!(rig.outcome().await, ["then 2", "twice 2"], "{first}");
+    }
+}

@@ -1,11 +1,14 @@
 //! A save of the rules loses no alert and raises no false one, also while counting is behind.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use spoor_alerts::{AlertFilter, Config};
 
 use super::cases::{a, b, correlation, count, crowd};
 use super::rig::{Rig, line};
 use super::shards::{divide_eagerly, shards};
-use crate::fixture::{Landing, seconds};
+use crate::fixture::{Cluster, Landing, seconds};
 
 const OFF: &str = "enabled: false\n";
 
@@ -264,9 +267,8 @@ async fn a_window_of_a_long_backlog_gets_its_verdict_though_its_rule_has_begun_a
     assert_eq!(rig.outcome().await, ["bob 1"]);
 }
 
-#[ignore = "known issue: a new reader of a busy threshold has that rule's past counted again under its present text"]
 #[tokio::test(start_paused = true)]
-async fn known_issue_copy_of_a_busy_rule_is_muted_by_a_burst_that_the_rule_never_found() {
+async fn the_copy_of_a_busy_rule_is_not_muted_by_a_burst_that_the_rule_never_found() {
     for setup in [SETUPS[0], divide_eagerly] {
         let mut rig = Rig::with(1, &inner(9), setup).await;
         rig.land(&a("bob", 0..4)).await;
@@ -274,5 +276,127 @@ async fn known_issue_copy_of_a_busy_rule_is_muted_by_a_burst_that_the_rule_never
         assert!(rig.save(&(reader + &inner(3))).await);
         rig.land(&a("bob", [9])).await;
         assert_eq!(rig.outcome().await, ["bob 1"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_gets_just_the_verdicts_that_were_due_by_each_save() {
+    let rule = count("< 3");
+    for setup in SETUPS {
+        for edit in [None, Some(rule.clone() + OFF), Some(count("= 9")), Some(rule.replace("a=", "b="))] {
+            let mut rig = Rig::with(1, &rule, setup).await;
+            rig.land(&a("read", [0])).await;
+            rig.stop().await;
+            rig.land(&a("unread", [0])).await;
+            assert!(rig.save(&(rule.clone() + "title: Few")).await);
+            seconds(300.0).await;
+            rig.land(&a("open", [900])).await;
+            rig.cluster.skip_ahead(86_400.0);
+            seconds(150.0).await;
+            match &edit {
+                Some(edit) => assert!(rig.save(edit).await),
+                None => remove(&rig, "r").await,
+            }
+            rig.land(&a("open", 901..904)).await;
+            seconds(600.0).await;
+            rig.start().await;
+            assert_eq!(rig.outcome().await, ["read 1", "unread 1"], "{edit:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_a_waiting_file_held_at_a_save_is_not_judged_without_that_file() {
+    let is_indexed = Arc::new(AtomicBool::new(false));
+    let has_no_lag = is_indexed.clone();
+    let mut rig = Rig::with(1, &count("< 3"), |config| {
+        config.indexing_lag = Arc::new(move |_| [has_no_lag.load(Relaxed).then(Default::default); 2]);
+    })
+    .await;
+    rig.stop().await;
+    rig.land(&(a("busy", [0]) + &a("quiet", [0]))).await;
+    seconds(600.0).await;
+    assert!(rig.save(&(count("< 3") + "title: Few")).await);
+    rig.land(&a("busy", 1..5)).await;
+    is_indexed.store(true, Relaxed);
+    rig.start().await;
+    assert_eq!(rig.outcome().await, ["quiet 1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_waits_gets_its_verdict_on_a_backlog_too() {
+    let few = count("< 3").replace("id: r", "---\nid: inner");
+    let mut rig =
+        Rig::new(&(correlation("type: event_count, rules: [inner], condition: {lt: 3}") + &few)).await;
+    rig.stop().await;
+    rig.land(&a("bob", [0])).await;
+    seconds(900.0).await;
+    remove(&rig, "r").await;
+    rig.start().await;
+    assert_eq!((rig.outcome().await, alerts_of(&rig, "inner").await), (vec!["bob 1".into()], 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_is_rebuilt_or_copied_waits_neither_longer_nor_less() {
+    let few = count("< 3").replace("id: r", "---\nid: inner").replace("1m", "1h");
+    for fault in ["none", "restart", "lost windows"] {
+        let mut rig = Rig::with(1, &few, divide_eagerly).await;
+        rig.land(&a("bob", [0])).await;
+        seconds(3_000.0).await;
+        assert!(rig.save(&correlation("type: event_count, rules: [inner], condition: {gte: 1}")).await);
+        rig.suffer(fault).await;
+        assert_eq!((rig.outcome().await, rig.outcome().await), (vec![], vec!["bob 1".into()]), "{fault}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_gives_a_correlation_what_its_input_had_found_and_nothing_else() {
+    let readers = [
+        (correlation("type: event_count, rules: [inner], condition: {gte: 2}"), a("USER", 100..109)),
+        (correlation("type: temporal_ordered, rules: [inner, b]"), b("USER", 100)),
+    ];
+    for (setup, (reader, sequel)) in SETUPS.iter().flat_map(|setup| readers.iter().map(move |it| (setup, it)))
+    {
+        let reader = reader.replace("1m", "1h");
+        for edit in [reader.replace("rules:", "generate: true, rules:"), inner(9), inner(2)] {
+            let mut rig = Rig::with(1, &(reader.clone() + &inner(5)), setup).await;
+            rig.land(&(a("bob", 0..5) + &a("eve", 0..3))).await;
+            assert!(rig.save(&edit).await);
+            seconds(20.0).await;
+            rig.lose_windows().await;
+            rig.land(&["bob", "eve"].map(|user| sequel.replace("USER", user)).concat()).await;
+            assert_eq!(rig.outcome().await, ["bob 2"], "{reader}{edit}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_raises_nothing_for_a_window_that_closed_while_its_rule_was_silenced() {
+    let reader = correlation("type: event_count, rules: [inner], condition: {gte: 2}").replace("1m", "1h");
+    let mut rig = Rig::new(&(reader.clone() + &count("< 3").replace("id: r", "---\nid: inner"))).await;
+    rig.land(&a("bob", [0])).await;
+    seconds(600.0).await;
+    assert!(rig.save(&reader.replace("rules:", "generate: true, rules:")).await);
+    seconds(20.0).await;
+    rig.lose_windows().await;
+    rig.land(&a("bob", [900])).await;
+    assert_eq!((rig.outcome().await, alerts_of(&rig, "inner").await), (vec!["bob 2".into()], 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn under_format_four_a_sequence_goes_on_when_the_threshold_that_it_reads_changes() {
+    for setup in SETUPS {
+        for fault in ["none", "restart", "lost windows"] {
+            let mut cluster = Cluster::new(1);
+            cluster.catalog_config.latest_format = 4;
+            setup(&mut cluster.config);
+            let sequence = correlation("type: temporal_ordered, rules: [b, inner]");
+            let mut rig = Rig::on(cluster, &(sequence + &inner(5))).await;
+            rig.land(&(b("bob", 0) + &b("muted", 0) + &a("muted", 1..6))).await;
+            assert!(rig.save(&inner(4)).await);
+            rig.suffer(fault).await;
+            rig.land(&(a("bob", 10..14) + &b("muted", 10) + &a("muted", 11..16))).await;
+            assert_eq!(rig.outcome().await, ["bob 2", "muted 2"], "{fault}");
+        }
     }
 }

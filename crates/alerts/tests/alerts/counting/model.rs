@@ -67,7 +67,7 @@ fn inputs(rows: &[Row]) -> usize {
 fn sequences(rows: &[Row]) -> Vec<[Row; 2]> {
     let pairs = rows.iter().flat_map(|first| rows.iter().map(|then| [*first, *then]));
     let may_follow = |[x, y]: &[Row; 2]| {
-        x.time < y.time || (x.time == y.time && (x.file != y.file || x.record <= y.record))
+        x.time < y.time || (x.time == y.time && (x.file != y.file || x.record < y.record))
     };
     pairs.filter(|[x, y]| x.a && y.b).filter(may_follow).collect()
 }

@@ -10,6 +10,7 @@ use spoor_model::{TimeRange, Timestamp};
 
 use super::cases::{NONE, a, add_the_source_again, correlation, count, crowd, native, pays};
 use super::rig::{EPOCH, Rig};
+use super::shards::search_slowly;
 use crate::fixture::{Cluster, seconds};
 
 const OTHER_RULE: &str = "id: other\nquery: b=true\n";
@@ -494,4 +495,78 @@ async fn neither_a_sum_nor_a_reader_of_findings_searches_while_a_node_of_format_
         let outcome = (rig.outcome().await.len(), rig.status().await.not_judged.len());
         assert_eq!((outcome, searches.load(Relaxed)), ((alerts, withheld), 0));
     }
+}
+
+fn pays_twice(users: [&str; 2], second: i64) -> String {
+    users.map(|user| pays(user, second, "60") + &pays(user, second + 2, "60")).concat()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sliding_sum_heeds_older_refunds_though_its_search_is_slow_or_fails_once() {
+    for (is_slow, fault) in [(true, "none"), (false, "none"), (false, "restart"), (false, "lost windows")] {
+        let hinder = |config: &mut Config| {
+            let (search, has_failed) = (config.search.clone(), AtomicBool::new(is_slow));
+            config.search = Arc::new(move |what, time| match has_failed.swap(true, Relaxed) {
+                true => search(what, time),
+                false => futures::stream::iter([Searched::Gap(time, "a node has died".into())]).boxed(),
+            });
+            if is_slow {
+                search_slowly(config, 5.0);
+            }
+        };
+        let mut rig = Rig::with(1, OTHER_RULE, hinder).await;
+        rig.land(&pays("refunded", 31, "-50")).await;
+        assert!(rig.save(&large_sum()).await);
+        rig.land(&pays_twice(["refunded", "plain"], 30)).await;
+        rig.suffer(fault).await;
+        seconds(60.0).await;
+        assert_eq!(rig.so_far().await, ["plain 120"], "{is_slow} {fault}");
+    }
+}
+
+/// The lines of the first minute are lost to searches.
+fn lose_first_minute(config: &mut Config) {
+    let (search, from) = (config.search.clone(), Timestamp::from_seconds(EPOCH));
+    let lost = TimeRange { from, to: Timestamp::from_seconds(EPOCH + 60) };
+    config.search = Arc::new(move |what, time| {
+        let is_left = move |it: &Searched| {
+            std::future::ready(matches!(it, Searched::Row(it) if !lost.contains(it.time)))
+        };
+        let gap = lost.overlaps(time).then(|| Searched::Gap(lost, "a file was deleted".into()));
+        search(what, time).filter(is_left).chain(futures::stream::iter(gap)).boxed()
+    });
+}
+
+/// Nothing that can be read tells the two amounts apart, so both alert.
+#[tokio::test(start_paused = true)]
+async fn a_sliding_sum_does_without_just_the_older_lines_that_stay_unreadable() {
+    for (lost, is_removed) in [("-50", false), ("0", false), ("0", true)] {
+        let mut rig = Rig::with(1, OTHER_RULE, lose_first_minute).await;
+        rig.land(&(pays("ann", 31, lost) + &pays("refunded", 901, "-50"))).await;
+        assert!(rig.save(&large_sum()).await);
+        rig.land(&pays_twice(["ann", "bob"], 30)).await;
+        rig.land(&pays_twice(["refunded", "plain"], 900)).await;
+        if is_removed {
+            rig.node.alerts.rules().remove(["r".to_owned()]).await.unwrap();
+        }
+        seconds(60.0).await;
+        assert_eq!(rig.so_far().await, ["ann 120", "bob 120", "plain 120"], "{lost} {is_removed}");
+    }
+}
+
+/// The catalog knows the times of older lines only to the hour.
+#[tokio::test(start_paused = true)]
+async fn a_window_that_shares_only_its_hour_with_older_lines_gets_its_true_verdict() {
+    let (mut rig, older) = (Rig::new(OTHER_RULE).await, a("first", [0, 0]) + &a("last", [3_599, 3_599]));
+    rig.land(&older).await;
+    assert!(rig.save(&count("< 3")).await);
+    rig.land(&(a("first", [-60]) + &a("last", [3_659]) + &a("live", [1_800]))).await;
+    rig.land_as(&(a("within", [1_800]) + &a("before", [-61]) + &a("after", [3_600])), true).await;
+    assert_eq!(rig.outcome().await, ["after 1h", "before 1h", "live 1"]);
+    assert_eq!(rig.status().await.not_judged["r"], 1);
+    let [from, to] = [0, 3_600].map(|it| Timestamp::from_seconds(EPOCH + it));
+    order_reindexing(&rig, TimeRange { from, to }).await;
+    rig.node.index_again("1.json", &older).await;
+    finish_reindexing(&rig).await;
+    assert_eq!(rig.outcome().await, ["after 1h", "before 1h", "live 1", "within 1h"]);
 }

@@ -23,7 +23,7 @@ pub struct Rig {
     pub source: &'static str,
     duties: Alerts,
     files: usize,
-    lost_pages: Vec<ObjectId>,
+    lost: Vec<ObjectId>,
 }
 
 impl Rig {
@@ -39,14 +39,8 @@ impl Rig {
 
     pub async fn on(cluster: Cluster, rules: &str) -> Self {
         let node = cluster.start("a").await;
-        let rig = Self {
-            duties: node.alerts.clone(),
-            cluster,
-            node,
-            source: "logs",
-            files: 0,
-            lost_pages: Vec::new(),
-        };
+        let rig =
+            Self { duties: node.alerts.clone(), cluster, node, source: "logs", files: 0, lost: Vec::new() };
         assert!(rig.save(rules).await, "{rules}");
         rig
     }
@@ -84,7 +78,7 @@ impl Rig {
         let snapshot = self.node.catalog.confirmed().await.unwrap();
         let shards = snapshot.registers("counting/").map(|(_, it)| it).chain(snapshot.register("counting"));
         for blob in shards.filter_map(|register| register.blobs.last()) {
-            self.cluster.damage(&blob.key(ObjectKind::Blob), |_| None).await;
+            self.lose(*blob).await;
         }
         self.start().await;
     }
@@ -96,9 +90,15 @@ impl Rig {
     }
 
     pub async fn lose_a_page(&mut self) {
-        if let Some(page) = self.pages().await.into_iter().find(|page| !self.lost_pages.contains(page)) {
-            self.lost_pages.push(page);
-            self.cluster.damage(&page.key(ObjectKind::Blob), |_| None).await;
+        if let Some(page) = self.pages().await.into_iter().find(|page| !self.lost.contains(page)) {
+            self.lose(page).await;
+        }
+    }
+
+    async fn lose(&mut self, blob: ObjectId) {
+        if !self.lost.contains(&blob) {
+            self.lost.push(blob);
+            self.cluster.damage(&blob.key(ObjectKind::Blob), |_| None).await;
         }
     }
 

@@ -12,18 +12,26 @@ use spoor_alerts::{AlertFilter, RuleFile, Saving};
 use super::edits::SETUPS;
 use super::model::{seeds_or, try_each};
 use super::rig::{EPOCH, Rig, line};
-use super::shards::divide_eagerly;
-use crate::fixture::seconds;
+use super::shards::{divide_eagerly, search_slowly};
+use crate::fixture::{Cluster, seconds};
 
 const USERS: usize = 3;
 const SPANS: [i64; 3] = [20, 60, 300];
 const SEQUENCE_SPAN: i64 = 40;
 const TWICE_SPAN: i64 = 200;
-/// One window holds all the lines, and closes after the last save.
+/// One window holds all the lines up to a long pause, and closes in it.
 const FEW_SPAN: i64 = 3_600;
 
 /// A rule, a user, the first and last second of the window, and its value.
 type Raised = (String, usize, i64, i64, usize);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Story {
+    Plain,
+    /// Also long pauses, lost windows, slow searches, a sum, and new readers of a divided rule.
+    Harsh,
+    UnderFormatFour,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 enum Reader {
@@ -40,7 +48,7 @@ impl Reader {
     }
 }
 
-/// The threshold `burst`, its readers `sequence` and `twice`, the ceiling `few`, and an exception for noise.
+/// The threshold `burst`, its readers `sequence` and `twice`, the ceiling `few`, a `sum`, and an exception for noise.
 #[derive(Clone, Copy, Debug, Default)]
 struct Rules {
     least: usize,
@@ -54,6 +62,7 @@ struct Rules {
     few: (usize, usize),
     is_few_off: bool,
     few_query: u32,
+    sum_query: Option<u32>,
     excepts_noise: bool,
     is_reworded: bool,
 }
@@ -85,6 +94,12 @@ impl Rules {
             ),
         ];
         let mut removed = BTreeSet::new();
+        match self.sum_query.map(|number| query("pay", number)) {
+            Some(query) => documents.push(format!(
+                "id: sum\nwindow: 1m\nquery: '{query} | stats sum(v) as s by user | where s > 100'"
+            )),
+            None => drop(removed.insert("sum")),
+        }
         for (id, reader, span, rest) in [
             ("sequence", self.sequence, SEQUENCE_SPAN, "type: temporal_ordered, rules: [burst, success]"),
             ("twice", self.twice, TWICE_SPAN, "type: event_count, rules: [burst], condition: {gte: 2}"),
@@ -153,6 +168,8 @@ struct User {
     silent_bursts: Vec<i64>,
     /// Failures that were under an alert while no sequence needed them, and so need not have been kept.
     spent: Vec<i64>,
+    /// Those that a rebuild or a copy may have found under an alert. A sequence in another shard has its own.
+    covered: Vec<i64>,
     sequence: Count,
     twice: Count,
     beats: Vec<Beat>,
@@ -170,7 +187,7 @@ impl User {
     fn follow(&mut self, before: &Rules, after: &Rules) {
         let is_afresh = before.burst_query != after.burst_query;
         if is_afresh {
-            (self.burst, self.silent_bursts, self.spent) = Default::default();
+            (self.burst, self.silent_bursts, self.spent, self.covered) = Default::default();
         }
         for (count, reader) in [(&mut self.sequence, after.sequence), (&mut self.twice, after.twice)] {
             if is_afresh || reader == Reader::Removed {
@@ -183,7 +200,14 @@ impl User {
     /// Whether the manual leaves open what a failure would raise now.
     fn is_undecided(&self, rules: &Rules, now: i64) -> bool {
         let mut near = self.spent.iter().filter(|it| **it >= now - rules.span);
-        near.any(|it| rules.sequence.reads() || !covers(&self.burst.alerts, rules.span, *it))
+        let is_open = |it: &i64| *it >= now - rules.span && !covers(&self.burst.alerts, rules.span, *it);
+        near.any(|it| rules.sequence.reads() || is_open(it)) || self.covered.iter().any(is_open)
+    }
+
+    fn note_covered(&mut self, rules: &Rules) {
+        let covered = self.burst.matches.iter().filter(|it| covers(&self.burst.alerts, rules.span, **it));
+        self.spent.extend(covered.clone().filter(|_| !rules.sequence.reads()));
+        self.covered.extend(covered);
     }
 
     fn fail(&mut self, rules: &Rules, now: i64) {
@@ -248,8 +272,11 @@ impl User {
     }
 
     fn close(&mut self, rules: &Rules) {
-        let beats = Vec::from_iter(self.beats.iter().filter(|it| !(it.is_noise && rules.excepts_noise)));
-        if beats.iter().any(|it| it.was_matched) && (rules.few.0..=rules.few.1).contains(&beats.len()) {
+        let beats = Vec::from_iter(self.beats.drain(..).filter(|it| !(it.is_noise && rules.excepts_noise)));
+        if !rules.is_few_off
+            && beats.iter().any(|it| it.was_matched)
+            && (rules.few.0..=rules.few.1).contains(&beats.len())
+        {
             self.raised.push(("few", beats.iter().map(|it| it.second).collect()));
         }
     }
@@ -264,23 +291,45 @@ async fn save(rig: &Rig, rules: &mut Rules, next: Rules, users: &mut [User]) {
     *rules = next;
 }
 
-async fn try_seed(seed: u64) -> usize {
-    let (random, is_divided) = (&mut StdRng::seed_from_u64(seed), seed % 4 == 1 || seed % 8 > 5);
+/// A payment for the last refund, and a new refund. Each pair has its own second, and a user of that number.
+fn pay(rules: &Rules, now: i64, refund: &mut Option<i64>, expected: &mut Vec<Raised>) -> String {
+    let of =
+        |second: i64, amount| line(second, &second.to_string(), &format!(r#""kind":"pay","v":{amount}"#));
+    let Some(second) = refund.replace(now) else { return of(now, -50) };
+    let amount = [120, 200][now as usize % 2];
+    if rules.sum_query.is_some() && amount - 50 > 100 {
+        expected.push(("sum".into(), second as usize, second, second, amount as usize - 50));
+    }
+    of(second, amount) + &of(now, -50)
+}
+
+async fn try_seed(seed: u64, kind: Story) -> usize {
+    let (random, is_harsh) = (&mut StdRng::seed_from_u64(seed), kind == Story::Harsh);
+    let is_divided = (seed % 4 == 1 || seed % 8 > 5) && kind != Story::UnderFormatFour;
     let mut rules = Rules { least: 3, span: SPANS[1], few: (1, 4), ..Rules::default() };
-    let mut rig = Rig::with(seed, &rules.text().0, |config| {
-        SETUPS[seed as usize % 4](config);
-        if is_divided {
-            divide_eagerly(config);
-        }
-    })
-    .await;
+    let mut cluster = Cluster::new(seed);
+    if is_divided {
+        divide_eagerly(&mut cluster.config);
+    }
+    if seed % 4 > 1 {
+        SETUPS[seed as usize % 4](&mut cluster.config);
+    }
+    match kind {
+        Story::Harsh if seed.is_multiple_of(3) => search_slowly(&mut cluster.config, 2.0),
+        Story::UnderFormatFour => cluster.catalog_config.latest_format = 4,
+        _ => {}
+    }
+    let mut rig = Rig::on(cluster, &rules.text().0).await;
     let (mut users, mut now, mut is_stopped, mut story) =
         (<[User; USERS]>::default(), 0, false, String::new());
+    let (mut expected, mut refund) = (Vec::<Raised>::new(), None);
     for step in 0..50 {
-        match random.random_range(0..10) {
+        match random.random_range(0..10 + usize::from(is_harsh)) {
             0..4 => {
-                // A new reader of a divided rule counts that rule's past again, and may find other bursts in it.
-                let next = rules.edited(random, !is_divided);
+                let mut next = rules.edited(random, is_harsh || !is_divided);
+                if is_harsh && random.random_bool(0.3) {
+                    next.sum_query = [None, Some(0), Some(1)][random.random_range(0..3)];
+                }
                 save(&rig, &mut rules, next, &mut users).await;
                 story += &format!("{rules:?}\n");
             }
@@ -291,8 +340,22 @@ async fn try_seed(seed: u64) -> usize {
                     let user = random.random_range(0..USERS);
                     text += &line(now, &user.to_string(), &users[user].act(&rules, now, random));
                 }
+                if is_harsh {
+                    text += &pay(&rules, now, &mut refund, &mut expected);
+                }
                 rig.node.land(&format!("{step}.json"), &text).await;
                 story += &text;
+            }
+            10 if random.random_bool(0.3) => {
+                seconds(1.5 * FEW_SPAN as f64).await;
+                now += 3 * FEW_SPAN;
+                users.iter_mut().for_each(|user| user.close(&rules));
+                story += "a long pause\n";
+            }
+            10 => {
+                rig.lose_windows().await;
+                is_stopped = false;
+                story += "lost windows\n";
             }
             _ => {
                 if is_stopped {
@@ -304,18 +367,18 @@ async fn try_seed(seed: u64) -> usize {
                 story += &format!("stopped: {is_stopped}\n");
             }
         }
+        users.iter_mut().filter(|_| is_harsh).for_each(|user| user.note_covered(&rules));
         seconds([0.0, 0.3, 12.0][random.random_range(0..3)]).await;
     }
     let last = Rules { is_few_off: false, ..rules };
     save(&rig, &mut rules, last, &mut users).await;
     rig.suffer("restart").await;
-    // Scans may take minutes, and a window waits from when its matches are read.
+    // Scans may take minutes.
     while rig.status().await.backlog > 0 {
         seconds(10.0).await;
     }
     seconds(FEW_SPAN as f64 + 600.0).await;
 
-    let mut expected = Vec::<Raised>::new();
     for (number, user) in users.iter_mut().enumerate() {
         user.close(&rules);
         expected.extend(
@@ -334,11 +397,23 @@ async fn try_seed(seed: u64) -> usize {
     raised.sort();
     expected.sort();
     assert_eq!(raised, expected, "seed {seed}\n{story}");
-    assert_eq!(rig.status().await, Default::default(), "seed {seed}");
+    let mut status = rig.status().await;
+    status.last_loss.take_if(|_| is_harsh);
+    assert_eq!(status, Default::default(), "seed {seed}");
     raised.len()
 }
 
 #[test]
 fn the_alerts_are_those_of_the_rules_as_they_were_when_each_file_landed() {
-    try_each(seeds_or(0..64), try_seed);
+    try_each(seeds_or(0..64), |seed| try_seed(seed, Story::Plain));
+}
+
+#[test]
+fn so_they_are_after_long_backlogs_lost_windows_and_slow_searches() {
+    try_each(seeds_or(0..64), |seed| try_seed(seed, Story::Harsh));
+}
+
+#[test]
+fn so_they_are_for_quiet_rules_under_format_four() {
+    try_each(seeds_or(0..16), |seed| try_seed(seed, Story::UnderFormatFour));
 }

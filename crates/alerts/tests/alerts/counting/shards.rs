@@ -18,6 +18,14 @@ pub fn divide_eagerly(config: &mut Config) {
     (config.counting_busy_matches, config.counting_round_matches) = (1, 1);
 }
 
+pub fn search_slowly(config: &mut Config, span: f64) {
+    let search = config.search.clone();
+    config.search = Arc::new(move |what, time| {
+        let rows = search(what, time);
+        seconds(span).map(|()| rows).flatten_stream().boxed()
+    });
+}
+
 /// Beside the root.
 pub async fn shards(node: &Node) -> Vec<String> {
     node.catalog.confirmed().await.unwrap().registers("counting/").map(|(name, _)| name.into()).collect()
@@ -40,14 +48,7 @@ async fn a_rule_that_is_minutes_behind_delays_no_other() {
 
 #[tokio::test(start_paused = true)]
 async fn nor_does_one_whose_search_is_slow() {
-    let slow_search = |config: &mut Config| {
-        let search = config.search.clone();
-        config.search = Arc::new(move |what, time| {
-            let rows = search(what, time);
-            seconds(60.0).map(|()| rows).flatten_stream().boxed()
-        });
-    };
-    let mut rig = Rig::with(1, &of_b("other"), slow_search).await;
+    let mut rig = Rig::with(1, &of_b("other"), |config| search_slowly(config, 60.0)).await;
     rig.land(&a("few", [40])).await;
     assert!(rig.save(&count("< 3")).await);
     rig.land(&a("few", [30])).await;

@@ -324,7 +324,7 @@ impl LargeSlide {
             group.raise(finding, judge.session);
             return true;
         }
-        if judge.session.feeds_temporal() {
+        if judge.session.finds_moments() {
             group.found[1].extend(slider.moments(&mut part, &mut self.put_off));
         }
         false
