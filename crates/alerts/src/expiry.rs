@@ -16,15 +16,19 @@ use crate::stored::Backend;
 use crate::{DeliveryState, counting};
 
 const INTERVAL: Duration = Duration::from_secs(600);
+/// The clock is also read so long before each round, so that no short jump of it expires anything.
+const SECOND_READING: Duration = Duration::from_secs(120);
 const DAY: Duration = Duration::from_secs(86_400);
 const BATCHES_PER_COMMIT: usize = 1_000;
 
 pub(crate) async fn run(backend: &Backend) {
     let mut expired_through = 0;
     loop {
-        tokio::time::sleep(INTERVAL).await;
+        tokio::time::sleep(INTERVAL - SECOND_READING).await;
+        let latest = backend.environment.now().plus(SECOND_READING);
+        tokio::time::sleep(SECOND_READING).await;
         if backend.catalog.owns(REGISTER)
-            && let Err(error) = expire(backend, &mut expired_through).await
+            && let Err(error) = expire(backend, latest, &mut expired_through).await
         {
             tracing::warn!(%error, "cannot expire alerts yet");
         }
@@ -32,7 +36,7 @@ pub(crate) async fn run(backend: &Backend) {
 }
 
 /// Keeps `expired_through` at a position up to which every batch is known to be expired.
-async fn expire(backend: &Backend, expired_through: &mut AlertPosition) -> Result<()> {
+async fn expire(backend: &Backend, latest: Timestamp, expired_through: &mut AlertPosition) -> Result<()> {
     let mut after = *expired_through;
     loop {
         let ledger = backend.catalog.ledger();
@@ -42,7 +46,7 @@ async fn expire(backend: &Backend, expired_through: &mut AlertPosition) -> Resul
         let of_store = store_time(backend.store()).await;
         let of_store = of_store.map_err(|error| AlertsError::Unavailable(error.to_string()))?;
         let now = backend.environment.now().min(of_store);
-        let kept_from = snapshot.credible(now).minus(DAY * days);
+        let kept_from = snapshot.credible(now.min(latest)).minus(DAY * days);
         let (readers, mut due) = (Readers::of(snapshot)?, Vec::new());
         let mut batches = ledger.alert_batches(after);
         while due.len() < BATCHES_PER_COMMIT

@@ -37,7 +37,7 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 }
 
 /// The last part of a stored value, which earlier releases neither write nor read.
-#[derive(Clone, Default, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub(crate) struct Trailing<T>(pub T);
 
 impl<'de, T: Deserialize<'de> + Default> Deserialize<'de> for Trailing<T> {

@@ -12,6 +12,8 @@ use crate::{Refusal, Rule, RuleKind};
 pub struct Output {
     pub alerts: bool,
     pub feeds: Vec<Feed>,
+    /// Those of which one end is disabled. A rebuild gives them what they had carried.
+    pub dormant_feeds: Vec<Feed>,
 }
 
 /// Rules are named by their position in `Linked::rules`.
@@ -76,7 +78,7 @@ pub fn link(rules: impl IntoIterator<Item = Rule>) -> Linked {
 
 impl Linked {
     fn unlinked(rules: Vec<Rule>) -> Self {
-        let alone = Output { alerts: true, feeds: Vec::new() };
+        let alone = Output { alerts: true, ..Output::default() };
         let links = Links { matches: alone.clone(), findings: alone, ..Links::default() };
         let by_id = rules.iter().enumerate().map(|(index, rule)| (rule.info().id.clone(), index)).collect();
         let mut by_reference = HashMap::<_, BTreeSet<_>>::new();
@@ -138,7 +140,8 @@ impl Linked {
             links.filters.retain(|&filter| rules[filter].is_enabled());
             for output in [&mut links.matches, &mut links.findings] {
                 output.alerts &= rule.is_enabled();
-                output.feeds.retain(|feed| rule.is_enabled() && rules[by_id[&feed.rule]].is_enabled());
+                let is_live = |feed: &Feed| rule.is_enabled() && rules[by_id[&feed.rule]].is_enabled();
+                (output.feeds, output.dormant_feeds) = output.feeds.drain(..).partition(is_live);
             }
         }
     }
@@ -215,7 +218,7 @@ impl Linked {
         };
         self.links[index].outline = Some(counting.outline());
         if counting.inputs.is_empty() {
-            self.links[index].matches = Output { alerts: false, feeds: vec![feed] };
+            self.links[index].matches = Output { alerts: false, feeds: vec![feed], ..Output::default() };
             self.links[index].inputs = vec![index];
             return Ok(());
         }

@@ -66,6 +66,7 @@ impl RuleSet {
                 let input = &mut linked.links[input];
                 let feeds = input.matches.feeds.iter_mut().chain(&mut input.findings.feeds);
                 feeds
+                    .chain(&mut input.findings.dormant_feeds)
                     .filter(|feed| feed.rule == *id)
                     .for_each(|feed| (feed.shape, feed.input) = (life.shape, number));
             }

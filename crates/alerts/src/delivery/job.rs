@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
+use tokio::sync::mpsc::UnboundedSender;
 
 use super::digest::{Digest, SAMPLES};
 use super::schedule::{Allowance, Fault, Form, Queue};
@@ -27,6 +28,14 @@ pub(super) struct Job {
     pub wanted: u64,
     pub attempt: Option<Attempt>,
     pub allowance: Allowance,
+    pub headway: UnboundedSender<(Queue, Headway)>,
+}
+
+/// The start of a turn that is still under way, which has been accepted.
+#[derive(Clone, Copy)]
+pub(super) struct Headway {
+    pub attempt: Attempt,
+    pub accepted: Stretch,
 }
 
 pub(super) enum Report {
@@ -124,7 +133,15 @@ impl Job {
             if lacks_text && !stands_in {
                 form = Form::WithoutText;
             }
-            let Some((fault, reason)) = fault_of(outcome, self.destination.kind) else { continue };
+            let Some((fault, reason)) = fault_of(outcome, self.destination.kind) else {
+                let attempt = Attempt { alerts: turn.stretch.alerts, messages_sent: messages_sent + 1 };
+                let sent = Some(attempt.messages_sent * per_message).filter(|sent| *sent < alerts.len());
+                if let Some(accepted) = sent.and_then(|sent| turn.first_alerts(sent)) {
+                    // Nobody listens once the duty has moved.
+                    let _ = self.headway.send((self.queue, Headway { attempt, accepted }));
+                }
+                continue;
+            };
             let attempt = Some(Attempt { alerts: turn.stretch.alerts, messages_sent });
             let accepted =
                 turn.first_alerts(messages_sent * per_message).filter(|_| messages_sent > already_sent);

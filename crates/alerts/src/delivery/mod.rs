@@ -14,22 +14,25 @@ mod throttle;
 mod turn;
 mod webhook;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, OptionFuture};
 use spoor_catalog::Ledger;
 use spoor_model::Seq;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use self::job::{Failed, Job, Report};
+use self::job::{Failed, Headway, Job, Report};
 use self::recheck::recheck;
 use self::schedule::{Fault, Form, Next, Queue, Remedy, Schedule};
 use self::turn::Turn;
 use crate::batch::Place;
 use crate::destination::cursor::Cursor;
+use crate::destination::pauses::Pauses;
 use crate::destination::registers::{self, cursor_register};
 use crate::destination::{Destination, Stored, settings_register};
 use crate::error::{AlertsError, Failure, Result};
@@ -53,7 +56,8 @@ pub(crate) async fn run(
     let Some(()) = stop.run_until_cancelled(backend.catalog.end_of_trial()).await else { return Ok(()) };
     let mut changes = backend.catalog.changes();
     let Some(stored) = Stored::find(&*backend.catalog.confirmed().await?, name)? else { return Ok(()) };
-    let mut deliverer = Deliverer::new(backend, rules, config, stored);
+    let (report_headway, mut headway) = unbounded_channel();
+    let mut deliverer = Deliverer::new(backend, rules, config, stored, report_headway);
     let (mut save_at, mut saving) = (Instant::now(), None);
     let (mut recheck_at, mut recheck_from, mut rechecks) = (Instant::now(), Place::default(), JoinSet::new());
     changes.mark_changed();
@@ -81,8 +85,14 @@ pub(crate) async fn run(
                     return Ok(());
                 }
             }
+            Some((queue, made)) = headway.recv() => {
+                deliverer.under_way.insert(queue, made);
+                deliverer.is_unsaved = true;
+            }
             Some(finished) = deliverer.jobs.join_next() => {
                 let (queue, report) = finished.map_err(|error| AlertsError::Unavailable(error.to_string()))?;
+                // It must not be taken for that of the queue's next turn.
+                deliverer.under_way.extend(std::iter::from_fn(|| headway.try_recv().ok()));
                 deliverer.record(queue, report);
             }
             () = sleep_until(recheck_at), if may_recheck => {
@@ -116,12 +126,25 @@ struct Deliverer<'a> {
     /// The first failure since the receiver last took a message or asked for a pause.
     failing_since: Option<Instant>,
     jobs: JoinSet<(Queue, Report)>,
+    report_headway: UnboundedSender<(Queue, Headway)>,
+    /// It is saved, but `cursor` takes it in only when the turn ends.
+    under_way: BTreeMap<Queue, Headway>,
 }
 
 impl<'a> Deliverer<'a> {
-    fn new(backend: &'a Backend, rules: &'a RuleBook, config: &'a Config, stored: Stored) -> Self {
+    fn new(
+        backend: &'a Backend,
+        rules: &'a RuleBook,
+        config: &'a Config,
+        stored: Stored,
+        report_headway: UnboundedSender<(Queue, Headway)>,
+    ) -> Self {
         let Stored { destination, version, cursor, cursor_version } = stored;
-        let mut schedule = Schedule::new(destination.kind, destination.retry_after, config, Instant::now());
+        let (pauses, now) = (&cursor.pauses.0, Instant::now());
+        let mut schedule = Schedule::new(destination.kind, destination.retry_after, config, now);
+        if pauses.receiver == destination.receiver() {
+            schedule.take_over(pauses, backend.shared_time().since(pauses.noted_at), now);
+        }
         let duty = settings_register(&destination.name);
         schedule.continues_outage =
             cursor.last_error.is_some() && backend.catalog.declined().iter().any(|it| it.duty == duty);
@@ -138,6 +161,8 @@ impl<'a> Deliverer<'a> {
             schedule,
             failing_since: None,
             jobs: JoinSet::new(),
+            report_headway,
+            under_way: BTreeMap::new(),
         }
     }
 
@@ -155,9 +180,11 @@ impl<'a> Deliverer<'a> {
             if destination.identity != self.destination.identity {
                 return Ok(false);
             }
+            if destination.receiver() != self.destination.receiver() {
+                self.schedule.forgive(destination.retry_after, Instant::now());
+            }
             (self.destination, self.version, self.is_unsaved) =
                 (Arc::new(destination), settings.version, true);
-            self.schedule.forgive(self.destination.retry_after, Instant::now());
         }
         self.is_unsaved |= snapshot.alert_position() > self.cursor.scanned;
         self.cursor.catch_up(ledger, &self.destination).await?;
@@ -166,6 +193,7 @@ impl<'a> Deliverer<'a> {
 
     /// Starts all that may start now, and says when another may.
     fn start_jobs(&mut self) -> Option<Instant> {
+        self.cursor.is_unbounded = self.backend.has_fifth_format();
         loop {
             let queue = match self.schedule.next(&self.cursor, Instant::now()) {
                 Next::Send(queue) => queue,
@@ -173,10 +201,10 @@ impl<'a> Deliverer<'a> {
                 Next::Idle => return None,
             };
             let mut allowance = self.schedule.allowance(queue, Instant::now());
-            allowance.may_stand_in &= self.cursor.unreadable.has_room();
+            allowance.may_stand_in &= self.cursor.is_unbounded || self.cursor.unreadable.has_room();
             let (from, wanted, attempt) = if queue.is_aside {
                 let (stretch, wanted) =
-                    self.cursor.aside.next(queue.key, self.cursor.delivered, allowance.may_cut);
+                    self.cursor.aside.next(queue.key, self.cursor.standing(), allowance.may_cut);
                 (stretch.from, wanted, None)
             } else {
                 let lane = &self.cursor.lanes[&queue.key];
@@ -192,6 +220,7 @@ impl<'a> Deliverer<'a> {
                 wanted,
                 attempt,
                 allowance,
+                headway: self.report_headway.clone(),
             };
             self.jobs.spawn(job.run());
         }
@@ -199,6 +228,7 @@ impl<'a> Deliverer<'a> {
 
     fn record(&mut self, queue: Queue, report: Report) {
         self.is_unsaved = true;
+        self.under_way.remove(&queue);
         self.judge_duty(&report);
         match report {
             Report::Delivered(turn, form) => self.record_delivery(queue, turn, form),
@@ -222,7 +252,7 @@ impl<'a> Deliverer<'a> {
                     catalog.duty_stalled(&settings_register(&self.destination.name), reason);
                 }
             }
-            // Another node would not know of a pause that the receiver has asked for.
+            // A receiver that asks for a pause has been reached.
             _ => self.failing_since = None,
         }
     }
@@ -265,7 +295,7 @@ impl<'a> Deliverer<'a> {
                 cursor.aside.accepted(key, start);
                 (cursor.delivered, cursor.last_delivered_at) = (cursor.delivered + start.alerts, Some(now));
             } else if let (Remedy::Isolate, Some(turn)) = (remedy, turn) {
-                cursor.aside.rejected(key, turn.stretch, cursor.delivered);
+                cursor.aside.rejected(key, turn.stretch, cursor.standing());
             }
             return;
         }
@@ -288,7 +318,17 @@ impl<'a> Deliverer<'a> {
         self.is_unsaved = false;
         let (backend, name, expected) =
             (self.backend, self.destination.name.clone(), Some(self.cursor_version));
-        let cursor = self.cursor.clone();
+        let mut cursor = self.cursor.clone();
+        for (queue, &Headway { attempt, accepted }) in &self.under_way {
+            if queue.is_aside {
+                cursor.aside.accepted(queue.key, accepted);
+                cursor.delivered += accepted.alerts;
+            } else if let Some(lane) = cursor.lanes.get_mut(&queue.key) {
+                lane.attempt = Some(attempt);
+            }
+        }
+        let (receiver, noted_at) = (self.destination.receiver(), backend.shared_time());
+        cursor.pauses.0 = Pauses { receiver, noted_at, ..self.schedule.pauses(Instant::now()) };
         Box::pin(async move {
             let mut snapshot = backend.catalog.latest();
             if snapshot.register(&cursor_register(&name)).map(|it| it.version) < expected {

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use super::throttle::{Throttle, pause_when_gone};
 use crate::destination::cursor::Cursor;
 use crate::destination::lane_key::LaneKey;
+use crate::destination::pauses::Pauses;
 use crate::patience::{LONGEST_WAIT, LOOK_AGAIN_AFTER};
 use crate::{Config, DestinationKind, RetryAfterScope};
 
@@ -27,6 +28,9 @@ const REJECTIONS_TO_SET_ASIDE: u32 = 6;
 const LONGEST_HOLD_UP: Duration = Duration::from_secs(15);
 /// A receiver that has asked for less, and accepted nothing, for so long is treated as one that is down.
 const THROTTLING_AS_OUTAGE: Duration = Duration::from_secs(120);
+
+/// So many fit in the register of the cursor.
+const STORED_PAUSES: usize = 20_000;
 
 /// A lane, or what has been set aside from it. The two take turns as if they were of different rules.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -431,10 +435,36 @@ impl Schedule {
         (self.retry_after_scope, self.outage_failures, self.outage_retry_at) = (scope, 0, now);
         self.continues_outage = false;
         self.throttle = Throttle::new(self.longest_retry, now + self.pace.gap);
-        self.queues
-            .values_mut()
-            .filter(|state| state.trouble.is_some())
-            .for_each(|state| state.ready_at = now);
+        let failing =
+            self.queues.iter_mut().filter(|(queue, state)| queue.is_aside || state.trouble.is_some());
+        failing.for_each(|(_, state)| state.ready_at = now);
+    }
+
+    /// What is left of the waits that the receiver has asked for.
+    pub fn pauses(&self, now: Instant) -> Pauses {
+        let was_asked = |(queue, state): &(&Queue, &QueueState)| match state.trouble {
+            Some(Trouble { last, .. }) => matches!(last, Fault::Throttled(_) | Fault::Gone),
+            None => queue.is_aside,
+        };
+        let waiting = self.queues.iter().filter(|(_, state)| state.ready_at > now).filter(was_asked);
+        let of_lanes = waiting.map(|(queue, state)| (queue.key, queue.is_aside, state.ready_at - now));
+        Pauses {
+            of_all: self.throttle.open_at().saturating_duration_since(now),
+            times_gone: self.throttle.times_gone(),
+            of_lanes: of_lanes.take(STORED_PAUSES).collect(),
+            ..Pauses::default()
+        }
+    }
+
+    /// Goes on with the waits that another node noted so long ago.
+    pub fn take_over(&mut self, pauses: &Pauses, age: Duration, now: Instant) {
+        self.throttle.take_over(pauses.times_gone, now + pauses.of_all.saturating_sub(age));
+        for &(key, is_aside, pause) in pauses.of_lanes.iter().filter(|(.., pause)| *pause > age) {
+            let trouble =
+                Some(Trouble { since: now, failures: 1, last: Fault::Throttled(pause), last_at: now });
+            let state = QueueState { ready_at: now + (pause - age), trouble, ..QueueState::new(now) };
+            self.queues.insert(Queue { key, is_aside }, state);
+        }
     }
 
     fn end(&mut self, queue: Queue, now: Instant) {

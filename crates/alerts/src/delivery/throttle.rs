@@ -84,6 +84,20 @@ impl Throttle {
         matches!(self.state, State::Gone { .. })
     }
 
+    pub fn times_gone(&self) -> Option<u32> {
+        if let State::Gone { times } = self.state { Some(times) } else { None }
+    }
+
+    /// Goes on with another node's pause.
+    pub fn take_over(&mut self, times_gone: Option<u32>, open_at: Instant) {
+        match times_gone {
+            Some(times) => self.state = State::Gone { times },
+            None if open_at > self.open_at => self.resume(),
+            None => {}
+        }
+        self.close_until(open_at);
+    }
+
     pub fn is_accepting(&self) -> bool {
         matches!(self.state, State::Accepting { .. })
     }

@@ -12,8 +12,9 @@ use crate::batch::Place;
 
 /// A receiver that rejects everything tells nothing by it, so a rule's alerts are cut no finer than this.
 const STRETCHES_BLINDLY: usize = 8;
-const STRETCHES_OF_A_RULE: usize = 1_000;
-/// Beyond so many, a rejected message holds up its rule.
+/// Nor, if it rejects all of one rule, than this. They are counted up to the nearest alerts that it has accepted.
+const STRETCHES_IN_A_ROW: usize = 1_000;
+/// So many fit in a register. Under format 4, a further rejected message holds up its rule.
 const STRETCHES_IN_ALL: usize = 10_000;
 
 /// An alert's place in the one order of all alerts.
@@ -37,6 +38,11 @@ impl Stretch {
         (self.last.0, self.last.1 + 1)
     }
 
+    /// The section after that of its last alert.
+    pub fn next_place(&self) -> Place {
+        Place { section: self.last.0.section + 1, ..self.last.0 }
+    }
+
     fn append(&mut self, next: Self) {
         (self.last, self.alerts, self.level) =
             (next.last, self.alerts + next.alerts, self.level.max(next.level));
@@ -45,7 +51,7 @@ impl Stretch {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Rejected {
-    stretch: Stretch,
+    pub(super) stretch: Stretch,
     tries: u32,
     /// How many alerts the destination had accepted when this was cut.
     delivered_before: u64,
@@ -53,6 +59,15 @@ pub(crate) struct Rejected {
     borders_its_lane: bool,
     /// Others that were set aside have since been accepted, so the receiver may only have been down.
     is_tried_whole: bool,
+}
+
+/// Of the destination as a whole.
+#[derive(Clone, Copy)]
+pub(crate) struct Standing {
+    /// How many alerts it has accepted.
+    pub delivered: u64,
+    /// For one more stretch.
+    pub has_room: bool,
 }
 
 /// Each lane's are in order.
@@ -74,19 +89,24 @@ impl Aside {
         all.get(all.partition_point(|it| it.stretch.last < first)).is_some_and(|it| it.stretch.from <= last)
     }
 
-    fn has_room(&self) -> bool {
+    pub(super) fn has_room(&self) -> bool {
         self.0.values().map(Vec::len).sum::<usize>() < STRETCHES_IN_ALL
     }
 
     /// False if there is no room for it.
-    pub fn add(&mut self, key: LaneKey, stretch: Stretch, delivered: u64) -> bool {
+    pub fn add(
+        &mut self,
+        key: LaneKey,
+        stretch: Stretch,
+        Standing { delivered, has_room }: Standing,
+    ) -> bool {
         // It joins the round at its end, or a stream of new ones would keep the old from their turn.
         let round = self.0.get(&key).into_iter().flatten().map(|it| it.tries).max().unwrap_or(0);
         let crowded = self.0.get_mut(&key).filter(|all| all.len() >= STRETCHES_BLINDLY);
         let newest = crowded.and_then(|all| all.last_mut()).filter(|it| it.borders_its_lane);
         if let Some(Rejected { stretch: joined, .. }) = newest {
             joined.append(stretch);
-        } else if self.has_room() {
+        } else if has_room {
             self.0.entry(key).or_default().push(Rejected {
                 stretch,
                 tries: round,
@@ -101,8 +121,13 @@ impl Aside {
     }
 
     /// For alerts that the lane passed some time ago. False if there is no room for them.
-    pub fn insert(&mut self, key: LaneKey, stretch: Stretch, delivered: u64) -> bool {
-        if !self.has_room() {
+    pub fn insert(
+        &mut self,
+        key: LaneKey,
+        stretch: Stretch,
+        Standing { delivered, has_room }: Standing,
+    ) -> bool {
+        if !has_room {
             return false;
         }
         let all = self.0.entry(key).or_default();
@@ -128,16 +153,20 @@ impl Aside {
     }
 
     /// The stretch to try next, and how many of its alerts. It is halved only if these alerts are blamed.
-    pub fn next(&self, key: LaneKey, delivered: u64, is_blamed: bool) -> (Stretch, u64) {
+    pub fn next(&self, key: LaneKey, standing: Standing, is_blamed: bool) -> (Stretch, u64) {
         let next = self.0[&key].iter().min_by_key(|it| it.tries).expect("no lane is kept empty");
-        let is_halved = is_blamed && !next.is_tried_whole && self.may_cut(key, next, delivered);
+        let is_halved = is_blamed && !next.is_tried_whole && self.may_cut(key, next, standing);
         (next.stretch, if is_halved { next.stretch.alerts.div_ceil(2) } else { next.stretch.alerts })
     }
 
-    fn may_cut(&self, key: LaneKey, rejected: &Rejected, delivered: u64) -> bool {
-        let most =
-            if delivered > rejected.delivered_before { STRETCHES_OF_A_RULE } else { STRETCHES_BLINDLY };
-        self.0[&key].len() < most && self.has_room()
+    fn may_cut(&self, key: LaneKey, rejected: &Rejected, Standing { delivered, has_room }: Standing) -> bool {
+        let all = &self.0[&key];
+        if delivered <= rejected.delivered_before {
+            return has_room && all.len() < STRETCHES_BLINDLY;
+        }
+        let mut rows =
+            all.chunk_by(|a, b| [a.stretch.end(), (a.stretch.next_place(), 0)].contains(&b.stretch.from));
+        has_room && rows.any(|row| row.len() < STRETCHES_IN_A_ROW && row.contains(rejected))
     }
 
     /// `tried` is the start of a stretch, or all of it.
@@ -151,9 +180,9 @@ impl Aside {
         self.0.retain(|_, all| !all.is_empty());
     }
 
-    pub fn rejected(&mut self, key: LaneKey, tried: Stretch, delivered: u64) {
+    pub fn rejected(&mut self, key: LaneKey, tried: Stretch, standing: Standing) {
         let Some(old) = self.find(key, tried).map(|(all, at)| all[at]) else { return };
-        let cuts = tried.alerts < old.stretch.alerts && self.may_cut(key, &old, delivered);
+        let cuts = tried.alerts < old.stretch.alerts && self.may_cut(key, &old, standing);
         let Some((all, at)) = self.find(key, tried) else { return };
         if cuts {
             all[at].drop_start(tried);
@@ -164,7 +193,7 @@ impl Aside {
                 Rejected {
                     stretch: tried,
                     tries,
-                    delivered_before: delivered,
+                    delivered_before: standing.delivered,
                     borders_its_lane: false,
                     is_tried_whole: false,
                 },

@@ -11,11 +11,13 @@ use spoor_catalog::{AlertPosition, Ledger};
 use spoor_model::{Level, Timestamp};
 
 use super::Destination;
-use super::aside::{Aside, Stretch};
+use super::aside::{Aside, Standing, Stretch};
 use super::lane_key::LaneKey;
+use super::pauses::Pauses;
 use super::unreadable::Unreadable;
 use crate::batch::{Place, SectionRef, sections_of};
 use crate::error::{Failure, Result};
+use crate::stored::Trailing;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Cursor {
@@ -26,11 +28,16 @@ pub(crate) struct Cursor {
     pub delivered: u64,
     pub last_delivered_at: Option<Timestamp>,
     pub last_error: Option<Failure>,
+    /// Nodes of format 4 pass over it.
+    pub pauses: Trailing<Pauses>,
     /// Stored apart.
     #[serde(skip)]
     pub aside: Aside,
     #[serde(skip)]
     pub unreadable: Unreadable,
+    /// Those two may outgrow their registers, since no node of format 4 is left to read them.
+    #[serde(skip)]
+    pub is_unbounded: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,10 +67,6 @@ pub(crate) struct Lane {
 pub(crate) struct Attempt {
     pub alerts: u64,
     pub messages_sent: usize,
-}
-
-fn place_after(Stretch { last: (place, _), .. }: Stretch) -> Place {
-    Place { section: place.section + 1, ..place }
 }
 
 impl Cursor {
@@ -109,7 +112,7 @@ impl Cursor {
     /// Moves the lane past its first alerts, which end with a section that was recorded at `recorded_at`.
     pub fn advance(&mut self, key: LaneKey, past: Stretch, recorded_at: Timestamp) {
         let Some(lane) = self.lanes.get_mut(&key) else { return };
-        lane.next = place_after(past);
+        lane.next = past.next_place();
         (lane.pending, lane.since, lane.attempt) = (lane.pending - past.alerts, recorded_at, None);
         if lane.pending + lane.withheld == 0 {
             self.lanes.remove(&key);
@@ -118,7 +121,7 @@ impl Cursor {
 
     /// As [`Self::advance`], but they stay pending. False if there is no room for that.
     pub fn set_aside(&mut self, key: LaneKey, rejected: Stretch, recorded_at: Timestamp) -> bool {
-        let is_done = self.aside.add(key, rejected, self.delivered);
+        let is_done = self.aside.add(key, rejected, self.standing());
         if is_done {
             self.advance(key, rejected, recorded_at);
         }
@@ -127,9 +130,13 @@ impl Cursor {
 
     /// Alerts that can be read again wait with those that were set aside, once there is room.
     pub fn recover(&mut self, key: LaneKey, readable: Stretch) {
-        if self.aside.insert(key, readable, self.delivered) {
+        if self.aside.insert(key, readable, self.standing()) {
             self.unreadable.remove(key, readable);
         }
+    }
+
+    pub fn standing(&self) -> Standing {
+        Standing { delivered: self.delivered, has_room: self.is_unbounded || self.aside.has_room() }
     }
 
     pub fn backlog(&self) -> u64 {
@@ -181,7 +188,7 @@ mod tests {
     use crate::batch::RuleKey;
 
     #[test]
-    fn past_ten_thousand_rejected_messages_the_next_waits_in_its_lane_and_in_the_backlog() {
+    fn under_format_four_the_message_after_ten_thousand_rejected_ones_waits_in_its_lane_and_in_the_backlog() {
         let (mut cursor, key) = (Cursor::default(), LaneKey { historical: false, rule: RuleKey::of("evil") });
         let (next, since, level) = (Place::default(), Timestamp(0), Level::Low);
         let lane =

@@ -6,6 +6,7 @@ pub(crate) mod aside;
 pub(crate) mod cursor;
 pub(crate) mod guard;
 pub(crate) mod lane_key;
+pub(crate) mod pauses;
 pub(crate) mod registers;
 mod sealing;
 mod settings;

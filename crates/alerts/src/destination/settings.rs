@@ -178,6 +178,11 @@ impl Secrets {
 }
 
 impl Destination {
+    /// Changes with each `--replace`, which seals the secrets anew, and not with a replay.
+    pub fn receiver(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&Self { replays: BTreeMap::new(), ..self.clone() }.to_bytes())
+    }
+
     /// The batch up to which this rule's historical alerts are to be sent.
     pub fn replayed_through(&self, rule: RuleKey) -> AlertPosition {
         [None, Some(rule)].iter().filter_map(|key| self.replays.get(key).copied()).max().unwrap_or(0)

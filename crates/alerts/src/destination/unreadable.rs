@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use super::aside::{Mark, Stretch};
 use super::lane_key::LaneKey;
 
-/// So that one register can hold them. Beyond so many, unreadable alerts hold up their rule.
+/// So that one register can hold them. Under format 4, further unreadable alerts hold up their rule.
 const MOST_STRETCHES: usize = 20_000;
 
 /// Each stretch's alerts lie in one section, and each lane's are in order.

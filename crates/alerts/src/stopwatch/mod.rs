@@ -29,6 +29,7 @@ struct Node {
     reading: Timestamp,
     wound_at: Instant,
     timeline: Timeline,
+    has_inherited: bool,
 }
 
 impl Node {
@@ -50,7 +51,12 @@ pub(crate) struct Stopwatch {
 
 impl Stopwatch {
     pub fn start() -> Self {
-        let node = Node { reading: Timestamp(0), wound_at: Instant::now(), timeline: Timeline::default() };
+        let node = Node {
+            reading: Timestamp(0),
+            wound_at: Instant::now(),
+            timeline: Timeline::default(),
+            has_inherited: false,
+        };
         Self { node: Arc::new(Mutex::new(node)), nanos_ahead: 0 }
     }
 
@@ -87,7 +93,9 @@ impl Stopwatch {
         node.wind();
         let (answered, commit, batch) = (node.reading, snapshot.seq(), snapshot.alert_position());
         node.timeline.add(Look { asked, answered, commit, batch });
-        if let Some(register) = snapshot.register(REGISTER) {
+        if let Some(register) = snapshot.register(REGISTER)
+            && !std::mem::replace(&mut node.has_inherited, true)
+        {
             node.timeline.inherit(decode(&register.value)?);
         }
         Ok(ledger)

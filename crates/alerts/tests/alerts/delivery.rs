@@ -1,14 +1,16 @@
 //! At least once, fairly, and within each receiver's limits. Time is simulated.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use spoor_alerts::DestinationKind::{Pagerduty, Slack, Webhook};
-use spoor_alerts::{AlertFilter, DeliveryState, NewDestination, Outcome};
+use spoor_alerts::{AlertFilter, DeliveryState, NewDestination, Outcome, Request, Sender};
 use spoor_model::Level;
 use tokio::time::Instant;
 
-use crate::fixture::{Cluster, lines, seconds, word_rule};
+use crate::fixture::{Cluster, Receiver, lines, seconds, word_rule};
 
 #[tokio::test(start_paused = true)]
 async fn a_dead_destination_keeps_its_backlog_and_delays_no_other() {
@@ -275,4 +277,41 @@ async fn hostile_text_stays_inert_and_within_limits() {
             && hook["data"]["count"] == 5
             && hook["data"]["alerts"][0]["raw_truncated"] == true
     );
+}
+
+/// It takes one message at a time, in five seconds.
+struct SlowReceiver(Arc<Receiver>, tokio::sync::Mutex<()>);
+
+impl Sender for SlowReceiver {
+    fn send(&self, request: Request) -> BoxFuture<'_, Outcome> {
+        Box::pin(async move {
+            let _turn = self.1.lock().await;
+            seconds(5.0).await;
+            self.0.send(request).await
+        })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crash_in_a_long_turn_repeats_only_the_last_message() {
+    for outage in [0.0, 300.0] {
+        let mut cluster = Cluster::new(1);
+        cluster.config.sender = Arc::new(SlowReceiver(cluster.receiver.clone(), Default::default()));
+        let node = cluster.start("a").await;
+        node.add_rules([word_rule("evil")]).await;
+        node.add_destination("hook", Webhook).await;
+        cluster.receiver.answer(|_| Outcome::Doubtful { reason: "503".into(), retry_after: None });
+        node.land("a.log", &lines("evil", 8_000)).await;
+        seconds(outage).await;
+        cluster.receiver.answer(|_| Outcome::Accepted);
+        while cluster.receiver.ids("hook").len() < 6_000 {
+            seconds(1.0).await;
+        }
+        cluster.kill(&node);
+        let node = cluster.start("b").await;
+        assert_eq!(node.drained("hook").await.delivered, 8_000);
+        let ids = cluster.receiver.ids("hook");
+        assert!(ids.len() <= 8_400, "{} after {outage} s", ids.len());
+        assert_eq!(node.all_ids().await, ids.into_iter().collect());
+    }
 }

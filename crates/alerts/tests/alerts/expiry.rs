@@ -148,9 +148,8 @@ async fn a_clock_that_node_and_store_share_expires_nothing_by_jumping_for_half_a
     let cluster = Cluster::with_one_clock(5);
     let node = cluster.start("a").await;
     node.add_rules([word_rule("evil")]).await;
-    node.keep_alerts_for(Some(1)).await;
+    node.alerts.set_retention_days(Some(1)).await.unwrap();
     node.land("a.log", "evil").await;
-    set_retention_clock(&node, node.environment.now()).await;
     // The jumps come at every point of the time between two rounds.
     for _ in 0..50 {
         seconds(585.0).await;

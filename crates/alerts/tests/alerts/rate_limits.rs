@@ -10,7 +10,7 @@ use spoor_alerts::{
 };
 use tokio::time::Instant;
 
-use crate::fixture::{Cluster, Node, lines, seconds, word_rule};
+use crate::fixture::{Cluster, Node, Received, lines, seconds, word_rule};
 
 /// It takes a message `every` so many seconds, and never one that holds "poison".
 fn limit(cluster: &Cluster, every: u64, told: u64) {
@@ -183,6 +183,49 @@ async fn any_limit_is_mostly_used_and_cuts_no_message() {
             let case = format!("{kind:?} {size} {every} {told}: {} requests", requests.len());
             println!("{case} in {:?}, at least {least} s", requests.last().unwrap().at - requests[0].at);
             assert_eq!((node.status_of("soc").await.backlog, accepted), (0, 40), "{case}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_outlasts_its_node_and_a_replay_but_not_new_settings() {
+    let told = Outcome::Doubtful { reason: "429".into(), retry_after: Some(Duration::from_secs(3_600)) };
+    let gone = Outcome::Gone { reason: "410".into() };
+    for (outcome, scope, start) in
+        [(&told, None, 10.0), (&told, Some(RetryAfterScope::Message), 10.0), (&gone, None, 4_300.0)]
+    {
+        for is_replaced in [false, true] {
+            let (cluster, outcome) = (Cluster::new(1), outcome.clone());
+            let (node, _) = with_rules(&cluster, Webhook, 0).await;
+            let same = NewDestination {
+                name: "soc".into(),
+                retry_after: scope,
+                replace: true,
+                ..Default::default()
+            };
+            node.alerts.add_destination(same.clone()).await.unwrap();
+            let is_live = |request: &Received| request.body["data"]["rule"] == "evil";
+            cluster.receiver.answer(move |it| if is_live(it) { outcome.clone() } else { Outcome::Accepted });
+            node.land_in("logs", "old.log", "grave\n", true).await;
+            node.land("a.log", "evil\n").await;
+            seconds(start).await;
+            let tries = || cluster.receiver.requests("soc").into_iter().filter(is_live).count();
+            let before = tries();
+            cluster.receiver.answer(|_| Outcome::Accepted);
+            assert_eq!(node.alerts.replay("soc", None).await.unwrap(), 1);
+            seconds(1_000.0).await;
+            assert_eq!(tries(), before, "after a replay, {scope:?} {start}");
+            cluster.kill(&node);
+            seconds(1_000.0).await;
+            let node = cluster.start("b").await;
+            seconds(1_000.0).await;
+            assert_eq!(tries(), before, "on another node, {scope:?} {start}");
+            match is_replaced {
+                true => drop(node.alerts.add_destination(same).await.unwrap()),
+                false => seconds(600.0).await,
+            }
+            seconds(10.0).await;
+            assert_eq!(node.status_of("soc").await.backlog, 0, "{scope:?} {start} {is_replaced}");
         }
     }
 }

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use spoor_alerts::DestinationKind::{Pagerduty, Slack, Webhook};
-use spoor_alerts::{AlertFilter, DeliveryState, NewDestination, Outcome, Request, Sender};
+use spoor_alerts::{AlertFilter, DeliveryState, NewDestination, Outcome, Request, RetryAfterScope, Sender};
 
-use crate::fixture::{Cluster, Node, lines, seconds, word_rule};
+use crate::fixture::{Cluster, Node, Received, lines, seconds, word_rule};
 
 fn reject_if_it_holds(cluster: &Cluster, text: String) {
     cluster.receiver.answer(move |request| match request.body.to_string().contains(&text) {
@@ -501,4 +501,33 @@ async fn a_message_that_gets_no_answer_holds_up_its_rule_for_one_try() {
     node.land("b.log", "evil fine\n").await;
     seconds(20.0).await;
     assert_eq!(pending(&node, "soc").await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_number_of_rejected_messages_holds_up_a_rule() {
+    let (cluster, words) = (Cluster::new(1), Vec::from_iter((0..200).map(|number| format!("probe{number}"))));
+    let mut node = cluster.start("a").await;
+    node.add_rules(words.iter().map(|word| word_rule(word))).await;
+    node.add_destination("hook", Webhook).await;
+    let retry_after = Some(RetryAfterScope::Message);
+    let new = NewDestination { name: "hook".into(), retry_after, replace: true, ..Default::default() };
+    node.alerts.add_destination(new).await.unwrap();
+    // Such a refusal sets its message aside at once, where a 403 takes six tries.
+    let reject = Outcome::Doubtful { reason: "429".into(), retry_after: Some(Duration::from_secs(200)) };
+    let is_sound = |request: &Received| request.body["data"]["alerts"][0]["file"] == "sound.log";
+    cluster.receiver.answer(move |it| if is_sound(it) { Outcome::Accepted } else { reject.clone() });
+    for round in 0..52 {
+        for key in ["poison.log", "sound.log"] {
+            node.land(key, &String::from_iter(words.iter().map(|word| format!("{word} {round}\n")))).await;
+            seconds(20.0).await;
+        }
+    }
+    let status = node.status_of("hook").await;
+    assert_eq!((status.delivered, status.backlog), (10_400, 10_400));
+    cluster.kill(&node);
+    node = cluster.start("b").await;
+    cluster.receiver.answer(|_| Outcome::Accepted);
+    assert_eq!(node.drained("hook").await.delivered, 20_800);
+    assert_eq!(node.all_ids().await, cluster.receiver.ids("hook").into_iter().collect());
+    assert_eq!(node.catalog.latest().registers("delivery-").count(), 0);
 }

@@ -192,7 +192,9 @@ impl Correlator {
         if let Some(sources) = sources.as_ref().filter(|all| all.len() == 1 || !self.keeps_to_fourth_format) {
             event.set_sources(sources);
         }
-        if !feed.measure.is_temporal() {
+        if feed.measure.is_temporal() {
+            event.text = shown.text;
+        } else {
             (event.file, event.record) = (stable_hash(&values), finding.first.0 as u64);
         }
         self.add(rules, tally, event, is_replay || finding.is_replayed);

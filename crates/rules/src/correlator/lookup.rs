@@ -71,8 +71,9 @@ impl RuleSet {
         self.position(rule).and_then(|at| self.copies.get(&at)) == Some(&true)
     }
 
-    /// The links to the rules that read this counting rule.
-    pub(crate) fn feeds_of_findings(&self, id: &str) -> &[Feed] {
-        self.linked.by_id.get(id).map_or(&[], |&index| &self.linked.links[index].findings.feeds)
+    /// The links to the rules that read this counting rule: the live ones, and the dormant ones.
+    pub(crate) fn feeds_of_findings(&self, id: &str) -> [&[Feed]; 2] {
+        let output = self.linked.by_id.get(id).map(|&index| &self.linked.links[index].findings);
+        output.map_or([&[]; 2], |it| [&it.feeds, &it.dormant_feeds])
     }
 }

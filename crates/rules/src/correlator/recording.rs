@@ -43,14 +43,14 @@ pub struct Passage {
     pub(super) is_silent: bool,
     version: Seq,
     counted_through: u64,
-    /// The place, file and record of the match that it shows.
-    shown: (LinePlace, u64, u64),
+    /// The place, file, record and text of the match that it shows.
+    shown: (LinePlace, u64, u64, [u8; 7]),
 }
 
 impl Passage {
     pub(super) fn shown(&self, event: Event) -> Event {
-        let (line, file, record) = self.shown;
-        Event { line, file, record, ..event }
+        let (line, file, record, text) = self.shown;
+        Event { line, file, record, text, ..event }
     }
 }
 
@@ -95,7 +95,7 @@ impl Recording {
             is_silent,
             version: self.version,
             counted_through: self.through,
-            shown: (shown.line, shown.file, shown.record),
+            shown: (shown.line, shown.file, shown.record, shown.text),
         }
     }
 

@@ -108,7 +108,9 @@ impl Correlator {
             Some((recording, passage)) => recording.was_told(rules, &feed.rule, passage),
             None => mutes && !feed.takes_moments_of(counting),
         };
-        let readers = Vec::from_iter(rules.feeds_of_findings(&rule.id).iter().filter(was_told));
+        let [live, dormant] = rules.feeds_of_findings(&rule.id);
+        let dormant = dormant.iter().filter(|_| recorded.is_some());
+        let readers = Vec::from_iter(live.iter().chain(dormant).filter(was_told));
         let Some(state) = self.rules.get_mut(&rule.id).filter(|_| mutes || !readers.is_empty()) else {
             return;
         };
@@ -173,7 +175,7 @@ impl Correlator {
             || !state.pages.is_empty();
         // The rules that read a silenced threshold need its findings.
         let is_judged_again = rule.body.counting.as_ref().is_some_and(|it| it.is_threshold())
-            && !rules.feeds_of_findings(&raised_by.id).is_empty()
+            && !rules.feeds_of_findings(&raised_by.id)[0].is_empty()
             && !rules.alerts_by_itself(rule);
         // The original may be ahead of a copy, which has yet to pass that finding on.
         is_own && !is_judged_again && !rules.is_copy(rule)

@@ -142,14 +142,16 @@ impl Correlator {
         let entry = self.rules.get(&search.rule).map_or(0, |state| state.older.course.searches + 1);
         let section = rules.life(&search.rule).and_then(|it| it.refiltered).map_or(0, |it| it.hash);
         for (tally, event) in found.filter(|(_, it)| search.wanted.contains(it.time)) {
-            let origin =
-                if event.origin == Origin::Finding { Origin::SearchedFinding } else { Origin::Searched };
+            let (origin, text) = match event.origin {
+                Origin::Finding => (Origin::SearchedFinding, Default::default()),
+                _ => (Origin::Searched, event.text),
+            };
             let line = LinePlace { batch: self.newest_batch, section, entry };
             // What a search finds has a window judged again only if it moves its start.
             self.add(
                 rules,
                 tally,
-                Event { origin, line, progress: Progress::Judged, arrived: now, ..event },
+                Event { origin, text, line, progress: Progress::Judged, arrived: now, ..event },
                 false,
             );
         }

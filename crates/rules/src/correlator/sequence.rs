@@ -23,8 +23,20 @@ impl Starts {
 
 struct Tie {
     file: u64,
+    key: u32,
     record: u64,
+    text: [u8; 7],
     starts: Starts,
+}
+
+impl Tie {
+    fn may_precede(&self, event: &Event) -> bool {
+        match self.file == event.file {
+            true => self.record < event.record,
+            // A source that is added again reads the line that a finding of the old one stands for.
+            false => (self.key, self.record, self.text) != (event.key(), event.record, event.text),
+        }
+    }
 }
 
 pub struct Sequences {
@@ -55,7 +67,7 @@ impl Sequences {
         let mut starts = match step.checked_sub(1).and_then(|step| self.steps.get(step)) {
             None => Starts { any: Some(event.time), live: None },
             Some((before, ties)) => {
-                let earlier = ties.iter().filter(|tie| tie.file != event.file || tie.record < event.record);
+                let earlier = ties.iter().filter(|tie| tie.may_precede(event));
                 earlier.fold(*before, |all, tie| all.or(tie.starts))
             }
         };
@@ -66,7 +78,13 @@ impl Sequences {
         if let Some((_, ties)) = self.steps.get_mut(step)
             && ties.last().is_none_or(|tie| tie.file != event.file || tie.starts != starts)
         {
-            ties.push(Tie { file: event.file, record: event.record, starts });
+            ties.push(Tie {
+                file: event.file,
+                key: event.key(),
+                record: event.record,
+                text: event.text,
+                starts,
+            });
         }
     }
 

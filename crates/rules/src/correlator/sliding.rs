@@ -284,7 +284,7 @@ impl Slider<'_> {
         let (shown, last) = (events[met.shown], events[met.end]);
         Finding {
             // Within its second, a temporal rule orders it as the match at which it holds.
-            shown: Event { file: last.file, record: last.record, ..shown.clone() },
+            shown: Event { file: last.file, record: last.record, text: last.text, ..shown.clone() },
             value: nearest_float(&met.value),
             first: met.first,
             last: last.time,

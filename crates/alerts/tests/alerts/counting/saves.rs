@@ -333,7 +333,7 @@ async fn try_seed(seed: u64, kind: Story) -> usize {
                 save(&rig, &mut rules, next, &mut users).await;
                 story += &format!("{rules:?}\n");
             }
-            4..9 => {
+            4..=8 => {
                 let mut text = String::new();
                 for _ in 0..random.random_range(1..14) {
                     now += random.random_range(1..8);
