@@ -3,6 +3,7 @@
 mod alert;
 mod environment;
 mod file;
+pub mod names;
 mod object;
 pub mod rotation;
 mod segment;

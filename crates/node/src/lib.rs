@@ -10,7 +10,6 @@ mod guesses;
 mod hints;
 mod identity;
 mod idle;
-mod names;
 mod node;
 mod older_lines;
 mod page;
@@ -20,6 +19,8 @@ mod rule_trial;
 mod server;
 mod state;
 mod trial;
+
+use spoor_model::names;
 
 pub use api::END_MARK;
 pub use area::open_index;

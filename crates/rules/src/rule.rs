@@ -17,9 +17,12 @@ const LEAST_BYTES: usize = 2 << 10;
 /// A regular expression that was refused for its size took as long as several that fit.
 const REFUSED_REGEX_BYTES: usize = 1 << 20;
 const MAX_ID_BYTES: usize = 200;
-/// A misspelt `sources` or `window` would otherwise change a rule in silence.
-const NATIVE_KEYS: &str = "id name title level enabled sources logsource query window description author tags \
-    references falsepositives fields status date modified related license scope taxonomy";
+/// A misspelt `sources`, `window` or `expires` would otherwise change a rule in silence.
+const NATIVE_KEYS: &str = "sources query window";
+const FILTER_KEYS: &str = "filter expires";
+const COMMON_KEYS: &str = "id name title level enabled logsource description author tags references falsepositives \
+    fields status date modified related license scope taxonomy";
+const LOGSOURCE_KEYS: [&str; 4] = ["product", "category", "service", "definition"];
 
 /// One result for each document of a YAML file, in order.
 pub fn load(yaml: &[u8]) -> Vec<Result<Rule, Refusal>> {
@@ -400,15 +403,22 @@ fn check_new(text: &str, document: &Node) -> Result<(), String> {
         _ => expires(document)?,
     };
     enabled(document).ok_or("`enabled` is true or false")?;
-    let (Node::Map(entries), Some(_)) = (document, document.get("query")) else {
-        return ["detection", "filter"]
-            .iter()
-            .filter_map(|it| document.get(it))
-            .try_for_each(sigma::check_regexes);
-    };
-    spoor_query::parse_new_rule(document.required_text("query")?)
-        .map_err(|error| format!("`query`: {error}"))?;
-    let known = Vec::from_iter(NATIVE_KEYS.split_whitespace());
+    for name in document.texts("sources")? {
+        let check = spoor_model::names::check(name.strip_prefix('_').unwrap_or(&name));
+        check.map_err(|rule| format!("`sources` takes whole names, not `{name}`; a source's name {rule}"))?;
+    }
+    if let Some(query) = document.text("query")? {
+        spoor_query::parse_new_rule(query).map_err(|error| format!("`query`: {error}"))?;
+        return check_keys(document, NATIVE_KEYS);
+    }
+    ["detection", "filter"].iter().filter_map(|it| document.get(it)).try_for_each(sigma::check_regexes)?;
+    document.get("filter").map_or(Ok(()), |_| check_keys(document, FILTER_KEYS))
+}
+
+fn check_keys(document: &Node, own: &str) -> Result<(), String> {
+    document.allow_only("logsource", &LOGSOURCE_KEYS)?;
+    let Node::Map(entries) = document else { return Ok(()) };
+    let known = Vec::from_iter([own, COMMON_KEYS].into_iter().flat_map(str::split_whitespace));
     match entries.iter().find(|(key, _)| !known.contains(&key.as_str()) && !key.starts_with("x-")) {
         Some((key, _)) => Err(format!(
             "a rule has no `{key}`; it takes {}, and keys that start with `x-`",

@@ -204,7 +204,7 @@ impl<'a> Deliverer<'a> {
             allowance.may_stand_in &= self.cursor.is_unbounded || self.cursor.unreadable.has_room();
             let (from, wanted, attempt) = if queue.is_aside {
                 let (stretch, wanted) =
-                    self.cursor.aside.next(queue.key, self.cursor.standing(), allowance.may_cut);
+                    self.cursor.aside.next(queue.key, self.cursor.standing(), allowance.cut);
                 (stretch.from, wanted, None)
             } else {
                 let lane = &self.cursor.lanes[&queue.key];

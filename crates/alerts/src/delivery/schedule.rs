@@ -11,6 +11,7 @@ use spoor_model::Level;
 use tokio::time::Instant;
 
 use super::throttle::{Throttle, pause_when_gone};
+use crate::destination::aside::Cut;
 use crate::destination::cursor::Cursor;
 use crate::destination::lane_key::LaneKey;
 use crate::destination::pauses::Pauses;
@@ -78,8 +79,8 @@ pub(super) struct Allowance {
     pub may_leave_out_text: bool,
     /// Stand-ins go in place of alerts that cannot be read.
     pub may_stand_in: bool,
-    /// Only a part of what was set aside is tried.
-    pub may_cut: bool,
+    /// Of what was set aside.
+    pub cut: Cut,
 }
 
 /// How an accepted message differed from its alerts.
@@ -279,7 +280,13 @@ impl Schedule {
                 .max(1),
             may_leave_out_text: state.rejections >= REJECTIONS_TO_LEAVE_OUT_TEXT,
             may_stand_in: state.unreadable_since.is_some_and(|since| now - since >= LONGEST_WAIT),
-            may_cut: state.suspicion == Suspicion::Blamed,
+            cut: match state.suspicion {
+                Suspicion::Blamed if state.trouble.is_some_and(|it| it.last == Fault::Rejected) => {
+                    Cut::DownToOne
+                }
+                Suspicion::Blamed => Cut::InHalves,
+                _ => Cut::No,
+            },
         }
     }
 

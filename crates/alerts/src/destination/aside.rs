@@ -61,6 +61,16 @@ pub(crate) struct Rejected {
     is_tried_whole: bool,
 }
 
+/// How much smaller than a stretch a try may be.
+#[derive(Clone, Copy)]
+pub(crate) enum Cut {
+    No,
+    /// The alerts are blamed.
+    InHalves,
+    /// They have been rejected too, perhaps for the size of their message.
+    DownToOne,
+}
+
 /// Of the destination as a whole.
 #[derive(Clone, Copy)]
 pub(crate) struct Standing {
@@ -152,11 +162,19 @@ impl Aside {
         self.0.get_mut(&key).into_iter().flatten().for_each(|it| it.borders_its_lane = false);
     }
 
-    /// The stretch to try next, and how many of its alerts. It is halved only if these alerts are blamed.
-    pub fn next(&self, key: LaneKey, standing: Standing, is_blamed: bool) -> (Stretch, u64) {
+    /// The stretch to try next, and how many of its alerts.
+    pub fn next(&self, key: LaneKey, standing: Standing, cut: Cut) -> (Stretch, u64) {
         let next = self.0[&key].iter().min_by_key(|it| it.tries).expect("no lane is kept empty");
-        let is_halved = is_blamed && !next.is_tried_whole && self.may_cut(key, next, standing);
-        (next.stretch, if is_halved { next.stretch.alerts.div_ceil(2) } else { next.stretch.alerts })
+        let alerts = match cut {
+            _ if next.is_tried_whole => next.stretch.alerts,
+            Cut::InHalves | Cut::DownToOne if self.may_cut(key, next, standing) => {
+                next.stretch.alerts.div_ceil(2)
+            }
+            // That takes no further stretch, and once it is accepted the rest may be cut.
+            Cut::DownToOne if next.tries % 2 == 1 => 1,
+            _ => next.stretch.alerts,
+        };
+        (next.stretch, alerts)
     }
 
     fn may_cut(&self, key: LaneKey, rejected: &Rejected, Standing { delivered, has_room }: Standing) -> bool {

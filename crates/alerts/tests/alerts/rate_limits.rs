@@ -229,3 +229,27 @@ async fn a_pause_outlasts_its_node_and_a_replay_but_not_new_settings() {
         }
     }
 }
+
+/// The two answer alike until a request is made that one of them has forbidden.
+#[tokio::test(start_paused = true)]
+async fn a_pause_for_one_message_looks_like_one_for_all_and_loses_nothing() {
+    let mut histories = Vec::new();
+    for is_for_all in [true, false] {
+        let (cluster, hour) = (Cluster::new(1), Duration::from_secs(3_600));
+        let ((node, _), open_at) = (with_rules(&cluster, Webhook, 0).await, Instant::now() + hour);
+        cluster.receiver.answer(move |it| {
+            match it.at < open_at && (is_for_all || it.body["data"]["rule"] == "evil") {
+                true => Outcome::Doubtful { reason: "429".into(), retry_after: Some(hour) },
+                false => Outcome::Accepted,
+            }
+        });
+        for word in ["evil", "grave"] {
+            node.land(word, &lines(word, 1)).await;
+            seconds(1_700.0).await;
+        }
+        let requests = cluster.receiver.requests("soc").into_iter();
+        histories.push(Vec::from_iter(requests.map(|it| (it.body["data"]["rule"].clone(), it.accepted))));
+        assert_eq!(node.drained("soc").await.delivered, 2);
+    }
+    assert_eq!(histories, [[("evil".into(), false)], [("evil".into(), false)]]);
+}

@@ -531,3 +531,21 @@ async fn no_number_of_rejected_messages_holds_up_a_rule() {
     assert_eq!(node.all_ids().await, cluster.receiver.ids("hook").into_iter().collect());
     assert_eq!(node.catalog.latest().registers("delivery-").count(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_gets_past_a_limit_on_the_size_of_messages() {
+    for (alerts, limit) in [(8_000, 8_192), (600, 1_024)] {
+        let cluster = Cluster::new(1);
+        let node = cluster.start("a").await;
+        node.add_rules([word_rule("evil")]).await;
+        node.add_destination("hook", Webhook).await;
+        cluster.receiver.answer(move |request| match request.body.to_string().len() > limit {
+            true => Outcome::Rejected { reason: "413".into() },
+            false => Outcome::Accepted,
+        });
+        node.land("a.log", &lines("evil", alerts)).await;
+        seconds(3_600.0).await;
+        assert_eq!(node.status_of("hook").await.delivered, alerts as u64, "{limit}");
+        assert_eq!(node.all_ids().await, cluster.receiver.ids("hook").into_iter().collect());
+    }
+}

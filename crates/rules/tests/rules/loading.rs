@@ -241,3 +241,23 @@ fn an_unknown_tag_or_a_filter_of_no_rules_is_refused_unless_it_is_saved_already(
         assert!(load(sigma(item).as_bytes())[0].is_ok(), "{item}");
     }
 }
+
+#[test]
+fn a_slip_that_would_widen_a_filter_or_leave_out_a_source_is_refused_unless_it_was_saved() {
+    let filter = |rest| format!("id: x\n{rest}\nfilter: {{rules: any, s: {{f: x}}, condition: not s}}\n");
+    for (text, slip) in [
+        (filter("logsource: {Product: windows}"), "`Product`"),
+        (filter("logsorce: {product: windows}"), "`logsorce`"),
+        (filter("expire: 2020-01-01"), "`expire`"),
+        ("id: r\nquery: x\nlogsource: {prodcut: windows}".into(), "`prodcut`"),
+        ("id: r\nquery: x\nsources: [app, 'aws-*']".into(), "`aws-*`"),
+        (format!("{RULE}sources: app, web"), "`app, web`"),
+    ] {
+        assert!(refusal(&text).contains(slip), "{text}");
+        assert!(Rule::restore(&text, 1).is_ok());
+    }
+    let sound = filter("logsource: {product: windows, definition: d}\nx-ticket: 7\nstatus: test");
+    for text in [sound, format!("{RULE}own: key\nsources: [_audit, aws-vpc.2]")] {
+        assert!(load(text.as_bytes())[0].is_ok(), "{text}");
+    }
+}

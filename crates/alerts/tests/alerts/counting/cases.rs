@@ -1086,3 +1086,24 @@ async fn one_line_is_no_two_steps_of_a_sequence() {
         assert_eq!(rig.outcome().await, ["then 2", "twice 2"], "{first}");
     }
 }
+
+/// Two histories are equal until a file is read, and call for opposite verdicts.
+#[tokio::test(start_paused = true)]
+async fn no_verdict_is_right_before_a_stuck_file_is_read_and_no_wait_outlasts_a_late_one() {
+    for (is_stuck, user) in [(true, "ann"), (true, "bob"), (false, "ann"), (false, "bob")] {
+        let lag = Arc::new(AtomicU64::new(if is_stuck { 86_400 } else { 0 }));
+        let reported = lag.clone();
+        let mut rig = Rig::with(1, &count("< 3"), |config| {
+            config.indexing_lag = Arc::new(move |_| [Some(Duration::from_secs(reported.load(Relaxed))); 2]);
+        })
+        .await;
+        rig.land(&a("ann", [0])).await;
+        seconds(3_600.0).await;
+        let is_held = rig.status().await.held_seconds.contains_key("r");
+        assert_eq!((rig.so_far().await.is_empty(), is_held), (is_stuck, is_stuck));
+        rig.land(&a(user, 1..4)).await;
+        lag.store(0, Relaxed);
+        // The true alert is never missed, and the false one comes only if nothing told of the file.
+        assert_eq!(rig.outcome().await == ["ann 1"], user == "bob" || !is_stuck);
+    }
+}

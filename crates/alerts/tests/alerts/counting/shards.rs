@@ -237,3 +237,21 @@ async fn a_busy_group_stays_in_memory_although_its_alert_is_all_that_it_keeps() 
     }
     assert_eq!((rig.so_far().await, rig.status().await), (vec!["busy 50".into()], Default::default()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_rule_that_cannot_be_set_apart_shows_its_backlog_and_loses_nothing() {
+    let others = String::from_iter((0..64).map(|other| of_b(&format!("other{other}"))));
+    let mut rig = Rig::with(1, &(count(">= 2") + &others), |config| {
+        (config.counting_busy_matches, config.counting_bytes, config.counting_page_bytes) =
+            (1, 10_000, 1_000);
+    })
+    .await;
+    rig.land(&b("bob", 0)).await;
+    seconds(120.0).await;
+    rig.node.land("flood.json", &crowd(5_000)).await;
+    seconds(2.0).await;
+    assert_eq!((shards(&rig.node).await.len(), rig.status().await.backlog), (64, 5_000));
+    rig.land(&(crowd(100) + &b("bob", 1))).await;
+    assert_eq!((rig.outcome().await.len(), rig.node.all_ids().await.len()), (100, 164));
+    assert_eq!(rig.status().await, Default::default());
+}

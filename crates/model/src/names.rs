@@ -8,7 +8,7 @@ fn is_plain(c: char) -> bool {
 }
 
 /// The error states the rule.
-pub(crate) fn check(name: &str) -> Result<(), String> {
+pub fn check(name: &str) -> Result<(), String> {
     if name.chars().all(is_plain) && (1..=BYTES_MAX).contains(&name.len()) && !name.starts_with(PUNCTUATION) {
         return Ok(());
     }
@@ -28,7 +28,7 @@ pub fn names_like(text: &str) -> Option<impl Iterator<Item = String>> {
 }
 
 /// Whether the name is the pattern, with any text in place of each `*`.
-pub(crate) fn fits(pattern: &str, name: &str) -> bool {
+pub fn fits(pattern: &str, name: &str) -> bool {
     let Some((start, rest)) = pattern.split_once('*') else { return pattern == name };
     let (middle, end) = rest.rsplit_once('*').unwrap_or(("", rest));
     let Some(between) = name.strip_prefix(start).and_then(|it| it.strip_suffix(end)) else { return false };
