@@ -8,7 +8,9 @@ use foldhash::HashMap;
 use spoor_model::{
     AlertBatchMeta, AlertId, FileId, FileRef, ObjectId, RuleInfo, Source, SourceId, Timestamp,
 };
-use spoor_rules::{CountedAlert, Line, Match, RecordedTally, RecordedWindow, Verdict, alert_id, in_generation, line_id};
+use spoor_rules::{
+    CountedAlert, Line, Match, RecordedTally, RecordedWindow, Verdict, alert_id, in_generation, line_id,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Counted, Entry, Label, RuleKey, Section, SummaryEntry};

@@ -83,6 +83,13 @@ impl ShardState {
         Self { shard, progress, windows, log: WindowLog::default() }
     }
 
+    /// During a rebuild the windows do not tell.
+    pub fn note_unjudged_sums(&mut self, rules: &RuleSet) {
+        if let (Some(recording), None) = (&mut self.progress.recording.0, self.progress.replay_through) {
+            recording.unjudged_from = self.windows.unjudged_sums(rules);
+        }
+    }
+
     /// The registers that change less often than every round.
     pub fn store_pages_and_recovery(&self, rules: &RuleSet, commit: &mut Commit<'_>) {
         // With tens of thousands of rules that wait, a rebuild does without it rather than no round being committed.

@@ -68,11 +68,13 @@ impl<'a> Session<'a> {
     }
 
     pub fn finds_moments(&self) -> bool {
-        self.feeds_temporal() && !self.recalls_findings
+        self.feeds_temporal() && self.is_enabled && !self.recalls_findings
     }
 
+    /// A rule that is disabled keeps the matches that it will need for that.
     pub fn feeds_temporal(&self) -> bool {
-        self.output.feeds.iter().any(|feed| feed.measure.is_temporal())
+        let dormant = self.output.dormant_feeds.iter().filter(|_| !self.is_enabled);
+        self.output.feeds.iter().chain(dormant).any(|feed| feed.measure.is_temporal())
     }
 }
 

@@ -26,9 +26,7 @@ impl Counter<'_> {
         progress.stopwatch = self.stopwatch.read();
         progress.held_seconds = held.collect();
         progress.not_judged = windows.doubted();
-        if let Some(recording) = progress.recording.0.as_mut().filter(|_| progress.replay_through.is_none()) {
-            recording.unjudged_from = windows.unjudged_sums(&self.assignment.rules);
-        }
+        self.state.note_unjudged_sums(&self.assignment.rules);
     }
 
     /// Windows that raised nothing follow from the batches, so a new owner can as well read those again.

@@ -82,6 +82,7 @@ impl Counter<'_> {
         self.update_progress();
         let mut new = ShardState::new(shard, self.state.progress.clone(), windows);
         (new.progress.not_judged, new.progress.held_seconds) = (new.windows.doubted(), Vec::new());
+        new.note_unjudged_sums(&self.assignment.rules);
         new.store_pages_and_recovery(&self.assignment.rules, &mut commit);
         new.store_windows(self.backend, &mut commit).await?;
         self.commit(commit).await

@@ -326,7 +326,13 @@ async fn try_seed(seed: u64, kind: Story) -> usize {
     for step in 0..50 {
         match random.random_range(0..10 + usize::from(is_harsh)) {
             0..4 => {
-                let mut next = rules.edited(random, is_harsh || !is_divided);
+                let mut next = rules.edited(random, is_harsh || (kind == Story::Plain && !is_divided));
+                // Format 4 knows a rule by its text, so one that comes back may keep its counts.
+                if kind == Story::UnderFormatFour {
+                    let unused = |new, old| if new == old { old } else { old + 2 };
+                    next.burst_query = unused(next.burst_query, rules.burst_query);
+                    next.few_query = unused(next.few_query, rules.few_query);
+                }
                 if is_harsh && random.random_bool(0.3) {
                     next.sum_query = [None, Some(0), Some(1)][random.random_range(0..3)];
                 }

@@ -110,7 +110,7 @@ impl LargeGroup {
             resident,
             task,
             alerted,
-            silent: judge.session.output.alerts.then(Stretches::default),
+            silent: (!judge.session.is_silenced).then(Stretches::default),
             unsearched: judge.older.unknown.clone(),
             room,
             now: judge.now,
