@@ -26,9 +26,6 @@ impl Counter<'_> {
     pub(super) fn horizon_at_ending(&self, present: &Horizon) -> Option<Horizon> {
         let ending = self.ending()?;
         let at = self.state.progress.saves.0.times.get(&ending.commit).copied().unwrap_or(Timestamp::MIN);
-        if at <= self.all_read.at {
-            return Some(self.all_read.clone());
-        }
         let mut horizon = Horizon { at, ..present.clone() };
         for lag in &mut horizon.lags {
             (lag.usual, lag.is_reindexing) = ending.state_of(lag.source.id);

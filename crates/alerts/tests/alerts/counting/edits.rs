@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use spoor_alerts::{AlertFilter, Config};
+use spoor_model::ObjectKind;
 
 use super::cases::{a, b, correlation, count, crowd};
 use super::rig::{Rig, line};
@@ -399,4 +400,21 @@ async fn under_format_four_a_sequence_goes_on_when_the_threshold_that_it_reads_c
             assert_eq!(rig.outcome().await, ["bob 2", "muted 2"], "{fault}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_save_during_the_round_that_reads_a_backlog_drops_no_verdict() {
+    let mut rig = Rig::new(&count("< 3")).await;
+    rig.stop().await;
+    rig.land(&a("bob", [0])).await;
+    seconds(600.0).await;
+    let ledger = rig.node.catalog.ledger();
+    let source = ledger.snapshot().source_named("logs").unwrap().source.id;
+    let batch = ledger.file(source, "1.json").await.unwrap().unwrap().alerts[0].key(ObjectKind::Alerts);
+    let _duties = rig.cluster.double(&rig.node);
+    tokio::join!(rig.cluster.lie_about(&batch, None, 30.0), async {
+        seconds(5.0).await;
+        remove(&rig, "r").await;
+    });
+    assert_eq!(rig.outcome().await, ["bob 1"]);
 }
