@@ -8,7 +8,7 @@ use spoor_catalog::{AlertPosition, Command, ExpiredBatch, RecordedBatch, Snapsho
 use spoor_model::{ObjectId, ObjectKind, Timestamp};
 use spoor_store::{Location, object_path, store_time};
 
-use crate::batch::{READ_AHEAD, SectionRef, date_of, leave_traces, sections_of};
+use crate::batch::{Appendix, READ_AHEAD, SectionRef, leave_traces, sections_of};
 use crate::destination::Stored;
 use crate::error::{AlertsError, Result};
 use crate::retention::{REGISTER, guard, retention_days};
@@ -59,7 +59,7 @@ async fn expire(backend: &Backend, latest: Timestamp, expired_through: &mut Aler
                 continue;
             }
             if !batch.is_expired() {
-                let date = date_of(&batch)?;
+                let date = Appendix::of(&batch)?.written_at;
                 due.extend(
                     readers
                         .release(&batch, backend.has_fifth_format())?

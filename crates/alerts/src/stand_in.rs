@@ -1,6 +1,6 @@
 //! What is listed and delivered in place of alerts whose stored copy cannot be read.
 //!
-//! The catalog still knows their rule, level, source and number. So people hear that the rule fired, every count
+//! The catalog still knows their rule, level, source and number, and mostly their IDs. So people hear that the rule fired, every count
 //! stays true, and the alerts behind them are not held up. The real ones follow if they can ever be read.
 
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use spoor_model::{AlertId, RuleInfo};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::RuleBook;
-use crate::batch::{Counted, Entry, RuleKey, Section, SectionRef};
+use crate::batch::{Appendix, Counted, Entry, RuleKey, Section, SectionRef, batch_at};
 use crate::error::{AlertsError, Result};
 use crate::stored::Backend;
 
@@ -45,8 +45,11 @@ impl SectionRef {
             author: rule.and_then(|rule| rule.author.clone()),
             version: NO_VERSION,
         };
+        let batch = batch_at(&backend.catalog.ledger(), self.place.batch).await?;
+        let ids = batch.as_ref().map(Appendix::of).transpose()?.unwrap_or_default().ids;
+        let ids = ids.into_iter().nth(self.place.section as usize).unwrap_or_default();
         let entry = |index| Entry {
-            id: self.stand_in_id(index),
+            id: ids.get(index as usize).copied().unwrap_or_else(|| self.stand_in_id(index)),
             file: String::new(),
             record: 0,
             time: self.recorded_at,
@@ -61,7 +64,7 @@ impl SectionRef {
         Ok((self, section))
     }
 
-    /// A section's stand-ins differ only in their last bytes, so one entry of the index of IDs finds them all.
+    /// For an alert whose own ID is lost too. A section's differ only in their last bytes, so one entry of the index of IDs finds them all.
     pub fn stand_in_id(&self, entry: u64) -> AlertId {
         AlertId((self.first_stand_in() ^ u128::from(entry)).to_be_bytes())
     }

@@ -3,6 +3,7 @@
 //! A batch is a row of zstd frames, each a *section* of one rule's matches in one source. Its summary, which
 //! the catalog keeps, lists them, so a reader fetches only the rule that it wants and can count without reading.
 
+mod appendix;
 mod numbering;
 mod recorded;
 mod reframed;
@@ -19,13 +20,14 @@ use spoor_catalog::{AlertPosition, Ledger, RecordedBatch};
 use spoor_model::{AlertId, Level, ObjectId, ObjectKind, RuleInfo, SourceId, Timestamp};
 use spoor_rules::{RecordedTally, RecordedWindow, Window};
 
+pub(crate) use self::appendix::Appendix;
 pub use self::numbering::Numbering;
 pub use self::recorded::{Claim, FormerNames, Lineage, Recorded};
 pub use self::trace::MatchedText;
 pub(crate) use self::trace::leave_traces;
 pub use self::writer::{Batch, BatchWriter, MatchedLine};
 use crate::error::{AlertsError, Result};
-use crate::stored::{Backend, Trailing, decode, unpack};
+use crate::stored::{Backend, decode, unpack};
 
 /// How many sections or batches one reader fetches at a time.
 pub(crate) const READ_AHEAD: usize = 16;
@@ -142,12 +144,6 @@ pub(crate) fn sections_of(batch: &RecordedBatch) -> Result<Vec<SectionRef>> {
         }
     };
     Ok(decode::<Vec<SummaryEntry>>(&batch.meta.summary)?.into_iter().zip(0..).map(locate).collect())
-}
-
-/// By the store's clock, if it was [dated](Batch::dated).
-pub(crate) fn date_of(batch: &RecordedBatch) -> Result<Option<Timestamp>> {
-    let (_, Trailing(date)): (Vec<SummaryEntry>, _) = decode(&batch.meta.summary)?;
-    Ok(date)
 }
 
 pub(crate) async fn batch_at(ledger: &Ledger, position: AlertPosition) -> Result<Option<RecordedBatch>> {

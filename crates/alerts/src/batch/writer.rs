@@ -78,13 +78,6 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// Call it last. Unlike its object's date, this one survives a copy of the index.
-    pub fn dated(mut self, store_time: Option<Timestamp>) -> Self {
-        self.meta.summary =
-            postcard::to_extend(&store_time, self.meta.summary).expect("a time always encodes");
-        self
-    }
-
     pub(super) fn with_ids(mut self, ids: &HashMap<EntryPlace, AlertId>) -> Result<Self> {
         let mut summary: Vec<SummaryEntry> = decode(&self.meta.summary)?;
         let (mut frames, mut counts) = (Vec::new(), HashMap::default());

@@ -218,7 +218,7 @@ impl RuleBook {
         Ok(edition.pages.iter().filter(|(_, page)| page.saved_at >= time).map(|(id, _)| id.clone()).collect())
     }
 
-    /// For [`crate::Batch::dated`].
+    /// For [`crate::Batch::with_appendix`].
     pub fn store_time(&self) -> Option<spoor_model::Timestamp> {
         (self.0.backend.store_clock)()
     }

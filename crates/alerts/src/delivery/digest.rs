@@ -119,7 +119,7 @@ impl Digest<'_> {
         let body = json!({
             "routing_key": String::from_utf8_lossy(&secrets.key),
             "event_action": "trigger",
-            "dedup_key": format!("spoor-{}-{}", first.id, self.turn.alerts),
+            "dedup_key": format!("spoor-{}-{}{}", first.id, self.turn.alerts, if first.unreadable { "-unreadable" } else { "" }),
             "client": "Spoor",
             "payload": {
                 "summary": inert(&self.headline(), PAGERDUTY_SUMMARY_CHARS),

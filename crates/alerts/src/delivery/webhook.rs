@@ -57,6 +57,10 @@ pub(super) fn message(alerts: &[ListedAlert], has_text: bool, min_level: Level) 
     body["data"]["alerts"] = details.into();
     let mut hash = Xxh3::new();
     ids.iter().for_each(|id| hash.update(id.as_bytes()));
+    // Or the real alerts would pass for a repeat of their stand-ins.
+    if first.unreadable {
+        hash.update(b"unreadable");
+    }
     if !has_text {
         hash.update(b"without text");
     }

@@ -1,5 +1,7 @@
 //! A store or a clock that is wrong for a while changes nothing.
 
+use std::collections::BTreeSet;
+
 use spoor_alerts::{AlertFilter, DeliveryState, DestinationKind};
 use spoor_model::ObjectKind;
 
@@ -10,6 +12,14 @@ pub async fn batch_of(node: &Node, file: &str) -> String {
     let source = node.catalog.latest().source_named("logs").unwrap().source.id;
     let entry = node.catalog.confirmed_ledger().await.unwrap().file(source, file).await.unwrap();
     entry.unwrap().alerts[0].key(ObjectKind::Alerts)
+}
+
+/// Those that came in other messages than of stand-ins.
+fn real_ids(cluster: &Cluster, name: &str) -> BTreeSet<String> {
+    let requests = cluster.receiver.requests(name);
+    let real =
+        requests.iter().map(|it| &it.body["data"]).filter(|data| data["alerts"][0]["unreadable"] != true);
+    real.flat_map(|data| data["ids"].as_array().unwrap()).map(|id| id.as_str().unwrap().to_owned()).collect()
 }
 
 #[tokio::test(start_paused = true)]
@@ -26,8 +36,11 @@ async fn a_batch_that_seems_lost_for_half_a_minute_is_delivered_listed_and_count
         let ((), listed) = tokio::join!(biased; cluster.lie_about(&batch, lie, 30.0), node.list(filter));
         seconds(60.0).await;
         let recorded = node.all_ids().await;
-        assert!(recorded.len() == 2 && recorded.contains(&listed[0].id), "{recorded:?} {listed:?}");
-        assert_eq!(recorded, cluster.receiver.ids("hook").into_iter().collect());
+        assert!(
+            recorded.len() == 2 && recorded.contains(&listed[0].id) && !listed[0].unreadable,
+            "{recorded:?} {listed:?}"
+        );
+        assert_eq!(recorded, real_ids(&cluster, "hook"));
         assert_eq!(duties.status().await.unwrap().counting.last_loss, None);
     }
 }
@@ -72,7 +85,7 @@ async fn a_batch_that_seems_lost_for_a_minute_is_delivered() {
     let _duties = cluster.double(&node);
     cluster.lie_about(&batch, None, 60.0).await;
     seconds(600.0).await;
-    let delivered = cluster.receiver.ids("hook");
+    let delivered = real_ids(&cluster, "hook");
     assert!(recorded.iter().all(|id| delivered.contains(id)), "{recorded:?} {delivered:?}");
 }
 
@@ -144,7 +157,7 @@ async fn batches_that_come_back_after_days_are_delivered_by_the_next_owner() {
         assert!(requests.len() < 20, "{kind:?} got {} messages", requests.len());
         assert!(requests.last().unwrap().body.to_string().contains("evil number"));
         if kind == DestinationKind::Webhook {
-            assert!(recorded.is_subset(&cluster.receiver.ids("soc").into_iter().collect()));
+            assert!(recorded.is_subset(&real_ids(&cluster, "soc")));
         }
     }
 }

@@ -110,7 +110,8 @@ async fn an_unreadable_alert_is_not_called_unknown_and_its_stand_in_leads_to_it_
     let cluster = Cluster::new(5);
     let node = cluster.start("a").await;
     node.add_rules([word_rule("evil")]).await;
-    node.land("a.log", &lines("evil", 2)).await;
+    // Too many for the catalog to keep their IDs.
+    node.land("a.log", &lines("evil", 1_025)).await;
     let (real, batch) = (node.list(AlertFilter::default()).await, batch_of(&node, "a.log").await);
     let meanwhile = async {
         seconds(1.0).await;
@@ -124,7 +125,7 @@ async fn an_unreadable_alert_is_not_called_unknown_and_its_stand_in_leads_to_it_
         stand_ins
     };
     let ((), stand_ins) = tokio::join!(cluster.lie_about(&batch, None, 60.0), meanwhile);
-    assert_eq!(BTreeSet::from_iter(stand_ins.iter().chain(&real).map(|it| &it.id)).len(), 4);
+    assert_eq!(BTreeSet::from_iter(stand_ins.iter().chain(&real).map(|it| &it.id)).len(), 2 * 1_025);
     for _ in 0..2 {
         for id in [&stand_ins[1].id, &real[1].id] {
             assert_eq!(find(&node, id).await.as_ref(), Some(&real[1]));

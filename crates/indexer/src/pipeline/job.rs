@@ -771,8 +771,9 @@ async fn upload(node: &Node, mut products: mpsc::Receiver<Product>) -> Result<Up
     let numbered = stream::try_unfold((&mut products, &mut numbering), |(products, numbering)| async move {
         let product = match products.recv().await {
             Some(Product::Alerts(batch)) => {
-                let batch = numbering.number(batch).await.map_err(|error| error.to_string())?;
-                Some(Product::Alerts(batch.dated(node.rules.store_time())))
+                let batch =
+                    numbering.number(batch).await.and_then(|it| it.with_appendix(node.rules.store_time()));
+                Some(Product::Alerts(batch.map_err(|error| error.to_string())?))
             }
             other => other,
         };

@@ -117,3 +117,30 @@ async fn format_4_keeps_its_ids() {
     let id = spoor_rules::alert_id("evil", source, "app.log", record, text(&[1]).trim().as_bytes());
     assert_eq!(distinct_ids(&cluster).await, [id.to_string()].into());
 }
+
+async fn assert_stand_ins_keep_ids(alerts: usize) {
+    let cluster = prepared(Cluster::of(1).await).await;
+    cluster.add_rule("fine").await;
+    cluster.put("app.log", text(&[0]) + &text(&[1]).repeat(alerts)).await;
+    cluster.settle().await;
+    let list = async || -> (Vec<String>, Vec<bool>) {
+        let filter = spoor_alerts::AlertFilter { no_wait: true, ..Default::default() };
+        let listed = cluster.node().alerts.list(filter).await.unwrap();
+        listed.map_ok(|it| (it.id, it.unreadable)).try_collect().await.unwrap()
+    };
+    let (ids, _) = list().await;
+    let batches = cluster.index.list(Some(&"alerts".into())).map_ok(|it| it.location).boxed();
+    cluster.index.delete_stream(batches).try_collect::<Vec<_>>().await.unwrap();
+    assert!(list().await == (ids, vec![true; alerts + 1]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_stand_in_of_a_lost_alert_has_its_id() {
+    assert_stand_ins_keep_ids(3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: the catalog does not keep the IDs of a batch of over 1,024 alerts"]
+async fn known_issue_stand_ins_of_a_storm_have_other_ids() {
+    assert_stand_ins_keep_ids(2_000).await;
+}

@@ -380,10 +380,9 @@ impl<'a> Counter<'a> {
             .catalog
             .attend(&self.duty, lines::write_alerts(backend, read_ahead, ledger, verdicts, &mut batch))
             .await?;
-        batch
-            .finish(backend.new_object())
-            .into_iter()
-            .for_each(|batch| commit.record(batch.dated((backend.store_clock)())));
+        if let Some(batch) = batch.finish(backend.new_object()) {
+            commit.record(batch.with_appendix((backend.store_clock)())?);
+        }
         // Were a rule to come back with batches unread, both its old shards and the root would count those.
         if let Some(pruned) = self.assignment.pruned(ledger.snapshot()).filter(|_| is_complete) {
             commit.set(PARTITIONS_REGISTER, encode(pruned), Vec::new());
