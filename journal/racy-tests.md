@@ -29,4 +29,6 @@ had lost nothing, but 5 of 30 is then missed one time in eight. That plant now h
 
 The counting drill once lacked the historical verdict of each of its six rules that more lines could undo. Its load starts before its rules are saved, and the nodes' logs show searches for
 lines from before the save. By the code, a historical window in the hour of such a line waits until that is indexed again, as on 51c1bb43. The drill's lines are now two hours old, not ten minutes.
-Its demands are the same. No second reader has checked this change.
+Its demands are the same. A second reader (a model) found that the test had been wrong, and is as strict.
+
+`the_promises_hold_under_faults` passed with each of the seeds 2801001 to 2801100 at a7f48b47, in a debug build, three at a time, at loads of 25 to 212 on 32 cores. The audit test passed 300 of 300 runs.

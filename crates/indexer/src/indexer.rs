@@ -206,6 +206,7 @@ impl Indexer {
 
     /// Lists, and fails for, only the sources that are `named`.
     pub async fn settle_within(&self, named: Option<&BTreeSet<String>>) -> Result<(), Error> {
+        reindex::format_settled(&self.node).await?;
         let snapshot = self.node.catalog.confirmed().await?;
         let sources = Vec::from_iter(
             snapshot.sources().filter(|state| named.is_none_or(|it| it.contains(&state.source.name))),

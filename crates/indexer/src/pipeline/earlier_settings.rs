@@ -9,6 +9,7 @@ use spoor_model::{CopyPolicy, DateOrder, ReadSettings, Reading, Source};
 
 use super::admit::Admitted;
 use super::crew::FileResult;
+use super::from_copy::dates_past_retention;
 use crate::failure::settings_tag;
 use crate::task::Reason;
 
@@ -43,6 +44,35 @@ pub(super) fn apply(snapshot: &Snapshot, files: &mut [Admitted]) {
             matches!(file.leased.task.reason, Reason::Rebuild { .. }) && reading == item.reading;
         (item.source, item.runs_rules) = (source, !is_only_rebuilt);
     }
+}
+
+/// A new version takes over saved lines. If changed settings would make those expire, which nobody has ordered and the next
+/// overwrite would make final, it is to be read as they were. True then.
+pub(super) fn spare_saved_lines(snapshot: &Snapshot, file: &mut Admitted, result: &FileResult) -> bool {
+    let item = &file.item;
+    let is_as_set =
+        !item.is_redone && snapshot.source(item.source.id).is_some_and(|it| it.source == item.source);
+    let would_expire = |old: &&FileEntry| {
+        old.facts.reading.settings != item.reading.settings
+            && old.facts.guessed_times < old.records()
+            && snapshot
+                .source(old.file.source)
+                .is_some_and(|it| it.retained_from <= old.time().from || result.time.to <= it.retained_from)
+            && dates_past_retention(snapshot, old, result)
+    };
+    let tag =
+        file.plan.sources().filter(|_| is_as_set).find(would_expire).map(|old| old.facts.reading.settings);
+    let Some((tag, source)) = tag.and_then(|tag| Some((tag, as_it_was(snapshot, &item.source, tag)?))) else {
+        return false;
+    };
+    tracing::warn!(
+        source = source.name,
+        file = item.file.key,
+        "a log keeps its earlier settings until `spoor source reindex`, since these would make its saved lines expire"
+    );
+    let item = Arc::make_mut(&mut file.item);
+    (item.source, item.reading.settings) = (source, tag);
+    true
 }
 
 fn as_it_was(snapshot: &Snapshot, source: &Source, tag: u64) -> Option<Arc<Source>> {

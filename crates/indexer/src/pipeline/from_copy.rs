@@ -97,10 +97,18 @@ pub(super) fn would_expire(
     Admitted { origin, replaces, .. }: &Admitted,
     result: &FileResult,
 ) -> bool {
-    replaces.as_ref().filter(|_| !origin.is_current() && !result.time.is_empty()).is_some_and(|old| {
-        let bound = snapshot.source(old.file.source).map_or(Timestamp::MIN, |it| it.retained_from);
-        result.time.from < bound.min(old.time().from) || (result.time.to <= bound && bound < old.time().to)
-    })
+    replaces.as_ref().is_some_and(|old| !origin.is_current() && dates_past_retention(snapshot, old, result))
+}
+
+/// Whether a new reading of an entry's lines may make some expire that have not.
+pub(super) fn dates_past_retention(
+    snapshot: &Snapshot,
+    old: &FileEntry,
+    FileResult { time, .. }: &FileResult,
+) -> bool {
+    let bound = snapshot.source(old.file.source).map_or(Timestamp::MIN, |it| it.retained_from);
+    !time.is_empty()
+        && (time.from < bound.min(old.time().from) || (time.to <= bound && bound < old.time().to))
 }
 
 async fn needs_its_copy(

@@ -527,6 +527,8 @@ impl Job {
                 let item = Arc::make_mut(&mut file.item);
                 (item.is_redone, item.historical, item.runs_rules, item.is_open) = (false, false, true, true);
                 self.to_read.push(file);
+            } else if earlier_settings::spare_saved_lines(ledger.snapshot(), &mut file, result) {
+                self.to_read.push(file);
             } else if kin == Kin::None {
                 others.push(file);
             } else {

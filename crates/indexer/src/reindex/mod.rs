@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use spoor_catalog::{Command, FileEntry, Segment, Snapshot, SourceState};
+use spoor_catalog::{Command, FIFTH, FileEntry, Segment, Snapshot, SourceState};
 use spoor_model::{Seq, SourceId, TimeRange, Timestamp};
 use tokio::time::{sleep, timeout};
 
@@ -37,6 +37,16 @@ pub(crate) async fn request(node: &Node, source: SourceId, time: TimeRange) -> R
     let Some(state) = catalog.latest().source(source).cloned() else { return Ok(0) };
     let counted = timeout(COUNT_PATIENCE, Queue::new(&if_due).survey(&before, &state, ALL_KEYS)).await;
     counted.unwrap_or(Ok(state.totals.files_indexed))
+}
+
+/// Returns unless a format is about to start that has files read again.
+pub(crate) async fn format_settled(node: &Node) -> Result<(), Error> {
+    let catalog = &node.catalog;
+    while catalog.format() < FIFTH && catalog.releases().await.values().all(|it| it.latest_format >= FIFTH) {
+        sleep(LOOK_EVERY).await;
+        catalog.confirmed().await?;
+    }
+    Ok(())
 }
 
 /// Returns once no file is due.

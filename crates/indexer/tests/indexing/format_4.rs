@@ -6,7 +6,7 @@ use object_store::ObjectStoreExt;
 use spoor_catalog::FIFTH;
 use spoor_model::{CopyPolicy, Reading, SourceSettings};
 
-use crate::cluster::{Cluster, LOGS, eventually, lines};
+use crate::cluster::{Cluster, LOGS, lines};
 
 async fn in_format_4() -> Cluster {
     let mut cluster = Cluster::of(0).await;
@@ -20,8 +20,8 @@ async fn upgrade(cluster: &mut Cluster) {
     (cluster.catalog_config.latest_format, cluster.catalog_config.pin_lease) =
         (FIFTH, Duration::from_secs(5));
     cluster.add_node(|_| {}).await;
-    eventually(async || cluster.node().catalog.format() == FIFTH).await;
     cluster.settle().await;
+    assert_eq!(cluster.node().catalog.format(), FIFTH, "the wait ended before the upgrade");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -300,6 +300,32 @@ async fn a_gone_files_header_that_becomes_a_record_is_not_an_aside_too() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_mistaken_time_field_does_not_make_a_sliding_logs_saved_lines_expire() {
+    let (cluster, now) = (Cluster::of(1).await, spoor_model::Environment::system().now());
+    with_copies(&cluster).await;
+    let keeping = |field: Option<&str>| {
+        let mut settings =
+            SourceSettings { retention_days: Some(7), ..set_to(Overwrites::Keep, CopyPolicy::Always) };
+        settings.read.time_field = field.map(String::from);
+        settings
+    };
+    let line = |n: u64| {
+        format!(
+            "{{\"time\":\"{}\",\"born\":\"2020-03-01T10:00:{n:02}Z\"}}\n",
+            now.minus(Duration::from_secs(99 - n))
+        )
+    };
+    for (field, lines) in [(None, 0..10), (Some("born"), 5..15), (Some("born"), 10..20)] {
+        let source = cluster.node().indexer.update_source("logs", keeping(field)).await.unwrap().id;
+        let from = now.minus(Duration::from_hours(8 * 24));
+        cluster.node().catalog.commit(Command::Retain { source, from }).await.unwrap();
+        cluster.put("app.log", String::from_iter(lines.map(line))).await;
+        cluster.settle().await;
+    }
+    assert_eq!(reindex_with(&cluster, |it| *it = keeping(None)).await.records, 20);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_mistaken_time_field_does_not_make_a_gone_file_expire() {
     let now = spoor_model::Environment::system().now();
     let cluster =
