@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use spoor_model::{Environment, Seq};
-use spoor_net::{NodeAddress, Services, Transport};
+use spoor_net::{NetError, NodeAddress, Services, Transport};
 use spoor_store::Store;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -210,6 +212,26 @@ impl Catalog {
     /// Whether this node leads a large cluster, and so should take no other work.
     pub fn only_leads(&self) -> bool {
         self.node.cores_for_work() == 0
+    }
+
+    /// False while this node is off the member list because it cannot use the index as others can.
+    pub fn can_use_store(&self) -> bool {
+        self.node.store_inability().is_none()
+    }
+
+    /// For a call that no other node could answer. It goes round a broken link, and fails when it should be sent anew.
+    pub async fn call_member<Q: Serialize, R: DeserializeOwned>(
+        &self,
+        to: &NodeAddress,
+        service: &'static str,
+        request: &Q,
+    ) -> Result<R, NetError> {
+        self.node.call_member(to, service, request).await
+    }
+
+    /// Whether [`Self::call_member`] has found no way there for 30 s.
+    pub fn cannot_call(&self, member: &NodeAddress) -> bool {
+        self.node.ways.borrow().get(member).is_some_and(|way| way.is_lost())
     }
 
     /// In a large cluster, the node that this one should ask for what the leader tells everyone.

@@ -188,7 +188,7 @@ impl Indexer {
             let orders = Vec::from_iter(page.chunk_by(|a, b| a.source == b.source).map(note));
             timeout(PATIENCE, try_join_all(orders))
                 .await
-                .map_err(|_| Error::unavailable("the catalog cannot note the files that wait"))??;
+                .map_err(|_| Error::unavailable("the files that wait were not noted in time"))??;
             files.extend(page.into_iter().map(|Task { source, key, version, .. }| PendingFile {
                 source,
                 key: key.to_string(),
@@ -220,9 +220,16 @@ impl Indexer {
     }
 
     pub(crate) async fn catch_up(&self, source: &Source) -> Result<(), Error> {
-        // If the store is away, the listing says so.
-        let _ = recheck::retry_unreadable(&self.node, source).await;
-        discovery::order(&self.node, source.id, Order::Settle).await?;
+        let settle = async {
+            // If the store is away, the listing says so.
+            let _ = recheck::retry_unreadable(&self.node, source).await;
+            discovery::order(&self.node, source.id, Order::Settle).await
+        };
+        tokio::select! {
+            biased;
+            settled = settle => settled?,
+            error = discovery::out_of_reach(&self.node, source.id) => return Err(error),
+        }
         self.node.catalog.confirmed().await?;
         transitions::finish(&self.node, source.id).await
     }

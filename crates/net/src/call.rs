@@ -24,7 +24,7 @@ pub type Frames = BoxStream<'static, Result<Bytes, NetError>>;
 
 /// Has no timeouts of its own: a call to a paused node waits until the caller gives up.
 pub trait Transport: Send + Sync {
-    fn open(&self, node: &NodeAddress, service: &'static str, request: Bytes) -> Frames;
+    fn open(&self, node: &NodeAddress, service: &str, request: Bytes) -> Frames;
 
     /// Spares the next call to this node the making of a connection, if it comes within two minutes.
     fn keep_ready(&self, _node: &NodeAddress) {}
@@ -54,11 +54,11 @@ pub(crate) fn failed(error: NetError) -> Frames {
     stream::iter([Err(error)]).boxed()
 }
 
-fn encode<T: Serialize>(message: &T) -> Result<Bytes, NetError> {
+pub fn encode<T: Serialize>(message: &T) -> Result<Bytes, NetError> {
     postcard::to_stdvec(message).map(Bytes::from).map_err(|error| NetError(format!("cannot encode: {error}")))
 }
 
-fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, NetError> {
+pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, NetError> {
     postcard::from_bytes(frame).map_err(|error| NetError(format!("cannot decode: {error}")))
 }
 

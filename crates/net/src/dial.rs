@@ -77,14 +77,13 @@ async fn connect(tls: TlsConnector, node: NodeAddress) -> Result<Sender, Box<dyn
 }
 
 impl Transport for Dialer {
-    fn open(&self, node: &NodeAddress, service: &'static str, request: Bytes) -> Frames {
+    fn open(&self, node: &NodeAddress, service: &str, request: Bytes) -> Frames {
         if *node == self.me {
             return self.local.dispatch(service, request);
         }
         let link = self.link(node);
+        let request = hyper::Request::post(format!("https://{NODE_NAME}/{service}")).body(Full::new(request));
         let replies = async move {
-            let request =
-                hyper::Request::post(format!("https://{NODE_NAME}/{service}")).body(Full::new(request));
             let request = request.map_err(|error| NetError(error.to_string()))?;
             let response = link.await?.send_request(request).await;
             Ok(wire::decode(response.map_err(|error| NetError(error.to_string()))?.into_body()))

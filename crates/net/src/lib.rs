@@ -9,7 +9,8 @@ mod wire;
 
 pub use authority::{Authority, TlsError, client_facing_tls};
 pub use call::{
-    Frames, NetError, NodeAddress, Service, Services, Transport, call, call_stream, serve, serve_stream,
+    Frames, NetError, NodeAddress, Service, Services, Transport, call, call_stream, decode, encode, serve,
+    serve_stream,
 };
 pub use dial::Dialer;
 pub use listen::{ClientConnection, Connection, Port};

@@ -22,6 +22,7 @@ struct Wiring {
     /// From, to.
     cut: BTreeSet<(NodeAddress, NodeAddress)>,
     isolated: BTreeSet<NodeAddress>,
+    muted: BTreeSet<NodeAddress>,
     delay: Duration,
     /// On top of that, by sender.
     lags: BTreeMap<NodeAddress, Duration>,
@@ -52,10 +53,16 @@ impl Network {
         self.0.send_modify(|wiring| _ = wiring.isolated.insert(address.to_owned()));
     }
 
+    /// Holds back the calls that a node makes, but not its replies.
+    pub fn mute(&self, address: &str) {
+        self.0.send_modify(|wiring| _ = wiring.muted.insert(address.to_owned()));
+    }
+
     pub fn heal(&self) {
         self.0.send_modify(|wiring| {
             wiring.cut.clear();
             wiring.isolated.clear();
+            wiring.muted.clear();
         });
     }
 
@@ -99,12 +106,13 @@ struct Call {
 }
 
 impl Call {
-    async fn start(self, service: &'static str, request: Bytes) -> Frames {
+    async fn start(self, service: String, request: Bytes) -> Frames {
+        self.network.wait_until(|it| self.caller == self.callee || !it.muted.contains(&self.caller)).await;
         self.network.travel(&self.caller, &self.callee).await;
         let Some((join, services)) = self.network.0.borrow().nodes.get(&self.callee).cloned() else {
             return failed(NetError(format!("{}: connection refused", self.callee)));
         };
-        let replies = services.dispatch(service, request);
+        let replies = services.dispatch(&service, request);
         stream::unfold(Some((self, replies)), move |state| async move {
             let (call, mut replies) = state?;
             let gone = |wiring: &Wiring| wiring.nodes.get(&call.callee).is_none_or(|node| node.0 != join);
@@ -123,8 +131,8 @@ impl Call {
 }
 
 impl Transport for Endpoint {
-    fn open(&self, node: &NodeAddress, service: &'static str, request: Bytes) -> Frames {
+    fn open(&self, node: &NodeAddress, service: &str, request: Bytes) -> Frames {
         let call = Call { network: self.network.clone(), caller: self.me.clone(), callee: node.clone() };
-        stream::once(call.start(service, request)).flatten().boxed()
+        stream::once(call.start(service.to_owned(), request)).flatten().boxed()
     }
 }

@@ -216,12 +216,13 @@ impl RunningNode {
         tracing::info!("draining");
         node.draining.cancel();
         drop((upkeep, merge_runtime));
+        let has_peers = node.catalog.members().iter().any(|it| it.address != node.catalog.me().address);
         let finish = async {
             tokio::join!(
                 node.catalog.leave(),
                 node.indexer.drain(),
                 node.alerts.stop(),
-                server.finish_clients()
+                server.finish_clients(has_peers)
             );
         };
         let _ = tokio::time::timeout(DRAIN_MAX, finish).await;

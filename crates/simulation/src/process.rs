@@ -97,7 +97,7 @@ fn connection_lost() -> Result<Bytes, NetError> {
 }
 
 impl Transport for Wire {
-    fn open(&self, node: &NodeAddress, service: &'static str, request: Bytes) -> Frames {
+    fn open(&self, node: &NodeAddress, service: &str, request: Bytes) -> Frames {
         let (caller, callee, dice) = (self.caller.clone(), (self.find)(node), self.dice.clone());
         let rate = *caller.message_fault_rate.lock();
         let unlucky = || ((dice.random() % 1_000) as f64) < rate * 1_000.0;

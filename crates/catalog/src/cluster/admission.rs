@@ -27,8 +27,12 @@ impl Question for Knock {
     type Answer = bool;
 
     async fn answer(self, node: Arc<Node>) -> Option<bool> {
-        let is_shared = node.replica.bucket.holds(self.token).await?;
+        let (is_shared, own_history) =
+            tokio::join!(node.replica.bucket.holds(self.token), node.replica.confirm());
+        let is_shared = is_shared?;
         if is_shared {
+            // After a rollback, this node would feed the newcomer a history that the store has lost.
+            own_history.ok()?;
             node.note_peer(&self.from);
         }
         Some(is_shared)

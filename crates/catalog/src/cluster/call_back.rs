@@ -13,7 +13,7 @@ use super::members::followers;
 use super::node::{Node, Question};
 
 const INTERVAL: Duration = Duration::from_secs(5);
-const CALL_LIMIT: Duration = Duration::from_secs(3);
+pub const CALL_LIMIT: Duration = Duration::from_secs(3);
 /// In a row. A node that was paused fails one.
 const FAILED_ROUNDS: u32 = 2;
 

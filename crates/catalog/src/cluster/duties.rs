@@ -17,8 +17,6 @@ use super::members::{Fitness, followers, owner};
 use super::node::Node;
 use super::store_watch::until_leader_has_written;
 
-/// What a node that is off the member list is shown to decline.
-const EVERY_DUTY: &str = "all";
 const STALLED_AFTER: Duration = Duration::from_secs(20);
 /// The leader writes once a second if the store is quick. No step takes this many requests in a row.
 const WRITES_DURING_A_STEP_MAX: u32 = 15;
@@ -43,12 +41,9 @@ impl Node {
     }
 
     pub fn own_declines(&self) -> Vec<Declined> {
-        let all = self.inability().map(|cause| Declined {
-            node: self.me.address.clone(),
-            duty: EVERY_DUTY.to_owned(),
-            cause: cause.to_owned(),
-            has_recovered: false,
-        });
+        // The leader misses a node that is unable, but not one that is leaving.
+        let cause = self.inability().filter(|_| !self.is_leaving());
+        let all = cause.map(|cause| Declined::every_duty(&self.me.address, cause));
         all.into_iter().chain(self.failures.lock().declined(&self.me.address, Instant::now())).collect()
     }
 

@@ -14,9 +14,9 @@ use tokio::time::{Instant, sleep, timeout};
 use super::members::{followers, rank};
 use super::node::{Node, Question};
 use super::{feed, leading};
-use crate::CatalogError;
-use crate::log::{LeaderInfo, Swap};
+use crate::log::{LeaderInfo, Name, Swap};
 use crate::replica::View;
+use crate::{CatalogError, FIFTH};
 
 /// Two of the leader's renewals.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -33,6 +33,8 @@ const CANVASS_LIMIT: Duration = Duration::from_millis(400);
 /// Each may need a new connection.
 const CANVASS_TIME_PER_NODE: Duration = Duration::from_millis(1);
 const CANVASS_PAUSE: Duration = Duration::from_secs(2);
+/// Longer than nodes that know each other take to replace a leader.
+const RALLY_PAUSE: Duration = Duration::from_secs(4);
 
 /// Asks a node whether it, too, has lost touch with the leader of this epoch.
 #[derive(Serialize, Deserialize)]
@@ -109,6 +111,7 @@ pub async fn run(node: Arc<Node>) {
 type Opening = (Arc<View>, &'static str);
 
 const VACANT: &str = "there was no leader";
+const OUTNUMBERED: &str = "more nodes have lost the leader than follow it";
 
 /// Waits until this node should try to lead.
 async fn opening(node: &Arc<Node>, epoch: u64, starting: bool) -> Opening {
@@ -160,7 +163,12 @@ async fn wait_for_failure(node: &Arc<Node>, epoch: u64, holder: &LeaderInfo) -> 
         while leader_health(node, epoch) == LeaderHealth::Good {
             sleep(POLL_FIRST_WAVES).await;
         }
-        if let Some(opening) = watch_head(node, epoch, holder).await {
+        let opening = tokio::select! {
+            biased;
+            opening = watch_head(node, epoch, holder) => opening,
+            view = rally(node, epoch) => Some((view, OUTNUMBERED)),
+        };
+        if let Some(opening) = opening {
             return opening;
         }
     }
@@ -197,14 +205,36 @@ async fn watch_head(node: &Arc<Node>, epoch: u64, holder: &LeaderInfo) -> Option
         } else if Instant::now() >= *canvass_at.get_or_insert(Instant::now() + delay) {
             let defers = std::mem::take(&mut may_defer) && is_preceded(node, epoch, holder, place).await;
             if !defers && outnumbers(node, epoch, support).await {
-                return Some((
-                    node.replica.confirm().await.ok()?,
-                    "more nodes have lost the leader than follow it",
-                ));
+                return Some((node.replica.confirm().await.ok()?, OUTNUMBERED));
             }
             canvass_at = Some(Instant::now() + CANVASS_PAUSE * (place + 1));
         }
         sleep(pause).await;
+    }
+}
+
+/// The member list lacks every node that the leader has never answered, and those have no list. So all who have lost
+/// the leader meet in the store. Returns once they outnumber its followers.
+async fn rally(node: &Arc<Node>, epoch: u64) -> Arc<View> {
+    let (bucket, me) = (&node.replica.bucket, &node.me.address);
+    let round = || async {
+        let view = node.replica.confirm().await.ok().filter(|view| view.head.format >= FIFTH)?;
+        let support = view.head.leadership.holder.as_ref()?.support as usize;
+        let lost = bucket.cards(epoch).await.ok()?;
+        if !lost.contains(me) {
+            bucket.leave_card(Name { epoch, random: node.incarnation }, me).await.ok()?;
+        }
+        (lost.len() > support && is_backed(node, epoch, lost.iter().collect(), support).await)
+            .then_some(())?;
+        let view = node.replica.confirm().await.ok()?;
+        (view.head.leadership.holder.as_ref()?.support as usize <= support).then_some(view)
+    };
+    loop {
+        sleep(RALLY_PAUSE).await;
+        sleep(node.jitter(RALLY_PAUSE / 4)).await;
+        if let Some(view) = round().await {
+            return view;
+        }
     }
 }
 
@@ -270,7 +300,7 @@ async fn take_over(node: &Arc<Node>, view: &View, reason: &str) -> Result<(), Ca
         if node.replica.is_admitted() {
             node.spawn(feed::announce(node.clone(), head.leadership.epoch, ousted.cloned()));
         }
-        leading::lead(node, *stored, inherited).await?;
+        leading::lead(node, *stored, inherited, ousted).await?;
     }
     // Whoever came first may be out of reach, and must not find this node a lone, silent leader later.
     if let Some(holder) = &node.replica.confirm().await?.head.leadership.holder {

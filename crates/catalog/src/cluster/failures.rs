@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use spoor_net::NodeAddress;
 use tokio::time::Instant;
 
+/// What a node that is off the member list is shown to decline.
+const EVERY_DUTY: &str = "all";
 const FAILING_FOR_MAX: Duration = Duration::from_secs(20);
 /// Failures further apart than this are not one trouble. A request that hangs takes about a minute to fail.
 const FAILURES_APART_MAX: Duration = Duration::from_secs(90);
@@ -25,6 +27,19 @@ pub struct Declined {
 }
 
 impl Declined {
+    pub(super) fn every_duty(node: &NodeAddress, cause: &str) -> Self {
+        Self {
+            node: node.clone(),
+            duty: EVERY_DUTY.to_owned(),
+            cause: cause.to_owned(),
+            has_recovered: false,
+        }
+    }
+
+    pub(super) fn is_of_every_duty(&self) -> bool {
+        self.duty == EVERY_DUTY
+    }
+
     /// A loop such as `discovery` starts the duties `discovery/1` and so on, which nobody does without it.
     pub(super) fn covers(&self, duty: &str) -> bool {
         duty.strip_prefix(&self.duty).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))

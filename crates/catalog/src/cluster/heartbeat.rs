@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::members::{Member, is_large};
 use super::node::{Contact, HEARTBEAT_INTERVAL, Node, Question};
 use super::roster::{MemberChanges, Report};
-use crate::Release;
+use crate::{Declined, Release};
 
 pub const LOOP: &str = "heartbeats";
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -221,7 +221,10 @@ pub async fn stand_in(node: Arc<Node>) {
         let is_unheard = node.contact.borrow().is_none_or(|contact| contact.at.elapsed() >= TIME_LIMIT);
         if is_unheard && node.own_declines().iter().any(|declined| declined.duty == LOOP) {
             let mut heartbeat = node.heartbeat(floor);
-            heartbeat.reports.last_mut().expect("its own is the last").listed = false;
+            let own = heartbeat.reports.last_mut().expect("its own is the last");
+            if std::mem::take(&mut own.listed) {
+                own.declined.push(Declined::every_duty(&node.me.address, "its heartbeats fail"));
+            }
             let epoch = heartbeat.epoch;
             if let Some(reply) = node.ask_leader(heartbeat, TIME_LIMIT).await {
                 node.hear(reply, epoch, true);

@@ -3,6 +3,7 @@
 
 mod admission;
 mod call_back;
+mod detours;
 mod duties;
 mod election;
 mod failures;
@@ -17,6 +18,7 @@ mod pins;
 mod roster;
 mod store_watch;
 mod submit;
+mod ways;
 
 use std::sync::Arc;
 
@@ -38,6 +40,7 @@ pub fn join(node: &Arc<Node>, services: &Services) {
     node.offer::<heartbeat::Releases>(services);
     node.offer::<call_back::CallBack>(services);
     node.offer::<call_back::Ping>(services);
+    node.offer::<detours::Forward>(services);
     node.offer::<election::Canvass>(services);
     node.offer::<submit::Submission>(services);
     node.offer::<feed::Announcement>(services);
@@ -50,4 +53,5 @@ pub fn join(node: &Arc<Node>, services: &Services) {
     node.run_loop("following the catalog", feed::follow);
     node.run_loop("elections", election::run);
     node.run_loop("asking to be called", call_back::run);
+    node.run_loop("finding detours", detours::run);
 }

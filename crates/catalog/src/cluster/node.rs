@@ -1,5 +1,6 @@
 //! What a node's catalog tasks share.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
@@ -21,6 +22,7 @@ use super::leader::Leader;
 use super::members::relay_of;
 use super::pins::Pins;
 use super::roster::Report;
+use super::ways::Way;
 use crate::Config;
 use crate::log::Leadership;
 use crate::replica::Replica;
@@ -75,6 +77,8 @@ pub struct Node {
     pub lacks_store: AtomicBool,
     pub cannot_write: AtomicBool,
     pub cannot_be_called: AtomicBool,
+    /// A member that has none here is called directly.
+    pub ways: watch::Sender<BTreeMap<NodeAddress, Way>>,
     /// Whether the last look at the store worked, be it down for this node or for all.
     pub reached_store: AtomicBool,
     pub failures: Mutex<Failures>,
@@ -111,6 +115,7 @@ impl Node {
             lacks_store: false.into(),
             cannot_write: false.into(),
             cannot_be_called: false.into(),
+            ways: Default::default(),
             reached_store: true.into(),
             failures: Mutex::default(),
             declined: Mutex::new([].into()),
@@ -139,13 +144,20 @@ impl Node {
     /// What keeps this node from the work that others can do.
     pub fn inability(&self) -> Option<&'static str> {
         let causes = [
-            (self.replica.is_displaced(), "the index holds another catalog or history; restart the node"),
-            (self.lacks_store.load(Relaxed), "it cannot read the index"),
-            (self.cannot_write.load(Relaxed), "it cannot write to the index"),
             (
                 self.cannot_be_called.load(Relaxed),
                 "other nodes cannot call it at the address that it advertises",
             ),
+            (self.ways.borrow().values().any(Way::is_lost_by_own_fault), "it cannot call other nodes"),
+        ];
+        self.store_inability().or(causes.into_iter().find_map(|(holds, cause)| holds.then_some(cause)))
+    }
+
+    pub fn store_inability(&self) -> Option<&'static str> {
+        let causes = [
+            (self.replica.is_displaced(), "the index holds another catalog or history; restart the node"),
+            (self.lacks_store.load(Relaxed), "it cannot read the index"),
+            (self.cannot_write.load(Relaxed), "it cannot write to the index"),
         ];
         causes.into_iter().find_map(|(holds, cause)| holds.then_some(cause))
     }

@@ -72,6 +72,8 @@ impl MemberChanges {
 
 struct Presence {
     listed_cores: Option<u32>,
+    /// Its silence would be news. One that was only inherited may be the last leader, which left in good order.
+    is_expected: bool,
     floor: Seq,
     heard: Instant,
     /// The incarnation and number of its last report.
@@ -97,6 +99,7 @@ impl Roster {
     pub fn new(inherited: Vec<Member>, first_leader: bool, pin_lease: Duration, now: Instant) -> Self {
         let presence = |cores| Presence {
             listed_cores: Some(cores),
+            is_expected: false,
             floor: 0,
             heard: now,
             last_report: None,
@@ -130,6 +133,7 @@ impl Roster {
         let listed_cores = listed.then_some(member.cores);
         let presence = Presence {
             listed_cores,
+            is_expected: listed || declined.iter().any(Declined::is_of_every_duty),
             floor,
             heard: now,
             last_report: Some((incarnation, number)),
@@ -154,13 +158,14 @@ impl Roster {
     }
 
     pub fn expire(&mut self, now: Instant) {
-        let silent = self.nodes.iter_mut().filter(|(_, node)| now - node.heard > MEMBERSHIP_LAPSE);
-        let left = silent.filter_map(|(address, node)| node.listed_cores.take().map(|_| address.clone()));
-        for address in left.collect::<Vec<_>>() {
-            // One that was only inherited may be the last leader, which left in good order.
-            if let Presence { last_report: Some(_), heard, .. } = self.nodes[&address] {
-                self.note_silent(address.clone(), heard);
+        let mut left = Vec::new();
+        for (address, node) in self.nodes.iter_mut().filter(|(_, node)| now - node.heard > MEMBERSHIP_LAPSE) {
+            if std::mem::take(&mut node.is_expected) {
+                self.silent.insert(address.clone(), node.heard);
             }
+            left.extend(node.listed_cores.take().map(|_| address.clone()));
+        }
+        for address in left {
             tracing::info!(node = address, "a node has fallen silent, and loses its duties");
             self.record((address, None));
         }

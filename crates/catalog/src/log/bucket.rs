@@ -9,7 +9,11 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{Error, GetOptions, ObjectStoreExt, PutMode, PutOptions, UpdateVersion};
 use spoor_model::{ObjectId, ObjectKind};
-use spoor_store::{Again, Hedger, Path, Priority, ReadError, Reader, Retry, Store, put_immutable, sent_once};
+use spoor_net::NodeAddress;
+use spoor_store::{
+    Again, Hedger, Path, Priority, ReadError, Reader, Retry, Store, object_key, object_path, put_immutable,
+    sent_once,
+};
 use tokio::time::{sleep, timeout};
 
 use super::{CheckpointRef, Head, Layout, Name, StoredHead};
@@ -18,6 +22,8 @@ use crate::{CatalogError, Snapshot, codec};
 const HEAD: &str = "catalog/head";
 const OBJECTS: &str = "catalog/objects";
 const PROBE: &str = "catalog/probe";
+/// Stands before an address, in the name of a [card](Bucket::leave_card).
+const CARD_OF: &str = ".at-";
 const PROBES_IN_FLIGHT: usize = 4;
 const PROBE_PAUSE: Duration = Duration::from_secs(2);
 /// Encoding a snapshot of more segments than this can take long enough to delay heartbeats.
@@ -59,6 +65,10 @@ fn path(name: Name, part: u32) -> Path {
 fn name_of(path: &Path) -> Option<Name> {
     let (random, epoch) = path.filename()?.split_once('.')?.0.split_once('-')?;
     Some(Name { epoch: epoch.parse().ok()?, random: u64::from_str_radix(random, 16).ok()? })
+}
+
+fn address_on(card: &Path) -> Option<NodeAddress> {
+    Some(object_key(card).split_once(CARD_OF)?.1.to_owned())
 }
 
 impl Bucket {
@@ -255,6 +265,18 @@ impl Bucket {
 
     pub async fn discard(&self, name: Name) {
         self.delete(vec![path(name, 0)]).await;
+    }
+
+    /// Lets others find a node that the leader of this epoch does not answer. The address is in the name, so that one
+    /// listing shows all. No head names a card, so a sweep removes it.
+    pub async fn leave_card(&self, name: Name, address: &NodeAddress) -> Result<(), CatalogError> {
+        let card = object_path(&format!("{}{CARD_OF}{address}", path(name, 0)));
+        put_immutable(self.store(), &card, "x".into()).await.map_err(unavailable)
+    }
+
+    pub async fn cards(&self, epoch: u64) -> Result<BTreeSet<NodeAddress>, CatalogError> {
+        let of_epoch = self.list().await?.into_iter().filter(|(name, _)| name.epoch == epoch);
+        Ok(of_epoch.filter_map(|(_, path)| address_on(&path)).collect())
     }
 
     pub async fn list(&self) -> Result<Vec<(Name, Path)>, CatalogError> {

@@ -1,9 +1,10 @@
 //! Who leads after what. Times are simulated.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use spoor_catalog::{Command, RegisterUpdate};
-use spoor_store::testing::Faults;
+use spoor_store::testing::{Faults, FaultyStore};
 use tokio::time::Instant;
 
 use crate::fixture::*;
@@ -236,5 +237,62 @@ async fn a_failover_does_not_wait_for_the_read_that_confirms_a_refusal() {
         let nodes = cut_off_while_refusing(phase).await;
         seconds(0.05).await;
         commits_soon(&nodes[2]).await;
+    }
+}
+
+async fn restart(cluster: &Cluster, nodes: &mut [Node]) {
+    nodes.iter().for_each(|node| cluster.kill(node));
+    for node in nodes {
+        *node = cluster.start(&node.me().address).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_cannot_be_called_is_replaced_by_nodes_that_it_never_answered() {
+    for (known, new, is_busy) in [(3, 0, false), (3, 0, true), (2, 1, false), (40, 0, false)] {
+        let cluster = Cluster::new();
+        let mut nodes = cluster.start_all(known).await;
+        cluster.network.isolate(&nodes[0].me().address);
+        match new {
+            0 => restart(&cluster, &mut nodes[1..]).await,
+            _ => nodes.push(cluster.start("new").await),
+        }
+        if is_busy {
+            keep_busy(&nodes[0]);
+        }
+        seconds(15.0).await;
+        assert!(!nodes[0].is_leader(), "{known} {new} {is_busy}");
+        commits_soon(&nodes[2]).await;
+        stays_settled(&nodes).await;
+        assert_eq!(nodes[1].members().len(), nodes.len() - 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_nodes_that_are_cut_off_depose_no_leader_that_as_many_follow() {
+    let cluster = Cluster::new();
+    let mut nodes = cluster.start_all(2).await;
+    // Only two run at a time, but more have left their addresses.
+    for address in ["a", "b", "b", "c", "d"] {
+        nodes.drain(3.min(nodes.len())..).for_each(|node| cluster.kill(&node));
+        cluster.network.cut(address, &nodes[0].me().address);
+        nodes.push(cluster.start(address).await);
+        stays_settled(&nodes).await;
+    }
+    assert!(nodes[0].is_leader());
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_nodes_that_a_slow_store_is_slow_to_admit_depose_nobody() {
+    for stall in [1, 3, 6].map(Duration::from_secs) {
+        let (cluster, slow) = (&Cluster::new(), Faults { stall_rate: 1.0, stall, ..Faults::s3() });
+        let nodes = cluster.start_all(2).await;
+        nodes.iter().for_each(|node| node.store.set_faults(slow));
+        seconds(30.0).await;
+        let late = &cluster.beside(Arc::new(FaultyStore::new(cluster.bucket.clone(), 1, slow)));
+        let starts = (0..5).map(|number| async move { late.start(&format!("late{number}")).await });
+        let _late = futures::future::join_all(starts).await;
+        seconds(120.0).await;
+        assert!(nodes[0].is_leader() && nodes[0].members().len() == 7, "{stall:?}");
     }
 }

@@ -42,7 +42,7 @@ struct Tap {
 }
 
 impl Transport for Tap {
-    fn open(&self, node: &NodeAddress, service: &'static str, request: Bytes) -> Frames {
+    fn open(&self, node: &NodeAddress, service: &str, request: Bytes) -> Frames {
         self.calls.lock().push((self.me.clone(), node.clone()));
         self.transport.open(node, service, request)
     }

@@ -313,3 +313,74 @@ async fn a_follower_that_cannot_be_called_holds_no_duty_unless_it_is_alone() {
         assert!(deaf.owns(&duty));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_off_the_list_is_named_when_it_dies_but_not_when_it_is_stopped() {
+    for (ailing, is_stopped) in [(2, false), (2, true), (0, false), (0, true)] {
+        let cluster = Cluster::new();
+        let nodes = cluster.start_all(3).await;
+        nodes[ailing].store.set_faults(Faults { cut_off: true, ..Faults::s3() });
+        seconds(20.0).await;
+        assert_eq!((nodes[1].members().len(), nodes[1].silent_nodes().await.len()), (2, 0));
+        if is_stopped {
+            nodes[ailing].shut_down().await;
+        }
+        cluster.kill(&nodes[ailing]);
+        for wait in [5.0, 60.0] {
+            seconds(wait).await;
+            assert_eq!(nodes[1].silent_nodes().await.len(), usize::from(!is_stopped));
+        }
+    }
+}
+
+fn keep_calling(from: &Node, to: &Node) {
+    let (from, to) = (from.clone(), to.me().address.clone());
+    tokio::spawn(async move {
+        loop {
+            let _ = from.call_member::<_, Option<()>>(&to, "catalog.ping", &()).await;
+            seconds(0.2).await;
+        }
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_can_call_nobody_gives_up_its_duties_until_it_can() {
+    let cluster = Cluster::new();
+    let nodes = cluster.start_all(3).await;
+    keep_calling(&nodes[0], &nodes[1]);
+    cluster.network.mute(&nodes[0].me().address);
+    seconds(40.0).await;
+    for _ in 0..120 {
+        assert_eq!(*nodes[2].members(), [nodes[1].me().clone(), nodes[2].me().clone()]);
+        assert_eq!(nodes[2].declined()[0].cause, "it cannot call other nodes");
+        seconds(1.0).await;
+    }
+    cluster.network.heal();
+    seconds(5.0).await;
+    assert!(nodes[0].is_leader() && nodes[2].members().len() == 3);
+
+    cluster.network.mute(&nodes[0].me().address);
+    seconds(40.0).await;
+    cluster.kill(&nodes[0]);
+    seconds(10.0).await;
+    assert_eq!(nodes[2].silent_nodes().await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_calls_a_deaf_or_dead_one_is_not_blamed() {
+    for (count, is_dead) in [(2, false), (3, false), (2, true), (3, true)] {
+        let cluster = Cluster::new();
+        let nodes = cluster.start_all(count).await;
+        let (callee, callers) = nodes.split_last().unwrap();
+        callers.iter().for_each(|caller| keep_calling(caller, callee));
+        match (count, is_dead) {
+            (_, true) => cluster.kill(callee),
+            (2, _) => cluster.network.mute(&nodes[0].me().address),
+            _ => cluster.network.leave(&callee.me().address),
+        }
+        for _ in 0..240 {
+            seconds(0.5).await;
+            assert!(callers.iter().all(|caller| nodes[0].members().contains(caller.me())));
+        }
+    }
+}

@@ -174,3 +174,24 @@ async fn a_follower_whose_store_shows_another_catalog_commits_nothing() {
     assert!(follower.commit(publish("a", 1, None)).await.is_err());
     assert!(leader.latest().segment(object(1)).is_none());
 }
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_are_restarted_one_by_one_after_a_rollback_are_not_fed_the_lost_history() {
+    for noticed_after in [0.0, 10.0] {
+        let cluster = Cluster::new();
+        let mut nodes = cluster.start_all(3).await;
+        let older = read(&cluster.bucket, &HEAD.into()).await;
+        publish_some(&nodes[0], 0..5).await;
+        cluster.bucket.put(&HEAD.into(), older.into()).await.unwrap();
+        seconds(noticed_after).await;
+        for node in nodes.iter_mut().rev() {
+            cluster.kill(node);
+            *node = cluster.start(&node.me().address).await;
+            seconds(5.0).await;
+        }
+        for node in &nodes {
+            commits_soon(node).await;
+            assert_eq!((all_files(node).await.len(), node.members().len()), (0, 3));
+        }
+    }
+}

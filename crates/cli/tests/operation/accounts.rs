@@ -298,3 +298,19 @@ async fn a_profile_takes_a_session_from_minio() {
     cluster.wait_until_indexed().await.unwrap();
     assert_eq!(scan(&cluster, "ne.dle").await, 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_set_of_sources_is_not_continued_on_another_server() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (own, other) = (store(&scratch.path().join("own")).await, store(&scratch.path().join("other")).await);
+    put(&own.endpoint(), "logs/AWSLogs/111122223333/CloudTrail/a.json", "{}\n").await;
+    put(&other.endpoint(), "logs/AWSLogs/111122223333/vpcflowlogs/a.log", "needle\n").await;
+    let cluster = node(scratch.path(), own.endpoint()).await;
+    run(&cluster, "source add aws s3://logs/AWSLogs").await;
+    let add = |name| format!("source add {name} s3://logs/AWSLogs --endpoint {}", other.endpoint());
+    let refused = refusal(&cluster, &add("aws")).await;
+    assert!(refused.contains("aws-other"), "{refused}");
+    run(&cluster, &add("two")).await;
+    cluster.wait_until_indexed().await.unwrap();
+    assert_eq!(run(&cluster, "search needle -oraw").await.trim(), "needle");
+}

@@ -6,7 +6,6 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::FIFTH;
 use spoor_model::{FileVersion, SourceId};
-use spoor_net::call;
 use spoor_store::{Abilities, Location};
 use tokio::time::sleep;
 
@@ -50,7 +49,7 @@ pub(crate) async fn order(node: &Node, source: SourceId, order: Order) -> Result
                 while node.catalog.owner(&duty).as_ref() == Some(&owner) && members.changed().await.is_ok() {}
             };
             tokio::select! {
-                reply = call::<_, Option<Answer>>(&*node.transport, &owner, SERVICE, &request) => {
+                reply = node.catalog.call_member::<_, Option<Answer>>(&owner, SERVICE, &request) => {
                     if let Ok(Some(answer)) = reply {
                         return answer.map_err(|cause| Error::Unavailable(format!("source `{name}`: {cause}")));
                     }
@@ -61,6 +60,16 @@ pub(crate) async fn order(node: &Node, source: SourceId, order: Order) -> Result
         sleep(RETRY_PAUSE).await;
     }
     Ok(())
+}
+
+/// Returns once this node has found no way to the discoverer. Its duties then move, but a client must be told.
+pub(crate) async fn out_of_reach(node: &Node, source: SourceId) -> Error {
+    loop {
+        sleep(RETRY_PAUSE).await;
+        if let Some(owner) = node.catalog.owner(&duty(source)).filter(|it| node.catalog.cannot_call(it)) {
+            return Error::Unavailable(format!("this node cannot call {owner}; ask another"));
+        }
+    }
 }
 
 /// Tells every source that holds one of these objects, or only those that are `named`.

@@ -121,7 +121,7 @@ impl Worker {
                 if jobs.len() >= jobs_max {
                     jobs.join_next().await;
                 }
-                while self.node.catalog.only_leads() {
+                while self.node.catalog.only_leads() || !self.node.catalog.can_use_store() {
                     sleep(HEARTBEAT).await;
                 }
                 let want = Want {

@@ -8,7 +8,7 @@ use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use spoor_catalog::Command;
 use spoor_model::Timestamp;
-use spoor_store::testing::{Broken, Faults, Verb};
+use spoor_store::testing::{Broken, Faults, FaultyStore, Verb};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, eventually};
@@ -296,4 +296,44 @@ async fn the_lag_of_a_backfill_from_an_earlier_release_does_not_go_by_the_clock_
     cluster.add_node(|config| config.threads = 0).await;
     crate::vanishing::until_counted(&cluster, 1).await;
     assert_eq!(cluster.node().indexer.status().await.lag().seconds, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn orders_reach_a_discoverer_past_a_broken_link() {
+    let cluster = only_discovering(3).await;
+    add_sources(&cluster).await;
+    cluster.network.cut("node1", "node2");
+    cluster.settle().await;
+    assert_eq!(cluster.node().catalog.members().len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wait_on_a_node_that_can_call_nobody_ends_with_that_reason() {
+    let cluster = only_discovering(3).await;
+    add_sources(&cluster).await;
+    cluster.network.isolate("node2");
+    let waited = tokio::time::timeout(Duration::from_secs(60), cluster.node().indexer.settle()).await;
+    assert!(waited.expect("it hangs").unwrap_err().to_string().contains("cannot call node"));
+    cluster.network.heal();
+    sleep(Duration::from_secs(5)).await;
+    cluster.settle().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_without_the_store_takes_no_file_until_it_has_it_again() {
+    let mut cluster = only_discovering(1).await;
+    let index = FaultyStore::new(cluster.index.clone(), 1, Faults::default());
+    cluster.index = Arc::new(index.clone());
+    cluster.add_node(|_| {}).await;
+    cluster.add_source().await;
+    index.set_faults(Faults { cut_off: true, ..Faults::default() });
+    sleep(Duration::from_secs(30)).await;
+    cluster.put("a.log", "a line\n").await;
+    for _ in 0..300 {
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(cluster.nodes[0].indexer.status().await.sources[0].indexing_error, None);
+    }
+    index.set_faults(Faults::default());
+    tokio::time::resume();
+    eventually(async || cluster.nodes[0].catalog.latest().segments().count() == 1).await;
 }

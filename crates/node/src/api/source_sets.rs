@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use serde_json::json;
 use spoor_indexer::{PlannedSource, SourcesByKind};
 use spoor_model::Source;
-use spoor_store::Location;
+use spoor_store::{Cloud, Location};
 
 use super::body::{self, Input};
 use super::change::{Change, vet};
@@ -32,7 +32,10 @@ pub(super) async fn add(State(node): Shared, caller: Caller, Input(whole): Input
     };
     let url = Location::parse(&whole.url).map_err(ApiError::invalid)?.to_string();
     let snapshot = node.catalog.confirmed().await?;
-    let existing = |it: &PlannedSource| snapshot.source_named(&it.name).filter(|it| it.source.url == url);
+    let cloud = Cloud::of_this_process();
+    let server = cloud.server_of(&whole.settings.access);
+    let is_there = |it: &Source| it.url == url && cloud.server_of(&it.settings.access) == server;
+    let existing = |it: &PlannedSource| snapshot.source_named(&it.name).filter(|it| is_there(&it.source));
     let new = |PlannedSource { name, settings }| NewSource { name, url: url.clone(), settings };
     let missing = Vec::from_iter(kinds.into_iter().filter(|it| existing(it).is_none()));
     let Some(parent) = existing(&rest) else {

@@ -97,9 +97,9 @@ impl Server {
 
     /// Call it once `/readyz` fails. It serves on until load balancers have seen that, and then closes each client
     /// connection after its current request. Other nodes are still served.
-    pub async fn finish_clients(&self) {
+    pub async fn finish_clients(&self, has_peers: bool) {
         self.shared.leaving.cancel();
-        let all_know = self.shared.balancers.lock().all_know_by(Instant::now());
+        let all_know = self.shared.balancers.lock().all_know_by(Instant::now(), has_peers);
         sleep_until(all_know).await;
         self.shared.closing.cancel();
         self.shared.clients.close();

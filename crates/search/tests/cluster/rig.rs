@@ -56,13 +56,13 @@ pub struct Node {
     pub calls: Calls,
 }
 
-type Calls = Arc<Mutex<Vec<(&'static str, usize)>>>;
+type Calls = Arc<Mutex<Vec<(String, usize)>>>;
 
 struct Tap(Arc<dyn Transport>, Calls);
 
 impl Transport for Tap {
-    fn open(&self, node: &NodeAddress, service: &'static str, request: bytes::Bytes) -> Frames {
-        self.1.lock().push((service, request.len()));
+    fn open(&self, node: &NodeAddress, service: &str, request: bytes::Bytes) -> Frames {
+        self.1.lock().push((service.to_owned(), request.len()));
         self.0.open(node, service, request)
     }
 }

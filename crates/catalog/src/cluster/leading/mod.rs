@@ -6,6 +6,7 @@ mod sequencer;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use spoor_net::NodeAddress;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -16,14 +17,23 @@ use crate::CatalogError;
 use crate::log::StoredHead;
 
 /// Leads from the head that made this node leader, until it resigns or finds that another has taken over.
-pub async fn lead(node: &Arc<Node>, won: StoredHead, inherited: Vec<Member>) -> Result<(), CatalogError> {
+pub async fn lead(
+    node: &Arc<Node>,
+    won: StoredHead,
+    inherited: Vec<Member>,
+    ousted: Option<&NodeAddress>,
+) -> Result<(), CatalogError> {
     let epoch = won.head.leadership.epoch;
     let (proposals, queue) = mpsc::channel(PROPOSALS_WAITING_MAX);
-    let ousted = node.members().iter().find(|member| !inherited.contains(member)).cloned();
+    let listed = node.members().iter().find(|it| !inherited.contains(it)).map(|it| it.address.clone());
+    let was_unable = |address: &NodeAddress| {
+        node.declined.lock().iter().any(|it| it.node == *address && it.is_of_every_duty())
+    };
+    let ousted = listed.or(ousted.cloned().filter(was_unable));
     let mut roster = Roster::new(inherited, epoch == 1, node.config.pin_lease, Instant::now());
     roster.inherit(&node.declined.lock());
-    if let Some(member) = ousted {
-        roster.note_silent(member.address, Instant::now());
+    if let Some(address) = ousted {
+        roster.note_silent(address, Instant::now());
     }
     let leader = Arc::new(Leader {
         epoch,
