@@ -4,8 +4,7 @@ use spoor_catalog::{FileEntry, FileOutcome, Kept, Snapshot};
 use spoor_model::{FileVersion, ReadSettings, Reading, Seq, Source};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The tag of a file that was archived or denied. It may become readable with no change of version.
-const UNREADABLE: u64 = 0;
+const UNREADABLE: u64 = FileOutcome::UNREADABLE;
 
 /// How the cause begins if a file aborts or hangs the process that reads it.
 pub(crate) const CRASHES: &str = "it crashes the indexer";

@@ -296,6 +296,8 @@ pub enum FileOutcome {
 impl FileOutcome {
     /// The tag of a failure that stands for saved lines.
     pub const GAP: u64 = u64::MAX;
+    /// That of a file that was archived or denied. It may become readable with no change of version.
+    pub const UNREADABLE: u64 = 0;
 
     pub fn records(&self) -> u64 {
         if let Self::Indexed { records, .. } = self { *records } else { 0 }

@@ -1,0 +1,60 @@
+//! A file that the store denies for a while has failed, and may yet have matches.
+
+use std::sync::Arc;
+
+use spoor_catalog::{Command, FileOutcome, PublishedFile};
+use spoor_model::{FileId, FileRef, Timestamp};
+use spoor_records::loose_file;
+
+use super::cases::{a, count};
+use super::edits::SETUPS;
+use super::rig::{EPOCH, Rig};
+use crate::fixture::seconds;
+
+async fn fail(rig: &Rig, key: &str, tag: u64) {
+    let source = rig.node.catalog.latest().source_named(rig.source).unwrap().source.id;
+    let file = Arc::unwrap_or_clone(loose_file(key, Timestamp::from_seconds(EPOCH + 60)));
+    let failed = PublishedFile {
+        file: FileRef { id: FileId(rig.node.environment.random()), source, ..file },
+        replaces: None,
+        facts: Default::default(),
+        outcome: FileOutcome::Failed { cause: "403".into(), tag },
+        alerts: Vec::new(),
+        log: None,
+    };
+    let publish = Command::Publish { files: vec![failed], segments: Vec::new(), alerts: Vec::new() };
+    rig.node.catalog.commit(publish).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_denied_file_withholds_the_verdicts_of_its_time_until_it_is_read() {
+    for setup in SETUPS {
+        for fault in ["none", "restart", "lost windows"] {
+            let mut rig = Rig::with(1, &count("< 3"), setup).await;
+            rig.land(&(a("busy", 0..2) + &a("quiet", [0]) + &a("later", [200_000]))).await;
+            fail(&rig, "denied.json", FileOutcome::UNREADABLE).await;
+            assert_eq!(
+                (rig.outcome().await, rig.status().await.not_judged["r"]),
+                (vec!["later 1".into()], 2)
+            );
+            rig.suffer(fault).await;
+            rig.node.land("denied.json", &a("busy", [2])).await;
+            assert_eq!(rig.outcome().await, ["later 1", "quiet 1"], "{fault}");
+            assert!(rig.status().await.not_judged.is_empty());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_it_does_at_a_save_in_a_backlog_while_a_file_that_is_no_log_withholds_none() {
+    let mut rig = Rig::new(&count("< 3")).await;
+    rig.stop().await;
+    rig.land(&(a("busy", 0..2) + &a("quiet", [0]))).await;
+    fail(&rig, "picture.png", 7).await;
+    fail(&rig, "denied.json", FileOutcome::UNREADABLE).await;
+    seconds(600.0).await;
+    assert!(rig.save(&(count("< 3") + "title: Few")).await);
+    rig.node.land("denied.json", &a("busy", [2])).await;
+    rig.start().await;
+    assert_eq!(rig.outcome().await, ["quiet 1"]);
+}
