@@ -9,7 +9,7 @@
 **Fix.** The catalog counts each source's new files that are denied, with the latest time that they could hold. Windows up to then are withheld until none is left.
 Going by the source's gap was rejected: one picture in the bucket would silence the rule. So was reading the failed files from the ledger, of which an archive has millions.
 
-Files from before the source was added are left out, since archived ones stay unreadable. A historical window can still be judged without them, and pages nobody.
+Files from before the source was added are left out, since archived ones stay unreadable. A historical window can still be judged without them, and pages nobody. Denied folders are left out too, or a `lost+found` would silence the rule.
 
 **Test.** `counting/denied.rs`.
 

@@ -19,12 +19,13 @@ impl Denied {
         self.until.map_or(TimeRange::EMPTY, |to| TimeRange { from: Timestamp::MIN, to })
     }
 
-    /// Files from before `added_at` are left out, since archives keep those unreadable for good.
+    /// Files from before `added_at` are left out, since archives keep those unreadable for good. So are folders such as
+    /// `lost+found`, which have no date.
     pub(super) fn replace(&mut self, old: Option<&FileEntry>, new: Option<&FileEntry>, added_at: Timestamp) {
         let is_denied = |entry: &&FileEntry| {
             matches!(entry.outcome, FileOutcome::Failed { tag: FileOutcome::UNREADABLE, .. })
                 && !(entry.facts.dismissed || entry.facts.gone)
-                && entry.file.version.written_by() >= added_at
+                && (added_at..Timestamp::MAX).contains(&entry.file.version.written_by())
         };
         self.files = self.files.saturating_sub(old.filter(is_denied).is_some().into());
         self.until.take_if(|_| self.files == 0);

@@ -133,7 +133,7 @@ impl Judge<'_> {
             return Default::default();
         }
         sources.retire(group);
-        group.retain(|event| !self.session.lines().is_stale(event));
+        group.drop_stale(self.session.lines());
         group.drop_packed_twins();
         group.drop_superseded(rule, input_spans);
         if self.older.has_searched() {

@@ -73,6 +73,7 @@ impl Correlator {
         for (rule, counting, output) in rules.counting_in_order() {
             let info = rule.info();
             let is_replay = pass == Pass::Replay && !self.spared.contains(&info.id);
+            let is_silenced = !output.alerts && !rules.alerts_elsewhere(rule);
             let Inputs { missing, is_unfinished } = inputs.remove(&*info.id).unwrap_or_default();
             let mut missing = joined(missing.into_iter().chain(horizon.unsearched.iter().copied()));
             let (mut found, mut last_reading, mut of_readings) =
@@ -96,7 +97,7 @@ impl Correlator {
                         recalls_findings: is_replay
                             && self.recording.as_ref().is_some_and(Recording::covers_round),
                         is_enabled: rule.is_enabled(),
-                        is_silenced: !output.alerts && !rules.alerts_elsewhere(rule),
+                        is_silenced,
                         refiltered: state.basis.refiltered(rules, &info.id),
                         sources: &self.sources,
                         input_spans: &rules.input_spans(rule),
@@ -140,7 +141,13 @@ impl Correlator {
                 let passage = self.recording.as_ref().map(|it| {
                     let (mutes, readers) =
                         ((!is_moment).then_some(&*info.id), output.feeds.iter().filter(is_told));
-                    it.passage(rules, mutes, readers, &found.1.shown, is_moment || !output.alerts)
+                    it.passage(
+                        rules,
+                        mutes,
+                        readers,
+                        &found.1.shown,
+                        [is_moment || !output.alerts, is_silenced],
+                    )
                 });
                 Verdict::new(rules, (rule, counting), found, passage)
             };

@@ -41,6 +41,8 @@ pub struct Passage {
     readers: Vec<Instance>,
     /// It raised no alert.
     pub(super) is_silent: bool,
+    /// Nor would it have for the original, if this is a copy.
+    pub(super) was_silenced: bool,
     version: Seq,
     counted_through: u64,
     /// The place, file, record and text of the match that it shows.
@@ -87,12 +89,13 @@ impl Recording {
         mutes: Option<&str>,
         readers: impl Iterator<Item = &'a Feed>,
         shown: &Event,
-        is_silent: bool,
+        [is_silent, was_silenced]: [bool; 2],
     ) -> Passage {
         Passage {
             mutes: mutes.map(|id| self.instances(rules, id)[0]),
             readers: readers.map(|feed| self.instances(rules, &feed.rule)[0]).collect(),
             is_silent,
+            was_silenced,
             version: self.version,
             counted_through: self.through,
             shown: (shown.line, shown.file, shown.record, shown.text),

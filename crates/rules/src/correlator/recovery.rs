@@ -95,7 +95,8 @@ impl Correlator {
         let Some((_, counting)) = rules.counting(&rule.id).filter(|_| self.scope.has(&rule.id, &key)) else {
             return;
         };
-        let is_silent = passage.as_ref().is_some_and(|it| it.is_silent);
+        let (is_silent, was_silenced) =
+            passage.as_ref().map(|it| (it.is_silent, it.was_silenced)).unwrap_or_default();
         let recorded = self.recording.as_ref().zip(passage.as_ref());
         let recorded = recorded.filter(|(all, it)| all.covers(it) || !counting.is_threshold());
         let mutes = !self.spared.contains(&rule.id)
@@ -135,9 +136,9 @@ impl Correlator {
                     kind,
                     at,
                     batch,
-                    is_silent,
+                    is_silent: was_silenced,
                 });
-                if is_silent && !counting.is_threshold() {
+                if was_silenced && !counting.is_threshold() {
                     // It has had its verdict, though the rule may now alert by itself.
                     let judged = group.events.iter_mut().filter(|it| window.time.contains(it.time));
                     judged.for_each(|event| event.progress = Progress::Replayed);

@@ -31,6 +31,23 @@ fn windows(mut events: &mut [Event], span: Duration) -> impl Iterator<Item = &mu
     })
 }
 
+impl Group {
+    /// A window that had had its turn must not get another, under other filters, just because it now starts later.
+    pub fn drop_stale(&mut self, lines: Lines<'_>) {
+        let opens_a_window = |it: &Event| it.progress != Progress::Judged && lines.is_stale(it);
+        if !lines.rule.is_threshold() && self.events.iter().any(opens_a_window) {
+            let (span, mut end, mut turn) = (lines.rule.span, None, Progress::Opened);
+            for event in self.events.iter_mut().filter(|it| !it.is_fresh()) {
+                turn = if event.progress == Progress::Judged { turn } else { event.progress };
+                if !lines.is_stale(event) && end < Some(event.time) {
+                    (event.progress, end) = (turn, Some(event.time.plus(span)));
+                }
+            }
+        }
+        self.retain(|event| !lines.is_stale(event));
+    }
+}
+
 /// The first and the last arrival of a window's matches, by the stopwatch.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Arrivals(Option<(Timestamp, Timestamp)>);

@@ -1,10 +1,7 @@
 //! A file that the store denies for a while has failed, and may yet have matches.
 
-use std::sync::Arc;
-
 use spoor_catalog::{Command, FileOutcome, PublishedFile};
-use spoor_model::{FileId, FileRef, Timestamp};
-use spoor_records::loose_file;
+use spoor_model::{FileId, FileRef, FileVersion, Tag, Timestamp};
 
 use super::cases::{a, count};
 use super::edits::SETUPS;
@@ -13,9 +10,9 @@ use crate::fixture::seconds;
 
 async fn fail(rig: &Rig, key: &str, tag: u64) {
     let source = rig.node.catalog.latest().source_named(rig.source).unwrap().source.id;
-    let file = Arc::unwrap_or_clone(loose_file(key, Timestamp::from_seconds(EPOCH + 60)));
+    let version = FileVersion::new(Tag::Object("1".into()), 9, Timestamp::from_seconds(EPOCH + 60));
     let failed = PublishedFile {
-        file: FileRef { id: FileId(rig.node.environment.random()), source, ..file },
+        file: FileRef { id: FileId(rig.node.environment.random()), source, key: key.into(), version },
         replaces: None,
         facts: Default::default(),
         outcome: FileOutcome::Failed { cause: "403".into(), tag },

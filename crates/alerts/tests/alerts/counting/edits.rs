@@ -418,3 +418,17 @@ async fn a_save_during_the_round_that_reads_a_backlog_drops_no_verdict() {
     });
     assert_eq!(rig.outcome().await, ["bob 1"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_exception_reopens_no_window_that_older_lines_had_filled() {
+    for setup in SETUPS {
+        let mut rig = Rig::with(1, "id: other\nquery: b=true", setup).await;
+        rig.land(&line(0, "bob", r#""a":true,"noise":true"#).repeat(3)).await;
+        assert!(rig.save(&count("< 3")).await);
+        rig.land(&a("bob", [10])).await;
+        seconds(600.0).await;
+        assert!(rig.save(&exception("noise: true")).await);
+        rig.land(&a("bob", [900, 901])).await;
+        assert_eq!(rig.outcome().await, ["bob 2"]);
+    }
+}

@@ -420,6 +420,13 @@ fn so_they_are_after_long_backlogs_lost_windows_and_slow_searches() {
 }
 
 #[test]
+fn so_they_are_in_the_stories_that_once_went_wrong() {
+    for seed in [1_092, 1_444, 1_455, 2_389, 2_526] {
+        try_each(seed..seed + 1, |seed| try_seed(seed, Story::Harsh));
+    }
+}
+
+#[test]
 fn so_they_are_for_quiet_rules_under_format_four() {
     try_each(seeds_or(0..16), |seed| try_seed(seed, Story::UnderFormatFour));
 }
