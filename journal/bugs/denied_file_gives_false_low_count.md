@@ -11,6 +11,6 @@ Going by the source's gap was rejected: one picture in the bucket would silence 
 
 Files from before the source was added are left out, since archived ones stay unreadable. A historical window can still be judged without them, and pages nobody. Denied folders are left out too, or a `lost+found` would silence the rule.
 
-**Test.** `counting/denied.rs`.
+**Test.** `counting/denied.rs`. Still open: `known_issue_denied_folder_gives_a_false_low_count`.
 
 **Cost.** A file that stays denied withholds those verdicts until it is dismissed, which `not_judged` shows.

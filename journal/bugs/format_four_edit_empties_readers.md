@@ -10,6 +10,6 @@
 
 If an old node makes the save or counts the shard, it empties the rule as its release does. No new code runs there.
 
-**Test.** `under_format_four_a_sequence_goes_on_when_the_threshold_that_it_reads_changes`, and the model `so_they_are_for_quiet_rules_under_format_four`.
+**Test.** `under_format_four_a_sequence_goes_on_when_the_threshold_that_it_reads_changes`, and the model `so_they_are_for_quiet_rules_under_format_four`. Still open for a rule that is set apart: `known_issue_under_format_four_a_busy_rule_s_new_span_drops_its_waiting_window`.
 
 **Cost.** Eight bytes for each such edit.

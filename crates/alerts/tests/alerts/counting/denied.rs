@@ -9,8 +9,9 @@ use super::rig::{EPOCH, Rig};
 use crate::fixture::seconds;
 
 async fn fail(rig: &Rig, key: &str, tag: u64) {
+    let etag = if key.ends_with('/') { Tag::Unknown } else { Tag::Object("1".into()) };
     let source = rig.node.catalog.latest().source_named(rig.source).unwrap().source.id;
-    let version = FileVersion::new(Tag::Object("1".into()), 9, Timestamp::from_seconds(EPOCH + 60));
+    let version = FileVersion::new(etag, 9, Timestamp::from_seconds(EPOCH + 60));
     let failed = PublishedFile {
         file: FileRef { id: FileId(rig.node.environment.random()), source, key: key.into(), version },
         replaces: None,
@@ -54,4 +55,15 @@ async fn so_it_does_at_a_save_in_a_backlog_while_a_file_that_is_no_log_withholds
     rig.node.land("denied.json", &a("busy", [2])).await;
     rig.start().await;
     assert_eq!(rig.outcome().await, ["quiet 1"]);
+}
+
+#[ignore = "known issue: a denied folder withholds no verdict, since one such as `lost+found` would withhold them all"]
+#[tokio::test(start_paused = true)]
+async fn known_issue_denied_folder_gives_a_false_low_count() {
+    let mut rig = Rig::new(&count("< 3")).await;
+    rig.land(&a("busy", 0..2)).await;
+    fail(&rig, "host/", FileOutcome::UNREADABLE).await;
+    seconds(600.0).await;
+    rig.node.land("host/a.json", &a("busy", [2])).await;
+    assert!(rig.outcome().await.is_empty());
 }

@@ -432,3 +432,15 @@ async fn a_new_exception_reopens_no_window_that_older_lines_had_filled() {
         assert_eq!(rig.outcome().await, ["bob 2"]);
     }
 }
+
+#[ignore = "known issue: nodes of format 4 take a rule with a new shape out of its partition, so its windows stay behind"]
+#[tokio::test(start_paused = true)]
+async fn known_issue_under_format_four_a_busy_rule_s_new_span_drops_its_waiting_window() {
+    let mut cluster = Cluster::new(1);
+    cluster.catalog_config.latest_format = 4;
+    divide_eagerly(&mut cluster.config);
+    let mut rig = Rig::on(cluster, &count("< 3")).await;
+    rig.land(&a("bob", [0])).await;
+    assert!(rig.save(&count("< 3").replace("1m", "2m")).await);
+    assert_eq!(rig.outcome().await, ["bob 1"]);
+}
