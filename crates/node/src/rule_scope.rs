@@ -15,6 +15,11 @@ pub(crate) fn is_hidden(rules: &RuleSet, caller: &Caller, id: &str) -> bool {
     caller.sources.is_some() && visible(rules, caller, id).is_none()
 }
 
+/// So is an earlier version: which sources it reached through other rules is no longer known.
+pub(crate) fn hides_version(rules: &RuleSet, caller: &Caller, id: &str, version: u32) -> bool {
+    caller.sources.is_some() && visible(rules, caller, id).is_none_or(|rule| rule.info().version != version)
+}
+
 /// The rules that the caller's drafts may name or replace.
 pub(crate) fn under_drafts(rules: RuleSet, caller: &Caller) -> RuleSet {
     if caller.sources.is_some() { rules.limited_to(|source| caller.may_read(source)) } else { rules }

@@ -27,7 +27,12 @@ pub struct RuleTrial {
 
 /// Every rule of a YAML text, or the first reason for refusing one.
 pub fn load_rules(yaml: &[u8]) -> Result<Vec<Rule>> {
-    let rules = spoor_rules::load(yaml).into_iter().collect::<Result<Vec<_>, _>>()?;
+    load_drafts(yaml, &RuleSet::default())
+}
+
+pub(crate) fn load_drafts(yaml: &[u8], saved: &RuleSet) -> Result<Vec<Rule>> {
+    let rules = spoor_rules::load_over(yaml, &Default::default(), |id| saved.get(id));
+    let rules = rules.into_iter().collect::<Result<Vec<_>, _>>()?;
     if rules.is_empty() {
         bail!("it holds no rule");
     }

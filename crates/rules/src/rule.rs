@@ -31,6 +31,17 @@ pub fn load(yaml: &[u8]) -> Vec<Result<Rule, Refusal>> {
 
 /// As [`load`], for one of several files that share a limit. The first refusal for that limit is the last result.
 pub fn load_within(yaml: &[u8], allowance: &Allowance) -> Vec<Result<Rule, Refusal>> {
+    load_over(yaml, allowance, |_| None)
+}
+
+/// As [`load_within`], for rules that may replace `saved` ones. A query that is saved under its rule's ID already has its
+/// meaning, so it is not refused as ambiguous.
+pub fn load_over<'a>(
+    yaml: &[u8],
+    allowance: &Allowance,
+    saved: impl Fn(&str) -> Option<&'a Rule>,
+) -> Vec<Result<Rule, Refusal>> {
+    let check = |text: &str, document: &Node| check_new(text, document, saved(&id(document)?));
     let refuse = |reason: String| vec![Err(Refusal { rule: None, reason })];
     let text = match yaml::decode(yaml) {
         Ok(text) => text,
@@ -46,7 +57,7 @@ pub fn load_within(yaml: &[u8], allowance: &Allowance) -> Vec<Result<Rule, Refus
             results.extend(refuse(format!("from line {} on, nothing was read: {reason}", lines_before + 1)));
             break;
         }
-        results.push(Rule::parse(document, lines_before, check_new, allowance));
+        results.push(Rule::parse(document, lines_before, check, allowance));
     }
     results
 }
@@ -114,7 +125,7 @@ impl Rule {
     fn parse(
         text: &str,
         lines_before: usize,
-        check: fn(&str, &Node) -> Result<(), String>,
+        check: impl Fn(&str, &Node) -> Result<(), String>,
         allowance: &Allowance,
     ) -> Result<Self, Refusal> {
         let nameless = |reason| Refusal { rule: None, reason };
@@ -388,7 +399,7 @@ fn expires(document: &Node) -> Result<Option<Timestamp>, String> {
     time.transpose().map_err(|reason| format!("`expires`: {reason}"))
 }
 
-fn check_new(text: &str, document: &Node) -> Result<(), String> {
+fn check_new(text: &str, document: &Node, saved: Option<&Rule>) -> Result<(), String> {
     yaml::check_tags(text)?;
     match document.get("filter") {
         Some(filter) if filter.texts("rules")?.is_empty() => {
@@ -408,7 +419,11 @@ fn check_new(text: &str, document: &Node) -> Result<(), String> {
         check.map_err(|rule| format!("`sources` takes whole names, not `{name}`; a source's name {rule}"))?;
     }
     if let Some(query) = document.text("query")? {
-        spoor_query::parse_new_rule(query).map_err(|error| format!("`query`: {error}"))?;
+        if let Err(error) = spoor_query::parse_new_rule(query)
+            && saved.and_then(Rule::query).is_none_or(|it| it != query)
+        {
+            return Err(format!("`query`: {error}"));
+        }
         return check_keys(document, NATIVE_KEYS);
     }
     ["detection", "filter"].iter().filter_map(|it| document.get(it)).try_for_each(sigma::check_regexes)?;

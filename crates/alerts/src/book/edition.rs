@@ -8,6 +8,7 @@ use spoor_model::Timestamp;
 use spoor_rules::{MAX_TOTAL_BYTES, Refusal, Rule, RuleSet};
 
 use super::Saving;
+use super::earlier::EarlierTexts;
 use super::save::Save;
 use crate::error::{AlertsError, Result};
 use crate::stored::{Trailing, pack, unpack};
@@ -30,6 +31,7 @@ pub(super) struct Edition {
     before_calls: BTreeSet<String>,
     /// Oldest first.
     pub saves: Vec<Save>,
+    earlier_texts: EarlierTexts,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,17 +63,21 @@ impl Edition {
         type Pages = BTreeMap<String, Page>;
         let all = |pages: &Pages| BTreeSet::from_iter(pages.keys().cloned());
         // Format 4 has the first three, 0.3.0 the first two, and earlier releases only the pages, which are all inherited.
-        let (pages, inherited, before_calls, Trailing((lives, saves))): (Pages, BTreeSet<String>, _, _) =
-            unpack(bytes)
-                .or_else(|_| {
-                    unpack(bytes).map(|(pages, inherited)| {
-                        (Pages::clone(&pages), inherited, all(&pages), Trailing::default())
-                    })
+        let (pages, inherited, before_calls, Trailing((lives, saves, Trailing(earlier_texts)))): (
+            Pages,
+            BTreeSet<String>,
+            _,
+            _,
+        ) = unpack(bytes)
+            .or_else(|_| {
+                unpack(bytes).map(|(pages, inherited)| {
+                    (Pages::clone(&pages), inherited, all(&pages), Trailing::default())
                 })
-                .or_else(|_| {
-                    unpack(bytes)
-                        .map(|pages| (Pages::clone(&pages), all(&pages), all(&pages), Trailing::default()))
-                })?;
+            })
+            .or_else(|_| {
+                unpack(bytes)
+                    .map(|pages| (Pages::clone(&pages), all(&pages), all(&pages), Trailing::default()))
+            })?;
         let load = |(id, page): (&String, &Page)| {
             let is_same = |old: &Page| (old.version, &old.text) == (page.version, &page.text);
             let known = earlier.loaded.get(id).filter(|_| is_same(&earlier.pages[id]));
@@ -80,7 +86,8 @@ impl Edition {
             Some((id.clone(), if inherited.contains(id) { rule.map(Rule::inherited) } else { rule }))
         };
         let loaded = pages.par_iter().filter_map(load).collect();
-        let edition = Self { pages, loaded, set: RuleSet::default(), before_calls, saves }.compiled();
+        let edition =
+            Self { pages, loaded, set: RuleSet::default(), before_calls, saves, earlier_texts }.compiled();
         Ok(Self { set: edition.set.with_lives(&lives), ..edition })
     }
 
@@ -90,7 +97,7 @@ impl Edition {
             &self.pages,
             BTreeSet::from_iter(inherited.map(|rule| &rule.info().id)),
             &self.before_calls,
-            (self.set.lives(), &self.saves),
+            (self.set.lives(), &self.saves, &self.earlier_texts),
         ))
     }
 
@@ -102,6 +109,19 @@ impl Edition {
              what the rule finds. Saving it with any change ends this hint.",
             rule.first_call()?
         ))
+    }
+
+    fn retire_text(&mut self, id: &str) {
+        if let Some(page) = self.pages.get_mut(id)
+            && let Some(text) = page.text.take()
+        {
+            self.earlier_texts.keep(id, page.version, text);
+        }
+    }
+
+    pub fn text_of_version(&self, id: &str, version: u32) -> Option<&str> {
+        let present = self.pages.get(id).filter(|page| page.version == version);
+        present.and_then(|page| page.text.as_deref()).or_else(|| self.earlier_texts.get(id, version))
     }
 
     fn compiled(self) -> Self {
@@ -129,6 +149,7 @@ impl Edition {
             for (index, (rule, outcome)) in rules.iter().zip(&outcomes).enumerate() {
                 if let SaveOutcome::Added { version } | SaveOutcome::Updated { version, .. } = *outcome {
                     let id = &rule.info().id;
+                    next.retire_text(id);
                     next.pages.insert(
                         id.clone(),
                         Page { version, saved_at: now, text: Some(rule.text().to_owned()) },
@@ -256,7 +277,7 @@ impl Edition {
         let mut next = self.clone();
         for id in ids {
             next.loaded.remove(id).ok_or_else(|| AlertsError::no_rule(id)).map(drop)?;
-            next.pages.entry(id.clone()).and_modify(|page| page.text = None);
+            next.retire_text(id);
         }
         let next = next.compiled();
         match self.broken_by(&next) {
@@ -378,6 +399,23 @@ mod tests {
         let saving = Saving { remove: ["..".to_owned()].into(), ..Saving::default() };
         let (next, outcomes) = old.with_saving(&[], &saving, Timestamp::default()).unwrap();
         assert_eq!((old.broken().len(), outcomes, next.loaded.len()), (1, vec![SaveOutcome::Removed], 0));
+    }
+
+    #[test]
+    fn a_saved_query_that_is_ambiguous_today_can_be_saved_again_but_not_anew() {
+        for query in ["/404 NOT FOUND/", r#"f="*.exe""#] {
+            let old = of_an_earlier_release(&[("old", &format!("query: {query}"))]);
+            let loads = |head: &str| {
+                let file = crate::RuleFile { name: String::new(), text: format!("{head}{query}") };
+                super::super::load_files(&[file], &old.set)[0].1.is_ok()
+            };
+            assert!(loads("id: old\nquery: ") && loads("id: old\nenabled: false\nquery: "));
+            assert!(
+                !loads("id: new\nquery: ")
+                    && !loads("id: old\nquery: x ")
+                    && !loads("id: old\nenabeld: no\nquery: ")
+            );
+        }
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The saved rules: one blob, named by one register, replaced by compare-and-swap.
 
 mod copies;
+mod earlier;
 mod edition;
 mod history;
 mod save;
@@ -318,7 +319,11 @@ impl RuleBook {
     pub async fn save(&self, files: Vec<RuleFile>, mut saving: Saving) -> Result<Vec<SavedRule>> {
         let if_lost = if saving.replace_lost { IfLost::Replace } else { IfLost::Fail };
         let turn = self.0.loading.clone().lock_owned().await;
-        let (documents, turn) = compute(move || (load_files(&files), turn)).await?;
+        let saved = match self.for_snapshot(&*self.0.backend.catalog.confirmed().await?).await {
+            Err(AlertsError::RulesLost(_)) if if_lost == IfLost::Replace => RuleSet::default(),
+            read => read?,
+        };
+        let (documents, turn) = compute(move || (load_files(&files, &saved), turn)).await?;
         let rules: Vec<Rule> = documents.iter().filter_map(|(_, rule)| rule.as_ref().ok().cloned()).collect();
         if rules.len() < documents.len() {
             saving.remove.clear();
@@ -357,6 +362,12 @@ impl RuleBook {
         let (_, edition) = self.edition(&*self.0.backend.catalog.confirmed().await?).await?;
         let text = edition.pages.get(id).and_then(|page| Some((page.text.clone()?, page.version)));
         text.ok_or_else(|| AlertsError::no_rule(id))
+    }
+
+    /// That of any version, also of a removed rule. None if it is not kept.
+    pub async fn text_of_version(&self, id: &str, version: u32) -> Result<Option<String>> {
+        let (_, edition) = self.edition(&*self.0.backend.catalog.confirmed().await?).await?;
+        Ok(edition.text_of_version(id, version).map(String::from))
     }
 
     /// The IDs of the saved rules that cannot run, as when this release reads them more strictly.
@@ -460,10 +471,10 @@ fn shown_name(name: &str) -> String {
 }
 
 /// Every document with the name of its file. Of two rules with one ID, the later is refused.
-fn load_files(files: &[RuleFile]) -> Vec<(String, std::result::Result<Rule, Refusal>)> {
+fn load_files(files: &[RuleFile], saved: &RuleSet) -> Vec<(String, std::result::Result<Rule, Refusal>)> {
     let allowance = Allowance::default();
     let load = |file: &RuleFile| {
-        let mut documents = spoor_rules::load_within(file.text.as_bytes(), &allowance);
+        let mut documents = spoor_rules::load_over(file.text.as_bytes(), &allowance, |id| saved.get(id));
         if documents.is_empty() {
             documents.push(Err(Refusal { rule: None, reason: "the file holds no rule".to_owned() }));
         }

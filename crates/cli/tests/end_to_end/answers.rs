@@ -183,8 +183,7 @@ async fn a_sum_tells_of_numbers_that_their_column_does_not_settle() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: the text of a rule's earlier version is not kept"]
-async fn known_issue_earlier_rule_text_is_not_kept() {
+async fn a_rule_s_earlier_text_is_kept() {
     let user = User::new().await;
     for query in ["first", "second"] {
         user.add_rules(&format!("id: r\nquery: {query}")).await;

@@ -28,6 +28,18 @@ function draft(params) {
   ].join("\n");
 }
 
+/** @param {{id: string, version?: number}} rule @param {number} version @param {AbortSignal} signal */
+function earlierText(rule, version, signal) {
+  const now = rule.version ? ` This is version ${rule.version}.` : "";
+  const said = h("div", "said warn", `The alert was raised by version ${version}.${now}`);
+  call(`rules/${encodeURIComponent(rule.id)}?version=${version}`, { signal }).then(
+    // A node of an earlier release gives the present one.
+    (old) => old.version === version && said.append(` Version ${version} was:`, h("pre", {}, old.text)),
+    (error) => said.append(` The earlier text cannot be shown: ${error.message}`),
+  );
+  return said;
+}
+
 /** @param {any} tested */
 function testOutcome({ count: matched, matches, unfed, source, notes = [] }) {
   const cut = matched > matches.length ? `; the first ${count(matches.length)} are shown` : "";
@@ -99,13 +111,13 @@ export function editor(params, signal, onChange) {
         [text.value, text.disabled] = [rule.text, false];
         baseline = text.value;
         const matched = params.get("matched") ?? rule.version;
-        const other = `The alert was raised by version ${matched}, whose text is not kept. This is version ${rule.version}.`;
-        fill(output, Number(matched) !== rule.version && h("div", "said warn", other));
+        fill(output, Number(matched) !== rule.version && earlierText(rule, Number(matched), signal));
         showTop();
       },
       (error) => {
         showFailure(output)(error);
         if (mayPass(error)) return whenNodeAnswers(() => open(id), signal);
+        if (params.has("matched")) output.append(earlierText({ id }, Number(params.get("matched")), signal));
         text.disabled = false;
         showTop();
       },

@@ -23,3 +23,12 @@ test("an alert's surrounding lines are not those of its line's identical twin", 
   await press("Surrounding lines");
   await page.getByText("earlier-end").waitFor();
 });
+
+test("an alert leads to the text that its rule had, though that was edited or removed", async () => {
+  for (const change of [() => addRules("id: twin\nquery: other"), () => spoor("rule", "remove", "twin")]) {
+    change();
+    await openFirstAlert();
+    await page.getByRole("link", { name: "twin", exact: true }).click();
+    await page.locator(".said pre", { hasText: "query: same" }).waitFor();
+  }
+});

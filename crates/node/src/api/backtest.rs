@@ -22,7 +22,7 @@ use super::{Reply, Shared};
 use crate::access::Caller;
 use crate::error::ApiError;
 use crate::rule_scope;
-use crate::rule_trial::{describe, load_rules, with_drafts, within};
+use crate::rule_trial::{describe, load_drafts, with_drafts, within};
 use crate::state::Node;
 
 const DOUBTS_MAX: usize = 10;
@@ -209,8 +209,9 @@ impl Plan {
 fn choose(saved: RuleSet, test: &Backtest, caller: &Caller) -> anyhow::Result<(RuleSet, Vec<Rule>)> {
     let (rules, drafts) = match &test.text {
         Some(text) => {
-            let drafts = load_rules(text.as_bytes())?;
-            (with_drafts(&rule_scope::under_drafts(saved, caller), &drafts)?, drafts)
+            let saved = rule_scope::under_drafts(saved, caller);
+            let drafts = load_drafts(text.as_bytes(), &saved)?;
+            (with_drafts(&saved, &drafts)?, drafts)
         }
         None => (saved, Vec::new()),
     };

@@ -52,9 +52,12 @@ pub(super) struct Draft {
 }
 
 impl Draft {
-    fn load(&self) -> anyhow::Result<Vec<Rule>> {
+    fn load(&self, saved: &RuleSet) -> anyhow::Result<Vec<Rule>> {
         let allowance = Allowance::default();
-        let loaded = self.texts.iter().flat_map(|text| spoor_rules::load_within(text.as_bytes(), &allowance));
+        let loaded = self
+            .texts
+            .iter()
+            .flat_map(|text| spoor_rules::load_over(text.as_bytes(), &allowance, |id| saved.get(id)));
         let rules =
             loaded.filter(|rule| rule.is_ok() || !self.skip_unreadable).collect::<Result<Vec<_>, _>>()?;
         anyhow::ensure!(!rules.is_empty() || !self.remove.is_empty(), "it holds no rule");
@@ -89,7 +92,7 @@ pub(super) async fn plan_rules(
     let mapped = Vec::from_iter(
         mapped.flat_map(|state| state.source.settings.split_from.iter().chain([&state.source.name])).cloned(),
     );
-    let plan = move || draft.load().map(|drafts| RulePlan::of(&saved, &drafts, &draft.remove, &mapped));
+    let plan = move || draft.load(&saved).map(|drafts| RulePlan::of(&saved, &drafts, &draft.remove, &mapped));
     let plan = node.searcher.work_on_rules(&caller.name, plan).await?;
     plan.map(Json).map_err(|error| ApiError::invalid(format!("{error:#}")))
 }

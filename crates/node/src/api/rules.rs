@@ -17,14 +17,14 @@ use spoor_rules::{Rule, RuleSet};
 use spoor_search::{Reservation, SearchError, SearchRequest, Turn};
 use tokio_util::sync::CancellationToken;
 
-use super::body::{self, Queued};
+use super::body::{self, Params, Queued};
 use super::change::Change;
 use super::search::on_behalf_of;
 use super::{Reply, Shared};
 use crate::access::{Caller, Role};
 use crate::error::ApiError;
-use crate::rule_trial::with_drafts;
-use crate::{RuleTrial, load_rules, rule_scope};
+use crate::rule_trial::{load_drafts, with_drafts};
+use crate::{RuleTrial, rule_scope};
 
 /// A test returns this many matches and counts the rest.
 const TEST_MATCHES_MAX: usize = 1000;
@@ -62,11 +62,28 @@ pub(super) async fn list(State(node): Shared, caller: Caller) -> Reply {
     Ok(body::list(rules))
 }
 
-pub(super) async fn show(State(node): Shared, caller: Caller, Path(id): Path<String>) -> Reply<Json<Value>> {
+#[derive(Deserialize)]
+pub(super) struct Which {
+    version: Option<u32>,
+}
+
+pub(super) async fn show(
+    State(node): Shared,
+    caller: Caller,
+    Path(id): Path<String>,
+    Params(which): Params<Which>,
+) -> Reply<Json<Value>> {
     let book = node.alerts.rules();
-    let (text, version) = book.text(&id).await?;
-    if rule_scope::is_hidden(&book.for_snapshot(&node.catalog.latest()).await?, &caller, &id) {
-        return Err(AlertsError::no_rule(&id).into());
+    let absent = || match which.version {
+        Some(version) => ApiError::no_such(&format!("kept version {version} of a rule"), &id),
+        None => AlertsError::no_rule(&id).into(),
+    };
+    let (text, version) = match which.version {
+        Some(version) => (book.text_of_version(&id, version).await?.ok_or_else(absent)?, version),
+        None => book.text(&id).await?,
+    };
+    if rule_scope::hides_version(&book.for_snapshot(&node.catalog.latest()).await?, &caller, &id, version) {
+        return Err(absent());
     }
     Ok(Json(json!({ "id": id, "text": text, "version": version })))
 }
@@ -142,8 +159,9 @@ pub(super) async fn test(State(node): Shared, caller: Caller, Queued(test, uploa
     let stopped = cancelled.clone();
     let run = move |turn: Turn| {
         drop(upload);
-        let drafts = load_rules(test.text.as_bytes())?;
-        let rules = with_drafts(&rule_scope::under_drafts(saved, &caller), &drafts)?;
+        let saved = rule_scope::under_drafts(saved, &caller);
+        let drafts = load_drafts(test.text.as_bytes(), &saved)?;
+        let rules = with_drafts(&saved, &drafts)?;
         // With their engines, and the sample as it is read.
         let bytes = 2 * rules.rules().iter().map(Rule::bytes).sum::<usize>() + 3 * test.sample.len();
         let turn = Arc::new(Mutex::new(turn));

@@ -26,7 +26,7 @@ pub(super) enum Part {
 
 pub(super) struct Account {
     /// Those that every line with any delimiter has. Each may be the one that parts the columns.
-    delimiters: Vec<char>,
+    pub delimiters: Vec<char>,
     /// Only a rule such as `|---|` proves that the bar at a row's start opens no empty cell.
     is_markdown: bool,
     /// The builder's count after the last part.

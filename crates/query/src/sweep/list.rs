@@ -171,10 +171,10 @@ impl<'a> Reader<'a> {
         }
         let columns = &self.builder.columns;
         if self.table.is_none()
-            && (columns.are_chosen() && self.separator.is_some() && line.contains([',', ';', '\t'])
-                || columns.are_numbered() && line.contains('|'))
+            && columns.are_numbered()
+            && (self.separator.is_some() && line.contains([',', ';', '\t']) || line.contains('|'))
         {
-            self.table = self.readers.untitled(whole_line);
+            self.table = self.readers.untitled(whole_line, &self.account.delimiters);
         }
         // A row may lack its last cells, but one of another width after a gap is more likely something else.
         let is_row = |table: &Table, width| {

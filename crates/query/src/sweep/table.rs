@@ -97,9 +97,11 @@ impl Readers {
     }
 
     /// The line's cells by the delimiter that gives the most.
-    fn widest(&mut self, line: &str) -> Option<(usize, Vec<String>)> {
+    fn widest(&mut self, line: &str, may_part: impl Fn(char) -> bool) -> Option<(usize, Vec<String>)> {
         let line = format!("{line}\n");
-        let readings = (0..DELIMITERS.len()).filter_map(|at| Some((at, self.record(at, &line)?.cells)));
+        let readings = (0..DELIMITERS.len())
+            .filter(|&at| may_part(DELIMITERS[at].into()))
+            .filter_map(|at| Some((at, self.record(at, &line)?.cells)));
         readings.max_by_key(|(_, cells)| cells.len())
     }
 
@@ -111,7 +113,7 @@ impl Readers {
         if !may_be_titles || line.len() > MOST_BYTES_OF_A_HEADER {
             return None;
         }
-        let (delimiter, cells) = self.widest(line)?;
+        let (delimiter, cells) = self.widest(line, |_| true)?;
         if line.contains('"') && !self.record(delimiter, &format!("{line}\n"))?.has_sound_quotes {
             return None;
         }
@@ -126,8 +128,12 @@ impl Readers {
     }
 
     /// The table that the line would be the first row of. Its columns have only numbers.
-    pub fn untitled(&mut self, line: &str) -> Option<Table> {
-        self.widest(line).map(|(delimiter, cells)| Table::untitled(delimiter, &cells))
+    /// A delimiter that is `common` to the list's rows comes before any other.
+    pub fn untitled(&mut self, line: &str, common: &[char]) -> Option<Table> {
+        let by_common = self.widest(line, |it| common.contains(&it)).filter(|(_, cells)| cells.len() > 1);
+        by_common
+            .or_else(|| self.widest(line, |_| true))
+            .map(|(delimiter, cells)| Table::untitled(delimiter, &cells))
     }
 
     /// The row that starts the text. A line of one cell is something else.

@@ -218,6 +218,9 @@ fn a_column_between_bars_can_be_chosen_by_number() {
 fn what_follows_a_row_or_a_table_costs_no_entry() {
     for (list, column) in [
         ("KEY|7\n# c\nabcd|8", "1"),
+        ("a, b, c|3\nKEY|7", "1"),
+        ("Weekly report,,\n,,\nuser,count,seen\nKEY,7,x", "user"),
+        ("{\"id\":1,\"ioc\":\"10.1.2.3\"}\n{\"id\":2,\"ioc\":\"KEY\",}", "ioc"),
         ("KEY|7\nHosts\nabcd|8", "1"),
         ("id,indicator\n1,10.1.2.3\nDomains\nKEY.example, c2 server", "indicator"),
     ] {
