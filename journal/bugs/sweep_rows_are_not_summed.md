@@ -17,6 +17,7 @@
 
 A strict CSV reader for `--column` would be shorter, but would refuse the feeds with banners and the free text that the docs allow.
 The property test found one more at once: the empty first cell of `|a|7` was taken for Markdown's frame.
+The `variants` tool wrote 285 forms of four lists. Title rows, a trailing comma in JSON and commas in a first cell each started a wrong table. Now only a column's number starts a table without a header, by the delimiter that all rows share.
 
 **Test.** `every_row_is_searched_for_or_named_whatever_stands_between_the_rows` (20,000 lists) and `what_follows_a_row_or_a_table_costs_no_entry`.
 
