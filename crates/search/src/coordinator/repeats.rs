@@ -9,8 +9,17 @@ use spoor_model::{SourceId, TimeRange};
 use crate::job::JobSource;
 
 pub(super) fn divide(snapshot: &Snapshot, sources: &mut BTreeMap<SourceId, JobSource>) {
-    for pair @ Overlap { outer, inner } in snapshot.overlaps().into_iter().filter(Overlap::is_repeat) {
+    for pair @ Overlap { outer, inner } in snapshot.overlaps() {
         if !sources.contains_key(&outer.source.id) || !sources.contains_key(&inner.source.id) {
+            continue;
+        }
+        if !pair.is_repeat() {
+            // It was one, and the outer source has yet to let go of the inner one's files. The answer is partial meanwhile.
+            if outer.dividing_since.is_some() && snapshot.handing_over_to(outer).is_none() {
+                sources
+                    .entry(outer.source.id)
+                    .and_modify(|job| job.ceded.push((pair.prefix(), TimeRange::ALL)));
+            }
             continue;
         }
         // The inner source answers for what only it has kept.

@@ -386,3 +386,21 @@ async fn blocks_that_a_probe_puts_off_are_read_once() {
     let counted = rig.search(request(&format!("ip={BUSY} | count"))).await;
     assert_eq!(counted.rows, [json!({"count": expected.len()})]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_line_is_given_twice_while_an_old_pair_of_sources_is_divided() {
+    let mut rig = Rig::new(1).await;
+    let outer = Vec::from_iter(file(0, 20, 0..100).into_iter().map(|it| Entry { source: SOURCES[0], ..it }));
+    let inner = Vec::from_iter(outer.iter().map(|it| Entry { source: SOURCES[1], ..it.clone() }));
+    rig.publish(vec![vec![outer], vec![inner]]).await;
+    let [outer, inner] = [0, 1].map(|at| rig.source(SOURCES[at]));
+    let mut settings = rig.nodes[0].catalog.latest().source(outer).unwrap().source.settings.clone();
+    rig.commit(Command::MoveSource { id: inner, url: SOURCES[0].into(), settings: settings.clone() }).await;
+    assert_eq!(rig.search(request("*")).await.lines.len(), 20);
+
+    let replaces = settings.clone().into();
+    settings.exclude.push("*".into());
+    rig.commit(Command::UpdateSource { id: outer, replaces, settings }).await;
+    assert_eq!(rig.search(request("*")).await.lines.len(), 20);
+    assert_eq!(rig.search(request("* | count")).await.rows, [json!({"count": 20})]);
+}

@@ -6,7 +6,7 @@ use std::ops::Bound;
 
 use futures::{StreamExt, TryStreamExt};
 use spoor_catalog::{FileEntry, Original};
-use spoor_model::rotation::{follows, split};
+use spoor_model::rotation::split;
 use spoor_model::{BlockInfo, FIRST_ASIDE, Tag};
 use spoor_store::ReadError;
 
@@ -86,7 +86,9 @@ impl Comparison<'_> {
         let mut holders = Vec::new();
         for (at, earlier) in self.found.entries.iter().enumerate().filter(|(_, it)| may_hold(&it.entry)) {
             let relation = self.relation(earlier);
-            if relation.is_near() || (self.is_parquet && relation.is_same_folder) {
+            if relation.is_near()
+                || (relation.is_same_folder && (self.is_parquet || self.file.stat.is_some()))
+            {
                 holders.push((at, self.holder_of(at).await?));
             }
         }
@@ -129,14 +131,14 @@ impl Comparison<'_> {
         let may_give = |this: &Self, it: &Earlier| {
             it.is_copied
                 && this.has_sample_of(it)
-                && this.relation(it).is_near()
+                && this.relation(it).is_same_folder
                 && (has_gone_on || had_its_name(it))
         };
         let Some(at) = self.found.present.iter().position(|it| may_give(self, it)) else {
             return Ok(Outcome::Index);
         };
         self.found.entries.insert(0, self.found.present.remove(at));
-        let Some(other) = self.holder_of(0).await?.filter(|it| has_gone_on || follows(&it.key, &key)) else {
+        let Some(other) = self.holder_of(0).await?.filter(|it| split(&it.key).0 == split(&key).0) else {
             return Ok(Outcome::Index);
         };
         let mut lines = self.lines(0).await?;

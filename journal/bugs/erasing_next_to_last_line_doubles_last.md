@@ -1,0 +1,11 @@
+# Erasing the line before the last doubled the last
+
+**Found by** the tester of the operator's tools (a model).
+
+**How it showed.** After `sed -i`, 20 lines were shown as 21, with 21 alerts.
+
+**Cause.** It was taken for a log that had been cut back and had said its last line again.
+
+**Fix.** That is believed only of a log that has repeated a line before, and in a directory only if it kept its inode. The test of a log that is cut back had neither, and now has both.
+
+**Test.** `erasing_the_lines_before_the_last_leaves_that_one_once` in `indexer/tests/histories/rewrites.rs`.
