@@ -233,7 +233,7 @@ async fn a_backup_beside_its_edited_log_doubles_nothing_whichever_is_read_first_
     for (edited, added) in edits {
         for (backup, first, is_copied) in [
             ("app.log.bak", "app.log", false),
-            ("app.log~", "app.log~", false),
+            ("app.log~old", "app.log~old", false),
             ("before", "app.log", false),
             ("app.log.1", "app.log", true),
         ] {
