@@ -30,9 +30,9 @@ impl SegmentReader {
 
     fn verify_frame(&self, table: Table, frame: &Frame, heap: &[u8]) -> Result<(), Malformed> {
         match table {
-            Table::Blocks => {
-                read_blocks(frame)?.iter().try_for_each(|block| block.sidecar.within(frame, heap).map(drop))
-            }
+            Table::Blocks => (read_blocks(frame)?.iter())
+                .flat_map(|block| [&block.sidecar].into_iter().chain(block.prints.as_deref()))
+                .try_for_each(|stored| stored.within(frame, heap).map(drop)),
             Table::Zones => (read_zones(frame)?.zip(heap.chunks(times::ZONE_BYTES as usize)))
                 .try_for_each(|((zone, _), stored)| times::read(stored, zone).map(drop)),
             _ => {

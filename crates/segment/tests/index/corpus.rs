@@ -96,6 +96,8 @@ pub fn scan(files: &[LogFile], filters: &[Expr], scope: &Scope) -> Vec<BTreeSet<
 }
 
 pub struct Bucket {
+    /// A block's text stands for them.
+    pub keeps_prints: bool,
     pub store: Store,
     pub reader: Reader,
     environment: Environment,
@@ -106,7 +108,13 @@ impl Bucket {
     pub fn new(seed: u64) -> Self {
         let store: Store = Arc::new(InMemory::new());
         let environment = Environment::seeded(seed, Arc::new(SystemClock));
-        Self { reader: store.clone().into(), store, environment, builder: Builder::default() }
+        Self {
+            keeps_prints: false,
+            reader: store.clone().into(),
+            store,
+            environment,
+            builder: Builder::default(),
+        }
     }
 
     pub async fn index(&mut self, files: &[LogFile]) -> SegmentMeta {
@@ -120,7 +128,8 @@ impl Bucket {
                     time = time.hull(TimeRange::at(record.time()));
                     self.builder.add_record(&record);
                 }
-                self.builder.end_block(block.info(time), block.sidecar());
+                let prints = if self.keeps_prints && !block.is_copied() { block.bytes() } else { &[] };
+                self.builder.end_block_with_prints(block.info(time), block.sidecar(), prints);
             });
             indexed.push(self.builder.take());
         }

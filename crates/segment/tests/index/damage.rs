@@ -108,3 +108,27 @@ async fn a_damaged_layout_is_noticed_and_a_forged_one_cannot_panic() {
     reseal(&mut newer.layout);
     assert!(matches!(answers(&bucket, &newer).await, Err(SegmentError::Unsupported { .. })));
 }
+
+#[tokio::test(start_paused = true)]
+async fn prints_outlast_a_merge_and_their_damage_is_noticed() {
+    let (mut texts, mut bucket) = (Texts::new(1), Bucket::new(1));
+    bucket.keeps_prints = true;
+    let meta = bucket.index(&Vec::from_iter((0..6).map(|at| texts.file(at % 3, 60, &mut Vec::new())))).await;
+    let prints_of = async |meta| {
+        let segment = SegmentReader::new(bucket.reader.clone(), meta).unwrap();
+        let mut rows = segment.blocks_of(|_| true, spoor_model::TimeRange::ALL).await.unwrap();
+        rows.sort_by_key(|row| (row.info.file.id, row.info.first_record));
+        let places = Vec::from_iter(rows.iter().filter_map(|row| row.prints.as_deref()));
+        Sidecar::read_all(&bucket.reader, &places).await.unwrap()
+    };
+    let merged = bucket.try_merge(std::slice::from_ref(&meta), &[], &[], 1 << 30).await.unwrap().unwrap();
+    let prints = prints_of(&meta).await;
+    assert_eq!(prints_of(&merged).await, prints);
+
+    let path = object_path(&meta.objects[0].key(ObjectKind::Segment));
+    let mut bytes = bucket.reader.whole(&path).await.unwrap().to_vec();
+    let at = bytes.windows(prints[0].len()).position(|it| it == prints[0]).unwrap();
+    bytes[at] ^= 1;
+    put_immutable(&bucket.store, &path, bytes.into()).await.unwrap();
+    assert!(SegmentReader::new(bucket.reader.clone(), &meta).unwrap().verify().await.is_err());
+}

@@ -248,7 +248,11 @@ impl Comparison<'_> {
 
     fn relation(&self, earlier: &Earlier) -> Relation {
         let is_same_inode = self.file.stat.as_ref().is_some_and(|stat| has_inode_of(earlier, stat));
-        Relation { is_same_inode, ..Relation::of(&self.file.key, &earlier.name, earlier) }
+        let relation = Relation::of(&self.file.key, &earlier.name, earlier);
+        let spent = self.subject.own.filter(|own| own.facts.start.is_some() && self.file.stat.is_some());
+        let is_heir =
+            spent.and_then(|own| own.facts.duplicate_of.as_ref()).is_some_and(|it| it.key == earlier.name);
+        Relation { is_same_inode, is_namesake: relation.is_namesake || is_heir, ..relation }
     }
 
     async fn holder_of(&self, at: usize) -> Result<Option<Seen>, ReadError> {

@@ -52,6 +52,8 @@ async fn publish(
         {
             published.alerts.clear();
             published.facts.checksums.clear();
+            // Its prints still tell its lines, but those of another reading are judged again.
+            published.facts.reading.settings ^= 1;
             published.facts.stream.iter_mut().for_each(|stream| stream.mark.hash ^= 1);
         }
     }
