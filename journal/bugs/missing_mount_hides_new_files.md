@@ -13,6 +13,6 @@ Two ways lost. A stored inode of the root would refuse a folder that was replace
 
 At first a `.keep` under a mount point made the sound node decline, as a tester (a model) found. Names of drafts no longer count.
 
-**Left.** An old log under a mount point still does that, once the volume lacks it. A lone node cannot tell, and marks files as gone until the volume is back. Nor is a mount point noticed that has files of its own, while no file of the volume is listed as present.
+An old log there [still did](old_log_under_mount_point_hides_new_files.md), so [another rule](../views-of-a-directory.md) has replaced this one.
 
-**Test.** `indexer/tests/indexing/mounts.rs`, and the one in `discovery/mounts.rs`.
+**Test.** `indexer/tests/indexing/mounts.rs`.

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
 use spoor_alerts::RuleBook;
-use spoor_catalog::Catalog;
+use spoor_catalog::{Catalog, FileEntry, FileOutcome};
 use spoor_model::{Environment, Source, SourceId, SourceSettings, TimeRange};
 use spoor_net::{Services, Transport};
 use spoor_store::Location;
@@ -25,9 +26,10 @@ use crate::status::largest_lag;
 use crate::task::Task;
 use crate::{
     Config, Error, FilePreview, Lag, Notified, PendingFile, SourceStatus, Status, Totals, dispatch,
-    lag_relay, notification, preview, rebuild, recheck, reindex, transitions,
+    lag_relay, moves, notification, preview, rebuild, recheck, reindex, transitions, views,
 };
 
+const LOOKUPS_AT_ONCE: usize = 32;
 const STATUS_PATIENCE: Duration = Duration::from_secs(1);
 /// Outlasts a failover.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -73,7 +75,7 @@ impl Indexer {
         environment: Environment,
         config: Config,
     ) -> Self {
-        let (lag, totals, readers, sightings) = Default::default();
+        let (lag, totals, readers, sightings, views) = Default::default();
         let node = Arc::new(Node {
             catalog,
             rules,
@@ -84,6 +86,7 @@ impl Indexer {
             totals,
             readers,
             sightings,
+            views,
         });
         let (draining, stopped) = (CancellationToken::new(), Arc::new(CancellationToken::new().drop_guard()));
         Self { worker: Worker::new(node.clone()), node, draining, stopped, working: TaskTracker::new() }
@@ -100,6 +103,7 @@ impl Indexer {
         let indexer = Self::idle(catalog, rules, transport, environment, config);
         let Self { node, draining, stopped, worker, working } = &indexer;
         lag_relay::offer(node, services);
+        views::offer(services);
         let loops =
             Loops { node: node.clone(), services: services.clone(), stopped: stopped.token().clone() };
         tokio::spawn(loops.supervised("dispatch", dispatch::run));
@@ -107,6 +111,7 @@ impl Indexer {
         tokio::spawn(loops.supervised("rebuild", |node, _| rebuild::run(node)));
         tokio::spawn(loops.supervised("damage", |node, _| rebuild::lasting::run(node)));
         tokio::spawn(loops.supervised("recheck", |node, _| recheck::run(node)));
+        tokio::spawn(loops.supervised("moves", |node, _| moves::run(node)));
         tokio::spawn(loops.supervised("reindex", |node, _| reindex::run(node)));
         tokio::spawn(loops.supervised("restore", |node, _| transitions::run(node)));
         tokio::spawn(loops.supervised("lag", |node, _| lag_relay::follow_leaders(node)));
@@ -175,14 +180,13 @@ impl Indexer {
     /// The files that are queued or being indexed. Of a very large backlog, the rest is only counted.
     /// Each is noted first, so it ends up indexed or as a gap whatever happens next.
     pub async fn pending_files(&self) -> Result<Vec<PendingFile>, Error> {
-        let mut files: Vec<PendingFile> = Vec::new();
+        let (mut files, mut after) = (Vec::new(), None);
         loop {
-            let after = files.last().map(|file| (file.source, file.key.clone()));
             let page = self.node.insist(&ListPending { after }, PATIENCE).await;
             let page = page.ok_or_else(|| Error::unavailable("the leader does not answer"))?;
-            if page.is_empty() {
-                return Ok(files);
-            }
+            let Some(last) = page.last() else { return Ok(files) };
+            after = Some((last.source, last.key.to_string()));
+            let page = self.not_failed_since(page).await?;
             let note =
                 |tasks: &[Task]| discovery::order(&self.node, tasks[0].source, Order::Note(tasks.to_vec()));
             let orders = Vec::from_iter(page.chunk_by(|a, b| a.source == b.source).map(note));
@@ -196,6 +200,23 @@ impl Indexer {
                 etag: version.etag,
             }));
         }
+    }
+
+    /// An offer stays in the queue until it is leased, though another discoverer's may have ended as a failed file.
+    async fn not_failed_since(&self, tasks: Vec<Task>) -> Result<Vec<Task>, Error> {
+        let ledger = &self.node.catalog.confirmed_ledger().await?;
+        let check = |task: Task| async move {
+            let has_ended = |it: FileEntry| {
+                matches!(it.outcome, FileOutcome::Failed { .. })
+                    && it.seq > task.found_by
+                    && it.file.version.same_content(&task.version)
+            };
+            let has_ended =
+                ledger.snapshot().source(task.source).is_some_and(|it| it.totals.files_failed > 0)
+                    && ledger.file(task.source, &task.key).await?.is_some_and(has_ended);
+            Ok::<_, Error>(Vec::from_iter((!has_ended).then_some(task)))
+        };
+        stream::iter(tasks).map(check).buffered(LOOKUPS_AT_ONCE).try_concat().await
     }
 
     /// Lists every source afresh and returns once all that was there is indexed or failed, and nothing is left to
@@ -213,6 +234,7 @@ impl Indexer {
         );
         try_join_all(sources.iter().map(|state| self.catch_up(&state.source))).await?;
         self.node.catalog.confirmed().await?;
+        moves::search_now(&self.node).await?;
         reindex::finished(&self.node).await;
         rebuild::finished(&self.node).await?;
         try_join_all(sources.iter().map(|state| recheck::tighten_gap(&self.node, state.source.id))).await?;

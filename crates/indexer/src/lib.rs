@@ -27,6 +27,7 @@ mod key_filter;
 mod kinds;
 mod lag;
 mod lag_relay;
+mod moves;
 mod node;
 mod notification;
 mod old_versions;
@@ -48,6 +49,7 @@ mod stepper;
 mod task;
 mod transitions;
 mod version_retry;
+mod views;
 
 pub use config::{Config, OpenSource, Publish};
 pub use discovery::{baseline_is_corrupt, is_hidden_log};

@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use crate::lag::LagView;
 use crate::protocol::Request;
 use crate::sightings::Sightings;
+use crate::views::Views;
 use crate::{Config, Totals};
 
 /// Before asking again a node that failed or did not lead.
@@ -31,6 +32,8 @@ pub(crate) struct Node {
     /// By place, so that connections and what hedging has learnt outlive a batch.
     pub readers: Mutex<HashMap<(String, Access), Reader>>,
     pub sightings: Sightings,
+    /// By a directory's path.
+    pub views: Mutex<HashMap<String, Arc<Views>>>,
 }
 
 /// Where a source's files are, or would be.
@@ -55,6 +58,11 @@ impl Node {
         let reader = Reader::from((self.config.open)(url, access)?).with_abilities(Abilities::of(url));
         readers.insert(key, reader.clone());
         Ok(reader)
+    }
+
+    pub fn views(&self, root: &str) -> Arc<Views> {
+        let new = || Arc::new(Views::new(self.catalog.clone(), self.transport.clone(), root.to_owned()));
+        self.views.lock().entry(root.to_owned()).or_insert_with(new).clone()
     }
 
     /// The earliest and latest that it can be by the clock that dates the files there. Only for a store that

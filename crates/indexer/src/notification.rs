@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
 use serde_json::Value;
-use spoor_model::FileVersion;
+use spoor_model::{FileVersion, Tag, Timestamp};
 use tokio::sync::Semaphore;
 use tokio::task::JoinError;
 
@@ -25,7 +25,7 @@ pub(crate) struct Object {
     /// Shared, since a message may name it once for any number of keys.
     pub bucket: Arc<str>,
     pub key: String,
-    /// If the message says in full what was written there.
+    /// If the message says that it was written, as far as it says what.
     pub created: Option<FileVersion>,
 }
 
@@ -108,26 +108,28 @@ impl Message {
             // MinIO also calls a new tag or retention a creation.
             let kind = text("/eventName").and_then(|name| name.split_once("ObjectCreated:"));
             let is_creation = matches!(kind, Some((_, "Put" | "Post" | "Copy" | "CompleteMultipartUpload")));
-            let created = version(&value["s3"]["object"], "eTag", text("/eventTime")).filter(|_| is_creation);
+            let created = is_creation.then(|| version(&value["s3"]["object"], "eTag", text("/eventTime")));
             self.push_created(bucket, form_decode(key), created);
         } else if let (Some(bucket), Some(key)) = (text("/detail/bucket/name"), text("/detail/object/key")) {
-            // Senders of this shape differ on encoding, and looking at one key too many is harmless.
-            let decoded = form_decode(key);
-            if decoded == key {
-                let created = version(&value["detail"]["object"], "etag", text("/time"));
-                self.push_created(
-                    bucket,
-                    decoded,
-                    created.filter(|_| text("/detail-type") == Some("Object Created")),
-                );
-            } else {
+            // Senders of this shape differ on encoding. Looking at one key too many is harmless, and an object that
+            // has the other is known by its ETag.
+            let (decoded, object) = (form_decode(key), &value["detail"]["object"]);
+            let is_creation = text("/detail-type") == Some("Object Created")
+                && (decoded == key || object["etag"].is_string());
+            if decoded != key {
                 self.push(bucket, key.to_owned());
-                self.push(bucket, decoded);
             }
+            self.push_created(bucket, decoded, is_creation.then(|| version(object, "etag", text("/time"))));
         } else if let (Some(bucket), Some(key)) =
             (text("/detail/requestParameters/bucketName"), text("/detail/requestParameters/key"))
         {
-            self.push(bucket, key.to_owned());
+            let is_creation = text("/detail/errorCode").is_none()
+                && matches!(
+                    text("/detail/eventName"),
+                    Some("PutObject" | "CopyObject" | "CompleteMultipartUpload")
+                );
+            let created = is_creation.then(|| version(&Value::Null, "", text("/time")));
+            self.push_created(bucket, key.to_owned(), created);
         } else if let (Some("SubscriptionConfirmation"), Some(topic), Some(token)) =
             (text("/Type"), text("/TopicArn"), text("/Token"))
         {
@@ -135,12 +137,14 @@ impl Message {
         } else if text("/Type") == Some("UnsubscribeConfirmation") {
             // Its token would undo what somebody chose to do.
         } else if let (Some(bucket), Some(keys)) = (text("/s3Bucket"), value["s3ObjectKey"].as_array()) {
-            keys.iter().filter_map(Value::as_str).for_each(|key| self.push(bucket, key.to_owned()));
+            for key in keys.iter().filter_map(Value::as_str) {
+                self.push_created(bucket, key.to_owned(), Some(version(&Value::Null, "", None)));
+            }
         } else if let (Some(bucket), Some(files)) = (text("/bucket"), value["files"].as_array()) {
             // CrowdStrike's Falcon Data Replicator.
             for file in files {
                 match file["path"].as_str() {
-                    Some(key) => self.push(bucket, key.to_owned()),
+                    Some(key) => self.push_created(bucket, key.to_owned(), Some(version(file, "", None))),
                     None => self.unknown = true,
                 }
             }
@@ -168,10 +172,13 @@ impl Message {
     }
 }
 
-/// A listing has an ETag in quotes, and an event without.
-fn version(object: &Value, etag: &str, time: Option<&str>) -> Option<FileVersion> {
-    let etag = format!("\"{}\"", object[etag].as_str()?.trim_matches('"'));
-    Some(FileVersion::new(etag, object["size"].as_u64()?, time?.parse().ok()?))
+/// What a message does not say must not excuse a loss: the object is then like no other, not empty, and new.
+fn version(object: &Value, etag: &str, time: Option<&str>) -> FileVersion {
+    // A listing has an ETag in quotes, and an event without.
+    let etag =
+        object[etag].as_str().map_or(Tag::Unknown, |it| format!("\"{}\"", it.trim_matches('"')).into());
+    let time = time.and_then(|it| it.parse().ok()).unwrap_or(Timestamp::MAX);
+    FileVersion::new(etag, object["size"].as_u64().unwrap_or(1), time)
 }
 
 fn form_decode(key: &str) -> String {

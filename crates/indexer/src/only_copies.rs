@@ -1,6 +1,7 @@
 //! Finds lines that removing a source would drop, and that adding it again would not bring back.
 
 use std::ops::Bound::Unbounded;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -37,11 +38,14 @@ impl Indexer {
         let logs = self.node.reader(Place::of(source)).ok().filter(|_| can_be_listed);
         let (ledger, versions) = (self.node.catalog.confirmed_ledger().await?, self.old_versions(source));
         let mut groups = ledger.files(source.id, (Unbounded, Unbounded)).try_chunks(FILES_AT_ONCE);
+        let has_failed = &AtomicBool::new(false);
         for _ in 0..GROUPS_SEARCHED {
             let Some(entries) = groups.try_next().await.map_err(|failed| failed.1)? else {
                 return Ok(None);
             };
-            if let Some(entry) = self.only_copy_among(&ledger, logs.as_ref(), &versions, entries).await? {
+            if let Some(entry) =
+                self.only_copy_among(&ledger, logs.as_ref(), &versions, has_failed, entries).await?
+            {
                 return Ok(Some(entry.name().to_owned()));
             }
         }
@@ -50,25 +54,30 @@ impl Indexer {
     }
 
     /// Each file is tried, since no listing tells of one that is excluded or archived. `logs` is `None` if they are away.
+    /// Once the store `has_failed`, all count as away: a failing request takes seconds, and asking the user is safe.
     async fn only_copy_among(
         &self,
         ledger: &Ledger,
         logs: Option<&Reader>,
         versions: &OldVersions,
+        has_failed: &AtomicBool,
         mut entries: Vec<FileEntry>,
     ) -> Result<Option<FileEntry>, Error> {
         entries.retain(|it| matches!(it.outcome, FileOutcome::Indexed { time, .. } if !time.is_empty()));
         let if_away = |entry: FileEntry| async move {
-            if let Some(logs) = logs.filter(|_| !entry.facts.gone && !entry.is_displaced())
-                && can_be_read(logs, entry.name(), &entry.file.version).await == Ok(true)
+            let (is_there, fail) =
+                (!entry.facts.gone && !entry.is_displaced(), || has_failed.store(true, Relaxed));
+            if let Some(logs) = logs.filter(|_| is_there && !has_failed.load(Relaxed))
+                && can_be_read(logs, entry.name(), &entry.file.version).await.map_err(|_| fail()) == Ok(true)
             {
                 return None;
             }
+            let state = match has_failed.load(Relaxed) {
+                true => Err(()),
+                false => versions.state_of(&entry).await.map_err(|_| fail()),
+            };
             let if_unknown = entry.file.version.id.is_some() || entry.facts.gone;
-            Some((
-                versions.state_of(&entry).await.map_or(if_unknown, |it| it != VersionState::NotKept),
-                entry,
-            ))
+            Some((state.map_or(if_unknown, |it| it != VersionState::NotKept), entry))
         };
         let tried = stream::iter(entries).map(if_away).buffered(REQUESTS_AT_ONCE);
         let away: Vec<(bool, FileEntry)> = tried.filter_map(std::future::ready).collect().await;

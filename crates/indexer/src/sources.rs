@@ -8,8 +8,8 @@ use spoor_store::Location;
 use tokio::time::Instant;
 
 use crate::discovery::{
-    Lister, baseline_register, inherit_baseline, note_baseline, overflow_registers, ranges_register,
-    waiting_register, watermark_register,
+    Lister, baseline_register, history_end_register, inherit_baseline, note_baseline, overflow_registers,
+    ranges_register, waiting_register, watermark_register,
 };
 use crate::kinds::keep_kinds_apart;
 use crate::node::Place;
@@ -177,7 +177,7 @@ impl Indexer {
         };
         // Those that go by its name may be a new source's by now.
         let by_name = [baseline_register(name), OldLogs::register_name(name)].map(|it| delete(&snapshot, it));
-        let by_id = [waiting_register, watermark_register, ranges_register]
+        let by_id = [waiting_register, watermark_register, ranges_register, history_end_register]
             .map(|name| delete(&latest, name(source.id)));
         let prefix = overflow_registers(source.id);
         let overflow = latest.registers(&prefix).map(|(name, _)| delete(&latest, name.to_owned()));

@@ -17,6 +17,8 @@ const PARSED_GROWTH: usize = 24;
 pub const FEW_BLOCKS: usize = 32;
 /// A lookup is two or three requests.
 pub const LOOKUP_WEIGHT: u64 = 384 << 10;
+/// Each read has been retried already. These further tries go to other nodes.
+pub const MOST_FAILURES: u8 = 2;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Piece {

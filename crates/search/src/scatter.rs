@@ -16,6 +16,7 @@ use crate::outcome::{Cause, Outcome};
 use crate::protocol::{Lane, Reply, Task, Terms, Vitals};
 use crate::schedule::hedging::{Action, AttemptId, Kind, Role, SliceId, Watch};
 use crate::schedule::placement::{Assignment, Neighbours, Reads};
+use crate::schedule::second_opinions::SecondOpinions;
 
 const TICK: Duration = Duration::from_millis(10);
 /// Workers die for many reasons. A slice that kills this many is taken to be the cause.
@@ -40,6 +41,7 @@ pub struct Scatter {
     /// Of attempts that have ended.
     spent: Stats,
     workers: HashSet<u64>,
+    second_opinions: SecondOpinions,
 }
 
 pub struct Settled {
@@ -100,6 +102,7 @@ impl Scatter {
             vitals,
             spent: Stats::default(),
             workers: HashSet::new(),
+            second_opinions: SecondOpinions::default(),
         }
     }
 
@@ -174,7 +177,12 @@ impl Scatter {
         let assignment = match seems_cut_off {
             true => placement.assign_to(me.clone(), slice.task.workers),
             false => {
-                placement.assign(&self.neighbours, if stays { 0 } else { slice.task.workers }, &slice.tried)
+                let tried = [self.second_opinions.nodes_that_failed(&slice.task.pieces), slice.tried.clone()];
+                placement.assign(
+                    &self.neighbours,
+                    if stays { 0 } else { slice.task.workers },
+                    &tried.concat(),
+                )
             }
         };
         let hurry = slice.tried.len() <= RETRIES_AT_ONCE || !slice.attempts.is_empty();
@@ -232,10 +240,13 @@ impl Scatter {
                 }
                 return self.vitals.note_progress(self.watch.pulsed(slice_id, attempt_id, progressed));
             }
-            News::Done { outcome, spent, workers } => {
+            News::Done { mut outcome, spent, workers } => {
                 slice.attempts[index].spent = spent;
                 self.workers.extend(workers);
                 let (winner, is_direct) = (&slice.attempts[index].assignment, slice.task.workers == 1);
+                if is_direct && outcome.done.store_failures == 0 {
+                    self.second_opinions.hear(&winner.node, &mut outcome.next, self.neighbours.group_size());
+                }
                 if is_direct && outcome.done.store_failures > 0 {
                     // The node may be the only one that cannot reach the store.
                     self.local.placement.avoid(&winner.node);

@@ -42,6 +42,8 @@ pub struct Faults {
     pub denies_reads: bool,
     /// Objects can be listed, but reads say that they are not there.
     pub misses_reads: bool,
+    /// The same, only for keys that hold this text.
+    pub lacks: Option<&'static str>,
     /// Objects can be read, but listings are empty.
     pub lists_nothing: bool,
     /// Writes get a receipt, and none is applied.
@@ -212,7 +214,8 @@ impl ObjectStore for FaultyStore {
         if self.state.lock().0.denies_reads {
             return Err(Error::PermissionDenied { path: location.to_string(), source: "injected".into() });
         }
-        if self.state.lock().0.misses_reads {
+        let Faults { misses_reads, lacks, .. } = self.state.lock().0;
+        if misses_reads || lacks.is_some_and(|text| location.as_ref().contains(text)) {
             return Err(Error::NotFound { path: location.to_string(), source: "injected".into() });
         }
         self.admit(Verb::Get, Some(location)).await?;

@@ -18,6 +18,7 @@ use super::drafts::Drafts;
 use super::page::{ListedFile, Page};
 use crate::key_filter::KeyFilter;
 use crate::pipeline::has_drafts_name;
+use crate::views::{FolderId, changed, modified};
 
 /// Whether a listing finds the file or folder at this path, which has no link in it, under its own name, or it is the index's.
 pub(super) type IsListed = Box<dyn Fn(&Path) -> bool + Send + Sync>;
@@ -161,7 +162,7 @@ impl Walker {
             return Ok(());
         }
         let names = self.names(&folder, walk)?;
-        walk.page.empty_folders.extend(names.sorted.is_empty().then(|| prefix.to_owned()));
+        walk.page.folders.push(FolderId::of(prefix, &metadata));
         walk.ancestors.push(identity);
         let after = walk.after.strip_prefix(prefix).unwrap_or_default();
         let passed = |name: &String| **name <= *after && !(name.ends_with('/') && after.starts_with(name));
@@ -284,15 +285,6 @@ impl Folders {
 /// Baselines store these, so it must not change.
 fn folder_fingerprint(prefix: &str, metadata: &fs::Metadata) -> u64 {
     xxh3_64_with_seed(prefix.as_bytes(), metadata.ino())
-}
-
-fn modified(metadata: &fs::Metadata) -> Timestamp {
-    Timestamp(Timestamp::from_seconds(metadata.mtime()).0.saturating_add(metadata.mtime_nsec()))
-}
-
-/// Unlike the modified time, moving a file sets this, and nothing can set it back.
-fn changed(metadata: &fs::Metadata) -> Timestamp {
-    Timestamp(Timestamp::from_seconds(metadata.ctime()).0.saturating_add(metadata.ctime_nsec()))
 }
 
 fn read_names(folder: &Path) -> io::Result<Names> {

@@ -133,6 +133,7 @@ pub(super) async fn run(
         node.clone(),
         source.clone(),
         discoverer.queue_health.clone(),
+        discoverer.stalls.clone(),
         session_events,
     ));
     if let Some(url) = source.settings.sqs_queue_url.clone() {
@@ -264,6 +265,7 @@ impl Discoverer {
         }
         self.tend_overflow();
         self.advance_watermark(now);
+        self.mark_end_of_history();
         self.report_due = true;
     }
 
@@ -290,6 +292,20 @@ impl Discoverer {
             saved_ranges::save(&node, source, terms, (saved, saved_at)).await;
             Event::Marked
         });
+    }
+
+    fn mark_end_of_history(&mut self) {
+        if let Some((reconciler, ranges)) = &self.listing
+            && reconciler.awaits_end_of_history()
+            && !self.pending.may_have_history()
+            && ranges.is_queued("", None)
+        {
+            let marking = reconciler.clone().mark_end_of_history();
+            self.work.spawn(async {
+                marking.await;
+                Event::Marked
+            });
+        }
     }
 
     fn advance_watermark(&mut self, now: Instant) {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use spoor_model::{Source, SourceSettings};
+use spoor_net::Services;
 use spoor_store::{
     Hedger, Location, ReadError, Refusal, Store, is_addressable, is_draft, list_folder_by_folder,
     object_path, pages_stop, while_pages_come,
@@ -21,7 +22,9 @@ use super::page::{DRAFTS_NAMED, ListedFile, Page};
 use crate::exclusions::Exclusions;
 use crate::key_filter::KeyFilter;
 use crate::node::{Node, Place};
+use crate::views::{Views, serve_view};
 
+const PAGES: &str = "views.page";
 const DIRECTORY_PAGE_FILES: usize = 5_000;
 const LISTING_TIMEOUT: Duration = Duration::from_secs(30);
 /// A source with notifications is listed only every 90 s, so another node must try before the timeout.
@@ -42,6 +45,31 @@ pub(crate) struct Lister {
     excluded: Exclusions,
     own_objects: Option<OwnObjects>,
     stalled: AtomicBool,
+    /// For a directory, with the globs that ask for drafts and keep out of their folders.
+    other_nodes: Option<(Arc<Views>, Globs)>,
+}
+
+/// Those to include, and those to exclude.
+type Globs = (Vec<String>, Vec<String>);
+/// Also whether to leave out the objects of indexes and backups, and the keys.
+type PageRequest = (Globs, bool, String, Option<String>);
+
+/// Lists a directory for a node that has other folders there.
+pub(super) fn offer(node: &Arc<Node>, services: &Services) {
+    let node = Arc::downgrade(node);
+    let list = move |url: String, ((include, exclude), only_logs, after, through): PageRequest| {
+        let node = node.clone();
+        async move {
+            let node = node.upgrade().ok_or("the node has stopped")?;
+            let settings = SourceSettings { include, exclude, ..Default::default() };
+            let mut lister = Lister::new(&node, Place { url: &url, access: &settings.access }, &settings)?;
+            (lister.other_nodes, lister.excluded) = (None, Exclusions::by(KeyFilter::default()));
+            lister.own_objects.take_if(|_| !only_logs);
+            let page = lister.page(&after, through.as_deref(), Instant::now()).await?;
+            Ok((page.files, page.rest_after))
+        }
+    };
+    services.register(PAGES, serve_view(list));
 }
 
 /// By the folder at `root`, which may not be a source yet, or by any source.
@@ -98,7 +126,9 @@ impl Lister {
         let excluded = Exclusions::by(filter);
         let is_at_aws = cloud.server_of(access).is_none();
         let root = if let Location::Directory(root) = location { Some(root) } else { None };
+        let globs = (settings.include.clone(), settings.exclude.clone());
         Ok(Self {
+            other_nodes: root.as_ref().map(|root| (node.views(&root.to_string_lossy()), globs)),
             own_objects: Some(OwnObjects::new(store.clone(), root)),
             store,
             hedger: Hedger::default(),
@@ -181,6 +211,14 @@ impl Lister {
                 listed.ok_or("the listing timed out")?.map_err(|error| Refusal::explain(&error))?
             }
         };
+        if let Some((views, globs)) = &self.other_nodes {
+            let request = (globs, self.own_objects.is_some(), after, through);
+            for (node, (files, rest_after)) in views.ask(PAGES, &page.folders, &request).await? {
+                if page.unite(&node, files, rest_after) {
+                    views.rely_on(&node);
+                }
+            }
+        }
         // Room to grow, so that listing this range again takes one request.
         let kept = self.page_files() * 9 / 10;
         if page.rest_after.is_some() && page.files.len() > kept {
@@ -276,6 +314,13 @@ impl Lister {
         let path = object_path(key);
         if self.leaves_out(key).await? {
             return Ok(None);
+        }
+        if let Some((views, _)) = &self.other_nodes
+            && let Some(file) =
+                views.files(vec![key.to_owned()]).await.map_err(ReadError::Unavailable)?.remove(0)
+        {
+            let (key, version, landed_by) = (key.to_owned(), file.version, file.changed);
+            return Ok(Some(ListedFile { key, version, landed_by, obstacle: None }));
         }
         match self.hedger.run(0, |_| self.store.head(&path)).await.map_err(ReadError::from) {
             Ok(meta) => {

@@ -1,13 +1,17 @@
 //! What a listing gives.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use object_store::ObjectMeta;
+use serde::{Deserialize, Serialize};
 use spoor_model::{FileVersion, Tag, Timestamp};
+use spoor_net::NodeAddress;
 use spoor_store::{is_addressable, object_key};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::views::{FolderId, prevails};
 
 /// S3 dates an object by when its upload began. Few take longer than these.
 const UPLOAD_TIME: Duration = Duration::from_secs(15 * 60);
@@ -19,7 +23,7 @@ pub(crate) const INDEX_HEAD: &str = "catalog/head";
 /// Far more than any has, so that no large log is read for its name.
 pub(super) const INDEX_HEAD_BYTES_MAX: u64 = 64 << 20;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ListedFile {
     pub key: String,
     pub version: FileVersion,
@@ -98,8 +102,42 @@ pub(crate) struct Page {
     pub drafts: Vec<String>,
     /// The real paths of the local files that are reached through a link, by their keys.
     pub targets: HashMap<String, PathBuf>,
-    /// Of a directory. Each may be a bare mount point.
-    pub empty_folders: Vec<String>,
+    /// Those of a directory that were entered.
+    pub folders: Vec<FolderId>,
+    /// A node that has more of the files than this one.
+    pub better_seen_by: Option<NodeAddress>,
     /// The page was full, and ends with this key.
     pub rest_after: Option<String>,
+}
+
+impl Page {
+    /// Takes in another node's page of the same keys. True if that adds anything.
+    pub fn unite(
+        &mut self,
+        node: &NodeAddress,
+        mut theirs: Vec<ListedFile>,
+        rest_after: Option<String>,
+    ) -> bool {
+        self.rest_after = self.rest_after.take().into_iter().chain(rest_after).min();
+        if let Some(last) = &self.rest_after {
+            self.files.retain(|file| file.key <= *last);
+            self.skipped.retain(|key| key <= last);
+            theirs.retain(|file| file.key <= *last);
+        }
+        // What that node may not read, this one may.
+        theirs.retain(|file| file.obstacle.is_none());
+        let has_more = theirs.len() > self.files.len();
+        let mut all = BTreeMap::from_iter(self.files.drain(..).map(|file| (file.key.clone(), file)));
+        theirs.retain(|file| {
+            let rival = all.get(&file.key);
+            rival.is_none_or(|it| prevails((&file.version, file.landed_by), (&it.version, it.landed_by)))
+        });
+        let adds = !theirs.is_empty();
+        if adds && has_more {
+            self.better_seen_by = Some(node.clone());
+        }
+        all.extend(theirs.into_iter().map(|file| (file.key.clone(), file)));
+        self.files = all.into_values().collect();
+        adds
+    }
 }

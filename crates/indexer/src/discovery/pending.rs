@@ -278,6 +278,10 @@ impl Pending {
         self.entries.values().filter(|entry| entry.stale).count() + self.vanished.len()
     }
 
+    pub fn may_have_history(&self) -> bool {
+        self.entries.len() as u64 > self.fresh + self.redone
+    }
+
     pub fn has_any_in(&self, after: &str, through: Option<&str>) -> bool {
         let keys = (Excluded(after), through.map_or(Unbounded, Included));
         self.entries.range::<str, _>(keys).next().is_some()

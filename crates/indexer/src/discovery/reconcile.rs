@@ -22,15 +22,16 @@ use tokio::time::{Instant, timeout};
 use super::absences::Absences;
 use super::baseline::{Baseline, note_skipped_logs};
 use super::given_up::twins_of;
+use super::history_end;
 use super::lister::Lister;
 use super::mapped::MappedLogs;
 use super::migration::migrate;
-use super::mounts::MountCheck;
 use super::overflow_store::Run;
 use super::page::{ListedFile, content_hash, uploaded_by};
 use super::pending::Lost;
 use super::ranges::{Ranges, Scan};
-use super::remote::{Order, order};
+use super::remote::{Order, duty, order};
+use super::removal::can_have_been_removed;
 use super::review::Review;
 use super::saved_ranges;
 use super::series::{Outlook, Series};
@@ -39,12 +40,13 @@ use super::waiting;
 use crate::divisions::Takers;
 use crate::exclusions::Exclusions;
 use crate::failure::{
-    Failure, Need, crashed_under_other_rules, failed_before, need, reading_of, was_unreadable,
+    Failure, Need, WENT_UNREAD, crashed_under_other_rules, failed_before, need, reading_of, was_unreadable,
 };
 use crate::node::{Node, Place};
 use crate::pipeline::{COMPRESSIONS, begins_with, has_drafts_name, may_be_mapped, start_of, without_heirs};
 use crate::readable::can_be_read;
 use crate::task::{Reason, Task};
+use crate::views::Views;
 
 const REQUESTS_AT_ONCE: usize = 32;
 const AMENDMENTS_PER_COMMIT: usize = 1_000;
@@ -63,11 +65,17 @@ pub(super) struct Reconciler {
     lister: Lister,
     reader: Reader,
     baseline: Baseline,
+    /// Without one, nothing says that an object which is dated past the retention is new.
+    has_baseline: bool,
+    /// An earlier discoverer has marked the [end of history](history_end).
+    has_only_new_files: bool,
+    /// What marks it, while that is needed and not under way.
+    end_of_history: Mutex<Option<Command>>,
     /// As [`saved_ranges::terms`] gives them.
     pub terms: Option<u64>,
     absences: Mutex<Absences>,
     mapped: Arc<MappedLogs>,
-    mounts: MountCheck,
+    views: Arc<Views>,
     /// Every wait goes through this, but for listings, which the lister watches.
     stalls: Stalls,
 }
@@ -119,7 +127,7 @@ impl Reconciler {
         has_failed_for: Duration,
     ) -> Result<Self, String> {
         let terms = saved_ranges::terms(&node.catalog.latest(), &source);
-        let lister = Lister::of(&node, &source)?;
+        let (snapshot, lister) = (node.catalog.latest(), Lister::of(&node, &source)?);
         let reader = node.reader(Place::of(&source)).map_err(text)?;
         stalls.watch(migrate(&node, &source)).await.map_err(text)?;
         let patience = node.config.absence_patience;
@@ -127,8 +135,15 @@ impl Reconciler {
             .watch(Baseline::load(&node, &node.catalog.latest(), &source, has_failed_for > patience))
             .await?;
         note_skipped_logs(&node, &source, &lister, &stalls).await?;
+        // A list of the old files tells as much.
+        let goes_by_dates = !matches!(baseline, Baseline::Listed(_));
+        let has_only_new_files = goes_by_dates && history_end::is_marked(&snapshot, &source);
+        let mark = (goes_by_dates && !has_only_new_files).then(|| history_end::mark(&snapshot, &source));
         Ok(Self {
-            mounts: MountCheck::new(node.clone(), source.clone()),
+            has_baseline: snapshot.register(&super::baseline::register_name(&source.name)).is_some(),
+            has_only_new_files,
+            end_of_history: Mutex::new(mark),
+            views: node.views(&source.url),
             mapped: Arc::new(MappedLogs::new(source.url.clone().into())),
             node,
             source,
@@ -158,14 +173,30 @@ impl Reconciler {
         Ok(Ranges::restored(self.page_files(), saved, store_time.since(saved_at), Instant::now()))
     }
 
+    pub fn awaits_end_of_history(&self) -> bool {
+        self.end_of_history.lock().is_some() && self.node.catalog.format() >= FIFTH
+    }
+
+    pub async fn mark_end_of_history(self: Arc<Self>) {
+        let Some(mark) = self.end_of_history.lock().take() else { return };
+        if self.commit(mark.clone()).await.is_err() {
+            *self.end_of_history.lock() = Some(mark);
+        }
+    }
+
     pub fn is_stalled(&self) -> bool {
         self.lister.is_stalled()
     }
 
     pub async fn scan(&self, scan: &Scan) -> Result<Scanned, String> {
         let review = self.review();
+        if scan.seen.is_none() {
+            self.views.ask_all_again();
+        }
         let page = self.lister.page(&scan.after, scan.through.as_deref(), scan.due).await?;
-        self.mounts.confirm_empty(page.empty_folders).await?;
+        if let Some(other) = &page.better_seen_by {
+            self.give_way(self.views.complaint(other))?;
+        }
         let mut fingerprints: Vec<u64> = page.files.iter().map(ListedFile::fingerprint).collect();
         fingerprints.sort_unstable();
         let newest = page.files.iter().map(|file| file.version.modified).max();
@@ -197,7 +228,7 @@ impl Reconciler {
         };
         let (blocked, pairs) = pairs.into_iter().partition(|(file, _)| file.obstacle.is_some());
         self.record_obstacles(blocked).await?;
-        self.record_too_old(&pairs).await?;
+        self.record_too_old(&pairs, scan).await?;
         let mut tasks = self.tasks(pairs, scan.only_new_files, scan.last_listing.as_deref()).await;
         tasks.extend(duplicates.into_iter().chain(filled));
         Ok(Scanned {
@@ -212,6 +243,14 @@ impl Reconciler {
             series,
             outlook,
         })
+    }
+
+    /// Only a node that has a file can follow it through rotations. This one goes on if no other takes the source.
+    fn give_way(&self, cause: String) -> Result<(), String> {
+        let (catalog, duty) = (&self.node.catalog, duty(self.source.id));
+        self.stalls.decline(&duty, &cause);
+        let is_known = catalog.declined().iter().any(|it| it.duty == duty && it.node == catalog.me().address);
+        if is_known && catalog.owns(&duty) { Ok(()) } else { Err(cause) }
     }
 
     /// A link or copy must take over the lines of an original that has lost them, though it has not changed itself.
@@ -433,7 +472,10 @@ impl Reconciler {
                 && entry.file.version.etag != Tag::Unknown
                 && is_addressable(key)
                 && !self.lister.excludes(key);
-            let change = change.filter(|change| !(*change == Amend::Forget && is_lost));
+            let change = match change {
+                Some(Amend::Forget) if is_lost || self.may_be_unmounted(&entry).await? => None,
+                other => other,
+            };
             if is_lost && pair.is_none() && entry.facts.start.is_some() {
                 lost.push(entry.clone());
             }
@@ -503,6 +545,17 @@ impl Reconciler {
         self.stalls.watch(tokio::task::spawn_blocking(read)).await.unwrap_or_default()
     }
 
+    async fn may_be_unmounted(&self, FileEntry { file, .. }: &FileEntry) -> Result<bool, String> {
+        if !self.is_local() || self.lister.excludes(&file.key) {
+            return Ok(false);
+        }
+        let written = Some(file.version.modified).filter(|it| *it <= self.node.environment.now());
+        let (source, key) = (self.source.clone(), file.key.clone());
+        let seen = written.unwrap_or(Timestamp::MIN).max(source.added_at);
+        let look = move || !can_have_been_removed(Path::new(&source.url), &key, seen);
+        self.stalls.watch(tokio::task::spawn_blocking(look)).await.map_err(text)
+    }
+
     /// Those of the logs that were deleted unread whose text has since been indexed under a rotated name.
     async fn turned_up(&self, mut lost: Vec<FileEntry>, pairs: &[Pair]) -> Vec<FileEntry> {
         let Some(earliest) = lost.iter().map(|it| it.seq).min() else { return lost };
@@ -550,11 +603,6 @@ impl Reconciler {
 
     /// Takes each with whether the store must confirm that its file is not there.
     async fn amend(&self, amendments: Vec<(Amendment, bool)>) -> Result<(), String> {
-        let is_absent =
-            |it: &&Amendment| self.is_local() && matches!(it.change, Amend::Forget | Amend::Gone(true));
-        let absent =
-            Vec::from_iter(amendments.iter().map(|(it, _)| it).filter(is_absent).map(|it| it.key.clone()));
-        self.mounts.confirm_absent(absent).await?;
         let confirm = |(amendment, needs_proof): (Amendment, bool)| async move {
             let now = || self.stalls.watch(self.lister.file_even_if_denied(&amendment.key));
             (!needs_proof || matches!(now().await, Ok(None))).then_some(amendment)
@@ -582,12 +630,25 @@ impl Reconciler {
         self.commit(Command::Publish { files, segments: Vec::new(), alerts: Vec::new() }).await
     }
 
-    /// An old object that is written again, as when its storage class is changed, must not pass for a new one. Only
-    /// those that the baseline names get an entry, which bounds the cost of a bucket that is far older than its retention.
-    async fn record_too_old(&self, pairs: &[Pair]) -> Result<(), String> {
+    /// Whether a file that the ledger lacks has landed since its source was added, whatever its date.
+    fn is_known_new(&self, file: &ListedFile, only_new_files: bool) -> bool {
+        self.has_baseline
+            && !self.baseline.names(file)
+            && (only_new_files
+                || self.has_only_new_files
+                || (self.baseline.rules_out(file) && file.landed_by < self.source.added_at))
+    }
+
+    /// Only its entry tells an old object from a new one that its store misdates, or from one that is written again, as
+    /// when its storage class is changed.
+    async fn record_too_old(&self, pairs: &[Pair], scan: &Scan) -> Result<(), String> {
         let review = self.review();
-        let is_unknown =
-            |(file, entry): &&Pair| entry.is_none() && review.is_too_old(file) && self.baseline.names(file);
+        let is_unknown = |(file, entry): &&Pair| {
+            entry.is_none()
+                && self.has_baseline
+                && review.is_too_old(file)
+                && !self.is_known_new(file, scan.only_new_files)
+        };
         let expire = |(file, _): &Pair| {
             let mut file = self.unread(file.key.clone(), file.version.clone(), String::new(), None);
             // The catalog refuses it if the bound has moved back since.
@@ -598,7 +659,9 @@ impl Reconciler {
         if files.is_empty() {
             return Ok(());
         }
-        self.commit(Command::Publish { files, segments: Vec::new(), alerts: Vec::new() }).await
+        // After a refusal too, the next listing would take them for new.
+        let publish = Command::Publish { files, segments: Vec::new(), alerts: Vec::new() };
+        self.stalls.watch(self.node.catalog.commit(publish)).await.map(drop).map_err(text)
     }
 
     fn unread(
@@ -745,8 +808,7 @@ impl Reconciler {
 
     fn as_lost(&self, entry: Option<FileEntry>, Task { key, version, start, .. }: Task) -> PublishedFile {
         let generation = entry.as_ref().map_or(0, |entry| entry.facts.generation + 1);
-        let mut file =
-            self.unread(key.to_string(), version, "it was deleted before it was read".into(), entry);
+        let mut file = self.unread(key.to_string(), version, WENT_UNREAD.into(), entry);
         // What was indexed of an earlier version stays, as a deleted file's lines do.
         file.log = Some(Succession::default());
         file.facts.generation = generation;
@@ -769,7 +831,6 @@ impl Reconciler {
         let under = |retained_from| Review { retained_from, ..self.review() };
         let (review, former_review) = (under(state.retained_from), state.once_retained_from.map(under));
         let store_time = self.node.time_at(Place::of(&self.source)).from;
-        let has_baseline = snapshot.register(&super::baseline::register_name(&self.source.name)).is_some();
         let (rules_saved, reading) = (RuleBook::version_in(&snapshot), reading_of(&snapshot, &self.source));
         for (file, entry) in pairs {
             let held = entry.as_ref().filter(|entry| entry.is_listed()).map(|entry| &entry.file.version);
@@ -792,9 +853,7 @@ impl Reconciler {
                 entry_now.is_none()
                     && (held.is_some()
                         || seen.is_some_and(|seen| seen.binary_search(&file.fingerprint()).is_err())
-                        || (has_baseline
-                            && self.baseline.rules_out(&file)
-                            && file.landed_by < self.source.added_at))
+                        || self.is_known_new(&file, only_new_files))
             };
             let uploaded_again =
                 entry_now.filter(|it| need == Need::Nothing && it.was_uploaded_again(&file.version));
@@ -824,7 +883,9 @@ impl Reconciler {
                 {
                     Reason::Historical
                 }
-                None if only_new_files && !self.baseline.names(&file) => Reason::Fresh,
+                None if (only_new_files || self.has_only_new_files) && !self.baseline.names(&file) => {
+                    Reason::Fresh
+                }
                 _ => self.baseline.reason_for(&file),
             };
             list.push(Task {
@@ -876,6 +937,8 @@ impl Reconciler {
         // If decoding panics, it will again when the file is indexed, which blames the file.
         let starts = self.stalls.watch(tokio::task::spawn_blocking(read)).await.unwrap_or_default();
         chosen.into_iter().zip(starts).for_each(|(at, found)| {
+            // It may not have left its name, but be another node's.
+            let found = found.filter(|(start, _)| start.bytes > 0 || !self.views.are_relied_on());
             (tasks[at].start, tasks[at].born) =
                 found.map_or((None, None), |(start, born)| (Some(start), born))
         });

@@ -16,6 +16,8 @@ use super::baseline::put_blob;
 use super::ranges::SavedRanges;
 use crate::node::Node;
 
+/// Raised when listings begin to record what they used to pass over.
+const LISTING_RULES: u8 = 1;
 const PAUSE_MIN: Duration = Duration::from_secs(10);
 /// A successor lists what has landed since the last save before it gets to the newest files.
 const NEW_RANGES_WORTH_SAVING: u64 = 8;
@@ -42,7 +44,7 @@ pub(super) fn terms(snapshot: &Snapshot, source: &Source) -> Option<u64> {
     let neighbours = pairs.filter(|pair| pair.iter().any(|it| it.source.id == source.id)).flatten();
     let revision = |state: &SourceState| (state.source.id, state.revised, state.bound_moved_back);
     let revisions = Vec::from_iter(neighbours.chain([own]).map(revision));
-    Some(xxh3_64(&postcard::to_stdvec(&(env!("CARGO_PKG_VERSION"), revisions)).ok()?))
+    Some(xxh3_64(&postcard::to_stdvec(&(env!("CARGO_PKG_VERSION"), LISTING_RULES, revisions)).ok()?))
 }
 
 /// With when they were saved, by the store's clock. Those that are lost or damaged only cost a full listing, and those

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::remote::duty;
 use super::sqs::QueueHealth;
+use super::stalls::Stalls;
 use crate::node::{Node, RETRY_PAUSE};
 use crate::protocol::{Health, News, Offer, Report, Shares, WATCH, Watch};
 use crate::task::{Outcome, Reason, Task};
@@ -42,6 +43,7 @@ pub(super) async fn run(
     node: Arc<Node>,
     source: Arc<Source>,
     queue: Arc<Mutex<QueueHealth>>,
+    stalls: Stalls,
     events: mpsc::UnboundedSender<SessionEvent>,
 ) {
     loop {
@@ -49,7 +51,7 @@ pub(super) async fn run(
         let talk = async {
             if let Some(leader) = &leader {
                 let watch = Watch { source: source.id, session: node.environment.random() };
-                converse(&node, leader, watch, Path::new(&source.url), &queue, &events).await;
+                converse(&node, leader, watch, Path::new(&source.url), &queue, &stalls, &events).await;
             }
             sleep(RETRY_PAUSE).await;
         };
@@ -66,6 +68,7 @@ async fn converse(
     watch: Watch,
     root: &Path,
     queue: &Mutex<QueueHealth>,
+    stalls: &Stalls,
     events: &mpsc::UnboundedSender<SessionEvent>,
 ) -> Option<()> {
     let mut news = call_stream::<_, News>(&*node.transport, leader, WATCH, &watch);
@@ -84,7 +87,7 @@ async fn converse(
             let (ready, report) = oneshot::channel();
             events.send(SessionEvent::ReadyToReport(ready)).ok()?;
             let (offers, health, made) = report.await.ok()?;
-            judge_duty(node, watch.source, &health, &queue.lock());
+            judge_duty(node, watch.source, &health, &queue.lock(), stalls);
             let pause = BETWEEN_REPORTS_PER_FILE.mul_f64(health.files_pending as f64);
             let report = Report { watch, offers, health, made_after: made - answered };
             let shares = node.ask_dispatcher(&report, PATIENCE).await?;
@@ -119,10 +122,12 @@ async fn replaced(root: &Path, news: &News) -> Option<Vec<Arc<str>>> {
         .ok()
 }
 
-fn judge_duty(node: &Node, source: SourceId, health: &Health, queue: &QueueHealth) {
+fn judge_duty(node: &Node, source: SourceId, health: &Health, queue: &QueueHealth, stalls: &Stalls) {
     match health.listing_error.as_ref().or(queue.unreadable.as_ref()) {
         Some(cause) => node.catalog.duty_failed(&duty(source), cause),
-        None if health.ages.full_listing.is_some() => node.catalog.duty_worked(&duty(source)),
+        None if health.ages.full_listing.is_some() && !stalls.has_declined() => {
+            node.catalog.duty_worked(&duty(source))
+        }
         None => {}
     }
 }

@@ -137,6 +137,7 @@ impl Queue {
             let text = String::from_utf8_lossy(&body[..body.len().min(ERROR_TEXT_MAX)]);
             // After a wrong signature, SQS goes on to quote the request, with its session token.
             let text = text.split("The Canonical String").next().unwrap_or_default();
+            self.cloud.learn_from_refusal(&self.access, &grant, &head, text);
             let action = action.trim_end_matches("Batch");
             let kind =
                 if text.contains("AccessDenied") { RefusalKind::Lasting } else { RefusalKind::Passing };

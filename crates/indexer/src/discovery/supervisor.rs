@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::remote::{Answer, Order, SERVICE, duty};
-use super::{discoverer, mounts};
+use super::{discoverer, lister};
 use crate::node::Node;
 
 /// An order may arrive just before this node hears of its source.
@@ -40,7 +40,7 @@ struct Supervisor {
 
 /// Registers the service at once. Dropping the future stops every discoverer.
 pub(crate) fn run(node: Arc<Node>, services: &Services) -> impl Future<Output = ()> + use<> {
-    mounts::offer(&node, services);
+    lister::offer(&node, services);
     let supervisor = Arc::new(Supervisor { node, running: Mutex::default(), ended: Arc::default() });
     let weak = Arc::downgrade(&supervisor);
     let obey = move |(source, order): (SourceId, Order)| {

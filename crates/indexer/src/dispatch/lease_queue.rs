@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use spoor_model::{Seq, SourceId};
+use spoor_net::NodeAddress;
 use tokio::time::Instant;
 
 use crate::protocol::{LATE_AFTER, Lane, Lease, LeaseId, LeasedFile};
@@ -32,6 +33,8 @@ pub(crate) const TICK: Duration = Duration::from_millis(500);
 const LOSSES_UNTIL_SUSPECT: u8 = 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const RETRY_DOUBLINGS_MAX: u8 = 5;
+/// A file waits so long for a node that has not failed it. Those may all be hung.
+const TICKS_FOR_ANOTHER_NODE: u64 = 40;
 /// More would follow an outage of the store with a flood of tiny batches.
 const HALVINGS_FOR_TROUBLE: u8 = 4;
 /// A smaller batch did not fail for its size.
@@ -83,6 +86,8 @@ struct Entry {
     /// The tick from which a file in the fresh lane is late.
     late_from: u64,
     losses: u8,
+    /// The nodes that had trouble with it, since all last had, and the tick until which it is kept from them.
+    failed_on: (Vec<NodeAddress>, u64),
     /// Half of a batch that it came back from, which may have been too slow to commit.
     batch_work_max: u64,
     lane: Lane,
@@ -91,6 +96,10 @@ struct Entry {
 }
 
 impl Entry {
+    fn suits(&self, node: &NodeAddress, tick: u64) -> bool {
+        tick >= self.failed_on.1 || !self.failed_on.0.contains(node)
+    }
+
     fn queue(&self) -> usize {
         if self.is_late { LATE } else { self.lane as usize }
     }
@@ -136,6 +145,7 @@ pub(crate) struct LeaseQueue {
     next_backfill: u32,
     gathering_until: [Option<Instant>; 3],
     ticks: u64,
+    is_choosy_until: u64,
     began_after: Seq,
 }
 
@@ -177,8 +187,18 @@ impl LeaseQueue {
         };
         let late_from = self.ticks + LATE_AFTER.saturating_sub(waited).div_duration_f64(TICK) as u64;
         let (first_tick, batch_work_max) = (self.ticks + 1, u64::MAX);
-        let entry =
-            Entry { file, first_tick, late_from, losses: 0, batch_work_max, lane, is_late: false, rank };
+        let failed_on = Default::default();
+        let entry = Entry {
+            file,
+            first_tick,
+            late_from,
+            losses: 0,
+            failed_on,
+            batch_work_max,
+            lane,
+            is_late: false,
+            rank,
+        };
         self.entries.insert(key.clone(), entry);
         match self.resting_until.get(&key) {
             Some(&until) => self.paused.entry(until).or_default().push(key),
@@ -200,8 +220,15 @@ impl LeaseQueue {
 
     /// The next batch, if one is ready. Batches shrink with the backlog, so that the cluster's `threads`
     /// finish together.
-    pub fn lease(&mut self, lane: Lane, id: LeaseId, threads: u64, now: Instant) -> Option<Lease> {
-        if let Some(key) = self.next_probe(lane, threads) {
+    pub fn lease_to(
+        &mut self,
+        node: &NodeAddress,
+        lane: Lane,
+        id: LeaseId,
+        threads: u64,
+        now: Instant,
+    ) -> Option<Lease> {
+        if let Some(key) = self.next_probe(node, lane, threads) {
             return Some(self.grant(id, Held { probes: Some(lane), ..Held::of(vec![key], now) }));
         }
         let (least, most) = lane.batch_work();
@@ -226,14 +253,15 @@ impl LeaseQueue {
         let queue = &mut self.queues[chosen];
         let most = if catches_up { least } else { most };
         let mut target = (queue.work / threads.max(1)).clamp(least, most);
-        let mut from = queue.files.keys().next()?;
+        let suits = |((_, key), _): &(&(Rank, FileKey), &u64)| self.entries[key].suits(node, self.ticks);
+        let (mut from, _) = queue.files.iter().find(suits)?;
         if matches!(from.0, Rank::Backfill { .. }) {
             let source = SourceId(self.next_backfill);
             let turn = (Rank::Backfill { source, newest_first: i64::MIN }, (source, Arc::from("")));
-            from = queue.files.range(turn..).next().map_or(from, |(place, _)| place);
+            from = queue.files.range(turn..).find(suits).map_or(from, |(place, _)| place);
         }
         let (mut places, mut total) = (Vec::new(), 0);
-        for (place, &work) in queue.files.range(from.clone()..).take(BATCH_FILES_MAX) {
+        for (place, &work) in queue.files.range(from.clone()..).filter(suits).take(BATCH_FILES_MAX) {
             target = target.min(self.entries[&place.1].batch_work_max);
             if total > 0 && total + work > target {
                 break;
@@ -259,8 +287,10 @@ impl LeaseQueue {
     }
 
     /// Sources that hang take turns.
-    fn next_probe(&mut self, lane: Lane, threads: u64) -> Option<FileKey> {
-        let waiting = self.hanging.iter().filter(|(_, files)| !files[lane as usize].is_empty());
+    fn next_probe(&mut self, node: &NodeAddress, lane: Lane, threads: u64) -> Option<FileKey> {
+        let suits = |key: &FileKey| self.entries.get(key).is_none_or(|it| it.suits(node, self.ticks));
+        let waiting =
+            self.hanging.iter().filter(|(_, files)| files[lane as usize].front().is_some_and(suits));
         let source =
             waiting.map(|(source, _)| *source).min_by_key(|it| (Some(*it) <= self.last_probed, *it))?;
         let probes = self.leases.values().filter(|held| held.probes == Some(lane));
@@ -330,6 +360,35 @@ impl LeaseQueue {
         if let Some(held) = self.leases.get_mut(&id) {
             held.silent_ticks = 0;
         }
+    }
+
+    /// Call it before [`Self::finish`]. The trouble may be the holder's own, such as a profile or a volume that it lacks,
+    /// and since it fails at once it is always the first to ask for more.
+    pub fn keep_from(
+        &mut self,
+        holder: &NodeAddress,
+        id: LeaseId,
+        outcomes: &[Outcome],
+        nodes: &[&NodeAddress],
+    ) {
+        for (key, outcome) in self.leases.get(&id).into_iter().flat_map(|held| &held.files).zip(outcomes) {
+            if let (Some(Entry { failed_on: (failed, until), .. }), Outcome::Trouble(_)) =
+                (self.entries.get_mut(key), outcome)
+            {
+                failed.retain(|node| node != holder);
+                failed.push(holder.clone());
+                if nodes.iter().all(|node| failed.contains(node)) {
+                    failed.clear();
+                }
+                *until = self.ticks + TICKS_FOR_ANOTHER_NODE;
+                self.is_choosy_until = *until;
+            }
+        }
+    }
+
+    /// Whether one node may get a lease when another does not.
+    pub fn is_choosy(&self) -> bool {
+        self.ticks < self.is_choosy_until
     }
 
     /// Takes one outcome for each file of the lease, and gives those that discovery must hear of.
@@ -439,6 +498,10 @@ mod tests {
     use crate::task::example;
 
     impl LeaseQueue {
+        fn lease(&mut self, lane: Lane, id: LeaseId, threads: u64, now: Instant) -> Option<Lease> {
+            self.lease_to(&"node".into(), lane, id, threads, now)
+        }
+
         fn offer(&mut self, task: Task) {
             self.offer_after(task, Duration::ZERO);
         }
@@ -465,6 +528,24 @@ mod tests {
             queue.offer(example(1, "new", 1, Reason::Fresh));
             assert_eq!(keys(&lease(&mut queue, Lane::Fresh).unwrap()), ["new"]);
         }
+    }
+
+    #[test]
+    fn a_file_goes_back_to_a_node_that_failed_it_only_if_all_did_or_no_other_asks() {
+        let (mut queue, mut now, a, b) = (LeaseQueue::default(), Instant::now(), "a".into(), "b".into());
+        queue.offer(example(1, "log", 1, Reason::Fresh));
+        let mut fails_after = |ticks, node: &NodeAddress| {
+            for _ in 0..ticks {
+                now += TICK;
+                queue.tick(now);
+            }
+            let Some(lease) = queue.lease_to(node, Lane::Fresh, LeaseId(1), 2, now) else { return false };
+            let outcomes = vec![Outcome::Trouble("no such profile".into())];
+            queue.keep_from(node, lease.id, &outcomes, &[&a, &b]);
+            !queue.finish(lease.id, outcomes, now).is_empty()
+        };
+        assert!(fails_after(0, &a) && !fails_after(20, &a) && fails_after(0, &b));
+        assert!(fails_after(2, &b) && !fails_after(20, &b) && fails_after(20, &b));
     }
 
     fn keys(lease: &Lease) -> Vec<&str> {

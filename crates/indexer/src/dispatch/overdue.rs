@@ -52,6 +52,10 @@ impl Deadlines {
         self.late.extend(self.running.extract_if(.., |_, term| now - term.began > term.allowed));
     }
 
+    pub fn holder(&self, id: LeaseId) -> Option<&NodeAddress> {
+        self.running.get(&id).or(self.late.get(&id)).map(|term| &term.holder)
+    }
+
     pub fn finished(&mut self, id: LeaseId) {
         self.running.remove(&id);
         self.late.remove(&id);

@@ -207,13 +207,18 @@ impl Dispatcher {
     fn hand_out(&mut self, now: Instant) {
         for lane in Lane::ALL {
             for waiters in &mut self.waiters[lane as usize] {
+                let mut passed_over = Vec::new();
                 while let Some(waiter) = waiters.pop_front() {
                     if waiter.reply.is_closed() || !self.nodes.contains_key(&waiter.node) {
                         continue;
                     }
                     let id = LeaseId(self.environment.random());
-                    let Some(lease) = self.lease_queue.lease(lane, id, self.threads, now) else {
-                        waiters.push_front(waiter);
+                    let Some(lease) = self.lease_queue.lease_to(&waiter.node, lane, id, self.threads, now)
+                    else {
+                        passed_over.push(waiter);
+                        if self.lease_queue.is_choosy() {
+                            continue;
+                        }
                         break;
                     };
                     self.deadlines.start(&lease, lane, waiter.node, now);
@@ -221,6 +226,7 @@ impl Dispatcher {
                         self.lease_queue.finish(id, Vec::new(), now);
                     }
                 }
+                passed_over.into_iter().rev().for_each(|waiter| waiters.push_front(waiter));
             }
             self.relieve_slow_nodes(lane, now);
         }
@@ -294,6 +300,16 @@ impl Dispatcher {
     }
 
     fn finish(&mut self, finish: Finish, now: Instant) -> Option<()> {
+        if finish.outcomes.iter().any(|outcome| matches!(outcome, Outcome::Trouble(_)))
+            && let Some(holder) = self.deadlines.holder(finish.lease)
+        {
+            self.lease_queue.keep_from(
+                holder,
+                finish.lease,
+                &finish.outcomes,
+                &Vec::from_iter(self.nodes.keys()),
+            );
+        }
         self.deadlines.finished(finish.lease);
         let mut by_source: BTreeMap<SourceId, News> = BTreeMap::new();
         for (task, outcome) in self.lease_queue.finish(finish.lease, finish.outcomes, now) {

@@ -31,6 +31,7 @@ mod old_logs;
 mod old_text;
 mod older_files;
 mod origin;
+mod out_of_sight;
 mod pass;
 mod past;
 mod pending_blocks;

@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 use super::breadcrumbs::Breadcrumbs;
 use super::fetch::Fetcher;
 use super::job::Job;
+use super::out_of_sight;
 use super::pool::Pool;
 use super::tools::Tools;
 use crate::lag_relay;
@@ -145,9 +146,13 @@ impl Worker {
         self.held.lock().insert(lease.id);
         let _holding = Holding(self.clone(), lease.id);
         lease.files.iter_mut().for_each(|file| file.suspect |= self.breadcrumbs.suspects(&file.task));
+        let left_out = out_of_sight::outcomes(&self.node, &lease.files).await;
+        let files = lease.files.into_iter().zip(&left_out);
+        lease.files = files.filter_map(|(file, outcome)| outcome.is_none().then_some(file)).collect();
         let crumb = self.breadcrumbs.leave(&lease);
-        let outcomes = Job::run(self.node.clone(), tools, lease.files, turn).await;
+        let mut done = Job::run(self.node.clone(), tools, lease.files, turn).await.into_iter();
         drop(crumb);
+        let outcomes = left_out.into_iter().filter_map(|outcome| outcome.or_else(|| done.next())).collect();
         self.node.insist(&Finish { lease: lease.id, outcomes }, FINISH_PATIENCE).await;
     }
 }

@@ -22,6 +22,7 @@ const STALLED: Faults = Faults {
     ignores_conditions: false,
     denies_reads: false,
     misses_reads: false,
+    lacks: None,
     lists_nothing: false,
     swallows_writes: false,
     broken: None,

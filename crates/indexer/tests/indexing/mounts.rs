@@ -1,61 +1,134 @@
 //! A node that sees a bare mount point where another sees the logs.
 
 use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
 
+use bytes::Bytes;
+use spoor_alerts::Alerts;
 use spoor_catalog::{Catalog, Member};
+use spoor_indexer::{Config, Indexer};
 use spoor_model::{Environment, SourceId};
-use spoor_net::{Services, serve};
+use spoor_net::Services;
+use tempfile::TempDir;
 
 use crate::cluster::{Cluster, eventually};
 
-/// One process has one set of mounts, so the other node is a stand-in that sees whatever it is asked about.
-async fn add_node_with_the_volume(cluster: &Cluster) -> Catalog {
-    let (services, me) = (Services::default(), Member { address: "mounted".into(), cores: 0 });
-    services.register("discovery.look", serve(|_: SourceId| async { Some(0usize) }));
-    let (index, transport) = (cluster.index.clone(), cluster.network.join("mounted", services.clone()));
-    let catalog = Catalog::start(index, transport, &services, me, Environment::system(), Default::default());
-    let catalog = catalog.await.unwrap();
-    eventually(async || cluster.node().catalog.members().len() == 2).await;
-    catalog
+/// One process has one set of mounts. So the second node takes no work, and looks at `there` when asked about `here`.
+struct TwoViews {
+    cluster: Cluster,
+    source: SourceId,
+    here: PathBuf,
+    there: PathBuf,
+    _other: (Indexer, Alerts, TempDir),
 }
 
-async fn has_declined(cluster: &Cluster) {
-    eventually(async || cluster.node().catalog.declined().iter().any(|it| it.cause.contains("mounted")))
-        .await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_folder_that_is_empty_only_on_this_node_makes_it_decline_the_source() {
-    for mount_point in ["", "inner"] {
-        let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
-        fs::create_dir_all(folder.path().join(mount_point)).unwrap();
-        let url = folder.path().to_str().unwrap();
-        cluster.node().indexer.add_source("logs", url, Default::default()).await.unwrap();
+impl TwoViews {
+    /// These files are indexed before the second node joins.
+    async fn with(files: &[&str]) -> Self {
+        let (cluster, scratch) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+        let [here, there] = ["view-1", "view-2"].map(|name| scratch.path().join(name));
+        [&here, &there].iter().for_each(|root| fs::create_dir_all(root.join("inner")).unwrap());
+        files.iter().for_each(|name| fs::write(here.join(name), format!("{name}\n")).unwrap());
+        let source = cluster.node().indexer.add_source("logs", here.to_str().unwrap(), Default::default());
+        let source = source.await.unwrap().id;
         cluster.settle().await;
-        let _other = add_node_with_the_volume(&cluster).await;
-        has_declined(&cluster).await;
+
+        let (outer, inner) = (Services::default(), Services::default());
+        for name in ["views.page", "views.files"] {
+            let (inner, path) = (inner.clone(), regex::bytes::Regex::new("view-1").unwrap());
+            let pass_on =
+                move |request: Bytes| inner.dispatch(name, path.replace(&request, b"view-2").to_vec().into());
+            outer.register(name, Arc::new(pass_on));
+        }
+        let (index, transport) = (cluster.index.clone(), cluster.network.join("other", outer.clone()));
+        let (me, environment) = (Member { address: "other".into(), cores: 0 }, Environment::system());
+        let catalog = Catalog::start(
+            index.clone(),
+            transport.clone(),
+            &outer,
+            me,
+            environment.clone(),
+            Default::default(),
+        );
+        let catalog = catalog.await.unwrap();
+        let alerts = Alerts::start(catalog.clone(), index.clone(), environment.clone(), Default::default());
+        let config = Config { threads: 0, ..Config::new("other".into(), index, "s3://bucket/index".into()) };
+        let indexer = Indexer::start(catalog, alerts.rules().clone(), transport, &inner, environment, config);
+        // Should it come to lead.
+        for name in [
+            "dispatch.watch",
+            "dispatch.report",
+            "dispatch.lease",
+            "dispatch.heartbeat",
+            "dispatch.finish",
+            "dispatch.overview",
+            "dispatch.pending",
+        ] {
+            let inner = inner.clone();
+            outer.register(name, Arc::new(move |request| inner.dispatch(name, request)));
+        }
+        eventually(async || cluster.node().catalog.members().len() == 2).await;
+        Self { cluster, source, here, there, _other: (indexer, alerts, scratch) }
+    }
+
+    async fn has_declined(&self) {
+        let catalog = &self.cluster.node().catalog;
+        eventually(async || catalog.declined().iter().any(|it| it.cause.contains("mounted"))).await;
+    }
+
+    /// `None` if it is not in the ledger.
+    async fn is_gone(&self, key: &str) -> Option<bool> {
+        let ledger = self.cluster.node().catalog.confirmed_ledger().await.unwrap();
+        ledger.file(self.source, key).await.unwrap().map(|entry| entry.facts.gone)
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_file_that_is_missing_only_on_this_node_is_not_gone() {
-    let (cluster, folder) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
-    for name in ["on the volume", "under the mount point"] {
-        fs::write(folder.path().join(name), format!("{name}\n")).unwrap();
+async fn a_file_that_only_another_node_has_is_pending_and_this_one_declines_the_source() {
+    for key in ["a.log", "inner/a.log"] {
+        let views = TwoViews::with(&[]).await;
+        fs::write(views.there.join(key), "a line\n").unwrap();
+        views.has_declined().await;
+        let indexer = &views.cluster.node().indexer;
+        let is_put_back = |cause: &String| cause.contains("that it has on other");
+        eventually(async || {
+            indexer.status().await.sources[0].indexing_error.as_ref().is_some_and(is_put_back)
+        })
+        .await;
+        assert_eq!(views.is_gone(key).await, None);
     }
-    let url = folder.path().to_str().unwrap();
-    let source = cluster.node().indexer.add_source("logs", url, Default::default()).await.unwrap();
-    cluster.settle().await;
-    let _other = add_node_with_the_volume(&cluster).await;
-    fs::remove_file(folder.path().join("on the volume")).unwrap();
-    has_declined(&cluster).await;
-    let ledger = cluster.node().catalog.confirmed_ledger().await.unwrap();
-    assert!(!ledger.file(source.id, "on the volume").await.unwrap().unwrap().facts.gone);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a lone node takes a bare mount point for an emptied folder"]
-async fn known_issue_a_failed_file_stays_failed_while_its_volume_is_away() {
+async fn a_file_is_gone_only_once_no_node_has_it() {
+    let views = TwoViews::with(&["on the volume", "on no node", "under the mount point"]).await;
+    fs::hard_link(views.here.join("on the volume"), views.there.join("on the volume")).unwrap();
+    ["on the volume", "on no node"].iter().for_each(|name| fs::remove_file(views.here.join(name)).unwrap());
+    eventually(async || views.is_gone("on no node").await == Some(true)).await;
+    views.cluster.settle().await;
+    assert_eq!(views.is_gone("on the volume").await, Some(false));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_log_under_a_mount_point_hides_no_new_file_whichever_node_lists() {
+    let views = TwoViews::with(&["old.log"]).await;
+    fs::write(views.there.join("new.log"), "a new line\n").unwrap();
+    let indexer = &views.cluster.node().indexer;
+    eventually(async || {
+        indexer.pending_files().await.is_ok_and(|all| all.iter().any(|it| it.key == "new.log"))
+    })
+    .await;
+
+    let views = TwoViews::with(&[]).await;
+    ["1.log", "2.log"].iter().for_each(|name| fs::write(views.there.join(name), "old\n").unwrap());
+    views.has_declined().await;
+    fs::write(views.here.join("1.log"), "a new line\n").unwrap();
+    eventually(async || views.is_gone("1.log").await == Some(false)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_failed_file_stays_failed_while_its_volume_is_away() {
     let (cluster, scratch) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
     let folder = scratch.path().join("logs");
     fs::create_dir(&folder).unwrap();
@@ -68,4 +141,8 @@ async fn known_issue_a_failed_file_stays_failed_while_its_volume_is_away() {
     fs::create_dir(&folder).unwrap();
     cluster.settle().await;
     assert_eq!(cluster.ledger().await, before);
+    fs::rename(scratch.path().join("away"), &folder).unwrap();
+    fs::remove_file(folder.join("a.zip")).unwrap();
+    cluster.settle().await;
+    assert_eq!(cluster.ledger().await.len(), 0);
 }

@@ -30,29 +30,70 @@ async fn a_created_object_that_was_deleted_unread_is_failed_and_no_other_is() {
     assert_eq!(Vec::from_iter(failed), ["bridged", "lost"]);
 }
 
-/// The bucket has only `done/a`, of the same size.
-async fn is_upload_in_parts_failed(key: &str, before_source: Duration) -> bool {
+/// That of `a line\n`, uploaded in one part.
+const IN_PARTS: &str = "0689eed27fdf575cb2e6d37f884f6d4f-1";
+
+/// Tells of an object that is not there. Its size is that of `heir`, which lands before or after.
+async fn is_failed(key: &str, etag: &str, heir: &str, lands_first: bool, before_source: u64) -> bool {
     let cluster = Cluster::of(1).await;
-    let time = cluster.add_source().await.added_at.minus(before_source);
-    cluster.put("done/a", "a line\n").await;
-    cluster.settle().await;
-    let object = json!({"key": format!("logs/{key}"), "size": 7, "eTag": "abc-2"});
+    let indexer = &cluster.node().indexer;
+    indexer.add_source("other", "s3://bucket/other", Default::default()).await.unwrap();
+    let time = cluster.add_source().await.added_at.minus(Duration::from_secs(before_source));
+    let object = json!({"key": format!("logs/{key}"), "size": 7, "eTag": etag});
     let place = json!({"bucket": {"name": "bucket"}, "object": object});
     let event = json!({"eventName": "ObjectCreated:CompleteMultipartUpload", "eventTime": time, "s3": place});
-    cluster.node().indexer.notify(event.to_string().as_bytes()).await.unwrap();
-    cluster.settle().await;
+    for lands in [lands_first, !lands_first] {
+        match lands {
+            true => drop(cluster.bucket.put(&heir.into(), "a line\n".into()).await.unwrap()),
+            false => drop(indexer.notify(event.to_string().as_bytes()).await.unwrap()),
+        }
+        tokio::time::sleep(Duration::from_secs(300)).await;
+    }
     cluster.ledger().await.values().any(Result::is_err)
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn an_upload_in_parts_is_no_gap_if_it_was_a_draft_or_older_than_its_source() {
-    assert!(!is_upload_in_parts_failed("_temporary/0/a", Duration::ZERO).await);
-    assert!(!is_upload_in_parts_failed("done/a._COPYING_", Duration::ZERO).await);
-    assert!(!is_upload_in_parts_failed("early", Duration::from_secs(3)).await);
+#[tokio::test(start_paused = true)]
+async fn an_upload_in_parts_is_no_gap_if_it_is_older_than_its_source() {
+    assert!(!is_failed("early", "abc-2", "logs/done/a", true, 3).await);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a notified object that is renamed under a new ETag is a false gap"]
-async fn known_issue_an_upload_in_parts_that_was_renamed_is_no_gap() {
-    assert!(!is_upload_in_parts_failed("in/a", Duration::ZERO).await);
+#[tokio::test(start_paused = true)]
+async fn an_upload_in_parts_that_was_renamed_is_no_gap() {
+    for (key, heir) in
+        [("_temporary/0/a", "logs/a"), ("a._COPYING_", "logs/a"), ("in/a", "logs/b"), ("a", "other/a")]
+    {
+        for lands_first in [true, false] {
+            assert!(!is_failed(key, IN_PARTS, heir, lands_first, 0).await, "{key} {lands_first}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_bytes_of_the_same_size_end_no_gap_whatever_the_names() {
+    assert!(is_failed("_temporary/0/a", &format!("{:032}-1", 0), "logs/a", true, 0).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_object_that_was_told_of_without_an_etag_and_deleted_unread_is_failed() {
+    let cluster = Cluster::of(1).await;
+    cluster.add_source().await;
+    cluster.put("there", "a line\n").await;
+    let event =
+        |name, key| json!({"eventName": name, "s3": {"bucket": {"name": "bucket"}, "object": {"key": key}}});
+    let call = |key, error: Option<&str>| json!({"detail": {"eventName": "PutObject", "errorCode": error, "requestParameters": {"bucketName": "bucket", "key": key}}});
+    let events = json!([
+        {"s3Bucket": "bucket", "s3ObjectKey": ["logs/a", "logs/b", "logs/there"]},
+        {"bucket": "bucket", "files": [{"path": "logs/c", "size": 7}, {"path": "logs/empty", "size": 0}]},
+        event("ObjectCreated:Put", "logs/d"),
+        event("ObjectCreated:Put", "logs/folder/"),
+        event("ObjectRemoved:Delete", "logs/removed"),
+        call("logs/e", None),
+        call("logs/refused", Some("AccessDenied")),
+    ]);
+    cluster.node().indexer.notify(events.to_string().as_bytes()).await.unwrap();
+    cluster.settle().await;
+    assert_eq!(crate::finding::failed_files(&cluster).await, ["a", "b", "c", "d", "e"]);
+    cluster.put("a", "it is back\n").await;
+    cluster.settle().await;
+    assert_eq!(cluster.ledger().await["a"], Ok(1));
 }

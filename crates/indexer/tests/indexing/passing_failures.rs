@@ -10,7 +10,7 @@ use spoor_catalog::{Catalog, Command, Segment};
 use spoor_indexer::Config;
 use spoor_model::{CopyPolicy, Environment, ObjectKind, Source, SourceSettings, TimeRange};
 use spoor_store::object_path;
-use spoor_store::testing::{Faults, FaultyStore};
+use spoor_store::testing::{Broken, Faults, FaultyStore, Verb};
 use tokio::sync::watch;
 
 use crate::cluster::{Cluster, LOGS, eventually};
@@ -234,4 +234,22 @@ async fn a_denied_file_of_a_lost_segment_can_be_dismissed_and_comes_back_without
     assert_eq!((totals(&rig.cluster).await.records, rig.has_gap()), (0, false));
     node.logs.set_faults(Faults::default());
     assert_eq!((totals(&rig.cluster).await.records, rig.cluster.alerts().await.len()), (5, 5));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_check_before_a_removal_does_not_wait_out_a_failing_store_for_each_file() {
+    let cluster = Cluster::of(1).await;
+    for n in 0..1_500 {
+        cluster.put(&n.to_string(), format!("line {n}\n")).await;
+    }
+    let source = cluster.add_source().await;
+    while cluster.files_indexed().await < 1_500 {
+        tokio::task::spawn_blocking(|| std::thread::sleep(Duration::from_millis(20))).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    let broken = Some(Broken { verb: Verb::Get, keys: "", after: Duration::from_secs(1) });
+    cluster.node().logs.set_faults(Faults { broken, ..Faults::default() });
+    let began = tokio::time::Instant::now();
+    cluster.node().indexer.find_only_copy(&source).await.unwrap();
+    assert!(began.elapsed() < Duration::from_secs(30), "{:?}", began.elapsed());
 }

@@ -236,8 +236,7 @@ async fn a_new_object_that_a_slow_clock_dates_past_the_retention_is_read_and_pag
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: with no listing to compare, a new object that is dated past the retention passes for an old one"]
-async fn known_issue_misdated_object_of_a_large_source_is_skipped_after_a_restart() {
+async fn misdated_object_of_a_large_source_pages_after_a_restart() {
     misdated_object_pages(Duration::ZERO, true).await;
 }
 
@@ -251,6 +250,8 @@ async fn misdated_object_pages(listing_limit: Duration, restarts: bool) {
     cluster.settle().await;
     cluster.settle().await;
     if restarts {
+        let is_marked = || cluster.node().catalog.latest().registers("history-end/").next().is_some();
+        eventually(async || !listing_limit.is_zero() || is_marked()).await;
         cluster.kill(0);
     }
     let draft = bucket.path().join("draft");

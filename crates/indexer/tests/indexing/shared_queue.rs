@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::{HeaderMap, StatusCode};
+use axum::response::IntoResponse;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use spoor_model::SourceSettings;
@@ -23,6 +24,8 @@ struct Queue {
     /// The node of each request.
     callers: Vec<String>,
     denied_node: Option<&'static str>,
+    /// It refuses what is signed in any other year.
+    is_in_2001: bool,
 }
 
 impl Queue {
@@ -67,12 +70,16 @@ async fn start(
     let serve = async move |headers: HeaderMap, body: String| {
         let credential = headers["authorization"].to_str().unwrap().split_once("Credential=").unwrap().1;
         let node = credential.split_once('/').unwrap().0;
+        if served.lock().is_in_2001 && !headers["x-amz-date"].as_bytes().starts_with(b"2001") {
+            let date = [("date", "Fri, 01 Jun 2001 00:00:00 GMT")];
+            return (StatusCode::FORBIDDEN, date, "Signature expired").into_response();
+        }
         let (status, reply) =
             served.lock().answer(node, headers["x-amz-target"].to_str().unwrap(), &body.parse().unwrap());
         if reply["Messages"] == json!([]) {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
-        (status, reply.to_string())
+        (status, reply.to_string()).into_response()
     };
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(serve)).into_future());
     for node in (0..nodes).map(|number| format!("node{number}")) {
@@ -147,5 +154,13 @@ async fn a_message_about_no_known_source_is_kept_until_the_catalog_is_confirmed(
     eventually(async || queue.lock().renewals > 0).await;
     assert!(queue.lock().deleted.is_empty());
     index.set_faults(Faults::default());
+    eventually(async || !queue.lock().deleted.is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_queue_that_refuses_this_clock_is_read_by_its_own() {
+    let (_cluster, queue) = with_queue("standard", 2).await;
+    queue.lock().is_in_2001 = true;
+    queue.lock().waiting.push_back("logs/sound".into());
     eventually(async || !queue.lock().deleted.is_empty()).await;
 }

@@ -6,4 +6,5 @@ pub mod memory;
 pub mod pace;
 pub mod placement;
 pub mod right_of_way;
+pub mod second_opinions;
 pub mod turns;

@@ -67,6 +67,10 @@ impl Neighbours {
         Self { group: groups[0].clone(), groups: if count > 1 { groups } else { Vec::new() }, cores }
     }
 
+    pub fn group_size(&self) -> usize {
+        self.group.len()
+    }
+
     /// The other nodes that a query may need at any moment.
     pub fn likely_peers(&self) -> impl Iterator<Item = &NodeAddress> {
         let relays = self.groups.iter().skip(1).flat_map(|group| group.iter().take(RELAYS_KEPT_READY));

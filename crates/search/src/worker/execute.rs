@@ -17,7 +17,7 @@ use super::lookup::Lookup;
 use super::sift::{Buffers, Sifter};
 use super::stores::Reads;
 use crate::outcome::{Cause, Outcome, USUAL_TABLE_BYTES};
-use crate::piece::{FEW_BLOCKS, Piece, Work};
+use crate::piece::{FEW_BLOCKS, MOST_FAILURES, Piece, Work};
 use crate::protocol::{Lane, Task};
 use crate::schedule::fair::Slot;
 use crate::schedule::pace::SLICE_OUTPUT_BYTES;
@@ -29,8 +29,6 @@ const AT_ONCE_IN_A_LARGE_SCAN: usize = 24;
 const LARGE_SLICE_WEIGHT: u64 = 32 << 20;
 /// A slice reads about this many of the blocks that each of its probes finds. More are worth sharing out.
 const BLOCKS_READ_PER_PROBE: usize = 4;
-/// Each read has been retried already. These further tries go to other nodes.
-const MOST_STORE_FAILURES: u8 = 2;
 
 /// Buffers that outlive a slice.
 #[derive(Default)]
@@ -217,7 +215,15 @@ impl<'a> Execution<'a> {
             Some(again) => {
                 again.into_iter().rev().for_each(|it| self.waiting.push_front(Errand::Fetch(it.into())))
             }
-            None => failed.iter().for_each(|piece| fail(&mut self.outcome, piece.clone(), cause.clone())),
+            None => {
+                let may_be_local = batch.may_be_read_elsewhere(&self.compiled.job, cause);
+                for piece in failed.iter().cloned() {
+                    match may_be_local && piece.failures < MOST_FAILURES {
+                        true => self.outcome.next.push(Piece { failures: piece.failures + 1, ..piece }),
+                        false => fail(&mut self.outcome, piece, cause.clone()),
+                    }
+                }
+            }
         }
     }
 
@@ -272,8 +278,7 @@ pub fn requests_at_once(task: &Task) -> usize {
 
 fn fail(outcome: &mut Outcome, piece: Piece, cause: Cause) {
     // Bytes that fail a checksum may be sound in the store, so damage counts only once it is met again.
-    if (cause.is_outage() || matches!(cause, Cause::IndexDamaged(_))) && piece.failures < MOST_STORE_FAILURES
-    {
+    if (cause.is_outage() || matches!(cause, Cause::IndexDamaged(_))) && piece.failures < MOST_FAILURES {
         outcome.done.store_failures += u64::from(cause.is_outage());
         outcome.next.push(Piece { failures: piece.failures + 1, ..piece });
     } else {

@@ -6,7 +6,7 @@ use std::sync::Once;
 use bytes::Bytes;
 use spoor_records::needs_sidecar;
 use spoor_segment::{Candidate, SegmentError, Sidecar};
-use spoor_store::{OldVersion, ReadError};
+use spoor_store::{Abilities, OldVersion, ReadError};
 
 use super::stores::Reads;
 use crate::job::Job;
@@ -76,6 +76,16 @@ impl Batch {
         }
         let by_version = |batch| Batch { trouble_with_current: Some(trouble.clone()), ..batch };
         Some(batches(failed.to_vec()).into_iter().map(by_version).collect())
+    }
+
+    /// Only a bucket's word on the object itself holds for every node.
+    pub fn may_be_read_elsewhere(&self, job: &Job, cause: &Cause) -> bool {
+        let Cause::File { trouble, .. } = cause else { return false };
+        let source = self.blocks().next().and_then(|block| job.sources.get(&block.info.file.source));
+        let of_object = [ReadError::Missing, ReadError::Changed, ReadError::Archived];
+        source.is_some_and(|it| {
+            Abilities::of(&it.url).is_file_system || of_object.iter().all(|it| it.to_string() != *trouble)
+        })
     }
 
     fn takes(&self, piece: &Piece, block: &Candidate) -> bool {

@@ -442,6 +442,17 @@ async fn scan_for_a_minute(rig: &Rig) -> (f64, usize) {
     (waits[waits.len() / 2], avoided)
 }
 
+#[tokio::test(start_paused = true)]
+async fn one_node_that_can_read_the_logs_is_enough_for_a_whole_answer() {
+    for sound in 0..4 {
+        let rig = four_nodes_with_many_files().await;
+        for (_, node) in rig.nodes.iter().enumerate().filter(|(number, _)| *number != sound) {
+            node.worker_store.set_faults(Faults { lacks: Some(".log"), ..Faults::default() });
+        }
+        rig.search(request(BUSY)).await.assert_exact(&busy(&rig));
+    }
+}
+
 fn hanging(keys: &'static str) -> Option<Broken> {
     Some(Broken { verb: Verb::Get, keys, after: Duration::from_secs(3_600) })
 }

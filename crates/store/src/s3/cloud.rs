@@ -17,6 +17,7 @@ use super::broker::Line;
 use super::endpoint::{Variant, is_aws, is_loopback, origin_of};
 use super::overtake::Silences;
 use super::profile::Profile;
+use super::refusal::SESSION_ENDED;
 use super::renewed::{Fetched, Renewed};
 use super::sign::{Signer, SigningClock};
 use super::sts::{Keys, Proof, Sts};
@@ -168,6 +169,20 @@ impl Cloud {
     pub async fn grant(self: &Arc<Self>, access: &Access) -> Result<Arc<Grant>, Refusal> {
         check_access(access)?;
         Ok(self.grants(access).current().await?.0)
+    }
+
+    /// For a refusal by a service other than S3, so that the next request has new credentials or the server's time.
+    pub fn learn_from_refusal(
+        self: &Arc<Self>,
+        access: &Access,
+        grant: &Grant,
+        reply: &http::response::Parts,
+        text: &str,
+    ) {
+        grant.clock.learn_from_refusal(reply, grant.clock.now());
+        if SESSION_ENDED.iter().any(|code| text.contains(code)) {
+            self.grants(access).discard();
+        }
     }
 
     /// The region that a bucket has named, if requests went to another at first.

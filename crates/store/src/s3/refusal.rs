@@ -6,6 +6,7 @@ use object_store::Error;
 use object_store::client::{HttpError, HttpErrorKind, HttpResponseBody};
 use serde::{Deserialize, Serialize};
 
+pub(super) const SESSION_ENDED: [&str; 2] = ["ExpiredToken", "TokenRefreshRequired"];
 const BODY_BYTES_MAX: usize = 64 << 10;
 const MESSAGE_BYTES_MAX: usize = 600;
 
@@ -127,7 +128,7 @@ impl Complaint {
     }
 
     pub fn blames_the_token(&self) -> bool {
-        matches!(&*self.code, "ExpiredToken" | "TokenRefreshRequired")
+        SESSION_ENDED.contains(&&*self.code)
     }
 
     /// KMS's quota shows as a 400. So do a disabled key and a wrong region, which last.

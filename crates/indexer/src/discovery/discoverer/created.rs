@@ -2,30 +2,34 @@
 //!
 //! They are audited like the files that had no room in the queue, so one that was only moved is no gap.
 
-use spoor_model::{FileId, FileRef, FileVersion};
+use spoor_model::{FileId, FileRef, FileVersion, Tag, Timestamp};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Discoverer, Event, Reply};
 use crate::discovery::waiting::Noted;
+use crate::node::Place;
 use crate::pipeline::has_drafts_name;
 use crate::task::{Reason, Task};
-
-/// Hadoop and Spark rename these, which changes the ETag of an upload in parts.
-fn is_hadoop_draft(key: &str) -> bool {
-    key.ends_with("._COPYING_") || key.split('/').any(|name| name == "_temporary")
-}
 
 impl Discoverer {
     /// Call it once their keys have been looked at. Nearly all wait or are just done by then, and cost no request.
     pub(super) fn trace(&mut self, files: Vec<(String, FileVersion)>, reply: Reply) {
-        let source = self.source.id;
-        let tasks = files.into_iter().map(|(key, version)| {
+        let (source, now) = (self.source.id, self.node.time_at(Place::of(&self.source)).to);
+        let tasks = files.into_iter().map(|(key, mut version)| {
+            // Or all such objects would pass for copies of each other.
+            if version.etag == Tag::Unknown {
+                version.etag = format!("\"untold{:x}\"", xxh3_64(key.as_bytes())).into();
+            }
+            if version.modified == Timestamp::MAX {
+                version.modified = now.max(self.source.added_at);
+            }
             Task::of(FileRef { id: FileId(0), source, key, version }, Reason::Doubtful)
         });
         let may_be_lost = |task: &Task| {
             task.version.size > 0
                 // An event is dated by the end of its upload, some only to the second.
                 && task.version.modified.seconds() >= self.source.added_at.seconds()
-                && !is_hadoop_draft(&task.key)
+                && !task.key.ends_with('/')
                 && !has_drafts_name(&task.key)
                 && !self.pending.knows(task)
                 && !self.pending.has_heir_of(task)

@@ -66,3 +66,17 @@ async fn a_file_that_was_found_a_moment_before_every_node_went_down_is_a_gap() {
     cluster.settle().await;
     assert_eq!(failed_files(&cluster).await, ["a"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_has_failed_is_not_pending_for_an_earlier_discoverer_s_offer() {
+    let mut cluster = Cluster::of(0).await;
+    cluster.add_node(|config| config.threads = 0).await;
+    let (mut settings, indexer) = (cluster.add_source().await.settings, &cluster.node().indexer);
+    cluster.put("a", "x\n").await;
+    eventually(async || indexer.pending_files().await.unwrap().len() == 1).await;
+    cluster.bucket.delete(&"logs/a".into()).await.unwrap();
+    settings.exclude.push("other".into());
+    indexer.update_source("logs", settings).await.unwrap();
+    eventually(async || failed_files(&cluster).await == ["a"]).await;
+    assert_eq!(indexer.pending_files().await.unwrap().len(), 0);
+}
