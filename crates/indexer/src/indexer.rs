@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
-use crate::discovery::{self, Order};
+use crate::discovery::{self, Order, Sender};
 use crate::node::{Node, Place};
 use crate::pipeline::Worker;
 use crate::placement::{check_is_folder, check_settings, overlap_notes};
@@ -258,7 +258,7 @@ impl Indexer {
 
     /// Takes an S3 event message in any known shape, and returns once its files are queued and noted in the catalog.
     pub async fn notify(&self, message: &[u8]) -> Result<Notified, Error> {
-        self.notify_within(Bytes::copy_from_slice(message), None).await
+        self.notify_within(Bytes::copy_from_slice(message), None, Sender::Admin).await
     }
 
     /// As if there were no sources but those that are `named`.
@@ -266,6 +266,7 @@ impl Indexer {
         &self,
         message: Bytes,
         named: Option<&BTreeSet<String>>,
+        sender: Sender<'_>,
     ) -> Result<Notified, Error> {
         let message = notification::parse_aside(message).await.map_err(Error::unavailable)?;
         self.node.totals.lock().unknown_notifications += u64::from(message.unknown);
@@ -283,7 +284,7 @@ impl Indexer {
         }
         let announce = async {
             discovery::confirm_sources(&self.node, &message.objects, named).await?;
-            discovery::announce(&self.node, &message.objects, named, false).await
+            discovery::announce(&self.node, &message.objects, named, sender, false).await
         };
         timeout(PATIENCE, announce)
             .await

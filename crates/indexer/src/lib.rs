@@ -52,7 +52,7 @@ mod version_retry;
 mod views;
 
 pub use config::{Config, OpenSource, Publish};
-pub use discovery::{baseline_is_corrupt, is_hidden_log};
+pub use discovery::{Sender, baseline_is_corrupt, is_hidden_log};
 pub use error::Error;
 pub use expiry::Expiry;
 pub use former_index::exclude_former_index;

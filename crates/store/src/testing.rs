@@ -42,8 +42,8 @@ pub struct Faults {
     pub denies_reads: bool,
     /// Objects can be listed, but reads say that they are not there.
     pub misses_reads: bool,
-    /// The same, only for keys that hold this text.
-    pub lacks: Option<&'static str>,
+    /// Reads of the keys that hold this text are denied.
+    pub denied_keys: Option<&'static str>,
     /// Objects can be read, but listings are empty.
     pub lists_nothing: bool,
     /// Writes get a receipt, and none is applied.
@@ -211,11 +211,11 @@ impl ObjectStore for FaultyStore {
     }
 
     async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
-        if self.state.lock().0.denies_reads {
+        let Faults { denies_reads, denied_keys, .. } = self.state.lock().0;
+        if denies_reads || denied_keys.is_some_and(|text| location.as_ref().contains(text)) {
             return Err(Error::PermissionDenied { path: location.to_string(), source: "injected".into() });
         }
-        let Faults { misses_reads, lacks, .. } = self.state.lock().0;
-        if misses_reads || lacks.is_some_and(|text| location.as_ref().contains(text)) {
+        if self.state.lock().0.misses_reads {
             return Err(Error::NotFound { path: location.to_string(), source: "injected".into() });
         }
         self.admit(Verb::Get, Some(location)).await?;

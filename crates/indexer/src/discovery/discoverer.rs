@@ -593,7 +593,7 @@ impl Discoverer {
                 }
             }
             Event::Marked => {}
-            Event::Untraced(Ok(tasks), reply) => self.note_untraced(&tasks, reply),
+            Event::Untraced(Ok(tasks), reply) => self.note_untraced(tasks, reply),
             Event::Untraced(Err(cause), reply) => drop(reply.send(Err(cause))),
             Event::Overflow(event) => self.on_overflow(event, now),
             Event::RecordedLost(lost, twins) => {

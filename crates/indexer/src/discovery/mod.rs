@@ -41,6 +41,7 @@ pub(crate) use lister::Lister;
 pub(crate) use one_key::tasks_for_key;
 pub(crate) use overflow_store::register_prefix as overflow_registers;
 pub(crate) use page::{INDEX_HEAD, ListedFile};
+pub use remote::Sender;
 pub(crate) use remote::{Order, announce, confirm_sources, order, out_of_reach};
 pub(crate) use saved_ranges::register_name as ranges_register;
 pub(crate) use sns::confirm as confirm_subscription;

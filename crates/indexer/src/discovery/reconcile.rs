@@ -342,12 +342,20 @@ impl Reconciler {
         Ok(tasks.into_values().flatten().collect())
     }
 
-    /// Those that a listing would have shown, and under whose keys the ledger has nothing.
+    /// Those that a listing would have shown, and of which the ledger has nothing, or only an earlier version.
     pub async fn without_entry(&self, tasks: Vec<Task>) -> Result<Vec<Task>, String> {
         let ledger = &self.ledger().await?;
         let check = |task: Task| async move {
-            let is_unknown = ledger.file(self.source.id, &task.key).await.map_err(text)?.is_none()
-                && !self.lister.leaves_out(&task.key).await.map_err(text)?;
+            let lacks_it = match ledger.file(self.source.id, &task.key).await.map_err(text)? {
+                None => true,
+                Some(FileEntry { file: FileRef { version, .. }, .. }) => {
+                    task.version.etag != Tag::Unknown
+                        && !version.same_content(&task.version)
+                        && version.modified <= task.version.modified
+                        && self.current_version(task.key.to_string()).await?.is_none()
+                }
+            };
+            let is_unknown = lacks_it && !self.lister.leaves_out(&task.key).await.map_err(text)?;
             Ok(Vec::from_iter(is_unknown.then_some(task)))
         };
         stream::iter(tasks)

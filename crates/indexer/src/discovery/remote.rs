@@ -3,17 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use spoor_catalog::FIFTH;
-use spoor_model::{FileVersion, SourceId};
-use spoor_store::{Abilities, Location};
+use spoor_model::{Access, FileVersion, SourceId};
+use spoor_store::{Abilities, Location, ReadError, object_path};
 use tokio::time::sleep;
 
-use crate::node::{Node, RETRY_PAUSE};
+use crate::node::{Node, Place, RETRY_PAUSE};
 use crate::notification::Object;
 use crate::task::Task;
 use crate::{Error, Notified};
 
+const REQUESTS_AT_ONCE: usize = 32;
 pub(super) const SERVICE: &str = "discovery.order";
 pub(super) const NO_ROOM: &str = "too many files are waiting to be indexed";
 
@@ -72,11 +74,22 @@ pub(crate) async fn out_of_reach(node: &Node, source: SourceId) -> Error {
     }
 }
 
+/// Whose word a notification is. Any has a key looked at, but only some show that an object was there.
+#[derive(Clone, Copy)]
+pub enum Sender<'a> {
+    /// It may change nothing.
+    Anyone,
+    Admin,
+    /// That of a source with this access.
+    Queue(&'a Access),
+}
+
 /// Tells every source that holds one of these objects, or only those that are `named`.
 pub(crate) async fn announce(
     node: &Node,
     objects: &[Object],
     named: Option<&BTreeSet<String>>,
+    sender: Sender<'_>,
     wait: bool,
 ) -> Result<Notified, Error> {
     let (objects, notified) = by_source(node, objects, named);
@@ -84,13 +97,63 @@ pub(crate) async fn announce(
         let keys = objects.iter().map(|object| object.key.clone()).collect();
         order(node, source, Order::Announce { keys, wait }).await?;
         let created = Vec::from_iter(objects.into_iter().filter_map(|it| Some((it.key, it.created?))));
-        if created.is_empty() || node.catalog.format() < FIFTH {
+        let created = believed(node, source, created, sender).await?;
+        if created.is_empty() {
             return Ok(());
         }
         order(node, source, Order::Created(created)).await
     };
     try_join_all(objects.into_iter().map(tell)).await?;
     Ok(notified)
+}
+
+/// A message names no server. So it shows nothing of this source if a bucket of the same name on another has the object.
+async fn believed(
+    node: &Node,
+    source: SourceId,
+    created: Vec<(String, FileVersion)>,
+    sender: Sender<'_>,
+) -> Result<Vec<(String, FileVersion)>, Error> {
+    let (snapshot, cloud) = (node.catalog.latest(), &node.config.cloud);
+    let counts = !matches!(sender, Sender::Anyone) && !created.is_empty() && node.catalog.format() >= FIFTH;
+    let own =
+        snapshot.source(source).filter(|_| counts).map(|it| (&it.source, Location::parse(&it.source.url)));
+    let Some((own, Ok(Location::S3 { bucket, .. }))) = own else { return Ok(Vec::new()) };
+    let (mut elsewhere, server) = (Vec::new(), cloud.server_of(&own.settings.access));
+    for other in snapshot.sources().map(|state| &state.source) {
+        let access = &other.settings.access;
+        if *access != own.settings.access
+            && !elsewhere.contains(&access)
+            && matches!(Location::parse(&other.url), Ok(Location::S3 { bucket: it, .. }) if it == bucket)
+            && cloud.server_of(access) != server
+        {
+            elsewhere.push(access);
+        }
+    }
+    match sender {
+        _ if elsewhere.is_empty() => return Ok(created),
+        Sender::Queue(access) if cloud.server_of(access) != server => return Ok(Vec::new()),
+        _ => {}
+    }
+    let elsewhere = &elsewhere;
+    let check = |(key, version): (String, FileVersion)| async move {
+        for access in elsewhere {
+            let reader = node.reader(Place { url: &own.url, access }).map_err(Error::unavailable)?;
+            match reader.range(&object_path(&key), 0..1, None).await {
+                Ok(_) | Err(ReadError::Archived) => return Ok(Vec::new()),
+                Err(error @ ReadError::Unavailable(_)) if !has_entry(node, source, &key).await => {
+                    return Err(Error::unavailable(error));
+                }
+                Err(_) => {}
+            }
+        }
+        Ok(vec![(key, version)])
+    };
+    stream::iter(created).map(check).buffered(REQUESTS_AT_ONCE).try_concat().await
+}
+
+async fn has_entry(node: &Node, source: SourceId, key: &str) -> bool {
+    matches!(node.catalog.ledger().file(source, key).await, Ok(Some(_)))
 }
 
 /// An object may seem to be in no source only because this node has not heard of its source yet.

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::absences::Absences;
-use super::remote::{NO_ROOM, announce, confirm_sources};
+use super::remote::{NO_ROOM, Sender, announce, confirm_sources};
 use super::sns;
 use crate::Error;
 use crate::node::Node;
@@ -320,12 +320,14 @@ async fn pass_on(
         health.lock().error = Some(error.to_string());
         sleep(PAUSE_AFTER_ERROR).await;
     }
-    if announce(node, &all, None, !is_fifo).await.is_ok() {
+    let sender = Sender::Queue(&queue.access);
+    if announce(node, &all, None, sender, !is_fifo).await.is_ok() {
         return queue.delete(&messages).await;
     }
     let mut place = None;
     loop {
-        let answers = join_all(messages.iter().map(|it| announce(node, &it.objects, None, !is_fifo))).await;
+        let answers =
+            join_all(messages.iter().map(|it| announce(node, &it.objects, None, sender, !is_fifo))).await;
         let mut done = Vec::new();
         for (message, answer) in std::mem::take(&mut messages).into_iter().zip(answers) {
             let Err(cause) = answer.map_err(|error| error.to_string()) else {

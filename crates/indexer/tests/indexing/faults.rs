@@ -22,7 +22,7 @@ const STALLED: Faults = Faults {
     ignores_conditions: false,
     denies_reads: false,
     misses_reads: false,
-    lacks: None,
+    denied_keys: None,
     lists_nothing: false,
     swallows_writes: false,
     broken: None,

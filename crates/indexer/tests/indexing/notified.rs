@@ -1,11 +1,16 @@
 //! Objects that are gone by the time their notification is read.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::ObjectStoreExt;
+use object_store::memory::InMemory;
 use serde_json::{Value, json};
+use spoor_indexer::Sender;
+use spoor_model::{Environment, SourceSettings};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, LOGS};
+use crate::finding::failed_files;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_created_object_that_was_deleted_unread_is_failed_and_no_other_is() {
@@ -30,6 +35,8 @@ async fn a_created_object_that_was_deleted_unread_is_failed_and_no_other_is() {
     assert_eq!(Vec::from_iter(failed), ["bridged", "lost"]);
 }
 
+/// Only a name: its store is in memory.
+const OTHER_SERVER: &str = "http://never-called.invalid";
 /// That of `a line\n`, uploaded in one part.
 const IN_PARTS: &str = "0689eed27fdf575cb2e6d37f884f6d4f-1";
 
@@ -92,8 +99,79 @@ async fn an_object_that_was_told_of_without_an_etag_and_deleted_unread_is_failed
     ]);
     cluster.node().indexer.notify(events.to_string().as_bytes()).await.unwrap();
     cluster.settle().await;
-    assert_eq!(crate::finding::failed_files(&cluster).await, ["a", "b", "c", "d", "e"]);
+    assert_eq!(failed_files(&cluster).await, ["a", "b", "c", "d", "e"]);
     cluster.put("a", "it is back\n").await;
     cluster.settle().await;
     assert_eq!(cluster.ledger().await["a"], Ok(1));
+}
+
+/// Gives the event of its creation.
+async fn upload(cluster: &Cluster, key: &str, bytes: &[u8]) -> Vec<u8> {
+    let key = format!("logs/{key}");
+    let etag = cluster.bucket.put(&key.as_str().into(), bytes.to_vec().into()).await.unwrap().e_tag;
+    let place =
+        json!({"bucket": {"name": "bucket"}, "object": {"key": key, "size": bytes.len(), "eTag": etag}});
+    json!({"eventName": "ObjectCreated:Put", "eventTime": Environment::system().now(), "s3": place})
+        .to_string()
+        .into()
+}
+
+async fn delete_and_wait(cluster: &Cluster, key: &str) {
+    cluster.bucket.delete(&format!("logs/{key}").into()).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(100)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_an_admin_s_word_makes_a_gap_and_that_under_a_used_key_too() {
+    let cluster = Cluster::of(1).await;
+    cluster.add_source().await;
+    let first = upload(&cluster, "a", b"first\n").await;
+    cluster.settle().await;
+    let second = upload(&cluster, "a", b"second\n").await;
+    delete_and_wait(&cluster, "a").await;
+    for (event, sender, gaps) in
+        [(&first, Sender::Admin, 0), (&second, Sender::Anyone, 0), (&second, Sender::Admin, 1)]
+    {
+        cluster.node().indexer.notify_within(event.clone().into(), None, sender).await.unwrap();
+        cluster.settle().await;
+        assert_eq!(failed_files(&cluster).await.iter().filter(|key| *key == "a").count(), gaps);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_event_makes_no_gap_of_a_deleted_file_that_was_no_log() {
+    let cluster = Cluster::of(1).await;
+    cluster.add_source().await;
+    let event = upload(&cluster, "a.zip", &[&b"PK\x03\x04"[..], &[0; 99]].concat()).await;
+    cluster.settle().await;
+    assert_eq!(failed_files(&cluster).await, ["a.zip"]);
+    delete_and_wait(&cluster, "a.zip").await;
+    cluster.node().indexer.notify(&event).await.unwrap();
+    cluster.settle().await;
+    assert_eq!(failed_files(&cluster).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_event_makes_no_gap_in_a_bucket_of_the_same_name_on_another_server() {
+    let mut cluster = Cluster::of(0).await;
+    let configure = |config: &mut spoor_indexer::Config| {
+        let open = config.open.clone();
+        config.threads = 0;
+        config.cloud = spoor_store::Cloud::new([
+            ("SPOOR_SOURCE_ENDPOINTS", OTHER_SERVER),
+            ("AWS_SKIP_SIGNATURE", "true"),
+        ]);
+        config.open = Arc::new(move |url, access| match access.endpoint {
+            Some(_) => Ok(Arc::new(InMemory::new())),
+            None => open(url, access),
+        });
+    };
+    cluster.add_node(configure).await;
+    let (mut settings, indexer) = (SourceSettings::default(), &cluster.node().indexer);
+    settings.access.endpoint = Some(OTHER_SERVER.into());
+    indexer.add_source("namesake", LOGS, settings).await.unwrap();
+    cluster.add_source().await;
+    indexer.notify(&upload(&cluster, "a", b"a line\n").await).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(100)).await;
+    assert_eq!(failed_files(&cluster).await, [""; 0]);
 }

@@ -45,7 +45,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Caller {
 }
 
 /// SNS can send a token only as a password. A browser would remember one and add it to other sites' requests, so
-/// that is taken only for notifications, which are no more than hints.
+/// that is taken only for notifications, which can at worst name a gap.
 fn secret_in(request: &Parts) -> Option<String> {
     let (scheme, credentials) = request.headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     if scheme.eq_ignore_ascii_case("basic") && request.uri.path() == "/notifications" {

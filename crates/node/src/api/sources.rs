@@ -7,7 +7,7 @@ use axum::http::{HeaderValue, StatusCode};
 use axum::response::Response;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use spoor_indexer::{CheckedSource, Expiry, Notified};
+use spoor_indexer::{CheckedSource, Expiry, Notified, Sender};
 use spoor_model::{Source, SourceSettings, TimeRange, Timestamp};
 use spoor_store::Location;
 
@@ -203,13 +203,14 @@ pub(super) async fn preview(State(node): Shared, caller: Caller, Input(new): Inp
     Ok(body::list(files))
 }
 
-/// Any token will do: a notification only says where to look, and the store is believed, not the message.
+/// Any token may say where to look. Only an admin's word makes a gap of an object that the store lacks.
 pub(super) async fn notify(
     State(node): Shared,
     caller: Caller,
     Upload(message): Upload,
 ) -> Reply<Json<Notified>> {
-    Ok(Json(node.indexer.notify_within(message.clone(), caller.sources.as_ref()).await?))
+    let sender = if caller.role == Role::Admin { Sender::Admin } else { Sender::Anyone };
+    Ok(Json(node.indexer.notify_within(message.clone(), caller.sources.as_ref(), sender).await?))
 }
 
 /// SNS first posts without its password, and sends it only when asked like this.

@@ -2,42 +2,41 @@
 
 use std::collections::{HashMap, HashSet};
 
-use spoor_model::FileId;
+use spoor_model::SegmentId;
 use spoor_net::NodeAddress;
 
 use crate::piece::{MOST_FAILURES, Piece};
 
 /// A local file that is really gone costs a try on each.
 const NODES_MAX: usize = 8;
+/// A slice mixes files, and some nodes are avoided, so a block may come to the same node again.
+const TRIES_MAX: usize = 2 * NODES_MAX;
 
-/// For one search, the nodes that have handed back blocks of each file.
+type Block = (SegmentId, u64);
+
+/// For one search, the nodes that have handed back each block.
 #[derive(Default)]
-pub struct SecondOpinions(HashMap<FileId, Vec<NodeAddress>>);
+pub struct SecondOpinions(HashMap<Block, Vec<NodeAddress>>);
 
-fn failed_file(piece: &Piece) -> Option<FileId> {
-    piece.block().filter(|_| piece.failures > 0).map(|block| block.info.file.id)
-}
-
-fn failed_files(pieces: &[Piece]) -> HashSet<FileId> {
-    pieces.iter().filter_map(failed_file).collect()
+fn failed_block(piece: &Piece) -> Option<Block> {
+    piece.block().filter(|_| piece.failures > 0).map(|block| (piece.segment, block.number.into()))
 }
 
 impl SecondOpinions {
-    /// Gives each piece that `node` has failed as many more tries as there are other nodes.
+    /// Leaves each piece that `node` has failed another try, until all `nodes` have.
     pub fn hear(&mut self, node: &NodeAddress, handed_back: &mut [Piece], nodes: usize) {
-        for file in failed_files(handed_back) {
-            self.0.entry(file).or_default().push(node.clone());
-        }
         for piece in handed_back {
-            if failed_file(piece).is_some_and(|file| self.0[&file].len() + 1 < nodes.min(NODES_MAX)) {
+            let Some(tries) = failed_block(piece).map(|it| self.0.entry(it).or_default()) else { continue };
+            tries.push(node.clone());
+            if tries.len() < TRIES_MAX && HashSet::<_>::from_iter(&*tries).len() < nodes.min(NODES_MAX) {
                 piece.failures = piece.failures.min(MOST_FAILURES - 1);
             }
         }
     }
 
+    /// Those of the piece that is nearest to being given up.
     pub fn nodes_that_failed(&self, pieces: &[Piece]) -> Vec<NodeAddress> {
-        let files = HashSet::<_>::from_iter(pieces.iter().filter_map(|it| Some(it.block()?.info.file.id)));
-        let nodes = HashSet::<_>::from_iter(files.iter().filter_map(|file| self.0.get(file)).flatten());
-        nodes.into_iter().cloned().collect()
+        let tries = pieces.iter().filter_map(|piece| self.0.get(&failed_block(piece)?));
+        tries.max_by_key(|tries| tries.len()).cloned().unwrap_or_default()
     }
 }

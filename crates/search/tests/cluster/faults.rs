@@ -447,7 +447,7 @@ async fn one_node_that_can_read_the_logs_is_enough_for_a_whole_answer() {
     for sound in 0..4 {
         let rig = four_nodes_with_many_files().await;
         for (_, node) in rig.nodes.iter().enumerate().filter(|(number, _)| *number != sound) {
-            node.worker_store.set_faults(Faults { lacks: Some(".log"), ..Faults::default() });
+            node.worker_store.set_faults(Faults { denied_keys: Some(".log"), ..Faults::default() });
         }
         rig.search(request(BUSY)).await.assert_exact(&busy(&rig));
     }

@@ -2,7 +2,7 @@
 //!
 //! They are audited like the files that had no room in the queue, so one that was only moved is no gap.
 
-use spoor_model::{FileId, FileRef, FileVersion, Tag, Timestamp};
+use spoor_model::{FileId, FileRef, FileVersion, Tag};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Discoverer, Event, Reply};
@@ -16,13 +16,7 @@ impl Discoverer {
     pub(super) fn trace(&mut self, files: Vec<(String, FileVersion)>, reply: Reply) {
         let (source, now) = (self.source.id, self.node.time_at(Place::of(&self.source)).to);
         let tasks = files.into_iter().map(|(key, mut version)| {
-            // Or all such objects would pass for copies of each other.
-            if version.etag == Tag::Unknown {
-                version.etag = format!("\"untold{:x}\"", xxh3_64(key.as_bytes())).into();
-            }
-            if version.modified == Timestamp::MAX {
-                version.modified = now.max(self.source.added_at);
-            }
+            version.modified = version.modified.min(now.max(self.source.added_at));
             Task::of(FileRef { id: FileId(0), source, key, version }, Reason::Doubtful)
         });
         let may_be_lost = |task: &Task| {
@@ -42,11 +36,15 @@ impl Discoverer {
         self.work.spawn(async move { Event::Untraced(reconciler.without_entry(tasks).await, reply) });
     }
 
-    pub(super) fn note_untraced(&mut self, tasks: &[Task], reply: Reply) {
-        for task in tasks {
+    pub(super) fn note_untraced(&mut self, tasks: Vec<Task>, reply: Reply) {
+        for mut task in tasks {
+            // Or all such objects would pass for copies of each other.
+            if task.version.etag == Tag::Unknown {
+                task.version.etag = format!("\"untold{:x}\"", xxh3_64(task.key.as_bytes())).into();
+            }
             let mut just_before = task.key.to_string();
             just_before.pop();
-            self.add_overflow(&just_before, None, vec![Noted::of(task, task.version.modified)]);
+            self.add_overflow(&just_before, None, vec![Noted::of(&task, task.version.modified)]);
         }
         self.answer_once_overflow_is_written(reply);
     }
