@@ -28,7 +28,9 @@ pub use image::{BACKUP_MANIFEST, Image, Revival};
 pub use ledger::Ledger;
 pub use state::alerted::Alerted;
 pub use state::retention_clock::RetentionClock;
-pub use state::succession::{Clue, Guard, Lead, Mark, Original, Rest, Share, Stream, Succession, Take};
+pub use state::succession::{
+    Clue, Guard, Lead, Mark, Original, Rest, Share, Stream, Succession, Take, displaced_key,
+};
 pub use state::{
     AlertPosition, Amend, Amendment, Command, CommitError, Committed, ExpiredBatch, FileEntry, FileFacts,
     FileOutcome, Holder, Kept, Overlap, Proviso, PublishedFile, RecordedBatch, Refusal, Register,

@@ -9,8 +9,6 @@ const UNREADABLE: u64 = FileOutcome::UNREADABLE;
 /// How the cause begins if a file aborts or hangs the process that reads it.
 pub(crate) const CRASHES: &str = "it crashes the indexer";
 
-pub(crate) const WENT_UNREAD: &str = "it was deleted before it was read";
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Failure {
     Unreadable(String),
@@ -72,10 +70,6 @@ pub(crate) fn need(entry: Option<&FileEntry>, version: &FileVersion, reading: Re
 pub(crate) fn was_unreadable(entry: &FileEntry) -> bool {
     matches!(entry.outcome, FileOutcome::Failed { tag: UNREADABLE, .. })
         || entry.facts.kept.as_ref().is_some_and(|kept| kept.may_pass)
-}
-
-pub(crate) fn went_unread(entry: &FileEntry) -> bool {
-    entry.is_unread() && matches!(&entry.outcome, FileOutcome::Failed { cause, .. } if cause == WENT_UNREAD)
 }
 
 pub(crate) fn has_crashed(entry: &FileEntry) -> bool {

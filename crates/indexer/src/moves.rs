@@ -1,20 +1,21 @@
-//! Ends the gap of an object that went before it was read, once its bytes prove to be indexed under another key, in any
-//! source. A bucket renames by copying, and the copy may get another ETag. An equal size alone is no proof.
+//! Ends the gap of a file that went before it was read, once its bytes prove to be indexed: under its own name again, or under
+//! another in any source. A bucket renames by copying, and the copy may get another ETag. An equal size alone is no proof.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::Bound::Unbounded;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use spoor_catalog::{Amend, Command, CommitError, FileEntry, FileOutcome, Ledger, SourceState};
-use spoor_model::{FileId, FileRef, FileVersion};
+use spoor_model::{FileId, FileRef};
 use spoor_store::{Abilities, EtagCheck, ReadError, object_path};
 use tokio::time::{Instant, sleep};
 
 use crate::Error;
-use crate::failure::went_unread;
 use crate::node::{Node, Place};
+use crate::pipeline::begins_with;
 
 const DUTY: &str = "moves";
 const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
@@ -33,7 +34,7 @@ pub(crate) async fn run(node: Arc<Node>) {
         let began = Instant::now();
         if node.catalog.owns(DUTY)
             && let ledger = node.catalog.ledger()
-            && let Ok(lost) = lost_objects(&ledger).await
+            && let Ok(lost) = lost_files(&ledger).await
         {
             let before = std::mem::replace(&mut known, lost.iter().map(|it| it.file.id).collect());
             unlike.retain(|(lost, _)| known.contains(lost));
@@ -53,23 +54,17 @@ pub(crate) async fn run(node: Arc<Node>) {
 
 pub(crate) async fn search_now(node: &Node) -> Result<(), Error> {
     let ledger = node.catalog.ledger();
-    search(node, &ledger, lost_objects(&ledger).await?, &mut Unlike::new()).await
+    search(node, &ledger, lost_files(&ledger).await?, &mut Unlike::new()).await
 }
 
-fn buckets(ledger: &Ledger) -> Vec<&SourceState> {
-    let is_bucket =
-        |it: &&SourceState| !Abilities::of(&it.source.url).is_file_system && !it.source.is_internal();
-    ledger.snapshot().sources().filter(is_bucket).collect()
-}
-
-async fn lost_objects(ledger: &Ledger) -> Result<Vec<FileEntry>, Error> {
+async fn lost_files(ledger: &Ledger) -> Result<Vec<FileEntry>, Error> {
     let mut lost = Vec::new();
-    for state in buckets(ledger) {
+    for state in Vec::from_iter(ledger.snapshot().sources()) {
         let mut entries = ledger.troubled_files(state.source.id);
         while state.totals.files_failed > 0
             && let Some(entry) = entries.try_next().await?
         {
-            lost.extend(went_unread(&entry).then_some(entry));
+            lost.extend(entry.went_unread().then_some(entry));
         }
     }
     Ok(lost)
@@ -81,26 +76,40 @@ async fn search(
     lost: Vec<FileEntry>,
     unlike: &mut Unlike,
 ) -> Result<(), Error> {
-    let mut by_size = HashMap::<_, Vec<_>>::new();
-    lost.into_iter().for_each(|entry| by_size.entry(entry.file.version.size).or_default().push(entry));
-    for state in buckets(ledger) {
-        if by_size.is_empty() {
-            break;
+    let (mut by_size, mut by_name) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
+    for entry in &lost {
+        by_size.entry(entry.file.version.size).or_default().push(entry);
+        by_name.entry((entry.file.source, entry.name().to_owned())).or_default().push(entry);
+    }
+    let mut open = HashSet::<_>::from_iter(lost.iter().map(|it| it.file.id));
+    for state in Vec::from_iter(ledger.snapshot().sources()) {
+        let is_local = Abilities::of(&state.source.url).is_file_system;
+        let may_be_here =
+            |it: &FileEntry| open.contains(&it.file.id) && it.file.version.etag.inode().is_some() == is_local;
+        if !lost.iter().any(may_be_here) {
+            continue;
         }
         let mut entries = ledger.entries(state.source.id, (Unbounded, Unbounded));
-        while let Some(FileEntry { file: heir, outcome, .. }) = entries.try_next().await? {
-            let was_read = matches!(outcome, FileOutcome::Indexed { .. } | FileOutcome::Expired);
-            for entry in was_read.then(|| by_size.remove(&heir.version.size)).flatten().unwrap_or_default() {
-                let (pair, version) = ((entry.file.id, heir.id), &entry.file.version);
-                let is_copy = match heir.version.written_by() >= version.modified && !unlike.contains(&pair) {
-                    true => has_bytes_of(node, state, &heir, version).await,
-                    false => None,
-                };
-                if is_copy == Some(true) {
-                    forget(node, &entry).await?;
-                } else {
-                    unlike.extend(is_copy.map(|_| pair));
-                    by_size.entry(heir.version.size).or_default().push(entry);
+        while let Some(heir) = entries.try_next().await? {
+            if !matches!(heir.outcome, FileOutcome::Indexed { .. } | FileOutcome::Expired) {
+                continue;
+            }
+            let alike = [
+                by_size.get(&heir.file.version.size),
+                by_name.get(&(heir.file.source, heir.file.key.clone())),
+            ];
+            for entry in Vec::from_iter(alike.into_iter().flatten().flatten()) {
+                let pair = (entry.file.id, heir.file.id);
+                if !open.contains(&pair.0) || unlike.contains(&pair) {
+                    continue;
+                }
+                match has_bytes_of(node, state, &heir.file, entry).await {
+                    Some(true) => {
+                        forget(node, entry).await?;
+                        open.remove(&pair.0);
+                    }
+                    Some(false) => _ = unlike.insert(pair),
+                    None => {}
                 }
             }
         }
@@ -108,12 +117,26 @@ async fn search(
     Ok(())
 }
 
-/// `None` if that cannot be told now.
-async fn has_bytes_of(node: &Node, state: &SourceState, heir: &FileRef, lost: &FileVersion) -> Option<bool> {
+/// `None` if that cannot be told now. Under its own name, a log may have grown.
+async fn has_bytes_of(node: &Node, state: &SourceState, heir: &FileRef, entry: &FileEntry) -> Option<bool> {
+    let (lost, has_its_name) =
+        (&entry.file.version, (heir.source, &*heir.key) == (entry.file.source, entry.name()));
     if heir.version.same_content(lost) {
         return Some(true);
+    } else if heir.version.size < lost.size {
+        return Some(false);
+    } else if lost.etag.inode().is_some() {
+        let Some(start) = entry.facts.start.filter(|_| has_its_name) else { return Some(false) };
+        let (source, key) = (state.source.clone(), heir.key.clone());
+        return tokio::task::spawn_blocking(move || begins_with(Path::new(&source.url), &key, start))
+            .await
+            .ok();
+    } else if !has_its_name && heir.version.written_by() < lost.modified {
+        return Some(false);
     }
-    let (mut check, path) = (EtagCheck::of(&lost.etag.text(), lost.size)?, object_path(&heir.key));
+    // Of an object whose ETag was not told, the name is all that is known.
+    let Some(mut check) = EtagCheck::of(&lost.etag.text(), lost.size) else { return Some(has_its_name) };
+    let path = object_path(&heir.key);
     let reader = node.reader(Place::of(&state.source)).ok()?;
     for start in (0..lost.size).step_by(BYTES_PER_READ as usize) {
         let range = start..lost.size.min(start + BYTES_PER_READ);

@@ -54,7 +54,9 @@ pub(crate) async fn run(node: Arc<Node>) {
 pub(crate) async fn retry_unreadable(node: &Node, source: &Source) -> Result<u32, Error> {
     let troubled = node.catalog.ledger().troubled_files(source.id);
     // A name without a version is a denied folder's, which listings try.
-    let is_tried = |entry: &FileEntry| was_unreadable(entry) && entry.file.version.etag != Tag::Unknown;
+    let is_tried = |entry: &FileEntry| {
+        was_unreadable(entry) && !entry.is_displaced() && entry.file.version.etag != Tag::Unknown
+    };
     let mut groups =
         troubled.try_filter(|entry| std::future::ready(is_tried(entry))).try_chunks(FILES_PER_STEP);
     let mut tried = 0u32;

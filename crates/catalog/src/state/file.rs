@@ -140,6 +140,12 @@ impl FileEntry {
         matches!(self.outcome, FileOutcome::Failed { tag: FileOutcome::GAP, .. })
     }
 
+    /// Whether it stands for a file that was deleted while it waited, and has not been dismissed.
+    pub fn went_unread(&self) -> bool {
+        self.is_unread()
+            && matches!(&self.outcome, FileOutcome::Failed { cause, .. } if cause == FileOutcome::WENT_UNREAD)
+    }
+
     /// Whether it could tell that a line of a new file has been judged before.
     pub fn knows_a_text(&self) -> bool {
         self.facts.stream.as_ref().is_some_and(|it| it.mark.bytes > 0) || !self.alerts.is_empty()
@@ -298,6 +304,7 @@ impl FileOutcome {
     pub const GAP: u64 = u64::MAX;
     /// That of a file that was archived or denied. It may become readable with no change of version.
     pub const UNREADABLE: u64 = 0;
+    pub const WENT_UNREAD: &str = "it was deleted before it was read";
 
     pub fn records(&self) -> u64 {
         if let Self::Indexed { records, .. } = self { *records } else { 0 }

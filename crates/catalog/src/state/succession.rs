@@ -158,6 +158,6 @@ pub(crate) fn name_in(key: &str) -> &str {
     key.split(DISPLACED).next().unwrap_or_default()
 }
 
-pub(crate) fn displaced_key(name: &str, stream: u64) -> String {
+pub fn displaced_key(name: &str, stream: u64) -> String {
     format!("{name}{DISPLACED}{stream:016x}")
 }

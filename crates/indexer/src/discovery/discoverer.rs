@@ -440,7 +440,9 @@ impl Discoverer {
                 self.pending.offer_all_again();
                 self.report_due = true;
             }
-            SessionEvent::Replaced(keys) => keys.iter().for_each(|key| self.pending.note_departure(key, now)),
+            SessionEvent::Replaced(tasks) => {
+                tasks.iter().for_each(|task| self.pending.note_replacement(task, now))
+            }
             SessionEvent::News(news) => {
                 let stale = news.into_iter().filter_map(|(task, outcome)| {
                     let key = task.key.clone();
@@ -597,7 +599,7 @@ impl Discoverer {
             Event::Untraced(Err(cause), reply) => drop(reply.send(Err(cause))),
             Event::Overflow(event) => self.on_overflow(event, now),
             Event::RecordedLost(lost, twins) => {
-                lost.iter().for_each(|it| self.pending.recorded(&it.task.key));
+                lost.iter().for_each(|it| self.pending.recorded(it));
                 twins.iter().for_each(|twin| self.pending.disown_heir(twin));
                 // One may have gone, and been dropped, since it was seen.
                 self.inherit(twins, now);

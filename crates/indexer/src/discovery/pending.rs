@@ -9,6 +9,7 @@ use spoor_model::FileVersion;
 use tokio::time::Instant;
 
 use super::heirs::Heirs;
+use super::page::fingerprint;
 use super::ranges::Room;
 use crate::age::Age;
 use crate::pipeline::earlier_keys;
@@ -30,6 +31,7 @@ pub(super) struct Waiting<'a> {
     pub age: Age,
 }
 
+#[derive(Clone)]
 struct Entry {
     task: Task,
     serial: Serial,
@@ -67,6 +69,14 @@ pub(super) struct Lost {
     pub task: Task,
     /// It is not lost if this key still has the same content.
     pub twin: Option<Arc<str>>,
+    /// Another file has its name.
+    pub is_ousted: bool,
+}
+
+/// Whether they are two local files, not two versions of one.
+fn is_another_file(task: &Task, other: &Task) -> bool {
+    let inodes = task.version.etag.inode().zip(other.version.etag.inode());
+    inodes.is_some_and(|(a, b)| a != b) || task.born.zip(other.born).is_some_and(|(a, b)| a != b)
 }
 
 /// A file that went before it was read. Unless an heir turns up, its lines are lost, and the ledger must say so.
@@ -100,6 +110,8 @@ pub(super) struct Pending {
     /// In the order in which they were noticed.
     departed: VecDeque<Departed>,
     vanished: BTreeMap<Arc<str>, Vanished>,
+    /// The same for those whose names other files have taken, by fingerprint.
+    ousted: BTreeMap<u64, Vanished>,
     heirs: Heirs,
     finished_heirs: Heirs,
     unoffered: BTreeSet<Arc<str>>,
@@ -148,9 +160,16 @@ impl Pending {
 
     /// For a version that was `seen` a while ago, as when the ledger was slow to answer.
     pub fn add_seen(&mut self, task: Task, age: Duration, seen: Instant, now: Instant) {
-        let key = task.key.clone();
+        let (key, entry) = (task.key.clone(), self.new_entry(task, age, seen, now));
+        if self.entries.get(&key).is_some_and(|before| is_another_file(&before.task, &entry.task)) {
+            self.note_ousting(&key, now);
+        }
+        self.put(entry, age, now);
+    }
+
+    fn new_entry(&mut self, task: Task, age: Duration, seen: Instant, now: Instant) -> Entry {
         self.last_serial += 1;
-        let mut entry = Entry {
+        Entry {
             task,
             serial: self.last_serial,
             age: Age::new(age, now),
@@ -165,7 +184,36 @@ impl Pending {
             troubled: false,
             has_heir: false,
             twin: None,
-        };
+        }
+    }
+
+    /// The offer is done, but what was read may have been the next file of its name.
+    pub fn note_replacement(&mut self, offer: &Task, now: Instant) {
+        self.note_departure(&offer.key, now);
+        if self.entries.get(&offer.key).is_some_and(|entry| entry.task.same_work(offer)) {
+            self.note_ousting(&offer.key, now);
+        }
+    }
+
+    fn note_ousting(&mut self, key: &str, now: Instant) {
+        if let Some(entry) = self.entries.get(key).cloned() {
+            self.oust(entry, now);
+        }
+    }
+
+    fn oust(&mut self, entry: Entry, now: Instant) {
+        if entry.has_new_lines() && !entry.has_heir {
+            let print = fingerprint(&entry.task.key, &entry.task.version);
+            self.ousted.entry(print).or_insert(Vanished { entry, noticed: now, is_being_recorded: false });
+        }
+    }
+
+    fn all_vanished(&self) -> impl Iterator<Item = &Entry> {
+        self.vanished.values().chain(self.ousted.values()).map(|it| &it.entry)
+    }
+
+    fn put(&mut self, mut entry: Entry, age: Duration, now: Instant) {
+        let key = entry.task.key.clone();
         if let Some(before) = self.entries.get(&key)
             && !before.task.version.same_content(&entry.task.version)
             && !before.task.version.etag.has_grown_to(&entry.task.version.etag)
@@ -206,6 +254,11 @@ impl Pending {
             }
         }
         if entry.has_new_lines() {
+            if let Some(before) =
+                self.vanished.get(&key).filter(|it| is_another_file(&it.entry.task, &entry.task))
+            {
+                self.oust(before.entry.clone(), now);
+            }
             self.forget_vanished(&key);
             entry.twin = self.heirs.add(&entry.task);
             entry.twin.iter().for_each(|twin| self.note_heir_of(twin));
@@ -231,11 +284,15 @@ impl Pending {
 
     /// The files for which a listing since their loss has found no heir. Call `recorded` for each.
     pub fn take_lost(&mut self, listed_at: Option<Instant>) -> Vec<Lost> {
-        let due =
-            self.vanished.values_mut().filter(|it| !it.is_being_recorded && Some(it.noticed) < listed_at);
-        let take = |vanished: &mut Vanished| {
+        let all = self
+            .vanished
+            .values_mut()
+            .map(|it| (it, false))
+            .chain(self.ousted.values_mut().map(|it| (it, true)));
+        let due = all.filter(|(it, _)| !it.is_being_recorded && Some(it.noticed) < listed_at);
+        let take = |(vanished, is_ousted): (&mut Vanished, bool)| {
             vanished.is_being_recorded = true;
-            Lost { task: vanished.entry.task.clone(), twin: vanished.entry.twin.clone() }
+            Lost { task: vanished.entry.task.clone(), twin: vanished.entry.twin.clone(), is_ousted }
         };
         due.map(take).collect()
     }
@@ -249,9 +306,11 @@ impl Pending {
         }
     }
 
-    pub fn recorded(&mut self, key: &str) {
-        if self.vanished.get(key).is_some_and(|it| it.is_being_recorded) {
-            self.forget_vanished(key);
+    pub fn recorded(&mut self, Lost { task, is_ousted, .. }: &Lost) {
+        if *is_ousted {
+            self.ousted.remove(&fingerprint(&task.key, &task.version));
+        } else if self.vanished.get(&task.key).is_some_and(|it| it.is_being_recorded) {
+            self.forget_vanished(&task.key);
         }
     }
 
@@ -260,6 +319,9 @@ impl Pending {
         let (key, is_new) = (task.key.clone(), !self.has(&task.key));
         if is_new {
             self.add(task, age, now);
+        } else if is_another_file(&self.entries[&key].task, &task) {
+            let entry = self.new_entry(task, age, now, now);
+            self.oust(entry, now);
         }
         if let Some(entry) = self.entries.get_mut(&key) {
             entry.stale |= is_new;
@@ -300,7 +362,7 @@ impl Pending {
     }
 
     pub fn waiting(&self) -> impl Iterator<Item = Waiting<'_>> {
-        let entries = self.entries.values().chain(self.vanished.values().map(|it| &it.entry));
+        let entries = self.entries.values().chain(self.all_vanished());
         let own = entries.filter(|entry| entry.has_new_lines() && !entry.has_heir);
         own.map(|it| Waiting { task: &it.task, serial: it.serial, age: it.age })
     }
@@ -451,18 +513,19 @@ impl Pending {
     }
 
     pub fn keys(&self) -> Vec<Arc<str>> {
-        self.entries.keys().chain(self.vanished.keys()).cloned().collect()
+        self.entries.keys().chain(self.all_vanished().map(|it| &it.task.key)).cloned().collect()
     }
 
     pub fn waits_since(&self, key: &str, since: Instant) -> bool {
         let entry = self.entries.get(key).or(self.vanished.get(key).map(|it| &it.entry));
-        entry.is_some_and(|entry| entry.entered <= since)
+        let is_ousted = |it: &Vanished| *it.entry.task.key == *key && it.entry.entered <= since;
+        entry.is_some_and(|entry| entry.entered <= since) || self.ousted.values().any(is_ousted)
     }
 
     pub fn totals(&self, now: Instant) -> Totals {
-        let left = self.departed.iter().map(|it| it.age).chain(self.vanished.values().map(|it| it.entry.age));
+        let left = self.departed.iter().map(|it| it.age).chain(self.all_vanished().map(|it| it.age));
         let mut oldest = left.map(|age| age.at(now)).max();
-        let mut bytes = self.vanished.values().map(|it| it.entry.task.version.size).sum();
+        let mut bytes = self.all_vanished().map(|it| it.task.version.size).sum();
         let mut troubled = false;
         for entry in self.entries.values() {
             if entry.task.reason.redoes().is_none() {
@@ -473,7 +536,7 @@ impl Pending {
         }
         let trouble = self.last_trouble.clone().filter(|_| troubled);
         Totals {
-            files: (self.entries.len() + self.vanished.len()) as u64 - self.redone,
+            files: (self.entries.len() + self.all_vanished().count()) as u64 - self.redone,
             bytes,
             oldest,
             trouble,

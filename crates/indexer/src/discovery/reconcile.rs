@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use spoor_alerts::RuleBook;
 use spoor_catalog::{
     Amend, Amendment, Command, CommitError, FIFTH, FileEntry, FileFacts, FileOutcome, Ledger, PublishedFile,
-    Register, Succession,
+    Register, Succession, displaced_key,
 };
 use spoor_model::rotation::follows;
 use spoor_model::{FileId, FileRef, FileVersion, Seq, Source, SourceId, Tag, Timestamp};
@@ -27,7 +27,7 @@ use super::lister::Lister;
 use super::mapped::MappedLogs;
 use super::migration::migrate;
 use super::overflow_store::Run;
-use super::page::{ListedFile, content_hash, uploaded_by};
+use super::page::{ListedFile, content_hash, fingerprint, uploaded_by};
 use super::pending::Lost;
 use super::ranges::{Ranges, Scan};
 use super::remote::{Order, duty, order};
@@ -40,10 +40,12 @@ use super::waiting;
 use crate::divisions::Takers;
 use crate::exclusions::Exclusions;
 use crate::failure::{
-    Failure, Need, WENT_UNREAD, crashed_under_other_rules, failed_before, need, reading_of, was_unreadable,
+    Failure, Need, crashed_under_other_rules, failed_before, need, reading_of, was_unreadable,
 };
 use crate::node::{Node, Place};
-use crate::pipeline::{COMPRESSIONS, begins_with, has_drafts_name, may_be_mapped, start_of, without_heirs};
+use crate::pipeline::{
+    COMPRESSIONS, begins_with, has_drafts_name, is_in_rotation, may_be_mapped, start_of, without_heirs,
+};
 use crate::readable::can_be_read;
 use crate::task::{Reason, Task};
 use crate::views::Views;
@@ -105,6 +107,8 @@ enum Fate {
     InTwin(Task),
     /// With its key's entry.
     Unknown(Task, Box<Option<FileEntry>>),
+    /// The same, but its key is another file's.
+    Ousted(Task),
 }
 
 type Pair = (ListedFile, Option<FileEntry>);
@@ -117,6 +121,12 @@ fn text(error: impl ToString) -> String {
 fn is_done(task: &Task, noted: Seq, FileEntry { file, seq, facts, .. }: &FileEntry) -> bool {
     let is_later = *seq > noted && file.version.modified >= task.version.modified;
     !facts.unfinished && (is_later || file.version.same_content(&task.version))
+}
+
+/// The same whoever records it, so that one loss makes one entry.
+fn ousted_entry(task: &Task) -> (FileId, String) {
+    let id = FileId(fingerprint(&task.key, &task.version) ^ u64::from(task.source.0));
+    (id, displaced_key(&task.key, id.0))
 }
 
 impl Reconciler {
@@ -703,6 +713,7 @@ impl Reconciler {
         let mut twins = Vec::new();
         for lost in lost.chunks(AMENDMENTS_PER_COMMIT).filter(|_| !self.source.is_internal()) {
             let ledger = self.ledger().await?;
+            self.hand_to_takers(&ledger, lost).await?;
             let fates = stream::iter(lost.to_vec()).map(|lost| self.fate_of(&ledger, lost));
             let (mut tasks, mut entries) = (Vec::new(), HashMap::new());
             for fate in fates.buffered(REQUESTS_AT_ONCE).try_collect::<Vec<_>>().await? {
@@ -710,12 +721,21 @@ impl Reconciler {
                     Fate::AccountedFor => {}
                     Fate::InTwin(twin) => twins.push(twin),
                     Fate::Unknown(task, entry) => {
-                        entries.insert(task.key.clone(), *entry);
+                        entries.insert(fingerprint(&task.key, &task.version), *entry);
                         tasks.push(task);
                     }
+                    Fate::Ousted(task) => tasks.push(task),
                 }
             }
-            let as_lost = |task: Task| self.as_lost(entries.remove(&task.key).flatten(), task);
+            let as_lost = |task: Task| match entries.remove(&fingerprint(&task.key, &task.version)) {
+                Some(entry) => self.as_lost(entry, task),
+                None => {
+                    let (id, key) = ousted_entry(&task);
+                    let mut file = self.as_lost(None, task);
+                    (file.file.id, file.file.key) = (id, key);
+                    file
+                }
+            };
             let tasks = match self.is_local() {
                 true => self.never_read(self.without_heirs(&ledger, tasks).await?).await?,
                 false => tasks,
@@ -727,6 +747,49 @@ impl Reconciler {
             }
         }
         Ok(twins)
+    }
+
+    /// What waited here when another source took its key is that one's to account for.
+    async fn hand_to_takers(&self, ledger: &Ledger, lost: &[Lost]) -> Result<(), String> {
+        let mut by_taker = BTreeMap::<_, Vec<_>>::new();
+        let given_up = Vec::from_iter(lost.iter().filter(|it| self.lister.excludes(&it.task.key)));
+        if !given_up.is_empty() {
+            let takers = Takers::of(&self.node, ledger.snapshot(), &self.source)?;
+            for Lost { task, .. } in given_up {
+                if let Some((source, key)) = takers.find(&task.key) {
+                    by_taker
+                        .entry(source)
+                        .or_default()
+                        .push((task.key.clone(), Task { source, key: key.into(), ..task.clone() }));
+                }
+            }
+        }
+        for (taker, tasks) in by_taker {
+            // One that was read here after all comes with its entry.
+            let if_unread = |(own_key, task): (Arc<str>, Task)| async move {
+                let entry = self.stalls.watch(ledger.file(self.source.id, &own_key)).await.map_err(text)?;
+                let is_read = entry.is_some_and(|it| is_done(&task, task.found_by, &it));
+                Ok::<_, String>(Vec::from_iter((!is_read).then_some(task)))
+            };
+            let tasks = stream::iter(tasks).map(if_unread).buffered(REQUESTS_AT_ONCE).try_concat().await?;
+            order(&self.node, taker, Order::Note(tasks)).await.map_err(text)?;
+        }
+        Ok(())
+    }
+
+    async fn fate_of_ousted(&self, ledger: &Ledger, task: Task) -> Result<Fate, String> {
+        let (source, key) = (self.source.clone(), task.key.clone());
+        let look = tokio::task::spawn_blocking(move || is_in_rotation(Path::new(&source.url), &key));
+        let mut is_open = self.stalls.watch(look).await.map_err(text)?;
+        for key in [task.key.to_string(), ousted_entry(&task).1] {
+            let entry = self.stalls.watch(ledger.file(self.source.id, &key)).await.map_err(text)?;
+            let has_failed = |it: FileEntry| {
+                matches!(it.outcome, FileOutcome::Failed { .. })
+                    && it.file.version.same_content(&task.version)
+            };
+            is_open &= !entry.is_some_and(has_failed);
+        }
+        Ok(if is_open { Fate::Ousted(task) } else { Fate::AccountedFor })
     }
 
     async fn without_heirs(&self, ledger: &Ledger, tasks: Vec<Task>) -> Result<Vec<Task>, String> {
@@ -756,7 +819,7 @@ impl Reconciler {
         Ok(tasks)
     }
 
-    async fn fate_of(&self, ledger: &Ledger, Lost { task, twin }: Lost) -> Result<Fate, String> {
+    async fn fate_of(&self, ledger: &Ledger, Lost { task, twin, is_ousted }: Lost) -> Result<Fate, String> {
         let Task { key, version, rechecks, .. } = &task;
         let entry = self.stalls.watch(ledger.file(self.source.id, key)).await.map_err(text)?;
         // A discoverer that was cut off has not seen what came after. S3 dates to the second, and logs grow.
@@ -786,10 +849,11 @@ impl Reconciler {
             _ => entry.file.version.same_content(version),
         };
         let is_no_log = version.size == 0 || has_drafts_name(key) || self.lister.excludes(key);
-        if is_no_log
-            || rechecks.is_some()
-            || self.review().was_too_old(version)
-            || entry.as_ref().is_some_and(is_accounted_for)
+        if is_no_log || rechecks.is_some() || self.review().was_too_old(version) {
+            return Ok(Fate::AccountedFor);
+        } else if is_ousted {
+            return self.fate_of_ousted(ledger, task).await;
+        } else if entry.as_ref().is_some_and(is_accounted_for)
             || self.current_version(key.to_string()).await?.is_some()
         {
             return Ok(Fate::AccountedFor);
@@ -816,7 +880,7 @@ impl Reconciler {
 
     fn as_lost(&self, entry: Option<FileEntry>, Task { key, version, start, .. }: Task) -> PublishedFile {
         let generation = entry.as_ref().map_or(0, |entry| entry.facts.generation + 1);
-        let mut file = self.unread(key.to_string(), version, WENT_UNREAD.into(), entry);
+        let mut file = self.unread(key.to_string(), version, FileOutcome::WENT_UNREAD.into(), entry);
         // What was indexed of an earlier version stays, as a deleted file's lines do.
         file.log = Some(Succession::default());
         file.facts.generation = generation;

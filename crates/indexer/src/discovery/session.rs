@@ -32,7 +32,7 @@ pub(super) enum SessionEvent {
     Opened,
     News(News),
     /// Comes before the news that these are done.
-    Replaced(Vec<Arc<str>>),
+    Replaced(Vec<Task>),
     /// Answer when there is something to report, with the time at which it held.
     ReadyToReport(oneshot::Sender<(Vec<Offer>, Health, Instant)>),
     /// The last report arrived.
@@ -104,7 +104,7 @@ async fn converse(
 
 /// The local files that are done, but have left their names. A worker reads whichever file has the name by then, so
 /// the lines that were offered may still be waiting under another.
-async fn replaced(root: &Path, news: &News) -> Option<Vec<Arc<str>>> {
+async fn replaced(root: &Path, news: &News) -> Option<Vec<Task>> {
     let done = news.iter().filter(|(task, outcome)| {
         *outcome == Outcome::Done && task.reason != Reason::Historical && task.version.etag.inode().is_some()
     });
@@ -117,9 +117,7 @@ async fn replaced(root: &Path, news: &News) -> Option<Vec<Arc<str>>> {
         let now = fs::metadata(root.join(&**key)).and_then(|metadata| directory_e_tag(&metadata));
         !now.is_ok_and(|now| now == version.etag || version.etag.has_grown_to(&now))
     };
-    tokio::task::spawn_blocking(|| done.into_iter().filter(has_left).map(|task| task.key).collect())
-        .await
-        .ok()
+    tokio::task::spawn_blocking(|| done.into_iter().filter(has_left).collect()).await.ok()
 }
 
 fn judge_duty(node: &Node, source: SourceId, health: &Health, queue: &QueueHealth, stalls: &Stalls) {

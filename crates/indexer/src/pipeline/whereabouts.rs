@@ -69,6 +69,13 @@ pub(crate) fn without_heirs(
     tasks
 }
 
+/// Whether the name passes from one generation of a log to the next. Any other that is taken is a file being rewritten.
+pub(crate) fn is_in_rotation(root: &Path, key: &str) -> bool {
+    let folder = Folder::new(root.into(), Arc::new(Exclusions::by(Default::default())));
+    !folder.neighbours(key).rotated_from(key).iter().all(|it| it == key || super::has_drafts_name(it))
+        || earlier_keys(key).iter().any(|log| root.join(log).exists())
+}
+
 /// Whether another name has its inode, or is that of a later generation.
 fn has_heir(folder: &Folder, task: &Task) -> bool {
     is_rotated(folder, task) || is_renamed(folder, task)

@@ -35,8 +35,9 @@ impl TwoViews {
         cluster.settle().await;
 
         let (outer, inner) = (Services::default(), Services::default());
+        let path = regex::bytes::Regex::new("view-1").unwrap();
         for name in ["views.page", "views.files"] {
-            let (inner, path) = (inner.clone(), regex::bytes::Regex::new("view-1").unwrap());
+            let (inner, path) = (inner.clone(), path.clone());
             let pass_on =
                 move |request: Bytes| inner.dispatch(name, path.replace(&request, b"view-2").to_vec().into());
             outer.register(name, Arc::new(pass_on));

@@ -55,6 +55,10 @@ impl Entries<'_> {
         old.facts.overwritten |= was_read && inode.is_some() && inode == old.file.version.etag.inode();
         let remainder = match share {
             Share::Nothing if old.records() > 0 || old.is_gap() => return self.put(gone(old)),
+            // Another file under its name is not its return.
+            Share::Nothing if old.went_unread() && !old.file.version.same_content(&new.file.version) => {
+                return self.put(displaced(old));
+            }
             Share::Nothing if old.outcome == FileOutcome::Expired => return self.put(displaced(old)),
             Share::Whole | Share::Lines { rest: None, .. } => None,
             Share::Lines { rest: Some(rest), .. } => {

@@ -155,3 +155,35 @@ async fn a_notified_object_that_the_listing_lacked_pages_whatever_its_date_and_a
     cluster.settle().await;
     assert_eq!(cluster.alerts().await, [(JUST_LANDED.to_owned(), 1, false), ("old".to_owned(), 1, true)]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a restart during the backfill forgets which objects a listing lacked"]
+async fn known_issue_a_slow_upload_that_ends_during_a_restart_in_the_backfill_pages() {
+    let mut cluster = Cluster::of(0).await;
+    add_node(&mut cluster, 0, &serve(&["old"], IN_ONE_REQUEST, no_uploads).await).await;
+    cluster.add_rule("evil").await;
+    cluster.add_source().await;
+    crate::cluster::eventually(async || cluster.node().indexer.pending_files().await.unwrap().len() == 1)
+        .await;
+    cluster.kill(0);
+    add_node(&mut cluster, 1, &serve(&["old", "slow"], IN_ONE_REQUEST, no_uploads).await).await;
+    cluster.settle().await;
+    assert_eq!(cluster.alerts().await, [("old".to_owned(), 1, true), ("slow".to_owned(), 1, false)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_the_backfill_a_slow_upload_pages_across_a_restart_and_a_file_that_was_excluded_does_not() {
+    let mut cluster = Cluster::of(0).await;
+    add_node(&mut cluster, 1, &serve(&["old"], IN_ONE_REQUEST, no_uploads).await).await;
+    cluster.add_rule("evil").await;
+    let settings = SourceSettings { exclude: vec!["old".into()], ..Default::default() };
+    cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
+    let catalog = &cluster.node().catalog;
+    crate::cluster::eventually(async || catalog.latest().registers("history-end/").next().is_some()).await;
+    cluster.kill(0);
+    add_node(&mut cluster, 1, &serve(&["old", "slow"], IN_ONE_REQUEST, no_uploads).await).await;
+    cluster.settle().await;
+    cluster.node().indexer.update_source("logs", Default::default()).await.unwrap();
+    cluster.settle().await;
+    assert_eq!(cluster.alerts().await, [("old".to_owned(), 1, true), ("slow".to_owned(), 1, false)]);
+}

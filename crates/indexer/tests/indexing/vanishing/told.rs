@@ -80,3 +80,17 @@ async fn a_file_that_has_failed_is_not_pending_for_an_earlier_discoverer_s_offer
     eventually(async || failed_files(&cluster).await == ["a"]).await;
     assert_eq!(indexer.pending_files().await.unwrap().len(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_waiting_file_that_is_deleted_as_its_kind_is_split_off_is_a_gap() {
+    let mut cluster = Cluster::of(0).await;
+    cluster.add_node(|config| config.threads = 0).await;
+    let (mut settings, indexer) = (cluster.add_source().await.settings, &cluster.node().indexer);
+    cluster.put("a", "x\n").await;
+    eventually(async || indexer.pending_files().await.unwrap().len() == 1).await;
+    cluster.bucket.delete(&"logs/a".into()).await.unwrap();
+    settings.include.push("a".into());
+    let kind = indexer.check_new_source("kind", crate::cluster::LOGS, settings, Some("logs")).await;
+    indexer.add_checked_source(kind.unwrap()).await.unwrap();
+    eventually(async || failed_files(&cluster).await == ["a"]).await;
+}
