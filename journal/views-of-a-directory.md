@@ -22,7 +22,7 @@ Only the first and the last were run. An emptied volume beside a mount point wit
 
 ## Cost
 
-One call to each other node for a listing that is compared with the whole ledger, and otherwise every 10 s. A node whose mount hangs delays such a listing by 2 s. A block of a local file that is really gone is tried three to eight times, not once.
+One call to each other node for a listing that is compared with the whole ledger, and otherwise every 10 s. A node whose mount hangs delays such a listing by 2 s. A block of a local file that is really gone is tried three to ten times, not once.
 A log under a mount point is indexed like any other, and pages if `source add` did not see it.
 
 ## Left
