@@ -41,10 +41,12 @@ async fn start(
         ..SearchRequest::default()
     };
     let events = node.searcher.search(request).await.map_err(|error| error.to_string())?;
-    // No verdict waits for a file that has failed, or for lines that have expired.
+    // No verdict waits for a file that has failed or awaits a new reading, or for lines that have expired.
     let failed_files = source.gap().map(|(_, reason)| reason);
-    let is_awaited =
-        move |it: &Uncovered| it.reason != Uncovered::EXPIRED && Some(&it.reason) != failed_files.as_ref();
+    let is_awaited = move |it: &Uncovered| {
+        ![Uncovered::EXPIRED, Uncovered::MISREAD, Uncovered::MAYBE_MISREAD].contains(&&*it.reason)
+            && Some(&it.reason) != failed_files.as_ref()
+    };
     let cut_short = stream::iter([Event::Error { error: "the search was cut short".to_owned() }]);
     let mut has_ended = false;
     let convert = move |event| match event {

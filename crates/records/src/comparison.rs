@@ -4,7 +4,11 @@
 
 use spoor_model::BlockInfo;
 
-use crate::{Block, BlockReader, Parser, Record, section_sums};
+use crate::edition::Edition;
+use crate::framing::returns;
+use crate::read::HEAD_BYTES;
+use crate::resume::Resume;
+use crate::{Block, BlockReader, OwnedBlock, Parser, Record, section_sums};
 
 #[derive(Default)]
 pub struct ReadingComparison {
@@ -32,6 +36,25 @@ impl ReadingComparison {
             old.records().all(is_same).then_some(())
         };
         indexed.iter().all(|info| is_next(info).is_some()) && records.next().is_none()
+    }
+}
+
+/// Whether an earlier release's reading indexed it.
+pub fn is_of_earlier_reading(block: &BlockInfo) -> bool {
+    Resume::decode(&block.resume).is_ok_and(|resume| resume.edition < Edition::default())
+}
+
+impl Block<'_> {
+    /// The same records with today's times and fields. None if today's reading may part its text into others.
+    pub fn as_read_today(&self) -> Option<OwnedBlock> {
+        let is_joined = || self.records().any(|record| record.bytes.contains(&b'\r'));
+        if returns::end_lines(self.bytes, true, HEAD_BYTES) == Some(true) && is_joined() {
+            return None;
+        }
+        let mut today = self.to_owned();
+        let context = &mut today.context;
+        (context.edition, context.time.edition, context.is_undated) = Default::default();
+        Some(today)
     }
 }
 

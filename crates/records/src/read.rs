@@ -24,7 +24,7 @@ use crate::time::{TimeRules, TimeSettings};
 use crate::{Block, Parser, ReadError, formats, garbled, limits};
 
 /// How much of a file decides its layout.
-const HEAD_BYTES: usize = 64 << 10;
+pub(crate) const HEAD_BYTES: usize = 64 << 10;
 /// It is more where the rows of a table are so long that this holds too few.
 const WIDE_HEAD_BYTES: usize = 1 << 20;
 /// How much of the head shows the habits of its times.

@@ -61,6 +61,18 @@ pub enum Goal {
         counted_address: Option<Address>,
     },
     Sweep(Vec<Indicator>),
+    /// Only in format 5.
+    Misreadings(Asked),
+}
+
+/// A query whose answer is to be compared under two readings. The job's own filters and times are wider.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Asked {
+    pub filters: Vec<Expr>,
+    /// Which filter applies, and in what range.
+    pub sources: BTreeMap<SourceId, (usize, TimeRange)>,
+    /// The answer has values of the lines that match.
+    pub reads_fields: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -123,6 +135,9 @@ impl Job {
         let in_range = self.sources.get(&block.file.source).is_some_and(|source| {
             source.time.overlaps(block.time) && self.files.include(&source.name, &block.file.key)
         });
+        if let Goal::Misreadings(_) = self.goal {
+            return in_range && spoor_records::is_of_earlier_reading(block);
+        }
         let Goal::Lines(LineGoal { below, within, .. }) = &self.goal else { return in_range };
         let records = block.first_record..block.first_record + u64::from(block.records);
         let holds_part = |(file, wanted): &(Option<FileId>, Range<u64>)| {

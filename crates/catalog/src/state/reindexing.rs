@@ -28,6 +28,12 @@ pub struct Reindexing {
     purge: Option<(Seq, TimeRange)>,
     /// While files from before 0.4.0 are due, the latest time that their lines could turn out to have.
     awaited_until: Option<Timestamp>,
+    /// Likewise for files of 0.4.0, which may outlast the upgrade if they cannot be read again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    misread_until: Option<Timestamp>,
+    /// A user's order, which is still open, has taken the place of the upgrade's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_upgrade_overtaken: bool,
 }
 
 impl Reindexing {
@@ -50,6 +56,16 @@ impl Reindexing {
         until.map(|to| TimeRange { from: Timestamp::MIN, to })
     }
 
+    /// The times that today's reading could give to lines which an earlier one indexed. None if none did.
+    pub fn may_be_misread(&self) -> Option<TimeRange> {
+        self.misread_until.map(|to| TimeRange { from: Timestamp::MIN, to })
+    }
+
+    /// Whether files still await their turn after an upgrade.
+    pub fn is_upgrading(&self) -> bool {
+        self.orders.iter().any(|(order, _)| Some(*order) == self.upgrade) || self.is_upgrade_overtaken
+    }
+
     /// Before commit `seq` changes anything, so that the files which it brings are not taken for old ones.
     pub(super) fn catch_up(&mut self, seq: Seq, reading: u16, now: Timestamp) {
         if self.is_behind() {
@@ -60,10 +76,12 @@ impl Reindexing {
             self.orders.retain(|(order, _)| Some(*order) != self.upgrade);
             self.orders.push((seq, TimeRange::ALL));
             (self.reading, self.upgrade, self.files) = (reading, Some(seq), None);
+            self.misread_until = (reading > Reading::OF_FORMAT_4).then(|| now.plus(ZONES_AHEAD));
         }
     }
 
     pub(super) fn order(&mut self, seq: Seq, time: TimeRange) {
+        self.is_upgrade_overtaken = self.misread_until.is_some() && self.is_upgrading();
         self.orders.retain(|(_, earlier)| !time.covers(*earlier));
         self.orders.push((seq, time));
         // Lines that a new version has replaced are erased with no dismissal.
@@ -82,6 +100,7 @@ impl Reindexing {
                     self.begin_purge(order, time, as_of);
                 }
                 (self.reading, self.files, self.awaited_until) = (self.reading(), None, None);
+                self.is_upgrade_overtaken = false;
             }
             _ => self.files = Some(files),
         }

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::merge::Merge;
 use super::session::{Halt, Session};
-use super::{Gather, Outlet, Question};
+use super::{Gather, Outlet, Question, misreadings};
 use crate::job::{Fields, Goal, LineGoal};
 use crate::local_node::LocalNode;
 use crate::outcome::Outcome;
@@ -49,10 +49,12 @@ pub async fn answer(
             Goal::Lines(goal) => lines(&mut this, goal).await,
             Goal::Aggregate { pipeline, .. } => rows(&mut this, pipeline).await.map(|()| None),
             Goal::Sweep(indicators) => reports(&mut this, indicators).await.map(|()| None),
+            Goal::Misreadings(_) => unreachable!("no client can ask for these"),
         };
         session = match ended {
             Ok(cursor) => {
                 this.note_undecoded().await;
+                misreadings::note(&local, &question, &this.gather.selection, &mut this.coverage).await;
                 return Ok(Event::Summary(this.summary(cursor)));
             }
             Err(Halt::StartAgain) => this.start_again().await,

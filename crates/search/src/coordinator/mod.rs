@@ -8,6 +8,7 @@ mod coverage;
 mod gather;
 mod gone;
 mod merge;
+mod misreadings;
 mod outlet;
 mod question;
 mod recall;

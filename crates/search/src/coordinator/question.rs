@@ -273,7 +273,7 @@ impl Question {
             Goal::Aggregate { pipeline, .. } => {
                 self.filters != [Expr::TRUE] || !takes_unread(pipeline, TimeRange::at(Timestamp(0)))
             }
-            Goal::Sweep(_) => true,
+            Goal::Sweep(_) | Goal::Misreadings(_) => true,
         }
     }
 

@@ -35,7 +35,11 @@ pub async fn gaps(
         if state.source.is_internal() {
             harmless = harmless.max(Undecoded::Values);
         }
-        let mut unseen = match harmless {
+        // 0.4.0 lost a word of ASCII after a character of Shift JIS, and took deflate for stray bytes.
+        let has_old = super::misreadings::times_in_doubt(state).is_some();
+        let at_worst =
+            if has_old && harmless == Undecoded::BeyondAscii { Undecoded::Nothing } else { harmless };
+        let mut unseen = match at_worst {
             Undecoded::Nothing => totals.files_undecoded,
             Undecoded::BeyondAscii | Undecoded::Values => totals.files_hiding_ascii,
             Undecoded::Lines | Undecoded::Unknown => break,
@@ -51,9 +55,11 @@ pub async fn gaps(
             if file.seq > selection.snapshot.seq() {
                 continue;
             }
-            unseen -= u64::from(file.undecoded() > harmless.min(Undecoded::BeyondAscii));
+            unseen -= u64::from(file.undecoded() > at_worst.min(Undecoded::BeyondAscii));
             if file.undecoded() > harmless {
                 gaps.push((id, file.undecoded_time(), reason(file.undecoded())));
+            } else if file.undecoded() > at_worst && file.facts.reading.version < state.reindexing.reading() {
+                gaps.push((id, file.undecoded_time(), reason(Undecoded::Unknown)));
             }
         }
         // There are too many, the ledger cannot be read, or one has changed since the snapshot.
@@ -84,7 +90,7 @@ fn harmless_to(question: &Question) -> Undecoded {
     if seeks_only_ascii { Undecoded::BeyondAscii } else { Undecoded::Nothing }
 }
 
-fn reads_fields(fields: &Fields) -> bool {
+pub fn reads_fields(fields: &Fields) -> bool {
     matches!(fields, Fields::Only(all) | Fields::Exactly(all) if all.iter().any(|it| matches!(it, Input::Field(_))))
 }
 

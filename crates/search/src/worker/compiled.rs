@@ -72,10 +72,9 @@ impl Compiled {
         let pipeline =
             if let Goal::Aggregate { pipeline, .. } = &self.job.goal { Some(pipeline) } else { None };
         let compile = |filter| Scan::new(filter, pipeline).map_err(|error| error.to_string());
-        self.scans
-            .get_or_init(|| self.job.filters.iter().map(compile).collect())
-            .as_deref()
-            .map_err(String::clone)
+        let filters =
+            if let Goal::Misreadings(asked) = &self.job.goal { &asked.filters } else { &self.job.filters };
+        self.scans.get_or_init(|| filters.iter().map(compile).collect()).as_deref().map_err(String::clone)
     }
 
     pub fn indicator_matcher(&self) -> &IndicatorMatcher {

@@ -8,6 +8,7 @@ mod fetch;
 mod idle;
 mod launch;
 mod lookup;
+mod misreadings;
 mod pool;
 mod resident;
 mod serve;

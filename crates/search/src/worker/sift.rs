@@ -86,6 +86,13 @@ impl<'a> Sifter<'a> {
                 }
                 Ok(())
             }
+            Goal::Misreadings(asked) => super::misreadings::compare(
+                asked,
+                self.compiled.scans()?,
+                block,
+                &mut self.buffers.scan,
+                outcome,
+            ),
             Goal::Sweep(_) => {
                 self.sweep(block, read, giving(source, info), outcome);
                 Ok(())

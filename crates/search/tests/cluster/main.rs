@@ -7,6 +7,7 @@ mod faults;
 mod lengthened;
 mod limits;
 mod logs;
+mod misreadings;
 mod overload;
 mod resident;
 mod rig;

@@ -126,7 +126,7 @@ impl Launcher for Tasks {
     }
 }
 
-struct Stopped;
+pub struct Stopped;
 
 impl Clock for Stopped {
     fn now(&self) -> Timestamp {
@@ -206,7 +206,11 @@ impl Rig {
     }
 
     async fn configured(nodes: usize, config: impl FnOnce(Opener) -> Config) -> Self {
-        let (bucket, network): (Store, _) = (Arc::new(InMemory::new()), Network::default());
+        Self::over(Arc::new(InMemory::new()), nodes, config).await
+    }
+
+    pub async fn over(bucket: Store, nodes: usize, config: impl FnOnce(Opener) -> Config) -> Self {
+        let network = Network::default();
         network.set_delay(Duration::from_millis(1));
         let faulty = FaultyStore::new(bucket.clone(), 1, Faults::s3());
         let config = config(opener(faulty.clone()));

@@ -1,0 +1,46 @@
+//! Answers a query over one block by the reading that indexed it and by today's, and notes where the two differ.
+
+use std::collections::BTreeSet;
+
+use spoor_model::{TimeRange, Timestamp};
+use spoor_query::{Scan, ScanBuffers};
+use spoor_records::Block;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::job::Asked;
+use crate::lines::all_fields;
+use crate::outcome::Outcome;
+
+/// The outcome sees those times under the source's number.
+pub fn compare(
+    asked: &Asked,
+    scans: &[Scan],
+    block: &Block<'_>,
+    buffers: &mut ScanBuffers,
+    outcome: &mut Outcome,
+) -> Result<(), String> {
+    let source = block.file().source;
+    let Some(&(filter, range)) = asked.sources.get(&source) else { return Ok(()) };
+    let mut note = |time| outcome.see(source.0, 1, time, [source]);
+    let mut answer = |block: &Block<'_>| {
+        let mut lines = BTreeSet::<(Timestamp, u64, Option<u64>)>::new();
+        scans[filter].each_match(block, buffers, |record| {
+            if range.contains(record.time()) {
+                let fields =
+                    asked.reads_fields.then(|| serde_json::to_vec(&all_fields(record).0)).transpose();
+                let fields = fields.map_err(|error| error.to_string())?;
+                lines.insert((record.time(), record.number(), fields.as_deref().map(xxh3_64)));
+            }
+            Ok::<_, String>(())
+        })?;
+        Ok::<_, String>(lines)
+    };
+    match block.as_read_today() {
+        Some(today) => {
+            let (was, is) = (answer(block)?, answer(&today.as_block())?);
+            was.symmetric_difference(&is).for_each(|(time, ..)| note(TimeRange::at(*time)));
+        }
+        None => note(range),
+    }
+    Ok(())
+}

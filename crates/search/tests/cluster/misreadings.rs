@@ -1,0 +1,169 @@
+//! While files keep the reading of 0.4.0, an answer is partial just where today's would give another.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::ObjectStoreExt;
+use object_store::memory::InMemory;
+use object_store::prefix::PrefixStore;
+use spoor_catalog::{
+    Amend, Amendment, Catalog, Command, FIFTH, FileFacts, FileOutcome, Kept, Member, PublishedFile, Undecoded,
+};
+use spoor_model::*;
+use spoor_net::Services;
+use spoor_net::memory::Network;
+use spoor_records::{Parser, ReadOptions, read_file};
+use spoor_search::{SearchRequest, SweepRequest, Uncovered};
+use spoor_segment::{Builder, build_segment};
+use spoor_store::Store;
+
+use crate::logs::at;
+use crate::rig::{Answer, Rig, Stopped, index_path, request};
+
+const LOGS: [&[u8]; 3] = [
+    b"Feb  1 13:00:00 MSK fw1 su: refused mallory from 192.0.2.77\n",
+    b"time=2026-02-02T10:00:00Z|product=Threat Emulation|a=1|b=2\n",
+    b"{\"time\":\"2026-02-01T10:00:00Z\",\"user\":\"annabel\",\"port\":22}\n",
+];
+
+/// No indexer runs, so the files stay due. Each is named by its number.
+async fn upgraded(logs: &[&[u8]]) -> Rig {
+    let (bucket, services): (Store, _) = (Arc::new(InMemory::new()), Services::default());
+    let old = Catalog::start(
+        Arc::new(PrefixStore::new(bucket.clone(), "index")),
+        Network::default().join("old", services.clone()),
+        &services,
+        Member { address: "old".into(), cores: 1 },
+        Environment::seeded(4, Arc::new(Stopped)),
+        spoor_catalog::Config { latest_format: FIFTH - 1, ..Default::default() },
+    );
+    let (old, name) = (old.await.unwrap(), || "old".to_owned());
+    old.commit(Command::AddSource {
+        added_at: at(0),
+        name: name(),
+        url: name(),
+        settings: Default::default(),
+    })
+    .await
+    .unwrap();
+    for (number, text) in (0..).zip(logs) {
+        publish(&old, &bucket, number, text).await;
+    }
+    drop((old, services));
+    let rig = Rig::over(bucket, 2, |_| Default::default()).await;
+    while rig.nodes[1].catalog.format() < FIFTH {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    rig
+}
+
+async fn publish(catalog: &Catalog, bucket: &Store, number: u64, text: &[u8]) {
+    let put = bucket.put(&format!("old/{number}").into(), text.to_vec().into()).await.unwrap();
+    let snapshot = catalog.confirmed().await.unwrap();
+    let file = FileRef {
+        id: FileId(number),
+        source: snapshot.source_named("old").unwrap().source.id,
+        key: number.to_string(),
+        version: FileVersion::new(put.e_tag.unwrap(), text.len() as u64, at(900_000)),
+    };
+    let (mut builder, mut parser, mut time) = (Builder::default(), Parser::default(), TimeRange::EMPTY);
+    let options = ReadOptions { reading: Reading::OF_FORMAT_4, ..Default::default() };
+    let summary = read_file(text, Arc::new(file.clone()), &ReadSettings::default(), options, |block| {
+        builder.start_block(block);
+        for raw in block.records() {
+            let record = parser.parse(block, raw);
+            time = time.hull(TimeRange::at(record.time()));
+            builder.add_record(&record);
+        }
+        builder.end_block(block.info(time), block.sidecar());
+        ControlFlow::Continue(())
+    });
+    let (summary, environment) = (summary.unwrap(), Environment::seeded(100 + number, Arc::new(Stopped)));
+    let built = build_segment(vec![builder.take()], &environment, snapshot.seq()).unwrap();
+    for (id, bytes) in built.objects {
+        bucket.put(&index_path(id), bytes.into()).await.unwrap();
+    }
+    let facts = FileFacts {
+        reading: Reading { version: Reading::OF_FORMAT_4, ..Default::default() },
+        undecoded: if summary.garbled_records > 0 { Undecoded::BeyondAscii } else { Undecoded::Nothing },
+        ..Default::default()
+    };
+    let outcome =
+        FileOutcome::Indexed { records: summary.records, log_bytes: summary.bytes, time, warning: None };
+    let files = vec![PublishedFile { file, replaces: None, outcome, facts, alerts: Vec::new(), log: None }];
+    catalog.commit(Command::Publish { files, segments: vec![built.meta], alerts: Vec::new() }).await.unwrap();
+}
+
+fn in_hour(query: &str, hour: u32) -> SearchRequest {
+    let [from, to] = [hour, hour + 1].map(|it| format!("2026-02-01T{it}:00:00Z").parse().ok());
+    SearchRequest { from, to, ..request(query) }
+}
+
+async fn reasons(rig: &Rig, request: SearchRequest) -> Vec<String> {
+    rig.search(request).await.summary.uncovered.into_iter().map(|gap| gap.reason).collect()
+}
+
+async fn assert_partial_only_where_misread(rig: &Rig) {
+    for differs in [
+        in_hour("mallory", 10),
+        in_hour("mallory", 13),
+        in_hour("* | count", 10),
+        request("product=\"Threat Emulation\""),
+        request("host=fw1"),
+        request("emulation | count by product"),
+    ] {
+        assert_eq!(reasons(rig, differs.clone()).await, [Uncovered::MISREAD], "{}", differs.query);
+    }
+    for alike in [
+        request("mallory"),
+        request("* | count"),
+        request("port>21"),
+        in_hour("user=annabel", 10),
+        in_hour("*", 11),
+    ] {
+        assert_eq!(reasons(rig, alike.clone()).await, [""; 0], "{}", alike.query);
+    }
+    for (address, gaps) in [("192.0.2.77", 1), ("192.0.2.78", 0)] {
+        let SearchRequest { from, to, .. } = in_hour("", 10);
+        let sweep = SweepRequest { indicators: vec![address.into()], from, to, ..Default::default() };
+        let answer = Answer::of(rig.nodes[0].searcher.sweep(sweep).await.unwrap()).await;
+        assert_eq!(answer.summary.uncovered.len(), gaps);
+    }
+}
+
+async fn end_the_upgrade(rig: &Rig) {
+    let as_of = rig.nodes[0].catalog.confirmed().await.unwrap().seq();
+    rig.commit(Command::CountReindexing { source: rig.source("old"), as_of, files: 0 }).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_that_await_a_new_reading_are_a_gap_only_where_it_would_change_the_answer() {
+    let rig = upgraded(&LOGS).await;
+    assert_partial_only_where_misread(&rig).await;
+    rig.commit(Command::Reindex { source: rig.source("old"), time: TimeRange::ALL }).await;
+    assert_partial_only_where_misread(&rig).await;
+    end_the_upgrade(&rig).await;
+    assert_eq!(reasons(&rig, in_hour("mallory", 10)).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_are_files_that_are_kept_in_an_old_reading() {
+    let rig = upgraded(&LOGS).await;
+    let change = Amend::Keep { kept: Kept { cause: "denied".into(), may_pass: true }, gone: false };
+    let files = vec![Amendment { key: "0".into(), id: FileId(0), change }];
+    rig.commit(Command::Amend { source: rig.source("old"), files }).await;
+    end_the_upgrade(&rig).await;
+    assert_partial_only_where_misread(&rig).await;
+    rig.bucket.delete(&"old/0".into()).await.unwrap();
+    assert_eq!(reasons(&rig, in_hour("mallory", 10)).await, [Uncovered::MAYBE_MISREAD]);
+    assert_eq!(reasons(&rig, in_hour("annabel", 10)).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lines_and_words_that_an_old_reading_joined_are_a_gap() {
+    let rig = upgraded(&[b"Started\nuser=ann\ruser=bob\ruser=mallory\r"]).await;
+    assert_eq!(reasons(&rig, request("user=mallory")).await, [Uncovered::MISREAD]);
+    let rig = upgraded(&[b"2026-02-01T10:00:00Z \x83\x41mallory\n"]).await;
+    assert_eq!(reasons(&rig, request("mallory")).await.len(), 1);
+}
