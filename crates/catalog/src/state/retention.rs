@@ -13,13 +13,10 @@ use super::{FileEntry, FileOutcome};
 const DAY: Duration = Duration::from_hours(24);
 
 impl SourceState {
-    /// A time whose zone was guessed may be this much too early. Other guesses err late.
-    pub const GUESS_MARGIN: Duration = Duration::from_hours(14);
-
     /// Where its setting puts the bound at this time.
     pub fn bound_at(&self, now: Timestamp) -> Timestamp {
         let has_guesses = self.totals.guessed_times > 0 || self.allows_for_guesses;
-        let margin = if has_guesses { Self::GUESS_MARGIN } else { Duration::ZERO };
+        let margin = if has_guesses { Timestamp::GUESS_MARGIN } else { Duration::ZERO };
         self.source.settings.retention_days.map_or(Timestamp::MIN, |days| now.minus(DAY * days + margin))
     }
 
@@ -97,7 +94,7 @@ impl SourceState {
             return;
         }
         // It is empty if earlier guesses have kept the bound back already.
-        let margin = TimeRange { from: to.minus(Self::GUESS_MARGIN).max(self.bound_at(now)), to };
+        let margin = TimeRange { from: to.minus(Timestamp::GUESS_MARGIN).max(self.bound_at(now)), to };
         if !margin.intersect(entry.time()).is_empty() {
             self.allows_for_guesses = true;
             self.begin_restoration(margin.from);

@@ -27,7 +27,7 @@ pub struct SourceState {
     pub bound_moved_back: Seq,
     /// The latest bound that it has moved back from. Earlier lines have come back only from files that still existed.
     pub once_retained_from: Option<Timestamp>,
-    /// Guessed times have come near its bound, so it keeps [`Self::GUESS_MARGIN`] whatever its totals say.
+    /// Guessed times have come near its bound, so it keeps [`Timestamp::GUESS_MARGIN`] whatever its totals say.
     pub allows_for_guesses: bool,
     /// Where its bound was before it moved back for those. Earlier lines whose times are certain stay expired.
     pub only_guesses_before: Option<Timestamp>,
