@@ -10,5 +10,4 @@ Blocks of the fifth edition have formats that 0.4.0 cannot open, and two reading
 
 An upgrade from 0.3.0 starts in format 4, so the files of its first 30 seconds are looked at twice.
 
-**Files of 0.4.0 that wait for their turn** are searched as before, with a warning. A gap would be stricter. But it would make every hunt partial for as long as the pass takes,
-and for good where files are archived, though nearly all read alike. That choice was not measured, and is listed in the known issues.
+**Files of 0.4.0 that wait for their turn** are searched as before. [A second look](second-look.md) names a gap where that changes the answer.

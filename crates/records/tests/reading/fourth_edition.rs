@@ -302,3 +302,10 @@ fn the_shortest_deflate_after_text_may_hide_lines_and_noise_does_not() {
         assert!(!hides(&text, &Vec::from_iter(noise)), "{count}");
     }
 }
+
+#[test]
+#[ignore = "known issue: a clock takes its date from prose above it, and retention goes by that guess"]
+fn known_issue_clock_below_a_mention_can_expire() {
+    let outcome = read("ann set the limit to 2020-01-01 00:00:00\n00:01:00 done");
+    assert!(outcome.records[1].time >= time(FILE_TIME).minus(Timestamp::GUESS_MARGIN));
+}

@@ -21,6 +21,9 @@ pub type Renames = &'static [(&'static str, &'static [&'static str])];
 /// A rule's field, a value that rules give it and records do not, and the query that means the same.
 pub type Meanings = &'static [(&'static str, &'static str, &'static str)];
 
+/// Stands for a rule's `null` among [`Meanings`].
+pub const NULL: &str = "\0";
+
 #[derive(Clone, Copy, PartialEq)]
 pub struct Naming {
     pub renames: Renames,
@@ -88,6 +91,7 @@ impl Naming {
                     pattern.parts.iter().map(|part| if let Part::Literal(text) = part { text } else { "*" });
                 parts.collect::<String>().eq_ignore_ascii_case(value)
             }
+            Test::Null => value == NULL,
             _ => false,
         };
         let (.., query) =
@@ -216,7 +220,8 @@ impl Names {
         let is_null =
             nulls.first().map(|null| Expr::all(mappings.iter().map(|it| it.implying(self.leaf(it, null)))));
         let namings = self.namings.iter().filter(|_| self.mapped(name).is_none());
-        let meanings = namings.flat_map(|naming| tests.iter().filter_map(|test| naming.meaning(name, test)));
+        let meanings = namings
+            .flat_map(|naming| tests.iter().chain(&nulls).filter_map(|test| naming.meaning(name, test)));
         Expr::any(passes.chain(is_null).chain(meanings))
     }
 

@@ -6,7 +6,7 @@
 use spoor_query::{Edge, Expr, Pattern, Test};
 
 use super::cloud::KUBERNETES_KINDS;
-use super::names::Naming;
+use super::names::{NULL, Naming};
 use super::{CARRY_JSON, Family, Names, Route, has_each, is, route};
 
 const CLOUDTRAIL: Naming = Naming {
@@ -80,6 +80,12 @@ const CANDIDATE: Naming = Naming {
     meanings: &[
         ("responseElements.ConsoleLogin", "Success", "api.operation=ConsoleLogin AND status=Success"),
         ("responseElements.ConsoleLogin", "Failure", "api.operation=ConsoleLogin AND status=Failure"),
+        (
+            "responseElements",
+            NULL,
+            "NOT (unmapped:responseElements OR (api.operation=ConsoleLogin AND class_uid=3002))",
+        ),
+        ("requestParameters", NULL, "NOT (unmapped:requestParameters OR user.name!=null OR user.uuid!=null)"),
     ],
     ..Naming::SAME
 };

@@ -9,6 +9,18 @@ use crate::{for_each_record, matched_ids, matches, rule_set, source};
 /// A selection, the members of an event that meets it, and those of one that does not.
 const CLOUDTRAIL: &[[&str; 3]] = &[
     ["errorCode: null", r#""readOnly":true"#, r#""errorCode":"AccessDenied""#],
+    ["responseElements: null", r#""readOnly":true,"responseElements":null"#, r#""responseElements":{"a":1}"#],
+    [
+        "requestParameters: null",
+        r#""readOnly":true,"requestParameters":null"#,
+        r#""requestParameters":{"a":1}"#,
+    ],
+    [
+        "requestParameters: null",
+        r#""readOnly":true"#,
+        r#""readOnly":true,"requestParameters":{"userName":"ann"}"#,
+    ],
+    ["eventTime|hour: 3", r#""eventTime":"2026-03-04T03:00:00Z""#, r#""readOnly":true"#],
     ["errorMessage|contains: '*'", r#""errorMessage":"no""#, r#""readOnly":true"#],
     ["status: success", r#""readOnly":true"#, r#""errorCode":"AccessDenied""#],
     ["readOnly: false", r#""readOnly":false"#, r#""readOnly":true"#],
@@ -273,5 +285,14 @@ fn lists_are_followed_to_any_depth() {
                 }
             }
         }
+    }
+}
+
+#[test]
+#[ignore = "known issue: without `time_dt`, a test of `eventTime`'s text sees a number"]
+fn known_issue_event_time_is_a_number_in_the_lake() {
+    let set = rule_set(&rule("product: aws", "eventTime|startswith: '2026-03'", "it"));
+    for file in in_each_form(&[event(r#""readOnly":true"#)]) {
+        assert_eq!(matches(&set, &source("s"), &file).len(), 1);
     }
 }

@@ -6,13 +6,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use spoor_catalog::SourceState;
 use spoor_model::{SourceId, TimeRange, Timestamp};
 use spoor_query::{Edge, Expr, Indicator, Leaf, Test};
 
 use super::coverage::Coverage;
 use super::question::Selection;
-use super::undecoded::reads_fields;
+use super::undecoded::{reads_fields, times_in_doubt};
 use super::{Gather, Question};
 use crate::job::{Asked, Goal, takes_unread};
 use crate::local_node::LocalNode;
@@ -29,13 +28,6 @@ impl Uncovered {
         "an earlier release read lines otherwise, and their files have not been indexed again";
     pub const MAYBE_MISREAD: &str =
         "an earlier release may have read lines otherwise, and their files could not be checked";
-}
-
-/// None once no file of the source can have an earlier reading.
-pub fn times_in_doubt(SourceState { totals, reindexing, .. }: &SourceState) -> Option<TimeRange> {
-    reindexing
-        .may_be_misread()
-        .filter(|_| totals.records > 0 && (reindexing.is_upgrading() || totals.files_kept > 0))
 }
 
 pub async fn note(

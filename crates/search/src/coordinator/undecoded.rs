@@ -3,7 +3,7 @@
 //! An answer may lack lines of those times whatever else it has found, so it names them as gaps.
 
 use futures::{StreamExt, TryStreamExt};
-use spoor_catalog::{Ledger, Undecoded};
+use spoor_catalog::{Ledger, SourceState, Undecoded};
 use spoor_model::{SourceId, TimeRange};
 use spoor_query::{Expr, Input};
 
@@ -36,7 +36,7 @@ pub async fn gaps(
             harmless = harmless.max(Undecoded::Values);
         }
         // 0.4.0 lost a word of ASCII after a character of Shift JIS, and took deflate for stray bytes.
-        let has_old = super::misreadings::times_in_doubt(state).is_some();
+        let has_old = times_in_doubt(state).is_some();
         let at_worst =
             if has_old && harmless == Undecoded::BeyondAscii { Undecoded::Nothing } else { harmless };
         let mut unseen = match at_worst {
@@ -72,6 +72,13 @@ pub async fn gaps(
         }
     }
     gaps
+}
+
+/// None once no file of the source can have an earlier reading.
+pub fn times_in_doubt(SourceState { totals, reindexing, .. }: &SourceState) -> Option<TimeRange> {
+    reindexing
+        .may_be_misread()
+        .filter(|_| totals.records > 0 && (reindexing.is_upgrading() || totals.files_kept > 0))
 }
 
 /// The worst kind that cannot change the answer.
