@@ -127,7 +127,7 @@ impl History {
             0 => {
                 let days_ago = [1, 50][self.random.random_range(0..2)];
                 let bursts = vec![self.burst(days_ago), self.burst(1)];
-                self.upload(format!("app/f{}.json", bursts[0]), bursts).await
+                self.upload(format!("aged/f{}.json", bursts[0]), bursts).await
             }
             1 | 2 => self.change_an_object().await,
             _ => self.change_the_log(),
@@ -135,11 +135,11 @@ impl History {
     }
 
     async fn change_a_setting(&mut self) {
-        let source = ["app", "copied", "local"][self.random.random_range(0..3)];
+        let source = ["aged", "copied", "local"][self.random.random_range(0..3)];
         let zone = ["UTC", "Asia/Tokyo", "Europe/Paris"][self.random.random_range(0..3)];
         match self.random.random_range(0..4) {
             0 => self.run(&format!("source set {source} --timezone {zone}")).await,
-            1 => self.run("source set app --retention 90d").await,
+            1 => self.run("source set aged --retention 90d").await,
             2 => self.run(&format!("source reindex {source}")).await,
             _ => {
                 self.rules += 1;
@@ -175,11 +175,12 @@ async fn play(seed: u64) {
     let folder = history.site.path("local");
     std::fs::create_dir(&folder).unwrap();
     history.site.add_detection().await;
-    history.run("source set app --retention 30d").await;
+    // A retention that is shortened later takes effect at a time that no command waits for.
+    history.run("source add aged s3://logs/aged --retention 30d").await;
     history.run("source add copied s3://logs/copied --copy always").await;
     history.run(&format!("source add local {folder}")).await;
     let first = vec![history.burst(1)];
-    history.upload("app/first.json".into(), first).await;
+    history.upload("aged/first.json".into(), first).await;
 
     let (backup_at, mut backed_up) = (history.random.random_range(0..STEPS), Answers::default());
     for step in 0..STEPS {

@@ -144,3 +144,23 @@ async fn the_stand_in_of_a_lost_alert_has_its_id() {
 async fn known_issue_stand_ins_of_a_storm_have_other_ids() {
     assert_stand_ins_keep_ids(2_000).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lines_from_before_the_restore_of_a_backup_of_format_4_get_its_ids() {
+    let cluster = prepared(Cluster::of(1).await).await;
+    let at = spoor_model::Timestamp::from_seconds(1_772_323_202);
+    let restored =
+        serde_json::json!({ "url": "", "number": 1, "taken_at": at, "image": 0, "has_old_ids_before": at });
+    let registers = vec![spoor_catalog::RegisterUpdate::set("backup/restored", None, restored.to_string())];
+    let catalog = &cluster.node().catalog;
+    catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await.unwrap();
+    cluster.put("app.log", text(&[1, 3])).await;
+    cluster.settle().await;
+    let (source, record) =
+        (catalog.latest().source_named("logs").unwrap().source.id, cluster.alerts().await[0].1);
+    let mut ids = ids_after(&[("app.log", &[3])]).await;
+    ids.insert(
+        spoor_rules::alert_id("evil", source, "app.log", record, text(&[1]).trim().as_bytes()).to_string(),
+    );
+    assert_eq!(distinct_ids(&cluster).await, ids);
+}
