@@ -82,6 +82,27 @@ async fn dismissed_files_that_were_only_denied_come_back_and_alert() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn lines_are_marked_as_gone_only_once_their_denied_successor_has_been_read() {
+    let site = Site::new().await;
+    site.user.ok(&["source", "set", "logs", "--copy=always", "--overwrites=keep"]).await;
+    let lines = |seconds: std::ops::Range<u8>| {
+        String::from_iter(seconds.map(|it| format!("2026-03-01T10:00:0{it}Z seen\n")))
+    };
+    let marks = async || {
+        site.user.settled().await;
+        let found = site.user.run(&["search", "seen", "--output=jsonl"]).await.out;
+        (found.matches("Z seen\"").count() > 0, found.matches(r#""gone":true"#).count())
+    };
+    site.put("a.log", lines(0..5)).await;
+    assert_eq!(marks().await, (true, 0));
+    site.refuse(Some(Refusal::Denied), "").await;
+    site.put("a.log", lines(1..8)).await;
+    assert_eq!(marks().await, (true, 0));
+    site.refuse(None, "").await;
+    assert_eq!(marks().await, (true, 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_disabled_key_is_named_as_the_cause_until_it_is_enabled() {
     let site = Site::new().await;
     site.refuse(Some(Refusal::KeyDisabled), "").await;

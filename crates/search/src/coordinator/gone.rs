@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use spoor_catalog::{CatalogError, FileEntry, Ledger, Snapshot};
+use spoor_catalog::{CatalogError, FileEntry, FileOutcome, Ledger, Snapshot};
 use spoor_model::{FileId, FileRef};
 use spoor_store::Retry;
 use tokio::time::Instant;
@@ -62,11 +62,25 @@ async fn marks_of(
 /// to a later file.
 async fn is_gone(ledger: &Ledger, file: &FileRef) -> Result<bool, CatalogError> {
     if let Some(entry) = ledger.entry_of(file).await? {
-        return Ok(entry.facts.gone);
+        return Ok(entry.facts.gone && !awaits_comparison(ledger, &entry).await?);
     }
     let mut entries = ledger.displaced(file.source, &file.key).await?;
     entries.extend(ledger.file(file.source, &file.key).await?);
     Ok(is_gone_among(&entries, file))
+}
+
+/// Whether the next version of its key could not be fetched, and so may have all its lines.
+async fn awaits_comparison(ledger: &Ledger, entry: &FileEntry) -> Result<bool, CatalogError> {
+    let source = entry.file.source;
+    let is_whole = entry.facts.stream.as_ref().is_none_or(|it| !it.is_rest);
+    let has_failures = ledger.snapshot().source(source).is_some_and(|it| it.totals.files_failed > 0);
+    Ok(entry.is_displaced()
+        && is_whole
+        && has_failures
+        && ledger.file(source, entry.name()).await?.is_some_and(|next| {
+            matches!(next.outcome, FileOutcome::Failed { tag: FileOutcome::UNREADABLE, cause } if cause != FileOutcome::WENT_UNREAD)
+                && next.facts.generation == entry.facts.generation + 1
+        }))
 }
 
 /// Finds the version among its key's entries. Uploading the same bytes again may have given its entry another ETag, but
@@ -89,7 +103,7 @@ fn is_gone_among(entries: &[FileEntry], file: &FileRef) -> bool {
 #[cfg(test)]
 mod tests {
     use object_store::memory::InMemory;
-    use spoor_catalog::{Amend, Catalog, Command, Config, FileFacts, FileOutcome, Member, PublishedFile};
+    use spoor_catalog::{Amend, Catalog, Command, Config, FileFacts, Member, PublishedFile};
     use spoor_model::{Environment, FileVersion, SourceId, TimeRange, Timestamp};
     use spoor_net::{Services, memory::Network};
     use spoor_store::testing::{Broken, Faults, FaultyStore, Verb};
