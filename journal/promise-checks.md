@@ -545,3 +545,37 @@ The programs were replaced during `storm` and `stops`, so nodes that restarted a
 | P | System | A file that had failed, having been deleted unread, was listed as pending again for up to 40 s. Seen once, and not traced |
 | J | Judge | The true gap of a file that was overwritten just after its retention was made longer |
 | T | Not settled | Time limits: slow answers, indexing and commits. In `peers`, 27 are from a leader that changed while a follower could not be called, and one from a retention that was not seen in force within 120 s. In `hangs` the lag also grew between faults, and the slow answers that were looked at used under 3 s of CPU. That points to the load, but only a quiet machine can tell |
+
+## At a7f48b47
+
+Run once each by a model that had written none of the product, on 32 shared cores. Verdicts are those of the judge before its mends, which `generations.patch` now has.
+
+| Plan | Seed | Load, mean / top | Checks | Violations and causes |
+|---|--:|--:|--:|---|
+| peers | 31101 | 60 / 100 | 438,742 | None |
+| hangs | 31102 | 99 / 152 | 380,569 | 36 J1, 8 L1, 2 L2, 1 S1 |
+| store | 31103 | 62 / 129 | 347,773 | None |
+| storm | 31104 | 94 / 152 | 287,173 | None |
+| refusals | 31105 | 103 / 145 | 155,440 | 1 S2 |
+| stops | 31106 | 128 / 213 | 344,256 | 1 L1 |
+| outage (J1 mended) | 31107 | 87 / 203 | 263,625 | 1 J3, 1 J4 |
+| storm with wrong clocks (J1 mended) | 31108 | 93 / 213 | 197,866 | 3 S3, 3 S1, 1 J2 |
+| void (J1 mended) | 31109 | 91 / 126 | 154,138 | None |
+| newer: kills | 31201 | 69 / 100 | 516,028 | 53 K |
+| newer: damage | 31202 | 50 / 91 | 525,087 | 81 K |
+| newer: refusals | 31203 | 148 / 213 | 322,885 | 58 K, 3 S2 |
+| newer: rolling | 31204 | 79 / 140 | 325,967 | 103 K, 1 S4 |
+
+| | Whose | Cause and evidence |
+|---|---|---|
+| S1 | System | `unread_version_doubles_sliding_line`. Traced upload by upload in `hangs`; the three of 31108 are classed by their check alone |
+| S2 | System | `denied_growth_marks_present_lines_gone`. All lie in, or 2 s after, a denial of logs on every node |
+| S3 | System | `unrelated_rule_silences_late_line`, a regression. One overwritten file of `aged` |
+| S4 | System | `node_checked_once_stops_at_once` |
+| K | System, known | Alert IDs differ after a restore. In `kills` and `damage`, every such file of the rule `hit` was overwritten after, or a local log rotated since, the last backup. The other two runs, and the counting alerts, are classed by their samples |
+| L1 | Load, most likely | Scans and backtests took 27 to 90 s, on under 3 s of worker CPU, with no gap. In `stops` (load 150 to 180) they were as slow before the fault began. With 2,000 files and only 1.4 scans a second (load 90) the longest on a sound node took 2.9 s with no fault, 3.0 s while the leader's reads hung, 4.8 s for its reads of logs, and 2.9 s while it was paused. So hanging reads of logs do cost about half as much again, which a full scan lane magnifies. Not shown on a quiet machine |
+| L2 | Load and system | Two files waited 27 and 28 s. A leader that can read but not write is replaced only after 14 s, also when idle (`STALLED_REQUEST_LIMIT`; no time is promised). The lag was 15 s already, from load |
+| J1 | Judge, mended | A file that is overwritten before a longer retention reads it again now counts as cut ("and the end of 2 more"), which is a true gap. Allowed only for such files, by count and width. Judged again, just those 36 go. `tamper --expired`: 5 of 5 caught |
+| J2 | Recorder, mended | After all nodes were down, the bound lay 27 s before the recorder's, so lost files' gaps reached into its probe. No older line was shown. It now lets such a gap begin within the manual's step of an hour. `tamper` cannot reach the recorder: tried on four made-up replies, and not in a run |
+| J3 | Judge, mended | Context was asked as every node lost the store, and rightly named the stall. An unrelated gap in the same answer made the judge demand the line. Judged again, it goes. `tamper --stalled`: 3 of 3 caught |
+| J4 | Plan, left as it is | "The run tested something" wants half of all requests answered, but all nodes lack the logs or the store for over 500 of 580 s |

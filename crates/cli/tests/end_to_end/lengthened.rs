@@ -100,3 +100,15 @@ async fn a_longer_retention_brings_back_what_an_excluded_file_had_and_no_more() 
     assert_finds(&user, 3, "lifted").await;
     assert_eq!(user.alerts("old", 15).await, alerted);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a longer retention does not bring back an excluded file that was touched"]
+async fn known_issue_longer_retention_skips_a_touched_excluded_file() {
+    let (user, text) = (User::new().await, lines("old", [100]));
+    user.land("old.log", &text).await;
+    user.ok(&["source", "set", "logs", "--exclude=old.log", "--retention=30d", "--yes"]).await;
+    eventually("the expiry", async || user.settled().await["files_indexed"] == 0).await;
+    user.land("old.log", &text).await;
+    user.ok(&["source", "set", "logs", "--retention="]).await;
+    assert_finds(&user, 1, "lifted").await;
+}
