@@ -60,7 +60,7 @@ pub(crate) fn noted(
     caller: &Caller,
     sources: Option<&[String]>,
 ) -> impl FnOnce(Events) -> Events + use<> {
-    let snapshot = node.catalog.latest();
+    let snapshot = node.catalog.latest(caller);
     let is_searched =
         |name: &String| sources.map_or_else(|| caller.sees_by_default(name), |named| named.contains(name));
     let searched = || snapshot.sources().filter(|state| is_searched(&state.source.name));

@@ -19,7 +19,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
-use crate::access::Tokens;
+use crate::access::{Tokens, Views};
 use crate::area::open_index;
 use crate::audit::{Audit, follow_index, former_index};
 use crate::identity::{self, Identity};
@@ -36,6 +36,7 @@ const MERGE_NICENESS: i32 = 10;
 
 pub struct RunningNode {
     node: Arc<Node>,
+    catalog: Catalog,
     server: Server,
     upkeep: Upkeep,
     merge_runtime: SideRuntime,
@@ -117,7 +118,7 @@ impl RunningNode {
             }),
             counting_bytes: (config.cores * COUNTING_BYTES_PER_CORE).clamp(512 << 20, 2 << 30),
             indexing_lag: indexing_lag(started_indexer.clone()),
-            search: line_search(started_node.clone()),
+            search: line_search(catalog.clone(), started_node.clone()),
             ..Default::default()
         };
         let alerts = Alerts::start(catalog.clone(), store.clone(), environment.clone(), alerting);
@@ -180,7 +181,7 @@ impl RunningNode {
 
         let draining = CancellationToken::new();
         let node = Arc::new(Node {
-            catalog,
+            catalog: Views::of(catalog.clone()),
             searcher,
             indexer,
             alerts,
@@ -198,7 +199,7 @@ impl RunningNode {
         started_node.get_or_init(|| Arc::downgrade(&node));
         server.open(api::router(node.clone()));
         tracing::info!(%listening, advertised = me, index = index_url, "node started");
-        Ok(Self { node, server, upkeep, merge_runtime, hunt_threads })
+        Ok(Self { catalog, node, server, upkeep, merge_runtime, hunt_threads })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -207,19 +208,19 @@ impl RunningNode {
 
     /// Returns once the cluster has started a format that this program does not know.
     pub async fn outdated(&self) -> anyhow::Error {
-        self.node.catalog.outdated().await.into()
+        self.catalog.outdated().await.into()
     }
 
     /// Takes no new work, lets what is under way finish, and hands on the node's duties.
     pub async fn drain(self) {
-        let Self { node, server, upkeep, merge_runtime, hunt_threads: _until_drained } = self;
+        let Self { catalog, node, server, upkeep, merge_runtime, hunt_threads: _until_drained } = self;
         tracing::info!("draining");
         node.draining.cancel();
         drop((upkeep, merge_runtime));
-        let has_peers = node.catalog.members().iter().any(|it| it.address != node.catalog.me().address);
+        let has_peers = catalog.members().iter().any(|it| it.address != catalog.me().address);
         let finish = async {
             tokio::join!(
-                node.catalog.leave(),
+                catalog.leave(),
                 node.indexer.drain(),
                 node.alerts.stop(),
                 server.finish_clients(has_peers)
@@ -227,7 +228,7 @@ impl RunningNode {
         };
         let _ = tokio::time::timeout(DRAIN_MAX, finish).await;
         let hand_over = async {
-            tokio::join!(node.audit.flush(), node.catalog.shut_down());
+            tokio::join!(node.audit.flush(), catalog.shut_down());
         };
         let _ = tokio::time::timeout(DRAIN_MAX / 4, hand_over).await;
     }

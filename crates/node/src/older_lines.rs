@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use spoor_alerts::{LineSearch, Searched};
+use spoor_catalog::{Catalog, Snapshot};
 use spoor_model::TimeRange;
 use spoor_rules::BacktestSearch;
 use spoor_search::{Event, SearchRequest, Uncovered};
@@ -14,21 +15,21 @@ use crate::state::Node;
 const PRINCIPAL: &str = "(counting)";
 
 /// Counting starts before the rest of the node, and tries again later if a search fails meanwhile.
-pub(crate) fn line_search(node: Arc<OnceLock<Weak<Node>>>) -> LineSearch {
+pub(crate) fn line_search(catalog: Catalog, node: Arc<OnceLock<Weak<Node>>>) -> LineSearch {
     Arc::new(move |search, time| {
         let failed = move |reason| stream::iter([Searched::Gap(time, reason)]).boxed();
-        let started = start(node.get().and_then(Weak::upgrade), search, time);
+        let started = start(catalog.latest(), node.get().and_then(Weak::upgrade), search, time);
         started.map(move |rows| rows.unwrap_or_else(failed)).flatten_stream().boxed()
     })
 }
 
 async fn start(
+    snapshot: Arc<Snapshot>,
     node: Option<Arc<Node>>,
     search: BacktestSearch,
     time: TimeRange,
 ) -> Result<BoxStream<'static, Searched>, String> {
     let node = node.ok_or("the node is not running")?;
-    let snapshot = node.catalog.latest();
     let Some(source) = snapshot.source(search.source) else { return Ok(stream::empty().boxed()) };
     let request = SearchRequest {
         query: search.query(),

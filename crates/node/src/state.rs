@@ -3,19 +3,18 @@
 use std::sync::Arc;
 
 use spoor_alerts::Alerts;
-use spoor_catalog::Catalog;
 use spoor_indexer::Indexer;
 use spoor_model::Environment;
 use spoor_search::Searcher;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
-use crate::access::Tokens;
+use crate::access::{Tokens, Views};
 use crate::audit::Audit;
 
 /// What request handlers work with.
 pub(crate) struct Node {
-    pub catalog: Catalog,
+    pub catalog: Views,
     pub searcher: Searcher,
     pub indexer: Indexer,
     pub alerts: Alerts,

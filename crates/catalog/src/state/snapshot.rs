@@ -79,6 +79,15 @@ impl Snapshot {
         self.sources.get(&id)
     }
 
+    /// For a reader who may know only of these. Segments and registers are shared between sources, and stay.
+    pub fn with_sources(&self, is_kept: impl Fn(&spoor_model::Source) -> bool) -> Self {
+        let mut kept = self.clone();
+        for state in self.sources().filter(|state| !is_kept(&state.source)) {
+            kept.sources.remove_mut(&state.source.id);
+        }
+        kept
+    }
+
     pub fn source_named(&self, name: &str) -> Option<&SourceState> {
         self.sources().find(|state| state.source.name == name)
     }

@@ -1,6 +1,5 @@
 //! The authenticated sender of a request.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::ops::Deref;
@@ -11,15 +10,11 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use spoor_catalog::{Catalog, Proviso, Snapshot, SourceState};
+use spoor_catalog::{Proviso, Snapshot, SourceState};
 
 use super::tokens::{Pass, token_needed};
 use super::{AUDIT_SOURCE, Grant, Role, Tokens, origin};
 use crate::error::ApiError;
-use crate::names::fits;
-
-/// Each is held against every source.
-const SOURCE_PATTERNS_MAX: usize = 100;
 
 #[derive(Clone)]
 pub(crate) struct Caller {
@@ -113,32 +108,6 @@ impl Caller {
             .into_iter()
             .find(|name| !self.may_read(name))
             .map_or(Ok(()), |name| Err(ApiError::no_such("source", name)))
-    }
-
-    /// Puts in place of each name with a `*` the sources that it fits, of those that the caller sees by default.
-    pub async fn expand_sources(
-        &self,
-        catalog: &Catalog,
-        asked: &mut Option<Vec<String>>,
-    ) -> Result<(), ApiError> {
-        let Some(names) = asked else { return Ok(()) };
-        let patterns = BTreeSet::from_iter(names.extract_if(.., |name| name.contains('*')));
-        if patterns.is_empty() {
-            return Ok(());
-        }
-        if patterns.len() > SOURCE_PATTERNS_MAX {
-            return Err(ApiError::invalid(format!(
-                "at most {SOURCE_PATTERNS_MAX} names of sources may have a `*`"
-            )));
-        }
-        // Or a source that was just added through another node would be left out in silence.
-        let snapshot = catalog.confirmed().await?;
-        let seen = Vec::from_iter(self.default_sources(&snapshot).map(|state| &state.source.name));
-        if let Some(unmet) = patterns.iter().find(|pattern| !seen.iter().any(|name| fits(pattern, name))) {
-            return Err(ApiError::no_such("source", unmet));
-        }
-        names.extend(seen.into_iter().filter(|name| patterns.iter().any(|it| fits(it, name))).cloned());
-        Ok(())
     }
 
     pub fn source_named<'a>(&self, snapshot: &'a Snapshot, name: &str) -> Result<&'a SourceState, ApiError> {

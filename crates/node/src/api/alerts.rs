@@ -95,7 +95,7 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
     node.audit.note(&caller, "alerts", details)?;
     caller.check_sources(&source)?;
     if let Some(name) = &source {
-        check_known(&node, name).await?;
+        check_known(&node, &caller, name).await?;
     }
     let rights = rights_of(&caller);
     let sources = source.map(|source| vec![source]).or(rights.sources);
@@ -109,7 +109,7 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
         let place = if is_limited { node.searcher.unseal(&cursor, CURSOR_PURPOSE) } else { Some(cursor) };
         place.ok_or_else(|| ApiError::invalid("the cursor is not that of an alert"))
     };
-    let (cursor, history) = (cursor.map(unsealed).transpose()?, History::of(&node.catalog.latest()));
+    let (cursor, history) = (cursor.map(unsealed).transpose()?, History::of(&node.catalog.latest(&caller)));
     let cursor = cursor.map(|cursor| history.place_of(&cursor, newest_first)).transpose()?;
     let range = range.map(|range| history.places_of(&range)).transpose()?;
     let filter = AlertFilter {
@@ -180,7 +180,8 @@ fn shown_to(node: &Node, caller: &Caller, alert: ListedAlert) -> Option<ListedAl
     if !may_see(caller, &alert) {
         return None;
     }
-    let alert = ListedAlert { cursor: History::of(&node.catalog.latest()).cursor_of(alert.cursor), ..alert };
+    let alert =
+        ListedAlert { cursor: History::of(&node.catalog.latest(caller)).cursor_of(alert.cursor), ..alert };
     if caller.sources.is_none() {
         return Some(alert);
     }
@@ -197,9 +198,9 @@ fn may_see(caller: &Caller, alert: &ListedAlert) -> bool {
 }
 
 /// Alerts outlive their source, so a name is a mistake only if it has none either.
-async fn check_known(node: &Node, name: &str) -> Reply<()> {
+async fn check_known(node: &Node, caller: &Caller, name: &str) -> Reply<()> {
     let filter = AlertFilter { sources: Some(vec![name.to_owned()]), ..AlertFilter::default() };
-    let is_known = node.catalog.confirmed().await?.source_named(name).is_some()
+    let is_known = node.catalog.confirmed(caller).await?.source_named(name).is_some()
         || node.alerts.list(filter).await?.try_next().await?.is_some();
     if is_known { Ok(()) } else { Err(ApiError::no_such("source", name)) }
 }

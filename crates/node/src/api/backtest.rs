@@ -54,8 +54,8 @@ pub(super) async fn backtest(
     caller: Caller,
     Queued(mut test, upload): Queued<Backtest>,
 ) -> Reply {
-    caller.expand_sources(&node.catalog, &mut test.sources).await?;
-    let snapshot = node.catalog.confirmed().await?;
+    node.catalog.expand_sources(&caller, &mut test.sources).await?;
+    let snapshot = node.catalog.confirmed(&caller).await?;
     let saved = node.alerts.rules().for_snapshot(&snapshot).await?;
     let principal = caller.name.clone();
     let memory = node.searcher.reserve(&principal);
@@ -98,7 +98,8 @@ pub(super) async fn backtest(
         Searches::Counting(counting) => {
             let (sender, events) = mpsc::channel(1);
             // Polled with the response, so that it ends when the client leaves.
-            let counting = stream::once(count(node.clone(), *counting, request, test.limit, sender));
+            let counting =
+                stream::once(count(node.clone(), caller.clone(), *counting, request, test.limit, sender));
             stream::select(events, counting.filter_map(async |()| None)).boxed()
         }
         Searches::Plain(filters) => {
@@ -250,6 +251,7 @@ fn doubts(rules: &RuleSet, chosen: &[Rule], sources: &[Source], snapshot: &Snaps
 /// Sends a row for each alert that the counting rule would have raised, newest first, then a summary.
 async fn count(
     node: Arc<Node>,
+    caller: Caller,
     mut counting: CountingBacktest,
     request: SearchRequest,
     limit: Option<u64>,
@@ -264,7 +266,7 @@ async fn count(
         Ok(summary) => summary,
         Err(error) => return drop(out.send(Event::Error { error }).await),
     };
-    let snapshot = node.catalog.latest();
+    let snapshot = node.catalog.latest(&caller);
     summary.uncovered.iter().for_each(|gap| counting.not_searched(TimeRange { from: gap.from, to: gap.to }));
     let finishing = node.searcher.work_on_rules(&principal, move || (counting.finish(), counting));
     let (findings, counting) = match finishing.await {
@@ -296,7 +298,7 @@ async fn count(
 async fn feed(
     node: &Node,
     counting: &mut CountingBacktest,
-    request: SearchRequest,
+    mut request: SearchRequest,
     out: &mut mpsc::Sender<Event>,
 ) -> Result<Summary, String> {
     let mut total = Summary {
@@ -313,8 +315,7 @@ async fn feed(
         stats: Default::default(),
     };
     // In a later snapshot, a log that has grown is another version, whose lines would count again.
-    let snapshot = node.catalog.confirmed().await.map_err(|error| error.to_string())?;
-    let _pin = node.catalog.pin(&snapshot);
+    let _pin = node.catalog.pin_for(&mut request).await.map_err(|error| error.to_string())?;
     let scan_limit = request.max_scan_bytes.unwrap_or(node.searcher.scan_limit());
     let mut spent = 0;
     for index in 0..counting.searches().len() {
@@ -323,7 +324,6 @@ async fn feed(
             query: search.query(),
             filters: Some([(search.source, search.filter.clone())].into()),
             exact_fields: true,
-            snapshot: Some(snapshot.clone()),
             max_scan_bytes: Some(scan_limit.saturating_sub(spent)),
             ..request.clone()
         };

@@ -54,14 +54,14 @@ pub(super) async fn create(State(node): Shared, caller: Caller, Input(request): 
     caller.require(Role::Admin)?;
     let busy = |_| ApiError::new(StatusCode::CONFLICT, "this node is making a backup already");
     let turn = node.backups.clone().try_lock_owned().map_err(busy)?;
-    let (url, session) = vet(&node, &caller, ACTION, json!({}), open(&node, &request)).await?;
+    let (url, session) = vet(&node, &caller, ACTION, json!({}), open(&node, &caller, &request)).await?;
     let details = json!({ "url": url, "keep": request.keep, "segments": request.segments });
     let (counter, (recorded, is_recorded)) = (session.counter(), oneshot::channel());
     // Like any change, it goes on if its client leaves.
     let backup = tokio::spawn(async move {
         let (_turn, change) = (turn, Change::record(&node, &caller, ACTION, details).await?);
         let _ = recorded.send(());
-        change.make(run(&node, &url, session), |report| json!({ "number": report.number })).await
+        change.make(run(&node, &caller, &url, session), |report| json!({ "number": report.number })).await
     });
     if is_recorded.await.is_err() {
         return Err(backup.await.map_err(ApiError::unavailable)?.expect_err("it ended before it began"));
@@ -80,11 +80,15 @@ pub(super) async fn create(State(node): Shared, caller: Caller, Input(request): 
 pub(super) async fn take_over(State(node): Shared, caller: Caller) -> Reply<axum::Json<Value>> {
     caller.require(Role::Admin)?;
     let change = Change::record(&node, &caller, "take-over", json!({})).await?;
-    change.make(crate::trial::end(&node.catalog), |()| json!({})).await?;
+    change.make(crate::trial::end(node.catalog.whole(&caller)?), |()| json!({})).await?;
     Ok(json!({}).into())
 }
 
-async fn open(node: &Node, &Request { ref url, keep, segments }: &Request) -> Reply<(String, Session)> {
+async fn open(
+    node: &Node,
+    caller: &Caller,
+    &Request { ref url, keep, segments }: &Request,
+) -> Reply<(String, Session)> {
     if node.restoring.is_under_way() {
         let message = "the index is still being restored; back it up once `spoor restore` has ended";
         return Err(ApiError::new(StatusCode::CONFLICT, message));
@@ -97,20 +101,21 @@ async fn open(node: &Node, &Request { ref url, keep, segments }: &Request) -> Re
     if index.prefix_of(&place).or(place.prefix_of(&index)).is_some() {
         return Err(ApiError::invalid("a backup must lie apart from the index, best in another bucket"));
     }
-    for state in node.catalog.confirmed().await?.sources() {
+    for state in node.catalog.whole(caller)?.confirmed().await?.sources() {
         if Location::parse(&state.source.url).is_ok_and(|logs| place.prefix_of(&logs).is_some()) {
             return Err(ApiError::invalid(format!("source `{}` reads its logs there", state.source.name)));
         }
     }
     let (url, store) = open_index(url).map_err(|error| ApiError::invalid(format!("{error:#}")))?;
-    let (catalog, index, options) = (node.catalog.clone(), node.index.clone(), Options { keep, segments });
+    let (catalog, index, options) =
+        (node.catalog.whole(caller)?.clone(), node.index.clone(), Options { keep, segments });
     let session = Session::open(catalog, index, (url.clone(), store), options, node.environment.clone());
     Ok((url, session.await?.checking(crate::restore::CHECKS)))
 }
 
-async fn run(node: &Arc<Node>, url: &str, session: Session) -> Reply<Report> {
+async fn run(node: &Arc<Node>, caller: &Caller, url: &str, session: Session) -> Reply<Report> {
     // It holds the audit log, which readers of a source around it must not see.
-    spoor_indexer::exclude_former_index(&node.catalog, &Cloud::of_this_process(), url).await?;
+    spoor_indexer::exclude_former_index(node.catalog.whole(caller)?, &Cloud::of_this_process(), url).await?;
     let stopped = || ApiError::unavailable("the node is stopping; the next backup goes on from here");
     Ok(node.draining.run_until_cancelled(session.run()).await.ok_or_else(stopped)??)
 }

@@ -30,7 +30,7 @@ pub(super) async fn outline(
     caller: Caller,
     Input(mut request): Input<SearchRequest>,
 ) -> Reply<Json<Outlined>> {
-    caller.expand_sources(&node.catalog, &mut request.sources).await?;
+    node.catalog.expand_sources(&caller, &mut request.sources).await?;
     let request = on_behalf_of(&caller, request)?;
     let outline = node.searcher.read_query(&request, spoor_query::outline).await?;
     let outline = outline.map_err(SearchError::Parse).map_err(ApiError::in_query(&request.query))?;
@@ -86,7 +86,7 @@ pub(super) async fn plan_rules(
     Queued(draft, _upload): Queued<Draft>,
 ) -> Reply<Json<RulePlan>> {
     caller.require_rule_changes()?;
-    let snapshot = node.catalog.confirmed().await?;
+    let snapshot = node.catalog.confirmed(&caller).await?;
     let saved = node.alerts.rules().for_snapshot(&snapshot).await?;
     let mapped = snapshot.sources().filter(|state| !state.source.settings.field_map.is_empty());
     let mapped = Vec::from_iter(

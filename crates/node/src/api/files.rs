@@ -58,10 +58,10 @@ pub(super) struct FileParams {
 pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Params<FileParams>) -> Reply {
     let with_pending = params.state.is_none_or(|state| state == FileState::Pending);
     let pending = if with_pending { node.indexer.pending_files().await? } else { Vec::new() };
-    let ledger = node.catalog.confirmed_ledger().await?;
+    let (snapshot, ledger) = node.catalog.confirmed_ledger(&caller).await?;
     let sources = match &params.source {
-        Some(name) => vec![caller.source_named(ledger.snapshot(), name)?],
-        None => caller.default_sources(ledger.snapshot()).collect(),
+        Some(name) => vec![caller.source_named(&snapshot, name)?],
+        None => caller.default_sources(&snapshot).collect(),
     };
     let names: BTreeMap<SourceId, String> =
         sources.iter().map(|state| (state.source.id, state.source.name.clone())).collect();
@@ -96,7 +96,7 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
     let versions = BTreeMap::from_iter(
         sources.iter().map(|state| (state.source.id, Arc::new(node.indexer.old_versions(&state.source)))),
     );
-    let has_damage = ledger.snapshot().segments().any(|it| it.damaged.is_some());
+    let has_damage = snapshot.segments().any(|it| it.damaged.is_some());
     let recorded = stream::iter(names).flat_map(move |(id, name)| {
         let entries = match params.state {
             None | Some(FileState::Indexed) => ledger.files(id, (Unbounded, Unbounded)),

@@ -56,7 +56,7 @@ pub(super) struct Test {
 
 pub(super) async fn list(State(node): Shared, caller: Caller) -> Reply {
     let mut rules = node.alerts.rules().list().await?;
-    let set = node.alerts.rules().for_snapshot(&node.catalog.latest()).await?;
+    let set = node.alerts.rules().for_snapshot(&node.catalog.latest(&caller)).await?;
     rules.retain(|rule| !rule_scope::is_hidden(&set, &caller, &rule.info.id));
     rules.iter_mut().for_each(|rule| rule.fed_by.retain(|source| caller.may_read(source)));
     Ok(body::list(rules))
@@ -82,7 +82,12 @@ pub(super) async fn show(
         Some(version) => (book.text_of_version(&id, version).await?.ok_or_else(absent)?, version),
         None => book.text(&id).await?,
     };
-    if rule_scope::hides_version(&book.for_snapshot(&node.catalog.latest()).await?, &caller, &id, version) {
+    if rule_scope::hides_version(
+        &book.for_snapshot(&node.catalog.latest(&caller)).await?,
+        &caller,
+        &id,
+        version,
+    ) {
         return Err(absent());
     }
     Ok(Json(json!({ "id": id, "text": text, "version": version })))
@@ -146,7 +151,7 @@ pub(super) async fn remove(
 
 pub(super) async fn test(State(node): Shared, caller: Caller, Queued(test, upload): Queued<Test>) -> Reply {
     caller.require(Role::Author)?;
-    let snapshot = node.catalog.confirmed().await?;
+    let snapshot = node.catalog.confirmed(&caller).await?;
     let sources: Vec<_> = match &test.source {
         Some(name) => vec![caller.source_named(&snapshot, name)?.source.clone()],
         None => caller.default_sources(&snapshot).map(|state| state.source.clone()).collect(),

@@ -42,7 +42,7 @@ pub(super) async fn search(
         "is_later_page": request.cursor.is_some(),
     });
     let entry = node.audit.begin(&caller, "search", details);
-    caller.expand_sources(&node.catalog, &mut request.sources).await?;
+    node.catalog.expand_sources(&caller, &mut request.sources).await?;
     let (query, lag) = (request.query.clone(), lag_of(&node, &caller, request.sources.as_deref()));
     let request = on_behalf_of(&caller, request)?;
     let events =
@@ -56,7 +56,7 @@ pub(super) async fn explain(
     caller: Caller,
     Input(mut request): Input<SearchRequest>,
 ) -> Reply<Json<Explanation>> {
-    caller.expand_sources(&node.catalog, &mut request.sources).await?;
+    node.catalog.expand_sources(&caller, &mut request.sources).await?;
     let request = on_behalf_of(&caller, request)?;
     let plan = node.searcher.explain(request.clone()).await.map_err(ApiError::in_query(&request.query))?;
     Ok(Json(Explanation { hints: node.searcher.read_query(&request, spoor_query::hints).await?, ..plan }))
@@ -116,7 +116,7 @@ pub(super) fn lag_of<'a>(
         let is_searched = |name: &String| {
             named.as_ref().map_or_else(|| caller.sees_by_default(name), |it| it.contains(name))
         };
-        let snapshot = node.catalog.latest();
+        let snapshot = node.catalog.latest(caller);
         snapshot
             .sources()
             .filter(|state| is_searched(&state.source.name))

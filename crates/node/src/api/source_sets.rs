@@ -31,7 +31,7 @@ pub(super) async fn add(State(node): Shared, caller: Caller, Input(whole): Input
         return Ok(body::list(add_all(&node, &caller, &[whole]).await?));
     };
     let url = Location::parse(&whole.url).map_err(ApiError::invalid)?.to_string();
-    let snapshot = node.catalog.confirmed().await?;
+    let snapshot = node.catalog.confirmed(&caller).await?;
     let cloud = Cloud::of_this_process();
     let server = cloud.server_of(&whole.settings.access);
     let is_there = |it: &Source| it.url == url && cloud.server_of(&it.settings.access) == server;

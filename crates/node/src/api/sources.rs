@@ -62,7 +62,7 @@ impl Confirmation {
 }
 
 pub(super) async fn list(State(node): Shared, caller: Caller) -> Reply {
-    let snapshot = node.catalog.confirmed().await?;
+    let snapshot = node.catalog.confirmed(&caller).await?;
     Ok(body::list(caller.default_sources(&snapshot).map(|state| state.source.clone()).collect()))
 }
 
@@ -85,7 +85,7 @@ pub(super) async fn update(
     Input(patch): Input<Value>,
 ) -> Reply<Json<Source>> {
     caller.require(Role::Admin)?;
-    let source = named(&node, &name).await?;
+    let source = named(&node, &caller, &name).await?;
     let patched = |settings: &SourceSettings| {
         let mut settings = json!(settings);
         json_patch::merge(&mut settings, &patch);
@@ -97,8 +97,8 @@ pub(super) async fn update(
     };
     let checks = async {
         let mut settings = patched(&source.settings)?;
-        spoor_indexer::keep_kinds_apart(&node.catalog.latest(), &source, &mut settings);
-        node.indexer.check_change(&node.catalog.latest(), &source, &settings).await?;
+        spoor_indexer::keep_kinds_apart(&node.catalog.latest(&caller), &source, &mut settings);
+        node.indexer.check_change(&node.catalog.latest(&caller), &source, &settings).await?;
         if confirmation.confirm {
             return Ok(());
         }
@@ -136,7 +136,7 @@ pub(super) async fn remove(
     if name == AUDIT_SOURCE {
         return Err(ApiError::invalid("the audit log cannot be removed"));
     }
-    let source = named(&node, &name).await?;
+    let source = named(&node, &caller, &name).await?;
     let checks = async {
         if confirmation.confirm {
             return Ok(());
@@ -164,7 +164,7 @@ pub(super) async fn dismiss(
     if name == AUDIT_SOURCE {
         return Err(ApiError::invalid("a gap in the audit log cannot be dismissed"));
     }
-    let source = named(&node, &name).await?;
+    let source = named(&node, &caller, &name).await?;
     let change =
         Change::record(&node, &caller, "source.dismiss", json!({ "name": name, "files": files })).await?;
     let dismiss = async {
@@ -185,7 +185,8 @@ pub(super) async fn reindex(
 ) -> Reply<Json<Value>> {
     caller.require(Role::Admin)?;
     let time = TimeRange { from: from.unwrap_or(Timestamp::MIN), to: to.unwrap_or(Timestamp::MAX) };
-    let (source, details) = (named(&node, &name).await?, json!({ "name": name, "from": from, "to": to }));
+    let (source, details) =
+        (named(&node, &caller, &name).await?, json!({ "name": name, "from": from, "to": to }));
     let change = Change::record(&node, &caller, "source.reindex", details).await?;
     let files = change.make(node.indexer.reindex(source.id, time), |files| json!({ "files": files })).await?;
     Ok(Json(json!({ "files_to_reindex": files })))
@@ -221,8 +222,8 @@ pub(super) async fn ask_for_password(mut response: Response) -> Response {
     response
 }
 
-async fn named(node: &Node, name: &str) -> Reply<Source> {
-    let snapshot = node.catalog.confirmed().await?;
+async fn named(node: &Node, caller: &Caller, name: &str) -> Reply<Source> {
+    let snapshot = node.catalog.confirmed(caller).await?;
     snapshot
         .source_named(name)
         .map(|state| Source::clone(&state.source))

@@ -9,7 +9,7 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use spoor_alerts::AlertsStatus;
 use spoor_backup::LastBackup;
-use spoor_catalog::{Declined, Snapshot, SourceTotals};
+use spoor_catalog::{Declined, SourceTotals};
 use spoor_indexer::SourceStatus;
 use spoor_model::Timestamp;
 use spoor_upkeep::Debt;
@@ -129,7 +129,10 @@ pub(super) async fn ready(State(node): Shared) -> Reply<&'static str> {
     if node.draining.is_cancelled() {
         return Err(ApiError::unavailable("the node is stopping"));
     }
-    confirmed_soon(&node).await.ok_or_else(|| ApiError::unavailable("the catalog does not answer"))?;
+    answers_soon(&node)
+        .await
+        .then_some(())
+        .ok_or_else(|| ApiError::unavailable("the catalog does not answer"))?;
     Ok("ok\n")
 }
 
@@ -138,24 +141,24 @@ pub(super) async fn until_unready(node: Arc<Node>) -> ApiError {
     let mut failures = 0;
     while failures < UNREADY_AFTER_FAILURES {
         tokio::time::sleep(READINESS_INTERVAL).await;
-        failures = if confirmed_soon(&node).await.is_some() { 0 } else { failures + 1 };
+        failures = if answers_soon(&node).await { 0 } else { failures + 1 };
     }
     ApiError::unavailable("the catalog does not answer")
 }
 
-async fn confirmed_soon(node: &Node) -> Option<Arc<Snapshot>> {
-    timeout(PATIENCE, node.catalog.confirmed()).await.ok()?.ok()
+async fn answers_soon(node: &Node) -> bool {
+    timeout(PATIENCE, node.catalog.answers()).await == Ok(true)
 }
 
 pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
     // In this order, a file that has left the queue is already in the snapshot.
     let mut backlog = node.indexer.status().await;
     // A task of its own, so that a long first load of the rules is not begun anew by each call.
-    let (book, latest) = (node.alerts.rules().clone(), node.catalog.latest());
+    let (book, latest) = (node.alerts.rules().clone(), node.catalog.latest(caller));
     let broken = tokio::spawn(async move { book.broken(&latest).await.ok() });
     let (broken, confirmed, alerting, silent, releases) = tokio::join!(
         async { timeout(PATIENCE, broken).await.ok()?.ok()? },
-        confirmed_soon(node),
+        async { timeout(PATIENCE, node.catalog.confirmed(caller)).await.ok()?.ok() },
         timeout(PATIENCE, node.alerts.status()),
         node.catalog.silent_nodes(),
         node.catalog.releases()
@@ -164,7 +167,7 @@ pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
         status.map_err(|error| error.to_string())
     });
     let current = backlog.current && confirmed.is_some();
-    let snapshot = confirmed.unwrap_or_else(|| node.catalog.latest());
+    let snapshot = confirmed.unwrap_or_else(|| node.catalog.latest(caller));
 
     let visible: BTreeMap<_, _> =
         caller.default_sources(&snapshot).map(|state| (state.source.id, state)).collect();
@@ -244,7 +247,7 @@ pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
         silent_nodes: (silent.into_iter())
             .map(|(address, silence)| SilentNode { address, silent_seconds: silence.as_secs_f64() })
             .collect(),
-        declined_duties: if sees_index { node.catalog.declined().to_vec() } else { Vec::new() },
+        declined_duties: node.catalog.declined(caller),
         sources: backlog.sources.iter().map(health).collect(),
         alerting_error: (node.alerts.lost_rules().map(|loss| loss.to_string()))
             .or(alerting.as_ref().err().cloned()),

@@ -37,7 +37,7 @@ pub(super) async fn sweep(
         "sources": request.sources,
     });
     let entry = node.audit.begin(&caller, "sweep", details);
-    caller.expand_sources(&node.catalog, &mut request.sources).await?;
+    node.catalog.expand_sources(&caller, &mut request.sources).await?;
     caller.check_sources(request.sources.iter().flatten())?;
     let lag = lag_of(&node, &caller, request.sources.as_deref());
     let noted = crate::guesses::noted(&node, &caller, request.sources.as_deref());

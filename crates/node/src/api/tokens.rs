@@ -27,7 +27,7 @@ pub(super) async fn create(
     caller.require(Role::Admin)?;
     check_name("token", &grant.name)?;
     if let Some(sources) = &grant.sources {
-        let snapshot = node.catalog.confirmed().await?;
+        let snapshot = node.catalog.confirmed(&caller).await?;
         if sources.is_empty() {
             return Err(ApiError::invalid(
                 "a token limited to no source would see nothing; leave `sources` out for all",

@@ -288,7 +288,16 @@ impl Question {
         let mut states: Vec<&SourceState> = match &self.scope.sources {
             None => snapshot.sources().filter(|state| self.scope.is_default(&state.source.name)).collect(),
             Some(names) => {
-                names.iter().map(|name| source_named(&snapshot, name)).collect::<Result<_, _>>()?
+                let is_hidden =
+                    |name| self.scope.default_sources.as_ref().is_some_and(|all| !all.contains(name));
+                names
+                    .iter()
+                    .map(
+                        |name: &String| {
+                            if is_hidden(name) { Err(no_source(name)) } else { source_named(&snapshot, name) }
+                        },
+                    )
+                    .collect::<Result<_, _>>()?
             }
         };
         let [named, files] = Origins::by_source_and_by_file(&self.origins);
@@ -356,9 +365,11 @@ impl Question {
 }
 
 pub fn source_named<'a>(snapshot: &'a Snapshot, name: &str) -> Result<&'a SourceState, SearchError> {
-    snapshot
-        .source_named(name)
-        .ok_or_else(|| SearchError::NotFound(format!("there is no source named `{name}`")))
+    snapshot.source_named(name).ok_or_else(|| no_source(name))
+}
+
+fn no_source(name: &str) -> SearchError {
+    SearchError::NotFound(format!("there is no source named `{name}`"))
 }
 
 fn regex_bytes(filters: &[Expr]) -> Result<usize, SearchError> {

@@ -129,3 +129,11 @@ async fn the_time_of_an_answer_does_not_tell_what_other_sources_hold() {
 async fn known_issue_common_name_outlasts_its_cover() {
     assert_times_hide(&beside_a_hidden_source(100, 200, true).await, "commonname").await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_confined_search_cannot_name_another_source() {
+    let rig = beside_a_hidden_source(1, 10, false).await;
+    let (sources, default_sources) = (Some(vec!["web".to_owned()]), Some(["auth".to_owned()].into()));
+    let asked = SearchRequest { sources, default_sources, ..request("commonname") };
+    assert!(matches!(rig.nodes[0].searcher.search(asked).await, Err(spoor_search::SearchError::NotFound(_))));
+}
