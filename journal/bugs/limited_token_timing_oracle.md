@@ -23,5 +23,18 @@ hidden lines of 200 segments took 19 s. They count now, and it takes 2.8 s.
 
 **Left.** That is still longer than the cover. One that hid it would have to be as long as the slowest search, over ten times a hunt's time here.
 
+**Tried since.** Only a hunt with a limit outlasts the cover, since its pace reads a few blocks at a time. Seconds on simulated time, with reads of 100 ms and a cover of 0.8 s:
+
+| Hidden name in 200 lines of each of | 100 segments | 400 | 1,000 |
+|---|--:|--:|--:|
+| No limit | 0.8 | 0.8 | 0.8 |
+| A limit of 10, as it is | 4.3 | 9.7 | over 20 |
+| A: `Gather` paces a confined hunt as if it had no limit | 1.6 | 5.7 | 13.9 |
+| B: `Lookup::schedule` lists up to 2,048 candidates of a shared segment at once, which drops the hidden ones | 1.1 | 2.9 | 6.8 |
+| A and B | 0.8 | 0.8 | 0.8 |
+
+A and B together are the fix to try next. They are not in, since there was no time to test the opposite mistake: with A, a page of a common visible word
+probes every segment and reads far ahead, so it may meet the scan limit. A should probably widen only the lookups. A name in over 2,048 blocks of one segment would still be paced.
+
 **Test.** `the_time_of_an_answer_does_not_tell_what_other_sources_hold` in `search/tests/cluster/confined.rs`; open: `known_issue_common_name_outlasts_its_cover`.
 The earlier test counted requests as a stand-in for time. They still differ, but no caller sees them.
