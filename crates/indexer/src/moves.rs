@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Error;
 use crate::node::{Node, Place};
+use crate::notification::UNTOLD_ETAG;
 use crate::pipeline::begins_with;
 
 const DUTY: &str = "moves";
@@ -135,7 +136,12 @@ async fn has_bytes_of(node: &Node, state: &SourceState, heir: &FileRef, entry: &
         return Some(false);
     }
     // Of an object whose ETag was not told, the name is all that is known.
-    let Some(mut check) = EtagCheck::of(&lost.etag.text(), lost.size) else { return Some(has_its_name) };
+    if lost.etag.text().starts_with(UNTOLD_ETAG) {
+        return Some(has_its_name);
+    }
+    let Some(mut check) = EtagCheck::of(&lost.etag.text(), lost.size) else {
+        return Some(has_its_name && heir.version.size == lost.size);
+    };
     let path = object_path(&heir.key);
     let reader = node.reader(Place::of(&state.source)).ok()?;
     for start in (0..lost.size).step_by(BYTES_PER_READ as usize) {

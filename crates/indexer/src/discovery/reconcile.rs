@@ -44,7 +44,8 @@ use crate::failure::{
 };
 use crate::node::{Node, Place};
 use crate::pipeline::{
-    COMPRESSIONS, begins_with, has_drafts_name, is_in_rotation, may_be_mapped, start_of, without_heirs,
+    COMPRESSIONS, begins_with, file_identity, has_drafts_name, is_in_rotation, may_be_mapped, start_of,
+    without_heirs,
 };
 use crate::readable::can_be_read;
 use crate::task::{Reason, Task};
@@ -804,17 +805,37 @@ impl Reconciler {
     /// Leaves out the files that were read under another name. logrotate renames a generation before it deletes it.
     pub async fn never_read(&self, mut tasks: Vec<Task>) -> Result<Vec<Task>, String> {
         let mut unread = BTreeSet::from_iter(tasks.iter().map(|task| content_hash(&task.version)));
+        // A log is read as it is by then, which may be longer than it was found.
+        let mut by_identity = HashMap::<_, Vec<_>>::new();
+        for task in tasks.iter().filter(|it| it.born.is_some()) {
+            let identity = task.version.etag.inode().map(|inode| file_identity(inode, task.born));
+            by_identity.entry((task.key.to_string(), identity)).or_default().push(task.version.clone());
+        }
         let mut entries = self.ledger().await?.entries(self.source.id, (Bound::Unbounded, Bound::Unbounded));
         while !unread.is_empty()
             && let Some(entry) = self.stalls.watch(entries.try_next()).await.map_err(text)?
         {
             let was_read = matches!(entry.outcome, FileOutcome::Indexed { .. } | FileOutcome::Expired);
-            if was_read && !entry.facts.unfinished {
+            if (was_read && !entry.facts.unfinished) || (self.is_local() && entry.went_unread()) {
                 unread.remove(&content_hash(&entry.file.version));
+            }
+            let found = by_identity
+                .get(&(entry.name().to_owned(), entry.facts.stream.as_ref().and_then(|it| it.identity)))
+                .filter(|_| was_read);
+            for version in found.into_iter().flatten() {
+                let is_read = entry.facts.stream.as_ref().is_some_and(|it| it.mark.bytes >= version.size);
+                if is_read && version.etag.has_grown_to(&entry.file.version.etag) {
+                    unread.remove(&content_hash(version));
+                }
             }
         }
         tasks.retain(|task| {
-            task.version.etag == Tag::Unknown || unread.contains(&content_hash(&task.version))
+            task.version.etag == Tag::Unknown
+                || match self.is_local() {
+                    // One file may have waited under several names.
+                    true => unread.remove(&content_hash(&task.version)),
+                    false => unread.contains(&content_hash(&task.version)),
+                }
         });
         Ok(tasks)
     }

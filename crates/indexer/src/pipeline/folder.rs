@@ -45,6 +45,11 @@ pub(super) struct Stat {
     pub changed: Timestamp,
 }
 
+/// [`Stat::identity`].
+pub(crate) fn identity(inode: u64, born: Option<Timestamp>) -> u64 {
+    xxh3_64_with_seed(&inode.to_le_bytes(), born.map_or(0, |it| it.0 as u64))
+}
+
 impl Stat {
     pub fn of(metadata: &Metadata) -> io::Result<Self> {
         let time = |seconds, nanos| Timestamp(Timestamp::from_seconds(seconds).0.saturating_add(nanos));
@@ -53,7 +58,7 @@ impl Stat {
         let modified = time(metadata.mtime(), metadata.mtime_nsec());
         Ok(Self {
             version: FileVersion::new(directory_e_tag(metadata)?, metadata.len(), modified),
-            identity: xxh3_64_with_seed(&metadata.ino().to_le_bytes(), born.map_or(0, |it| it.0 as u64)),
+            identity: identity(metadata.ino(), born),
             device: metadata.dev(),
             links: metadata.nlink(),
             born,

@@ -50,6 +50,7 @@ mod worker;
 
 pub(crate) use fetch::Fetcher;
 pub(crate) use filled::{digest_and_end, may_be_mapped};
+pub(crate) use folder::identity as file_identity;
 pub(crate) use held_blocks::{HeldBlocks, holders};
 pub(crate) use identity::{clue_of_name, clues_of_removed, names_from_outside};
 pub(crate) use input::FileInput;

@@ -54,17 +54,17 @@ async fn is_failed(key: &str, etag: &str, heir: &str, lands_first: bool, before_
             true => drop(cluster.bucket.put(&heir.into(), "a line\n".into()).await.unwrap()),
             false => drop(indexer.notify(event.to_string().as_bytes()).await.unwrap()),
         }
-        tokio::time::sleep(Duration::from_secs(300)).await;
+        cluster.settle().await;
     }
     cluster.ledger().await.values().any(Result::is_err)
 }
 
-#[tokio::test(start_paused = true)]
+#[tokio::test(flavor = "multi_thread")]
 async fn an_upload_in_parts_is_no_gap_if_it_is_older_than_its_source() {
     assert!(!is_failed("early", "abc-2", "logs/done/a", true, 3).await);
 }
 
-#[tokio::test(start_paused = true)]
+#[tokio::test(flavor = "multi_thread")]
 async fn an_upload_in_parts_that_was_renamed_is_no_gap() {
     for (key, heir) in
         [("_temporary/0/a", "logs/a"), ("a._COPYING_", "logs/a"), ("in/a", "logs/b"), ("a", "other/a")]
@@ -75,12 +75,12 @@ async fn an_upload_in_parts_that_was_renamed_is_no_gap() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[tokio::test(flavor = "multi_thread")]
 async fn other_bytes_of_the_same_size_end_no_gap_whatever_the_names() {
     assert!(is_failed("_temporary/0/a", &format!("{:032}-1", 0), "logs/a", true, 0).await);
 }
 
-#[tokio::test(start_paused = true)]
+#[tokio::test(flavor = "multi_thread")]
 async fn an_object_that_was_told_of_without_an_etag_and_deleted_unread_is_failed() {
     let cluster = Cluster::of(1).await;
     cluster.add_source().await;
@@ -116,19 +116,23 @@ async fn upload(cluster: &Cluster, key: &str, bytes: &[u8]) -> Vec<u8> {
         .into()
 }
 
-async fn delete_and_wait(cluster: &Cluster, key: &str) {
+/// So that only the ledger knows of it.
+async fn delete_and_restart(cluster: &mut Cluster, key: &str) {
     cluster.bucket.delete(&format!("logs/{key}").into()).await.unwrap();
-    tokio::time::sleep(Duration::from_secs(100)).await;
+    cluster.last_commit_of_the_work().await;
+    cluster.kill(0);
+    cluster.add_node(|_| {}).await;
+    cluster.settle().await;
 }
 
-#[tokio::test(start_paused = true)]
+#[tokio::test(flavor = "multi_thread")]
 async fn only_an_admin_s_word_makes_a_gap_and_that_under_a_used_key_too() {
-    let cluster = Cluster::of(1).await;
+    let mut cluster = Cluster::of(1).await;
     cluster.add_source().await;
     let first = upload(&cluster, "a", b"first\n").await;
     cluster.settle().await;
     let second = upload(&cluster, "a", b"second\n").await;
-    delete_and_wait(&cluster, "a").await;
+    delete_and_restart(&mut cluster, "a").await;
     for (event, sender, gaps) in
         [(&first, Sender::Admin, 0), (&second, Sender::Anyone, 0), (&second, Sender::Admin, 1)]
     {
@@ -138,14 +142,14 @@ async fn only_an_admin_s_word_makes_a_gap_and_that_under_a_used_key_too() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[tokio::test(flavor = "multi_thread")]
 async fn a_repeated_event_makes_no_gap_of_a_deleted_file_that_was_no_log() {
-    let cluster = Cluster::of(1).await;
+    let mut cluster = Cluster::of(1).await;
     cluster.add_source().await;
     let event = upload(&cluster, "a.zip", &[&b"PK\x03\x04"[..], &[0; 99]].concat()).await;
     cluster.settle().await;
     assert_eq!(failed_files(&cluster).await, ["a.zip"]);
-    delete_and_wait(&cluster, "a.zip").await;
+    delete_and_restart(&mut cluster, "a.zip").await;
     cluster.node().indexer.notify(&event).await.unwrap();
     cluster.settle().await;
     assert_eq!(failed_files(&cluster).await, [""; 0]);

@@ -236,17 +236,15 @@ async fn a_denied_file_of_a_lost_segment_can_be_dismissed_and_comes_back_without
     assert_eq!((totals(&rig.cluster).await.records, rig.cluster.alerts().await.len()), (5, 5));
 }
 
-#[tokio::test(start_paused = true)]
+#[tokio::test]
 async fn the_check_before_a_removal_does_not_wait_out_a_failing_store_for_each_file() {
     let cluster = Cluster::of(1).await;
     for n in 0..1_500 {
         cluster.put(&n.to_string(), format!("line {n}\n")).await;
     }
     let source = cluster.add_source().await;
-    while cluster.files_indexed().await < 1_500 {
-        tokio::task::spawn_blocking(|| std::thread::sleep(Duration::from_millis(20))).await.unwrap();
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    }
+    cluster.settle().await;
+    tokio::time::pause();
     let broken = Some(Broken { verb: Verb::Get, keys: "", after: Duration::from_secs(1) });
     cluster.node().logs.set_faults(Faults { broken, ..Faults::default() });
     let began = tokio::time::Instant::now();

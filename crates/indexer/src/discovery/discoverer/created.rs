@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Discoverer, Event, Reply};
 use crate::discovery::waiting::Noted;
 use crate::node::Place;
+use crate::notification::UNTOLD_ETAG;
 use crate::pipeline::has_drafts_name;
 use crate::task::{Reason, Task};
 
@@ -40,7 +41,7 @@ impl Discoverer {
         for mut task in tasks {
             // Or all such objects would pass for copies of each other.
             if task.version.etag == Tag::Unknown {
-                task.version.etag = format!("\"untold{:x}\"", xxh3_64(task.key.as_bytes())).into();
+                task.version.etag = format!("{UNTOLD_ETAG}{:x}\"", xxh3_64(task.key.as_bytes())).into();
             }
             let mut just_before = task.key.to_string();
             just_before.pop();

@@ -68,6 +68,8 @@ async fn the_gap_of_a_lost_file_ends_when_its_text_comes_back_and_not_its_name()
         let (mut cluster, folder) = idle_folder().await;
         land(&cluster, folder.path(), "app.log", "lost\n").await;
         fs::remove_file(folder.path().join("app.log")).unwrap();
+        cluster.kill(0);
+        cluster.add_node(|config| config.threads = 0).await;
         eventually(async || cluster.ledger().await.values().any(Result::is_err)).await;
         land(&cluster, folder.path(), "app.log", next).await;
         assert_eq!(once_indexed(&mut cluster).await, (1, gaps), "{next}");
