@@ -14,4 +14,4 @@ between an upload and its commit. That is one conditional read, shared with othe
 
 **Wrong at first.** Doing so before every commit kept a node that had lost the store from committing through its peers, which a failover test caught. Commands that name no upload skip it.
 
-**Left.** A store that is exchanged and put back between one upload's start and its commit is not noticed. The segment is then found missing, which is a gap until it is rebuilt.
+**Mended later.** [An exchange within one upload](store_exchanged_within_one_upload.md).

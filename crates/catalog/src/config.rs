@@ -19,6 +19,8 @@ pub struct Config {
     /// Uncompressed size of a ledger block.
     pub ledger_block_bytes: usize,
     pub ledger_cache_bytes: usize,
+    /// Whether a commit looks for its uploads in the store. Nodes set it. Tests commit objects that do not exist.
+    pub checks_uploads: bool,
     /// The simulation sets it to mix releases.
     pub latest_format: u16,
     /// Given the node's address and a loop's name whenever the loop wakes. Tests set it to make one panic.
@@ -36,6 +38,7 @@ impl Default for Config {
             chunks_per_checkpoint: 64,
             ledger_block_bytes: 32 << 10,
             ledger_cache_bytes: 256 << 20,
+            checks_uploads: false,
             latest_format: crate::latest_format(),
             before_step: |_, _| {},
         }

@@ -84,7 +84,7 @@ impl RunningNode {
             &services,
             member,
             environment.clone(),
-            Default::default(),
+            spoor_catalog::Config { checks_uploads: true, ..Default::default() },
         )
         .await?;
         spoor_alerts::seal_destinations(&catalog, &cluster_key, key_is_new, &environment).await?;

@@ -18,6 +18,7 @@ mod pins;
 mod roster;
 mod store_watch;
 mod submit;
+mod uploads;
 mod ways;
 
 use std::sync::Arc;

@@ -8,6 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use super::leader::Answer;
 use super::node::{Node, Question};
+use super::uploads;
 use crate::log::Mark;
 use crate::state::{Request, RequestId, Verdict};
 use crate::{
@@ -57,6 +58,11 @@ impl Node {
         let attempts = timeout(self.config.commit_timeout, async {
             if self.replica.is_displaced() || may_name_uploads(&command) {
                 self.confirm_store(&mut trouble).await?;
+                if self.config.checks_uploads
+                    && let Some(object) = uploads::first_missing(&self.replica, &command).await
+                {
+                    return Err(Refusal::Fenced(object).into());
+                }
             }
             trouble = "no leader answered".to_owned();
             Ok(self.submit(command, &mut trouble).await?)

@@ -24,6 +24,7 @@ const OBJECTS: &str = "catalog/objects";
 const PROBE: &str = "catalog/probe";
 /// Stands before an address, in the name of a [card](Bucket::leave_card).
 const CARD_OF: &str = ".at-";
+const LOOK_LIMIT: Duration = Duration::from_secs(2);
 const PROBES_IN_FLIGHT: usize = 4;
 const PROBE_PAUSE: Duration = Duration::from_secs(2);
 /// Encoding a snapshot of more segments than this can take long enough to delay heartbeats.
@@ -295,6 +296,18 @@ impl Bucket {
             Err(Error::NotFound { .. }) => Ok(None),
             read => read.map(Some).map_err(unavailable),
         }
+    }
+
+    /// Whether the store says so. An upload has been read back once, so a store that is silent is not waited for.
+    pub async fn lacks(&self, kind: ObjectKind, id: ObjectId) -> bool {
+        let path = id.key(kind).into();
+        let look = |_| {
+            self.store()
+                .get_opts(&path, GetOptions { head: true, extensions: sent_once(), ..Default::default() })
+        };
+        let is_missing = |error: &Error| matches!(error, Error::NotFound { .. });
+        let tries = Retry::BRIEFLY.run(|| self.head_reads.run(0, look), |error| (!is_missing(error)).into());
+        matches!(timeout(LOOK_LIMIT, tries).await, Ok(Err(error)) if is_missing(&error))
     }
 
     pub async fn put_blob(&self, id: ObjectId, bytes: Bytes) -> Result<(), CatalogError> {

@@ -276,8 +276,8 @@ pub enum Refusal {
     FilesChanged(Vec<FileId>),
     #[error("segment {0} is not live")]
     SegmentGone(SegmentId),
-    /// The collector may have deleted it. Upload it again under a new ID.
-    #[error("object {0} was begun too long ago")]
+    /// The collector may have deleted it, or the store lacks it. Upload it again under a new ID.
+    #[error("object {0} was begun too long ago, or is not in the store")]
     Fenced(ObjectId),
     #[error("`{0}` was changed by someone else meanwhile")]
     RegisterChanged(String),

@@ -6,6 +6,8 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
+use spoor_catalog::{Command, CommitError, Refusal, RegisterChange, RegisterUpdate};
+use spoor_model::ObjectKind;
 use spoor_store::{Path, Store};
 
 use crate::failover::commits_soon;
@@ -194,4 +196,31 @@ async fn nodes_that_are_restarted_one_by_one_after_a_rollback_are_not_fed_the_lo
             assert_eq!((all_files(node).await.len(), node.members().len()), (0, 3));
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_went_to_another_store_is_not_committed_though_the_own_is_back() {
+    let mut cluster = Cluster::new();
+    cluster.config.checks_uploads = true;
+    let node = cluster.start_all(2).await.remove(1);
+    let naming = |name: &str| {
+        let change = RegisterChange::Set { value: Bytes::new(), blobs: vec![object(3)] };
+        let registers = vec![RegisterUpdate { change, ..RegisterUpdate::set(name, None, "") }];
+        Command::Together(vec![Command::Transact { registers, alerts: vec![] }])
+    };
+    let path = |kind, number| Path::from(object(number).key(kind));
+    for (number, command, kinds) in [
+        (1, publish("a", 1, None), &[ObjectKind::Segment, ObjectKind::Alerts][..]),
+        (2, merge(&[1], 2, &[]), &[ObjectKind::Segment]),
+        (3, naming("first"), &[ObjectKind::Blob]),
+    ] {
+        for &kind in kinds {
+            let refused = node.commit(command.clone()).await;
+            assert!(matches!(refused, Err(CommitError::Refused(Refusal::Fenced(_)))), "{refused:?}");
+            cluster.bucket.put(&path(kind, number), "".into()).await.unwrap();
+        }
+        node.commit(command).await.unwrap();
+    }
+    cluster.bucket.delete(&path(ObjectKind::Blob, 3)).await.unwrap();
+    node.commit(naming("second")).await.unwrap();
 }

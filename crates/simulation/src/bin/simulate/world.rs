@@ -315,6 +315,7 @@ fn catalog_config() -> spoor_catalog::Config {
         chunks_per_checkpoint: 3,
         ledger_block_bytes: 200,
         ledger_cache_bytes: 20_000,
+        checks_uploads: true,
         before_step: panics::before_step,
         ..Default::default()
     }
