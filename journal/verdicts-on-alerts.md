@@ -11,7 +11,7 @@ Tests are in `crates/alerts/tests/alerts`.
 | K34, K48: slow uploads and uploads in parts, when a source is added | [The indexer's](bugs/slow_upload_is_historical.md), and not examined here | |
 | K39: counting is slow past 50 million groups or 64 busy rules | Stands. It loses nothing and shows as backlog. Tried with little memory, not with 50 million groups | `a_busy_rule_that_cannot_be_set_apart_shows_its_backlog_and_loses_nothing`, `counting_a_hundred_times_past_its_memory_misses_no_alert` |
 | K40: 10,000 rejected messages | [Fixed](bugs/rejected_messages_fill_their_register.md). Unreadable sections use the same pages, and were not tried past 20,000 | `no_number_of_rejected_messages_holds_up_a_rule` |
-| K42: a stand-in has another ID | Taken up with restores, and not examined here | |
+| K42: a stand-in has another ID | [Taken up with restores](bugs/stand_in_has_another_id.md) | |
 | K59: a `Retry-After` for one message holds all | No fix is possible. Only a request that one of the two receivers has forbidden tells them apart. Waiting loses nothing | `a_pause_for_one_message_looks_like_one_for_all_and_loses_nothing` |
 
 | Lead | Verdict | Shown by |
@@ -30,5 +30,5 @@ Tests are in `crates/alerts/tests/alerts`.
 `counting/saves.rs` has two more stories. One adds long pauses, lost windows, slow searches, a sum with older refunds, and new readers of a divided rule.
 The other runs under format 4, where a rule's text never comes back, since that format would take it for the same rule.
 
-The first found five faults in the new recording of findings (seeds 61, 1092, 1444, and 1455 twice) and [an older bug](bugs/new_exception_reopens_a_window.md) (2389).
+The first found five faults in the new recording of findings (seeds 61, 1092, 1444, and 1455 twice) and two older bugs ([2389](bugs/new_exception_reopens_a_window.md), [2773](bugs/rebuild_just_after_a_save_judges_again.md)).
 It missed one that the real program showed: a round that was under way during a save left the lag unknown, and the save's verdicts were held and then dropped.

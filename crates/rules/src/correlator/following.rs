@@ -103,6 +103,15 @@ impl Correlator {
         }
     }
 
+    /// Call it after that round, or a rebuild before the next would judge its closed windows under the next rules.
+    pub fn close_judged_batches(&mut self, rules: &RuleSet) {
+        for (id, state) in &mut self.rules {
+            if rules.counting(id).is_some_and(|(_, rule)| !rule.is_threshold()) {
+                state.close_batches_before(self.newest_batch + 1);
+            }
+        }
+    }
+
     /// Tells it which sources exist, in the order of their IDs. One that is added may read a removed one's lines again.
     pub fn follow_sources(&mut self, sources: &[&Source]) {
         self.stored.has_same_sources &= !self.sources.follow(sources);

@@ -358,6 +358,7 @@ impl<'a> Counter<'a> {
         }
         (self.state.windows, self.all_read) = (windows, horizon);
         if is_last {
+            self.state.windows.close_judged_batches(&self.assignment.rules);
             self.state.progress.saves.0.version = self.assignment.period.end.map(|end| end.version);
         }
         if let Some((_, error)) = unreadable.last() {

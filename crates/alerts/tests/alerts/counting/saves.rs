@@ -421,7 +421,7 @@ fn so_they_are_after_long_backlogs_lost_windows_and_slow_searches() {
 
 #[test]
 fn so_they_are_in_the_stories_that_once_went_wrong() {
-    for seed in [1_092, 1_444, 1_455, 2_389, 2_526] {
+    for seed in [1_092, 1_444, 1_455, 2_389, 2_526, 2_773] {
         try_each(seed..seed + 1, |seed| try_seed(seed, Story::Harsh));
     }
 }
