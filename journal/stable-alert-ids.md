@@ -21,7 +21,7 @@ Only the last was built. Figures for the others are calculated.
 | **Number equal lines within their log, and note in the ledger which batches have which times of it** | Equal lines have equal times, so a log in order reads no batch at all |
 
 A log is a file's URL without what rotation adds. A job numbers its batches before it uploads them. The leader refuses the commit if that log has alerted at those
-times meanwhile. The job then reads the new batches, and commits again as it is unless an ID has really been taken.
+times meanwhile. The job then reads the new batches, and commits again. If an ID has really been taken, it first numbers and uploads its batches anew.
 
 Matches that are only counted are not numbered, since only the last line of a window goes into an ID.
 
@@ -30,15 +30,16 @@ Matches that are only counted are not numbered, since only the last line of a wi
 | Case | Why |
 |---|---|
 | A line with no time of its own | After a restore, such a line may be the one that paged, or a new event that says the same in a file that has replaced it. Both leave the same bytes. A new ID repeats a page; the old one could lose it |
-| A batch with alerts of those times has expired or cannot be read, or there are over 1,024 | No file should wait for it |
-| Lines from before the restore of a backup of format 4 | Its original sent them under such IDs |
+| A batch with alerts of those times has expired or stays unreadable for 45 s, or there are over 1,024 | No file should wait longer |
+| A job has numbered 500,000 alerts | Memory |
+| The newest backup is of format 4 | An index that is restored from it [cannot know when its original was upgraded](bugs/first_stable_ids_regressed.md) |
 
 A file that was begun after the backup and given an unrelated name likewise looks the same as another host's file that says the same, and gets new IDs.
 
 ## Cost
 
 For each log that alerts in a commit: one lookup by the job and one by the leader, and two ledger rows of about 100 bytes together, which stay. A file that spans days has a row for each.
-A job holds about 100 bytes for each of its alerts. After a restore, equal lines of one log have the same IDs among them, but perhaps in another order.
+A job holds about 200 bytes for each alert that it numbers. After a restore, equal lines of one log have the same IDs among them, but perhaps in another order.
 
 ## Checked
 

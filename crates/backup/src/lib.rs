@@ -27,7 +27,7 @@ pub use copier::{Copied, Counter};
 pub use error::Error;
 pub use filling::Filling;
 pub use manifest::Segments;
-pub use records::{LastBackup, Restored};
+pub use records::{LastBackup, Restored, needs_old_ids};
 pub use restore::{Gap, Plan, Purpose, Restore};
 pub use restoring::Restoring;
 pub use save::{Options, Report, Session};

@@ -1,4 +1,4 @@
-//! What a catalog knows of its own backups, in two registers.
+//! What a catalog knows of its own backups, in its registers.
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -23,9 +23,6 @@ pub struct Restored {
     /// The URL at which the operator has told it to take its original's place. That does not hold for a copy elsewhere.
     #[serde(default)]
     pub takes_over_at: Option<String>,
-    /// When a backup of format 4 was restored. Its original may have sent alerts for earlier lines, under that format's IDs.
-    #[serde(default)]
-    pub has_old_ids_before: Option<Timestamp>,
 }
 
 impl LastBackup {
@@ -42,6 +39,16 @@ impl Restored {
     pub fn of(snapshot: &Snapshot) -> Option<Self> {
         decode(snapshot, Self::REGISTER)
     }
+}
+
+/// Set before the first backup of format 5 or later. It has no value.
+pub(crate) const KNOWS_NEW_IDS: &str = "backup/new-ids";
+
+/// Whether the newest backup is of format 4. An index that is restored from it cannot know when its original was upgraded,
+/// so both must go on giving alerts the IDs of that format.
+pub fn needs_old_ids(snapshot: &Snapshot) -> bool {
+    let has = |name| snapshot.register(name).is_some();
+    (has(LastBackup::REGISTER) || has(Restored::REGISTER)) && !has(KNOWS_NEW_IDS)
 }
 
 fn decode<T: DeserializeOwned>(snapshot: &Snapshot, name: &str) -> Option<T> {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use spoor_catalog::{CatalogError, FIFTH, Revival, Snapshot};
+use spoor_catalog::{CatalogError, Revival, Snapshot};
 use spoor_model::{Environment, ObjectKind, SourceId, TimeRange, Timestamp};
 use spoor_store::{ReadError, Store, object_path, put_immutable};
 
@@ -99,15 +99,7 @@ impl Restore {
         // That the backup is a trial's says nothing of what it is restored for.
         revival.remove_register(Snapshot::TRIAL);
         let Backup { number, taken_at, .. } = backup;
-        let has_old_ids_before = Restored::of(revival.snapshot()).and_then(|it| it.has_old_ids_before);
-        let restored = Restored {
-            url,
-            number,
-            taken_at,
-            image: backup.catalog.id(),
-            takes_over_at: None,
-            has_old_ids_before,
-        };
+        let restored = Restored { url, number, taken_at, image: backup.catalog.id(), takes_over_at: None };
         Ok(Self::New(Plan { restored, others, missing, backup, revival, filling }.into()))
     }
 }
@@ -175,9 +167,6 @@ impl Plan {
     /// Makes the catalog, in a time that grows only with the snapshot. Nodes may start once this returns.
     pub async fn begin(mut self, environment: &Environment) -> Result<Filling, Error> {
         self.mark_index().await?;
-        if self.backup.catalog.format() < FIFTH {
-            self.restored.has_old_ids_before = Some(environment.now());
-        }
         let (index, restored) = (&self.filling.index, encode(&self.restored));
         // A backup of format 4 may hold logs.
         let logs = log_folders(self.snapshot());

@@ -10,7 +10,10 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use object_store::ObjectMeta;
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{Catalog, CatalogError, Command, Image, Ledger, RecordedBatch, RegisterUpdate, Snapshot};
+use spoor_catalog::{
+    Catalog, CatalogError, Command, CommitError, FIFTH, Image, Ledger, RecordedBatch, Refusal,
+    RegisterUpdate, Snapshot,
+};
 use spoor_model::{Environment, ObjectId, ObjectKind, SegmentId, Seq, Timestamp};
 use spoor_store::{Path, Store, object_key, object_path};
 use tokio::time::Instant;
@@ -25,7 +28,7 @@ use crate::listing::{
 use crate::lost_copies::lost_copies;
 use crate::manifest::{Alerts, Backup, LooseObject, Manifest, Segments};
 use crate::prune::prune;
-use crate::records::{LastBackup, Restored, encode};
+use crate::records::{KNOWS_NEW_IDS, LastBackup, Restored, encode};
 
 const KEPT_MAX: usize = 30;
 const ATTEMPTS: usize = 20;
@@ -142,6 +145,7 @@ impl Session {
     pub async fn run(mut self) -> Result<Report, Error> {
         // This also ends any backup to the same place that is still under way.
         self.save_progress().await?;
+        self.allow_new_ids().await?;
         // Listed before the commit is chosen, so what that does not name of these, no later commit will.
         let objects = list_replaced(&self.target).await?;
         let changed = objects.iter().filter(|it| !self.manifest.fingerprints.contains(&fingerprint(it)));
@@ -168,6 +172,18 @@ impl Session {
                 .await;
         let cleanup_error = pruned.err().map(|error| error.to_string());
         Ok(Report { number, taken_at, commit, copied: self.counter.read(), missing, cleanup_error })
+    }
+
+    /// See [`crate::needs_old_ids`].
+    async fn allow_new_ids(&self) -> Result<(), Error> {
+        if self.catalog.format() < FIFTH || self.catalog.latest().register(KNOWS_NEW_IDS).is_some() {
+            return Ok(());
+        }
+        let registers = vec![RegisterUpdate::set(KNOWS_NEW_IDS, None, "")];
+        match self.catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await {
+            Ok(_) | Err(CommitError::Refused(Refusal::RegisterChanged(_))) => Ok(()),
+            Err(error) => Err(Error::Unavailable(error.to_string())),
+        }
     }
 
     async fn attempt_until_current(&mut self) -> Result<Backup, Error> {

@@ -47,10 +47,6 @@ impl Image {
         self.0.seq
     }
 
-    pub fn format(&self) -> u16 {
-        self.0.format
-    }
-
     /// Whether that is this version, or one that led to it.
     pub fn descends_from(&self, earlier: &Self) -> bool {
         self.0.descends_from(&earlier.0) && self.seq() >= earlier.seq()

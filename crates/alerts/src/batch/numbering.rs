@@ -8,18 +8,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use spoor_catalog::{Alerted, Command, Ledger};
-use spoor_model::{AlertId, ObjectId, ObjectKind, TimeRange, Timestamp};
+use spoor_model::{AlertBatchMeta, AlertId, ObjectId, ObjectKind, TimeRange, Timestamp};
 use spoor_rules::nth_id;
 
 use super::READ_AHEAD;
 use super::trace::each_section;
-use super::writer::{Batch, DatedAlert};
-use crate::error::Result;
+use super::writer::{Batch, DatedAlert, EntryPlace};
+use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, compute};
 
 /// Beyond these, a log's equal lines are not looked for, as when its clock has stood still for long.
 const NOTES_MAX: usize = 20_000;
 const BATCHES_MAX: usize = 1_024;
+/// These bound the memory that a storm takes.
+const GIVEN_MAX: usize = 500_000;
+const RECORDED_MAX: usize = 2_000_000;
 const LOOKUPS_AT_ONCE: usize = 256;
 
 /// A log and a day.
@@ -38,6 +41,7 @@ pub struct Numbering {
     given: Vec<AlertId>,
     given_at: Times,
     notes: Vec<Alerted>,
+    numbered: Vec<(AlertBatchMeta, Vec<DatedAlert>)>,
 }
 
 fn log_day(alert: &DatedAlert) -> LogDay {
@@ -46,22 +50,33 @@ fn log_day(alert: &DatedAlert) -> LogDay {
 
 impl Numbering {
     pub(crate) fn new(backend: Backend) -> Self {
-        let (was_read, recorded, next, given, given_at, notes) = Default::default();
-        Self { ledger: backend.catalog.ledger(), backend, was_read, recorded, next, given, given_at, notes }
+        let (was_read, recorded, next, given, given_at, notes, numbered) = Default::default();
+        let (ledger, backend) = (backend.catalog.ledger(), backend.with_one_wait());
+        Self { ledger, backend, was_read, recorded, next, given, given_at, notes, numbered }
     }
 
     /// Call it before the batch is uploaded.
-    pub async fn number(&mut self, mut batch: Batch) -> Result<Batch> {
+    pub async fn number(&mut self, batch: Batch) -> Result<Batch> {
+        self.number_from(batch, HashMap::default()).await
+    }
+
+    async fn number_from(
+        &mut self,
+        mut batch: Batch,
+        mut changes: HashMap<EntryPlace, AlertId>,
+    ) -> Result<Batch> {
         if self.given.is_empty() {
             self.ledger = self.backend.catalog.ledger();
         }
         let (alerts, mut times) = (std::mem::take(&mut batch.dated), Times::new());
         alerts.iter().for_each(|alert| _ = times.entry(log_day(alert)).or_default().insert(alert.time));
         let unknown = self.read_batches_at(&times).await?;
-        let (mut changes, mut spans) = (HashMap::default(), BTreeMap::new());
-        for alert in alerts {
-            let day = log_day(&alert);
-            if unknown.get(&day).is_some_and(|times| times.contains(&alert.time)) {
+        let mut spans = BTreeMap::new();
+        for alert in &alerts {
+            let day = log_day(alert);
+            if self.given.len() >= GIVEN_MAX
+                || unknown.get(&day).is_some_and(|times| times.contains(&alert.time))
+            {
                 changes.insert(alert.place, alert.id_of_place);
                 continue;
             }
@@ -72,12 +87,17 @@ impl Numbering {
             let span = spans.entry(day).or_insert(TimeRange::EMPTY);
             *span = span.hull(TimeRange::at(alert.time));
         }
+        let is_numbered = !spans.is_empty();
         self.notes.extend(spans.into_iter().map(|((log, _), time)| Alerted {
             log,
             time,
             batch: batch.meta.object,
         }));
-        if changes.is_empty() { Ok(batch) } else { compute(move || batch.with_ids(&changes)).await? }
+        if !changes.is_empty() {
+            batch = compute(move || batch.with_ids(&changes)).await??;
+        }
+        self.numbered.extend(is_numbered.then(|| (batch.meta.clone(), alerts)));
+        Ok(batch)
     }
 
     fn first_free(&mut self, first: AlertId) -> AlertId {
@@ -97,11 +117,24 @@ impl Numbering {
         (!self.notes.is_empty()).then(|| Command::NoteAlerted { as_of, notes: self.notes.clone() })
     }
 
-    /// For when that was refused. If so, it can be made anew. If not, the batches are of no use.
-    pub async fn still_holds(&mut self) -> Result<bool> {
+    /// For when that was refused. If an ID has been taken meanwhile, it uploads the batches anew, and gives what replaces each.
+    pub async fn catch_up(&mut self) -> Result<BTreeMap<ObjectId, AlertBatchMeta>> {
         self.ledger = self.backend.catalog.ledger();
-        let unknown = self.read_batches_at(&self.given_at.clone()).await?;
-        Ok(unknown.is_empty() && !self.given.iter().any(|id| self.recorded.contains(id)))
+        let (unknown, mut replaced) = (self.read_batches_at(&self.given_at.clone()).await?, BTreeMap::new());
+        if unknown.is_empty() && !self.given.iter().any(|id| self.recorded.contains(id)) {
+            return Ok(replaced);
+        }
+        (self.next, self.given, self.given_at, self.notes) = Default::default();
+        for (old, dated) in std::mem::take(&mut self.numbered) {
+            let bytes = self.backend.read(ObjectKind::Alerts, old.object, None).await?;
+            let meta = AlertBatchMeta { object: self.backend.new_object(), ..old };
+            let unnumbered = dated.iter().map(|alert| (alert.place, alert.id)).collect();
+            let batch = self.number_from(Batch { meta, bytes, files: Vec::new(), dated }, unnumbered).await?;
+            let Batch { meta, bytes, .. } = batch.with_appendix((self.backend.store_clock)())?;
+            self.backend.upload(ObjectKind::Alerts, meta.object, bytes).await?;
+            replaced.insert(old.object, meta);
+        }
+        Ok(replaced)
     }
 
     /// Gives those of the times at which it cannot tell what has alerted.
@@ -120,9 +153,10 @@ impl Numbering {
         let found: Vec<_> = days.map(look_up).buffered(LOOKUPS_AT_ONCE).try_collect().await?;
         let batches = found.iter().flat_map(|(_, notes)| notes).flatten().map(|it| it.batch);
         let unread = BTreeSet::from_iter(batches.filter(|it| !self.was_read.contains_key(it)));
-        let read = |batch| async move { (batch, ids_in(backend, batch).await) };
+        let read = |batch| async move { (batch, ids_in(backend, ledger, batch).await) };
         let mut reads = stream::iter(unread).map(read).buffered(READ_AHEAD);
         while let Some((batch, ids)) = reads.next().await {
+            let ids = ids?.filter(|ids| self.recorded.len() + ids.len() <= RECORDED_MAX);
             self.was_read.insert(batch, ids.is_some());
             self.recorded.extend(ids.into_iter().flatten());
         }
@@ -139,13 +173,23 @@ impl Numbering {
     }
 }
 
-/// One that has expired or cannot be read must hold up no file.
-async fn ids_in(backend: &Backend, batch: ObjectId) -> Option<Vec<AlertId>> {
-    let object = backend.read_once(ObjectKind::Alerts, batch, None).await.ok()?;
-    let ids = move || {
-        let mut ids = Vec::new();
-        let is_sound = each_section(&object, |section| ids.extend(section.entries.iter().map(|it| it.id)));
-        is_sound.ok()?.then_some(ids)
+/// `None` if it has expired or stays unreadable, which must hold up no file for good.
+async fn ids_in(backend: &Backend, ledger: &Ledger, batch: ObjectId) -> Result<Option<Vec<AlertId>>> {
+    if !ledger.keeps_alerts(batch).await? {
+        return Ok(None);
+    }
+    let read = || async {
+        let object = backend.read_once(ObjectKind::Alerts, batch, None).await;
+        let object = object.map_err(|error| AlertsError::Damaged(error.to_string()))?;
+        compute(move || {
+            let mut ids = Vec::new();
+            let is_sound =
+                each_section(&object, |section| ids.extend(section.entries.iter().map(|it| it.id)))?;
+            (is_sound && !ids.is_empty())
+                .then_some(ids)
+                .ok_or(AlertsError::Damaged("a batch is corrupt".into()))
+        })
+        .await?
     };
-    compute(ids).await.ok()?
+    Ok(backend.patiently(read).await.ok())
 }

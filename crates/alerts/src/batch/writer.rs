@@ -42,7 +42,7 @@ pub struct MatchedLine<'a> {
 }
 
 /// A label and rule version, and a number among the batch's entries that have those.
-type EntryPlace = ((Label, u32), usize);
+pub(super) type EntryPlace = ((Label, u32), usize);
 
 /// An alert whose ID is that of the first of its log's equal lines.
 #[derive(Clone, Debug)]

@@ -117,9 +117,10 @@ fn check_was_begun_so(filling: &Filling, catalog: &Snapshot, args: &Args) -> Res
              or run this again with no choice of tokens"
         );
     }
+    let has_chosen = args.revoke_all || !args.revoke.is_empty() || !args.keep_token.is_empty();
     for name in working {
         ensure!(
-            !args.revoke_all && !args.revoke.contains(&name),
+            !has_chosen || args.keeps(&name),
             "this restore has made its catalog already, in which token `{name}` works. Restore to another place, or \
              run `spoor token revoke {name}` on a node and then this again"
         );

@@ -704,3 +704,23 @@ async fn a_copy_that_nobody_told_to_take_over_is_a_trial_beside_its_original() {
     site.start_restored().await;
     assert!(site.run("status").await.contains("sends no alerts"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_resumed_restore_is_refused_if_it_keeps_fewer_tokens_than_it_began_with() {
+    let site = Site::new(false).await;
+    site.run("token create analyst").await;
+    site.run("token create leaver").await;
+    site.run("backup s3://backup-bucket").await;
+    let backup = ("s3://backup-bucket".to_owned(), site.bucket("backup-bucket"));
+    let restore = spoor_backup::Restore::open(
+        backup,
+        site.bucket("other-bucket"),
+        None,
+        spoor_catalog::latest_format(),
+    );
+    let spoor_backup::Restore::New(plan) = restore.await.unwrap() else { panic!("it has begun") };
+    drop(spoor_node::begin_restore(*plan, &[]).await.unwrap());
+    let resume = "restore s3://backup-bucket --index s3://other-bucket --keep-token analyst";
+    site.refusal(resume, "`leaver` works").await;
+    site.run(&format!("{resume} --keep-token leaver")).await;
+}

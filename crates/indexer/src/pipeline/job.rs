@@ -27,7 +27,7 @@ use super::from_old_version::use_old_versions;
 use super::identity::{self, Context, Verdict as Identity};
 use super::input::FileInput;
 use super::kin::{self, Kin};
-use super::log_name::LogName;
+use super::log_name::log_name_for_ids;
 use super::lost_rows::LostRows;
 use super::old_logs::OldLogs;
 use super::origin::Origin;
@@ -551,7 +551,7 @@ impl Job {
         indexed: Vec<(usize, PublishedFile)>,
         uploaded: Uploaded,
     ) -> Result<(), Outcome> {
-        let Uploaded { mut segments, alerts, mut numbering, .. } = uploaded;
+        let Uploaded { mut segments, mut alerts, mut numbering, .. } = uploaded;
         let totals = crate::Totals {
             files: indexed.len() as u64,
             records: segments.iter().map(|meta| meta.records).sum(),
@@ -579,14 +579,18 @@ impl Job {
             let takes = rests.await.map_err(trouble)?;
             file.log.iter_mut().for_each(|log| log.takes.extend(takes.clone()));
         }
-        let command = Command::Publish { files, segments, alerts };
         let verdict = loop {
+            let command =
+                Command::Publish { files: files.clone(), segments: segments.clone(), alerts: alerts.clone() };
             let catalog = self.node.catalog.publishing_with(numbering.as_ref().and_then(Numbering::command));
-            match ((self.node.config.publish)(catalog, command.clone()).await, &mut numbering) {
+            match ((self.node.config.publish)(catalog, command).await, &mut numbering) {
                 (Err(CommitError::Refused(Refusal::AlertedMeanwhile)), Some(numbering)) => {
-                    if !numbering.still_holds().await.map_err(trouble)? {
-                        // Another job has had an equal line, so the files are read again.
-                        return Ok(());
+                    let replaced = numbering.catch_up().await.map_err(trouble)?;
+                    for object in files.iter_mut().flat_map(|file| &mut file.alerts) {
+                        *object = replaced.get(object).map_or(*object, |new| new.object);
+                    }
+                    for meta in &mut alerts {
+                        *meta = replaced.get(&meta.object).unwrap_or(meta).clone();
                     }
                 }
                 (verdict, _) => break verdict,
@@ -694,7 +698,7 @@ async fn recall(node: &Node, ledger: &Ledger, mut files: Vec<&mut Admitted>) -> 
     for ((file, mut past), recorded) in files.iter_mut().zip(pasts).zip(recorded) {
         past.recorded = recorded;
         let first_key = past.origin.as_ref().map_or(&file.item.file.key, |(key, _)| key);
-        past.log = LogName::of(&node.catalog, &file.item.source, first_key);
+        past.log = log_name_for_ids(&node.catalog, &file.item.source, first_key);
         past.recorded.is_incomplete |= file.plan.sources().any(FileEntry::may_have_unlisted_alerts);
         Arc::make_mut(&mut file.item).past = Arc::new(past);
     }

@@ -181,7 +181,7 @@ impl Pass {
                     matched,
                     MatchedLine {
                         origin: past.origin.as_ref(),
-                        log: past.log.as_ref().zip(line.time).and_then(|(log, time)| log.for_line_at(time)),
+                        log: past.log.as_deref().filter(|_| is_dated && TimeRange::ALL.contains(time)),
                         source,
                         file,
                         generation,

@@ -6,8 +6,6 @@ use spoor_model::{FIRST_ASIDE, TimeRange, Timestamp};
 use spoor_rules::Match;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::log_name::LogName;
-
 /// Whether the lines that have been judged are judged again, and what is made of a match that is only then found.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Review {
@@ -53,7 +51,8 @@ pub(super) struct Past {
     pub generation: u32,
     /// As in [`spoor_catalog::Stream`].
     pub origin: Option<(String, u32)>,
-    pub log: Option<LogName>,
+    /// As in [`spoor_alerts::MatchedLine`].
+    pub log: Option<String>,
 }
 
 /// A record that is to be judged.

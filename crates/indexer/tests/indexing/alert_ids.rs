@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
-use spoor_catalog::{Command, FIFTH};
+use spoor_catalog::{Command, ExpiredBatch, FIFTH, RegisterUpdate};
 
 use crate::cluster::{Cluster, eventually};
 
@@ -60,16 +60,32 @@ async fn equal_lines_of_one_log_have_ids_of_their_own() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_equal_line_whose_alert_cannot_be_read_keeps_its_id_to_itself() {
+async fn an_equal_line_whose_alert_has_expired_keeps_its_id_to_itself() {
+    let cluster = prepared(Cluster::of(1).await).await;
+    cluster.put("app.log", text(&[0, 1])).await;
+    cluster.settle().await;
+    let expired = distinct_ids(&cluster).await;
+    let (register, batches) =
+        (RegisterUpdate::set("any", None, ""), vec![ExpiredBatch { position: 1, keep_object: false }]);
+    cluster.node().catalog.commit(Command::ExpireAlerts { register, batches }).await.unwrap();
+    cluster.put("app.log", text(&[0, 1, 1])).await;
+    cluster.settle().await;
+    assert_eq!((&distinct_ids(&cluster).await - &expired).len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_that_is_briefly_missing_changes_no_id() {
     let cluster = prepared(Cluster::of(1).await).await;
     cluster.put("app.log", text(&[0, 1])).await;
     cluster.settle().await;
     let batch = cluster.index.list(Some(&"alerts".into())).next().await.unwrap().unwrap().location;
     cluster.index.rename(&batch, &"away".into()).await.unwrap();
     cluster.put("app.log", text(&[0, 1, 1])).await;
-    cluster.settle().await;
+    // It ends in time only if the job gives the batch up.
+    let _ = tokio::time::timeout(std::time::Duration::from_secs(3), cluster.settle()).await;
     cluster.index.rename(&"away".into(), &batch).await.unwrap();
-    assert_eq!(distinct_ids(&cluster).await.len(), 2);
+    cluster.settle().await;
+    assert_eq!(distinct_ids(&cluster).await, ids_after(&[("app.log", &[0, 1, 1])]).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -79,10 +95,15 @@ async fn two_jobs_that_meet_equal_lines_at_once_give_them_two_ids() {
     for other in [&[5, 6], &[3, 4]] {
         let [has_come, may_go] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
         let (mut cluster, flags) = (Cluster::of(0).await, (has_come.clone(), may_go.clone()));
+        let offered = Arc::new(std::sync::Mutex::new(BTreeSet::new()));
+        let segments_of_older = offered.clone();
         let hold = move |config: &mut spoor_indexer::Config| {
             config.publish = Arc::new(move |catalog, command| {
                 let is_held =
                     matches!(&command, Command::Publish { files, .. } if files[0].file.key == OLDER);
+                if let (true, Command::Publish { segments, .. }) = (is_held, &command) {
+                    segments_of_older.lock().unwrap().insert(segments[0].id);
+                }
                 let (has_come, may_go) = flags.clone();
                 async move {
                     has_come.fetch_or(is_held, SeqCst);
@@ -101,6 +122,7 @@ async fn two_jobs_that_meet_equal_lines_at_once_give_them_two_ids() {
         may_go.store(true, SeqCst);
         cluster.settle().await;
         assert_eq!(distinct_ids(&cluster).await.len(), 3);
+        assert_eq!(offered.lock().unwrap().len(), 1, "the slower job must not read its file again");
     }
 }
 
@@ -146,21 +168,31 @@ async fn known_issue_stand_ins_of_a_storm_have_other_ids() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn lines_from_before_the_restore_of_a_backup_of_format_4_get_its_ids() {
+async fn ids_stay_those_of_format_4_until_a_later_backup_is_made() {
     let cluster = prepared(Cluster::of(1).await).await;
-    let at = spoor_model::Timestamp::from_seconds(1_772_323_202);
-    let restored =
-        serde_json::json!({ "url": "", "number": 1, "taken_at": at, "image": 0, "has_old_ids_before": at });
-    let registers = vec![spoor_catalog::RegisterUpdate::set("backup/restored", None, restored.to_string())];
+    // As a backup of format 4 leaves it.
+    let registers = vec![RegisterUpdate::set("backup/last", None, "{}")];
     let catalog = &cluster.node().catalog;
     catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await.unwrap();
-    cluster.put("app.log", text(&[1, 3])).await;
+    cluster.put("a.log", text(&[1])).await;
+    cluster.settle().await;
+    let place = ("s3://backup".into(), Arc::new(object_store::memory::InMemory::new()) as _);
+    let environment = spoor_model::Environment::system();
+    let backup = spoor_backup::Session::open(
+        catalog.clone(),
+        cluster.index.clone(),
+        place,
+        Default::default(),
+        environment,
+    );
+    backup.await.unwrap().run().await.unwrap();
+    cluster.put("b.log", text(&[3])).await;
     cluster.settle().await;
     let (source, record) =
         (catalog.latest().source_named("logs").unwrap().source.id, cluster.alerts().await[0].1);
-    let mut ids = ids_after(&[("app.log", &[3])]).await;
+    let mut ids = ids_after(&[("b.log", &[3])]).await;
     ids.insert(
-        spoor_rules::alert_id("evil", source, "app.log", record, text(&[1]).trim().as_bytes()).to_string(),
+        spoor_rules::alert_id("evil", source, "a.log", record, text(&[1]).trim().as_bytes()).to_string(),
     );
     assert_eq!(distinct_ids(&cluster).await, ids);
 }
