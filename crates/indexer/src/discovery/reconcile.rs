@@ -489,8 +489,8 @@ impl Reconciler {
             let is_lost = was_unreadable(&entry)
                 && entry.is_unread()
                 && entry.file.version.etag != Tag::Unknown
-                && is_addressable(key)
-                && !self.lister.excludes(key);
+                && is_addressable(entry.name())
+                && !self.lister.excludes(entry.name());
             let change = match change {
                 Some(Amend::Forget) if is_lost || self.may_be_unmounted(&entry).await? => None,
                 other => other,
@@ -587,10 +587,10 @@ impl Reconciler {
         );
         let source = self.source.clone();
         let sift = move || {
-            lost.retain(|FileEntry { file, facts, .. }| {
+            lost.retain(|entry @ FileEntry { file, facts, .. }| {
                 let mut heirs = later
                     .iter()
-                    .filter(|(key, bytes)| *bytes >= file.version.size && follows(key, &file.key));
+                    .filter(|(key, bytes)| *bytes >= file.version.size && follows(key, entry.name()));
                 facts.start.is_some_and(|start| {
                     heirs.any(|(key, _)| begins_with(Path::new(&source.url), key, start))
                 })
@@ -779,8 +779,12 @@ impl Reconciler {
     }
 
     async fn fate_of_ousted(&self, ledger: &Ledger, task: Task) -> Result<Fate, String> {
-        let (source, key) = (self.source.clone(), task.key.clone());
-        let look = tokio::task::spawn_blocking(move || is_in_rotation(Path::new(&source.url), &key));
+        // Without its start, as for a file in another node's folder, nothing tells a lost text from a mirrored one.
+        if task.start.is_none() {
+            return Ok(Fate::AccountedFor);
+        }
+        let (source, ousted) = (self.source.clone(), task.clone());
+        let look = tokio::task::spawn_blocking(move || is_in_rotation(Path::new(&source.url), &ousted));
         let mut is_open = self.stalls.watch(look).await.map_err(text)?;
         for key in [task.key.to_string(), ousted_entry(&task).1] {
             let entry = self.stalls.watch(ledger.file(self.source.id, &key)).await.map_err(text)?;

@@ -69,11 +69,14 @@ pub(crate) fn without_heirs(
     tasks
 }
 
-/// Whether the name passes from one generation of a log to the next. Any other that is taken is a file being rewritten.
-pub(crate) fn is_in_rotation(root: &Path, key: &str) -> bool {
+/// Whether its name has passed to the next generation of a log, which changes another generation too. Otherwise it was rewritten.
+pub(crate) fn is_in_rotation(root: &Path, Task { key, version, born, .. }: &Task) -> bool {
     let folder = Folder::new(root.into(), Arc::new(Exclusions::by(Default::default())));
-    !folder.neighbours(key).rotated_from(key).iter().all(|it| it == key || super::has_drafts_name(it))
-        || earlier_keys(key).iter().any(|log| root.join(log).exists())
+    let (neighbours, logs) = (folder.neighbours(key), earlier_keys(key));
+    let rotated =
+        neighbours.rotated_from(key).iter().filter(|it| ***it != **key && !super::has_drafts_name(it));
+    let written = born.unwrap_or(Timestamp::MIN).max(version.modified);
+    rotated.chain(&logs).any(|it| folder.stat(it).is_ok_and(|it| it.changed >= written))
 }
 
 /// Whether another name has its inode, or is that of a later generation.

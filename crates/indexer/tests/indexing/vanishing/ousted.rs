@@ -63,6 +63,15 @@ async fn a_waiting_file_that_is_rewritten_is_no_gap() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_waiting_file_that_is_rewritten_beside_an_old_generation_is_no_gap() {
+    let (mut cluster, folder) = idle_folder().await;
+    land(&cluster, folder.path(), "export.log.1", "yesterday's lines\n").await;
+    land(&cluster, folder.path(), "export.log", "a mistake\n").await;
+    land(&cluster, folder.path(), "export.log", "its correction\n").await;
+    assert_eq!(once_indexed(&mut cluster).await, (2, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_gap_of_a_lost_file_ends_when_its_text_comes_back_and_not_its_name() {
     for (next, gaps) in [("other lines\n", 1), ("lost\nand more\n", 0)] {
         let (mut cluster, folder) = idle_folder().await;
