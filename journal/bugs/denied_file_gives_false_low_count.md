@@ -6,11 +6,11 @@
 
 **Cause.** A denied file fails within seconds, which takes it out of the indexing lag. Verdicts went by the lag alone.
 
-**Fix.** The catalog counts each source's new files that are denied, with the latest time that they could hold. Windows up to then are withheld until none is left.
+**Still open.** One fix was tried and undone. The catalog counted each source's new files that were denied, with the latest time that they could hold, and windows up to then were withheld until none was left.
+That lost true alerts, [after a deleted file](deleted_file_stops_low_count_rules.md) and [after a passing denial](passing_denial_withholds_verdicts_for_good.md), which is worse than a false one.
+
 Going by the source's gap was rejected: one picture in the bucket would silence the rule. So was reading the failed files from the ledger, of which an archive has millions.
 
-Files from before the source was added are left out, since archived ones stay unreadable. A historical window can still be judged without them, and pages nobody. Denied folders are left out too, or a `lost+found` would silence the rule.
+The next try needs the time of each denied file, and must let go of one that is deleted. It must leave out archived files from before the source was added, and folders such as `lost+found`, which stay unreadable.
 
-**Test.** `counting/denied.rs`. Still open: `known_issue_denied_folder_gives_a_false_low_count`.
-
-**Cost.** A file that stays denied withholds those verdicts until it is dismissed, which `not_judged` shows.
+**Test.** The three `known_issue_` tests in `counting/denied.rs`.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{AlertPosition, Snapshot};
-use spoor_model::{Seq, SourceId, TimeRange};
+use spoor_model::{Seq, SourceId};
 use spoor_rules::{Lives, Rule};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -40,33 +40,20 @@ impl Save {
 pub(crate) struct Ending {
     /// The last one before the save.
     pub commit: Seq,
-    /// One that was added later had no file waiting.
-    pub sources: BTreeMap<SourceId, Unindexed>,
-}
-
-/// As in [`spoor_rules::SourceLag`].
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Unindexed {
-    pub lag: Option<Duration>,
-    pub is_reindexing: bool,
-    pub denied: TimeRange,
-}
-
-impl Unindexed {
-    pub const NOTHING: Self =
-        Self { lag: Some(Duration::ZERO), is_reindexing: false, denied: TimeRange::EMPTY };
+    /// The indexing lag of each, if it was known, and whether it was being indexed again.
+    sources: BTreeMap<SourceId, (Option<Duration>, bool)>,
 }
 
 impl Ending {
     pub(super) fn of(snapshot: &Snapshot, lags: BTreeMap<SourceId, Option<Duration>>) -> Self {
-        let of = |(id, lag)| {
-            let state = snapshot.source(id)?;
-            Some((
-                id,
-                Unindexed { lag, is_reindexing: !state.reindexing.is_done(), denied: state.denied.time() },
-            ))
-        };
-        Self { commit: snapshot.seq(), sources: lags.into_iter().filter_map(of).collect() }
+        let is_reindexing = |id| snapshot.source(id).is_some_and(|it| !it.reindexing.is_done());
+        let sources = lags.into_iter().map(|(id, lag)| (id, (lag, is_reindexing(id))));
+        Self { commit: snapshot.seq(), sources: sources.collect() }
+    }
+
+    /// A source that was added later had no file waiting.
+    pub fn state_of(&self, source: SourceId) -> (Option<Duration>, bool) {
+        self.sources.get(&source).copied().unwrap_or((Some(Duration::ZERO), false))
     }
 }
 

@@ -6,7 +6,6 @@ mod command;
 mod coverage;
 mod damage;
 mod decide;
-mod denied;
 mod file;
 mod format3;
 mod holder;

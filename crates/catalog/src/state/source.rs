@@ -5,7 +5,6 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use spoor_model::{Seq, Source, SourceSettings, TimeRange, Timestamp};
 
-use super::denied::Denied;
 use super::no_logs::NoLogs;
 use super::{FileEntry, FileOutcome, Reindexing, Undecoded, as_json};
 
@@ -18,7 +17,6 @@ pub struct SourceState {
     pub retained_from: Timestamp,
     pub reindexing: Reindexing,
     pub unread: Unread,
-    pub denied: Denied,
     /// The commit that last changed its settings or ordered its files to be indexed again.
     pub revised: Seq,
     /// The last one, done or not.
@@ -158,7 +156,6 @@ impl SourceState {
             self.reindexing.count_off(old);
         }
         self.no_logs.replace(old, new);
-        self.denied.replace(old, new, self.source.added_at);
         old.inspect(|entry| self.totals.count(entry, u64::saturating_sub));
         if let Some(entry) = new {
             self.totals.count(entry, u64::saturating_add);
@@ -246,8 +243,6 @@ struct Described {
     #[serde(default)]
     unread: Unread,
     #[serde(default)]
-    denied: Denied,
-    #[serde(default)]
     revised: Seq,
     restoration: Option<Restoration>,
     #[serde(default)]
@@ -272,7 +267,6 @@ impl From<StoredSource> for SourceState {
             totals,
             reindexing,
             unread,
-            denied,
             revised,
             restoration,
             bound_moved_back,
@@ -295,7 +289,6 @@ impl From<StoredSource> for SourceState {
             retained_from,
             reindexing,
             unread,
-            denied,
             revised,
             restoration,
             bound_moved_back,
@@ -318,7 +311,6 @@ impl From<SourceState> for StoredSource {
             retained_from,
             reindexing,
             unread,
-            denied,
             revised,
             restoration,
             bound_moved_back,
@@ -336,7 +328,6 @@ impl From<SourceState> for StoredSource {
                 totals: Some(totals),
                 reindexing,
                 unread,
-                denied,
                 revised,
                 restoration,
                 bound_moved_back,

@@ -19,8 +19,6 @@ pub struct SourceLag {
     pub longest: Option<Duration>,
     /// Files are to be indexed again, which no lag shows. They may have historical matches that are new.
     pub is_reindexing: bool,
-    /// The times that files may have which the store denies for now. No lag shows those either.
-    pub denied: TimeRange,
     /// The times of its indexed lines, by the version of the saved rules that judged them, or an earlier one.
     pub judged: Vec<(Seq, TimeRange)>,
     /// The times that have been indexed again, each with the commit that ordered it.
@@ -101,15 +99,7 @@ impl Horizon {
             false if can_catch_up => times,
             false => Vec::new(),
         };
-        Some((joined(awaited.into_iter().chain([self.denied(rules, rule)])), to_search))
-    }
-
-    /// Live windows of these times wait too.
-    pub(super) fn denied(&self, rules: &RuleSet, rule: &Rule) -> TimeRange {
-        if self.lags.iter().all(|it| it.denied.is_empty()) {
-            return TimeRange::EMPTY;
-        }
-        self.read_by(rules, rule).fold(TimeRange::EMPTY, |all, it| all.hull(it.denied))
+        Some((awaited, to_search))
     }
 
     /// The time as of which the rule's windows may be closed.

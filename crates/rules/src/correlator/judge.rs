@@ -29,8 +29,6 @@ pub struct Session<'a> {
     pub complete_at: Option<Timestamp>,
     /// The indexed lines that it has not been shown: those to wait for, and those to search. None if not looked up.
     pub unread: Option<(Vec<TimeRange>, Vec<TimeRange>)>,
-    /// Of the first, those of files that cannot be read for now.
-    pub denied: TimeRange,
     /// By the stopwatch.
     pub at: Timestamp,
     /// Times that were not searched, or at which an input lacks findings.
@@ -279,7 +277,6 @@ impl Judge<'_> {
             rule,
             missing,
             unread,
-            denied: self.session.denied,
             older,
             can_catch_up,
             lines: self.session.lines(),

@@ -89,7 +89,6 @@ impl Correlator {
                         delay: input_delay(&info.id),
                         complete_at: (!is_unfinished).then(|| horizon.complete_at(rules, rule)),
                         unread: horizon.unread(rules, rule, &state.basis),
-                        denied: horizon.denied(rules, rule),
                         at: horizon.at,
                         input_reach: rules.input_reach(rule),
                         missing: &missing,

@@ -87,9 +87,7 @@ pub struct Closer<'a> {
     pub missing: &'a [TimeRange],
     /// Those of indexed lines that the rule has not been shown. A historical verdict waits until it has been.
     pub unread: &'a [TimeRange],
-    /// Those of them for which a live one waits too, since no search could find their lines.
-    pub denied: TimeRange,
-    /// It has the others searched for.
+    /// A live one has them searched for.
     pub older: &'a mut Older,
     /// So has a historical one, if indexing them again would not bring back their findings.
     pub can_catch_up: bool,
@@ -202,13 +200,7 @@ impl Closer<'_> {
             || (self.is_enabled
                 && (self.rule.can_be_made_up() || own().any(|it| self.lines.is_of_other_filters(it))));
         let knowledge = match window.iter().any(|it| it.kind == Kind::Live) {
-            is_live
-                if !is_replayed
-                    && overlaps(self.unread, time)
-                    && (!is_live || self.denied.overlaps(time)) =>
-            {
-                Knowledge::Lacking
-            }
+            false if !is_replayed && overlaps(self.unread, time) => Knowledge::Lacking,
             is_live if may_alert && (is_live || !self.can_catch_up) => self.ask_for_older_lines(time),
             _ => Knowledge::Whole,
         };

@@ -4,7 +4,7 @@ use spoor_model::Timestamp;
 use spoor_rules::Horizon;
 
 use super::Counter;
-use crate::book::{Ending, Unindexed};
+use crate::book::Ending;
 
 impl Counter<'_> {
     /// Call it when the period has changed. A save is dated once, since a later owner's stopwatch may have lost time.
@@ -28,8 +28,7 @@ impl Counter<'_> {
         let at = self.state.progress.saves.0.times.get(&ending.commit).copied().unwrap_or(Timestamp::MIN);
         let mut horizon = Horizon { at, ..present.clone() };
         for lag in &mut horizon.lags {
-            let then = ending.sources.get(&lag.source.id).unwrap_or(&Unindexed::NOTHING);
-            (lag.usual, lag.is_reindexing, lag.denied) = (then.lag, then.is_reindexing, then.denied);
+            (lag.usual, lag.is_reindexing) = ending.state_of(lag.source.id);
             lag.longest = None;
             lag.reindexed.retain(|(order, _)| *order <= ending.commit);
         }

@@ -173,7 +173,6 @@ impl<'a> Counter<'a> {
                 usual,
                 longest,
                 is_reindexing: !state.reindexing.is_done(),
-                denied: state.denied.time(),
                 judged: coverage.judged.clone(),
                 reindexed: coverage.reindexed.clone(),
             }

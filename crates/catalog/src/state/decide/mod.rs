@@ -359,7 +359,6 @@ impl<'a> Draft<'a> {
             retained_from: Timestamp::MIN,
             reindexing: Reindexing::nothing(self.reading),
             unread: Unread::NOTHING,
-            denied: Default::default(),
             revised: self.seq,
             restoration: None,
             bound_moved_back: 0,
