@@ -102,6 +102,23 @@ impl RuleSet {
         lives
     }
 
+    /// The counting rules that `next` would judge otherwise, or whose findings it would put to another use.
+    pub fn counting_changed_in(&self, next: &Self) -> BTreeSet<String> {
+        let mut changed = BTreeSet::new();
+        for &index in self.linked.counting_order.iter().rev() {
+            let id = &self.rules()[index].info().id;
+            let [old, new] = [self, next].map(|set| {
+                let rule = set.get(id)?;
+                Some((rule.info().version, set.life(id), set.switches(rule), set.alerts_by_itself(rule)))
+            });
+            let readers = &self.linked.links[index].findings.feeds;
+            if old != new || readers.iter().any(|it| changed.contains(&it.rule)) {
+                changed.insert(id.clone());
+            }
+        }
+        changed
+    }
+
     pub fn lives(&self) -> Lives {
         let of = |&index: &usize| (self.rules()[index].info().id.clone(), self.life_at(index));
         self.linked.counting_order.iter().map(of).collect()

@@ -2,7 +2,7 @@
 //!
 //! A match is counted under the rules of the time when it was recorded, however far behind counting is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use spoor_model::Seq;
 use spoor_rules::{Lives, RuleSet, SavePoint};
@@ -20,6 +20,8 @@ pub(crate) struct Period {
     pub end: Option<SavePlace>,
     /// Its own, if it has one, and those of the later periods.
     pub endings: Vec<Ending>,
+    /// The counting rules whose verdicts cannot be left to the next period.
+    pub changing: BTreeSet<String>,
 }
 
 impl Edition {
@@ -67,8 +69,23 @@ impl Edition {
         let (passed, ahead) = self.saves.split_at(self.saves.partition_point(|save| save.place() <= place));
         let start = passed.last().map(Save::place).unwrap_or_default();
         let Some(next) = ahead.first() else {
-            return Period { rules: self.set.clone(), version, start, end: None, endings: Vec::new() };
+            return Period { rules: self.set.clone(), version, start, ..Period::default() };
         };
+        let rules = self.rules_before(ahead);
+        Period {
+            changing: rules.counting_changed_in(&self.rules_before(&ahead[1..])),
+            rules,
+            version: next.replaced,
+            start,
+            end: Some(next.place()),
+            endings: ahead.iter().filter_map(|save| save.ending.clone()).collect(),
+        }
+    }
+
+    fn rules_before(&self, ahead: &[Save]) -> RuleSet {
+        if ahead.is_empty() {
+            return self.set.clone();
+        }
         let (mut former, mut lives) = (BTreeMap::new(), self.set.lives());
         for save in ahead.iter().rev() {
             former.extend(&save.rules);
@@ -79,12 +96,6 @@ impl Edition {
             unchanged.chain(former.values().filter_map(|it: &&Option<Former>| it.as_ref()?.rule())),
         );
         rules.sort_by(|a, b| a.info().id.cmp(&b.info().id));
-        Period {
-            rules: RuleSet::compile(rules).with_lives(&lives),
-            version: next.replaced,
-            start,
-            end: Some(next.place()),
-            endings: ahead.iter().filter_map(|save| save.ending.clone()).collect(),
-        }
+        RuleSet::compile(rules).with_lives(&lives)
     }
 }

@@ -1,6 +1,6 @@
 //! Keeps the windows in step with the saved rules and the sources, which change between rounds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use spoor_model::{Seq, Source, SourceId, Timestamp};
 
@@ -93,10 +93,10 @@ impl Correlator {
         }
     }
 
-    /// Call it after that, before the last round under these rules.
-    pub fn give_sums_their_last_search(&mut self, rules: &RuleSet) {
+    /// Call it after that, before the last round under these rules. A sum that is not `changing` waits on under the next.
+    pub fn give_sums_their_last_search(&mut self, rules: &RuleSet, changing: &BTreeSet<String>) {
         for (id, state) in &mut self.rules {
-            if rules.counting(id).is_some_and(|(_, rule)| rule.is_threshold()) {
+            if changing.contains(id) && rules.counting(id).is_some_and(|(_, rule)| rule.is_threshold()) {
                 state.older.retry_at = state.older.retry_at.and(Some(Timestamp::MIN));
                 state.older.is_last_search = true;
             }

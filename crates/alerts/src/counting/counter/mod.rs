@@ -317,7 +317,8 @@ impl<'a> Counter<'a> {
         let at_ending = self.horizon_at_ending(&horizon);
         let is_last = at_ending.is_some();
         if is_last {
-            self.state.windows.give_sums_their_last_search(&self.assignment.rules);
+            let Assignment { rules, period, .. } = &self.assignment;
+            self.state.windows.give_sums_their_last_search(rules, &period.changing);
         }
         let read_ahead = &ReadAhead::for_one_of(self.memory.shards());
         let mut reading = Reading {

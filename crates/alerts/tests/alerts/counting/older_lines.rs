@@ -524,6 +524,33 @@ async fn a_sliding_sum_heeds_older_refunds_though_its_search_is_slow_or_fails_on
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_save_of_another_rule_does_not_end_a_sum_s_wait_for_its_second_search() {
+    for then in ["none", "restart", "lost windows", "removed", "disabled"] {
+        let is_readable = Arc::new(AtomicBool::new(false));
+        let hinder = |config: &mut Config| {
+            let (search, is_readable) = (config.search.clone(), is_readable.clone());
+            config.search = Arc::new(move |what, time| match is_readable.load(Relaxed) {
+                true => search(what, time),
+                false => futures::stream::iter([Searched::Gap(time, "403".into())]).boxed(),
+            });
+        };
+        let mut rig = Rig::with(1, OTHER_RULE, hinder).await;
+        rig.land(&pays("refunded", 31, "-50")).await;
+        assert!(rig.save(&large_sum()).await);
+        rig.land(&pays_twice(["refunded", "plain"], 30)).await;
+        assert!(rig.save("id: unrelated\nquery: yyy").await);
+        seconds(8.0).await;
+        is_readable.store(true, Relaxed);
+        match then {
+            "removed" => _ = rig.node.alerts.rules().remove(["r".to_owned()]).await.unwrap(),
+            "disabled" => assert!(rig.save(&(large_sum() + "enabled: false\n")).await),
+            fault => rig.suffer(fault).await,
+        }
+        assert_eq!(rig.outcome().await, ["plain 120"], "{then}");
+    }
+}
+
 /// The lines of the first minute are lost to searches.
 fn lose_first_minute(config: &mut Config) {
     let (search, from) = (config.search.clone(), Timestamp::from_seconds(EPOCH));
