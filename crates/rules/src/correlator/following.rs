@@ -38,6 +38,7 @@ impl Correlator {
         let before = self.rules.len();
         self.rules.retain(|id, state| rules.counting_of(id, state.basis.shape).is_some());
         self.stored.has_same_rules &= self.rules.len() == before;
+        let awaited_below = self.awaited_below(rules);
         let mut has_older_input = BTreeMap::<&str, bool>::new();
         for (rule, counting, output) in rules.counting_in_order() {
             let (id, switches) = (&rule.info().id, rules.switches(rule));
@@ -52,7 +53,7 @@ impl Correlator {
                 || kept.is_none()
             {
                 state.pages.forget_bounds();
-                state.close_batches_before(self.newest_batch + 1);
+                state.close_batches_before(awaited_below(id).min(self.newest_batch + 1));
             }
             if kept.is_none() {
                 state.older.start_over();
@@ -105,9 +106,10 @@ impl Correlator {
 
     /// Call it after that round, or a rebuild before the next would judge its closed windows under the next rules.
     pub fn close_judged_batches(&mut self, rules: &RuleSet) {
+        let awaited_below = self.awaited_below(rules);
         for (id, state) in &mut self.rules {
             if rules.counting(id).is_some_and(|(_, rule)| !rule.is_threshold()) {
-                state.close_batches_before(self.newest_batch + 1);
+                state.close_batches_before(awaited_below(id).min(self.newest_batch + 1));
             }
         }
     }

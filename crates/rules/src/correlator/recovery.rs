@@ -64,6 +64,23 @@ impl Correlator {
         Recovery { rules: bases.collect(), removals: self.sources.removals.clone() }
     }
 
+    /// By a rule's ID, the first batch from which the rules below it may yet give it a finding. That has the batch of
+    /// its match, so a rebuild would take it for judged if the rule had closed that batch.
+    pub(super) fn awaited_below<'a>(&self, rules: &'a RuleSet) -> impl Fn(&str) -> u64 + use<'a> {
+        let mut below = BTreeMap::<&str, u64>::new();
+        for (rule, counting, output) in rules.counting_in_order().filter(|(.., it)| !it.feeds.is_empty()) {
+            let id = rule.info().id.as_str();
+            let waiting =
+                self.rules.get(id).filter(|it| !counting.is_threshold() || it.older.retry_at.is_some());
+            let own = waiting.and_then(RuleState::awaited_batch);
+            let Some(first) = own.into_iter().chain(below.get(id).copied()).min() else { continue };
+            for feed in &output.feeds {
+                below.entry(&feed.rule).and_modify(|it| *it = first.min(*it)).or_insert(first);
+            }
+        }
+        move |id| below.get(id).copied().unwrap_or(u64::MAX)
+    }
+
     /// Where rebuilding starts.
     pub fn recovering(Recovery { rules, removals }: Recovery) -> Self {
         let rules = rules.into_iter().map(|(id, basis)| (id, RuleState { basis, ..RuleState::default() }));

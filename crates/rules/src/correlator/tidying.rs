@@ -76,6 +76,7 @@ impl Correlator {
         limits: Limits,
         mut new_object: impl FnMut() -> ObjectId,
     ) -> Vec<(ObjectId, SpilledPage)> {
+        let awaited_below = self.awaited_below(rules);
         let (input_delay, mut pages) = (input_delays(rules), Vec::new());
         for (rule, counting, _) in rules.counting_in_order() {
             let Some(state) = self.rules.get_mut(&rule.info().id) else { continue };
@@ -89,7 +90,8 @@ impl Correlator {
                 state.pages.want_expired(expiry);
                 if !counting.is_threshold() {
                     let recent = state.oldest_batch(horizon.at.minus(IN_MEMORY / 2));
-                    state.close_batches_before(recent.unwrap_or(self.newest_batch));
+                    let recent = recent.unwrap_or(self.newest_batch);
+                    state.close_batches_before(recent.min(awaited_below(&rule.info().id)));
                 }
             }
             state.pages.want_small(limits.page);

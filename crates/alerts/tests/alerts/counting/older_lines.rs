@@ -597,3 +597,17 @@ async fn a_window_that_shares_only_its_hour_with_older_lines_gets_its_true_verdi
     finish_reindexing(&rig).await;
     assert_eq!(rig.outcome().await, ["after 1h", "before 1h", "live 1", "within 1h"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_keeps_the_verdict_of_a_reader_that_was_edited_while_its_input_waited() {
+    let few = inner("type: event_count, condition: {lt: 3}");
+    let mut rig = Rig::new(&reader("gt: 1, lt: 3", &few)).await;
+    rig.land(&a("judged", [0])).await;
+    assert!(rig.outcome().await.is_empty());
+    rig.land(&a("waiting", [0])).await;
+    assert!(rig.save(&reader("lt: 2", &few)).await);
+    seconds(180.0).await;
+    assert!(rig.so_far().await.is_empty());
+    rig.suffer("lost windows").await;
+    assert_eq!(rig.outcome().await, ["waiting 1"]);
+}
