@@ -543,7 +543,7 @@ async fn a_save_of_another_rule_does_not_end_a_sum_s_wait_for_its_second_search(
         seconds(8.0).await;
         is_readable.store(true, Relaxed);
         match then {
-            "removed" => _ = rig.node.alerts.rules().remove(["r".to_owned()]).await.unwrap(),
+            "removed" => rig.node.alerts.rules().remove(["r".to_owned()]).await.unwrap(),
             "disabled" => assert!(rig.save(&(large_sum() + "enabled: false\n")).await),
             fault => rig.suffer(fault).await,
         }
