@@ -54,8 +54,8 @@ enum Done {
     Reframed(RuleKey),
 }
 
-/// A line's number when it matched, and the start of the ID that it got.
-type Lines = Vec<(u64, [u8; 4])>;
+/// The number that each line had when it matched. Equal lines may have had the same one, in two versions.
+type Lines = Vec<u64>;
 
 /// A line that one rule or more have matched.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -101,7 +101,7 @@ impl Recorded {
     pub fn as_counted(&self, rule: &str, text: &str, tally: &Tally) -> Option<Claim> {
         let (whole, counter) = (MatchedText::of(rule, text), RuleKey::of(tally.rule()));
         let numbers = self.matches.get(&whole).into_iter().flatten();
-        let lengths = numbers.filter_map(|(number, _)| self.counted_lengths.get(number)).flatten();
+        let lengths = numbers.filter_map(|number| self.counted_lengths.get(number)).flatten();
         let beginnings = lengths.filter(|it| **it < text.len()).filter_map(|&length| text.get(..length));
         let mut texts = [whole].into_iter().chain(beginnings.map(|it| MatchedText::of(rule, it)));
         let is_counted = texts.any(|it| self.counted_as(it, counter, tally.shape()).next().is_some());
@@ -132,15 +132,15 @@ impl Recorded {
             let Claim(text, done) = equal[0].0;
             let recorded = self.matches.get(&text).into_iter().flatten();
             let lines = match done {
-                Done::Recorded => BTreeSet::from_iter(recorded),
+                Done::Recorded => Vec::from_iter(recorded),
                 Done::Counted(counter, shape) => {
-                    let begun = recorded.filter(|(number, _)| self.was_counted_in_part(text, *number));
+                    let begun = recorded.filter(|number| self.was_counted_in_part(text, **number));
                     self.counted_as(text, counter, shape).flatten().chain(begun).collect()
                 }
-                Done::Reframed(rule) if all_met.contains(&rule) => BTreeSet::new(),
+                Done::Reframed(rule) if all_met.contains(&rule) => Vec::new(),
                 Done::Reframed(_) => continue,
             };
-            let numbers = HashSet::from_iter(lines.iter().map(|(number, _)| *number));
+            let numbers = HashSet::from_iter(lines.iter().map(|number| **number));
             let moved = equal.iter().filter(|(_, number)| !numbers.contains(number));
             unfounded.extend(moved.take(equal.len().saturating_sub(lines.len())));
         }
@@ -243,15 +243,15 @@ impl Recorded {
         }
     }
 
-    fn add_trace(&mut self, &Trace { text, record, id, length, ref tallies }: &Trace, lineage: &Lineage) {
-        self.matches.entry(text).or_default().push((record, id));
+    fn add_trace(&mut self, &Trace { text, record, length, ref tallies }: &Trace, lineage: &Lineage) {
+        self.matches.entry(text).or_default().push(record);
         if lineage.recounts {
             self.lengths.insert(text, length);
             if !tallies.is_empty() {
                 self.counted_lengths.entry(record).or_default().insert(length);
             }
             for &(counter, shape) in tallies {
-                self.counted.entry((text, counter, shape)).or_default().push((record, id));
+                self.counted.entry((text, counter, shape)).or_default().push(record);
             }
         }
     }
@@ -261,4 +261,16 @@ impl Recorded {
 enum Kept {
     Whole(Bytes),
     Traces(Traces),
+}
+
+#[test]
+fn equal_lines_that_were_counted_under_one_number_are_two() {
+    let (text, counter) = (MatchedText::of("rule", "fail"), RuleKey::of("counter"));
+    let (mut recorded, lineage) = (Recorded::default(), Lineage { recounts: true, ..Lineage::default() });
+    for _ in 0..2 {
+        recorded
+            .add_trace(&Trace { text, record: 11, length: 4, tallies: vec![(counter, Some(1))] }, &lineage);
+    }
+    let claim = Claim(text, Done::Counted(counter, 1));
+    assert_eq!(recorded.unfounded(vec![(claim, 9), (claim, 10), (claim, 11)]), [(claim, 9)]);
 }

@@ -33,8 +33,6 @@ impl MatchedText {
 pub(super) struct Trace {
     pub text: MatchedText,
     pub record: u64,
-    /// The start of its ID, which tells it from an equal line that had its number in another text.
-    pub id: [u8; 4],
     pub length: usize,
     /// Each counting rule that it was counted for, and that rule's shape if it is known.
     pub tallies: Vec<(RuleKey, Option<u64>)>,
@@ -45,7 +43,6 @@ impl Trace {
         Self {
             text: MatchedText::of(rule, &entry.raw),
             record: entry.record,
-            id: std::array::from_fn(|at| entry.id.0[at]),
             length: entry.raw.len(),
             tallies: entry.tallies.iter().map(|it| (RuleKey::of(it.rule()), it.shape())).collect(),
         }

@@ -177,3 +177,16 @@ async fn a_log_that_is_appended_to_an_archive_and_emptied_alerts_once() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_logs_that_are_appended_to_an_archive_at_once_alert_once() {
+    let mut scene = Scene::directory().await;
+    for (key, numbers) in [("archive", 0..12), ("app.log", 12..24), ("db.log", 24..36)] {
+        scene.put(key, evil(numbers)).await;
+    }
+    scene.rest().await;
+    scene.write_at("archive", evil(0..12).len(), evil(12..36)).await;
+    scene.put("app.log", "").await;
+    scene.put("db.log", "").await;
+    scene.assert_once(&evil(0..36)).await;
+}

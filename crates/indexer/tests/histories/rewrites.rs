@@ -307,3 +307,24 @@ async fn objects_of_two_hosts_that_say_the_same_both_alert() {
         assert_eq!(scene.spoor.alerts().await.len(), alerts, "{}", second.0);
     }
 }
+
+/// The backup alone has the first eight lines.
+async fn with_a_backup() -> Scene {
+    let mut scene = Scene::directory().await;
+    scene.put("app.log", sparse(0..40, 1)).await;
+    scene.rest().await;
+    scene.rename("app.log", "app.log.bak");
+    scene.put("app.log", sparse(8..40, 1)).await;
+    scene.rest().await;
+    scene
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_stays_a_copy_when_it_is_written_again_or_moved() {
+    let mut scene = with_a_backup().await;
+    scene.put("app.log.bak", sparse(0..40, 1)).await;
+    scene.assert_once(&sparse(0..40, 1)).await;
+    let mut scene = with_a_backup().await;
+    scene.rename("app.log.bak", "old/before");
+    scene.assert_once(&sparse(0..40, 1)).await;
+}

@@ -53,6 +53,7 @@ pub async fn compare(context: &Context<'_>, subject: &Subject<'_>) -> Result<Ver
         ends_in_a_record: false,
         is_parquet: false,
         is_packed: false,
+        was_spent: false,
         plan: Plan::default(),
     };
     Ok(match comparison.run().await? {
@@ -90,6 +91,8 @@ struct Comparison<'a> {
     is_parquet: bool,
     /// It is local and compressed.
     is_packed: bool,
+    /// All the lines of its text were once found in other entries.
+    was_spent: bool,
     plan: Plan,
 }
 
@@ -695,7 +698,8 @@ impl Comparison<'_> {
             None => 0,
         };
         let shared = |it: &Earlier| {
-            (it.has_lines_at_hand() || (it.whole.is_some() && !it.entry.is_gap())).then(|| shared(it))
+            (it.has_lines_at_hand() || (it.whole.is_some() && !it.entry.is_gap() && !it.is_rest()))
+                .then(|| shared(it))
         };
         // What the replaced version can give must not be taken from one that stays.
         let is_replaced = |it: &Earlier| is_replacing && self.subject.own == Some(&it.entry);

@@ -200,6 +200,11 @@ impl Survey {
         self.is_taken[..self.ends.len()].contains(&false)
     }
 
+    pub fn has_free_record_in(&self, times: TimeRange) -> bool {
+        let mut free = self.lines.iter().zip(&self.is_taken).filter(|(_, is_taken)| !**is_taken);
+        free.any(|(line, _)| line.time().is_some_and(|time| times.contains(time)))
+    }
+
     /// The record of this number, if it was surveyed.
     pub fn record(&self, number: u64) -> Option<&Line> {
         let records = &self.lines[..self.ends.len()];

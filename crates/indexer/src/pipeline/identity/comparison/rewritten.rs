@@ -2,12 +2,13 @@
 //!
 //! The new file takes its lines as if it had gone. It is then *spent*: a copy, whose lines lie in several entries.
 
+use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use futures::{StreamExt, TryStreamExt};
 use spoor_catalog::{FileEntry, Original};
 use spoor_model::rotation::split;
-use spoor_model::{BlockInfo, FIRST_ASIDE, Tag};
+use spoor_model::{BlockInfo, FIRST_ASIDE, Tag, TimeRange};
 use spoor_store::ReadError;
 
 use super::super::earlier::Earlier;
@@ -51,10 +52,10 @@ impl Comparison<'_> {
         Ok((shared, gift))
     }
 
-    /// Whether this very version has been found to be a copy, or has had its lines taken.
+    /// Whether this very text has been found to be a copy, or has had its lines taken.
     pub(super) fn was_copy(&self) -> bool {
         let is_it = |own: &FileEntry| own.file.version.same_content(&self.file.version);
-        self.subject.own.is_some_and(|own| own.facts.duplicate_of.is_some() && is_it(own))
+        self.was_spent || self.subject.own.is_some_and(|own| own.facts.duplicate_of.is_some() && is_it(own))
     }
 
     /// If it is spent, a file that shows some of its lines. Once there is none, it takes them back.
@@ -66,28 +67,35 @@ impl Comparison<'_> {
                 && (relation.is_same_inode || (self.is_packed && relation.follows))
         };
         let has_left_rest = self.found.entries.iter().any(is_its_rest);
-        if self.log.is_some() || !(self.was_copy() || has_left_rest) {
+        let spent =
+            self.subject.own.filter(|own| own.facts.duplicate_of.is_some()).and_then(|own| own.facts.start);
+        if self.log.is_some() || !(self.was_copy() || has_left_rest || spent.is_some()) {
             return Ok(None);
         }
         let mut survey = self.survey(self.surveyor()).await?;
         let times = times_of(&survey.lines);
+        self.was_spent = spent == Some(survey.mark);
+        if !self.was_copy() && !has_left_rest {
+            return Ok(None);
+        }
         // A log of one instant may have been taken for a copy only until it is still.
         if !has_two_times(times) && !self.is_parquet {
             return Ok(None);
         }
-        // It stays spent when some of its lines expire or are dismissed, and when other settings date it.
-        let was_spent = self.was_copy() && self.subject.own.is_some_and(|own| own.facts.start.is_some());
-        let (known, folder) = (self.found.entries.len(), split(&self.file.key).0.to_owned());
+        let known = self.found.entries.len();
         let last_heir = self.subject.own.and_then(|own| own.facts.duplicate_of.as_ref()).map(|it| &*it.key);
         let may_hold = |it: &FileEntry| {
             it.records() > 0 && (it.stated().overlaps(times) || Some(it.name()) == last_heir)
         };
-        self.find_in_folder(&folder, may_hold).await?;
+        let rests = self.found.entries.iter().filter(|it| it.is_rest() && self.is_exactly(it));
+        let names = rests.map(|it| &*it.name).chain(last_heir).chain([&*self.file.key]);
+        for folder in BTreeSet::from_iter(names.map(|name| split(name).0.to_owned())) {
+            self.find_in_folder(&folder, may_hold).await?;
+        }
         let mut holders = Vec::new();
         for (at, earlier) in self.found.entries.iter().enumerate().filter(|(_, it)| may_hold(&it.entry)) {
             let relation = self.relation(earlier);
-            if relation.is_near()
-                || (relation.is_same_folder && (self.is_parquet || self.file.stat.is_some()))
+            if relation.is_near() || self.file.stat.is_some() || (relation.is_same_folder && self.is_parquet)
             {
                 holders.push((at, self.holder_of(at).await?));
             }
@@ -102,7 +110,12 @@ impl Comparison<'_> {
             }
         }
         self.found.entries.truncate(known);
-        let heir = heir.filter(|_| was_spent || !survey.has_free_records());
+        // It stays spent when some of its lines expire or are dismissed, but not once a longer retention wants them back.
+        let state = self.context.ledger.snapshot().source(self.subject.file.source);
+        let restored =
+            state.and_then(|it| Some(TimeRange { from: it.retained_from, to: it.once_retained_from? }));
+        let is_wanted_back = restored.is_some_and(|it| survey.has_free_record_in(it));
+        let heir = heir.filter(|_| (self.was_spent && !is_wanted_back) || !survey.has_free_records());
         self.plan.spent = heir.as_ref().map(|_| survey.mark);
         Ok(heir.map(|it| Original { key: it.key, etag: it.version.etag }))
     }
@@ -126,7 +139,8 @@ impl Comparison<'_> {
                     .as_ref()
                     .is_some_and(|it| it.etag == Tag::Unknown || own.facts.start.is_some())
         };
-        let has_gone_on = self.subject.own.is_some_and(is_spent) || self.plan.sources().any(is_own_rest);
+        let has_gone_on =
+            self.was_spent || self.subject.own.is_some_and(is_spent) || self.plan.sources().any(is_own_rest);
         let had_its_name = |it: &Earlier| it.name == key || it.first_name() == key;
         let may_give = |this: &Self, it: &Earlier| {
             it.is_copied

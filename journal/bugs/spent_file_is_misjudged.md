@@ -1,0 +1,15 @@
+# A spent file lost lines, or doubled them
+
+**Found by** the tester of the fixes for changing files (a model).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Lines that only a backup had did not come back with a longer retention | It stayed spent whatever had expired | It takes its lines back if it has one of the restored times that no entry holds |
+| Touching a compacted table's parts doubled every row | It was known by its version | It is known by its text |
+| Moving a backup to another folder doubled it | Only its present folder was searched | So are those of its rest and its last heir |
+| After a dismissal, deleting the log doubled the backup | The memory of the dismissed rest gave first, by its alerts | It gives last |
+| Of two logs that were appended to an archive at once, the second doubled | Only texts of the first one's name were tried | Any of its folder are |
+
+If both the log and its backup expire whole and are restored, both may be shown.
+
+**Test.** `a_backup_stays_a_copy_when_it_is_written_again_or_moved` and `two_logs_that_are_appended_to_an_archive_at_once_alert_once` in `indexer/tests/histories`. The first and fourth rows have none.
