@@ -53,7 +53,9 @@ pub struct Judge {
     events: BTreeSet<Line>,
     /// For each dated text, the events that have it, each with the inodes that it was read from.
     read_from: BTreeMap<String, BTreeSet<(u32, u32)>>,
-    /// The inodes that have stood still with lines, and so are new no longer.
+    /// The second at which each inode was first there.
+    born: BTreeMap<u32, u64>,
+    /// The inodes that have stood still with lines.
     settled: BTreeSet<u32>,
     /// Each text as often as it was ever rightly shown.
     saved: Bag,
@@ -105,18 +107,20 @@ impl Judge {
         }
     }
 
-    /// The manual lets a file wait while it is new, and repeats dated lines of another file.
-    fn may_be_rewrite(&self, file: &File) -> bool {
+    /// The manual lets a file wait while it repeats dated lines of another file, until it is 90 s old.
+    fn may_be_rewrite(&self, file: &File, second: u64) -> bool {
         let mut equals = file.written().filter_map(|line| self.read_from.get(&line.text())).flatten();
         let is_anothers = |&(serial, inode): &(u32, u32)| {
             inode != file.inode && file.lines.iter().all(|line| line.serial != serial)
         };
-        !self.settled.contains(&file.inode) && equals.any(is_anothers)
+        let is_new = !self.settled.contains(&file.inode) || second < self.born[&file.inode] + 90;
+        is_new && equals.any(is_anothers)
     }
 
     pub fn after_look(&mut self, when: &str, look: &Look, answers: &Answers) {
+        look.files.values().for_each(|file| _ = self.born.entry(file.inode).or_insert(look.second));
         if look.reads_all {
-            let unseen = found_by_grep(look, |file| self.may_be_rewrite(file))
+            let unseen = found_by_grep(look, |file| self.may_be_rewrite(file, look.second))
                 .without(&answers.lines.iter().cloned().collect());
             self.check("fewer lines than grep -r", when, &unseen);
         }

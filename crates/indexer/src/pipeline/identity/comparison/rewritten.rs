@@ -95,8 +95,7 @@ impl Comparison<'_> {
         let mut holders = Vec::new();
         for (at, earlier) in self.found.entries.iter().enumerate().filter(|(_, it)| may_hold(&it.entry)) {
             let relation = self.relation(earlier);
-            if relation.is_near() || self.file.stat.is_some() || (relation.is_same_folder && self.is_parquet)
-            {
+            if self.file.stat.is_some() || (relation.is_same_folder && self.is_parquet) {
                 holders.push((at, self.holder_of(at).await?));
             }
         }
@@ -143,7 +142,10 @@ impl Comparison<'_> {
             self.was_spent || self.subject.own.is_some_and(is_spent) || self.plan.sources().any(is_own_rest);
         let had_its_name = |it: &Earlier| it.name == key || it.first_name() == key;
         let may_give = |this: &Self, it: &Earlier| {
+            // An editor leaves its backup as it was. A compressed file is a generation that rotation has made.
             it.is_copied
+                && (has_gone_on
+                    || it.stream().is_some_and(|text| text.mark.bytes == it.entry.file.version.size))
                 && this.has_sample_of(it)
                 && this.relation(it).is_same_folder
                 && (has_gone_on || had_its_name(it))
