@@ -14,5 +14,5 @@ If both the log and its backup expire whole and are restored, both may be shown.
 
 **Test.** `a_backup_stays_a_copy_when_it_is_written_again_or_moved` and `two_logs_that_are_appended_to_an_archive_at_once_alert_once` in `indexer/tests/histories`. The first and fourth rows have none.
 
-Of 2,000 fresh seeds of the model test, three failed. In 5100196 and 5100752, late lines that were equal by chance made a sound file spent. So a compressed generation
-gives no lines, and in a bucket only Parquet is spent. In 5100929 the judge was stricter than the manual, which lets a file wait until it is 90 s old.
+Of 2,000 fresh seeds of the model test, three failed. In 5100196 and 5100752, late lines that were equal by chance made a sound file spent. So in a bucket only Parquet is spent,
+and the compressed form of a rest's text is not, which brings back a doubling: `known_issue_compressed_backup_of_an_edited_log_doubles`. In 5100929 the judge was stricter than the manual, which lets a file wait until it is 90 s old.

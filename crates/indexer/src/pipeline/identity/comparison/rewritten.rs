@@ -60,12 +60,8 @@ impl Comparison<'_> {
 
     /// If it is spent, a file that shows some of its lines. Once there is none, it takes them back.
     pub(super) async fn find_heir(&mut self) -> Result<Option<Original>, ReadError> {
-        let is_its_rest = |it: &Earlier| {
-            let relation = self.relation(it);
-            it.is_rest()
-                && self.is_exactly(it)
-                && (relation.is_same_inode || (self.is_packed && relation.follows))
-        };
+        let is_its_rest =
+            |it: &Earlier| it.is_rest() && self.is_exactly(it) && self.relation(it).is_same_inode;
         let has_left_rest = self.found.entries.iter().any(is_its_rest);
         let spent =
             self.subject.own.filter(|own| own.facts.duplicate_of.is_some()).and_then(|own| own.facts.start);
