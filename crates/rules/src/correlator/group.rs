@@ -147,7 +147,14 @@ impl Group {
             self.events.sort_by_key(|it| {
                 (instant(it), !it.is_refund(rule), it.file, it.record, it.value, it.origin, it.input)
             });
-            self.events.dedup_by(|event, kept| event.is_echo_of(kept));
+            self.events.dedup_by(|event, kept| {
+                let is_echo = event.is_echo_of(kept);
+                // Its place names the search's filters. With those of an earlier search it would be dropped as stale.
+                if is_echo && event.origin == Origin::SearchedFinding && kept.line.entry <= event.line.entry {
+                    kept.line = event.line;
+                }
+                is_echo
+            });
         }
     }
 

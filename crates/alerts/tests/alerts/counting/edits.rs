@@ -444,3 +444,22 @@ async fn known_issue_under_format_four_a_busy_rule_s_new_span_drops_its_waiting_
     assert!(rig.save(&count("< 3").replace("1m", "2m")).await);
     assert_eq!(rig.outcome().await, ["bob 1"]);
 }
+
+#[ignore = "known issue: a save by a node that does not know the indexing lag yet takes no window for due"]
+#[tokio::test(start_paused = true)]
+async fn known_issue_a_save_just_after_a_restart_drops_a_due_verdict() {
+    let is_known = Arc::new(AtomicBool::new(true));
+    let setup = |config: &mut Config| {
+        let is_known = is_known.clone();
+        config.indexing_lag = Arc::new(move |_| [is_known.load(Relaxed).then(Default::default); 2]);
+    };
+    let mut rig = Rig::with(1, &count("< 3"), setup).await;
+    rig.stop().await;
+    rig.land(&a("quiet", [0])).await;
+    seconds(600.0).await;
+    is_known.store(false, Relaxed);
+    assert!(rig.save(&(count("< 3") + OFF)).await);
+    is_known.store(true, Relaxed);
+    rig.start().await;
+    assert_eq!(rig.outcome().await, ["quiet 1"]);
+}

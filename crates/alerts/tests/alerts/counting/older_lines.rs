@@ -611,3 +611,18 @@ async fn a_rebuild_keeps_the_verdict_of_a_reader_that_was_edited_while_its_input
     rig.suffer("lost windows").await;
     assert_eq!(rig.outcome().await, ["waiting 1"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_finding_that_searches_gave_under_two_filters_keeps_its_verdict() {
+    let except = |user| format!("id: x\nfilter: {{rules: [a], s: {{user: {user}}}, condition: not s}}\n");
+    let mut rig = Rig::new(&reader("lt: 2", &inner("type: event_count, condition: {lt: 3}"))).await;
+    rig.land(&a("first", [0])).await;
+    seconds(80.0).await;
+    rig.land(&a("second", [1])).await;
+    seconds(160.0).await;
+    assert!(rig.save(&except("zed")).await);
+    seconds(205.0).await;
+    assert_eq!(rig.so_far().await, ["first 1"]);
+    assert!(rig.save(&except("yan")).await);
+    assert_eq!(rig.outcome().await, ["first 1", "second 1"]);
+}
