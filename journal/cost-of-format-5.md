@@ -41,3 +41,59 @@ explain part of its slower indexing. Three runs, with four seconds for each grou
 Not measured: the time from a new file's landing to searchable or to an alert, indexing with rules saved, cold
 hunts, substring hunts, scans, sweeps, exports, several nodes, TLS, real S3, an upgrade of an older index, and which
 fix causes either cost.
+
+## At f6bd72cc
+
+Commit `51c1bb43` (before) against `f6bd72cc` (after), on 32 cores (AMD EPYC, virtual), with a new seed:
+
+```sh
+cargo build --release --locked -p spoor -p spoor-lab
+target/release/spoor-lab bench --size 4GB --seed 30417 --only traffic
+```
+
+The method is as above: three runs of each commit, in turn, with its own `spoor-lab` and no warm-up. This seed gives
+500 files and 9,296,657 records. The figures cover every change between the two commits, so they include the costs
+above. Every answer was checked, and none was wrong.
+
+By the medians:
+
+- The index is 52% larger: 4.42% to 6.70% of the raw size, in every run. The bytes written to it rise by 47%.
+- Indexing does 12% less per CPU second: 65.7 to 58.0 MB. Every run after is below every run before.
+- Peak memory while indexing rises from 1349 to 1447 MB, and the wait until all is searchable from 2.31 to 2.57 s.
+  The ranges of both overlap.
+- Hunts show no clear change: the ranges overlap for every figure. 128 analysts who never repeat a question get 775
+  hunts a second before and 779 after, so the 6% loss above does not show here. The worst shift is for 4 analysts,
+  from 144 to 126 hunts per CPU second.
+
+| Figure | Before 1 | Before 2 | Before 3 | After 1 | After 2 | After 3 | Median before | Median after |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Indexing, MB per CPU second | 71.2 | 65.7 | 64.0 | 62.4 | 57.9 | 58.0 | 65.7 | 58.0 |
+| First `source add` to all searchable, s | 2.29 | 2.31 | 2.41 | 2.36 | 2.57 | 2.67 | 2.31 | 2.57 |
+| First `source add` to merged, s | 7.87 | 8.39 | 8.49 | 8.44 | 8.90 | 8.26 | 8.39 | 8.44 |
+| Index, % of raw size | 4.42 | 4.42 | 4.42 | 6.70 | 6.70 | 6.70 | 4.42 | 6.70 |
+| Written to the index, % of raw size | 9.51 | 9.50 | 9.50 | 14.0 | 14.1 | 14.0 | 9.50 | 14.0 |
+| Peak memory while indexing, MB | 1349 | 1302 | 1395 | 1500 | 1447 | 1322 | 1349 | 1447 |
+| Segments | 2 | 2 | 2 | 2 | 2 | 3 | 2 | 2 |
+| 4 analysts, hunts/s | 28.5 | 28.0 | 28.0 | 27.9 | 28.2 | 28.3 | 28.0 | 28.2 |
+| 4 analysts, hunts per CPU second | 150 | 144 | 110 | 129 | 123 | 126 | 144 | 126 |
+| 4 analysts, p50 / p99 ms | 159 / 236 | 159 / 231 | 160 / 232 | 160 / 248 | 160 / 233 | 160 / 238 | 159 / 232 | 160 / 238 |
+| 32 analysts, hunts/s | 221 | 209 | 213 | 215 | 219 | 218 | 213 | 218 |
+| 32 analysts, hunts per CPU second | 239 | 221 | 203 | 228 | 209 | 222 | 221 | 222 |
+| 32 analysts, p50 / p99 ms | 128 / 291 | 133 / 280 | 131 / 320 | 131 / 252 | 131 / 317 | 129 / 306 | 131 / 291 | 131 / 306 |
+| 128 analysts, hunts/s | 824 | 777 | 754 | 785 | 773 | 782 | 777 | 782 |
+| 128 analysts, hunts per CPU second | 334 | 302 | 299 | 304 | 284 | 313 | 302 | 304 |
+| 128 analysts, p50 / p99 ms | 136 / 287 | 141 / 294 | 138 / 290 | 139 / 292 | 138 / 296 | 138 / 323 | 138 / 290 | 138 / 296 |
+| 128, no repeats, hunts/s | 768 | 778 | 775 | 759 | 779 | 821 | 775 | 779 |
+| 128, no repeats, hunts per CPU second | 150 | 139 | 137 | 136 | 133 | 143 | 139 | 136 |
+| 128, no repeats, p50 / p99 ms | 146 / 294 | 142 / 297 | 154 / 296 | 148 / 297 | 157 / 286 | 140 / 285 | 146 / 296 | 148 / 286 |
+| Wrong answers | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Virtual CPUs' wait for the host, s | 0.20 | 1.81 | 1.62 | 0.33 | 1.69 | 1.43 | 1.62 | 1.43 |
+
+Both commits indexed more slowly in the second and third rounds, when the virtual CPUs waited longer for the host.
+Within each round, the loss per CPU second is 9% to 12%. Three runs give only rough sizes.
+
+The wait for an alert was not measured: `spoor-lab bench` has no part that times it in either commit. The rest of the
+list above was not measured either, including which change causes each cost.
+
+The [hash for each record](prints.md) probably explains most of the index's growth: that is 9.8 bytes a record here,
+and was 9.4 when the hash was added.

@@ -32,3 +32,7 @@ lines from before the save. By the code, a historical window in the hour of such
 Its demands are the same. A second reader (a model) found that the test had been wrong, and is as strict.
 
 `the_promises_hold_under_faults` passed with each of the seeds 2801001 to 2801100 at a7f48b47, in a debug build, three at a time, at loads of 25 to 212 on 32 cores. The audit test passed 300 of 300 runs.
+
+`a_move_after_the_first_listing...` failed once other changes had dealt its injected errors anew. One failed listing made the lag jump to 69 s for a second. A listing that fails quickly is now tried again at once. The test is unchanged.
+
+`ten_times_the_files...` allows an incremental backup 79 reads, and once saw 80. New checks had added a listing and the opening of the last backup, which are now left out when they can find nothing. Twenty runs took 63 to 77, so it can still fail by chance. What varies was not traced.

@@ -150,7 +150,7 @@ impl Session {
         let objects = list_replaced(&self.target).await?;
         let changed = objects.iter().filter(|it| !self.manifest.fingerprints.contains(&fingerprint(it)));
         self.doubted = changed.map(|it| it.location.clone()).collect();
-        let listed = BTreeSet::from_iter(objects.into_iter().map(|it| it.location));
+        let listed = BTreeSet::from_iter(objects.iter().map(|it| it.location.clone()));
         self.held = listed.clone();
         let trusted = &listed - &self.doubted;
         let backup = self.attempt_until_current().await?;
@@ -158,7 +158,8 @@ impl Session {
             true => self.manifest.fingerprints.contains(&fingerprint(it)),
             false => !self.doubted.contains(&it.location),
         };
-        let objects = list_replaced(&self.target).await?;
+        let has_written = self.held != listed || trusted != listed;
+        let objects = if has_written { list_replaced(&self.target).await? } else { objects };
         self.manifest.fingerprints = objects.iter().filter(|it| is_sound(it)).map(fingerprint).collect();
         let Backup { number, taken_at, .. } = backup;
         let (commit, missing) = (backup.catalog.seq(), backup.missing.clone());
@@ -274,7 +275,10 @@ impl Session {
     }
 
     async fn copies_lost_by(&self, ledger: &Ledger) -> Result<BTreeSet<SegmentId>, CatalogError> {
-        let Some(earlier) = self.manifest.last_with_all_lines() else { return Ok(BTreeSet::new()) };
+        let may_have_gaps = ledger.snapshot().sources().any(|it| it.totals.files_failed > 0);
+        let Some(earlier) = self.manifest.last_with_all_lines().filter(|_| may_have_gaps) else {
+            return Ok(BTreeSet::new());
+        };
         let lost = async {
             lost_copies(
                 ledger,

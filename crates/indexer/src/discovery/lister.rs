@@ -10,14 +10,15 @@ use object_store::ObjectStoreExt;
 use spoor_model::{Source, SourceSettings};
 use spoor_net::Services;
 use spoor_store::{
-    Hedger, Location, ReadError, Refusal, Store, is_addressable, is_draft, list_folder_by_folder,
-    object_path, pages_stop, while_pages_come,
+    Hedger, Location, ReadError, Refusal, RefusalKind, Store, is_addressable, is_draft,
+    list_folder_by_folder, object_path, pages_stop, while_pages_come,
 };
 use tokio::time::Instant;
 
 use super::directory::{Folders, IsListed, Walker};
 use super::drafts::is_hidden_log;
 use super::own_objects::OwnObjects;
+use super::pace::POLL;
 use super::page::{DRAFTS_NAMED, ListedFile, Page};
 use crate::exclusions::Exclusions;
 use crate::key_filter::KeyFilter;
@@ -205,7 +206,8 @@ impl Lister {
                 tokio::task::spawn_blocking(walk).await.map_err(|error| error.to_string())??
             }
             None => {
-                let listing = self.hedger.run(LISTING_WEIGHT_BYTES, |_| self.bucket_page(after, through));
+                let listing =
+                    self.hedger.run(LISTING_WEIGHT_BYTES, |_| self.bucket_page_at_second_try(after, through));
                 let listed = while_pages_come(LISTING_TIMEOUT, self.note_stall(listing)).await;
                 self.stalled.store(false, Relaxed);
                 listed.ok_or("the listing timed out")?.map_err(|error| Refusal::explain(&error))?
@@ -234,6 +236,21 @@ impl Lister {
             own_objects.leave_out(&mut page).await.map_err(|error| error.to_string())?;
         }
         Ok(page)
+    }
+
+    /// A range whose listing has failed waits for the next poll, and counts in the lag with its whole age. One slip is not worth that.
+    async fn bucket_page_at_second_try(
+        &self,
+        after: &str,
+        through: Option<&str>,
+    ) -> object_store::Result<Page> {
+        let began = Instant::now();
+        match self.bucket_page(after, through).await {
+            Err(error) if RefusalKind::of(&error) == RefusalKind::Passing && began.elapsed() < POLL => {
+                self.bucket_page(after, through).await
+            }
+            page => page,
+        }
     }
 
     async fn bucket_page(&self, after: &str, through: Option<&str>) -> object_store::Result<Page> {
