@@ -10,7 +10,8 @@ A tester (a model) left these without scripts. Tests are given by name.
 | K23: deflate or Brotli after text | [Fixed](bugs/short_deflate_passes_for_stray_bytes.md), but for Brotli under 4 KiB, which needs a decoder | `the_shortest_deflate_after_text_may_hide_lines_and_noise_does_not` |
 | K24: joined lists, deep paths | [Fixed](bugs/joined_list_meets_no_comparison.md) | `a_comparison_meets_each_item_of_a_joined_list_as_in_the_original`, `lists_are_followed_to_any_depth` |
 | K24: commas in values, the text of an object in version 1 | Impossible. `["a,b"]` and `["a","b"]` give the same row, as do `[{"a":1,"b":2}]` and `[{"a":1},{"b":2}]` | |
-| K60: an early LF | [Fixed](bugs/early_line_feed_joins_lines.md) where the bytes tell | `an_early_line_feed_joins_no_lines_that_end_in_returns` |
+| K60: an early LF | Stands. [Going by the file's last byte was undone](bugs/early_line_feed_joins_lines.md): a progress bar flipped a growing log's line ends | `known_issue_early_line_feed_joins_lines` |
+| A date in prose is sure, and beats a first cell | Stands. [Going by the date's place was undone](bugs/date_in_prose_is_sure.md): `HOST APP DATE msg` lost its own time | `known_issue_date_in_prose_is_no_guess`, `known_issue_date_in_prose_beats_the_first_cell` |
 | K60: a banner with commas; one character among UTF-16 | Look-alikes, which a setting settles. The first gives a warning | `a_banner_with_commas_is_a_header_unless_the_format_says_text` |
 
 | Seen once | Verdict | Test |

@@ -1,16 +1,15 @@
-# An early LF joined the lines of a log that ends them with CR
+# An early LF joins the lines of a log that ends them with CR
 
 **Found by** the compiler of the list of known bugs (a model).
 
 **How it showed.** `user=ann\ruser=bob\nuser=eve\r` gave two records.
 
-**Cause.** One LF in the head settled the line end, since [a client can write CRs](progress_bar_joins_lines.md).
+**Cause.** One LF in the head settles the line end, since [a client can write CRs](progress_bar_joins_lines.md).
 
-**Fix.** A client cannot have the file's last byte. So CR ends lines too if CRs are the many and either end the file or go on alone for 64 KiB. The reader looks ahead up to 32 MiB.
-The first try split a log of CRLF that was caught between the two bytes. So a last CR after a CRLF counts only if more CRs follow that than precede it.
+**Tried and undone.** In c7210065 CR ended lines too if CRs were the many and either ended the file or went on alone for 64 KiB. But a growing log's last byte changes with each write.
+The tester of the fixes to answers and reading (a model) found that a log of LFs was read anew with CRs whenever it ended in a progress bar, and for good after a bar of 64 KiB.
+A saved line with a CR was cut up, so a search that had found it was empty and complete. Eleven lines gave 51 alerts.
 
-What remains looks alike byte for byte: `a\rb\n` is two lines, or one with a client's CR. `--line-end` chooses.
+That is worse than the bug, which stands. `--line-end` chooses. A fix must give the same verdict at each length of a growing file.
 
-**Test.** In `records/tests/reading/fourth_edition.rs`: `an_early_line_feed_joins_no_lines_that_end_in_returns` and `a_clients_returns_split_no_line_however_many_they_are`.
-
-**Cost.** Up to 32 MiB of memory for such a file. A log that ends in the middle of a progress bar has a record for each update, in that version.
+**Test.** In `records/tests/reading/fourth_edition.rs`: `known_issue_early_line_feed_joins_lines` and, against the regression, `a_log_that_ends_in_a_progress_bar_keeps_its_line_feeds`.

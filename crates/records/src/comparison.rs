@@ -5,8 +5,6 @@
 use spoor_model::BlockInfo;
 
 use crate::edition::Edition;
-use crate::framing::returns;
-use crate::read::HEAD_BYTES;
 use crate::resume::Resume;
 use crate::{Block, BlockReader, OwnedBlock, Parser, Record, section_sums};
 
@@ -45,16 +43,12 @@ pub fn is_of_earlier_reading(block: &BlockInfo) -> bool {
 }
 
 impl Block<'_> {
-    /// The same records with today's times and fields. None if today's reading may part its text into others.
-    pub fn as_read_today(&self) -> Option<OwnedBlock> {
-        let is_joined = || self.records().any(|record| record.bytes.contains(&b'\r'));
-        if returns::end_lines(self.bytes, true, HEAD_BYTES) == Some(true) && is_joined() {
-            return None;
-        }
+    /// The same records with today's times and fields.
+    pub fn as_read_today(&self) -> OwnedBlock {
         let mut today = self.to_owned();
         let context = &mut today.context;
         (context.edition, context.time.edition, context.is_undated) = Default::default();
-        Some(today)
+        today
     }
 }
 

@@ -15,7 +15,7 @@ use crate::dating::{self, Carry};
 use crate::edition::Edition;
 use crate::formats::Context;
 use crate::formats::LogFormat;
-use crate::framing::{Detected, Framer, Progress, returns, split_lines};
+use crate::framing::{Detected, Framer, Progress, split_lines};
 use crate::nodes::Span;
 use crate::numbering::Numbering;
 use crate::resume::{Cut, Head, Resume};
@@ -24,7 +24,7 @@ use crate::time::{TimeRules, TimeSettings};
 use crate::{Block, Parser, ReadError, formats, garbled, limits};
 
 /// How much of a file decides its layout.
-pub(crate) const HEAD_BYTES: usize = 64 << 10;
+const HEAD_BYTES: usize = 64 << 10;
 /// It is more where the rows of a table are so long that this holds too few.
 const WIDE_HEAD_BYTES: usize = 1 << 20;
 /// How much of the head shows the habits of its times.
@@ -176,8 +176,6 @@ pub fn follow_excerpt(
     }
     let mut asides = Asides::new(earlier_asides.is_some());
     let is_json_lines = content.is_json_lines() || options.is_of_rows;
-    let has_returns =
-        edition.since_fifth() && settings.line_end.is_none() && goes_on_with_returns(&mut content)?;
     let head = read_head(&mut content)?;
     if bookkeeping.is_some_and(|kind| kind.fills(head)) {
         return Ok(no_log());
@@ -185,7 +183,7 @@ pub fn follow_excerpt(
     let Detected { mut framer, preamble, is_unnamed_table } = if is_json_lines {
         Detected::json_lines()
     } else {
-        Framer::detect(head, &file.key, settings, context.log_format.as_deref(), has_returns)
+        Framer::detect(head, &file.key, settings, context.log_format.as_deref())
     };
     framer.edition = edition;
     let mut above = Vec::new();
@@ -310,19 +308,6 @@ fn skip_zeros(content: &mut Content<'_>, on_text: &mut dyn FnMut(&[u8])) -> Resu
         }
         on_text(&content.bytes()[..zeros]);
         content.advance(zeros);
-    }
-}
-
-/// Reads ahead for as long as that is open.
-fn goes_on_with_returns(content: &mut Content<'_>) -> Result<bool, ReadError> {
-    let mut length = HEAD_BYTES;
-    loop {
-        content.fill(length + 1)?;
-        let seen = &content.bytes()[..content.bytes().len().min(length)];
-        match returns::end_lines(seen, seen.len() == content.bytes().len(), HEAD_BYTES) {
-            None if length < limits::RECORD_BYTES => length *= 2,
-            verdict => return Ok(verdict == Some(true)),
-        }
     }
 }
 

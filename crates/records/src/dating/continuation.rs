@@ -23,11 +23,6 @@ pub(super) enum Stated {
         /// The label is one that an entry could start with, if the line above is only a title.
         may_be_entry: bool,
     },
-    /// As in `changed on ...`, which is labelled too, or `set the limit to ...`.
-    InProse {
-        time: FoundTime,
-        is_labelled: bool,
-    },
     Clock(Civil),
     Nothing,
 }
@@ -51,11 +46,6 @@ impl Stated {
                 }
             }
             (Self::Labelled { time, .. }, _) => time,
-            (Self::InProse { time, is_labelled }, Some(_)) if above.is_from_entry => {
-                let time = Self::Labelled { time, may_be_entry: false }.after(above, rules).time;
-                if is_labelled { time } else { time.guessed(Guess::InProse) }
-            }
-            (Self::InProse { time, .. }, _) => time.guessed(Guess::InProse),
             (Self::Clock(clock), Some(last)) => {
                 FoundTime::from(rules.at_clock_after(last, clock)).guessed(Guess::DateFromAbove)
             }
@@ -82,19 +72,13 @@ pub(super) fn stored_for_asides(context: &Context) -> Option<Timestamp> {
 
 pub(super) fn inherit(record: &Record<'_>, stated: Stated) -> FoundTime {
     let is_known = record.context.is_undated && matches!(stated, Stated::Nothing);
-    let rules = &record.context.time;
-    // A date in prose stays in force as it is written, since clocks below it would show that it opens the log.
-    let time_of = |InForce { time, is_from_entry }| match time {
-        FoundTime::Likely(_, Guess::InProse) if !is_from_entry => rules.or_files(time, Guess::InProse),
-        _ => time,
-    };
     let Some(block) = record.block.filter(|_| !is_known) else {
-        return time_of(stated.after(InForce::default(), rules));
+        return stated.after(InForce::default(), &record.context.time).time;
     };
     let index = record.number().wrapping_sub(block.first_record) as usize;
     let lines =
         Lines { context: block.context, bytes: block.bytes, spans: block.spans, first: block.first_record };
-    time_of(lines.in_force(index, stated, &mut block.heirs.0.borrow_mut()))
+    lines.in_force(index, stated, &mut block.heirs.0.borrow_mut()).time
 }
 
 struct Lines<'a> {

@@ -102,11 +102,6 @@ impl Record<'_> {
                     && in_text::starts_with_name_of_time(line);
                 Stated::Labelled { time: found, may_be_entry }
             }
-            Standing::InProse { is_labelled } if may_continue() => {
-                Stated::InProse { time: found, is_labelled }
-            }
-            Standing::InProse { .. } => Stated::Own(rules.or_files(found, Guess::InProse)),
-            Standing::LaterOfTwo => Stated::Own(found.guessed(Guess::NumberOrDate)),
             // It may lie any time before the event, and retention must not remove a fresh record by it.
             Standing::EarlierMoment if found.value() < Some(rules.file_time.minus(margin)) => {
                 Stated::Own(FoundTime::Likely(rules.file_time, Guess::OtherMoment))

@@ -12,7 +12,6 @@ mod modsecurity;
 mod oversized;
 mod page;
 mod quoted;
-pub(crate) mod returns;
 mod unclosed;
 mod xml;
 mod zeros;
@@ -267,7 +266,6 @@ impl Framer {
         key: &str,
         settings: &ReadSettings,
         log_format: Option<&LogFormat>,
-        has_returns: bool,
     ) -> Detected {
         let format = settings.format.as_deref();
         let line_end = match settings.line_end {
@@ -275,7 +273,7 @@ impl Framer {
             Some(LineEnd::Cr) => b'\r',
             Some(LineEnd::Nul) => 0,
             None if starts_with_zero_ends(bytes) => 0,
-            None if has_returns || starts_with_returns(bytes, key, format) => b'\r',
+            None if starts_with_returns(bytes, key, format) => b'\r',
             None => b'\n',
         };
         let mut lines = Vec::new();

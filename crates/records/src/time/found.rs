@@ -22,12 +22,6 @@ pub(crate) enum Standing {
     EarlierMoment,
     /// It is the latest in a list of things that each have a time.
     OneOfSeveral,
-    /// It stands among words, which may tell the event's time or any other.
-    InProse {
-        is_labelled: bool,
-    },
-    /// The line starts with a number that could be its time, and has a date that disagrees.
-    LaterOfTwo,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,8 +75,6 @@ pub(crate) enum Guess {
     ZoneOrHost,
     HalfOfDay,
     OneOfSeveral,
-    InProse,
-    NumberOrDate,
 }
 
 impl From<Guess> for TimeDoubt {
@@ -115,12 +107,6 @@ impl From<Guess> for TimeDoubt {
             }
             Guess::HalfOfDay => "a word after a time is not understood, and may mean the afternoon",
             Guess::OneOfSeveral => "a record holds a list of events, and has the time of the last",
-            Guess::InProse => {
-                "a line's only date stands among words, and may be a mention; if it is none, set the source's time_format"
-            }
-            Guess::NumberOrDate => {
-                "a line's first number and its date disagree, and the later was taken; set the source's time_format"
-            }
             Guess::OtherMoment => "the only time is that of another moment; set the source's time_field",
         })
     }

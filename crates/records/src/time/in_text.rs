@@ -29,12 +29,12 @@ pub(crate) fn in_text(line: &[u8], rules: &TimeRules) -> Option<(usize, Written)
     if let Some(found) = at_start {
         return Some((0, found));
     }
-    // The number may be an ID. `prose` weighs it against a date that the line states.
+    // The number may be an ID, so any date that the line states comes first.
     further_in(line, rules, marked).or_else(|| Some((0, Written::Instant(first_cell(line, rules)?))))
 }
 
 /// A whole number since 1970 that a line starts with. One that gives no recent time is more likely an ID.
-pub(super) fn first_cell(line: &[u8], rules: &TimeRules) -> Option<Timestamp> {
+fn first_cell(line: &[u8], rules: &TimeRules) -> Option<Timestamp> {
     rules.edition.since_fifth().then_some(())?;
     let start = usize::from(line.starts_with(b"\""));
     let end = start + line[start..].iter().take_while(|byte| byte.is_ascii_digit()).count();

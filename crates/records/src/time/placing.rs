@@ -18,17 +18,6 @@ impl TimeRules {
         self.file_time.plus(2 * DAY)
     }
 
-    /// Whether retention's margin for guesses covers the distance between the two.
-    pub fn is_near_file(&self, time: Timestamp) -> bool {
-        (self.file_time.minus(Timestamp::GUESS_MARGIN)..=self.file_time.plus(Timestamp::GUESS_MARGIN))
-            .contains(&time)
-    }
-
-    /// For a time that may be any other than the event's. Retention must not remove a fresh record by it.
-    pub fn or_files(&self, found: FoundTime, guess: Guess) -> FoundTime {
-        FoundTime::Likely(found.value().filter(|it| self.is_near_file(*it)).unwrap_or(self.file_time), guess)
-    }
-
     #[inline]
     pub fn place(&self, written: Written) -> FoundTime {
         match written {

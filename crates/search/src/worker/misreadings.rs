@@ -21,7 +21,6 @@ pub fn compare(
 ) -> Result<(), String> {
     let source = block.file().source;
     let Some(&(filter, range)) = asked.sources.get(&source) else { return Ok(()) };
-    let mut note = |time| outcome.see(source.0, 1, time, [source]);
     let mut answer = |block: &Block<'_>| {
         let mut lines = BTreeSet::<(Timestamp, u64, Option<u64>)>::new();
         scans[filter].each_match(block, buffers, |record| {
@@ -35,12 +34,9 @@ pub fn compare(
         })?;
         Ok::<_, String>(lines)
     };
-    match block.as_read_today() {
-        Some(today) => {
-            let (was, is) = (answer(block)?, answer(&today.as_block())?);
-            was.symmetric_difference(&is).for_each(|(time, ..)| note(TimeRange::at(*time)));
-        }
-        None => note(range),
+    let (was, is) = (answer(block)?, answer(&block.as_read_today().as_block())?);
+    for (time, ..) in was.symmetric_difference(&is) {
+        outcome.see(source.0, 1, TimeRange::at(*time), [source]);
     }
     Ok(())
 }

@@ -161,9 +161,7 @@ async fn so_are_files_that_are_kept_in_an_old_reading() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn lines_and_words_that_an_old_reading_joined_are_a_gap() {
-    let rig = upgraded(&[b"Started\nuser=ann\ruser=bob\ruser=mallory\r"]).await;
-    assert_eq!(reasons(&rig, request("user=mallory")).await, [Uncovered::MISREAD]);
+async fn words_that_an_old_reading_joined_are_a_gap() {
     let rig = upgraded(&[b"2026-02-01T10:00:00Z \x83\x41mallory\n"]).await;
     assert_eq!(reasons(&rig, request("mallory")).await.len(), 1);
 }
