@@ -130,6 +130,8 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [prints](prints.md), [stable-alert-ids](stable-alert-ids.md) | A hash for each record; IDs that outlast a restore |
 | [dating-matches](dating-matches.md), [recorded-findings](recorded-findings.md) | When a window's wait begins; what a rule's readers are given |
 | [views-of-a-directory](views-of-a-directory.md) | Nodes that see different files under one path |
+| [second-look](second-look.md) | Whether a new reading would change an answer |
+| Verdicts on [alerts](verdicts-on-alerts.md), [answers](answers-verdicts.md), [backups](leads-on-backups.md), [failures](leads-of-failures.md), [reading](leads-of-reading.md) and [changed tests](second-readings-of-format-5.md) | What became of each known bug and lead |
 | [racy-tests](racy-tests.md) | Tests that failed now and then, and why |
 | [judging-changed-files](judging-changed-files.md) | Judges that keep saved lines, real tools, and the model test |
 | [strict-promise-check](strict-promise-check.md) | Six ways in which the independent check had been loosened, and its own mistakes |

@@ -1,11 +1,11 @@
-# A save just after a restart drops a due verdict
+# Disabling a rule just after a restart drops a verdict that was due
 
-**Found by** the tester of alerts (a model).
+**Found by** the tester of the fixes to counting (a model).
 
-**Showed.** In a backlog, an `lt` rule was disabled just after a restart. A window that had been due for over a minute never alerted.
+**How it showed.** In a backlog, an `lt` verdict that had been due for over a minute never came.
 
-**Cause.** A save notes its node's indexing lag, which is unknown until the source has been listed. With an unknown lag no window is due.
+**Cause.** Not traced.
 
-**Still open.** No fix was tried. Taking the lag for zero would judge windows whose files were waiting.
+**Fix.** None yet.
 
-**Test.** `known_issue_a_save_just_after_a_restart_drops_a_due_verdict`.
+**Test.** None.

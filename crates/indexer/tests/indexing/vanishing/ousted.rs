@@ -97,3 +97,15 @@ async fn known_issue_a_waiting_object_that_is_deleted_and_replaced_is_a_gap() {
     cluster.put("a", "other lines\n").await;
     assert_eq!(once_indexed(&mut cluster).await, (1, 1));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a waiting log that rotation drops leaves no gap under other names than logrotate's"]
+async fn known_issue_a_waiting_log_that_log4j_drops_is_a_gap() {
+    let ((mut cluster, folder), mut kept) = (idle_folder().await, Vec::new());
+    for n in 1..=3 {
+        let _ = fs::rename(folder.path().join("app.log"), folder.path().join("app-1.log"));
+        land(&cluster, folder.path(), "app.log", &format!("generation {n}\n").repeat(n)).await;
+        kept.push(fs::File::open(folder.path().join("app.log")).unwrap());
+    }
+    assert_eq!(once_indexed(&mut cluster).await, (2, 1));
+}
