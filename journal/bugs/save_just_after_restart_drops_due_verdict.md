@@ -1,11 +1,11 @@
-# Disabling a rule just after a restart drops a verdict that was due
+# A save just after a restart drops a due verdict
 
-**Found by** the tester of the fixes to counting (a model).
+**Found by** the tester of alerts (a model).
 
-**How it showed.** In a backlog, an `lt` verdict that had been due for over a minute never came.
+**Showed.** In a backlog, an `lt` rule was disabled just after a restart. A window that had been due for over a minute never alerted.
 
-**Cause.** Not traced.
+**Cause.** A save notes its node's indexing lag, which is unknown until the source has been listed. With an unknown lag no window is due.
 
-**Fix.** None yet.
+**Still open.** No fix was tried. Taking the lag for zero would judge windows whose files were waiting.
 
-**Test.** None.
+**Test.** `known_issue_a_save_just_after_a_restart_drops_a_due_verdict`.

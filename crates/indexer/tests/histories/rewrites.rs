@@ -36,7 +36,7 @@ async fn windows_that_share_only_one_instant_show_it_once() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_log_that_is_cut_back_and_says_its_last_line_again_alerts_again() {
-    let (mut scene, start) = (Scene::directory().await, sparse(0..1, 1) + &sparse(0..8, 1));
+    let (mut scene, start) = (Scene::directory().await, sparse(0..8, 1));
     for end in [sparse(8..21, 1), sparse(20..40, 1)] {
         scene.write_at("app.log", 0, start.clone() + &end).await;
         scene.rest().await;

@@ -881,8 +881,13 @@ impl Comparison<'_> {
         if knows_all
             && (pair.relation.is_same_inode || !pair.is_local)
             && pair.overwrites == Overwrites::Keep
-            && let Some(first) =
-                first_after_cut(&lines.survey, &saved.lines, stated_in_all(earlier), earlier.has_given_start)
+            && let Some(first) = first_after_cut(
+                &lines.survey,
+                &saved.lines,
+                stated_in_all(earlier),
+                earlier.has_given_start,
+                pair.relation.is_same_inode,
+            )
         {
             cut_off.extend(saved.lines.extract_if(.., |line| line.number >= first && !line.is_aside()));
         }
