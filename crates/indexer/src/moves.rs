@@ -8,17 +8,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use spoor_catalog::{Amend, Command, CommitError, FileEntry, FileOutcome, Ledger, SourceState};
-use spoor_model::{FileId, FileRef};
+use spoor_catalog::{Amend, Command, CommitError, FileEntry, FileOutcome, Ledger, Mark, SourceState};
+use spoor_model::rotation::follows;
+use spoor_model::{FileId, FileRef, FileVersion};
+use spoor_net::Services;
 use spoor_store::{Abilities, EtagCheck, ReadError, object_path};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 use crate::Error;
 use crate::node::{Node, Place};
 use crate::notification::UNTOLD_ETAG;
-use crate::pipeline::begins_with;
+use crate::pipeline::continues;
+use crate::views::{FolderId, serve_view};
 
 const DUTY: &str = "moves";
+const CONTINUES: &str = "views.continues";
 const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_hours(12);
 /// A search reads the whole ledger.
@@ -78,7 +83,11 @@ async fn search(
     unlike: &mut Unlike,
 ) -> Result<(), Error> {
     let (mut by_size, mut by_name) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
+    let mut by_inode = HashMap::<_, Vec<_>>::new();
     for entry in &lost {
+        if let Some(inode) = entry.file.version.etag.inode() {
+            by_inode.entry((entry.file.source, inode)).or_default().push(entry);
+        }
         by_size.entry(entry.file.version.size).or_default().push(entry);
         by_name.entry((entry.file.source, entry.name().to_owned())).or_default().push(entry);
     }
@@ -98,6 +107,7 @@ async fn search(
             let alike = [
                 by_size.get(&heir.file.version.size),
                 by_name.get(&(heir.file.source, heir.file.key.clone())),
+                heir.file.version.etag.inode().and_then(|inode| by_inode.get(&(heir.file.source, inode))),
             ];
             for entry in Vec::from_iter(alike.into_iter().flatten().flatten()) {
                 let pair = (entry.file.id, heir.file.id);
@@ -118,7 +128,7 @@ async fn search(
     Ok(())
 }
 
-/// `None` if that cannot be told now. Under its own name, a log may have grown.
+/// `None` if that cannot be told now. Under its own name or a rotated one, a log may have grown.
 async fn has_bytes_of(node: &Node, state: &SourceState, heir: &FileRef, entry: &FileEntry) -> Option<bool> {
     let (lost, has_its_name) =
         (&entry.file.version, (heir.source, &*heir.key) == (entry.file.source, entry.name()));
@@ -127,11 +137,14 @@ async fn has_bytes_of(node: &Node, state: &SourceState, heir: &FileRef, entry: &
     } else if heir.version.size < lost.size {
         return Some(false);
     } else if lost.etag.inode().is_some() {
-        let Some(start) = entry.facts.start.filter(|_| has_its_name) else { return Some(false) };
-        let (source, key) = (state.source.clone(), heir.key.clone());
-        return tokio::task::spawn_blocking(move || begins_with(Path::new(&source.url), &key, start))
+        let is_rotated = lost.etag.has_grown_to(&heir.version.etag) && follows(&heir.key, entry.name());
+        if !has_its_name && !is_rotated {
+            return Some(false);
+        }
+        // The only node that has the file may be away.
+        return is_shown_to_continue(node, &state.source.url, &heir.key, lost, entry.facts.start)
             .await
-            .ok();
+            .then_some(true);
     } else if !has_its_name && heir.version.written_by() < lost.modified {
         return Some(false);
     }
@@ -150,9 +163,35 @@ async fn has_bytes_of(node: &Node, state: &SourceState, heir: &FileRef, entry: &
             Err(ReadError::Missing | ReadError::Changed) => return Some(false),
             read => read.ok()?,
         };
-        check = tokio::task::spawn_blocking(move || check.with(&bytes)).await.ok()?;
+        check = spawn_blocking(move || check.with(&bytes)).await.ok()?;
     }
     Some(check.fits())
+}
+
+/// Whether any node shows that its file of this key [`continues`] the lost one.
+async fn is_shown_to_continue(
+    node: &Node,
+    url: &str,
+    key: &str,
+    lost: &FileVersion,
+    start: Option<Mark>,
+) -> bool {
+    let (root, name, version) = (url.to_owned(), key.to_owned(), lost.clone());
+    let look_here = move || {
+        let root = Path::new(&root);
+        (continues(root, &name, &version, start), FolderId::nearest(root, &name))
+    };
+    let Ok((is_here, folder)) = spawn_blocking(look_here).await else { return false };
+    let any_does = |answers: Vec<(_, bool)>| answers.iter().any(|(_, it)| *it);
+    is_here || node.views(url).ask(CONTINUES, &[folder], &(key, lost, start)).await.is_ok_and(any_does)
+}
+
+pub(crate) fn offer(services: &Services) {
+    let check = |root: String, (key, lost, start): (String, FileVersion, Option<Mark>)| async move {
+        let look = move || continues(Path::new(&root), &key, &lost, start);
+        spawn_blocking(look).await.map_err(|error| error.to_string())
+    };
+    services.register(CONTINUES, serve_view(check));
 }
 
 async fn forget(node: &Node, entry: &FileEntry) -> Result<(), Error> {

@@ -44,6 +44,13 @@ impl FolderId {
         Self { prefix: prefix.to_owned(), inode: metadata.ino(), born: metadata.created().ok() }
     }
 
+    pub fn nearest(root: &Path, key: &str) -> Self {
+        match nearest_folder(root, key) {
+            Some((prefix, metadata)) => Self::of(prefix, &metadata),
+            None => Self { prefix: String::new(), inode: 0, born: None },
+        }
+    }
+
     /// In the same folder, a file that only one node sees has landed since, or a network file system's cache is behind.
     fn is_another_in(&self, root: &Path) -> bool {
         fs::metadata(root.join(&self.prefix)).is_ok_and(|it| {
@@ -198,11 +205,7 @@ impl Views {
         let (root, wanted) = (self.root.clone(), keys.clone());
         let look_here = move || {
             let root = Path::new(&root);
-            let folder_of = |key| match nearest_folder(root, key) {
-                Some((prefix, metadata)) => FolderId::of(prefix, &metadata),
-                None => FolderId { prefix: String::new(), inode: 0, born: None },
-            };
-            wanted.iter().map(|key| (folder_of(key), look(root, key))).unzip()
+            wanted.iter().map(|key| (FolderId::nearest(root, key), look(root, key))).unzip()
         };
         let (folders, own): (HashSet<_>, Vec<_>) =
             spawn_blocking(look_here).await.map_err(|error| error.to_string())?;

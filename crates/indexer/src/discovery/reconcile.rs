@@ -79,6 +79,8 @@ pub(super) struct Reconciler {
     absences: Mutex<Absences>,
     mapped: Arc<MappedLogs>,
     views: Arc<Views>,
+    /// One file may have waited under several names, and only the ledger tells that it has its gap already.
+    recording: tokio::sync::Mutex<()>,
     /// Every wait goes through this, but for listings, which the lister watches.
     stalls: Stalls,
 }
@@ -155,6 +157,7 @@ impl Reconciler {
             has_only_new_files,
             end_of_history: Mutex::new(mark),
             views: node.views(&source.url),
+            recording: Default::default(),
             mapped: Arc::new(MappedLogs::new(source.url.clone().into())),
             node,
             source,
@@ -711,6 +714,7 @@ impl Reconciler {
     /// A file that was deleted while it waited is a failed one, like one that was denied until it went.
     /// Gives the twins that have the lines of others, and so must be read or be gaps themselves.
     pub async fn record_lost(&self, lost: &[Lost]) -> Result<Vec<Task>, String> {
+        let _turn = if self.is_local() { Some(self.recording.lock().await) } else { None };
         let mut twins = Vec::new();
         for lost in lost.chunks(AMENDMENTS_PER_COMMIT).filter(|_| !self.source.is_internal()) {
             let ledger = self.ledger().await?;

@@ -62,5 +62,5 @@ pub(crate) use origin::Origin;
 pub use pass::BEFORE_EACH_BLOCK;
 pub(crate) use spoor_model::rotation::{COMPRESSIONS, earlier_keys};
 pub use trial::trial_main;
-pub(crate) use whereabouts::{begins_with, is_in_rotation, start_of, without_heirs};
+pub(crate) use whereabouts::{begins_with, continues, is_in_rotation, start_of, without_heirs};
 pub(crate) use worker::{LoneJobs, Worker};

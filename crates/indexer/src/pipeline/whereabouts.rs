@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use spoor_catalog::Mark;
-use spoor_model::Timestamp;
+use spoor_model::{FileVersion, Timestamp};
 
 use super::folder::{Folder, Stat};
 use super::local::open;
@@ -47,6 +47,18 @@ pub(crate) fn begins_with(root: &Path, key: &str, start: Mark) -> bool {
         marker.add(&head(&mut file));
         marker.has_passed(start)
     })
+}
+
+/// Whether this file begins like the lost one or, if that was never opened, is the very same file.
+pub(crate) fn continues(root: &Path, key: &str, lost: &FileVersion, start: Option<Mark>) -> bool {
+    // One that was born later has only been given its inode.
+    let is_itself = |it: Stat| {
+        lost.etag.has_grown_to(&it.version.etag) && it.born.is_some_and(|born| born <= lost.modified)
+    };
+    match start {
+        Some(start) => begins_with(root, key, start),
+        None => root.join(key).metadata().and_then(|it| Stat::of(&it)).is_ok_and(is_itself),
+    }
 }
 
 /// Those whose lines are in no file that listings find.
@@ -183,6 +195,21 @@ mod tests {
 
     use super::*;
     use crate::task::{Reason, example};
+
+    #[test]
+    fn a_log_that_was_never_opened_is_continued_only_by_itself() {
+        let folder = tempfile::tempdir().unwrap();
+        let (root, mut log) = (folder.path(), fs::File::create(folder.path().join("app.log")).unwrap());
+        log.write_all(b"one\n").unwrap();
+        let Stat { version: lost, born, .. } = Stat::of(&log.metadata().unwrap()).unwrap();
+        log.write_all(b"two\n").unwrap();
+        fs::rename(root.join("app.log"), root.join("app.log.1")).unwrap();
+        fs::write(root.join("app.log"), "other lines\n").unwrap();
+        assert_eq!(continues(root, "app.log.1", &lost, None), born.is_some());
+        assert!(!continues(root, "app.log", &lost, None));
+        let had_its_inode = FileVersion { modified: lost.modified.minus(Duration::from_hours(1)), ..lost };
+        assert!(!continues(root, "app.log.1", &had_its_inode, None));
+    }
 
     /// With `copytruncate` and `compress`, the compressed file gets the date of the log, which is before its copy's.
     #[test]

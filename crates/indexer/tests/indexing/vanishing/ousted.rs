@@ -2,7 +2,10 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 
+use spoor_store::testing::{Faults, FaultyStore};
 use tempfile::TempDir;
 
 use crate::cluster::{Cluster, eventually};
@@ -52,6 +55,26 @@ async fn a_waiting_log_is_a_gap_only_if_rotation_drops_it() {
         }
         assert_eq!(once_indexed(&mut cluster).await, (2, gaps));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_waited_under_two_names_is_one_gap_however_slow_the_commits() {
+    let (mut cluster, folder) = (Cluster::of(0).await, tempfile::tempdir().unwrap());
+    let (index, root) = (FaultyStore::new(cluster.index.clone(), 0, Faults::default()), folder.path());
+    cluster.index = Arc::new(index.clone());
+    cluster.add_node(|config| config.threads = 0).await;
+    cluster.node().indexer.add_source("logs", root.to_str().unwrap(), Default::default()).await.unwrap();
+    let rotate = || fs::rename(root.join("app.log"), root.join("app.log.1")).unwrap();
+    land(&cluster, root, "app.log", "first\n").await;
+    let _keeps_its_inode = fs::File::open(root.join("app.log")).unwrap();
+    rotate();
+    land(&cluster, root, "app.log", "second\n").await;
+    index.set_faults(Faults { stall_rate: 1.0, stall: Duration::from_secs(2), ..Faults::default() });
+    rotate();
+    land(&cluster, root, "app.log", "the third\n").await;
+    eventually(async || cluster.node().catalog.latest().sources().any(|it| it.totals.files_failed > 0)).await;
+    index.set_faults(Faults::default());
+    assert_eq!(once_indexed(&mut cluster).await, (2, 1));
 }
 
 #[tokio::test(flavor = "multi_thread")]
