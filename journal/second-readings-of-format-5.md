@@ -23,3 +23,5 @@ The verdicts come from reading. No Rust was built or run, and no history was jud
 | `notified`, bookkeeping, titles in prose, `later_pages_start...`, `lookup`, `expiry`, backups and restores | Old was wrong, or the interface changed; as strict | Each keeps its demand, or has a new test for the other side. The clock's jump is back to its stricter text |
 | The other renamed `known_issue_` tests | As strict | The same demand, often on more inputs |
 | `saves`, rigs, `cursor`, `names`, `balancers`, `format_4`, `revocation`, the simulation's plumbing, the plant `AlertAgain` | As strict | The old seeds and assertions stay. The plant must now defeat prints too. Page tests were only added to, and `faults.toml` is unchanged |
+
+Since then the tests of a cut log, of prose, of lies and the simulation's receiver are strict again. `misdated_object_pages`, the placeholder under a mount point and the promise check's receivers are not.

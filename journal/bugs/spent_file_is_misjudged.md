@@ -10,7 +10,7 @@
 | After a dismissal, deleting the log doubled the backup | The memory of the dismissed rest gave first, by its alerts | It gives last |
 | Of two logs that were appended to an archive at once, the second doubled | Only texts of the first one's name were tried | Any of its folder are |
 
-If both the log and its backup expire whole and are restored, both may be shown.
+The first two fixes fall short on the real programs. The backup's lines come back, but those that the log has too are then doubled: 30 or 39 for 20. Touching a compacted table still doubles its rows and alerts, which a7f48b47 did not.
 
 **Test.** `a_backup_stays_a_copy_when_it_is_written_again_or_moved` and `two_logs_that_are_appended_to_an_archive_at_once_alert_once` in `indexer/tests/histories`. The first and fourth rows have none.
 

@@ -41,6 +41,13 @@ async fn a_batch_that_seems_lost_for_half_a_minute_is_delivered_listed_and_count
             "{recorded:?} {listed:?}"
         );
         assert_eq!(recorded, real_ids(&cluster, "hook"));
+        assert!(
+            cluster
+                .receiver
+                .requests("hook")
+                .iter()
+                .all(|it| it.body["data"]["alerts"][0]["unreadable"] != true)
+        );
         assert_eq!(duties.status().await.unwrap().counting.last_loss, None);
     }
 }

@@ -53,6 +53,10 @@ impl Columns {
         self.chosen.iter().any(|(name, _)| is_named(path, name))
     }
 
+    pub fn is_chosen_in_full(&self, path: &str) -> bool {
+        self.chosen.iter().any(|(name, _)| name.eq_ignore_ascii_case(path))
+    }
+
     /// As [`Self::is_chosen`], for a column that the list is now known to have.
     pub fn take(&mut self, path: &str) -> bool {
         self.chosen.iter_mut().for_each(|(name, is_there)| *is_there |= is_named(path, name));
@@ -102,7 +106,8 @@ impl Columns {
 fn is_named(path: &str, name: &str) -> bool {
     let parts = path.len().checked_sub(name.len()).and_then(|at| path.split_at_checked(at));
     parts.is_some_and(|(above, end)| {
-        end.eq_ignore_ascii_case(name) && (above.is_empty() || above.ends_with('.'))
+        end.eq_ignore_ascii_case(name)
+            && (above.is_empty() || above.ends_with('.') && name.parse::<usize>().is_err())
     })
 }
 

@@ -117,7 +117,10 @@ impl Readers {
         if line.contains('"') && !self.record(delimiter, &format!("{line}\n"))?.has_sound_quotes {
             return None;
         }
-        let has_chosen = cells.iter().any(|it| columns.is_chosen(it) && it.parse::<usize>().is_err());
+        // `evil.host` only ends like the title `host`.
+        let is_entry = matches!(&cells[..], [cell] if is_value(cell) && !columns.is_chosen_in_full(cell));
+        let has_chosen =
+            !is_entry && cells.iter().any(|it| columns.is_chosen(it) && it.parse::<usize>().is_err());
         let is_sure = is_expected || cells.iter().filter(|it| is_known(it)).count() > 1;
         let title = |text: &String| Title { role: Role::of(text), end: End::of(text), text: text.clone() };
         let table = Table { titles: cells.iter().map(title).collect(), ..Table::untitled(delimiter, &cells) };

@@ -290,3 +290,14 @@ fn every_row_is_searched_for_or_named_whatever_stands_between_the_rows() {
     assert!(lost.is_empty(), "{} lists, such as\n{}", lost.len(), lost[..lost.len().min(20)].join("\n"));
     assert!(clean > 10_000, "{clean}");
 }
+
+#[test]
+fn an_entry_that_ends_like_the_chosen_column_is_no_header() {
+    for (list, column, expected) in [
+        ("203.0.113.1\n\n203.0.114.1", "1", ["203.0.113.1", "203.0.114.1"]),
+        ("203.0.113.1,c2\n203.0.113.7,c2", "1", ["203.0.113.1", "203.0.113.7"]),
+        ("host\nevil.host\nb.example.com", "host", ["evil.host", "b.example.com"]),
+    ] {
+        assert_eq!(entries(&read(list, &[column]).unwrap()), expected, "{list}");
+    }
+}

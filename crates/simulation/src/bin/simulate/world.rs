@@ -348,7 +348,10 @@ impl Sender for Receiver {
                 let message: serde_json::Value = serde_json::from_slice(&request.body).expect("it is JSON");
                 let ids =
                     message["data"]["ids"].as_array().into_iter().flatten().filter_map(|id| id.as_str());
-                self.world.history.lock().delivered.extend(ids.map(str::to_owned));
+                // A stand-in has its alert's ID.
+                if message["data"]["alerts"][0]["unreadable"] != true {
+                    self.world.history.lock().delivered.extend(ids.map(str::to_owned));
+                }
             }
             sleep(self.world.up_to(0.1)).await;
             self.process.step().await;
