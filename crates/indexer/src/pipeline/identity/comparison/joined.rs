@@ -39,8 +39,10 @@ impl Comparison<'_> {
         let mut lines = self.lines(from).await?;
         lines.survey.take_numbers(&self.plan.taken);
         let times = times_of(&lines.survey.lines);
-        let may_be_part =
-            |it: &FileEntry| it.file.id == first.entry.file.id || (is_log(it) && times.covers(it.stated()));
+        let may_be_part = |it: &FileEntry| {
+            it.file.id == first.entry.file.id
+                || (is_log(it) && it.name() == first.name && times.covers(it.stated()))
+        };
         self.find_in_folder(split(&first.name).0, may_be_part).await?;
         for at in (0..self.found.entries.len()).rev() {
             let entry = &self.found.entries[at].entry;
