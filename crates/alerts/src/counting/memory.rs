@@ -15,6 +15,8 @@ use crate::Config;
 
 /// A batch is read in one round however large it is, so this bounds what a turn holds before it is judged.
 pub(super) const UNJUDGED_BYTES: usize = 128 << 20;
+/// Of all shards together. Judging takes more than the matches do, so they must not all judge a burst at once.
+const BYTES_WITHOUT_A_TURN: usize = UNJUDGED_BYTES / 4;
 const LEAST_TURNS: usize = 2;
 
 #[derive(Clone)]
@@ -79,7 +81,7 @@ impl MemoryShare {
     /// Waits for a turn, if so many unjudged bytes need one.
     pub async fn turn_for(&self, grown: usize) -> Option<SemaphorePermit<'_>> {
         // The quiet rules must not wait for the busy ones.
-        if self.shard == Shard::ROOT || grown < UNJUDGED_BYTES / self.shards() {
+        if self.shard == Shard::ROOT || grown < BYTES_WITHOUT_A_TURN / self.shards() {
             return None;
         }
         self.budget.turns.acquire().await.ok()
