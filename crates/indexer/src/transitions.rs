@@ -48,11 +48,13 @@ pub(crate) async fn run(node: Arc<Node>) {
 
 fn is_changing(state: &SourceState) -> bool {
     state.dividing_since.is_some()
+        || state.reindexing.unredated().is_some()
         || matches!(state.restoration_step(), Some(RestorationStep::Hiding | RestorationStep::Reading))
 }
 
 /// Any number may run at once.
 pub(crate) async fn finish(node: &Node, source: SourceId) -> Result<(), Error> {
+    crate::reindex::redate(node, source).await?;
     restore(node, source).await?;
     divide(node, source).await
 }

@@ -45,7 +45,8 @@ async fn start(
     // No verdict waits for a file that has failed or awaits a new reading, or for lines that have expired.
     let failed_files = source.gap().map(|(_, reason)| reason);
     let is_awaited = move |it: &Uncovered| {
-        ![Uncovered::EXPIRED, Uncovered::MISREAD, Uncovered::MAYBE_MISREAD].contains(&&*it.reason)
+        ![Uncovered::EXPIRED, Uncovered::MISREAD, Uncovered::MAYBE_MISREAD, Uncovered::MISDATED]
+            .contains(&&*it.reason)
             && Some(&it.reason) != failed_files.as_ref()
     };
     let cut_short = stream::iter([Event::Error { error: "the search was cut short".to_owned() }]);

@@ -4,6 +4,7 @@
 
 use spoor_model::BlockInfo;
 
+use crate::bookkeeping::Bookkeeping;
 use crate::edition::Edition;
 use crate::resume::Resume;
 use crate::{Block, BlockReader, OwnedBlock, Parser, Record, section_sums};
@@ -42,7 +43,17 @@ pub fn is_of_earlier_reading(block: &BlockInfo) -> bool {
     Resume::decode(&block.resume).is_ok_and(|resume| resume.edition < Edition::default())
 }
 
+/// Whether its file may be a table's bookkeeping, which an earlier release took for a log.
+pub fn may_be_no_log(block: &BlockInfo) -> bool {
+    Bookkeeping::named(&block.file.key).is_some() && is_of_earlier_reading(block)
+}
+
 impl Block<'_> {
+    /// Whether its text bears that out.
+    pub fn is_bookkeeping(&self) -> bool {
+        Bookkeeping::named(&self.file.key).is_some_and(|kind| kind.fills(self.bytes))
+    }
+
     /// The same records with today's times and fields.
     pub fn as_read_today(&self) -> OwnedBlock {
         let mut today = self.to_owned();

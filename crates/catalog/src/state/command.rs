@@ -152,6 +152,10 @@ pub enum Command {
         as_of: Seq,
         notes: Vec<Alerted>,
     },
+    /// From format 5 on. The source's files whose lines may have expired by a misread time have had their turn.
+    EndRedating {
+        source: SourceId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

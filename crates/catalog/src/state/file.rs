@@ -210,7 +210,7 @@ impl FileEntry {
         self.records() > 0 && self.file.version.id.is_some() && now.modified.seconds() != known.seconds()
     }
 
-    fn until_landed(&self) -> TimeRange {
+    pub fn until_landed(&self) -> TimeRange {
         TimeRange { from: Timestamp::MIN, to: self.file.version.written_by().plus(ZONES_AHEAD) }
     }
 

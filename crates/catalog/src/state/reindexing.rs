@@ -34,6 +34,9 @@ pub struct Reindexing {
     /// A user's order, which is still open, has taken the place of the upgrade's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_upgrade_overtaken: bool,
+    /// Lines had expired by the times of 0.4.0, and their files have yet to be read again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_redating: bool,
 }
 
 impl Reindexing {
@@ -61,13 +64,22 @@ impl Reindexing {
         self.misread_until.map(|to| TimeRange { from: Timestamp::MIN, to })
     }
 
+    /// Likewise for lines that had expired by that reading, which no search can look at.
+    pub fn unredated(&self) -> Option<TimeRange> {
+        self.may_be_misread().filter(|_| self.is_redating)
+    }
+
+    pub(super) fn end_redating(&mut self) {
+        self.is_redating = false;
+    }
+
     /// Whether files still await their turn after an upgrade.
     pub fn is_upgrading(&self) -> bool {
         self.orders.iter().any(|(order, _)| Some(*order) == self.upgrade) || self.is_upgrade_overtaken
     }
 
     /// Before commit `seq` changes anything, so that the files which it brings are not taken for old ones.
-    pub(super) fn catch_up(&mut self, seq: Seq, reading: u16, now: Timestamp) {
+    pub(super) fn catch_up(&mut self, seq: Seq, reading: u16, now: Timestamp, has_bound: bool) {
         if self.is_behind() {
             self.awaited_until = Some(now.plus(ZONES_AHEAD));
         }
@@ -77,6 +89,7 @@ impl Reindexing {
             self.orders.push((seq, TimeRange::ALL));
             (self.reading, self.upgrade, self.files) = (reading, Some(seq), None);
             self.misread_until = (reading > Reading::OF_FORMAT_4).then(|| now.plus(ZONES_AHEAD));
+            self.is_redating = has_bound && self.misread_until.is_some();
         }
     }
 

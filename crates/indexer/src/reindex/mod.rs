@@ -5,6 +5,7 @@
 
 mod orders;
 mod queue;
+mod redating;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 pub(crate) use self::orders::{FILES_PER_STEP, Orders};
 pub(crate) use self::queue::{ALL_KEYS, Queue};
+pub(crate) use self::redating::redate;
 use crate::Error;
 use crate::node::Node;
 use crate::task::{Reason, Task, newest};

@@ -15,11 +15,15 @@ async fn in_format_4() -> Cluster {
     cluster
 }
 
-async fn upgrade(cluster: &mut Cluster) {
+async fn replace_node(cluster: &mut Cluster) {
     cluster.kill(0);
     (cluster.catalog_config.latest_format, cluster.catalog_config.pin_lease) =
         (FIFTH, Duration::from_secs(5));
     cluster.add_node(|_| {}).await;
+}
+
+async fn upgrade(cluster: &mut Cluster) {
+    replace_node(cluster).await;
     cluster.settle().await;
     assert_eq!(cluster.node().catalog.format(), FIFTH, "the wait ended before the upgrade");
 }
@@ -65,4 +69,27 @@ async fn an_earlier_split_gets_the_files_that_it_left_behind() {
     upgrade(&mut cluster).await;
     assert_eq!(sources(&cluster).await, [(0, false), (3, true)]);
     assert_eq!(cluster.ledger().await["waf/a"], Ok(3));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_gap_of_lines_that_expired_by_a_misread_time_ends_only_once_they_are_back() {
+    let (mut cluster, now) = (in_format_4().await, spoor_model::Environment::system().now());
+    let source =
+        cluster.node().indexer.add_source("logs", LOGS, crate::retention::keeping(7)).await.unwrap().id;
+    let misdated = |user| format!("{}|{user}|delete from t where d<'2020-01-01 00:00:00'\n", now.seconds());
+    cluster.put("whole", misdated("ann")).await;
+    cluster.put("part", format!("{}{now} ended\n", misdated("bob"))).await;
+    cluster.settle().await;
+    replace_node(&mut cluster).await;
+    let (catalog, mut changes) = (&cluster.node().catalog, cluster.node().catalog.changes());
+    let has_ended = |it: &std::sync::Arc<spoor_catalog::Snapshot>| {
+        let reindexing = &it.source(source).unwrap().reindexing;
+        reindexing.may_be_misread().is_some() && reindexing.unredated().is_none()
+    };
+    drop(changes.wait_for(has_ended).await.unwrap());
+    let ledger = catalog.ledger();
+    for key in ["whole", "part"] {
+        let entry = ledger.file(source, key).await.unwrap().unwrap();
+        assert_eq!(entry.time().from.seconds(), now.seconds(), "{key}");
+    }
 }

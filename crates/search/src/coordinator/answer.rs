@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::merge::Merge;
 use super::session::{Halt, Session};
-use super::{Gather, Outlet, Question, misreadings};
+use super::{Gather, Outlet, Question};
 use crate::job::{Fields, Goal, LineGoal};
 use crate::local_node::LocalNode;
 use crate::outcome::Outcome;
@@ -53,8 +53,7 @@ pub async fn answer(
         };
         session = match ended {
             Ok(cursor) => {
-                this.note_undecoded().await;
-                misreadings::note(&local, &question, &this.gather.selection, &mut this.coverage).await;
+                this.note_doubts_of_reading().await;
                 return Ok(Event::Summary(this.summary(cursor)));
             }
             Err(Halt::StartAgain) => this.start_again().await,

@@ -4,16 +4,18 @@
 //! the query's words, of any time, and reads each both ways. See journal/second-look.md.
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::sync::Arc;
 
+use futures::{StreamExt, TryStreamExt};
+use spoor_catalog::{FileOutcome, Ledger, SourceState};
 use spoor_model::{SourceId, TimeRange, Timestamp};
-use spoor_query::{Edge, Expr, Indicator, Leaf, Test};
+use spoor_query::{Aggregate, Edge, Expr, Indicator, Input, Key, Leaf, Pipeline, Test};
 
-use super::coverage::Coverage;
 use super::question::Selection;
-use super::undecoded::{reads_fields, times_in_doubt};
+use super::undecoded::{MOST_FILES_READ, times_in_doubt};
 use super::{Gather, Question};
-use crate::job::{Asked, Goal, takes_unread};
+use crate::job::{Asked, Fields, Goal, LineGoal};
 use crate::local_node::LocalNode;
 use crate::outcome::Cause;
 use crate::schedule::pace::Demand;
@@ -21,6 +23,8 @@ use crate::{SearchError, SearchRequest, Uncovered};
 
 /// A few seconds of one core.
 const MOST_BYTES: u64 = 1 << 30;
+/// Of blocks in today's reading, only the rows are read.
+const MOST_BYTES_PASSED_OVER: u64 = 1 << 40;
 const MEMORY_BYTES: usize = 16 << 20;
 
 impl Uncovered {
@@ -28,60 +32,132 @@ impl Uncovered {
         "an earlier release read lines otherwise, and their files have not been indexed again";
     pub const MAYBE_MISREAD: &str =
         "an earlier release may have read lines otherwise, and their files could not be checked";
+    pub const MISDATED: &str = "an earlier release may have dated lines past the retention, and their files have not been read again";
 }
 
-pub async fn note(
+/// The ledger may be later than the selection's snapshot.
+pub async fn gaps(
     local: &Arc<LocalNode>,
-    question: &Question,
+    ledger: &Ledger,
     selection: &Selection,
-    coverage: &mut Coverage,
-) {
+    question: &Question,
+) -> Vec<(SourceId, TimeRange, &'static str)> {
     let states = selection.sources.keys().filter_map(|id| selection.snapshot.source(*id));
+    let expired =
+        |state: &SourceState| Some((state.source.id, state.reindexing.unredated()?, Uncovered::MISDATED));
+    let mut gaps = Vec::from_iter(states.clone().filter_map(expired));
     let old = BTreeMap::from_iter(states.filter_map(|state| {
         let (id, times) = (state.source.id, times_in_doubt(state)?);
-        times.overlaps(selection.sources[&id].time).then_some((id, (times, state.reindexing.is_upgrading())))
+        times.overlaps(selection.sources[&id].time).then_some((id, (times, state)))
     }));
     let Some(asked) = (!old.is_empty()).then(|| asked(question, selection, old.keys())).flatten() else {
-        return;
+        return gaps;
     };
-    let look = look(local, question, selection, asked)
-        .await
-        .unwrap_or(Look { is_too_large: true, ..Look::default() });
-    for (id, (times, is_upgrading)) in old {
-        if let Some(time) = look.differing.get(&id) {
-            coverage.note(selection, id, *time, Uncovered::MISREAD);
-        }
-        // A kept file may stay for a year, and must not make every scan partial for that long.
-        if look.is_too_large && is_upgrading
-            || look.unread.iter().any(|it| it.is_none_or(|it| it == id)) && (is_upgrading || !look.is_scan)
+    let look = async |asked, time, most_bytes| {
+        let look = look(local, question, selection, asked, (time, most_bytes)).await;
+        look.unwrap_or(Look { is_too_large: true, ..Look::default() })
+    };
+    let most_bytes = MOST_BYTES.min(local.config.scan_limit_bytes);
+    let at_all = look(asked.clone(), TimeRange::ALL, most_bytes).await;
+    for (id, (mut times, state)) in old {
+        let mut at_kept = None;
+        // Kept files may stay for a year, and must not make every large search partial for that long.
+        if !at_all.has_checked(id)
+            && !state.reindexing.is_upgrading()
+            && let Some(kept) = KeptFiles::of(ledger, selection, state).await
         {
-            coverage.note(selection, id, times, Uncovered::MAYBE_MISREAD);
+            if kept.time.is_empty() {
+                continue;
+            }
+            times.to = times.to.min(kept.latest);
+            if at_all.is_too_large {
+                let asked = Asked { sources: [(id, asked.sources[&id])].into(), ..asked.clone() };
+                let most_bytes = if kept.bytes <= most_bytes { MOST_BYTES_PASSED_OVER } else { most_bytes };
+                at_kept = Some(look(asked, kept.time, most_bytes).await);
+            }
         }
+        let look = at_kept.as_ref().unwrap_or(&at_all);
+        gaps.extend(look.differing.get(&id).map(|time| (id, *time, Uncovered::MISREAD)));
+        gaps.extend((!look.has_checked(id)).then_some((id, times, Uncovered::MAYBE_MISREAD)));
+    }
+    gaps
+}
+
+/// Those of a source that have an earlier reading.
+struct KeptFiles {
+    bytes: u64,
+    /// By that reading.
+    time: TimeRange,
+    /// By any.
+    latest: Timestamp,
+}
+
+impl KeptFiles {
+    /// None if there are too many, the ledger cannot be read, or one has changed since the snapshot.
+    async fn of(ledger: &Ledger, selection: &Selection, state: &SourceState) -> Option<Self> {
+        let (id, mut unseen) = (state.source.id, state.totals.files_kept);
+        let present = ledger.troubled_files(id).take(MOST_FILES_READ).try_filter(|it| ready(!it.facts.gone));
+        let mut files = present.chain(ledger.gone_files(id).take(MOST_FILES_READ));
+        let mut kept = Self { bytes: 0, time: TimeRange::EMPTY, latest: Timestamp::MIN };
+        while unseen > 0 {
+            let file = files.try_next().await.ok()??;
+            if let FileOutcome::Indexed { log_bytes, time, .. } = file.outcome
+                && file.facts.kept.is_some()
+                && file.seq <= selection.snapshot.seq()
+            {
+                unseen -= 1;
+                if file.facts.reading.version < state.reindexing.reading() {
+                    (kept.bytes, kept.time) = (kept.bytes + log_bytes, kept.time.hull(time));
+                    kept.latest = kept.latest.max(time.hull(file.until_landed()).to);
+                }
+            }
+        }
+        Some(kept)
     }
 }
 
-/// None if the answer has the same lines under any reading.
+/// None if the answer has the same lines under any reading, and nothing that is made of their times or fields.
 fn asked<'a>(
     question: &Question,
     selection: &Selection,
     old: impl Iterator<Item = &'a SourceId>,
 ) -> Option<Asked> {
-    let (filters, reads_fields) = match &question.goal {
-        Goal::Lines(goal) if goal.within.is_none() => (question.filters.clone(), reads_fields(&goal.fields)),
-        Goal::Aggregate { pipeline, .. } => {
-            (question.filters.clone(), !takes_unread(pipeline, TimeRange::at(Timestamp(0))))
+    let (filters, inputs) = match &question.goal {
+        Goal::Lines(LineGoal { within: Some(_), .. }) | Goal::Misreadings(_) => return None,
+        Goal::Lines(LineGoal { fields: Fields::Only(inputs) | Fields::Exactly(inputs), .. }) => {
+            (question.filters.clone(), inputs.iter().collect())
         }
-        Goal::Sweep(indicators) => (vec![Expr::any(indicators.iter().map(Indicator::to_index_expr))], false),
-        Goal::Lines(_) | Goal::Misreadings(_) => return None,
+        Goal::Lines(_) => (question.filters.clone(), Vec::new()),
+        Goal::Aggregate { pipeline, .. } => (question.filters.clone(), inputs_of(pipeline)),
+        Goal::Sweep(all) => (vec![Expr::any(all.iter().map(Indicator::to_index_expr))], Vec::new()),
     };
+    let reads_fields = inputs.iter().any(|it| matches!(it, Input::Field(_)));
     let TimeRange { from, to } = selection.time;
-    let mut may_differ =
-        reads_fields || from > Timestamp::MIN || to < Timestamp::MAX && question.cursor.is_none();
+    let mut may_differ = reads_fields
+        || inputs.contains(&&Input::Time)
+        // It tells when each indicator was first and last seen.
+        || matches!(question.goal, Goal::Sweep(_))
+        || from > Timestamp::MIN
+        || to < Timestamp::MAX && question.cursor.is_none();
     for filter in &filters {
         filter.for_each_leaf(&mut |leaf| may_differ |= leaf.field.is_some() || !is_of_text(&leaf.test));
     }
     let sources = old.map(|id| (*id, (selection.sources[id].filter, selection.sources[id].time))).collect();
     may_differ.then_some(Asked { filters, sources, reads_fields })
+}
+
+fn inputs_of(pipeline: &Pipeline) -> Vec<&Input> {
+    match pipeline {
+        Pipeline::Lines { fields, .. } => fields.iter().collect(),
+        // Time breaks ties.
+        Pipeline::Sorted { order, fields, .. } => {
+            order.iter().map(|it| &it.by).chain(fields).chain([&Input::Time]).collect()
+        }
+        Pipeline::Aggregate { aggregate: Aggregate { by, measures }, .. } => {
+            let keys = by.iter().map(|key| if let Key::Value(input) = key { input } else { &Input::Time });
+            keys.chain(measures.iter().filter_map(|it| it.function.input())).collect()
+        }
+    }
 }
 
 fn is_of_text(test: &Test) -> bool {
@@ -113,7 +189,12 @@ struct Look {
     /// The sources of blocks that could not be read. None stands for any.
     unread: Vec<Option<SourceId>>,
     is_too_large: bool,
-    is_scan: bool,
+}
+
+impl Look {
+    fn has_checked(&self, id: SourceId) -> bool {
+        !self.is_too_large && !self.unread.iter().any(|it| it.is_none_or(|it| it == id))
+    }
 }
 
 async fn look(
@@ -121,6 +202,7 @@ async fn look(
     first: &Question,
     selection: &Selection,
     asked: Asked,
+    (time, most_bytes): (TimeRange, u64),
 ) -> Result<Look, SearchError> {
     let names = Vec::from_iter(asked.sources.keys().map(|id| selection.name(*id).to_string()));
     let request = SearchRequest {
@@ -129,7 +211,9 @@ async fn look(
         ),
         default_sources: selection.confined.then(|| names.iter().cloned().collect()),
         sources: Some(names),
-        max_scan_bytes: Some(MOST_BYTES),
+        from: Some(time.from),
+        to: Some(time.to),
+        max_scan_bytes: Some(most_bytes),
         principal: first.principal.clone(),
         ..SearchRequest::default()
     };
@@ -138,7 +222,7 @@ async fn look(
     let question = Arc::new(question);
     let mut gather = Gather::new(local, &question, selection.snapshot.clone())?;
     question.check_limit(&gather.selection, 1)?;
-    let mut look = Look { is_scan: question.must_scan, ..Look::default() };
+    let mut look = Look::default();
     loop {
         while let Err(outgrown) = gather.dispatch(Demand::All, false, MEMORY_BYTES) {
             gather.move_to(outgrown.0);

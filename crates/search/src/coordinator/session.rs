@@ -13,8 +13,8 @@ use super::coverage::Coverage;
 use super::gather::Outgrown;
 use super::gone::GoneFiles;
 use super::outlet::NotRead;
-use super::undecoded;
 use super::{Gather, Outlet, Question};
+use super::{misreadings, undecoded};
 use crate::job::Goal;
 use crate::local_node::LocalNode;
 use crate::outcome::{Cause, Outcome, Unread};
@@ -236,9 +236,11 @@ impl<'a> Session<'a> {
         self.next_progress = Instant::now() + PROGRESS_EVERY;
     }
 
-    pub async fn note_undecoded(&mut self) {
+    pub async fn note_doubts_of_reading(&mut self) {
         let selection = &self.gather.selection;
-        for (source, time, reason) in undecoded::gaps(&self.ledger, selection, self.question).await {
+        let mut gaps = undecoded::gaps(&self.ledger, selection, self.question).await;
+        gaps.extend(misreadings::gaps(self.local, &self.ledger, selection, self.question).await);
+        for (source, time, reason) in gaps {
             self.coverage.note(selection, source, time, reason);
         }
     }

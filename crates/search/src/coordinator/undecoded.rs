@@ -12,7 +12,7 @@ use super::question::Selection;
 use crate::job::{Fields, Goal};
 
 /// Of one source. With more, its whole range is named.
-const MOST_FILES_READ: usize = 10_000;
+pub const MOST_FILES_READ: usize = 10_000;
 const AWAITED: &str = "some files await a new reading after an upgrade, which may find more";
 
 /// The ledger may be later than the selection's snapshot.
@@ -37,8 +37,11 @@ pub async fn gaps(
         }
         // 0.4.0 lost a word of ASCII after a character of Shift JIS, and took deflate for stray bytes.
         let has_old = times_in_doubt(state).is_some();
-        let at_worst =
-            if has_old && harmless == Undecoded::BeyondAscii { Undecoded::Nothing } else { harmless };
+        let at_worst = if has_old && harmless < Undecoded::Lines && !state.source.is_internal() {
+            Undecoded::Nothing
+        } else {
+            harmless
+        };
         let mut unseen = match at_worst {
             Undecoded::Nothing => totals.files_undecoded,
             Undecoded::BeyondAscii | Undecoded::Values => totals.files_hiding_ascii,
@@ -97,7 +100,7 @@ fn harmless_to(question: &Question) -> Undecoded {
     if seeks_only_ascii { Undecoded::BeyondAscii } else { Undecoded::Nothing }
 }
 
-pub fn reads_fields(fields: &Fields) -> bool {
+fn reads_fields(fields: &Fields) -> bool {
     matches!(fields, Fields::Only(all) | Fields::Exactly(all) if all.iter().any(|it| matches!(it, Input::Field(_))))
 }
 

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use spoor_model::{TimeRange, Timestamp};
+use spoor_model::{BlockInfo, SegmentId, TimeRange, Timestamp};
 use spoor_query::{Scan, ScanBuffers};
 use spoor_records::Block;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::job::Asked;
 use crate::lines::all_fields;
-use crate::outcome::Outcome;
+use crate::outcome::{Cause, Outcome, Unread};
 
 /// The outcome sees those times under the source's number.
 pub fn compare(
@@ -39,4 +39,15 @@ pub fn compare(
         outcome.see(source.0, 1, TimeRange::at(*time), [source]);
     }
     Ok(())
+}
+
+/// The gap for a block whose lines today's reading would not give.
+pub fn no_log(segment: SegmentId, BlockInfo { file, time, .. }: &BlockInfo) -> Unread {
+    let trouble = "a table's bookkeeping, which an earlier release took for a log".into();
+    Unread {
+        segment,
+        source: Some(file.source),
+        time: *time,
+        cause: Cause::File { key: file.key.clone(), trouble },
+    }
 }

@@ -5,7 +5,7 @@ use spoor_query::{
     Expr, MEMORY_LIMIT, Origin, Partial, Pipeline, ScanBuffers, SweepBuffers, Unsettled, project,
     project_exactly,
 };
-use spoor_records::{Block, Parser, Record, is_asides, own_records};
+use spoor_records::{Block, Parser, Record, is_asides, may_be_no_log, own_records};
 
 use super::compiled::Compiled;
 use crate::job::{Fields, Goal, JobSource, LineGoal};
@@ -50,7 +50,9 @@ impl<'a> Sifter<'a> {
                 if is_asides(info) {
                     return Ok(true);
                 }
-                let Some(records) = own_records(info) else { return Ok(false) };
+                let Some(records) = own_records(info).filter(|_| !may_be_no_log(info)) else {
+                    return Ok(false);
+                };
                 let added =
                     self.partial(outcome, pipeline)?.add_unread(records, info.time, origin(source, info));
                 added.map_err(|error| error.to_string())
@@ -68,6 +70,12 @@ impl<'a> Sifter<'a> {
     ) -> Result<(), String> {
         let (job, info) = (&self.compiled.job, &read.block.info);
         let Some(source) = job.sources.get(&info.file.source) else { return Ok(()) };
+        if may_be_no_log(info) && !matches!(job.goal, Goal::Misreadings(_)) && block.is_bookkeeping() {
+            let stop = |_: &Record<'_>| Err(String::new());
+            let is_met =
+                matches!(job.goal, Goal::Sweep(_)) || self.each_match(block, info, source, stop).is_err();
+            outcome.unread.extend(is_met.then(|| super::misreadings::no_log(segment, info)));
+        }
         match &job.goal {
             Goal::Lines(goal) => self.lines(segment, block, info, source, goal, outcome),
             Goal::Aggregate { pipeline, .. } => {

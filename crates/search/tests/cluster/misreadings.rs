@@ -29,6 +29,17 @@ const LOGS: [&[u8]; 3] = [
 
 /// No indexer runs, so the files stay due. Each is named by its number.
 async fn upgraded(logs: &[&[u8]]) -> Rig {
+    upgraded_with(logs, Setup::default()).await
+}
+
+#[derive(Default)]
+struct Setup {
+    folder: &'static str,
+    retained_from: Option<Timestamp>,
+    config: spoor_search::Config,
+}
+
+async fn upgraded_with(logs: &[&[u8]], Setup { folder, retained_from, config }: Setup) -> Rig {
     let (bucket, services): (Store, _) = (Arc::new(InMemory::new()), Services::default());
     let old = Catalog::start(
         Arc::new(PrefixStore::new(bucket.clone(), "index")),
@@ -43,32 +54,36 @@ async fn upgraded(logs: &[&[u8]]) -> Rig {
         added_at: at(0),
         name: name(),
         url: name(),
-        settings: Default::default(),
+        settings: SourceSettings { retention_days: retained_from.map(|_| 9_000), ..Default::default() },
     })
     .await
     .unwrap();
     for (number, text) in (0..).zip(logs) {
-        publish(&old, &bucket, number, text).await;
+        publish(&old, &bucket, (folder, number), text).await;
+    }
+    if let Some(from) = retained_from {
+        old.commit(Command::Retain { source: SourceId(1), from }).await.unwrap();
     }
     drop((old, services));
-    let rig = Rig::over(bucket, 2, |_| Default::default()).await;
+    let rig = Rig::over(bucket, 2, |_| config).await;
     while rig.nodes[1].catalog.format() < FIFTH {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
     rig
 }
 
-async fn publish(catalog: &Catalog, bucket: &Store, number: u64, text: &[u8]) {
-    let put = bucket.put(&format!("old/{number}").into(), text.to_vec().into()).await.unwrap();
+async fn publish(catalog: &Catalog, bucket: &Store, (folder, number): (&str, u64), text: &[u8]) {
+    let put = bucket.put(&format!("old/{folder}{number}").into(), text.to_vec().into()).await.unwrap();
     let snapshot = catalog.confirmed().await.unwrap();
     let file = FileRef {
         id: FileId(number),
         source: snapshot.source_named("old").unwrap().source.id,
-        key: number.to_string(),
+        key: format!("{folder}{number}"),
         version: FileVersion::new(put.e_tag.unwrap(), text.len() as u64, at(900_000)),
     };
     let (mut builder, mut parser, mut time) = (Builder::default(), Parser::default(), TimeRange::EMPTY);
-    let options = ReadOptions { reading: Reading::OF_FORMAT_4, ..Default::default() };
+    let reading = snapshot.source(file.source).unwrap().reindexing.reading();
+    let options = ReadOptions { reading, ..Default::default() };
     let summary = read_file(text, Arc::new(file.clone()), &ReadSettings::default(), options, |block| {
         builder.start_block(block);
         for raw in block.records() {
@@ -85,7 +100,7 @@ async fn publish(catalog: &Catalog, bucket: &Store, number: u64, text: &[u8]) {
         bucket.put(&index_path(id), bytes.into()).await.unwrap();
     }
     let facts = FileFacts {
-        reading: Reading { version: Reading::OF_FORMAT_4, ..Default::default() },
+        reading: Reading { version: reading, ..Default::default() },
         undecoded: if summary.garbled_records > 0 { Undecoded::BeyondAscii } else { Undecoded::Nothing },
         ..Default::default()
     };
@@ -132,6 +147,12 @@ async fn assert_partial_only_where_misread(rig: &Rig) {
     }
 }
 
+async fn keep(rig: &Rig, number: u64, gone: bool) {
+    let change = Amend::Keep { kept: Kept { cause: "denied".into(), may_pass: true }, gone };
+    let files = vec![Amendment { key: number.to_string(), id: FileId(number), change }];
+    rig.commit(Command::Amend { source: rig.source("old"), files }).await;
+}
+
 async fn end_the_upgrade(rig: &Rig) {
     let as_of = rig.nodes[0].catalog.confirmed().await.unwrap().seq();
     rig.commit(Command::CountReindexing { source: rig.source("old"), as_of, files: 0 }).await;
@@ -150,9 +171,7 @@ async fn files_that_await_a_new_reading_are_a_gap_only_where_it_would_change_the
 #[tokio::test(start_paused = true)]
 async fn so_are_files_that_are_kept_in_an_old_reading() {
     let rig = upgraded(&LOGS).await;
-    let change = Amend::Keep { kept: Kept { cause: "denied".into(), may_pass: true }, gone: false };
-    let files = vec![Amendment { key: "0".into(), id: FileId(0), change }];
-    rig.commit(Command::Amend { source: rig.source("old"), files }).await;
+    keep(&rig, 0, false).await;
     end_the_upgrade(&rig).await;
     assert_partial_only_where_misread(&rig).await;
     rig.bucket.delete(&"old/0".into()).await.unwrap();
@@ -164,4 +183,75 @@ async fn so_are_files_that_are_kept_in_an_old_reading() {
 async fn words_that_an_old_reading_joined_are_a_gap() {
     let rig = upgraded(&[b"2026-02-01T10:00:00Z \x83\x41mallory\n"]).await;
     assert_eq!(reasons(&rig, request("mallory")).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_is_made_of_misread_times_is_partial_though_it_has_no_range() {
+    let rig = upgraded(&LOGS).await;
+    for stage in
+        ["histogram 1h", "stats min(@time)", "stats max(@time) by @file", "fields @time", "sort @raw"]
+    {
+        let of = async |word| reasons(&rig, request(&format!("{word} | {stage}"))).await;
+        assert_eq!(of("mallory").await, [Uncovered::MISREAD], "{stage}");
+        assert_eq!(of("emulation").await, [""; 0], "{stage}");
+    }
+    let sweep = SweepRequest { indicators: vec!["192.0.2.77".into()], ..Default::default() };
+    assert_eq!(
+        Answer::of(rig.nodes[0].searcher.sweep(sweep).await.unwrap()).await.summary.uncovered.len(),
+        1
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_count_is_partial_over_bytes_that_an_old_reading_took_for_harmless() {
+    let rig = upgraded(&[b"2026-02-01T10:00:00Z \x83\x41mallory\n"]).await;
+    assert_eq!(reasons(&rig, request("* | count")).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_with_bookkeeping_that_was_taken_for_a_log_is_partial() {
+    let logs: [&[u8]; 2] = [br#"{"add":{"path":"mallory"}}"#, br#"{"user":"annabel"}"#];
+    let rig = upgraded_with(&logs, Setup { folder: "_delta_log/", ..Setup::default() }).await;
+    for (query, gaps) in [("* | count", 1), ("mallory", 1), ("annabel", 0), ("NOT mallory", 0)] {
+        assert_eq!(reasons(&rig, request(query)).await.len(), gaps, "{query}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_search_checks_the_kept_files_alone_and_is_partial_if_it_cannot() {
+    for (limit, of_ten, of_eleven) in
+        [(1_000, Uncovered::MISREAD, None), (10, Uncovered::MAYBE_MISREAD, Some(Uncovered::MAYBE_MISREAD))]
+    {
+        let config = spoor_search::Config { scan_limit_bytes: limit, ..Default::default() };
+        let rig = upgraded_with(&LOGS[..1], Setup { config, ..Setup::default() }).await;
+        let of = async |hour| {
+            reasons(&rig, SearchRequest { max_scan_bytes: Some(1 << 30), ..in_hour("* | count", hour) }).await
+        };
+        end_the_upgrade(&rig).await;
+        publish(&rig.nodes[0].catalog, &rig.bucket, ("", 1), &LOGS[2].repeat(100)).await;
+        keep(&rig, 1, false).await;
+        assert_eq!(of(10).await, [""; 0], "that one has today's reading");
+        keep(&rig, 0, true).await;
+        assert_eq!(of(10).await, [of_ten]);
+        assert_eq!(of(11).await, of_eleven.as_slice());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_is_partial_if_it_cannot_fetch_a_kept_file() {
+    let rig = upgraded(&LOGS).await;
+    keep(&rig, 0, false).await;
+    end_the_upgrade(&rig).await;
+    rig.bucket.delete(&"old/0".into()).await.unwrap();
+    assert_eq!(reasons(&rig, in_hour("* | count", 10)).await, [Uncovered::MAYBE_MISREAD]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lines_that_may_have_expired_by_a_misread_time_are_a_gap_until_their_turn() {
+    let log = b"1769940000|mallory|delete from t where d<'2020-01-01 00:00:00'\n";
+    let retained_from = "2025-01-01T00:00:00Z".parse().ok();
+    let rig = upgraded_with(&[log], Setup { retained_from, ..Setup::default() }).await;
+    assert_eq!(reasons(&rig, request("mallory")).await.len(), 1);
+    rig.commit(Command::EndRedating { source: rig.source("old") }).await;
+    assert_eq!(reasons(&rig, request("mallory")).await, [""; 0]);
 }

@@ -207,6 +207,9 @@ impl<'a> Draft<'a> {
             &Command::CountReindexing { source, as_of, files } => {
                 return self.change_source(source, |state, _| state.reindexing.counted(as_of, files));
             }
+            &Command::EndRedating { source } => {
+                return self.change_source(source, |state, _| state.reindexing.end_redating());
+            }
             &Command::BoundUnread { source, as_of, time } => {
                 return self.change_source(source, |SourceState { unread, .. }, _| {
                     if unread.grown <= as_of {
@@ -381,7 +384,9 @@ impl<'a> Draft<'a> {
     ) -> Result<(), Stop> {
         let before = self.sources.get(&id).unwrap_or(self.source(id)?).clone();
         let mut state = before.clone();
-        state.reindexing.catch_up(self.seq, self.reading, self.now);
+        // Spoor's own records have the same times in every reading.
+        let has_bound = state.retained_from > Timestamp::MIN && !state.source.is_internal();
+        state.reindexing.catch_up(self.seq, self.reading, self.now, has_bound);
         change(&mut state, self.seq);
         self.sources.insert(id, state.clone());
         if state != (SourceState { totals: state.totals, ..before.clone() }) {
