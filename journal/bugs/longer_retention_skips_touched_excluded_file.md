@@ -1,11 +1,14 @@
-# A longer retention does not bring back an excluded file that was touched
+# A longer retention did not bring back an excluded file that was touched
 
 **Found by** the tester of the fixes to alert IDs and files (a model).
 
-**How it showed.** After `touch` or `cp -a`, the file's expired lines stay away, and answers are complete.
+**How it showed.** After `touch` or `cp -a`, the file's expired lines stayed away, and answers were complete. One that lay across the old bound stayed a gap.
 
-**Cause.** [The fix for excluded files](longer_retention_skips_excluded_files.md) asks for the version by its tag.
+**Cause.** [The fix for excluded files](longer_retention_skips_excluded_files.md) asked for the version by its tag. Only a listing renews a tag, and none shows an excluded file.
 
-**Fix.** None yet. The present version could be read, and taken if its text has the entry's mark.
+**Fix.** Before an excluded file is read again, for any reason, as many of its bytes as were indexed are compared with its entry's digest. If they agree the entry gets the present tag, and the rest is as for an untouched file.
+So a log that was copied and has grown since gives its old text and no more. Discovery's guess from the first 4 KiB is gone.
 
-**Test.** `known_issue_longer_retention_skips_a_touched_excluded_file`, which is expected to fail.
+**Test.** `a_longer_retention_brings_back_a_touched_excluded_file` and `of_excluded_files_that_were_copied_only_the_texts_that_were_indexed_come_back` in `cli/tests/end_to_end/lengthened.rs`.
+
+**Cost.** One HEAD for each excluded object that is read again. One whose tag has changed is read twice.

@@ -15,6 +15,7 @@ use crate::replica::{Replica, View};
 use crate::runs::filter;
 use crate::runs::scan::{self, Blocks};
 use crate::state::alerted::{Alerted, AlertedLately};
+use crate::state::census::CensusPart;
 use crate::state::rows::{self, Key, Table};
 use crate::state::succession::displaced_key;
 use crate::{AlertPosition, CatalogError, FileEntry, Lead, RecordedBatch, Snapshot, SourceTotals, codec};
@@ -109,6 +110,18 @@ impl Ledger {
             .take(most)
             .try_collect()
             .await
+    }
+
+    /// The part of the source's census that covers this key, or else the next.
+    pub async fn census_from(&self, source: SourceId, key: &str) -> Result<Option<CensusPart>, CatalogError> {
+        let keys = rows::census_key(source, Some(key))..rows::successor(&rows::census_key(source, None));
+        let mut view = self.view.clone();
+        loop {
+            match first_in(&view, &keys).await {
+                Ok(value) => return value.map(|it| codec::decode(&it)).transpose(),
+                Err(error) => view = outlive(&self.replica, &view, error).await?,
+            }
+        }
     }
 
     /// The newest streams that have this [`Clue`](crate::Clue), newest first.
@@ -310,6 +323,15 @@ async fn get(view: &View, key: &Key) -> Result<Option<Bytes>, CatalogError> {
     });
     let found: Vec<_> = lookups.collect::<FuturesUnordered<_>>().try_collect().await?;
     Ok(found.into_iter().flatten().max_by_key(|(age, _)| *age).and_then(|(_, value)| value))
+}
+
+/// For a table whose rows are never deleted.
+async fn first_in(view: &View, keys: &Range<Key>) -> Result<Option<Bytes>, CatalogError> {
+    let in_runs = futures::future::try_join_all(view.runs.iter().map(|run| run.first_in(keys))).await?;
+    let recent = view.state.recent_rows.range(keys.clone()).next();
+    let recent = recent.map(|(key, (_, value))| (key.clone(), value.clone()));
+    let newest_first = recent.into_iter().chain(in_runs.into_iter().flatten().rev());
+    Ok(newest_first.min_by(|a, b| a.0.cmp(&b.0)).and_then(|(_, value)| value))
 }
 
 fn recent_rows(view: &View, keys: Range<Key>) -> Vec<rows::Row> {

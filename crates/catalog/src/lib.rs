@@ -27,6 +27,7 @@ pub use format::{FIFTH, Release, latest_format};
 pub use image::{BACKUP_MANIFEST, Image, Revival};
 pub use ledger::Ledger;
 pub use state::alerted::Alerted;
+pub use state::census::CensusPart;
 pub use state::retention_clock::RetentionClock;
 pub use state::succession::{
     Clue, Guard, Lead, Mark, Original, Rest, Share, Stream, Succession, Take, displaced_key,

@@ -13,6 +13,8 @@ const FAILING_FOR_MAX: Duration = Duration::from_secs(20);
 /// Failures further apart than this are not one trouble. A request that hangs takes about a minute to fail.
 const FAILURES_APART_MAX: Duration = Duration::from_secs(90);
 const DECLINED_FOR: Duration = Duration::from_secs(300);
+/// Only the node that holds a duty can show that it works there. So where all have declined one, they take turns.
+const FIRST_REST: Duration = Duration::from_secs(30);
 /// Every node is told of it.
 const CAUSE_CHARACTERS_MAX: usize = 300;
 
@@ -22,7 +24,7 @@ pub struct Declined {
     pub node: NodeAddress,
     pub duty: String,
     pub cause: String,
-    /// It was a loop's panic, and the loop has run well since. It is declined only in favour of a node without one.
+    /// A loop has run well since its panic, or a duty has rested. It is declined only in favour of a node where it has not failed.
     pub has_recovered: bool,
 }
 
@@ -59,6 +61,14 @@ struct Failure {
     at: Instant,
     cause: String,
     has_recovered: bool,
+    /// It doubles with each turn that fails, or what fails everywhere would keep moving.
+    rest: Duration,
+}
+
+impl Failure {
+    fn has_rested(&self, now: Instant) -> bool {
+        now - self.at >= self.rest
+    }
 }
 
 impl Failures {
@@ -78,8 +88,12 @@ impl Failures {
                 at: now,
                 cause: cause.chars().take(CAUSE_CHARACTERS_MAX).collect(),
                 has_recovered: false,
+                rest: FIRST_REST,
             }
         });
+        if failure.has_rested(now) {
+            failure.rest *= 2;
+        }
         (failure.at, failure.has_recovered) = (now, false);
     }
 
@@ -101,11 +115,11 @@ impl Failures {
 
     pub fn declined(&mut self, me: &NodeAddress, now: Instant) -> impl Iterator<Item = Declined> {
         self.declined.retain(|_, failure| now - failure.at < DECLINED_FOR);
-        self.declined.iter().map(|(duty, failure)| Declined {
+        self.declined.iter().map(move |(duty, failure)| Declined {
             node: me.clone(),
             duty: duty.clone(),
             cause: failure.cause.clone(),
-            has_recovered: failure.has_recovered,
+            has_recovered: failure.has_recovered || failure.has_rested(now),
         })
     }
 }

@@ -191,6 +191,18 @@ impl Run {
         Ok(block.binary_search_by(|row| row.0[..].cmp(key)).ok().map(|found| block[found].clone()))
     }
 
+    /// Unlike a scan, it reads nothing ahead.
+    pub async fn first_in(self: &Arc<Self>, keys: &Range<Key>) -> Result<Option<Row>, CatalogError> {
+        for partition in self.index().await?.overlapping(keys) {
+            for block in self.partition(partition).await?.blocks.overlapping(keys) {
+                if let Some(row) = self.block(block).await?.iter().find(|row| keys.contains(&row.0)) {
+                    return Ok(Some(row.clone()));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     pub fn scan(self: Arc<Self>, keys: Range<Key>) -> BoxStream<'static, Result<Block, CatalogError>> {
         let blocks = async move {
             let partitions = stream::iter(self.index().await?.overlapping(&keys));

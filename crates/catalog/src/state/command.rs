@@ -8,6 +8,7 @@ use spoor_model::{
 };
 
 use super::alerted::Alerted;
+use super::census::CensusPart;
 use super::file::FileOutcome;
 use super::{AlertPosition, FileEntry, FileFacts, Kept, Succession, as_json};
 
@@ -155,6 +156,13 @@ pub enum Command {
     /// From format 5 on. The source's files whose lines may have expired by a misread time have had their turn.
     EndRedating {
         source: SourceId,
+    },
+    /// From format 5 on. Refused if another `taker` has added to it after commit `as_of`.
+    AddToCensus {
+        source: SourceId,
+        taker: u64,
+        as_of: Seq,
+        parts: Vec<CensusPart>,
     },
 }
 

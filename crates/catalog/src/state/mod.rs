@@ -1,6 +1,7 @@
 //! The state machine. Nothing here does I/O or reads a clock.
 
 pub(crate) mod alerted;
+pub(crate) mod census;
 mod change;
 mod command;
 mod coverage;

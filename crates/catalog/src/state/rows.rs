@@ -55,6 +55,8 @@ pub enum Table {
     AlertTraces = 22,
     /// Log, to its last commits of alerts. Log, day, last time and batch, to an [`Alerted`](crate::Alerted).
     Alerted = 25,
+    /// Source and last key, to a [`CensusPart`](crate::CensusPart). None is ever deleted.
+    Census = 31,
 }
 
 const FILE_PREFIX_BYTES: usize = 5;
@@ -62,7 +64,7 @@ const FILE_PREFIX_BYTES: usize = 5;
 const TIME_PREFIX_BYTES: usize = 16;
 
 impl Table {
-    const OF_SOURCES: [Self; 8] = [
+    const OF_SOURCES: [Self; 9] = [
         Self::Files,
         Self::TroubledFiles,
         Self::LogAlerts,
@@ -71,6 +73,7 @@ impl Table {
         Self::DuplicateFiles,
         Self::GoneByTime,
         Self::UndecodedFiles,
+        Self::Census,
     ];
 
     fn key(self, first: &[u8], second: &[u8]) -> Key {
@@ -114,6 +117,11 @@ pub fn successor(key: &[u8]) -> Key {
 
 pub fn alert_batch_key(position: AlertPosition) -> Key {
     Table::AlertBatches.key(&position.to_be_bytes(), &[])
+}
+
+/// `None` sorts after every key.
+pub fn census_key(source: SourceId, through: Option<&str>) -> Key {
+    Table::Census.key(&source.0.to_be_bytes(), through.map_or(&[AFTER_ANY_TEXT], str::as_bytes))
 }
 
 pub fn clue_key(source: SourceId, clue: u64) -> Key {

@@ -208,6 +208,32 @@ async fn duties_go_to_a_node_whose_loop_has_recovered_before_one_where_it_still_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_duty_that_failed_once_on_one_node_does_not_stay_where_it_keeps_failing() {
+    for (sound, broken) in [(0, 1), (1, 0)] {
+        let nodes = Cluster::new().start_all(2).await;
+        seconds(2.0).await;
+        nodes[sound].duty_stalled("chore", "once");
+        for second in 0..120 {
+            nodes[broken].duty_stalled("chore", "always");
+            seconds(1.0).await;
+            assert!(second < 35 || nodes[sound].owns("chore"), "after {second} s");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_duty_that_fails_on_every_node_moves_ever_more_seldom() {
+    let (nodes, mut owners) = (Cluster::new().start_all(2).await, Vec::new());
+    for _ in 0..600 {
+        seconds(1.0).await;
+        nodes.iter().filter(|node| node.owns("chore")).for_each(|node| node.duty_failed("chore", "always"));
+        owners.extend(nodes[0].owner("chore"));
+    }
+    owners.dedup();
+    assert!(owners.len() <= 16, "{owners:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_loop_that_panics_on_every_node_moves_the_lead_seldom() {
     let nodes = Cluster::new().start_all(2).await;
     let doomed = nodes.iter().map(|node| node.keep_running("chore", async || panic!("planted")));

@@ -1,6 +1,7 @@
 //! The catalog through its public interface, on paused time.
 
 mod backups;
+mod census;
 mod commands;
 mod failover;
 mod fixture;

@@ -102,8 +102,7 @@ async fn a_longer_retention_brings_back_what_an_excluded_file_had_and_no_more() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a longer retention does not bring back an excluded file that was touched"]
-async fn known_issue_longer_retention_skips_a_touched_excluded_file() {
+async fn a_longer_retention_brings_back_a_touched_excluded_file() {
     let (user, text) = (User::new().await, lines("old", [100]));
     user.land("old.log", &text).await;
     user.ok(&["source", "set", "logs", "--exclude=old.log", "--retention=30d", "--yes"]).await;
@@ -111,4 +110,26 @@ async fn known_issue_longer_retention_skips_a_touched_excluded_file() {
     user.land("old.log", &text).await;
     user.ok(&["source", "set", "logs", "--retention="]).await;
     assert_finds(&user, 1, "lifted").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_excluded_files_that_were_copied_only_the_texts_that_were_indexed_come_back() {
+    let user = User::new().await;
+    user.add_rules("id: old\nquery: old").await;
+    let (across, grown, edited) = (lines("old", [100, 2]), lines("old", 110..114), lines("old", 120..128));
+    for (key, text) in [("x/across.log", &across), ("x/grown.log", &grown), ("x/edited.log", &edited)] {
+        user.land(key, text).await;
+    }
+    let alerted = user.alerts("old", 14).await;
+    user.ok(&["source", "set", "logs", "--exclude=x/*", "--retention=30d", "--yes"]).await;
+    eventually("the expiry", async || user.settled().await["files_indexed"] == 1).await;
+    user.land("x/across.log", across).await;
+    user.land("x/grown.log", grown + &lines("old", [90])).await;
+    user.land("x/edited.log", edited.replace("old", "OLD")).await;
+    user.ok(&["source", "set", "logs", "--retention="]).await;
+    assert_finds(&user, 6, "lifted").await;
+    assert_eq!(user.alerts("old", 14).await, alerted);
+    user.ok(&["source", "set", "logs", "--exclude=x/edited.log"]).await;
+    assert_finds(&user, 7, "included again").await;
+    user.alerts("old", 15).await;
 }

@@ -109,6 +109,11 @@ impl Baseline {
         }
     }
 
+    /// False if it goes by names.
+    pub fn is_dated_before(&self, file: &ListedFile) -> bool {
+        matches!(self, Self::WrittenBefore(time, _) | Self::UploadedBefore(time, _) if file.version.modified < *time)
+    }
+
     fn may_have_been_under_way(&self, file: &ListedFile) -> bool {
         let Self::UploadedBefore(_, uploads) = self else { return false };
         file.version.etag.is_of_multipart_upload()

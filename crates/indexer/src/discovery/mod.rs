@@ -2,6 +2,7 @@
 
 mod absences;
 mod baseline;
+mod census;
 mod directory;
 mod discoverer;
 mod drafts;

@@ -21,13 +21,14 @@ use tokio::time::{Instant, timeout};
 
 use super::absences::Absences;
 use super::baseline::{Baseline, note_skipped_logs};
+use super::census::Census;
 use super::given_up::twins_of;
 use super::history_end;
 use super::lister::Lister;
 use super::mapped::MappedLogs;
 use super::migration::migrate;
 use super::overflow_store::Run;
-use super::page::{ListedFile, content_hash, fingerprint, uploaded_by};
+use super::page::{ListedFile, Page, content_hash, fingerprint, uploaded_by};
 use super::pending::Lost;
 use super::ranges::{Ranges, Scan};
 use super::remote::{Order, duty, order};
@@ -74,6 +75,8 @@ pub(super) struct Reconciler {
     has_only_new_files: bool,
     /// What marks it, while that is needed and not under way.
     end_of_history: Mutex<Option<Command>>,
+    /// What the [census](super::census) knows this discoverer by, if one is needed.
+    census_taker: Option<u64>,
     /// As [`saved_ranges::terms`] gives them.
     pub terms: Option<u64>,
     absences: Mutex<Absences>,
@@ -155,6 +158,7 @@ impl Reconciler {
         Ok(Self {
             has_baseline: snapshot.register(&super::baseline::register_name(&source.name)).is_some(),
             has_only_new_files,
+            census_taker: mark.is_some().then(|| node.environment.random()),
             end_of_history: Mutex::new(mark),
             views: node.views(&source.url),
             recording: Default::default(),
@@ -226,6 +230,12 @@ impl Reconciler {
             .seen
             .as_ref()
             .filter(|seen| seen.iter().all(|print| fingerprints.binary_search(print).is_ok()));
+        let through = page.rest_after.as_deref().or(scan.through.as_deref());
+        let unlisted = match scan.only_new_files {
+            true => BTreeSet::new(),
+            false => self.not_in_census(&page.files, Some((&page, (&scan.after, through)))).await?,
+        };
+        let has_landed = |file: &ListedFile| scan.only_new_files || unlisted.contains(&file.key);
         let mut files = page.files;
         let duplicates = self.duplicates_to_check(&files).await?;
         let filled = self.filled_further(&files).await?;
@@ -235,15 +245,14 @@ impl Reconciler {
             Some(_) if files.is_empty() => Vec::new(),
             Some(_) => self.look_up(&self.ledger().await?, files).await?,
             None => {
-                let through = page.rest_after.as_deref().or(scan.through.as_deref());
                 let keys = (Bound::Excluded(&*scan.after), through.map_or(Bound::Unbounded, Bound::Included));
                 self.merge(files, keys, review).await?
             }
         };
         let (blocked, pairs) = pairs.into_iter().partition(|(file, _)| file.obstacle.is_some());
         self.record_obstacles(blocked).await?;
-        self.record_too_old(&pairs, scan).await?;
-        let mut tasks = self.tasks(pairs, scan.only_new_files, scan.last_listing.as_deref()).await;
+        self.record_too_old(&pairs, has_landed).await?;
+        let mut tasks = self.tasks(pairs, has_landed, scan.last_listing.as_deref()).await;
         tasks.extend(duplicates.into_iter().chain(filled));
         Ok(Scanned {
             missing: Missing { tasks, as_of },
@@ -257,6 +266,34 @@ impl Reconciler {
             series,
             outlook,
         })
+    }
+
+    /// The keys of the files that are dated before their source, and that its first listing lacked. If they are a page's,
+    /// this may be that listing, and is recorded.
+    async fn not_in_census(
+        &self,
+        files: &[ListedFile],
+        page: Option<(&Page, (&str, Option<&str>))>,
+    ) -> Result<BTreeSet<String>, String> {
+        let is_old = |file: &&ListedFile| self.baseline.is_dated_before(file);
+        let is_of_use =
+            self.node.catalog.format() >= FIFTH && (page.is_some() || files.iter().any(|it| is_old(&it)));
+        let Some(taker) = self.census_taker.filter(|_| is_of_use) else { return Ok(BTreeSet::new()) };
+        let (ledger, mut keys) = (self.ledger().await?, BTreeSet::new());
+        let mut own = Census::of(&ledger, self.source.id, &self.stalls);
+        if let Some((page, range)) = page
+            && let Some(addition) = own.extend(page, range, taker).await?
+        {
+            self.stalls.watch(self.node.catalog.commit(addition)).await.map_err(text)?;
+        }
+        for mut census in [own].into_iter().chain(Census::of_parent(&ledger, &self.source, &self.stalls)) {
+            for file in files {
+                if is_old(&file) && census.lacks(file).await? {
+                    keys.insert(file.key.clone());
+                }
+            }
+        }
+        Ok(keys)
     }
 
     /// Only a node that has a file can follow it through rotations. This one goes on if no other takes the source.
@@ -381,11 +418,17 @@ impl Reconciler {
 
     /// Looks at these keys alone.
     /// Under `new_keys`, a file that the ledger lacks has landed since a listing, whatever its date.
-    pub async fn inspect(&self, keys: Vec<String>, new_keys: BTreeSet<String>) -> Result<Missing, String> {
+    pub async fn inspect(
+        &self,
+        keys: Vec<String>,
+        mut new_keys: BTreeSet<String>,
+    ) -> Result<Missing, String> {
         let as_of = Instant::now();
         let files = stream::iter(keys).map(|key| self.current_version(key)).buffered(REQUESTS_AT_ONCE);
         let (files, ledger) = tokio::try_join!(files.try_collect::<Vec<_>>(), self.ledger())?;
-        let pairs = self.look_up(&ledger, files.into_iter().flatten().collect()).await?;
+        let files = Vec::from_iter(files.into_iter().flatten());
+        new_keys.extend(self.not_in_census(&files, None).await?);
+        let pairs = self.look_up(&ledger, files).await?;
         // One that is indexed in another version stays pending, which keeps those lines and shows in the lag.
         let is_blocked = |(file, entry): &Pair| {
             file.obstacle.is_some()
@@ -394,8 +437,8 @@ impl Reconciler {
         let (blocked, pairs): (_, Vec<_>) = pairs.into_iter().partition(is_blocked);
         self.record_obstacles(blocked).await?;
         let (new, others) = pairs.into_iter().partition(|(file, _)| new_keys.contains(&file.key));
-        let mut tasks = self.tasks(new, true, Some(&[])).await;
-        tasks.extend(self.tasks(others, false, None).await);
+        let mut tasks = self.tasks(new, |_| true, Some(&[])).await;
+        tasks.extend(self.tasks(others, |_| false, None).await);
         Ok(Missing { tasks, as_of })
     }
 
@@ -541,13 +584,12 @@ impl Reconciler {
         Ok(pairs)
     }
 
-    /// Asks for each entry's version, of files that no listing shows.
+    /// Of files that no listing shows. Only reading one that has changed tells whether it still has the entry's text.
     async fn still_there(&self, entries: Vec<FileEntry>) -> Result<Vec<Pair>, String> {
         let ask = |entry: FileEntry| async move {
             let FileRef { key, version, .. } = entry.file.clone();
             match self.stalls.watch(self.reader.range(&object_path(&key), 0..1, Some(&version.etag))).await {
                 Err(ReadError::Missing) => Ok(Vec::new()),
-                Err(ReadError::Changed) if !self.may_have_grown(&entry).await => Ok(Vec::new()),
                 Err(error @ ReadError::Unavailable(_)) => Err(text(error)),
                 _ => Ok(vec![(
                     ListedFile { key, landed_by: uploaded_by(&version), version, obstacle: None },
@@ -557,14 +599,6 @@ impl Reconciler {
         };
         let with_text = entries.into_iter().filter(|it| it.file.version.size > 0);
         stream::iter(Vec::from_iter(with_text)).map(ask).buffered(REQUESTS_AT_ONCE).try_concat().await
-    }
-
-    /// A local log's old version can be read then.
-    async fn may_have_grown(&self, entry: &FileEntry) -> bool {
-        let head = entry.facts.stream.as_ref().and_then(|it| it.head).filter(|_| self.is_local());
-        let (source, key) = (self.source.clone(), entry.file.key.clone());
-        let read = move || head.is_some_and(|head| begins_with(Path::new(&source.url), &key, head));
-        self.stalls.watch(tokio::task::spawn_blocking(read)).await.unwrap_or_default()
     }
 
     async fn may_be_unmounted(&self, FileEntry { file, .. }: &FileEntry) -> Result<bool, String> {
@@ -653,23 +687,27 @@ impl Reconciler {
     }
 
     /// Whether a file that the ledger lacks has landed since its source was added, whatever its date.
-    fn is_known_new(&self, file: &ListedFile, only_new_files: bool) -> bool {
+    fn is_known_new(&self, file: &ListedFile, has_landed: bool) -> bool {
         self.has_baseline
             && !self.baseline.names(file)
-            && (only_new_files
+            && (has_landed
                 || self.has_only_new_files
                 || (self.baseline.rules_out(file) && file.landed_by < self.source.added_at))
     }
 
     /// Only its entry tells an old object from a new one that its store misdates, or from one that is written again, as
     /// when its storage class is changed.
-    async fn record_too_old(&self, pairs: &[Pair], scan: &Scan) -> Result<(), String> {
+    async fn record_too_old(
+        &self,
+        pairs: &[Pair],
+        has_landed: impl Fn(&ListedFile) -> bool,
+    ) -> Result<(), String> {
         let review = self.review();
         let is_unknown = |(file, entry): &&Pair| {
             entry.is_none()
                 && self.has_baseline
                 && review.is_too_old(file)
-                && !self.is_known_new(file, scan.only_new_files)
+                && !self.is_known_new(file, has_landed(file))
         };
         let expire = |(file, _): &Pair| {
             let mut file = self.unread(file.key.clone(), file.version.clone(), String::new(), None);
@@ -925,8 +963,13 @@ impl Reconciler {
         }
     }
 
-    /// `seen` has the sorted fingerprints of all that an earlier listing found there.
-    async fn tasks(&self, pairs: Vec<Pair>, only_new_files: bool, seen: Option<&[u64]>) -> Vec<Task> {
+    /// `has_landed` says that an earlier listing lacked a file. `seen` has the sorted fingerprints of all that the last found.
+    async fn tasks(
+        &self,
+        pairs: Vec<Pair>,
+        has_landed: impl Fn(&ListedFile) -> bool,
+        seen: Option<&[u64]>,
+    ) -> Vec<Task> {
         let (mut tasks, mut unreadable, snapshot) = (Vec::new(), Vec::new(), self.node.catalog.latest());
         let Some(state) = snapshot.source(self.source.id) else { return tasks };
         let under = |retained_from| Review { retained_from, ..self.review() };
@@ -954,7 +997,7 @@ impl Reconciler {
                 entry_now.is_none()
                     && (held.is_some()
                         || seen.is_some_and(|seen| seen.binary_search(&file.fingerprint()).is_err())
-                        || self.is_known_new(&file, only_new_files))
+                        || self.is_known_new(&file, has_landed(&file)))
             };
             let uploaded_again =
                 entry_now.filter(|it| need == Need::Nothing && it.was_uploaded_again(&file.version));
@@ -984,7 +1027,7 @@ impl Reconciler {
                 {
                     Reason::Historical
                 }
-                None if (only_new_files || self.has_only_new_files) && !self.baseline.names(&file) => {
+                None if (has_landed(&file) || self.has_only_new_files) && !self.baseline.names(&file) => {
                     Reason::Fresh
                 }
                 _ => self.baseline.reason_for(&file),

@@ -224,9 +224,12 @@ pub(super) async fn admit(
                 let has_expired =
                     |it: &FileEntry| it.outcome == FileOutcome::Expired && task.rechecks == Some(it.file.id);
                 let entry = replaces.as_ref().filter(|it| has_expired(it)).ok_or(Outcome::Stale)?;
-                item.text_of_file = entry.facts.stream.as_ref().map(|it| it.mark);
+                Arc::make_mut(&mut item.file).version = entry.file.version.clone();
             }
             None => check_version(node, &leased, &mut item, replaces.as_ref(), folder.clone()).await?,
+        }
+        if exclusions.contain(&task.key) {
+            item.text_of_file = replaces.as_ref().and_then(|it| Some(it.facts.stream.as_ref()?.mark));
         }
         if item.is_redone
             && exclusions.contain(&task.key)

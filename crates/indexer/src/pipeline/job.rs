@@ -36,7 +36,9 @@ use super::published::{duplicate, failed, indexed};
 use super::stall_detector::StallDetector;
 use super::tools::Tools;
 use super::trial::{Setup, Trial, Verdict};
-use super::{earlier_settings, from_copy, old_text, older_files, recut, skipped_versions, unchanged};
+use super::{
+    earlier_settings, excluded, from_copy, old_text, older_files, recut, skipped_versions, unchanged,
+};
 use crate::exclusions::divisions;
 use crate::failure::{CRASHES, Failure};
 use crate::node::Node;
@@ -165,6 +167,7 @@ impl Job {
             let snapshot = self.node.catalog.confirmed().await.map_err(trouble)?;
             rules = self.node.rules.for_snapshot(&snapshot).await.map_err(trouble)?;
         }
+        self.retag_excluded().await;
         earlier_settings::apply(ledger.snapshot(), &mut self.to_read);
         self.compare_gaps(&ledger).await?;
         for (position, outcome) in from_copy::use_copies(&self.node, &ledger, &mut self.to_read).await? {
@@ -219,6 +222,22 @@ impl Job {
         }
         self.forget_failures_that_left().await;
         Ok(())
+    }
+
+    async fn retag_excluded(&mut self) {
+        let is_excluded = |it: &mut Admitted| it.exclusions.contain(&it.leased.task.key);
+        let (files, tools) = (Vec::from_iter(self.to_read.extract_if(.., is_excluded)), &self.tools);
+        let look = |file: Admitted| async move { (excluded::new_tag(tools, &file).await, file) };
+        for (found, file) in
+            stream::iter(files).map(look).buffered(COMPARISONS_AT_ONCE).collect::<Vec<_>>().await
+        {
+            match found {
+                Ok(Some(retag)) => self.amend(&file, retag, Outcome::Again),
+                Err(error @ ReadError::Unavailable(_)) => self.outcomes[file.position] = Some(trouble(error)),
+                // Reading it will give the cause.
+                _ => self.to_read.push(file),
+            }
+        }
     }
 
     async fn compare_gaps(&mut self, ledger: &Ledger) -> Result<(), Outcome> {

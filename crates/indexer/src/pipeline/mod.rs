@@ -10,6 +10,7 @@ mod decoding;
 mod doubts;
 mod download;
 mod earlier_settings;
+mod excluded;
 mod fetch;
 mod filled;
 mod folder;

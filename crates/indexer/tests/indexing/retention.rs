@@ -240,6 +240,85 @@ async fn misdated_object_of_a_large_source_pages_after_a_restart() {
     misdated_object_pages(Duration::ZERO, true).await;
 }
 
+fn land_misdated(bucket: &tempfile::TempDir, key: &str, days: u32) {
+    let draft = bucket.path().join("draft");
+    std::fs::write(&draft, format!("{} evil\n", days_ago(0))).unwrap();
+    let written = std::time::SystemTime::now() - Duration::from_hours(24) * days;
+    std::fs::File::open(&draft).unwrap().set_modified(written).unwrap();
+    std::fs::rename(draft, bucket.path().join("logs").join(key)).unwrap();
+}
+
+/// It indexes nothing, and most files find no room in its queue.
+fn stuck_in_backfill(config: &mut spoor_indexer::Config) {
+    (config.threads, config.baseline_listing_limit, config.queued_files_max) = (0, Duration::ZERO, 10);
+}
+
+async fn kill_once_it_has_counted(cluster: &Cluster, files: u64) {
+    eventually(async || {
+        let source = &cluster.node().indexer.status().await.sources[0];
+        source.files_pending == files && !source.files_pending_is_estimate
+    })
+    .await;
+    cluster.kill(cluster.nodes.len() - 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn misdated_objects_that_land_during_a_restart_in_the_backfill_page() {
+    let (mut cluster, bucket) = with_old_objects(&[3, 30]).await;
+    cluster.kill(0);
+    cluster.add_node(stuck_in_backfill).await;
+    cluster.add_rule("evil").await;
+    cluster.node().indexer.add_source("logs", LOGS, keeping(7)).await.unwrap();
+    kill_once_it_has_counted(&cluster, 1).await;
+    land_misdated(&bucket, "a", 3);
+    land_misdated(&bucket, "b", 365);
+    cluster.add_node(|_| {}).await;
+    cluster.settle().await;
+    assert_eq!(
+        cluster.alerts().await,
+        [("3".into(), 1, true), ("a".into(), 1, false), ("b".into(), 1, false)]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn exactly_what_the_first_listing_lacked_pages_under_other_pages_and_globs() {
+    let mut cluster = Cluster::of(0).await;
+    cluster
+        .add_node(|config| {
+            stuck_in_backfill(config);
+            config.bucket_page_files = 7;
+        })
+        .await;
+    cluster.add_rule("evil").await;
+    for key in 10..70 {
+        cluster.put(&key.to_string(), format!("evil {key}\n")).await;
+    }
+    // By this, every object's date is old.
+    let time = days_ago(0).plus(Duration::from_hours(100));
+    let baseline = serde_json::json!({ "written_before_v1": time }).to_string();
+    let settings = SourceSettings { exclude: vec!["2*".into(), "5*".into()], ..Default::default() };
+    let add = vec![
+        Command::AddSource { name: "logs".into(), url: LOGS.into(), added_at: days_ago(0), settings },
+        Command::Transact {
+            registers: vec![RegisterUpdate::set("baseline/logs", None, baseline)],
+            alerts: Vec::new(),
+        },
+    ];
+    cluster.node().catalog.commit(Command::Together(add)).await.unwrap();
+    kill_once_it_has_counted(&cluster, 40).await;
+    let new = ["0", "15 new", "25 new", "33 new", "65 new", "z"];
+    for key in new {
+        cluster.put(key, format!("evil {key}\n")).await;
+    }
+    cluster.add_node(|config| config.bucket_page_files = 12).await;
+    cluster.node().indexer.update_source("logs", Default::default()).await.unwrap();
+    cluster.settle().await;
+    let mut expected = Vec::from_iter((10..70).map(|key| (key.to_string(), 1, true)));
+    expected.extend(new.map(|key| (key.to_owned(), 1, false)));
+    expected.sort();
+    assert_eq!(cluster.alerts().await, expected);
+}
+
 async fn misdated_object_pages(listing_limit: Duration, restarts: bool) {
     let (mut cluster, bucket) = with_old_objects(&[3, 30]).await;
     cluster.kill(0);
@@ -250,15 +329,9 @@ async fn misdated_object_pages(listing_limit: Duration, restarts: bool) {
     cluster.settle().await;
     cluster.settle().await;
     if restarts {
-        let is_marked = || cluster.node().catalog.latest().registers("history-end/").next().is_some();
-        eventually(async || !listing_limit.is_zero() || is_marked()).await;
         cluster.kill(0);
     }
-    let draft = bucket.path().join("draft");
-    std::fs::write(&draft, format!("{} evil\n", days_ago(0))).unwrap();
-    let written = std::time::SystemTime::now() - Duration::from_hours(24 * 365);
-    std::fs::File::open(&draft).unwrap().set_modified(written).unwrap();
-    std::fs::rename(draft, bucket.path().join("logs/new")).unwrap();
+    land_misdated(&bucket, "new", 365);
     if restarts {
         cluster.add_node(|_| {}).await;
     }

@@ -1,6 +1,7 @@
 //! From a command to its effects, or to the reason that it has none.
 
 mod alerted;
+mod census;
 mod clues;
 mod coverage;
 mod files;
@@ -226,6 +227,9 @@ impl<'a> Draft<'a> {
             Command::ExpireAlerts { register, batches } => {
                 self.transact(std::slice::from_ref(register), &[])?;
                 return self.expire_alerts(batches);
+            }
+            &Command::AddToCensus { source, taker, as_of, ref parts } => {
+                return self.add_to_census(source, (taker, as_of), parts);
             }
             Command::NoteAlertTraces(places) => {
                 for (batch, place) in places {

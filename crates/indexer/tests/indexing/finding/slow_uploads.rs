@@ -157,8 +157,7 @@ async fn a_notified_object_that_the_listing_lacked_pages_whatever_its_date_and_a
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a restart during the backfill forgets which objects a listing lacked"]
-async fn known_issue_a_slow_upload_that_ends_during_a_restart_in_the_backfill_pages() {
+async fn a_slow_upload_that_ends_during_a_restart_in_the_backfill_pages() {
     let mut cluster = Cluster::of(0).await;
     add_node(&mut cluster, 0, &serve(&["old"], IN_ONE_REQUEST, no_uploads).await).await;
     cluster.add_rule("evil").await;
