@@ -11,7 +11,7 @@ use spoor_model::rotation::are_namesakes;
 
 use super::admit::{Admitted, trouble};
 use super::crew::FileResult;
-use super::identity::{Context, has_two_times};
+use super::identity::{Context, clue_of_places, has_two_times};
 use super::origin::Origin;
 use crate::task::Outcome;
 
@@ -72,9 +72,12 @@ fn is_uncompared(file: &Admitted) -> bool {
 }
 
 async fn repeats_a_row(context: &Context<'_>, file: &Admitted, result: &FileResult) -> Result<bool, Outcome> {
-    let is_new = is_uncompared(file) && !file.item.historical && has_two_times(result.findings.stated);
-    let Some(row) = result.first_row.as_ref().filter(|_| is_new) else { return Ok(false) };
-    Ok(!row.holders(context, &file.subject(context.node)).await.map_err(trouble)?.is_empty())
+    let Some(row) = result.first_row.as_ref().filter(|_| is_uncompared(file)) else { return Ok(false) };
+    let places = context.ledger.leads(file.item.file.source, clue_of_places(result.mark));
+    let is_spent = !places.await.map_err(trouble)?.is_empty();
+    let is_new = !file.item.historical && has_two_times(result.findings.stated);
+    Ok(is_spent
+        || (is_new && !row.holders(context, &file.subject(context.node)).await.map_err(trouble)?.is_empty()))
 }
 
 /// For each of its opening's clues.

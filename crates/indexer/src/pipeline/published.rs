@@ -21,7 +21,8 @@ pub(super) fn failed(admitted: &Admitted, outcome: FileOutcome) -> PublishedFile
 
 pub(super) fn duplicate(admitted: &Admitted, original: Original) -> PublishedFile {
     let outcome = FileOutcome::Indexed { records: 0, log_bytes: 0, time: TimeRange::EMPTY, warning: None };
-    let succession = Succession { takes: admitted.plan.succession().takes, ..Succession::default() };
+    let Succession { takes, clues, .. } = admitted.plan.succession();
+    let succession = Succession { takes, clues, ..Succession::default() };
     let mut file = published(admitted, outcome, succession);
     (file.facts.duplicate_of, file.facts.start) = (Some(original), admitted.plan.spent);
     file

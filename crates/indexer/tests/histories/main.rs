@@ -12,9 +12,11 @@
 mod history;
 mod judge;
 mod logs;
+mod lookalikes;
 mod relatives;
 mod rewrites;
 mod scene;
+mod spent;
 mod spoor;
 mod transfers;
 mod writer;

@@ -179,15 +179,56 @@ async fn a_log_that_is_appended_to_an_archive_and_emptied_alerts_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: of two logs that are appended to an archive at once, the second doubles"]
-async fn known_issue_two_logs_that_are_appended_to_an_archive_at_once_alert_once() {
-    let mut scene = Scene::directory().await;
-    for (key, numbers) in [("archive", 0..12), ("app.log", 12..24), ("db.log", 24..36)] {
-        scene.put(key, evil(numbers)).await;
+async fn two_logs_that_are_appended_to_an_archive_at_once_alert_once() {
+    for second in ["db.log", "db/main.log"] {
+        let mut scene = Scene::directory().await;
+        for (key, numbers) in [("archive", 0..12), ("app.log", 12..24), (second, 24..36)] {
+            scene.put(key, evil(numbers)).await;
+        }
+        scene.rest().await;
+        scene.write_at("archive", evil(0..12).len(), evil(12..36)).await;
+        scene.put("app.log", "").await;
+        scene.put(second, "").await;
+        scene.assert_once(&evil(0..36)).await;
     }
-    scene.rest().await;
-    scene.write_at("archive", evil(0..12).len(), evil(12..36)).await;
-    scene.put("app.log", "").await;
-    scene.put("db.log", "").await;
-    scene.assert_once(&evil(0..36)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn busy_logs_that_are_appended_to_an_archive_alert_once_whenever_it_is_seen() {
+    let of = |log: &str, numbers| evil(numbers).replace("evil", &format!("{log} evil"));
+    for is_seen_between in [false, true] {
+        let (mut scene, mut archive) = (Scene::directory().await, String::new());
+        for start in [0, 12, 24] {
+            let logs = [("app", 10, 12), ("quiet", 1, 1), ("db", 9, 12)];
+            for (log, read, _) in logs {
+                scene.put(log, of(log, start..start + read)).await;
+            }
+            scene.rest().await;
+            let gained = String::from_iter(logs.map(|(log, _, all)| of(log, start..start + all)));
+            scene.write_at("archive", archive.len(), &gained).await;
+            for (log, ..) in logs {
+                if is_seen_between {
+                    scene.look().await;
+                }
+                scene.put(log, "").await;
+            }
+            archive += &gained;
+            scene.assert_once(&archive).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_error_log_gives_no_lines_to_the_archive_of_the_log_that_it_repeats() {
+    for (read, errors) in [(32, 15..21), (32, 12..21), (20, 22..28), (20, 20..28), (20, 24..32)] {
+        let mut scene = Scene::directory().await;
+        for (key, numbers) in [("archive", 0..12), ("app.log", 12..read), ("errors", errors.clone())] {
+            scene.put(key, evil(numbers)).await;
+            scene.rest().await;
+        }
+        scene.write_at("archive", evil(0..12).len(), evil(12..32)).await;
+        scene.put("app.log", "").await;
+        scene.put("errors", "").await;
+        scene.assert_once(&(evil(0..32) + &evil(errors))).await;
+    }
 }

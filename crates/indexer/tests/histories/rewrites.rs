@@ -1,13 +1,7 @@
 //! A new version keeps the lines that it shares with the last, however little of those the index has, or however it read them.
 
-use spoor_loggen::{Pages, write_parquet};
-use spoor_model::Timestamp;
-
-use crate::scene::{Scene, gzip, sparse};
-
-fn at(second: u64) -> Timestamp {
-    Timestamp::from_seconds(1_772_359_200 + second as i64)
-}
+use crate::logs::Logs;
+use crate::scene::{Scene, at, gzip, parquet, sparse};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_list_that_has_grown_at_either_end_leaves_no_gap_at_an_objects_first_overwrite() {
@@ -46,15 +40,12 @@ async fn a_log_that_is_cut_back_and_says_its_last_line_again_alerts_again() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn erasing_the_lines_before_the_last_leaves_that_one_once() {
-    for is_bucket in [false, true] {
-        let mut scene = Scene::of(crate::logs::Logs::new(is_bucket, true)).await;
-        let twin = sparse(0..u64::from(!is_bucket), 1);
-        for text in [sparse(0..21, 1), sparse(0..8, 1) + &sparse(20..24, 1)] {
-            scene.put("app.log", twin.clone() + &text).await;
-            scene.rest().await;
-        }
-        scene.assert_once(&(twin + &sparse(0..24, 1))).await;
+    let (mut scene, twin) = (Scene::directory().await, sparse(0..1, 1));
+    for text in [sparse(0..21, 1), sparse(0..8, 1) + &sparse(20..24, 1)] {
+        scene.put("app.log", twin.clone() + &text).await;
+        scene.rest().await;
     }
+    scene.assert_once(&(twin + &sparse(0..24, 1))).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -145,13 +136,6 @@ async fn objects_that_were_joined_and_deleted_while_no_node_ran_are_shown_once()
     scene.assert_once(&sparse(0..30, 1)).await;
 }
 
-fn parquet(numbers: std::ops::Range<u64>) -> (Vec<u8>, String) {
-    let rows = String::from_iter(numbers.map(|n| format!("{{\"by\":\"evil\",\"time\":\"{}\"}}\n", at(n))));
-    let mut file = Vec::new();
-    write_parquet(rows.as_bytes(), Pages::Snappy, &mut file).unwrap();
-    (file, rows)
-}
-
 async fn compact(files: &[std::ops::Range<u64>]) {
     let mut scene = Scene::bucket(false).await;
     for (name, numbers) in files.iter().enumerate() {
@@ -184,20 +168,6 @@ async fn a_compaction_that_spreads_a_file_over_several_shows_its_rows_once_in_ei
 #[ignore = "known issue: rows double if a table's rewrite only splits or thins a single file"]
 async fn known_issue_rewrite_of_a_single_parquet_file_doubles_its_rows() {
     compact(&[0..15, 0..8, 8..15]).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a backup that is compressed after its log was edited doubles their lines"]
-async fn known_issue_compressed_backup_of_an_edited_log_doubles() {
-    let mut scene = Scene::directory().await;
-    scene.put("app.log", sparse(0..40, 1)).await;
-    scene.rest().await;
-    scene.rename("app.log", "app.log.bak");
-    scene.put("app.log", sparse(0..10, 1) + &sparse(11..40, 1)).await;
-    scene.rest().await;
-    scene.put("app.log.bak.gz", gzip(&sparse(0..40, 1))).await;
-    scene.delete("app.log.bak").await;
-    scene.assert_once(&sparse(0..40, 1)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -309,23 +279,17 @@ async fn objects_of_two_hosts_that_say_the_same_both_alert() {
     }
 }
 
-/// The backup alone has the first eight lines.
-async fn with_a_backup() -> Scene {
-    let mut scene = Scene::directory().await;
-    scene.put("app.log", sparse(0..40, 1)).await;
-    scene.rest().await;
-    scene.rename("app.log", "app.log.bak");
-    scene.put("app.log", sparse(8..40, 1)).await;
-    scene.rest().await;
-    scene
-}
-
 #[tokio::test(flavor = "multi_thread")]
-async fn a_backup_stays_a_copy_when_it_is_written_again_or_moved() {
-    let mut scene = with_a_backup().await;
-    scene.put("app.log.bak", sparse(0..40, 1)).await;
-    scene.assert_once(&sparse(0..40, 1)).await;
-    let mut scene = with_a_backup().await;
-    scene.rename("app.log.bak", "old/before");
-    scene.assert_once(&sparse(0..40, 1)).await;
+async fn a_list_that_grows_from_one_element_shows_it_once() {
+    for (is_bucket, is_dated) in [(false, false), (false, true), (true, false), (true, true)] {
+        let record = |n| match is_dated {
+            true => format!(r#"{{"time":"{}","by":"evil"}}"#, at(n)),
+            false => format!(r#"{{"n":{n},"by":"evil"}}"#),
+        };
+        let (mut scene, records) = (Scene::of(Logs::new(is_bucket, false)).await, [0, 1, 2].map(record));
+        for length in 1..=3 {
+            scene.put("export.json", format!("[{}]", records[..length].join(","))).await;
+            scene.assert_once(&records[..length].join("\n")).await;
+        }
+    }
 }

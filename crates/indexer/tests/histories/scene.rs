@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use object_store::ObjectStoreExt;
+use spoor_loggen::{Pages, write_parquet};
 use spoor_model::{SourceSettings, Timestamp};
 use spoor_store::object_path;
 use xxhash_rust::xxh3::xxh3_64;
@@ -21,7 +22,7 @@ pub const LARGE: u64 = 12_000;
 /// Distinct, of unequal length, and four to a second. One in `every` alerts.
 pub fn sparse(numbers: Range<u64>, every: u64) -> String {
     let line = |n: u64| {
-        let (time, hash) = (Timestamp::from_seconds(1_772_359_200 + n as i64 / 4), xxh3_64(&n.to_le_bytes()));
+        let (time, hash) = (at(n / 4), xxh3_64(&n.to_le_bytes()));
         let user = if n.is_multiple_of(every) { "evil" } else { "fine" };
         format!("{time} {user} n{n} {hash:x}{}\n", " and so on".repeat(hash as usize % 29))
     };
@@ -30,6 +31,18 @@ pub fn sparse(numbers: Range<u64>, every: u64) -> String {
 
 pub fn bulk(numbers: Range<u64>) -> String {
     sparse(numbers, 100)
+}
+
+pub fn at(second: u64) -> Timestamp {
+    Timestamp::from_seconds(1_772_359_200 + second as i64)
+}
+
+/// With its rows, which all alert.
+pub fn parquet(numbers: Range<u64>) -> (Vec<u8>, String) {
+    let rows = String::from_iter(numbers.map(|n| format!("{{\"by\":\"evil\",\"time\":\"{}\"}}\n", at(n))));
+    let mut file = Vec::new();
+    write_parquet(rows.as_bytes(), Pages::Snappy, &mut file).unwrap();
+    (file, rows)
 }
 
 pub fn gzip(text: &str) -> Vec<u8> {

@@ -2,8 +2,10 @@
 //!
 //! Growth, a rename and compression are settled by marks alone. Records are hashed only when a gone text is in reach.
 
+mod appended;
 mod joined;
 mod rewritten;
+mod spent;
 mod waiting;
 
 use std::cmp::Reverse;
@@ -11,13 +13,15 @@ use std::io::Read;
 use std::time::Duration;
 
 use spoor_alerts::Lineage;
-use spoor_catalog::{FileEntry, FileOutcome, Mark, Original, Share};
+use spoor_catalog::{Clue, FileEntry, FileOutcome, Mark, Original, Share};
 use spoor_model::rotation::{earlier_keys, follows, generation, split, uncompressed};
 use spoor_model::{BlockInfo, FIRST_ASIDE, Overwrites, Reading, SourceId, TimeRange, Timestamp};
 use spoor_store::ReadError;
 
-use super::earlier::{Earlier, Found, Search, has_text, next_generation};
-use super::evidence::{Copying, Pair, Relation, SharedStart, first_after_cut, starts_with_last_instant};
+use super::earlier::{Earlier, Found, Search, clue_of_places, has_text, next_generation};
+use super::evidence::{
+    Copying, Pair, Relation, SharedStart, first_after_cut, is_edit, starts_with_all, starts_with_last_instant,
+};
 use super::lines::{Equality, Line, Survey, Surveyor, has_two_times, times_of};
 use super::plan::{Gift, Giver, Plan, Verdict, add_matches_of};
 use super::presence::{Proof, has_inode_of, holder_of, look, starts_with, unless_unreadable};
@@ -53,14 +57,17 @@ pub async fn compare(context: &Context<'_>, subject: &Subject<'_>) -> Result<Ver
         ends_in_a_record: false,
         is_parquet: false,
         is_packed: false,
-        was_spent: false,
         plan: Plan::default(),
     };
     Ok(match comparison.run().await? {
         Outcome::Wait => Verdict::Wait,
-        // A copy has no text to be found by, so it leaves no clues, and need not take turns with others that have them.
+        // A copy has no lines to be found by, and need not take turns with others that have them. It only tells where a spent text is.
         Outcome::Copy(original) => {
-            Verdict::Copy(original, Plan { clues: Vec::new(), ..comparison.into_plan().await? })
+            let plan = comparison.into_plan().await?;
+            let arrived =
+                plan.spent.filter(|text| subject.own.is_none_or(|own| own.facts.start != Some(*text)));
+            let clues = Vec::from_iter(arrived.map(clue_of_places).map(Clue::unguarded));
+            Verdict::Copy(original, Plan { clues, ..plan })
         }
         Outcome::Index => Verdict::Index(comparison.into_plan().await?),
     })
@@ -91,8 +98,6 @@ struct Comparison<'a> {
     is_parquet: bool,
     /// It is local and compressed.
     is_packed: bool,
-    /// All the lines of its text were once found in other entries.
-    was_spent: bool,
     plan: Plan,
 }
 
@@ -134,11 +139,19 @@ impl Comparison<'_> {
         self.note_strangers().await?;
         let mut outcome = self.settle_copies().await?;
         if outcome == Outcome::Index {
-            outcome = match self.find_heir().await? {
-                Some(original) => Outcome::Copy(original),
-                None => self.take_gone_lines().await?,
+            outcome = match self.settle_spent().await? {
+                Some(outcome) => outcome,
+                None => self.take_lines().await?,
             };
         }
+        if outcome != Outcome::Wait && subject.source.settings.overwrites == Overwrites::Replace {
+            self.dismiss_earlier_versions().await?;
+        }
+        Ok(outcome)
+    }
+
+    async fn take_lines(&mut self) -> Result<Outcome, ReadError> {
+        let mut outcome = self.take_gone_lines().await?;
         if outcome == Outcome::Index {
             outcome = self.take_from_backup().await?;
         }
@@ -150,9 +163,6 @@ impl Comparison<'_> {
         }
         if outcome == Outcome::Index && (self.repeats_another_text() || self.is_being_packed().await?) {
             outcome = Outcome::Wait;
-        }
-        if outcome != Outcome::Wait && subject.source.settings.overwrites == Overwrites::Replace {
-            self.dismiss_earlier_versions().await?;
         }
         Ok(outcome)
     }
@@ -251,11 +261,7 @@ impl Comparison<'_> {
 
     fn relation(&self, earlier: &Earlier) -> Relation {
         let is_same_inode = self.file.stat.as_ref().is_some_and(|stat| has_inode_of(earlier, stat));
-        let relation = Relation::of(&self.file.key, &earlier.name, earlier);
-        let spent = self.subject.own.filter(|own| own.facts.start.is_some() && self.file.stat.is_some());
-        let is_heir =
-            spent.and_then(|own| own.facts.duplicate_of.as_ref()).is_some_and(|it| it.key == earlier.name);
-        Relation { is_same_inode, is_namesake: relation.is_namesake || is_heir, ..relation }
+        Relation { is_same_inode, ..Relation::of(&self.file.key, &earlier.name, earlier) }
     }
 
     async fn holder_of(&self, at: usize) -> Result<Option<Seen>, ReadError> {
@@ -816,7 +822,14 @@ impl Comparison<'_> {
             return Ok(Outcome::Index);
         }
         let meets = self.reach(earlier, entry.stated()).overlaps(times);
+        // A list that grows loses its closing bracket, so only its records can show that it starts as it did.
+        let may_have_grown = self.subject.own == Some(entry)
+            && !entry.facts.gone
+            && self.log.is_none()
+            && lines.survey.records > entry.records()
+            && matches!(self.plan.head.trim_ascii_start(), [b'[' | b'{', ..]);
         let is_in_reach = pair.needs_no_evidence()
+            || may_have_grown
             || (meets && (pair.relation.is_near() || may_start))
             || (may_start && (pair.is_next_part() || !lines.tail.is_empty() || lines.survey.is_cut_short));
         if !is_in_reach
@@ -836,7 +849,8 @@ impl Comparison<'_> {
         }
         let records = lines.survey.records;
         let is_wanted = |row: &BlockInfo| {
-            let may_be_start = may_start && (earlier.whole.is_some() || row.first_record <= records + 1);
+            let may_be_start =
+                may_have_grown || (may_start && (earlier.whole.is_some() || row.first_record <= records + 1));
             let is_aside = row.first_record >= FIRST_ASIDE;
             is_aside
                 || may_be_start
@@ -881,13 +895,8 @@ impl Comparison<'_> {
         if knows_all
             && (pair.relation.is_same_inode || !pair.is_local)
             && pair.overwrites == Overwrites::Keep
-            && let Some(first) = first_after_cut(
-                &lines.survey,
-                &saved.lines,
-                stated_in_all(earlier),
-                earlier.has_given_start,
-                pair.relation.is_same_inode,
-            )
+            && let Some(first) =
+                first_after_cut(&lines.survey, &saved.lines, stated_in_all(earlier), earlier.has_given_start)
         {
             cut_off.extend(saved.lines.extract_if(.., |line| line.number >= first && !line.is_aside()));
         }
@@ -912,6 +921,7 @@ impl Comparison<'_> {
             && start
                 .is_some_and(|it| pair.relation.is_same_key || (pair.is_local && has_two_times(it.times)));
         let has_evidence = is_resumed
+            || (may_have_grown && knows_all && starts_with_all(&lines.survey, &saved.lines, entry.records()))
             || is_next_window
             || (!knows_all && pair.is_shown_by_overlap(&lines.survey.lines, entry.stated()))
             || is_broken_off
@@ -934,6 +944,10 @@ impl Comparison<'_> {
             if is_taken {
                 let start = start.filter(|it| !it.is_whole).map(|_| lines.whole.1);
                 let old = earlier.old_version.clone();
+                // Its backup may be out of sight, or not yet read.
+                if pair.is_local && pair.relation.is_same_key && is_edit(&shared, entry.stated()) {
+                    self.spend(at, false);
+                }
                 self.give(at, Gift::Lines { rows: saved.rows, old, numbers, start });
                 return Ok(Outcome::Index);
             }
@@ -1016,8 +1030,12 @@ impl Comparison<'_> {
         let before_unread = newest.filter(|_| was_unread).map(|it| it.file.id);
         let is_replaced =
             |it: &FileEntry| it.is_listed() && (!it.is_displaced() || Some(it.file.id) == before_unread);
-        for giver in self.plan.givers.iter_mut().filter(|it| it.entry.name() == key && is_replaced(&it.entry))
-        {
+        let is_in_backup = |it: &FileEntry| {
+            let clue = it.facts.stream.as_ref().map(|text| Clue::unguarded(clue_of_places(text.mark)));
+            clue.is_some_and(|clue| self.found.clues.contains(&clue))
+        };
+        let is_dismissed = |it: &FileEntry| it.name() == key && is_replaced(it) && !is_in_backup(it);
+        for giver in self.plan.givers.iter_mut().filter(|it| is_dismissed(&it.entry)) {
             giver.gift = match std::mem::replace(&mut giver.gift, Gift::None(Share::Dismissed)) {
                 whole @ Gift::Whole(_) => whole,
                 Gift::Lines { .. } | Gift::Matches(_) => Gift::Matches(Share::Dismissed),

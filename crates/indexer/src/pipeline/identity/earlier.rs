@@ -378,6 +378,16 @@ pub fn clue_of_name(key: &str) -> u64 {
     xxh3_64_with_seed(key.as_bytes(), 2)
 }
 
+/// It leads to the rewrites that have spent the text.
+pub(super) fn clue_of_takers(text: Mark) -> u64 {
+    xxh3_64_with_seed(&text.hash.to_le_bytes(), 4)
+}
+
+/// It leads to the folders in which a file has had the spent text.
+pub fn clue_of_places(text: Mark) -> u64 {
+    xxh3_64_with_seed(&text.hash.to_le_bytes(), 5)
+}
+
 /// It leads to the local texts that open with the line.
 fn clue_of_line(line: &[u8]) -> u64 {
     xxh3_64_with_seed(line, 1)

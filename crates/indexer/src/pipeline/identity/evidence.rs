@@ -74,14 +74,13 @@ pub(super) struct SharedStart {
 /// If a version may be an earlier text that was cut back and has gone on, the number of its first line after the cut.
 ///
 /// It then has the text's start in place, lacks some of the rest, and says nothing more from before the text's last instant.
-/// If it was cut in place, or has ever repeated a line, what it says of that instant may be new events, however alike.
+/// What it says of that instant may be new events, however alike.
 /// `has_given_start` is for a start that `saved` lacks.
 pub(super) fn first_after_cut(
     survey: &Survey,
     saved: &[Line],
     stated: TimeRange,
     has_given_start: bool,
-    is_in_place: bool,
 ) -> Option<u64> {
     let differs = |old: &&Line| survey.record(old.number).is_some_and(|new| new.hash != old.hash);
     let first = saved.iter().filter(differs).map(|old| old.number).min()?;
@@ -95,8 +94,18 @@ pub(super) fn first_after_cut(
         return None;
     }
     let cut = Vec::from_iter(saved.iter().copied().filter(|old| old.number >= first && !old.is_aside()));
-    (survey.share(&cut, false).given.len() < cut.len() && (is_in_place || repeats_a_line(saved)))
-        .then_some(first)
+    (survey.share(&cut, false).given.len() < cut.len()).then_some(first)
+}
+
+/// Whether a version that has these lines of a text is a rewrite of it, even if a file still has that text.
+pub(super) fn is_edit(shared: &Shared, stated: TimeRange) -> bool {
+    has_two_times(times_of(shared.given.iter().filter(|it| times_of([*it]).to < stated.to)))
+}
+
+/// Whether a version has each of a text's so many records in its place.
+pub(super) fn starts_with_all(survey: &Survey, saved: &[Line], records: u64) -> bool {
+    let is_in_place = |old: &&Line| survey.record(old.number).is_some_and(|new| new.hash == old.hash);
+    saved.iter().filter(is_in_place).count() as u64 == records
 }
 
 fn repeats_a_line(lines: &[Line]) -> bool {

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::io::Read;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use spoor_catalog::Mark;
@@ -251,11 +251,57 @@ impl Survey {
             sum = sum.plus(self.sums[end - 1]);
             let Some(start) = end.checked_sub(records as usize) else { continue };
             if sum == wanted && !self.is_taken[start..end].contains(&true) {
-                return Some(self.take(&Shared { taken: (start..end).collect(), ..Shared::default() }));
+                return Some(self.take_positions(start..end));
             }
             sum = sum.minus(self.sums[start]);
         }
         None
+    }
+
+    /// Gives the numbers of the lines.
+    pub fn take_positions(&mut self, positions: Range<usize>) -> Vec<u64> {
+        self.take(&Shared { taken: positions.collect(), ..Shared::default() })
+    }
+
+    /// How many records it has, which come before its asides.
+    pub fn surveyed(&self) -> usize {
+        self.ends.len()
+    }
+
+    /// Where the record at this position ends in the text.
+    pub fn end_of(&self, position: usize) -> u64 {
+        self.ends[position]
+    }
+
+    /// The positions of free records that are all these in a row.
+    pub fn runs_of(&self, text: &[Line]) -> Vec<Range<usize>> {
+        let ends = (1..).zip(self.matched(text)).filter(|(_, length)| *length == text.len());
+        ends.map(|(end, length)| end - length..end).collect()
+    }
+
+    /// The longest start of a text that its last free records are.
+    pub fn end_that_starts<'a>(&self, text: &'a [Line]) -> &'a [Line] {
+        &text[..self.matched(text).pop().unwrap_or(0)]
+    }
+
+    /// For each record, how much of the text's start ends with it. By Knuth, Morris and Pratt, since logs repeat themselves.
+    fn matched(&self, text: &[Line]) -> Vec<usize> {
+        let step = |borders: &[usize], mut length: usize, line: &Line| {
+            while length > 0 && text.get(length).is_none_or(|it| it.hash != line.hash) {
+                length = borders[length - 1];
+            }
+            length + usize::from(text[length].hash == line.hash)
+        };
+        let Some(later) = text.get(1..) else { return Vec::new() };
+        let mut borders = vec![0];
+        for (at, line) in later.iter().enumerate() {
+            borders.push(step(&borders, borders[at], line));
+        }
+        let next = |length: &mut usize, at: usize| {
+            *length = if self.is_taken[at] { 0 } else { step(&borders, *length, &self.lines[at]) };
+            Some(*length)
+        };
+        (0..self.surveyed()).scan(0, next).collect()
     }
 
     /// They are sorted.

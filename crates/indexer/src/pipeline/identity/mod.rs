@@ -33,7 +33,7 @@ mod unmarked;
 
 pub(super) use comparison::compare;
 pub(crate) use earlier::next_generation;
-pub(crate) use earlier::{clue_of_name, clues_of_removed};
+pub(crate) use earlier::{clue_of_name, clue_of_places, clues_of_removed};
 pub(super) use gap::{Taken, successors_of, taken_from};
 pub(super) use lines::has_two_times;
 pub(super) use opening::Opening;

@@ -11,9 +11,7 @@ use super::super::earlier::Earlier;
 use super::super::lines::{has_two_times, times_of};
 use super::super::plan::Gift;
 use super::super::record_sum::RecordSum;
-use super::super::subject::unavailable;
-use super::{Comparison, Outcome, bytes_of};
-use crate::pipeline::marks::HEAD_BYTES;
+use super::{Comparison, Outcome};
 
 impl Comparison<'_> {
     /// The others of its table that have one of its rows.
@@ -22,66 +20,27 @@ impl Comparison<'_> {
         self.is_parquet && self.has_sample_of(earlier) && relation.is_same_folder && !relation.is_same_key
     }
 
-    /// An archive grows by whole logs, each of which is then emptied.
-    pub(super) async fn take_appended(&mut self) -> Result<Outcome, ReadError> {
-        let from = self.plan.old_bytes;
-        if self.file.stat.is_none() || from == 0 || self.text.is_none_or(|text| text.bytes <= from) {
-            return Ok(Outcome::Index);
-        }
-        let part = self.read_text(move |text| bytes_of(text, from, HEAD_BYTES)).await?;
-        let is_log = |it: &FileEntry| {
-            it.records() > 0
-                && has_two_times(it.stated())
-                && it.facts.stream.as_ref().is_some_and(|it| !it.is_rest)
-        };
-        let found = self.search.by_part(&self.found.given, &part).await.map_err(unavailable)?;
-        let Some(first) = found.into_iter().find(|it| is_log(&it.entry)) else { return Ok(Outcome::Index) };
-        let mut lines = self.lines(from).await?;
-        lines.survey.take_numbers(&self.plan.taken);
-        let times = times_of(&lines.survey.lines);
-        let may_be_part = |it: &FileEntry| {
-            it.file.id == first.entry.file.id
-                || (is_log(it) && it.name() == first.name && times.covers(it.stated()))
-        };
-        self.find_in_folder(split(&first.name).0, may_be_part).await?;
-        for at in (0..self.found.entries.len()).rev() {
-            let entry = &self.found.entries[at].entry;
-            if !may_be_part(entry) || !lines.survey.has_free_records() {
-                continue;
-            }
-            let (taken, (shared, _)) = (entry.records(), self.shared_with(at, &lines.survey).await?);
-            if self.holder_of(at).await?.is_some() {
-                let may_be_moved = has_two_times(times_of(&shared.given)) && self.may_wait();
-                if may_be_moved && self.is_recent(("appended", from), 1) {
-                    return Ok(Outcome::Wait);
-                }
-            } else if shared.records() == taken {
-                self.plan.taken.extend(lines.survey.take(&shared));
-                self.plan.marks.push(lines.whole.1);
-                self.give(at, Gift::Matches(Share::Lines { taken, rest: None }));
-            }
-        }
-        self.plan.taken.sort_unstable();
-        Ok(Outcome::Index)
+    pub(super) fn is_first_part(&self, entry: &FileEntry) -> bool {
+        let inode = self.file.version.etag.inode();
+        let is_other_file =
+            entry.name() != self.file.key && (inode.is_none() || inode != entry.file.version.etag.inode());
+        is_other_file
+            && self.text.is_some_and(|text| text.bytes > self.plan.old_bytes)
+            && has_two_times(entry.stated())
     }
 
     pub(super) async fn take_parts(&mut self) -> Result<Outcome, ReadError> {
-        let inode = self.file.version.etag.inode();
-        let is_first_part = |it: &&FileEntry| {
-            let is_other_file =
-                it.name() != self.file.key && (inode.is_none() || inode != it.file.version.etag.inode());
-            is_other_file
-                && self.text.is_some_and(|text| text.bytes > self.plan.old_bytes)
-                && has_two_times(it.stated())
-        };
         let others = || self.found.entries.iter().chain(&self.found.present);
         // By itself, an object that went before this one came is no evidence.
         let went_before = others().filter(|it| it.whole.is_some() && it.seems_gone() && self.log.is_none());
-        let first =
-            self.plan.continued().into_iter().chain(went_before.map(|it| &it.entry)).find(is_first_part);
-        let takes_back = self.is_parquet && self.was_copy();
+        let first = self
+            .plan
+            .continued()
+            .into_iter()
+            .chain(went_before.map(|it| &it.entry))
+            .find(|it| self.is_first_part(it));
         let of_table = || others().find(|it| self.is_of_its_table(it)).map(|it| &it.entry);
-        let Some(part) = first.or_else(of_table).or(self.subject.own.filter(|_| takes_back)) else {
+        let Some(part) = first.or_else(of_table) else {
             return Ok(Outcome::Index);
         };
         let folder = split(part.name()).0.to_owned();
@@ -89,7 +48,7 @@ impl Comparison<'_> {
         let mut survey = self.lines(self.plan.old_bytes).await?.survey;
         survey.take_numbers(&self.plan.taken);
         let (times, records) = (times_of(&survey.lines), survey.records);
-        let is_dated = has_two_times(times) || takes_back || self.plan.continued().is_some();
+        let is_dated = has_two_times(times) || self.plan.continued().is_some();
         let may_be_part = |it: &FileEntry| match is_table {
             true => it.records() > 0 && is_dated && times.overlaps(it.stated()),
             false => {
@@ -126,18 +85,20 @@ impl Comparison<'_> {
             }
         }
         // One with lines of its own may be another host's.
-        if survey.has_free_records() && !(takes_back && self.was_spent) {
+        if survey.has_free_records() {
             return Ok(Outcome::Index);
         }
         // So may one that only repeats a single file, unless the compaction's next file leaves a rest of that.
         if let [(at, ..)] = parts[..]
             && self.log.is_none()
-            && !takes_back
             && !self.found.entries[at].is_rest()
         {
             return Ok(if self.may_wait() { Outcome::Wait } else { Outcome::Index });
         }
         for (at, numbers, gift) in parts {
+            if is_table {
+                self.spend(at, true);
+            }
             self.plan.taken.extend(numbers);
             self.plan.marks.push(survey.mark);
             self.give(at, gift);
