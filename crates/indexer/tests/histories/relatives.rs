@@ -199,12 +199,13 @@ async fn busy_logs_that_are_appended_to_an_archive_alert_once_whenever_it_is_see
     for is_seen_between in [false, true] {
         let (mut scene, mut archive) = (Scene::directory().await, String::new());
         for start in [0, 12, 24] {
-            let logs = [("app", 10, 12), ("quiet", 1, 1), ("db", 9, 12)];
-            for (log, read, _) in logs {
-                scene.put(log, of(log, start..start + read)).await;
+            let logs = [("app", 0, 10, 12), ("quiet", 5, 6, 6), ("db", 0, 9, 12)];
+            for (log, first, read, _) in logs {
+                scene.put(log, of(log, start + first..start + read)).await;
             }
             scene.rest().await;
-            let gained = String::from_iter(logs.map(|(log, _, all)| of(log, start..start + all)));
+            let gained =
+                String::from_iter(logs.map(|(log, first, _, all)| of(log, start + first..start + all)));
             scene.write_at("archive", archive.len(), &gained).await;
             for (log, ..) in logs {
                 if is_seen_between {

@@ -119,9 +119,11 @@ impl Comparison<'_> {
         Ok(Outcome::Index)
     }
 
-    /// Of the texts that open as its own does from this byte.
+    /// Of the texts that open as its own does after this byte and any line end.
     async fn folders_of_logs_at(&self, from: u64) -> Result<Vec<String>, ReadError> {
-        let part = self.read_text(move |text| bytes_of(text, from, HEAD_BYTES)).await?;
+        let part = self.read_text(move |text| bytes_of(text, from, 2 * HEAD_BYTES)).await?;
+        let part = part.into_iter().skip_while(|it| b"\r\n".contains(it)).take(HEAD_BYTES as usize);
+        let part = Vec::from_iter(part);
         let found = self.search.by_part(&self.found.given, &part).await.map_err(unavailable)?;
         Ok(found.iter().filter(|it| is_log(&it.entry)).map(|it| split(&it.name).0.to_owned()).collect())
     }

@@ -47,7 +47,8 @@ impl Comparison<'_> {
             (self.leads(clue_of_takers(text)).await?, self.leads(clue_of_places(text)).await?);
         let is_spent = match self.is_known_as_spent(text, &takers) {
             true => true,
-            false if places.is_empty() => false,
+            // An edit that is undone is one more version of its log.
+            false if places.is_empty() || takers.iter().any(|it| it.name == self.file.key) => false,
             // It has been moved.
             false if !self.is_in_another_file(text, &places).await? => true,
             false if self.may_wait() => return Ok(Some(Outcome::Wait)),
