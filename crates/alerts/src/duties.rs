@@ -58,7 +58,7 @@ async fn supervise(
     let catalog = backend.catalog.clone();
     let (mut changes, mut members) = (catalog.changes(), catalog.member_changes());
     let mut running: BTreeMap<String, Duty> = BTreeMap::new();
-    let memory = counting::Memory::new(config);
+    let commons = counting::Commons::new(config);
     let mut leaving = tokio::task::JoinSet::new();
     loop {
         let snapshot = changes.borrow_and_update().clone();
@@ -70,7 +70,7 @@ async fn supervise(
         for name in ours {
             running
                 .entry(name.to_owned())
-                .or_insert_with(|| start(name, backend, rules, config, memory.clone(), stopwatch.clone()));
+                .or_insert_with(|| start(name, backend, rules, config, commons.clone(), stopwatch.clone()));
         }
         // Most commits change no duty, and finding owners among a thousand members is not free.
         let other_duties = changes.wait_for(|now| !duties(now).eq(duties(&snapshot)));
@@ -96,7 +96,7 @@ fn start(
     backend: &Backend,
     rules: &RuleBook,
     config: &Config,
-    memory: counting::Memory,
+    commons: counting::Commons,
     stopwatch: Stopwatch,
 ) -> Duty {
     let (duty, backend, rules, config) = (duty.to_owned(), backend.clone(), rules.clone(), config.clone());
@@ -108,7 +108,7 @@ fn start(
                 let outcome = match counting::Shard::of_duty(&duty) {
                     Some(shard) => stopped
                         .run_until_cancelled(counting::run(
-                            &backend, &rules, &config, &memory, &stopwatch, shard,
+                            &backend, &rules, &config, &commons, &stopwatch, shard,
                         ))
                         .await
                         .unwrap_or(Ok(())),

@@ -24,7 +24,7 @@ pub(crate) use self::appendix::Appendix;
 pub use self::numbering::Numbering;
 pub use self::recorded::{Claim, FormerNames, Lineage, Recorded};
 pub use self::trace::MatchedText;
-pub(crate) use self::trace::leave_traces;
+pub(crate) use self::trace::{leave_traces, unless_damaged};
 pub use self::writer::{Batch, BatchWriter, MatchedLine};
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, decode, unpack};

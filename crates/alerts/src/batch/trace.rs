@@ -132,10 +132,10 @@ pub(super) fn each_section(mut rest: &[u8], mut visit: impl FnMut(Section)) -> R
     Ok(sound)
 }
 
-pub(super) fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
+pub(crate) fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
     match outcome {
         Err(error @ AlertsError::Damaged(_)) => {
-            tracing::warn!(%error, "a file's earlier alerts are unreadable");
+            tracing::warn!(%error, "some earlier alerts are unreadable");
             Ok(None)
         }
         outcome => outcome.map(Some),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{AlertPosition, Snapshot};
 use spoor_model::{Seq, SourceId};
-use spoor_rules::{Lives, Rule};
+use spoor_rules::{Lives, Rule, RuleSet};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Save {
@@ -57,7 +57,7 @@ impl Ending {
     }
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Former {
     text: String,
     version: u32,
@@ -72,5 +72,23 @@ impl Former {
     pub fn rule(&self) -> Option<Rule> {
         let rule = Rule::restore(&self.text, self.version).ok()?;
         Some(if self.is_inherited { rule.inherited() } else { rule })
+    }
+}
+
+/// A whole edition's rules, for whoever needs them after the book has let them go.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct KeptRules(BTreeMap<String, Former>, Lives);
+
+impl KeptRules {
+    pub fn of(set: &RuleSet) -> Self {
+        Self(set.rules().iter().map(|it| (it.info().id.clone(), Former::of(it))).collect(), set.lives())
+    }
+
+    /// Reuses the rules that `present` has already loaded.
+    pub fn compile(&self, present: &RuleSet) -> RuleSet {
+        let load = |(id, former): (&String, &Former)| {
+            present.get(id).filter(|it| Former::of(it) == *former).cloned().or_else(|| former.rule())
+        };
+        RuleSet::compile(self.0.iter().filter_map(load)).with_lives(&self.1)
     }
 }

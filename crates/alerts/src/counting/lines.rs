@@ -24,7 +24,10 @@ pub(super) async fn write_alerts(
 ) -> Result<()> {
     let mut by_section = BTreeMap::<_, Vec<Verdict>>::new();
     for verdict in verdicts {
-        by_section.entry((verdict.line.batch, verdict.line.section)).or_default().push(verdict);
+        match verdict.is_silent() {
+            true => write_silent(ledger, verdict, writer),
+            false => by_section.entry((verdict.line.batch, verdict.line.section)).or_default().push(verdict),
+        }
     }
     let fetch = |verdicts: Vec<Verdict>| async {
         (fetch(backend, read_ahead, ledger, verdicts[0].line).await, verdicts)

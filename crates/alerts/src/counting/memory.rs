@@ -50,6 +50,11 @@ pub(super) struct MemoryShare {
 }
 
 impl MemoryShare {
+    /// Another part, as if for a shard of its own.
+    pub fn for_a_debt(&self) -> Self {
+        Memory(self.budget.clone()).share(Shard { index: !self.shard.index, ..self.shard })
+    }
+
     /// How many this node counts.
     pub fn shards(&self) -> usize {
         self.budget.taken.lock().len().max(1)

@@ -11,6 +11,8 @@
 //! and counting catches up as it does after any delay.
 
 mod counter;
+mod debts;
+mod denied;
 mod lines;
 mod log;
 mod memory;
@@ -30,7 +32,8 @@ use std::time::Duration;
 use spoor_catalog::RegisterUpdate;
 
 use self::counter::Counter;
-pub(crate) use self::memory::Memory;
+use self::denied::DeniedFiles;
+use self::memory::Memory;
 use self::progress::ERROR_REGISTER;
 pub(crate) use self::progress::REGISTER;
 pub(crate) use self::searching::no_search;
@@ -46,16 +49,29 @@ use crate::{Config, Failure, RuleBook};
 /// How often a verdict that is held back looks at the lag again, and a copy at its original.
 const HOLD_CHECKED_EVERY: Duration = Duration::from_secs(1);
 
+/// What the shards of one node have in common.
+#[derive(Clone)]
+pub(crate) struct Commons {
+    memory: Memory,
+    denied: DeniedFiles,
+}
+
+impl Commons {
+    pub fn new(config: &Config) -> Self {
+        Self { memory: Memory::new(config), denied: DeniedFiles::default() }
+    }
+}
+
 /// Returns when another node has changed the state.
 pub(crate) async fn run(
     backend: &Backend,
     rules: &RuleBook,
     config: &Config,
-    memory: &Memory,
+    commons: &Commons,
     stopwatch: &Stopwatch,
     shard: Shard,
 ) -> Result<()> {
-    let outcome = count(backend, rules, config, memory, stopwatch, shard).await;
+    let outcome = count(backend, rules, config, commons, stopwatch, shard).await;
     if let Err(error) = &outcome {
         report(backend, &shard.register(ERROR_REGISTER), error.to_string()).await?;
     }
@@ -77,7 +93,7 @@ async fn count(
     backend: &Backend,
     book: &RuleBook,
     config: &Config,
-    memory: &Memory,
+    Commons { memory, denied }: &Commons,
     stopwatch: &Stopwatch,
     shard: Shard,
 ) -> Result<()> {
@@ -88,7 +104,8 @@ async fn count(
     loop {
         changes.mark_unchanged();
         // The lag comes before the ledger, so that a file which it no longer shows is in that.
-        let horizon = counter.horizon(&catalog.latest())?;
+        let mut horizon = counter.horizon(&catalog.latest())?;
+        counter.add_denials(denied, &catalog.ledger(), &mut horizon).await;
         let agenda = counter.agenda(&horizon);
         // A window that closes on too few matches must not be judged on a stale view.
         let may_close = agenda.is_due || counter.may_read_due_windows(&horizon);
@@ -99,6 +116,10 @@ async fn count(
         let has_news = counter.look_at(ledger.snapshot()).await;
         if counter.is_idle_for_good(ledger.snapshot()) {
             return counter.dissolve(ledger.snapshot()).await;
+        }
+        counter.add_denials(denied, &ledger, &mut horizon).await;
+        if may_close {
+            counter.try_a_debt(&ledger, &horizon);
         }
         if counter.has_pages_to_recut() {
             if counter.round(&ledger, Vec::new(), horizon).await? {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{AlertPosition, Snapshot};
-use spoor_model::{Seq, Timestamp};
+use spoor_model::{Seq, SourceId, Timestamp};
 use spoor_rules::Recording;
 
 use crate::batch::Place;
@@ -19,6 +19,8 @@ pub(crate) const REGISTER: &str = "counting";
 pub(super) const RECOVERY_REGISTER: &str = "counting-recovery";
 /// Its blobs are the pages of groups that are not in memory.
 pub(super) const PAGES_REGISTER: &str = "counting-pages";
+/// Its value lists the [debts](super::debts), and its blobs are theirs. Since format 5.
+pub(super) const DEBTS_REGISTER: &str = "counting-debts";
 /// Why the last round failed. The next to succeed deletes it.
 pub(super) const ERROR_REGISTER: &str = "counting-error";
 pub(super) const LOSS_REGISTER: &str = "counting-loss";
@@ -46,6 +48,8 @@ pub(super) struct Progress {
     pub saves: Trailing<Saves>,
     /// None before format 5.
     pub recording: Trailing<Option<Recording>>,
+    /// By rule, those whose denied files its verdicts wait for.
+    pub denied_sources: Trailing<BTreeMap<String, BTreeSet<SourceId>>>,
 }
 
 /// What a shard knows of the saves of the rules.

@@ -55,7 +55,7 @@ pub(super) struct Reading<'a> {
     pub windows: Correlator,
     pub verdicts: Vec<Verdict>,
     /// Takes the silent ones at once, of which there may be one for each match and rule.
-    pub batch: BatchWriter,
+    pub batch: Option<BatchWriter>,
     pub unreadable: Vec<(SectionRef, AlertsError)>,
 }
 
@@ -174,7 +174,7 @@ impl Reading<'_> {
             slow_rules,
             verdicts,
             unreadable,
-            batch: BatchWriter::default(),
+            batch: Some(BatchWriter::default()),
             turn: None,
             is_replay: false,
             ..*self
@@ -281,9 +281,9 @@ impl Reading<'_> {
         .await?;
         self.memory.note(self.windows.bytes());
         for verdict in verdicts {
-            match verdict.is_silent() {
-                true => write_silent(self.ledger, verdict, &mut self.batch),
-                false => self.verdicts.push(verdict),
+            match self.batch.as_mut().filter(|_| verdict.is_silent()) {
+                Some(batch) => write_silent(self.ledger, verdict, batch),
+                None => self.verdicts.push(verdict),
             }
         }
         let uploads =

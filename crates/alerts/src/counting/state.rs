@@ -1,13 +1,16 @@
 //! A shard's cursor and windows, and what storing them adds to a commit.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use futures::future::try_join_all;
 use spoor_catalog::{RegisterChange, RegisterUpdate, Snapshot};
 use spoor_model::{AlertBatchMeta, ObjectId, ObjectKind, Seq};
 use spoor_rules::{Correlator, Recovery, RuleSet};
 
+use super::debts::StoredDebt;
 use super::log::WindowLog;
-use super::progress::{PAGES_REGISTER, Progress, RECOVERY_REGISTER};
+use super::progress::{DEBTS_REGISTER, PAGES_REGISTER, Progress, RECOVERY_REGISTER};
 use super::shard::Shard;
 use super::threads::compute;
 use crate::Batch;
@@ -76,11 +79,12 @@ pub(super) struct ShardState {
     pub progress: Progress,
     pub windows: Correlator,
     pub log: WindowLog,
+    pub debts: Vec<StoredDebt>,
 }
 
 impl ShardState {
-    pub fn new(shard: Shard, progress: Progress, windows: Correlator) -> Self {
-        Self { shard, progress, windows, log: WindowLog::default() }
+    pub fn new(shard: Shard, progress: Progress, windows: Correlator, debts: Vec<StoredDebt>) -> Self {
+        Self { shard, progress, windows, log: WindowLog::default(), debts }
     }
 
     /// During a rebuild the windows do not tell.
@@ -98,6 +102,12 @@ impl ShardState {
             .unwrap_or_else(|| encode(&Recovery::default()));
         commit.set_if_other(&self.shard.register(RECOVERY_REGISTER), recovery, Vec::new());
         commit.set_if_other(&self.shard.register(PAGES_REGISTER), Vec::new(), self.windows.pages().collect());
+        let blobs = BTreeSet::from_iter(self.debts.iter().flat_map(|it| it.blobs.iter().copied()));
+        let register = &self.shard.register(DEBTS_REGISTER);
+        match blobs.is_empty() {
+            true => commit.delete(register),
+            false => commit.set_if_other(register, encode(&self.debts), Vec::from_iter(blobs)),
+        }
     }
 
     pub async fn store_windows(&mut self, backend: &Backend, commit: &mut Commit<'_>) -> Result<()> {
@@ -107,7 +117,8 @@ impl ShardState {
         (blob, self.windows, self.log) =
             compute(move || (log.append(&mut windows, object), windows, log)).await?;
         commit.uploads.extend(blob.map(|blob| (ObjectKind::Blob, object, blob)));
-        let before_oldest = self.windows.oldest_batch().map(|oldest| oldest.saturating_sub(1));
+        let oldest = self.debts.iter().filter_map(|it| it.oldest_batch).chain(self.windows.oldest_batch());
+        let before_oldest = oldest.min().map(|oldest| oldest.saturating_sub(1));
         self.progress.needed_after = before_oldest.unwrap_or(u64::MAX).min(self.progress.counted_through);
         self.progress.stored_bytes = self.log.bytes();
         commit.set(&self.shard.duty(), encode(&self.progress), self.log.blobs());

@@ -1,6 +1,6 @@
 //! What others ask of counting: its status, and which batches it still needs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
@@ -30,6 +30,9 @@ pub struct CountingStatus {
     pub held_seconds: BTreeMap<String, u64>,
     /// For each rule, how many verdicts it has not given because their windows may lack matches.
     pub not_judged: BTreeMap<String, u64>,
+    /// For each of those rules, the sources whose denied or archived files it waits for.
+    #[serde(default)]
+    pub denied_sources: BTreeMap<String, BTreeSet<String>>,
     /// Always empty, since no match is forgotten for lack of memory. It stays for the programs that read it.
     pub forgotten_early: BTreeMap<String, u64>,
     /// What is holding counting up. No match is skipped meanwhile.
@@ -78,9 +81,12 @@ pub(crate) fn slowest(snapshot: &Snapshot) -> SavePlace {
 
 pub(crate) async fn status(ledger: &Ledger, now: Timestamp) -> Result<CountingStatus> {
     let (snapshot, mut status) = (ledger.snapshot(), CountingStatus::default());
-    let (cursors, mut slowest) = (Cursors::of(snapshot)?, snapshot.alert_position());
+    let mut cursors = Cursors::of(snapshot)?;
     for (shard, progress) in &cursors.shards {
-        slowest = slowest.min(progress.read_through);
+        for (rule, sources) in &progress.denied_sources.0 {
+            let names = sources.iter().filter_map(|id| snapshot.source(*id)).map(|it| it.source.name.clone());
+            status.denied_sources.entry(rule.clone()).or_default().extend(names);
+        }
         for (rule, seconds) in &progress.held_seconds {
             let longest = status.held_seconds.entry(rule.clone()).or_default();
             *longest = *seconds.max(longest);
@@ -94,7 +100,10 @@ pub(crate) async fn status(ledger: &Ledger, now: Timestamp) -> Result<CountingSt
         status.last_loss = status.last_loss.into_iter().chain(loss).max_by_key(|loss| loss.at);
         status.last_error = status.last_error.or(read(snapshot, &shard.register(ERROR_REGISTER))?);
     }
-    if slowest < snapshot.alert_position() {
+    // One whose rules have all gone stays only for its debts.
+    cursors.shards.retain(|(it, _)| *it == Shard::ROOT || cursors.partitions.all.contains_key(&it.partition));
+    let slowest = cursors.shards.iter().map(|(_, it)| it.read_through).min();
+    if let Some(slowest) = slowest.filter(|it| *it < snapshot.alert_position()) {
         let (mut batches, mut oldest) = (ledger.alert_batches(slowest).take(BACKLOG_BATCHES), None);
         while let Some(batch) = batches.try_next().await? {
             for section in sections_of(&batch)?.iter().filter(|it| cursors.precede(it, |it| it.read_through))

@@ -80,6 +80,11 @@ impl Stopwatch {
         self.own(node.timeline.recorded_by(batch).unwrap_or(Timestamp::MAX).min(node.read()))
     }
 
+    /// None until the next look.
+    pub fn committed_by(&self, commit: Seq) -> Option<Timestamp> {
+        self.node.lock().timeline.committed_by(commit).map(|it| self.own(it))
+    }
+
     /// Until then, no later commit had been made.
     pub fn newest_until(&self, commit: Seq) -> Timestamp {
         self.node.lock().timeline.newest_until(commit).map_or(Timestamp::MIN, |it| self.own(it))

@@ -1,6 +1,7 @@
 //! Each match counts once, and a counting rule alerts exactly when it should.
 
 mod cases;
+mod debts;
 mod denied;
 mod edits;
 mod history;

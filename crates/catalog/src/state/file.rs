@@ -70,6 +70,8 @@ pub struct FileFacts {
     pub undecoded_is_dismissed: bool,
     /// Its blocks are in segments that hold [only copies](spoor_model::SegmentMeta::holds_only_copies).
     pub copy_is_apart: bool,
+    /// It could not be fetched, and has since been deleted.
+    pub deleted_while_denied: bool,
 }
 
 /// What a search may miss in a file of which every record is indexed, from the least to the most.

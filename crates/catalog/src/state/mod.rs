@@ -7,6 +7,7 @@ mod command;
 mod coverage;
 mod damage;
 mod decide;
+mod denials;
 mod file;
 mod format3;
 mod holder;

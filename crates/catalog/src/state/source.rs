@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use spoor_model::{Seq, Source, SourceSettings, TimeRange, Timestamp};
 
+use super::denials::Denials;
 use super::no_logs::NoLogs;
 use super::{FileEntry, FileOutcome, Reindexing, Undecoded, as_json};
 
@@ -17,6 +18,7 @@ pub struct SourceState {
     pub retained_from: Timestamp,
     pub reindexing: Reindexing,
     pub unread: Unread,
+    pub denials: Denials,
     /// The commit that last changed its settings or ordered its files to be indexed again.
     pub revised: Seq,
     /// The last one, done or not.
@@ -156,6 +158,7 @@ impl SourceState {
             self.reindexing.count_off(old);
         }
         self.no_logs.replace(old, new);
+        self.denials.replace(old, new, seq);
         old.inspect(|entry| self.totals.count(entry, u64::saturating_sub));
         if let Some(entry) = new {
             self.totals.count(entry, u64::saturating_add);
@@ -243,6 +246,8 @@ struct Described {
     #[serde(default)]
     unread: Unread,
     #[serde(default)]
+    denials: Denials,
+    #[serde(default)]
     revised: Seq,
     restoration: Option<Restoration>,
     #[serde(default)]
@@ -267,6 +272,7 @@ impl From<StoredSource> for SourceState {
             totals,
             reindexing,
             unread,
+            denials,
             revised,
             restoration,
             bound_moved_back,
@@ -289,6 +295,7 @@ impl From<StoredSource> for SourceState {
             retained_from,
             reindexing,
             unread,
+            denials,
             revised,
             restoration,
             bound_moved_back,
@@ -311,6 +318,7 @@ impl From<SourceState> for StoredSource {
             retained_from,
             reindexing,
             unread,
+            denials,
             revised,
             restoration,
             bound_moved_back,
@@ -328,6 +336,7 @@ impl From<SourceState> for StoredSource {
                 totals: Some(totals),
                 reindexing,
                 unread,
+                denials,
                 revised,
                 restoration,
                 bound_moved_back,

@@ -194,6 +194,12 @@ fn show(status: &Value) -> std::io::Result<()> {
     }
     for (rule, windows) in status["counting"]["not_judged"].as_object().into_iter().flatten() {
         say(&format!("Rule {rule} has {windows} windows that may lack matches; a backtest judges them."))?;
+        for source in status["counting"]["denied_sources"][rule].as_array().into_iter().flatten() {
+            let source = source.as_str().unwrap_or_default();
+            say(&format!(
+                "Rule {rule} waits until the denied or archived files of {source} are read, deleted or dismissed."
+            ))?;
+        }
     }
     for source in each("sources") {
         for (count, state, what) in

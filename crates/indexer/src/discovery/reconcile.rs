@@ -538,7 +538,11 @@ impl Reconciler {
                 && is_addressable(entry.name())
                 && !self.lister.excludes(entry.name());
             let change = match change {
-                Some(Amend::Forget) if is_lost || self.may_be_unmounted(&entry).await? => None,
+                Some(Amend::Forget) if is_lost => {
+                    let is_news = entry.is_denied() && self.node.catalog.format() >= spoor_catalog::FIFTH;
+                    (is_news && !self.may_be_unmounted(&entry).await?).then_some(Amend::Gone(true))
+                }
+                Some(Amend::Forget) if self.may_be_unmounted(&entry).await? => None,
                 other => other,
             };
             if is_lost && pair.is_none() && entry.facts.start.is_some() {

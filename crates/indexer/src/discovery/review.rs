@@ -47,6 +47,9 @@ impl Review {
                 Some(Amend::Expire)
             }
             FileOutcome::Failed { .. } if entry.is_displaced() => None,
+            FileOutcome::Failed { .. } if !gone && entry.facts.deleted_while_denied => {
+                Some(Amend::Gone(false))
+            }
             FileOutcome::Failed { .. } => gone.then_some(Amend::Forget),
             // It stays, so that answers can name what they lack.
             FileOutcome::Indexed { .. } => (gone != entry.facts.gone).then_some(Amend::Gone(gone)),

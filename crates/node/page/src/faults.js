@@ -155,7 +155,9 @@ export function faults(status, goneFiles) {
     ]),
     ...Object.entries(status.counting?.not_judged ?? {}).map(([rule, verdicts]) => [
       `Rule ${rule} has withheld ${counted(Number(verdicts), "verdict")}, since the windows may have lacked matches.`,
-      "Backtest the rule to see what it would have found.",
+      status.counting.denied_sources?.[rule]
+        ? `Make readable, delete or dismiss the denied or archived files of ${status.counting.denied_sources[rule].join(", ")}.`
+        : "Backtest the rule to see what it would have found.",
     ]),
     ...(status.destinations ?? []).flatMap(ofDestination),
     ...status.sources.flatMap((/** @type {any} */ source) => ofSource(source, goneFiles)),

@@ -19,16 +19,27 @@ pub struct SourceLag {
     pub longest: Option<Duration>,
     /// Files are to be indexed again, which no lag shows. They may have historical matches that are new.
     pub is_reindexing: bool,
+    /// How late a line can be of the files that cannot be fetched for now. No lag shows those either.
+    pub denied_until: Option<Timestamp>,
     /// The times of its indexed lines, by the version of the saved rules that judged them, or an earlier one.
     pub judged: Vec<(Seq, TimeRange)>,
     /// The times that have been indexed again, each with the commit that ordered it.
     pub reindexed: Vec<(Seq, TimeRange)>,
 }
 
+impl SourceLag {
+    /// Every file that had landed by then is indexed, or has failed.
+    pub fn complete_at(&self, now: Timestamp) -> Timestamp {
+        self.usual.map_or(Timestamp::MIN, |lag| now.minus(lag))
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Horizon {
     /// By the stopwatch. Every match that was recorded by then has been observed.
     pub at: Timestamp,
+    /// No window is judged that falls due later.
+    pub due_by: Timestamp,
     /// For how long alerts are kept, if not for ever, and the date by the node's clock.
     pub retention: Option<(Duration, Timestamp)>,
     /// The lags at that time.
@@ -53,7 +64,14 @@ impl RuleSet {
 impl Horizon {
     /// With no file waiting.
     pub fn at(at: Timestamp) -> Self {
-        Self { at, retention: None, lags: Vec::new(), unsearched: Vec::new(), largest_group: usize::MAX }
+        Self {
+            at,
+            due_by: Timestamp::MAX,
+            retention: None,
+            lags: Vec::new(),
+            unsearched: Vec::new(),
+            largest_group: usize::MAX,
+        }
     }
 
     /// The time by which every file that had landed for this rule has been observed.
@@ -67,7 +85,11 @@ impl Horizon {
         read.map(|it| lag(it).map_or(Timestamp::MIN, |lag| self.at.minus(lag))).fold(self.at, Timestamp::min)
     }
 
-    fn read_by<'a>(&'a self, rules: &'a RuleSet, rule: &'a Rule) -> impl Iterator<Item = &'a SourceLag> {
+    pub(super) fn read_by<'a>(
+        &'a self,
+        rules: &'a RuleSet,
+        rule: &'a Rule,
+    ) -> impl Iterator<Item = &'a SourceLag> {
         let bases = rules.bases_of(rule);
         self.lags.iter().filter(move |it| bases.iter().any(|base| rules.may_reach(base, &it.source)))
     }
@@ -99,14 +121,23 @@ impl Horizon {
             false if can_catch_up => times,
             false => Vec::new(),
         };
-        Some((awaited, to_search))
+        let denied = self.denied_until(rules, rule).map(|to| TimeRange { from: Timestamp::MIN, to });
+        Some((joined(awaited.into_iter().chain(denied)), to_search))
+    }
+
+    /// A window that starts earlier may have lines in a denied file, or such a line may open another in its place.
+    pub(super) fn denied_until(&self, rules: &RuleSet, rule: &Rule) -> Option<Timestamp> {
+        let counting = rule.body.counting.as_ref().filter(|it| it.can_be_undone() && !it.is_threshold())?;
+        self.lags.iter().find(|it| it.denied_until.is_some())?;
+        let until = self.read_by(rules, rule).filter_map(|it| it.denied_until).max()?;
+        Some(until.plus(counting.span + rules.input_reach(rule)))
     }
 
     /// The time as of which the rule's windows may be closed.
     pub(super) fn complete_at(&self, rules: &RuleSet, rule: &Rule) -> Timestamp {
         match rule.body.counting.as_ref().is_some_and(|it| it.can_be_undone()) {
-            true => self.behind(rules, rule, |lag| lag.usual),
-            false => self.at,
+            true => self.behind(rules, rule, |lag| lag.usual).min(self.due_by),
+            false => self.at.min(self.due_by),
         }
     }
 }

@@ -29,6 +29,8 @@ pub struct Session<'a> {
     pub complete_at: Option<Timestamp>,
     /// The indexed lines that it has not been shown: those to wait for, and those to search. None if not looked up.
     pub unread: Option<(Vec<TimeRange>, Vec<TimeRange>)>,
+    /// See [`super::Horizon::denied_until`].
+    pub denied_until: Option<Timestamp>,
     /// By the stopwatch.
     pub at: Timestamp,
     /// Times that were not searched, or at which an input lacks findings.

@@ -89,6 +89,7 @@ impl Correlator {
                         delay: input_delay(&info.id),
                         complete_at: (!is_unfinished).then(|| horizon.complete_at(rules, rule)),
                         unread: horizon.unread(rules, rule, &state.basis),
+                        denied_until: horizon.denied_until(rules, rule),
                         at: horizon.at,
                         input_reach: rules.input_reach(rule),
                         missing: &missing,
@@ -210,9 +211,10 @@ impl Correlator {
     /// Whether a verdict that was withheld can be given, now that its rule has read more of the older lines.
     pub fn has_caught_up(&self, rules: &RuleSet, horizon: &Horizon) -> bool {
         self.rules.iter().filter(|(_, state)| state.withheld() > 0).any(|(id, state)| {
-            let unread = rules.get(id).and_then(|rule| horizon.unread(rules, rule, &state.basis));
-            unread.is_some_and(|(unread, _)| {
-                state.has_read_more(&unread) || state.older.is_retry_due(horizon.at)
+            let Some(rule) = rules.get(id) else { return false };
+            horizon.unread(rules, rule, &state.basis).is_some_and(|(unread, _)| {
+                state.has_read_more(&unread, horizon.denied_until(rules, rule))
+                    || state.older.is_retry_due(horizon.at)
             })
         })
     }

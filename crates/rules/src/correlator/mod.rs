@@ -12,6 +12,7 @@
 mod basis;
 mod bounds;
 mod copies;
+mod debt;
 mod event;
 mod following;
 mod gauge;
@@ -53,6 +54,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub use basis::Expired;
+pub use debt::Debt;
 pub use event::LinePlace;
 pub use horizon::{Horizon, SourceLag};
 pub use observing::Observed;

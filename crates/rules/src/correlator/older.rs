@@ -57,6 +57,8 @@ pub struct Course {
     files: OlderFiles,
     /// Of a sum: the times whose last search failed.
     failed: Vec<TimeRange>,
+    /// The windows that start earlier were withheld for denied files when the rule last judged.
+    pub denied_until: Option<Timestamp>,
 }
 
 /// Those that were being indexed when the rule was saved. It is not shown them, and a search may be too early for them.

@@ -50,6 +50,11 @@ pub struct Passage {
 }
 
 impl Passage {
+    /// Whether the other is of the same life of its rule. Only an alert mutes an alert.
+    pub(super) fn repeats(&self, other: &Self) -> bool {
+        self.mutes.is_some() && self.mutes == other.mutes && (self.is_silent || !other.is_silent)
+    }
+
     pub(super) fn shown(&self, event: Event) -> Event {
         let (line, file, record, text) = self.shown;
         Event { line, file, record, text, ..event }

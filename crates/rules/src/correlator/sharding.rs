@@ -19,7 +19,7 @@ pub struct ShardedRule {
     pub id: String,
     pub(super) shape: u64,
     /// The positions, in its groups' keys, of the fields that its family is divided by.
-    fields: Vec<usize>,
+    pub(super) fields: Vec<usize>,
     /// It raises its alerts elsewhere, and is counted here again for a rule that reads it.
     pub(super) is_copy: bool,
 }
@@ -186,7 +186,7 @@ impl Correlator {
         self.with_rules(states)
     }
 
-    fn with_rules(&mut self, rules: BTreeMap<String, RuleState>) -> Self {
+    pub(super) fn with_rules(&mut self, rules: BTreeMap<String, RuleState>) -> Self {
         self.stored.has_same_rules = false;
         let (stored, scope, recording) = Default::default();
         Self {

@@ -74,12 +74,12 @@ impl RuleState {
 
     /// When its next window that waits to close may be judged.
     pub fn due(&self) -> Option<Timestamp> {
-        self.pages
-            .summaries()
-            .filter_map(|it| it.due)
-            .chain(self.groups.next_due())
-            .chain(self.older.retry_at)
-            .min()
+        self.window_due().into_iter().chain(self.older.retry_at).min()
+    }
+
+    /// The same, of those that have not been withheld.
+    pub fn window_due(&self) -> Option<Timestamp> {
+        self.pages.summaries().filter_map(|it| it.due).chain(self.groups.next_due()).min()
     }
 
     /// How many windows wait for older lines. A page that two shards share counts in both until it is next read.
@@ -99,8 +99,9 @@ impl RuleState {
             self.basis.judged_before.max(batch.min(self.awaited_batch().unwrap_or(batch)));
     }
 
-    pub fn has_read_more(&self, unread: &[TimeRange]) -> bool {
-        self.unread.iter().any(|before| !without(*before, unread).is_empty())
+    pub fn has_read_more(&self, unread: &[TimeRange], denied_until: Option<Timestamp>) -> bool {
+        denied_until < self.older.course.denied_until
+            || self.unread.iter().any(|before| !without(*before, unread).is_empty())
     }
 
     pub fn wanted_pages(&self) -> impl Iterator<Item = ObjectId> {
@@ -112,7 +113,10 @@ impl RuleState {
     fn release(&mut self, session: &Session<'_>) {
         let is_retry_due =
             self.older.retry_at.take_if(|due| *due <= session.at && !session.is_replay).is_some();
-        let has_read_more = session.unread.as_ref().is_some_and(|(unread, _)| self.has_read_more(unread));
+        let has_read_more = session
+            .unread
+            .as_ref()
+            .is_some_and(|(unread, _)| self.has_read_more(unread, session.denied_until));
         if (is_retry_due || has_read_more) && self.withheld() > 0 {
             self.groups.extract(|_, group| {
                 group.release();
@@ -125,6 +129,7 @@ impl RuleState {
             self.older.follow(to_search);
         }
         self.unread.clone_from(unread);
+        self.older.course.denied_until = session.denied_until;
     }
 
     pub fn judge(&mut self, session: &Session<'_>) -> Findings {

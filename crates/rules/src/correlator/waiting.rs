@@ -199,7 +199,9 @@ impl Closer<'_> {
         let may_alert = finding.is_some()
             || (self.is_enabled
                 && (self.rule.can_be_made_up() || own().any(|it| self.lines.is_of_other_filters(it))));
+        let is_denied = Some(time.from) < self.older.course.denied_until;
         let knowledge = match window.iter().any(|it| it.kind == Kind::Live) {
+            _ if is_denied && may_alert && !is_replayed => Knowledge::Lacking,
             false if !is_replayed && overlaps(self.unread, time) => Knowledge::Lacking,
             is_live if may_alert && (is_live || !self.can_catch_up) => self.ask_for_older_lines(time),
             _ => Knowledge::Whole,

@@ -1,8 +1,10 @@
 //! Ends a round: the cursor, the windows and the alerts that they gave become one commit.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use spoor_catalog::Snapshot;
+use spoor_rules::Debt;
 
 use super::Counter;
 use crate::counting::progress::{
@@ -18,14 +20,24 @@ const HOLD_SHOWN_AFTER: Duration = Duration::from_secs(25);
 
 impl Counter<'_> {
     pub(super) fn update_progress(&mut self) {
+        self.state.progress.denied_sources.0 = self.denied_sources(&self.all_read);
         let (progress, windows) = (&mut self.state.progress, &self.state.windows);
-        let held = windows.overdue(&self.assignment.rules, &self.all_read).into_iter();
+        let (debts, now) = (self.state.debts.iter().map(|it| &it.debt), self.stopwatch.read());
+        let owed =
+            debts.clone().flat_map(Debt::held).map(|(rule, due)| (rule.to_owned(), Some(now.since(due))));
+        let held = windows.overdue(&self.assignment.rules, &self.all_read).into_iter().chain(owed);
         let held = held
             .filter_map(|(rule, held)| Some((rule, held.filter(|it| *it >= HOLD_SHOWN_AFTER)?.as_secs())));
         progress.read_through = progress.counted_through;
-        progress.stopwatch = self.stopwatch.read();
+        progress.stopwatch = now;
         progress.held_seconds = held.collect();
-        progress.not_judged = windows.doubted();
+        // A rule that has lived on withholds the same windows as its debts.
+        let mut not_judged = BTreeMap::from_iter(windows.doubted());
+        for (rule, withheld) in debts.flat_map(|it| &it.withheld) {
+            let most = not_judged.entry(rule.clone()).or_default();
+            *most = *withheld.max(most);
+        }
+        progress.not_judged = Vec::from_iter(not_judged);
         self.state.note_unjudged_sums(&self.assignment.rules);
     }
 
@@ -50,8 +62,10 @@ impl Counter<'_> {
         upgrade::OLD_REGISTERS.into_iter().for_each(|name| commit.delete(name));
         self.is_unstored = commit.is_empty() && self.can_store_later();
         if self.is_unstored {
-            let Progress { read_through, held_seconds, not_judged, .. } = self.state.progress.clone();
-            self.saved = Progress { read_through, held_seconds, not_judged, ..self.saved.clone() };
+            let Progress { read_through, held_seconds, not_judged, denied_sources, .. } =
+                self.state.progress.clone();
+            self.saved =
+                Progress { read_through, held_seconds, not_judged, denied_sources, ..self.saved.clone() };
             commit.set(&self.duty, encode(&self.saved), self.state.log.blobs());
         } else {
             self.state.store_windows(self.backend, &mut commit).await?;

@@ -7,6 +7,7 @@ use spoor_rules::{Family, HashRange};
 
 use super::Counter;
 use crate::batch::{RuleKey, SectionRef};
+use crate::counting::debts::StoredDebt;
 use crate::counting::policy::{Load, MOST_PARTITIONS, to_detach};
 use crate::counting::shard::{PARTITIONS_REGISTER, Shard};
 use crate::counting::state::{Commit, ShardState};
@@ -60,14 +61,18 @@ impl Counter<'_> {
     pub async fn divide(&mut self, ledger: &Ledger, division: Division) -> Result<bool> {
         self.follow_rules(ledger.snapshot()).await?;
         let mut commit = Commit::after(ledger.snapshot());
-        let (shard, windows) = match division {
+        let (shard, windows, debts) = match division {
             Division::Rules(families) => {
                 let mut partitions = self.assignment.partitions.clone();
                 let shard = partitions.add(&families);
                 commit.set(PARTITIONS_REGISTER, encode(&partitions), Vec::new());
                 let rules = &partitions.all[&shard.partition].rules;
                 self.slow_rules.retain(|id| rules.iter().all(|rule| rule.id != *id));
-                (shard, self.state.windows.split_off_rules(rules))
+                let part =
+                    |it: &mut StoredDebt| Some(StoredDebt { debt: it.debt.split_off(rules)?, ..it.clone() });
+                let debts = self.state.debts.iter_mut().filter_map(part).collect();
+                self.state.debts.retain(|it| !it.debt.is_empty());
+                (shard, self.state.windows.split_off_rules(rules), debts)
             }
             Division::Half => {
                 let ([_, HashRange { bits, index }], mut own) =
@@ -75,12 +80,13 @@ impl Counter<'_> {
                 let half;
                 (half, self.state.windows) = compute(move || (own.split_off_half(), own)).await?;
                 (self.state.progress.hash_bits, self.pace) = (bits, Default::default());
-                (Shard { index, ..self.state.shard }, half)
+                (Shard { index, ..self.state.shard }, half, self.state.debts.clone())
             }
         };
         tracing::info!(from = self.duty, to = shard.duty(), "counting is divided");
+        self.trying = None;
         self.update_progress();
-        let mut new = ShardState::new(shard, self.state.progress.clone(), windows);
+        let mut new = ShardState::new(shard, self.state.progress.clone(), windows, debts);
         (new.progress.not_judged, new.progress.held_seconds) = (new.windows.doubted(), Vec::new());
         new.note_unjudged_sums(&self.assignment.rules);
         new.store_pages_and_recovery(&self.assignment.rules, &mut commit);

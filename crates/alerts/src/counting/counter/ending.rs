@@ -1,5 +1,6 @@
 //! Ends a period: the windows that were due by a save get the verdicts of the rules that it replaced.
 
+use spoor_catalog::Snapshot;
 use spoor_model::Timestamp;
 use spoor_rules::Horizon;
 
@@ -23,7 +24,7 @@ impl Counter<'_> {
     }
 
     /// The horizon that a shard with no backlog had at the save. None unless this round ends the period.
-    pub(super) fn horizon_at_ending(&self, present: &Horizon) -> Option<Horizon> {
+    pub(super) fn horizon_at_ending(&self, snapshot: &Snapshot, present: &Horizon) -> Option<Horizon> {
         let ending = self.ending()?;
         let at = self.state.progress.saves.0.times.get(&ending.commit).copied().unwrap_or(Timestamp::MIN);
         let mut horizon = Horizon { at, ..present.clone() };
@@ -32,6 +33,7 @@ impl Counter<'_> {
             lag.longest = None;
             lag.reindexed.retain(|(order, _)| *order <= ending.commit);
         }
+        self.prolong_denials(snapshot, ending.commit, &mut horizon);
         Some(horizon)
     }
 }

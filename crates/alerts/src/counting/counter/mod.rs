@@ -2,9 +2,11 @@
 
 mod committing;
 mod copying;
+mod denials;
 mod dividing;
 mod ending;
 mod intake;
+mod owing;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -17,7 +19,7 @@ use tokio::time::Instant;
 use super::log::WindowLog;
 use super::memory::MemoryShare;
 use super::policy::Pace;
-use super::progress::{self, ERROR_REGISTER, Progress, RECOVERY_REGISTER};
+use super::progress::{self, DEBTS_REGISTER, ERROR_REGISTER, Progress, RECOVERY_REGISTER};
 use super::read_ahead::ReadAhead;
 use super::reading::Reading;
 use super::shard::{Assignment, PARTITIONS_REGISTER, Shard};
@@ -59,6 +61,7 @@ pub(super) struct Counter<'a> {
     unsaved_loss: Option<Failure>,
     pace: Pace,
     slow_rules: BTreeSet<String>,
+    trying: Option<owing::Trying>,
 }
 
 /// What time asks of counting.
@@ -81,6 +84,7 @@ impl<'a> Counter<'a> {
         let ledger = stopwatch.look(&backend.catalog).await?;
         let (snapshot, shard) = (ledger.snapshot(), memory.shard);
         let (saved, register) = (upgrade::progress(snapshot, shard)?, snapshot.register(&shard.duty()));
+        let debts = progress::read(snapshot, &shard.register(DEBTS_REGISTER))?.unwrap_or_default();
         let mut counter = Self {
             backend,
             book,
@@ -88,7 +92,7 @@ impl<'a> Counter<'a> {
             duty: shard.duty(),
             memory,
             version: register.map(|register| register.version),
-            state: ShardState::new(shard, saved.clone(), Correlator::default()),
+            state: ShardState::new(shard, saved.clone(), Correlator::default(), debts),
             store_by: None,
             is_unstored: false,
             assignment: Assignment::default(),
@@ -98,6 +102,7 @@ impl<'a> Counter<'a> {
             unsaved_loss: None,
             pace: Pace::default(),
             slow_rules: BTreeSet::new(),
+            trying: None,
             saved,
         };
         let Some(blobs @ [_, ..]) = register.map(|it| &it.blobs[..]) else { return Ok(counter) };
@@ -143,12 +148,13 @@ impl<'a> Counter<'a> {
             spared: Default::default(),
             ..self.saved.clone()
         };
-        self.state = ShardState::new(self.state.shard, progress, Correlator::recovering(recovery));
+        let debts = std::mem::take(&mut self.state.debts);
+        self.state = ShardState::new(self.state.shard, progress, Correlator::recovering(recovery), debts);
         (self.store_by, self.assignment.versions) = Default::default();
         self.all_read = Horizon::at(Timestamp::MIN);
     }
 
-    fn note_loss(&mut self, what: &str, cause: &AlertsError) {
+    fn note_loss(&mut self, what: &str, cause: &dyn std::fmt::Display) {
         let message = format!("Counting {what}, so it may have missed alerts; {cause}");
         tracing::error!("{message}");
         self.unsaved_loss = Some(Failure { at: self.backend.environment.now(), message });
@@ -164,15 +170,18 @@ impl<'a> Counter<'a> {
             .into_iter()
             .chain(self.state.windows.next_sweep())
             .any(|due| due <= at);
+        let matters = matters || !self.state.debts.is_empty();
         let lags = snapshot.sources().map(|state| {
+            let had_denials = state.denials.ended_until(|_| true).is_some();
             let [usual, longest] =
-                if matters { (self.config.indexing_lag)(state.source.id) } else { [None; 2] };
+                if matters || had_denials { (self.config.indexing_lag)(state.source.id) } else { [None; 2] };
             let coverage = state.reindexing.coverage();
             SourceLag {
                 source: state.source.clone(),
                 usual,
                 longest,
                 is_reindexing: !state.reindexing.is_done(),
+                denied_until: None,
                 judged: coverage.judged.clone(),
                 reindexed: coverage.reindexed.clone(),
             }
@@ -191,6 +200,7 @@ impl<'a> Counter<'a> {
         let chores = [
             self.store_by.filter(|_| self.is_unstored),
             windows.next_due().map(|_| save_at),
+            self.state.debts.first().map(|_| save_at),
             windows.next_sweep().map(|due| due.max(save_at)),
         ];
         let chore = chores.into_iter().flatten().min();
@@ -198,15 +208,17 @@ impl<'a> Counter<'a> {
             is_due: overdue.iter().any(|(_, held)| held.is_none())
                 || self.memory.is_overdrawn(windows.bytes())
                 || chore.is_some_and(|due| due <= horizon.at)
-                || windows.has_caught_up(&self.assignment.rules, horizon),
-            is_held: !overdue.is_empty(),
+                || windows.has_caught_up(&self.assignment.rules, horizon)
+                || self.has_payment()
+                || self.denied_sources(horizon) != self.saved.denied_sources.0,
+            is_held: !overdue.is_empty() || !self.state.debts.is_empty(),
             next: chore.into_iter().chain(windows.next_due()).min(),
         }
     }
 
-    /// Whether a match that has not been read may have waited long enough for its verdict.
+    /// Whether a debt, or a match that has not been read, may have waited long enough for its verdict.
     pub fn may_read_due_windows(&self, horizon: &Horizon) -> bool {
-        self.all_read.at.plus(GRACE) <= horizon.at
+        self.all_read.at.plus(GRACE) <= horizon.at || self.ripe_debt(horizon).is_some()
     }
 
     /// Whether no other node has committed a round since this one's last.
@@ -267,6 +279,7 @@ impl<'a> Counter<'a> {
     /// Whether its partition has gone.
     pub fn is_idle_for_good(&self, snapshot: &Snapshot) -> bool {
         self.state.shard != Shard::ROOT
+            && self.state.debts.is_empty()
             && self.is_assigned(snapshot)
             && !self.assignment.partitions.all.contains_key(&self.state.shard.partition)
     }
@@ -314,7 +327,11 @@ impl<'a> Counter<'a> {
         let (version, through) = (self.assignment.period.version, self.state.progress.counted_through);
         self.state.windows.recording =
             self.state.progress.recording.0.clone().map(|it| Recording { version, through, ..it });
-        let at_ending = self.horizon_at_ending(&horizon);
+        let (paid, debts) = self.take_payment(ledger, &horizon).await?;
+        for verdict in &paid {
+            self.state.windows.recall_paid(&self.assignment.rules, verdict, horizon.at);
+        }
+        let at_ending = self.horizon_at_ending(ledger.snapshot(), &horizon);
         let is_last = at_ending.is_some();
         if is_last {
             let Assignment { rules, period, .. } = &self.assignment;
@@ -337,8 +354,8 @@ impl<'a> Counter<'a> {
             now: self.stopwatch.read(),
             stopwatch: &self.stopwatch,
             windows: std::mem::take(&mut self.state.windows),
-            verdicts: Vec::new(),
-            batch: BatchWriter::default(),
+            verdicts: paid,
+            batch: Some(BatchWriter::default()),
             unreadable: Vec::new(),
             slow_rules: &mut self.slow_rules,
         };
@@ -348,7 +365,8 @@ impl<'a> Counter<'a> {
             && !is_replay;
         let horizon = if is_complete { horizon } else { at_ending.unwrap_or_else(|| self.all_read.clone()) };
         let outcome = reading.count(sections, (!is_replay).then_some([&self.all_read, &horizon])).await;
-        let Reading { windows, verdicts, mut batch, unreadable, .. } = { reading };
+        let Reading { windows, verdicts, batch, unreadable, .. } = { reading };
+        let mut batch = batch.unwrap_or_default();
         match outcome {
             Err(error @ AlertsError::Damaged(_)) if !upgrade::is_needed(ledger.snapshot()) => {
                 self.start_over(ledger.snapshot(), &error)?;
@@ -356,8 +374,9 @@ impl<'a> Counter<'a> {
             }
             outcome => outcome?,
         }
-        (self.state.windows, self.all_read) = (windows, horizon);
+        (self.state.windows, self.state.debts, self.all_read) = (windows, debts, horizon);
         if is_last {
+            self.incur_debt().await?;
             self.state.windows.close_judged_batches(&self.assignment.rules);
             self.state.progress.saves.0.version = self.assignment.period.end.map(|end| end.version);
         }

@@ -1,12 +1,15 @@
 //! A file that the store denies for a while has failed, and may yet have matches.
 
-use spoor_catalog::{Command, FileOutcome, PublishedFile};
+use std::sync::atomic::Ordering::Relaxed;
+
+use spoor_catalog::{Amend, Command, FileOutcome, PublishedFile};
 use spoor_model::{FileId, FileRef, FileVersion, Tag, Timestamp};
 
-use super::cases::{a, count};
-use super::edits::SETUPS;
+use super::cases::{a, correlation, count};
+use super::debts::stall_switch;
+use super::edits::{SETUPS, remove};
 use super::rig::{EPOCH, Rig};
-use crate::fixture::seconds;
+use crate::fixture::{Cluster, seconds};
 
 async fn fail(rig: &Rig, key: &str, tag: u64) {
     fail_at(rig, key, 60, "403", tag).await;
@@ -28,9 +31,8 @@ async fn fail_at(rig: &Rig, key: &str, second: i64, cause: &str, tag: u64) {
     rig.node.catalog.commit(publish).await.unwrap();
 }
 
-#[ignore = "known issue: a denied file has failed, and no verdict waits for a failed file"]
 #[tokio::test(start_paused = true)]
-async fn known_issue_a_denied_file_withholds_the_verdicts_of_its_time_until_it_is_read() {
+async fn a_denied_file_withholds_the_verdicts_of_its_time_until_it_is_read() {
     for setup in SETUPS {
         for fault in ["none", "restart", "lost windows"] {
             let mut rig = Rig::with(1, &count("< 3"), setup).await;
@@ -48,9 +50,8 @@ async fn known_issue_a_denied_file_withholds_the_verdicts_of_its_time_until_it_i
     }
 }
 
-#[ignore = "known issue: a denied file has failed, and no verdict waits for a failed file"]
 #[tokio::test(start_paused = true)]
-async fn known_issue_a_denied_file_withholds_verdicts_at_a_save_in_a_backlog() {
+async fn a_denied_file_withholds_verdicts_at_a_save_in_a_backlog() {
     let mut rig = Rig::new(&count("< 3")).await;
     rig.stop().await;
     rig.land(&(a("busy", 0..2) + &a("quiet", [0]))).await;
@@ -63,9 +64,8 @@ async fn known_issue_a_denied_file_withholds_verdicts_at_a_save_in_a_backlog() {
     assert_eq!(rig.outcome().await, ["quiet 1"]);
 }
 
-#[ignore = "known issue: a denied folder withholds no verdict, since one such as `lost+found` would withhold them all"]
 #[tokio::test(start_paused = true)]
-async fn known_issue_denied_folder_gives_a_false_low_count() {
+async fn a_denied_folder_gives_no_false_low_count() {
     let mut rig = Rig::new(&count("< 3")).await;
     rig.land(&a("busy", 0..2)).await;
     fail(&rig, "host/", FileOutcome::UNREADABLE).await;
@@ -91,4 +91,84 @@ async fn a_denial_that_has_passed_withholds_no_verdict_while_an_old_one_lasts() 
     rig.node.land("today.json", &a("other", [TODAY; 3])).await;
     rig.land(&a("quiet", [TODAY])).await;
     assert_eq!(rig.outcome().await, ["quiet 1"]);
+}
+
+async fn amend(rig: &Rig, key: &str, change: Amend) {
+    let ledger = rig.node.catalog.confirmed_ledger().await.unwrap();
+    let source = ledger.snapshot().source_named(rig.source).unwrap().source.id;
+    let files = vec![ledger.file(source, key).await.unwrap().unwrap().amend(change)];
+    rig.node.catalog.commit(Command::Amend { source, files }).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_wait_names_its_source_outlasts_its_rule_and_ends_with_a_deletion_or_dismissal() {
+    for setup in SETUPS {
+        for (change, is_removed) in
+            [(Amend::Gone(true), false), (Amend::Dismiss, false), (Amend::Dismiss, true)]
+        {
+            let mut rig = Rig::with(1, &count("< 3"), setup).await;
+            rig.land(&(a("busy", 0..3) + &a("quiet", [0]))).await;
+            fail(&rig, "broken.gz", 7).await;
+            fail(&rig, "denied.json", FileOutcome::UNREADABLE).await;
+            seconds(600.0).await;
+            if is_removed {
+                remove(&rig, "r").await;
+            }
+            assert!(rig.outcome().await.is_empty());
+            let status = rig.status().await;
+            assert!(status.not_judged["r"] == 1 && status.denied_sources["r"].contains("logs"));
+            amend(&rig, "denied.json", change).await;
+            assert_eq!(
+                (rig.outcome().await, rig.status().await),
+                (vec!["quiet 1".into()], Default::default())
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_folder_that_has_opened_is_waited_for_until_its_files_are_indexed() {
+    // The lag only says that all is indexed which could be seen a minute ago.
+    let lag = [Some(std::time::Duration::from_secs(60)); 2];
+    let mut rig = Rig::with(1, &count("< 3"), |it| it.indexing_lag = std::sync::Arc::new(move |_| lag)).await;
+    rig.land(&(a("busy", 0..2) + &a("quiet", [0]))).await;
+    fail(&rig, "host/", FileOutcome::UNREADABLE).await;
+    seconds(600.0).await;
+    amend(&rig, "host/", Amend::Forget).await;
+    seconds(50.0).await;
+    rig.node.land("host/a.json", &a("busy", [2])).await;
+    assert_eq!(rig.outcome().await, ["quiet 1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_denial_in_another_source_or_one_that_is_over_withholds_nothing() {
+    let mut is_stuck = Default::default();
+    let mut rig = Rig::with(1, &(count("< 3") + "sources: [logs]"), |it| is_stuck = stall_switch(it)).await;
+    fail(&rig, "host/", FileOutcome::UNREADABLE).await;
+    amend(&rig, "host/", Amend::Forget).await;
+    rig.land(&a("quiet", [0])).await;
+    rig.source = "other";
+    fail(&rig, "host/", FileOutcome::UNREADABLE).await;
+    is_stuck.store(true, Relaxed);
+    rig.suffer("restart").await;
+    seconds(600.0).await;
+    is_stuck.store(false, Relaxed);
+    seconds(15.0).await;
+    assert_eq!(rig.so_far().await, ["quiet 1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_counts_bursts_waits_too_and_so_do_rules_under_format_four() {
+    let bursts = correlation("type: event_count, rules: [inner], condition: {lt: 2}")
+        + &count(">= 1").replace("id: r", "---\nid: inner").replace("1m", "5s");
+    for (rules, format) in [(bursts, 5), (count("< 2"), 4)] {
+        let mut cluster = Cluster::new(1);
+        cluster.catalog_config.latest_format = format;
+        let mut rig = Rig::on(cluster, &rules).await;
+        rig.land(&(a("busy", [0]) + &a("quiet", [0]))).await;
+        fail(&rig, "denied.json", FileOutcome::UNREADABLE).await;
+        assert!(rig.outcome().await.is_empty());
+        rig.node.land("denied.json", &a("busy", [30])).await;
+        assert_eq!(rig.outcome().await, ["quiet 1"]);
+    }
 }

@@ -11,7 +11,7 @@ use super::rig::{Rig, line};
 use super::shards::{divide_eagerly, shards};
 use crate::fixture::{Cluster, Landing, seconds};
 
-const OFF: &str = "enabled: false\n";
+pub const OFF: &str = "enabled: false\n";
 
 fn spill(config: &mut Config) {
     (config.counting_bytes, config.counting_page_bytes) = (0, 500);
@@ -32,7 +32,7 @@ fn exception(field: &str) -> String {
     format!("id: x\nfilter: {{rules: [r], s: {{{field}}}, condition: not s}}\n")
 }
 
-async fn remove(rig: &Rig, id: &str) {
+pub async fn remove(rig: &Rig, id: &str) {
     rig.node.alerts.rules().remove([id.to_owned()]).await.unwrap();
 }
 
@@ -445,9 +445,8 @@ async fn known_issue_under_format_four_a_busy_rule_s_new_span_drops_its_waiting_
     assert_eq!(rig.outcome().await, ["bob 1"]);
 }
 
-#[ignore = "known issue: a save by a node that does not know the indexing lag yet takes no window for due"]
 #[tokio::test(start_paused = true)]
-async fn known_issue_a_save_just_after_a_restart_drops_a_due_verdict() {
+async fn a_save_just_after_a_restart_drops_no_due_verdict() {
     let is_known = Arc::new(AtomicBool::new(true));
     let setup = |config: &mut Config| {
         let is_known = is_known.clone();

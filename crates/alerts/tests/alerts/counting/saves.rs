@@ -4,11 +4,13 @@
 //! just one set of alerts is right. `SPOOR_COUNTING_SEEDS=1000..3000` runs other seeds.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use spoor_alerts::{AlertFilter, RuleFile, Saving};
 
+use super::debts::stall_switch;
 use super::edits::SETUPS;
 use super::model::{seeds_or, try_each};
 use super::rig::{EPOCH, Rig, line};
@@ -31,6 +33,8 @@ enum Story {
     /// Also long pauses, lost windows, slow searches, a sum, and new readers of a divided rule.
     Harsh,
     UnderFormatFour,
+    /// As the harsh one, and a stuck file holds the verdicts of each long pause over the next saves.
+    Held,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -304,7 +308,7 @@ fn pay(rules: &Rules, now: i64, refund: &mut Option<i64>, expected: &mut Vec<Rai
 }
 
 async fn try_seed(seed: u64, kind: Story) -> usize {
-    let (random, is_harsh) = (&mut StdRng::seed_from_u64(seed), kind == Story::Harsh);
+    let (random, is_harsh) = (&mut StdRng::seed_from_u64(seed), matches!(kind, Story::Harsh | Story::Held));
     let is_divided = (seed % 4 == 1 || seed % 8 > 5) && kind != Story::UnderFormatFour;
     let mut rules = Rules { least: 3, span: SPANS[1], few: (1, 4), ..Rules::default() };
     let mut cluster = Cluster::new(seed);
@@ -315,15 +319,17 @@ async fn try_seed(seed: u64, kind: Story) -> usize {
         SETUPS[seed as usize % 4](&mut cluster.config);
     }
     match kind {
-        Story::Harsh if seed.is_multiple_of(3) => search_slowly(&mut cluster.config, 2.0),
+        Story::Harsh | Story::Held if seed.is_multiple_of(3) => search_slowly(&mut cluster.config, 2.0),
         Story::UnderFormatFour => cluster.catalog_config.latest_format = 4,
         _ => {}
     }
+    let is_stuck = stall_switch(&mut cluster.config);
     let mut rig = Rig::on(cluster, &rules.text().0).await;
     let (mut users, mut now, mut is_stopped, mut story) =
         (<[User; USERS]>::default(), 0, false, String::new());
     let (mut expected, mut refund) = (Vec::<Raised>::new(), None);
     for step in 0..50 {
+        is_stuck.fetch_and(step % 16 != 0, Relaxed);
         match random.random_range(0..10 + usize::from(is_harsh)) {
             0..4 => {
                 let mut next = rules.edited(random, is_harsh || (kind == Story::Plain && !is_divided));
@@ -352,7 +358,8 @@ async fn try_seed(seed: u64, kind: Story) -> usize {
                 rig.node.land(&format!("{step}.json"), &text).await;
                 story += &text;
             }
-            10 if random.random_bool(0.3) => {
+            10 if random.random_bool(if kind == Story::Held { 0.7 } else { 0.3 }) => {
+                is_stuck.store(kind == Story::Held, Relaxed);
                 seconds(1.5 * FEW_SPAN as f64).await;
                 now += 3 * FEW_SPAN;
                 users.iter_mut().for_each(|user| user.close(&rules));
@@ -379,6 +386,7 @@ async fn try_seed(seed: u64, kind: Story) -> usize {
     let last = Rules { is_few_off: false, ..rules };
     save(&rig, &mut rules, last, &mut users).await;
     rig.suffer("restart").await;
+    is_stuck.store(false, Relaxed);
     // Scans may take minutes.
     while rig.status().await.backlog > 0 {
         seconds(10.0).await;
@@ -400,6 +408,17 @@ async fn try_seed(seed: u64, kind: Story) -> usize {
         let [first, last] = [window.time.from, window.time.to].map(|it| it.seconds() - EPOCH);
         Some((alert.rule, window.group[0].1.parse().unwrap(), first, last, window.value as usize))
     }));
+    if kind == Story::Held {
+        // A later version of the rule may judge a held window too, and may be the first to. Either way it alerts once.
+        let [given, owed] = [&mut raised, &mut expected].map(|all| {
+            Vec::from_iter(all.extract_if(.., |it| it.0 == "few").map(|it| (it.1, it.2 / (3 * FEW_SPAN))))
+        });
+        let is_once = BTreeSet::from_iter(&given).len() == given.len();
+        assert!(
+            is_once && owed.iter().all(|it| given.contains(it)),
+            "seed {seed} {given:?} {owed:?}\n{story}"
+        );
+    }
     raised.sort();
     expected.sort();
     assert_eq!(raised, expected, "seed {seed}\n{story}");
@@ -417,6 +436,11 @@ fn the_alerts_are_those_of_the_rules_as_they_were_when_each_file_landed() {
 #[test]
 fn so_they_are_after_long_backlogs_lost_windows_and_slow_searches() {
     try_each(seeds_or(0..64), |seed| try_seed(seed, Story::Harsh));
+}
+
+#[test]
+fn no_verdict_is_lost_or_doubled_that_a_stuck_file_holds_over_saves() {
+    try_each(seeds_or(0..16), |seed| try_seed(seed, Story::Held));
 }
 
 #[test]

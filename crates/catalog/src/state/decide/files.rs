@@ -225,7 +225,10 @@ fn amended(mut entry: FileEntry, change: &Amend, retained_from: Timestamp, seq: 
         Amend::Gone(true) if entry.facts.duplicate_of.is_some() => {
             return amended(entry, &Amend::Forget, retained_from, seq);
         }
-        Amend::Gone(gone) => entry.facts.gone = *gone && is_indexed,
+        Amend::Gone(gone) => {
+            entry.facts.gone = *gone && is_indexed;
+            entry.facts.deleted_while_denied = *gone && !is_indexed;
+        }
         Amend::Keep { kept, gone } if is_indexed => {
             (entry.facts.kept, entry.facts.gone, entry.seq) = (Some(kept.clone()), *gone, seq);
             entry.doubt_first_reading();

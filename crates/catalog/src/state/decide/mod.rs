@@ -366,6 +366,7 @@ impl<'a> Draft<'a> {
             retained_from: Timestamp::MIN,
             reindexing: Reindexing::nothing(self.reading),
             unread: Unread::NOTHING,
+            denials: Default::default(),
             revised: self.seq,
             restoration: None,
             bound_moved_back: 0,

@@ -1,0 +1,155 @@
+//! A verdict that files hold up when its rule is changed comes once they are read, on all their lines, and once.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use futures::StreamExt;
+use spoor_alerts::{Config, Searched};
+
+use super::cases::{a, correlation, count};
+use super::edits::{OFF, SETUPS, remove};
+use super::rig::Rig;
+use super::shards::{search_slowly, shards};
+use crate::fixture::seconds;
+
+/// While it is set, the indexing lag is unknown.
+pub fn stall_switch(config: &mut Config) -> Arc<AtomicBool> {
+    let switch = Arc::new(AtomicBool::new(false));
+    let is_stuck = switch.clone();
+    config.indexing_lag = Arc::new(move |_| [(!is_stuck.load(Relaxed)).then(Default::default); 2]);
+    switch
+}
+
+/// The windows of `quiet`, `pair` and `busy` have a line each, and are long due.
+async fn held(rules: &str, setup: impl FnOnce(&mut Config)) -> (Rig, Arc<AtomicBool>) {
+    let mut is_stuck = Arc::default();
+    let mut rig = Rig::with(1, rules, |config| {
+        setup(config);
+        is_stuck = stall_switch(config);
+    })
+    .await;
+    is_stuck.store(true, Relaxed);
+    rig.land(&(a("quiet", [0]) + &a("pair", [0]) + &a("busy", [0]))).await;
+    seconds(900.0).await;
+    (rig, is_stuck)
+}
+
+async fn read_stuck_file(rig: &mut Rig, is_stuck: &AtomicBool) {
+    rig.land(&(a("pair", [1]) + &a("busy", 1..5))).await;
+    is_stuck.store(false, Relaxed);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_held_verdict_outlasts_any_change_of_its_rule() {
+    let rule = count("< 3");
+    let edits = [rule.clone() + OFF, count("= 9"), rule.replace("a=", "b="), rule.clone() + "title: Few"];
+    for setup in SETUPS {
+        for edit in edits.iter().map(Some).chain([None]) {
+            for fault in ["none", "restart", "lost windows"] {
+                let (mut rig, is_stuck) = held(&rule, setup).await;
+                match edit {
+                    Some(edit) => assert!(rig.save(edit).await),
+                    None => remove(&rig, "r").await,
+                }
+                seconds(60.0).await;
+                rig.suffer(fault).await;
+                assert!(rig.outcome().await.is_empty());
+                assert!(rig.status().await.held_seconds["r"] > 1_200, "{edit:?} {fault}");
+                read_stuck_file(&mut rig, &is_stuck).await;
+                assert_eq!(rig.outcome().await, ["pair 2", "quiet 1"], "{edit:?} {fault}");
+                rig.suffer(fault).await;
+                assert_eq!(rig.outcome().await, ["pair 2", "quiet 1"], "{edit:?} {fault}");
+                let status = spoor_alerts::CountingStatus { last_loss: None, ..rig.status().await };
+                assert_eq!(status, Default::default());
+                assert_eq!(rig.node.catalog.latest().registers("counting-debts").count(), 0);
+                assert!(edit.is_some() || shards(&rig.node).await.is_empty());
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_stuck_file_s_lines_can_meet_a_removed_rule_and_a_window_that_was_not_due_stays_dropped() {
+    let (mut rig, is_stuck) = held(&count("= 2"), |_| {}).await;
+    rig.land(&a("open", 900..902)).await;
+    remove(&rig, "r").await;
+    read_stuck_file(&mut rig, &is_stuck).await;
+    assert_eq!(rig.outcome().await, ["pair 2"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_several_versions_of_its_rule_owe_alerts_once() {
+    for search_seconds in [0.0, 400.0] {
+        for setup in SETUPS {
+            let slow = |config: &mut Config| {
+                setup(config);
+                search_slowly(config, search_seconds);
+            };
+            let (mut rig, is_stuck) = held(&count("< 3"), slow).await;
+            for edit in [count("< 3") + "title: Few", count("< 4"), count("< 3")] {
+                assert!(rig.save(&edit).await);
+                seconds(30.0).await;
+            }
+            read_stuck_file(&mut rig, &is_stuck).await;
+            seconds(5_000.0).await;
+            assert_eq!(rig.outcome().await, ["pair 2", "quiet 1"]);
+            assert_eq!(rig.status().await, Default::default());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_one_whose_rule_is_divided_among_shards_meanwhile() {
+    let divide = |config: &mut Config| (config.counting_busy_matches, config.counting_round_matches) = (5, 1);
+    for edit in [count("< 4"), count("= 9")] {
+        let (mut rig, is_stuck) = held(&count("< 3"), divide).await;
+        assert!(rig.save(&edit).await);
+        seconds(30.0).await;
+        assert!(shards(&rig.node).await.is_empty());
+        for _ in 0..8 {
+            rig.land(&a("loud", 0..10)).await;
+        }
+        assert_eq!(shards(&rig.node).await.len(), 2);
+        read_stuck_file(&mut rig, &is_stuck).await;
+        assert_eq!(rig.outcome().await, ["pair 2", "quiet 1"]);
+        assert_eq!(rig.status().await, Default::default());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_gets_each_held_finding_once_whichever_of_the_two_rules_changes() {
+    let inner = |condition| count(condition).replace("id: r", "---\nid: inner");
+    for condition in ["gte: 1", "lt: 3"] {
+        let reader = correlation(&format!("type: event_count, rules: [inner], condition: {{{condition}}}"));
+        for setup in SETUPS {
+            for edit in [None, Some(inner("= 9")), Some(inner("< 4"))] {
+                let (mut rig, is_stuck) = held(&(reader.clone() + &inner("< 3")), setup).await;
+                match &edit {
+                    Some(edit) => assert!(rig.save(edit).await),
+                    None => remove(&rig, "r").await,
+                }
+                read_stuck_file(&mut rig, &is_stuck).await;
+                seconds(600.0).await;
+                assert_eq!(rig.outcome().await, ["pair 1", "quiet 1"], "{condition} {edit:?}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_rule_s_verdict_waits_for_a_search_that_works_and_says_so() {
+    let fails = Arc::new(AtomicBool::new(true));
+    let failing = |config: &mut Config| {
+        let (fails, search) = (fails.clone(), config.search.clone());
+        config.search = Arc::new(move |what, time| match fails.load(Relaxed) {
+            true => futures::stream::iter([Searched::Gap(time, "no store".into())]).boxed(),
+            false => search(what, time),
+        });
+    };
+    let (mut rig, is_stuck) = held(&count("< 3"), failing).await;
+    remove(&rig, "r").await;
+    read_stuck_file(&mut rig, &is_stuck).await;
+    assert_eq!((rig.outcome().await.len(), rig.status().await.not_judged["r"]), (0, 3));
+    fails.store(false, Relaxed);
+    assert_eq!(rig.outcome().await, ["pair 2", "quiet 1"]);
+}
