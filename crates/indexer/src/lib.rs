@@ -21,6 +21,7 @@ mod exclusions;
 mod expiry;
 mod failure;
 mod former_index;
+mod glimpse;
 mod handover;
 mod indexer;
 mod key_filter;

@@ -1,7 +1,10 @@
-//! Ends the gap of a file that went before it was read, once its bytes prove to be indexed: under its own name again, or under
-//! another in any source. A bucket renames by copying, and the copy may get another ETag. An equal size alone is no proof.
+//! Ends the gap of a file that went before it was read, once its text proves to be indexed: under its own name again, or under
+//! another.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+pub(crate) mod lines;
+pub(crate) mod objects;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::Bound::Unbounded;
 use std::path::Path;
 use std::sync::Arc;
@@ -9,32 +12,41 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use spoor_catalog::{Amend, Command, CommitError, FileEntry, FileOutcome, Ledger, Mark, SourceState};
-use spoor_model::rotation::follows;
-use spoor_model::{FileId, FileRef, FileVersion};
+use spoor_model::rotation::{follows, log_name, split};
+use spoor_model::{FileId, FileRef, FileVersion, SourceId};
 use spoor_net::Services;
-use spoor_store::{Abilities, EtagCheck, ReadError, object_path};
+use spoor_store::Abilities;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 use crate::Error;
-use crate::node::{Node, Place};
-use crate::notification::UNTOLD_ETAG;
-use crate::pipeline::continues;
-use crate::views::{FolderId, serve_view};
+use crate::glimpse::{Glimpse, Shares};
+use crate::node::Node;
+use crate::pipeline::{Sought, continues};
+use crate::task::{Reason, Task};
+use crate::views::serve_view;
 
 const DUTY: &str = "moves";
 const CONTINUES: &str = "views.continues";
 const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_hours(12);
+/// While the directory of a lost file gets others.
+const LONGEST_BUSY_PAUSE: Duration = Duration::from_secs(10);
 /// A search reads the whole ledger.
 const PAUSE_PER_SEARCH_TIME: u32 = 10;
-const BYTES_PER_READ: u64 = 16 << 20;
 
-/// Pairs of a lost object and an indexed one that are known to differ.
-type Unlike = HashSet<(FileId, FileId)>;
+/// What earlier searches for the same files have found.
+#[derive(Default)]
+struct Progress {
+    /// Pairs of a lost file and an indexed one that are known to differ.
+    unlike: HashSet<(FileId, FileId)>,
+    shares: HashMap<FileId, Shares>,
+    /// The indexed files that those are of.
+    searched: HashSet<FileId>,
+}
 
 pub(crate) async fn run(node: Arc<Node>) {
-    let (mut unlike, mut known) = (Unlike::new(), BTreeSet::new());
+    let (mut progress, mut known, mut last) = (Progress::default(), BTreeSet::new(), (None, Instant::now()));
     let (mut pause, mut due) = (SHORTEST_PAUSE, Instant::now());
     loop {
         let began = Instant::now();
@@ -43,12 +55,20 @@ pub(crate) async fn run(node: Arc<Node>) {
             && let Ok(lost) = lost_files(&ledger).await
         {
             let before = std::mem::replace(&mut known, lost.iter().map(|it| it.file.id).collect());
-            unlike.retain(|(lost, _)| known.contains(lost));
+            progress.unlike.retain(|(lost, _)| known.contains(lost));
+            progress.shares.retain(|lost, _| known.contains(lost));
+            if known != before {
+                progress.searched.clear();
+            }
             if !known.is_subset(&before) {
                 (pause, due) = (SHORTEST_PAUSE, began);
             }
-            if due <= began {
-                if let Err(error) = search(&node, &ledger, lost, &mut unlike).await {
+            let local = lost.iter().filter(|it| it.file.version.etag.inode().is_some());
+            let published =
+                local.filter_map(|it| ledger.snapshot().source(it.file.source)?.totals.last_published).max();
+            if due <= began || (published != last.0 && began - last.1 >= LONGEST_BUSY_PAUSE) {
+                last = (published, began);
+                if let Err(error) = search(&node, &ledger, lost, &mut progress).await {
                     tracing::debug!(%error, "cannot look for objects that were moved yet");
                 }
                 (due, pause) = (began + pause, (pause * 2).min(LONGEST_PAUSE));
@@ -60,7 +80,7 @@ pub(crate) async fn run(node: Arc<Node>) {
 
 pub(crate) async fn search_now(node: &Node) -> Result<(), Error> {
     let ledger = node.catalog.ledger();
-    search(node, &ledger, lost_files(&ledger).await?, &mut Unlike::new()).await
+    search(node, &ledger, lost_files(&ledger).await?, &mut Progress::default()).await
 }
 
 async fn lost_files(ledger: &Ledger) -> Result<Vec<FileEntry>, Error> {
@@ -80,16 +100,56 @@ async fn search(
     node: &Node,
     ledger: &Ledger,
     lost: Vec<FileEntry>,
-    unlike: &mut Unlike,
+    progress: &mut Progress,
 ) -> Result<(), Error> {
+    let open = search_whole_files(node, ledger, &lost, &mut progress.unlike).await?;
+    let mut by_source = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
+    for entry in lost.iter().filter(|it| open.contains(&it.file.id)) {
+        let Some(glimpse) = Glimpse::of_entry(entry) else { continue };
+        let task = Task::of(FileRef { key: entry.name().into(), ..entry.file.clone() }, Reason::Doubtful);
+        let task =
+            Task { start: entry.facts.start, glimpse: Some(glimpse.into()), found_by: entry.seq, ..task };
+        let (entries, all) = by_source.entry(entry.file.source).or_default();
+        entries.push(entry);
+        all.push(Sought {
+            shares: progress.shares.get(&entry.file.id).cloned().unwrap_or_default(),
+            ..Sought::of(task)
+        });
+    }
+    for (source, (entries, mut all)) in by_source {
+        let Some(state) = ledger.snapshot().source(source) else { continue };
+        let searched = lines::search(node, ledger, &state.source, &mut all, &mut progress.searched).await;
+        progress
+            .shares
+            .extend(entries.iter().zip(&all).map(|(entry, it)| (entry.file.id, it.shares.clone())));
+        for (entry, _) in entries.into_iter().zip(all).filter(|(_, it)| it.is_found()) {
+            forget(node, entry).await?;
+        }
+        searched?;
+    }
+    Ok(())
+}
+
+/// What the generations of a log share, in any folder.
+fn family(entry: &FileEntry) -> (SourceId, String) {
+    (entry.file.source, log_name(split(entry.name()).1))
+}
+
+/// Looks for one file that has all of a lost one. Gives those for which there is none.
+async fn search_whole_files(
+    node: &Node,
+    ledger: &Ledger,
+    lost: &[FileEntry],
+    unlike: &mut HashSet<(FileId, FileId)>,
+) -> Result<HashSet<FileId>, Error> {
     let (mut by_size, mut by_name) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
     let mut by_inode = HashMap::<_, Vec<_>>::new();
-    for entry in &lost {
+    for entry in lost {
         if let Some(inode) = entry.file.version.etag.inode() {
             by_inode.entry((entry.file.source, inode)).or_default().push(entry);
         }
         by_size.entry(entry.file.version.size).or_default().push(entry);
-        by_name.entry((entry.file.source, entry.name().to_owned())).or_default().push(entry);
+        by_name.entry(family(entry)).or_default().push(entry);
     }
     let mut open = HashSet::<_>::from_iter(lost.iter().map(|it| it.file.id));
     for state in Vec::from_iter(ledger.snapshot().sources()) {
@@ -106,15 +166,18 @@ async fn search(
             }
             let alike = [
                 by_size.get(&heir.file.version.size),
-                by_name.get(&(heir.file.source, heir.file.key.clone())),
+                by_name.get(&family(&heir)),
                 heir.file.version.etag.inode().and_then(|inode| by_inode.get(&(heir.file.source, inode))),
             ];
             for entry in Vec::from_iter(alike.into_iter().flatten().flatten()) {
                 let pair = (entry.file.id, heir.file.id);
-                if !open.contains(&pair.0) || unlike.contains(&pair) {
+                let is_alike = heir.file.version.size == entry.file.version.size
+                    || heir.name() == entry.name()
+                    || follows(heir.name(), entry.name());
+                if !is_alike || !open.contains(&pair.0) || unlike.contains(&pair) {
                     continue;
                 }
-                match has_bytes_of(node, state, &heir.file, entry).await {
+                match has_bytes_of(node, state, &heir, entry).await {
                     Some(true) => {
                         forget(node, entry).await?;
                         open.remove(&pair.0);
@@ -125,73 +188,48 @@ async fn search(
             }
         }
     }
-    Ok(())
+    Ok(open)
 }
 
 /// `None` if that cannot be told now. Under its own name or a rotated one, a log may have grown.
-async fn has_bytes_of(node: &Node, state: &SourceState, heir: &FileRef, entry: &FileEntry) -> Option<bool> {
-    let (lost, has_its_name) =
-        (&entry.file.version, (heir.source, &*heir.key) == (entry.file.source, entry.name()));
-    if heir.version.same_content(lost) {
+async fn has_bytes_of(node: &Node, state: &SourceState, heir: &FileEntry, entry: &FileEntry) -> Option<bool> {
+    let lost = &entry.file.version;
+    if lost.etag.inode().is_none() {
+        let lost = FileRef { key: entry.name().into(), ..entry.file.clone() };
+        let (heir, was_overwritten) = (objects::Heir::of(heir), entry.was_overwritten_unread());
+        return objects::has_bytes_of(node, &state.source, &heir, &lost, was_overwritten).await.ok();
+    } else if heir.file.version.same_content(lost) {
         return Some(true);
-    } else if heir.version.size < lost.size {
-        return Some(false);
-    } else if lost.etag.inode().is_some() {
-        let is_rotated = lost.etag.has_grown_to(&heir.version.etag) && follows(&heir.key, entry.name());
-        if !has_its_name && !is_rotated {
-            return Some(false);
-        }
-        // The only node that has the file may be away.
-        return is_shown_to_continue(node, &state.source.url, &heir.key, lost, entry.facts.start)
-            .await
-            .then_some(true);
-    } else if !has_its_name && heir.version.written_by() < lost.modified {
+    }
+    let is_named_after_it = heir.name() == entry.name() || follows(heir.name(), entry.name());
+    let is_later = heir.seq > entry.seq || lost.etag.has_grown_to(&heir.file.version.etag);
+    let bytes = heir.facts.stream.as_ref().map_or(0, |it| it.mark.bytes).max(heir.file.version.size);
+    let may_be_it = heir.file.source == entry.file.source && !heir.is_displaced() && bytes >= lost.size;
+    // Its lines tell more than its start.
+    if !may_be_it || !is_named_after_it || !is_later || Glimpse::of_entry(entry).is_some() {
         return Some(false);
     }
-    // Of an object whose ETag was not told, the name is all that is known.
-    if lost.etag.text().starts_with(UNTOLD_ETAG) {
-        return Some(has_its_name);
-    }
-    let Some(mut check) = EtagCheck::of(&lost.etag.text(), lost.size) else {
-        return Some(has_its_name && heir.version.size == lost.size);
+    let (url, question) = (&state.source.url, (heir.file.key.clone(), lost.clone(), entry.facts.start));
+    let any_other_node = async || {
+        let answers = node.views(url).ask_about(CONTINUES, vec![heir.file.key.clone()], &question).await;
+        answers.is_ok_and(|it| it.contains(&true))
     };
-    let path = object_path(&heir.key);
-    let reader = node.reader(Place::of(&state.source)).ok()?;
-    for start in (0..lost.size).step_by(BYTES_PER_READ as usize) {
-        let range = start..lost.size.min(start + BYTES_PER_READ);
-        let bytes = match reader.range(&path, range, Some(&heir.version.etag)).await {
-            Err(ReadError::Missing | ReadError::Changed) => return Some(false),
-            read => read.ok()?,
-        };
-        check = spawn_blocking(move || check.with(&bytes)).await.ok()?;
-    }
-    Some(check.fits())
+    // The only node that has the file may be away.
+    (continues_here(url.clone(), question.clone()).await == Ok(true) || any_other_node().await)
+        .then_some(true)
 }
 
-/// Whether any node shows that its file of this key [`continues`] the lost one.
-async fn is_shown_to_continue(
-    node: &Node,
-    url: &str,
-    key: &str,
-    lost: &FileVersion,
-    start: Option<Mark>,
-) -> bool {
-    let (root, name, version) = (url.to_owned(), key.to_owned(), lost.clone());
-    let look_here = move || {
-        let root = Path::new(&root);
-        (continues(root, &name, &version, start), FolderId::nearest(root, &name))
-    };
-    let Ok((is_here, folder)) = spawn_blocking(look_here).await else { return false };
-    let any_does = |answers: Vec<(_, bool)>| answers.iter().any(|(_, it)| *it);
-    is_here || node.views(url).ask(CONTINUES, &[folder], &(key, lost, start)).await.is_ok_and(any_does)
+async fn continues_here(
+    root: String,
+    (key, lost, start): (String, FileVersion, Option<Mark>),
+) -> Result<bool, String> {
+    let look = move || continues(Path::new(&root), &key, &lost, start);
+    spawn_blocking(look).await.map_err(|error| error.to_string())
 }
 
 pub(crate) fn offer(services: &Services) {
-    let check = |root: String, (key, lost, start): (String, FileVersion, Option<Mark>)| async move {
-        let look = move || continues(Path::new(&root), &key, &lost, start);
-        spawn_blocking(look).await.map_err(|error| error.to_string())
-    };
-    services.register(CONTINUES, serve_view(check));
+    services.register(CONTINUES, serve_view(continues_here));
+    lines::offer(services);
 }
 
 async fn forget(node: &Node, entry: &FileEntry) -> Result<(), Error> {

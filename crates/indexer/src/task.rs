@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use spoor_catalog::{FileEntry, Mark};
 use spoor_model::{FileId, FileRef, FileVersion, Seq, SourceId, Timestamp};
 
+use crate::glimpse::Glimpse;
+
 const USUAL_COMPRESSION_RATIO: u64 = 8;
 /// Fetching and recording a file costs about as much as indexing this many bytes.
 const FILE_OVERHEAD_BYTES: u64 = 32 << 10;
@@ -31,6 +33,12 @@ pub(crate) struct Task {
     pub born: Option<spoor_model::Timestamp>,
     /// Every later commit came after this version was found.
     pub found_by: Seq,
+    /// Of a local file's lines when it was found. Only its discoverer and the note of waiting files have this.
+    #[serde(skip)]
+    pub glimpse: Option<Box<Glimpse>>,
+    /// The text of `start`, until it has been compared with the version that waited before it.
+    #[serde(skip)]
+    pub head: Box<[u8]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,6 +115,8 @@ impl Task {
             start: None,
             born: None,
             found_by: Seq::MAX,
+            glimpse: None,
+            head: Box::default(),
         }
     }
 

@@ -195,6 +195,20 @@ impl Views {
         Ok(answers)
     }
 
+    /// As [`Self::ask`], for the folders of these keys.
+    pub async fn ask_about<Q: Serialize, R: DeserializeOwned>(
+        &self,
+        service: &'static str,
+        keys: Vec<String>,
+        question: &Q,
+    ) -> Result<Vec<R>, String> {
+        let root = self.root.clone();
+        let look =
+            move || HashSet::<_>::from_iter(keys.iter().map(|key| FolderId::nearest(Path::new(&root), key)));
+        let folders = Vec::from_iter(spawn_blocking(look).await.map_err(|error| error.to_string())?);
+        Ok(self.ask(service, &folders, question).await?.into_iter().map(|(_, answer)| answer).collect())
+    }
+
     /// For each key, the source's file if it is another node's.
     pub async fn files(&self, keys: Vec<String>) -> Result<Vec<Option<Elsewhere>>, String> {
         let mut found = Vec::from_iter(keys.iter().map(|_| None::<Elsewhere>));

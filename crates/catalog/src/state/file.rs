@@ -58,7 +58,8 @@ pub struct FileFacts {
     /// If it stands for lines that were saved and have no copy, their times. An indexed file has this while it
     /// [lacks expired lines](FileEntry::lacks_expired_lines).
     pub lost: Option<TimeRange>,
-    /// What such lines' text can be known by, if it has no mark. Only `spoor-indexer` reads it.
+    /// What such lines' text can be known by, if it has no mark, or that of a local file which went unread. Only
+    /// `spoor-indexer` reads it.
     pub checksums: Vec<u8>,
     /// For a gap, the numbers of the alerted lines that other files have taken, sorted.
     pub given: Vec<u64>,
@@ -142,10 +143,17 @@ impl FileEntry {
         matches!(self.outcome, FileOutcome::Failed { tag: FileOutcome::GAP, .. })
     }
 
-    /// Whether it stands for a file that was deleted while it waited, and has not been dismissed.
+    /// Whether it stands for a file that was deleted or overwritten while it waited, and has not been dismissed.
     pub fn went_unread(&self) -> bool {
-        self.is_unread()
-            && matches!(&self.outcome, FileOutcome::Failed { cause, .. } if cause == FileOutcome::WENT_UNREAD)
+        self.is_unread_because(FileOutcome::WENT_UNREAD) || self.was_overwritten_unread()
+    }
+
+    pub fn was_overwritten_unread(&self) -> bool {
+        self.is_unread_because(FileOutcome::OVERWRITTEN_UNREAD)
+    }
+
+    fn is_unread_because(&self, reason: &str) -> bool {
+        self.is_unread() && matches!(&self.outcome, FileOutcome::Failed { cause, .. } if cause == reason)
     }
 
     /// Whether it could tell that a line of a new file has been judged before.
@@ -307,6 +315,8 @@ impl FileOutcome {
     /// That of a file that was archived or denied. It may become readable with no change of version.
     pub const UNREADABLE: u64 = 0;
     pub const WENT_UNREAD: &str = "it was deleted before it was read";
+    /// From format 5 on.
+    pub const OVERWRITTEN_UNREAD: &str = "it was replaced before it was read";
 
     pub fn records(&self) -> u64 {
         if let Self::Indexed { records, .. } = self { *records } else { 0 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,10 +10,10 @@ use spoor_model::FileVersion;
 use tokio::time::Instant;
 
 use super::heirs::Heirs;
-use super::page::fingerprint;
+use super::page::content_hash;
 use super::ranges::Room;
 use crate::age::Age;
-use crate::pipeline::earlier_keys;
+use crate::pipeline::{earlier_keys, starts_with};
 use crate::protocol::{LATE_AFTER, Offer};
 use crate::task::{Outcome, Reason, Task};
 
@@ -69,14 +70,27 @@ pub(super) struct Lost {
     pub task: Task,
     /// It is not lost if this key still has the same content.
     pub twin: Option<Arc<str>>,
-    /// Another file has its name.
+    /// Other text has its name.
     pub is_ousted: bool,
 }
 
-/// Whether they are two local files, not two versions of one.
-fn is_another_file(task: &Task, other: &Task) -> bool {
-    let inodes = task.version.etag.inode().zip(other.version.etag.inode());
-    inodes.is_some_and(|(a, b)| a != b) || task.born.zip(other.born).is_some_and(|(a, b)| a != b)
+/// Whether `later` was seen to have all the lines of `task`, and so can wait in its place. An object never is, unless it has the
+/// same bytes.
+fn stands_for(later: &Task, task: &Task) -> bool {
+    let is_reborn = task.born.zip(later.born).is_some_and(|(a, b)| a != b);
+    let begins_alike = task.start.is_none_or(|it| later.start == Some(it) || starts_with(&later.head, it));
+    let has_grown = task.version.etag.has_grown_to(&later.version.etag) && !is_reborn && begins_alike;
+    has_grown || task.version.same_content(&later.version)
+}
+
+type VersionKey = (Arc<str>, u64);
+
+fn version_key(task: &Task) -> VersionKey {
+    (task.key.clone(), content_hash(&task.version))
+}
+
+fn versions_of(key: &str) -> RangeInclusive<VersionKey> {
+    (key.into(), 0)..=(key.into(), u64::MAX)
 }
 
 /// A file that went before it was read. Unless an heir turns up, its lines are lost, and the ledger must say so.
@@ -84,6 +98,15 @@ struct Vanished {
     entry: Entry,
     noticed: Instant,
     is_being_recorded: bool,
+    /// Only the next version of an object that is read can tell whether that has its lines.
+    awaits_successor: bool,
+}
+
+impl Vanished {
+    fn of(entry: Entry, noticed: Instant) -> Self {
+        let awaits_successor = entry.task.version.etag.inode().is_none();
+        Self { entry, noticed, is_being_recorded: false, awaits_successor }
+    }
 }
 
 impl Entry {
@@ -110,8 +133,8 @@ pub(super) struct Pending {
     /// In the order in which they were noticed.
     departed: VecDeque<Departed>,
     vanished: BTreeMap<Arc<str>, Vanished>,
-    /// The same for those whose names other files have taken, by fingerprint.
-    ousted: BTreeMap<u64, Vanished>,
+    /// The same for those whose names other texts have taken.
+    ousted: BTreeMap<VersionKey, Vanished>,
     heirs: Heirs,
     finished_heirs: Heirs,
     unoffered: BTreeSet<Arc<str>>,
@@ -160,8 +183,10 @@ impl Pending {
 
     /// For a version that was `seen` a while ago, as when the ledger was slow to answer.
     pub fn add_seen(&mut self, task: Task, age: Duration, seen: Instant, now: Instant) {
-        let (key, entry) = (task.key.clone(), self.new_entry(task, age, seen, now));
-        if self.entries.get(&key).is_some_and(|before| is_another_file(&before.task, &entry.task)) {
+        let (key, mut entry) = (task.key.clone(), self.new_entry(task, age, seen, now));
+        if let Some(before) = self.entries.get(&key).filter(|it| !stands_for(&entry.task, &it.task)) {
+            let is_in_place = before.task.version.is_overwritten_in_place(&entry.task.version);
+            entry.task.glimpse = entry.task.glimpse.map(|it| it.torn_if(is_in_place).into());
             self.note_ousting(&key, now);
         }
         self.put(entry, age, now);
@@ -202,9 +227,17 @@ impl Pending {
     }
 
     fn oust(&mut self, entry: Entry, now: Instant) {
-        if entry.has_new_lines() && !entry.has_heir {
-            let print = fingerprint(&entry.task.key, &entry.task.version);
-            self.ousted.entry(print).or_insert(Vanished { entry, noticed: now, is_being_recorded: false });
+        if entry.has_new_lines() && !entry.has_heir && entry.task.version.size > 0 {
+            self.ousted.entry(version_key(&entry.task)).or_insert(Vanished::of(entry, now));
+        }
+    }
+
+    /// An object is read in exactly the version that was offered.
+    fn note_read(&mut self, task: &Task) {
+        let is_present = self.entries.get(&task.key).is_some_and(|it| it.task.same_work(task));
+        let serial = self.ousted.remove(&version_key(task)).map(|it| it.entry.serial);
+        for (_, earlier) in self.ousted.range_mut(versions_of(&task.key)) {
+            earlier.awaits_successor &= !is_present && Some(earlier.entry.serial) > serial;
         }
     }
 
@@ -255,7 +288,7 @@ impl Pending {
         }
         if entry.has_new_lines() {
             if let Some(before) =
-                self.vanished.get(&key).filter(|it| is_another_file(&it.entry.task, &entry.task))
+                self.vanished.get(&key).filter(|it| !stands_for(&entry.task, &it.entry.task))
             {
                 self.oust(before.entry.clone(), now);
             }
@@ -263,6 +296,7 @@ impl Pending {
             entry.twin = self.heirs.add(&entry.task);
             entry.twin.iter().for_each(|twin| self.note_heir_of(twin));
         }
+        entry.task.head = Box::default();
         self.fresh += u64::from(entry.task.reason == Reason::Fresh);
         self.redone += u64::from(entry.task.reason.redoes().is_some());
         self.unoffered.insert(key.clone());
@@ -289,7 +323,11 @@ impl Pending {
             .values_mut()
             .map(|it| (it, false))
             .chain(self.ousted.values_mut().map(|it| (it, true)));
-        let due = all.filter(|(it, _)| !it.is_being_recorded && Some(it.noticed) < listed_at);
+        let must_wait = |it: &Vanished| {
+            it.awaits_successor && self.entries.get(&it.entry.task.key).is_some_and(Entry::has_new_lines)
+        };
+        let due =
+            all.filter(|(it, _)| !it.is_being_recorded && Some(it.noticed) < listed_at && !must_wait(it));
         let take = |(vanished, is_ousted): (&mut Vanished, bool)| {
             vanished.is_being_recorded = true;
             Lost { task: vanished.entry.task.clone(), twin: vanished.entry.twin.clone(), is_ousted }
@@ -308,7 +346,7 @@ impl Pending {
 
     pub fn recorded(&mut self, Lost { task, is_ousted, .. }: &Lost) {
         if *is_ousted {
-            self.ousted.remove(&fingerprint(&task.key, &task.version));
+            self.ousted.remove(&version_key(task));
         } else if self.vanished.get(&task.key).is_some_and(|it| it.is_being_recorded) {
             self.forget_vanished(&task.key);
         }
@@ -319,7 +357,9 @@ impl Pending {
         let (key, is_new) = (task.key.clone(), !self.has(&task.key));
         if is_new {
             self.add(task, age, now);
-        } else if is_another_file(&self.entries[&key].task, &task) {
+        } else if let Some(own) = self.entries.get_mut(&key).filter(|it| it.task.same_work(&task)) {
+            own.task.glimpse = own.task.glimpse.take().or(task.glimpse);
+        } else if !stands_for(&self.entries[&key].task, &task) {
             let entry = self.new_entry(task, age, now, now);
             self.oust(entry, now);
         }
@@ -359,6 +399,14 @@ impl Pending {
         self.has(&task.key)
             || self.vanished.contains_key(&task.key)
             || self.finished.get(&task.key).is_some_and(|(done, _)| done.same_work(task))
+    }
+
+    /// The same, of this very version.
+    pub fn knows_version(&self, task: &Task) -> bool {
+        let waiting =
+            self.entries.get(&task.key).into_iter().chain(self.vanished.get(&task.key).map(|it| &it.entry));
+        let mut known = waiting.map(|it| &it.task).chain(self.finished.get(&task.key).map(|(done, _)| done));
+        known.any(|it| stands_for(it, task)) || self.ousted.contains_key(&version_key(task))
     }
 
     pub fn waiting(&self) -> impl Iterator<Item = Waiting<'_>> {
@@ -428,6 +476,9 @@ impl Pending {
         if outcome == Outcome::Stale && is_news && !self.entries.contains_key(&task.key) {
             self.add(task.clone(), Duration::ZERO, now);
         }
+        if outcome == Outcome::Done && task.version.etag.inode().is_none() && !self.ousted.is_empty() {
+            self.note_read(&task);
+        }
         let Some(entry) = self.entries.get_mut(&task.key) else {
             return task.overwrites && outcome == Outcome::Done;
         };
@@ -477,7 +528,7 @@ impl Pending {
         let was_unindexed = !entry.committed;
         if entry.has_new_lines() && !entry.has_heir {
             self.heirs.add(&entry.task);
-            self.vanished.insert(key.into(), Vanished { entry, noticed: now, is_being_recorded: false });
+            self.vanished.insert(key.into(), Vanished::of(entry, now));
         }
         was_unindexed
     }
@@ -518,14 +569,15 @@ impl Pending {
 
     pub fn waits_since(&self, key: &str, since: Instant) -> bool {
         let entry = self.entries.get(key).or(self.vanished.get(key).map(|it| &it.entry));
-        let is_ousted = |it: &Vanished| *it.entry.task.key == *key && it.entry.entered <= since;
-        entry.is_some_and(|entry| entry.entered <= since) || self.ousted.values().any(is_ousted)
+        let ousted = self.ousted.range(versions_of(key)).map(|(_, it)| &it.entry);
+        entry.into_iter().chain(ousted).any(|entry| entry.entered <= since)
     }
 
     pub fn totals(&self, now: Instant) -> Totals {
         let left = self.departed.iter().map(|it| it.age).chain(self.all_vanished().map(|it| it.age));
         let mut oldest = left.map(|age| age.at(now)).max();
-        let mut bytes = self.all_vanished().map(|it| it.task.version.size).sum();
+        let gone = || self.all_vanished().filter(|it| !self.has(&it.task.key));
+        let mut bytes = gone().map(|it| it.task.version.size).sum();
         let mut troubled = false;
         for entry in self.entries.values() {
             if entry.task.reason.redoes().is_none() {
@@ -535,12 +587,7 @@ impl Pending {
             troubled |= entry.troubled;
         }
         let trouble = self.last_trouble.clone().filter(|_| troubled);
-        Totals {
-            files: (self.entries.len() + self.all_vanished().count()) as u64 - self.redone,
-            bytes,
-            oldest,
-            trouble,
-        }
+        Totals { files: (self.entries.len() + gone().count()) as u64 - self.redone, bytes, oldest, trouble }
     }
 }
 

@@ -1,6 +1,8 @@
 //! Compares what the store has with what the ledger has.
 
-use std::cmp::Reverse;
+pub(super) mod first_looks;
+pub(super) mod losses;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Bound;
 use std::path::Path;
@@ -12,10 +14,9 @@ use parking_lot::Mutex;
 use spoor_alerts::RuleBook;
 use spoor_catalog::{
     Amend, Amendment, Command, CommitError, FIFTH, FileEntry, FileFacts, FileOutcome, Ledger, PublishedFile,
-    Register, Succession, displaced_key,
+    Register,
 };
-use spoor_model::rotation::follows;
-use spoor_model::{FileId, FileRef, FileVersion, Seq, Source, SourceId, Tag, Timestamp};
+use spoor_model::{FileId, FileRef, FileVersion, Source, SourceId, Tag, Timestamp};
 use spoor_store::{Abilities, ReadError, Reader, is_addressable, object_path};
 use tokio::time::{Instant, timeout};
 
@@ -28,8 +29,7 @@ use super::lister::Lister;
 use super::mapped::MappedLogs;
 use super::migration::migrate;
 use super::overflow_store::Run;
-use super::page::{ListedFile, Page, content_hash, fingerprint, uploaded_by};
-use super::pending::Lost;
+use super::page::{ListedFile, Page, uploaded_by};
 use super::ranges::{Ranges, Scan};
 use super::remote::{Order, duty, order};
 use super::removal::can_have_been_removed;
@@ -39,15 +39,11 @@ use super::series::{Outlook, Series};
 use super::stalls::Stalls;
 use super::waiting;
 use crate::divisions::Takers;
-use crate::exclusions::Exclusions;
 use crate::failure::{
     Failure, Need, crashed_under_other_rules, failed_before, need, reading_of, was_unreadable,
 };
 use crate::node::{Node, Place};
-use crate::pipeline::{
-    COMPRESSIONS, begins_with, file_identity, has_drafts_name, is_in_rotation, may_be_mapped, start_of,
-    without_heirs,
-};
+use crate::pipeline::{Known, begins_with, has_drafts_name, may_be_mapped};
 use crate::readable::can_be_read;
 use crate::task::{Reason, Task};
 use crate::views::Views;
@@ -57,8 +53,6 @@ const AMENDMENTS_PER_COMMIT: usize = 1_000;
 /// Of a page's archived or denied files, this many are tried; all only if one of those can be read.
 /// That ends a denial of the whole bucket sooner than `recheck`, which tries each in turn.
 const UNREADABLE_SAMPLE: usize = 32;
-/// Of a page's old files, only the newest are opened, or a large backfill would hold up the listing.
-const OLD_STARTS_PER_PAGE: usize = 1_000;
 /// A file whose reads hang must not keep its source from being listed.
 const CLOCK_PATIENCE: Duration = Duration::from_secs(5);
 const OUTER_PATIENCE: Duration = Duration::from_secs(2);
@@ -107,32 +101,15 @@ pub(super) struct Scanned {
     pub outlook: Outlook,
 }
 
-/// What became of the lines of a file that has vanished.
-enum Fate {
-    AccountedFor,
-    InTwin(Task),
-    /// With its key's entry.
-    Unknown(Task, Box<Option<FileEntry>>),
-    /// The same, but its key is another file's.
-    Ousted(Task),
-}
-
 type Pair = (ListedFile, Option<FileEntry>);
 
 fn text(error: impl ToString) -> String {
     error.to_string()
 }
 
-/// Takes a file that waited as of the commit `noted`, and its key's entry.
-fn is_done(task: &Task, noted: Seq, FileEntry { file, seq, facts, .. }: &FileEntry) -> bool {
-    let is_later = *seq > noted && file.version.modified >= task.version.modified;
-    !facts.unfinished && (is_later || file.version.same_content(&task.version))
-}
-
-/// The same whoever records it, so that one loss makes one entry.
-fn ousted_entry(task: &Task) -> (FileId, String) {
-    let id = FileId(fingerprint(&task.key, &task.version) ^ u64::from(task.source.0));
-    (id, displaced_key(&task.key, id.0))
+/// Takes a file that waited, and its key's entry. A later version there may lack its lines.
+fn is_done(task: &Task, FileEntry { file, facts, .. }: &FileEntry) -> bool {
+    !facts.unfinished && file.version.same_content(&task.version)
 }
 
 impl Reconciler {
@@ -360,9 +337,9 @@ impl Reconciler {
         let give_up = has_failed_for > self.node.config.absence_patience;
         let tasks = self.stalls.watch(waiting::read(&self.node, self.source.id, note, give_up)).await?;
         let ledger = &self.ledger().await?;
-        let if_waiting = |(noted, task): (Seq, Task)| async move {
+        let if_waiting = |task: Task| async move {
             let entry = self.stalls.watch(ledger.file(self.source.id, &task.key)).await.map_err(text)?;
-            Ok::<_, String>((!entry.is_some_and(|it| is_done(&task, noted, &it))).then_some(task))
+            Ok::<_, String>((!entry.is_some_and(|it| is_done(&task, &it))).then_some(task))
         };
         let tasks: Vec<_> =
             stream::iter(tasks).map(if_waiting).buffered(REQUESTS_AT_ONCE).try_collect().await?;
@@ -378,7 +355,7 @@ impl Reconciler {
     pub async fn not_in_ledger(&self, run: &Run) -> Result<Vec<Task>, String> {
         let (review, mut tasks) = (self.review(), BTreeMap::<_, Vec<_>>::new());
         for file in run.files(&self.node, &self.stalls).await {
-            let task = file.into_task(self.source.id);
+            let task = file.into_task(self.source.id, run.extent.as_of);
             if !self.lister.excludes(&task.key) && !review.was_too_old(&task.version) {
                 tasks.entry(task.key.clone()).or_default().push(task);
             }
@@ -387,7 +364,7 @@ impl Reconciler {
         let mut entries = self.ledger().await?.entries(self.source.id, keys);
         while let Some(entry) = self.stalls.watch(entries.try_next()).await.map_err(text)? {
             if let Some(versions) = tasks.get_mut(&*entry.file.key) {
-                versions.retain(|task| !is_done(task, run.extent.as_of, &entry));
+                versions.retain(|task| !is_done(task, &entry));
             }
         }
         Ok(tasks.into_values().flatten().collect())
@@ -496,7 +473,7 @@ impl Reconciler {
         let ledger = self.ledger().await?;
         let takers = Takers::of(&self.node, ledger.snapshot(), &self.source)?;
         let mut entries = ledger.entries(self.source.id, keys);
-        let (mut given_up, mut lost, mut excluded) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut given_up, mut excluded) = (Vec::new(), Vec::new());
         let state = ledger.snapshot().source(self.source.id);
         let mut pairs: Vec<Pair> = files.into_iter().map(|file| (file, None)).collect();
         let (mut at, mut amendments) = (0, Vec::new());
@@ -543,11 +520,9 @@ impl Reconciler {
                     (is_news && !self.may_be_unmounted(&entry).await?).then_some(Amend::Gone(true))
                 }
                 Some(Amend::Forget) if self.may_be_unmounted(&entry).await? => None,
+                None if entry.went_unread() && self.lister.excludes(entry.name()) => Some(Amend::Forget),
                 other => other,
             };
-            if is_lost && pair.is_none() && entry.facts.start.is_some() {
-                lost.push(entry.clone());
-            }
             // Excluding a cut file accepts the loss of its end, as it does that of a failed one.
             let is_excused = entry.facts.cut_short.is_some() && self.lister.excludes(key);
             let change =
@@ -555,7 +530,7 @@ impl Reconciler {
             // A listing may be older than the file, or a bucket's may lie. Forgetting a failed file ends its gap, an
             // expired one would come back as new, and one that is gone may be dismissed.
             let needs_proof = match (&change, &entry.outcome) {
-                (Some(Amend::Forget), FileOutcome::Failed { .. }) => true,
+                (Some(Amend::Forget), FileOutcome::Failed { .. }) => !entry.is_displaced(),
                 (Some(Amend::Forget | Amend::Gone(true)), _) => {
                     pair.is_none() && !self.is_local() && !entry.is_displaced()
                 }
@@ -580,8 +555,6 @@ impl Reconciler {
                 self.amend(std::mem::take(&mut amendments)).await?;
             }
         }
-        amendments
-            .extend(self.turned_up(lost, &pairs).await.iter().map(|it| (it.amend(Amend::Forget), true)));
         self.amend(amendments).await?;
         self.let_go(&ledger, given_up).await?;
         pairs.extend(self.still_there(excluded).await?);
@@ -614,32 +587,6 @@ impl Reconciler {
         let seen = written.unwrap_or(Timestamp::MIN).max(source.added_at);
         let look = move || !can_have_been_removed(Path::new(&source.url), &key, seen);
         self.stalls.watch(tokio::task::spawn_blocking(look)).await.map_err(text)
-    }
-
-    /// Those of the logs that were deleted unread whose text has since been indexed under a rotated name.
-    async fn turned_up(&self, mut lost: Vec<FileEntry>, pairs: &[Pair]) -> Vec<FileEntry> {
-        let Some(earliest) = lost.iter().map(|it| it.seq).min() else { return lost };
-        let later = pairs
-            .iter()
-            .filter_map(|(_, entry)| entry.as_ref())
-            .filter(|it| it.seq > earliest && it.records() > 0);
-        let later = Vec::from_iter(
-            later.filter_map(|it| Some((it.file.key.clone(), it.facts.stream.as_ref()?.mark.bytes))),
-        );
-        let source = self.source.clone();
-        let sift = move || {
-            lost.retain(|entry @ FileEntry { file, facts, .. }| {
-                let mut heirs = later
-                    .iter()
-                    .filter(|(key, bytes)| *bytes >= file.version.size && follows(key, entry.name()));
-                facts.start.is_some_and(|start| {
-                    heirs.any(|(key, _)| begins_with(Path::new(&source.url), key, start))
-                })
-            });
-            lost
-        };
-        // If decoding panics, the gap stays.
-        self.stalls.watch(tokio::task::spawn_blocking(sift)).await.unwrap_or_default()
     }
 
     /// Takes entries with the places of their files in other sources. Those that an earlier release let both sources
@@ -753,212 +700,6 @@ impl Reconciler {
         }
     }
 
-    /// A file that was deleted while it waited is a failed one, like one that was denied until it went.
-    /// Gives the twins that have the lines of others, and so must be read or be gaps themselves.
-    pub async fn record_lost(&self, lost: &[Lost]) -> Result<Vec<Task>, String> {
-        let _turn = if self.is_local() { Some(self.recording.lock().await) } else { None };
-        let mut twins = Vec::new();
-        for lost in lost.chunks(AMENDMENTS_PER_COMMIT).filter(|_| !self.source.is_internal()) {
-            let ledger = self.ledger().await?;
-            self.hand_to_takers(&ledger, lost).await?;
-            let fates = stream::iter(lost.to_vec()).map(|lost| self.fate_of(&ledger, lost));
-            let (mut tasks, mut entries) = (Vec::new(), HashMap::new());
-            for fate in fates.buffered(REQUESTS_AT_ONCE).try_collect::<Vec<_>>().await? {
-                match fate {
-                    Fate::AccountedFor => {}
-                    Fate::InTwin(twin) => twins.push(twin),
-                    Fate::Unknown(task, entry) => {
-                        entries.insert(fingerprint(&task.key, &task.version), *entry);
-                        tasks.push(task);
-                    }
-                    Fate::Ousted(task) => tasks.push(task),
-                }
-            }
-            let as_lost = |task: Task| match entries.remove(&fingerprint(&task.key, &task.version)) {
-                Some(entry) => self.as_lost(entry, task),
-                None => {
-                    let (id, key) = ousted_entry(&task);
-                    let mut file = self.as_lost(None, task);
-                    (file.file.id, file.file.key) = (id, key);
-                    file
-                }
-            };
-            let tasks = match self.is_local() {
-                true => self.never_read(self.without_heirs(&ledger, tasks).await?).await?,
-                false => tasks,
-            };
-            let files = Vec::from_iter(tasks.into_iter().map(as_lost));
-            if !files.is_empty() {
-                let publish = Command::Publish { files, segments: Vec::new(), alerts: Vec::new() };
-                self.stalls.watch(self.node.catalog.commit(publish)).await.map_err(text)?;
-            }
-        }
-        Ok(twins)
-    }
-
-    /// What waited here when another source took its key is that one's to account for.
-    async fn hand_to_takers(&self, ledger: &Ledger, lost: &[Lost]) -> Result<(), String> {
-        let mut by_taker = BTreeMap::<_, Vec<_>>::new();
-        let given_up = Vec::from_iter(lost.iter().filter(|it| self.lister.excludes(&it.task.key)));
-        if !given_up.is_empty() {
-            let takers = Takers::of(&self.node, ledger.snapshot(), &self.source)?;
-            for Lost { task, .. } in given_up {
-                if let Some((source, key)) = takers.find(&task.key) {
-                    by_taker
-                        .entry(source)
-                        .or_default()
-                        .push((task.key.clone(), Task { source, key: key.into(), ..task.clone() }));
-                }
-            }
-        }
-        for (taker, tasks) in by_taker {
-            // One that was read here after all comes with its entry.
-            let if_unread = |(own_key, task): (Arc<str>, Task)| async move {
-                let entry = self.stalls.watch(ledger.file(self.source.id, &own_key)).await.map_err(text)?;
-                let is_read = entry.is_some_and(|it| is_done(&task, task.found_by, &it));
-                Ok::<_, String>(Vec::from_iter((!is_read).then_some(task)))
-            };
-            let tasks = stream::iter(tasks).map(if_unread).buffered(REQUESTS_AT_ONCE).try_concat().await?;
-            order(&self.node, taker, Order::Note(tasks)).await.map_err(text)?;
-        }
-        Ok(())
-    }
-
-    async fn fate_of_ousted(&self, ledger: &Ledger, task: Task) -> Result<Fate, String> {
-        // Without its start, as for a file in another node's folder, nothing tells a lost text from a mirrored one.
-        if task.start.is_none() {
-            return Ok(Fate::AccountedFor);
-        }
-        let (source, ousted) = (self.source.clone(), task.clone());
-        let look = tokio::task::spawn_blocking(move || is_in_rotation(Path::new(&source.url), &ousted));
-        let mut is_open = self.stalls.watch(look).await.map_err(text)?;
-        for key in [task.key.to_string(), ousted_entry(&task).1] {
-            let entry = self.stalls.watch(ledger.file(self.source.id, &key)).await.map_err(text)?;
-            let has_failed = |it: FileEntry| {
-                matches!(it.outcome, FileOutcome::Failed { .. })
-                    && it.file.version.same_content(&task.version)
-            };
-            is_open &= !entry.is_some_and(has_failed);
-        }
-        Ok(if is_open { Fate::Ousted(task) } else { Fate::AccountedFor })
-    }
-
-    async fn without_heirs(&self, ledger: &Ledger, tasks: Vec<Task>) -> Result<Vec<Task>, String> {
-        let exclusions = Exclusions::of(&self.node, ledger.snapshot(), &self.source).map_err(text)?;
-        let (source, all) = (self.source.clone(), tasks.clone());
-        let is_skipped = self.lister.skipped_keys();
-        let sift = move || without_heirs(Path::new(&source.url), exclusions, is_skipped, tasks);
-        // Trying again would only meet the same file whose decoding panics.
-        Ok(self.stalls.watch(tokio::task::spawn_blocking(sift)).await.unwrap_or(all))
-    }
-
-    /// Leaves out the files that were read under another name. logrotate renames a generation before it deletes it.
-    pub async fn never_read(&self, mut tasks: Vec<Task>) -> Result<Vec<Task>, String> {
-        let mut unread = BTreeSet::from_iter(tasks.iter().map(|task| content_hash(&task.version)));
-        // A log is read as it is by then, which may be longer than it was found.
-        let mut by_identity = HashMap::<_, Vec<_>>::new();
-        for task in tasks.iter().filter(|it| it.born.is_some()) {
-            let identity = task.version.etag.inode().map(|inode| file_identity(inode, task.born));
-            by_identity.entry((task.key.to_string(), identity)).or_default().push(task.version.clone());
-        }
-        let mut entries = self.ledger().await?.entries(self.source.id, (Bound::Unbounded, Bound::Unbounded));
-        while !unread.is_empty()
-            && let Some(entry) = self.stalls.watch(entries.try_next()).await.map_err(text)?
-        {
-            let was_read = matches!(entry.outcome, FileOutcome::Indexed { .. } | FileOutcome::Expired);
-            if (was_read && !entry.facts.unfinished) || (self.is_local() && entry.went_unread()) {
-                unread.remove(&content_hash(&entry.file.version));
-            }
-            let found = by_identity
-                .get(&(entry.name().to_owned(), entry.facts.stream.as_ref().and_then(|it| it.identity)))
-                .filter(|_| was_read);
-            for version in found.into_iter().flatten() {
-                let is_read = entry.facts.stream.as_ref().is_some_and(|it| it.mark.bytes >= version.size);
-                if is_read && version.etag.has_grown_to(&entry.file.version.etag) {
-                    unread.remove(&content_hash(version));
-                }
-            }
-        }
-        tasks.retain(|task| {
-            task.version.etag == Tag::Unknown
-                || match self.is_local() {
-                    // One file may have waited under several names.
-                    true => unread.remove(&content_hash(&task.version)),
-                    false => unread.contains(&content_hash(&task.version)),
-                }
-        });
-        Ok(tasks)
-    }
-
-    async fn fate_of(&self, ledger: &Ledger, Lost { task, twin, is_ousted }: Lost) -> Result<Fate, String> {
-        let Task { key, version, rechecks, .. } = &task;
-        let entry = self.stalls.watch(ledger.file(self.source.id, key)).await.map_err(text)?;
-        // A discoverer that was cut off has not seen what came after. S3 dates to the second, and logs grow.
-        let is_later = |it: &FileVersion| {
-            (it.modified, it.size) > (version.modified, version.size)
-                && (!self.is_local() || version.etag.has_grown_to(&it.etag))
-        };
-        // A read that succeeded after this version was found is of a later one, whatever their dates.
-        let was_read_later = |entry: &FileEntry| {
-            let is_indexed = matches!(entry.outcome, FileOutcome::Indexed { .. });
-            is_indexed
-                && !self.is_local()
-                && entry.facts.read_as_of > Some(task.found_by)
-                && entry.file.version.modified >= version.modified
-        };
-        let is_accounted_for = |entry: &FileEntry| match entry.outcome {
-            _ if is_later(&entry.file.version) || was_read_later(entry) => true,
-            // It was read under another offer. What a removed source left has no digest.
-            FileOutcome::Forgotten => {
-                entry.facts.digest.is_some()
-                    && entry.seq > task.found_by
-                    && entry.file.version.same_content(version)
-            }
-            FileOutcome::Failed { .. } if entry.is_unread() => true,
-            // A local file of the same size has most likely been touched.
-            _ if self.is_local() => entry.file.version.size == version.size && !entry.facts.unfinished,
-            _ => entry.file.version.same_content(version),
-        };
-        let is_no_log = version.size == 0 || has_drafts_name(key) || self.lister.excludes(key);
-        if is_no_log || rechecks.is_some() || self.review().was_too_old(version) {
-            return Ok(Fate::AccountedFor);
-        } else if is_ousted {
-            return self.fate_of_ousted(ledger, task).await;
-        } else if entry.as_ref().is_some_and(is_accounted_for)
-            || self.current_version(key.to_string()).await?.is_some()
-        {
-            return Ok(Fate::AccountedFor);
-        }
-        if let Some(key) = twin
-            && let Some(twin) = self.current_version(key.to_string()).await?
-            && twin.version.same_content(version)
-        {
-            return Ok(Fate::InTwin(Task { key, version: twin.version, reason: Reason::Doubtful, ..task }));
-        }
-        // An object's text is not known before it is indexed, so its name must do.
-        for packed in COMPRESSIONS.iter().filter(|_| !self.is_local()).map(|suffix| format!("{key}{suffix}"))
-        {
-            if self
-                .current_version(packed)
-                .await?
-                .is_some_and(|it| it.version.written_by() >= version.modified)
-            {
-                return Ok(Fate::AccountedFor);
-            }
-        }
-        Ok(Fate::Unknown(task, Box::new(entry)))
-    }
-
-    fn as_lost(&self, entry: Option<FileEntry>, Task { key, version, start, .. }: Task) -> PublishedFile {
-        let generation = entry.as_ref().map_or(0, |entry| entry.facts.generation + 1);
-        let mut file = self.unread(key.to_string(), version, FileOutcome::WENT_UNREAD.into(), entry);
-        // What was indexed of an earlier version stays, as a deleted file's lines do.
-        file.log = Some(Succession::default());
-        file.facts.generation = generation;
-        file.facts.start = start;
-        file
-    }
-
     /// A refusal means that somebody else was quicker, and the next sweep looks again.
     async fn commit(&self, command: Command) -> Result<(), String> {
         match self.stalls.watch(self.node.catalog.commit(command)).await {
@@ -980,6 +721,7 @@ impl Reconciler {
         let (review, former_review) = (under(state.retained_from), state.once_retained_from.map(under));
         let store_time = self.node.time_at(Place::of(&self.source)).from;
         let (rules_saved, reading) = (RuleBook::version_in(&snapshot), reading_of(&snapshot, &self.source));
+        let mut known = HashMap::new();
         for (file, entry) in pairs {
             let held = entry.as_ref().filter(|entry| entry.is_listed()).map(|entry| &entry.file.version);
             let grown = held.filter(|held| self.is_local() && held.etag.has_grown_to(&file.version.etag));
@@ -1036,6 +778,8 @@ impl Reconciler {
                 }
                 _ => self.baseline.reason_for(&file),
             };
+            known
+                .extend(entry.iter().filter(|_| self.is_local()).map(|it| (file.key.clone(), Known::of(it))));
             list.push(Task {
                 source: self.source.id,
                 key: file.key.into(),
@@ -1047,6 +791,8 @@ impl Reconciler {
                 start: None,
                 born: None,
                 found_by: snapshot.seq(),
+                glimpse: None,
+                head: Box::default(),
             });
         }
         unreadable.sort_by_cached_key(|_| self.node.environment.random());
@@ -1056,7 +802,7 @@ impl Reconciler {
             tasks.extend(sample.into_iter().chain(self.readable(others).await));
         }
         self.tell_outer_sources(&tasks).await;
-        self.note_starts(tasks).await
+        self.look_at(tasks, known).await
     }
 
     /// A source that has all this one's files too saves each first, and may take hours to find it by itself.
@@ -1068,29 +814,6 @@ impl Reconciler {
             let keys = Order::Inspect(fresh().map(|task| pair.prefix() + &task.key).collect());
             let _ = timeout(OUTER_PATIENCE, order(&self.node, pair.outer.source.id, keys)).await;
         }
-    }
-
-    async fn note_starts(&self, mut tasks: Vec<Task>) -> Vec<Task> {
-        let unread = (0..tasks.len()).filter(|&at| self.is_local() && tasks[at].reason.redoes().is_none());
-        let (mut chosen, mut old): (Vec<_>, Vec<_>) =
-            unread.partition(|&at| tasks[at].reason == Reason::Fresh);
-        old.sort_by_key(|&at| Reverse(tasks[at].version.modified));
-        chosen.extend(old.into_iter().take(OLD_STARTS_PER_PAGE));
-        if chosen.is_empty() {
-            return tasks;
-        }
-        let (source, files) =
-            (self.source.clone(), Vec::from_iter(chosen.iter().map(|&at| tasks[at].clone())));
-        let read = move || Vec::from_iter(files.iter().map(|task| start_of(Path::new(&source.url), task)));
-        // If decoding panics, it will again when the file is indexed, which blames the file.
-        let starts = self.stalls.watch(tokio::task::spawn_blocking(read)).await.unwrap_or_default();
-        chosen.into_iter().zip(starts).for_each(|(at, found)| {
-            // It may not have left its name, but be another node's.
-            let found = found.filter(|(start, _)| start.bytes > 0 || !self.views.are_relied_on());
-            (tasks[at].start, tasks[at].born) =
-                found.map_or((None, None), |(start, born)| (Some(start), born))
-        });
-        tasks
     }
 
     async fn readable(&self, tasks: Vec<Task>) -> Vec<Task> {

@@ -17,6 +17,7 @@ use super::remote::duty;
 use super::sqs::QueueHealth;
 use super::stalls::Stalls;
 use crate::node::{Node, RETRY_PAUSE};
+use crate::pipeline::begins_with;
 use crate::protocol::{Health, News, Offer, Report, Shares, WATCH, Watch};
 use crate::task::{Outcome, Reason, Task};
 
@@ -113,9 +114,10 @@ async fn replaced(root: &Path, news: &News) -> Option<Vec<Task>> {
         return Some(Vec::new());
     }
     let root = root.to_owned();
-    let has_left = move |Task { key, version, .. }: &Task| {
+    let has_left = move |Task { key, version, start, .. }: &Task| {
         let now = fs::metadata(root.join(&**key)).and_then(|metadata| directory_e_tag(&metadata));
-        !now.is_ok_and(|now| now == version.etag || version.etag.has_grown_to(&now))
+        let begins_alike = || start.is_none_or(|start| begins_with(&root, key, start));
+        !now.is_ok_and(|now| now == version.etag || (version.etag.has_grown_to(&now) && begins_alike()))
     };
     tokio::task::spawn_blocking(|| done.into_iter().filter(has_left).collect()).await.ok()
 }

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::reconcile::{first_looks, losses};
 use super::remote::{Answer, Order, SERVICE, duty};
 use super::{discoverer, lister};
 use crate::node::Node;
@@ -41,6 +42,8 @@ struct Supervisor {
 /// Registers the service at once. Dropping the future stops every discoverer.
 pub(crate) fn run(node: Arc<Node>, services: &Services) -> impl Future<Output = ()> + use<> {
     lister::offer(&node, services);
+    first_looks::offer(services);
+    losses::offer(&node, services);
     let supervisor = Arc::new(Supervisor { node, running: Mutex::default(), ended: Arc::default() });
     let weak = Arc::downgrade(&supervisor);
     let obey = move |(source, order): (SourceId, Order)| {

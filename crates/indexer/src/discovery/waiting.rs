@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use super::baseline::put_blob;
 use super::page::fingerprint;
 use super::pending::{Pending, Serial, Waiting};
+use crate::glimpse::Glimpse;
 use crate::node::Node;
 use crate::task::{Reason, Task};
 
@@ -31,11 +32,22 @@ pub(super) struct Noted {
     /// By the store's clock.
     pub since: Timestamp,
     start: Option<Mark>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    born: Option<Timestamp>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    glimpse: Option<Box<Glimpse>>,
 }
 
 impl Noted {
     pub fn of(task: &Task, since: Timestamp) -> Self {
-        Self { key: task.key.to_string(), version: task.version.clone(), since, start: task.start }
+        Self {
+            key: task.key.to_string(),
+            version: task.version.clone(),
+            since,
+            start: task.start,
+            born: task.born,
+            glimpse: task.glimpse.clone(),
+        }
     }
 
     pub fn fingerprint(&self) -> u64 {
@@ -43,10 +55,10 @@ impl Noted {
     }
 
     /// It is never offered: a new look at its key replaces it.
-    pub fn into_task(self, source: SourceId) -> Task {
-        let Self { key, version, since, start } = self;
+    pub fn into_task(self, source: SourceId, found_by: Seq) -> Task {
+        let Self { key, version, since, start, born, glimpse } = self;
         let file = FileRef { id: FileId(0), source, key, version };
-        Task { waits_from: since, start, ..Task::of(file, Reason::Doubtful) }
+        Task { waits_from: since, start, born, glimpse, found_by, ..Task::of(file, Reason::Doubtful) }
     }
 }
 
@@ -57,14 +69,13 @@ pub(crate) fn register_name(source: SourceId) -> String {
     format!("waiting/{}", source.0)
 }
 
-/// Each with the commit as of which it waited.
 /// A blob that is missing or damaged is an error, unless it has been so for long enough to `give_up`.
 pub(super) async fn read(
     node: &Node,
     source: SourceId,
     register: &Register,
     give_up: bool,
-) -> Result<Vec<(Seq, Task)>, String> {
+) -> Result<Vec<Task>, String> {
     let mut lists: Vec<List> = Vec::from_iter(serde_json::from_slice(&register.value).ok());
     let index = Reader::from(node.config.index.clone());
     for blob in &register.blobs {
@@ -78,7 +89,7 @@ pub(super) async fn read(
             Err(error) => return Err(format!("cannot read the note of waiting files: {error}")),
         }
     }
-    let tasks = |(as_of, files): List| files.into_iter().map(move |file| (as_of, file.into_task(source)));
+    let tasks = |(as_of, files): List| files.into_iter().map(move |file| file.into_task(source, as_of));
     Ok(lists.into_iter().flat_map(tasks).collect())
 }
 

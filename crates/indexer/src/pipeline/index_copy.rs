@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use spoor_records::{Block, BlockReader, Numbering, line_end_of, own_numbers, own_records};
+use spoor_records::{
+    Block, BlockReader, Numbering, is_asides, line_end_of, own_numbers, own_records, split_asides,
+};
 use spoor_segment::Candidate;
 use spoor_store::{ReadError, Reader};
 
@@ -64,6 +66,16 @@ pub(super) async fn open(index: &Reader, block: &Candidate) -> Result<Option<Vec
 pub(super) async fn own_text(index: &Reader, row: &Candidate) -> Result<Option<Vec<u8>>, ReadError> {
     let line_end = line_end_of(&row.info);
     text_from(index, row, move |block| Some(block.own_text(line_end))).await
+}
+
+/// Likewise, or its asides, one to a line.
+pub(crate) async fn lines_of(index: &Reader, row: &Candidate) -> Result<Option<Vec<u8>>, ReadError> {
+    let one_to_a_line =
+        |text: Vec<u8>| split_asides(&text).flat_map(|it| [it, b"\n"]).flatten().copied().collect();
+    match is_asides(&row.info) {
+        true => Ok(open(index, row).await?.map(one_to_a_line)),
+        false => own_text(index, row).await,
+    }
 }
 
 async fn text_from(

@@ -4,7 +4,7 @@ use std::io::{self, Read};
 
 use spoor_catalog::Mark;
 use spoor_records::{FILL_BYTES_MIN, text_of};
-use xxhash_rust::xxh3::Xxh3Default;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 pub(super) const HEAD_BYTES: u64 = 4 << 10;
 const READ_BYTES: usize = 256 << 10;
@@ -97,6 +97,10 @@ pub(crate) fn head(stored: &mut dyn Read) -> Vec<u8> {
     let mut head = Vec::new();
     text_of(stored).ok().and_then(|text| text.take(HEAD_BYTES).read_to_end(&mut head).ok());
     head
+}
+
+pub(crate) fn starts_with(text: &[u8], start: Mark) -> bool {
+    text.get(..start.bytes as usize).is_some_and(|it| xxh3_64(it) == start.hash)
 }
 
 /// Where the first run of so many zeros begins that lies beyond `from`, and has more bytes after it from a place that `fits`.

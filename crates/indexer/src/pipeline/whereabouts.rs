@@ -1,52 +1,72 @@
 //! Whether the lines of a local file that has left its name are still in its source. Listings cannot always tell: they may
 //! find its next name before its last, or only once it is compressed and moved again. So the folders are asked. Every call blocks.
 
-use std::collections::BTreeSet;
-use std::io::ErrorKind;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::fs::File;
+use std::io::{ErrorKind, Seek};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use spoor_catalog::Mark;
-use spoor_model::{FileVersion, Timestamp};
+use spoor_model::FileVersion;
+use spoor_model::rotation::{earlier_keys, follows, generation, uncompressed};
+use spoor_records::text_of;
 
 use super::folder::{Folder, Stat};
 use super::local::open;
-use super::marks::{Marker, head};
+use super::marks::{HEAD_BYTES, head, starts_with};
 use crate::exclusions::Exclusions;
+use crate::glimpse::{Finder, Glimpse, Share, Shares, text_number};
 use crate::task::Task;
-use spoor_model::rotation::{earlier_keys, follows, generation, uncompressed};
 
 /// A file that is renamed while the folders are read can be missed.
 const LOOKS: usize = 3;
 const LOOKS_WHILE_FILES_MOVE: usize = 10;
-/// Enough to tell any compression by.
-const MAGIC_BYTES: usize = 16;
+/// Of the files that neither a name nor a start links with a lost one. The others are searched once they are indexed.
+const STRANGERS_BYTES: u64 = 64 << 20;
 
-/// The mark of its first few kilobytes, and its birth. The mark is empty if it has left its name already. `None` if it cannot
-/// be opened.
-pub(crate) fn start_of(root: &Path, Task { key, version, .. }: &Task) -> Option<(Mark, Option<Timestamp>)> {
-    let (mut marker, mut born) = (Marker::stopping_at([]), None);
-    match open(&root.join(&**key)) {
-        Ok(mut file) => {
-            let now = Stat::of(&file.metadata().ok()?).ok()?;
-            if now.version.etag.inode() == version.etag.inode() {
-                marker.add(&head(&mut file));
-                born = now.born;
-            }
-        }
-        Err(error) if error.kind() == ErrorKind::NotFound => {}
-        Err(_) => return None,
+/// A version that has gone, and what has been found of it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Sought {
+    pub task: Task,
+    pub glimpse: Option<Glimpse>,
+    pub shares: Shares,
+    /// A file has all of it, by other evidence than its lines.
+    pub has_heir: bool,
+}
+
+impl Sought {
+    pub fn of(task: Task) -> Self {
+        let glimpse = task.glimpse.as_deref().cloned();
+        let has_no_text = glimpse.is_none() && task.start.is_some_and(|start| start.bytes == 0);
+        Self { task, glimpse, shares: Shares::new(), has_heir: has_no_text }
     }
-    Some((marker.mark_before_fill(), born))
+
+    pub fn is_found(&self) -> bool {
+        self.has_heir || self.glimpse.as_ref().is_some_and(|it| it.is_in(self.shares.values()))
+    }
 }
 
 pub(crate) fn begins_with(root: &Path, key: &str, start: Mark) -> bool {
-    open(&root.join(key)).is_ok_and(|mut file| {
-        let mut marker = Marker::stopping_at([start.bytes]);
-        marker.add(&head(&mut file));
-        marker.has_passed(start)
-    })
+    open(&root.join(key)).is_ok_and(|mut file| starts_with(&head(&mut file), start))
+}
+
+/// `None` unless the key has that version.
+pub(crate) fn shares_of_version(
+    root: &Path,
+    (key, version): (&str, &FileVersion),
+    finder: &Finder,
+) -> Option<BTreeMap<usize, Share>> {
+    let file = open(&root.join(key)).ok()?;
+    let now = Stat::of(&file.metadata().ok()?).ok()?.version;
+    now.same_content(version).then(|| shares_of(&file, finder))
+}
+
+fn shares_of(mut file: &File, finder: &Finder) -> BTreeMap<usize, Share> {
+    let text = file.rewind().ok().and_then(|()| text_of(&mut file).ok());
+    text.map(|mut text| finder.shares_of(&mut text)).unwrap_or_default()
 }
 
 /// Whether this file begins like the lost one or, if that was never opened, is the very same file.
@@ -61,34 +81,36 @@ pub(crate) fn continues(root: &Path, key: &str, lost: &FileVersion, start: Optio
     }
 }
 
-/// Those whose lines are in no file that listings find.
-pub(crate) fn without_heirs(
+/// Notes what the files that listings find have of each.
+pub(crate) fn look_for(
     root: &Path,
     exclusions: Exclusions,
     is_skipped: impl Fn(&str) -> bool,
-    mut tasks: Vec<Task>,
-) -> Vec<Task> {
+    all: &mut [Sought],
+) {
     let exclusions = Arc::new(exclusions);
-    tasks.retain(|task| task.start.is_none_or(|start| start.bytes > 0));
+    let folder = || Folder::new(root.into(), exclusions.clone());
+    // Most have only been rewritten, which spares walking the folders.
+    for sought in all.iter_mut() {
+        if let Some((glimpse, (file, stat))) =
+            sought.glimpse.clone().zip(folder().open(&sought.task.key).ok())
+        {
+            let shares = shares_of(&file, &Finder::of(vec![glimpse])).into_values();
+            sought.shares.extend(shares.map(|it| (text_number(&stat.version), it)));
+        }
+    }
+    let mut open = Vec::from_iter(all.iter_mut().filter(|it| !it.is_found()));
+    let mut read = (HashSet::new(), 0);
     for look in 1..=LOOKS_WHILE_FILES_MOVE {
-        let folder = Folder::new(root.into(), exclusions.clone());
-        tasks.retain(|task| task.start.is_some() || !has_heir(&folder, task));
-        let were_still = leave_out_copied(&folder, &is_skipped, &mut tasks);
+        let folder = folder();
+        open.iter_mut().for_each(|it| it.has_heir = it.task.start.is_none() && has_heir(&folder, &it.task));
+        open.retain(|it| !it.is_found());
+        let were_still = look_in_files(&folder, &is_skipped, &mut open, &mut read);
+        open.retain(|it| !it.is_found());
         if were_still && look >= LOOKS {
             break;
         }
     }
-    tasks
-}
-
-/// Whether its name has passed to the next generation of a log, which changes another generation too. Otherwise it was rewritten.
-pub(crate) fn is_in_rotation(root: &Path, Task { key, version, born, .. }: &Task) -> bool {
-    let folder = Folder::new(root.into(), Arc::new(Exclusions::by(Default::default())));
-    let (neighbours, logs) = (folder.neighbours(key), earlier_keys(key));
-    let rotated =
-        neighbours.rotated_from(key).iter().filter(|it| ***it != **key && !super::has_drafts_name(it));
-    let written = born.unwrap_or(Timestamp::MIN).max(version.modified);
-    rotated.chain(&logs).any(|it| folder.stat(it).is_ok_and(|it| it.changed >= written))
 }
 
 /// Whether another name has its inode, or is that of a later generation.
@@ -135,11 +157,26 @@ fn is_rotated(folder: &Folder, task: &Task) -> bool {
     rotated.any(|key| *key != *task.key && is_heir(folder, key, |it| is_as_new(it, task)))
 }
 
-/// A file that has their lines, compressed or not, may have any name. It starts with the same text, and is no older, is
-/// the same on disk, or has their name in compressed form: logrotate dates that one before the copy that it was made of.
-/// Or it is the longer original of a download that was given up. False if a file left its name before it could be compared.
-fn leave_out_copied(folder: &Folder, is_skipped: impl Fn(&str) -> bool, tasks: &mut Vec<Task>) -> bool {
-    let traceable = || tasks.iter().filter(|it| it.start.is_some());
+/// A file that has its lines, compressed or not, may have any name. It is no older, is the same on disk, or has its name in
+/// compressed form: logrotate dates that one before the copy that it was made of. Or it is the longer original of a
+/// download that was given up.
+fn may_have_lines(key: &str, file: &Stat, task: &Task) -> bool {
+    is_as_new(file, task)
+        || uncompressed(key) == &*task.key
+        || is_packed_since(key, file, task)
+        || (file.version.size > task.version.size && follows(&task.key, key))
+        || file.version.etag.inode() == task.version.etag.inode()
+}
+
+/// `read` has the texts that were searched to their ends, and how many bytes of them were strangers'. False if a file left
+/// its name before it could be compared.
+fn look_in_files(
+    folder: &Folder,
+    is_skipped: impl Fn(&str) -> bool,
+    all: &mut [&mut Sought],
+    (read, strangers_bytes): &mut (HashSet<u64>, u64),
+) -> bool {
+    let traceable = || all.iter().map(|it| &it.task).filter(|it| it.start.is_some());
     let Some(oldest) = traceable().min_by_key(|it| it.version.modified).cloned() else { return true };
     let inodes = BTreeSet::from_iter(traceable().map(|it| it.version.etag.inode()));
     // The search of a very large source may end before it reaches their folders.
@@ -149,13 +186,15 @@ fn leave_out_copied(folder: &Folder, is_skipped: impl Fn(&str) -> bool, tasks: &
     let names = BTreeSet::from_iter(traceable().map(|it| it.key.clone()));
     let originals =
         BTreeSet::from_iter(traceable().filter_map(|it| Some(it.key.rsplit_once('.')?.0.to_owned())));
-    let mut were_still = true;
+    // So that a glimpse has the same position in the finder.
+    all.sort_by_key(|it| it.glimpse.is_none());
+    let finder = Finder::of(all.iter().filter_map(|it| it.glimpse.clone()).collect());
+    let (mut open, mut were_still) = (BTreeSet::from_iter(0..all.len()), true);
     for key in keys.iter().filter(|key| !folder.excludes(key)) {
-        let unpacked = Some(uncompressed(key)).filter(|name| name != key && names.contains(*name));
         let is_related = |it: &Stat| {
-            unpacked.is_some()
+            names.contains(uncompressed(key))
                 || originals.contains(key)
-                || tasks.iter().any(|task| is_packed_since(key, it, task))
+                || open.iter().any(|&at| is_packed_since(key, it, &all[at].task))
         };
         if folder.stat(key).is_ok_and(|it| (!is_related(&it) && !may_have_any(it)) || is_skipped(key)) {
             continue;
@@ -164,23 +203,33 @@ fn leave_out_copied(folder: &Folder, is_skipped: impl Fn(&str) -> bool, tasks: &
             were_still &= folder.root.join(key).symlink_metadata().is_ok();
             continue;
         };
-        // A compressed file that was found after its first bytes passed for plain text.
-        let mut stored = [0; MAGIC_BYTES];
+        let (text, mut stored) = (head(&mut file), [0; HEAD_BYTES as usize]);
         let length = file.read_at(&mut stored, 0).unwrap_or_default();
-        let starts = [&head(&mut file), &stored[..length]].map(|bytes| {
-            let mut marker = Marker::stopping_at(tasks.iter().filter_map(|it| Some(it.start?.bytes)));
-            marker.add(bytes);
-            marker
+        let mut is_stranger = true;
+        open.retain(|&at| {
+            let Sought { task, glimpse, has_heir, .. } = &mut *all[at];
+            if let Some(start) = task.start.filter(|_| may_have_lines(key, &stat, task)) {
+                let begins_alike = starts_with(&text, start);
+                is_stranger &= !begins_alike && !follows(key, &task.key);
+                // A compressed file that was found after its first bytes passed for plain text.
+                *has_heir =
+                    if begins_alike { glimpse.is_none() } else { starts_with(&stored[..length], start) };
+            }
+            !*has_heir
         });
-        tasks.retain(|task| {
-            let may_be_it = is_as_new(&stat, task)
-                || unpacked == Some(&*task.key)
-                || is_packed_since(key, &stat, task)
-                || (stat.version.size > task.version.size && follows(&task.key, key))
-                || stat.version.etag.inode() == task.version.etag.inode();
-            !(may_be_it && task.start.is_some_and(|start| starts.iter().any(|it| it.has_passed(start))))
-        });
-        if tasks.is_empty() {
+        let (cost, number) = (if is_stranger { stat.version.size } else { 0 }, text_number(&stat.version));
+        if *strangers_bytes + cost <= STRANGERS_BYTES && read.insert(number) {
+            *strangers_bytes += cost;
+            for (at, share) in shares_of(&file, &finder) {
+                if may_have_lines(key, &stat, &all[at].task) {
+                    all[at].shares.insert(number, share);
+                }
+                if all[at].is_found() {
+                    open.remove(&at);
+                }
+            }
+        }
+        if open.is_empty() {
             return true;
         }
     }
@@ -194,6 +243,7 @@ mod tests {
     use std::time::{Duration, SystemTime};
 
     use super::*;
+    use crate::pipeline::first_look::FirstLook;
     use crate::task::{Reason, example};
 
     #[test]
@@ -218,13 +268,15 @@ mod tests {
         let (root, mut task) = (folder.path(), example(1, "app.log.1", 0, Reason::Fresh));
         fs::write(root.join("app.log.1"), text).unwrap();
         task.version = Stat::of(&fs::metadata(root.join("app.log.1")).unwrap()).unwrap().version;
-        let (start, born) = start_of(root, &task).unwrap();
-        (task.start, task.born) = (Some(start), born);
+        let look = FirstLook::at(root, &task.key, &task.version, None).unwrap();
+        (task.start, task.born, task.glimpse) = (Some(look.start()), look.born, look.glimpse.map(Box::new));
         let packed = fs::File::create(root.join("app.log.2.gz")).unwrap();
         let mut gzip = flate2::write::GzEncoder::new(packed, Default::default());
         gzip.write_all(text.as_bytes()).unwrap();
         gzip.finish().unwrap().set_modified(SystemTime::now() - Duration::from_secs(60)).unwrap();
         fs::remove_file(root.join("app.log.1")).unwrap();
-        assert_eq!(without_heirs(root, Exclusions::by(Default::default()), |_| false, vec![task]), []);
+        let mut all = [Sought::of(task)];
+        look_for(root, Exclusions::by(Default::default()), |_| false, &mut all);
+        assert!(all[0].is_found());
     }
 }

@@ -36,7 +36,14 @@ impl TwoViews {
 
         let (outer, inner) = (Services::default(), Services::default());
         let path = regex::bytes::Regex::new("view-1").unwrap();
-        for name in ["views.page", "views.files", "views.continues"] {
+        for name in [
+            "views.page",
+            "views.files",
+            "views.continues",
+            "views.first_looks",
+            "views.whereabouts",
+            "views.shares",
+        ] {
             let (inner, path) = (inner.clone(), path.clone());
             let pass_on =
                 move |request: Bytes| inner.dispatch(name, path.replace(&request, b"view-2").to_vec().into());

@@ -130,6 +130,7 @@ struct Draft<'a> {
     facts: &'a Facts,
     seq: Seq,
     now: Timestamp,
+    format: u16,
     /// That of the format in force.
     reading: u16,
     changes: Vec<Change>,
@@ -143,7 +144,7 @@ impl<'a> Draft<'a> {
     fn new(state: &'a State, facts: &'a Facts, now: Timestamp, format: u16) -> Self {
         let (snapshot, seq, reading) = (&state.snapshot, state.seq() + 1, reading_in(format));
         let (changes, sources, amended) = Default::default();
-        Self { state, snapshot, facts, seq, now, reading, changes, sources, amended }
+        Self { state, snapshot, facts, seq, now, format, reading, changes, sources, amended }
     }
 
     fn read(&self, keys: &[Key]) -> Result<Vec<Option<&'a Bytes>>, Stop> {

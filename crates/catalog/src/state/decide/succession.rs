@@ -6,6 +6,7 @@ use spoor_model::{FileId, FileRef, Overwrites, SegmentId, SourceId, Tag, TimeRan
 
 use super::files::{Replacement, memory};
 use super::{DROPS_A_LINE, Draft, Stop, require};
+use crate::FIFTH;
 use crate::state::succession::{ALERT_BATCHES_OF_A_REST, Original, Rest, Share, Take, displaced_key};
 use crate::state::{FileEntry, FileFacts, FileOutcome, PublishedFile, Refusal, SourceState};
 
@@ -191,6 +192,22 @@ fn takes_of(new: &PublishedFile) -> &[Take] {
 }
 
 impl Draft<'_> {
+    /// A version that could never be fetched stays a gap, until another proves to have its bytes.
+    fn as_replaced(&self, mut old: FileEntry, new: &PublishedFile) -> Result<FileEntry, Stop> {
+        let (before, after) = (&old.file.version, &new.file.version);
+        let is_lost = self.format >= FIFTH
+            && self.source(old.file.source)?.source.settings.overwrites != Overwrites::Replace
+            && old.is_unread()
+            && !old.went_unread()
+            && before.size > 0
+            && !before.same_content(after)
+            && !before.etag.has_grown_to(&after.etag);
+        if is_lost && let FileOutcome::Failed { cause, tag: FileOutcome::UNREADABLE } = &mut old.outcome {
+            *cause = FileOutcome::OVERWRITTEN_UNREAD.into();
+        }
+        Ok(old)
+    }
+
     /// Takes the entries under the files' own keys, and gives all that change, with those keys left free.
     pub(super) fn succeed<'s>(
         &mut self,
@@ -220,7 +237,7 @@ impl Draft<'_> {
                     lines_taken += taken;
                 }
                 require(is_accounted_for(&old, &take.share, new, self.source(take.source)?), DROPS_A_LINE)?;
-                entries.divide(old, &take.share, new);
+                entries.divide(self.as_replaced(old, new)?, &take.share, new);
             }
             require(lines_taken <= new.outcome.records(), DROPS_A_LINE)?;
         }
@@ -230,7 +247,7 @@ impl Draft<'_> {
         for new in files {
             let Some(old) = entries.slot(new.file.source, &new.file.key).take() else { continue };
             if new.log.is_some() {
-                entries.divide(old, &Share::Nothing, new);
+                entries.divide(self.as_replaced(old, new)?, &Share::Nothing, new);
                 continue;
             }
             let source = self.source(new.file.source)?;

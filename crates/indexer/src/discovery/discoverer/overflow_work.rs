@@ -182,7 +182,7 @@ impl Discoverer {
     fn on_compared(&mut self, runs: Vec<(RunId, Vec<Task>)>) {
         let (is_all_queued, mut short, mut missing) = (self.is_all_queued(), Vec::new(), Vec::new());
         for (id, mut tasks) in runs {
-            tasks.retain(|task| !self.pending.knows(task) && !self.pending.has_heir_of(task));
+            tasks.retain(|task| !self.pending.knows_version(task) && !self.pending.has_heir_of(task));
             if tasks.is_empty() {
                 self.overflow.audited(&id, Audit::Passed(self.pending.last_serial()));
             } else {

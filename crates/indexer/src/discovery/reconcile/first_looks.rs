@@ -1,0 +1,72 @@
+//! Opens each new local file, on whichever node has it, before it counts as waiting.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::path::Path;
+
+use spoor_model::FileVersion;
+use spoor_net::Services;
+use tokio::task::spawn_blocking;
+
+use super::{Reconciler, text};
+use crate::pipeline::{FirstLook, Known};
+use crate::task::{Reason, Task};
+use crate::views::serve_view;
+
+const LOOKS: &str = "views.first_looks";
+/// Of a page's old files, only the newest are opened, or a large backfill would hold up the listing.
+const OLD_FILES_PER_PAGE: usize = 1_000;
+
+type Files = Vec<(String, FileVersion, Option<Known>)>;
+
+async fn look_at(root: String, files: Files) -> Result<Vec<Option<FirstLook>>, String> {
+    let look = move |(key, version, known): (String, _, Option<_>)| {
+        FirstLook::at(Path::new(&root), &key, &version, known.as_ref())
+    };
+    spawn_blocking(|| files.into_iter().map(look).collect()).await.map_err(text)
+}
+
+pub fn offer(services: &Services) {
+    services.register(LOOKS, serve_view(look_at));
+}
+
+fn note(task: &mut Task, look: FirstLook) {
+    (task.start, task.born) = (Some(look.start()), look.born);
+    (task.glimpse, task.head) = (look.glimpse.map(Box::new), look.head.into());
+}
+
+impl Reconciler {
+    pub(super) async fn look_at(&self, mut tasks: Vec<Task>, known: HashMap<String, Known>) -> Vec<Task> {
+        let unread = (0..tasks.len()).filter(|&at| self.is_local() && tasks[at].reason.redoes().is_none());
+        let (mut chosen, mut old): (Vec<_>, Vec<_>) =
+            unread.partition(|&at| tasks[at].reason == Reason::Fresh);
+        old.sort_by_key(|&at| Reverse(tasks[at].version.modified));
+        chosen.extend(old.into_iter().take(OLD_FILES_PER_PAGE));
+        if chosen.is_empty() {
+            return tasks;
+        }
+        let files = |tasks: &[Task], places: &[usize]| {
+            let file = |it: &Task| (it.key.to_string(), it.version.clone(), known.get(&*it.key).cloned());
+            Files::from_iter(places.iter().map(|&at| file(&tasks[at])))
+        };
+        // If decoding panics, it will again when the file is indexed, which blames the file.
+        let looks = self.stalls.watch(look_at(self.source.url.clone(), files(&tasks, &chosen))).await;
+        let mut unseen = Vec::new();
+        for (at, look) in chosen.into_iter().zip(looks.unwrap_or_default()) {
+            // It may not have left its name, but be another node's.
+            match look.filter(|it| !it.head.is_empty() || !self.views.are_relied_on()) {
+                Some(look) => note(&mut tasks[at], look),
+                None => unseen.push(at),
+            }
+        }
+        if self.views.are_relied_on() && !unseen.is_empty() {
+            let files = files(&tasks, &unseen);
+            let keys = files.iter().map(|(key, ..)| key.clone()).collect();
+            let answers = self.views.ask_about::<_, Vec<Option<FirstLook>>>(LOOKS, keys, &files).await;
+            for (&at, look) in answers.into_iter().flatten().flat_map(|looks| unseen.iter().zip(looks)) {
+                look.into_iter().filter(|it| !it.head.is_empty()).for_each(|it| note(&mut tasks[at], it));
+            }
+        }
+        tasks
+    }
+}

@@ -1,0 +1,311 @@
+//! Accounts for each version that was found, and has gone before it was read. It is a gap unless its lines are found in texts
+//! that have been read, or that wait in their turn. Neither its name nor the way in which it went has a say.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Bound;
+use std::path::Path;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use spoor_catalog::{
+    Command, FIFTH, FileEntry, FileOutcome, Ledger, PublishedFile, Succession, displaced_key,
+};
+use spoor_model::{FileId, FileRef, Overwrites, Source, SourceId, Tag};
+use spoor_net::Services;
+
+use super::{AMENDMENTS_PER_COMMIT, REQUESTS_AT_ONCE, Reconciler, is_done, text};
+use crate::discovery::lister::Lister;
+use crate::discovery::page::{content_hash, fingerprint};
+use crate::discovery::pending::Lost;
+use crate::discovery::remote::{Order, order};
+use crate::divisions::Takers;
+use crate::exclusions::Exclusions;
+use crate::moves::{lines, objects};
+use crate::node::Node;
+use crate::pipeline::{COMPRESSIONS, Sought, file_identity, has_drafts_name, look_for};
+use crate::task::{Reason, Task};
+use crate::views::serve_view;
+
+const WHEREABOUTS: &str = "views.whereabouts";
+
+/// What its own key shows of a version that has gone.
+enum Fate {
+    AccountedFor,
+    InTwin(Task),
+    /// With the gap that it is, unless its lines are found elsewhere.
+    Unknown(Task, Box<PublishedFile>),
+}
+
+/// The same whoever records it, so that one loss makes one entry.
+fn displaced_entry(task: &Task) -> (FileId, String) {
+    let id = FileId(fingerprint(&task.key, &task.version) ^ u64::from(task.source.0));
+    (id, displaced_key(&task.key, id.0))
+}
+
+/// Whether the entry has the task's lines, or is their gap.
+fn accounts_for(entry: &FileEntry, task: &Task) -> bool {
+    let (FileEntry { file, facts, .. }, version) = (entry, &task.version);
+    if file.version.same_content(version) {
+        return match entry.outcome {
+            // It was read under another offer. What a removed source left has no digest.
+            FileOutcome::Forgotten => facts.digest.is_some() && entry.seq > task.found_by,
+            _ => !facts.unfinished,
+        };
+    }
+    let begins_alike = task.start.is_some() && facts.stream.as_ref().and_then(|it| it.head) == task.start;
+    // No search could tell more: one has no lines to look for, and the other none to look in.
+    let is_past_telling = task.glimpse.is_none() || entry.outcome == FileOutcome::Expired;
+    let was_touched = file.version.is_overwritten_in_place(version) && !facts.unfinished;
+    match version.etag.has_grown_to(&file.version.etag) {
+        true => file.version.modified >= version.modified && (begins_alike || is_past_telling),
+        false => {
+            was_touched && (task.start.is_none() || (begins_alike && (is_past_telling || !facts.copied)))
+        }
+    }
+}
+
+/// Whether an object's entry is of a later upload. A discoverer that was cut off has not seen that.
+fn has_overwritten(entry: &FileEntry, task: &Task) -> bool {
+    let (held, version) = (&entry.file.version, &task.version);
+    // A read that succeeded after this version was found is of a later one. Otherwise S3 dates to the second, and logs grow.
+    let was_read_later =
+        matches!(entry.outcome, FileOutcome::Indexed { .. }) && entry.facts.read_as_of > Some(task.found_by);
+    (held.modified, held.size) > (version.modified, version.size)
+        || (was_read_later && held.modified >= version.modified)
+}
+
+async fn look_in_folders(node: &Node, source: Arc<Source>, all: Vec<Sought>) -> Result<Vec<Sought>, String> {
+    let exclusions = Exclusions::of(node, &node.catalog.latest(), &source)?;
+    let (is_skipped, mut found) = (Lister::of(node, &source)?.skipped_keys(), all.clone());
+    let look = move || {
+        look_for(Path::new(&source.url), exclusions, is_skipped, &mut found);
+        found
+    };
+    // Trying again would only meet the same file whose decoding panics.
+    Ok(tokio::task::spawn_blocking(look).await.unwrap_or(all))
+}
+
+pub fn offer(node: &Arc<Node>, services: &Services) {
+    let node = Arc::downgrade(node);
+    let look = move |url: String, (source, all): (SourceId, Vec<Sought>)| {
+        let node = node.clone();
+        async move {
+            let node = node.upgrade().ok_or("the node has stopped")?;
+            let source = node.catalog.latest().source(source).ok_or("no such source")?.source.clone();
+            look_in_folders(&node, Source { url, ..Source::clone(&source) }.into(), all).await
+        }
+    };
+    services.register(WHEREABOUTS, serve_view(look));
+}
+
+impl Reconciler {
+    /// A file that went while it waited is a failed one, like one that was denied until it went.
+    /// Gives the twins that have the lines of others, and so must be read or be gaps themselves.
+    pub async fn record_lost(&self, lost: &[Lost]) -> Result<Vec<Task>, String> {
+        let _turn = if self.is_local() { Some(self.recording.lock().await) } else { None };
+        let mut twins = Vec::new();
+        for lost in lost.chunks(AMENDMENTS_PER_COMMIT).filter(|_| !self.source.is_internal()) {
+            let ledger = self.ledger().await?;
+            self.hand_to_takers(&ledger, lost).await?;
+            let fates = stream::iter(lost.to_vec()).map(|lost| self.fate_of(&ledger, lost));
+            let (mut tasks, mut gaps) = (Vec::new(), HashMap::new());
+            for fate in fates.buffered(REQUESTS_AT_ONCE).try_collect::<Vec<_>>().await? {
+                match fate {
+                    Fate::AccountedFor => {}
+                    Fate::InTwin(twin) => twins.push(twin),
+                    Fate::Unknown(task, gap) => {
+                        gaps.insert(fingerprint(&task.key, &task.version), *gap);
+                        tasks.push(task);
+                    }
+                }
+            }
+            if self.is_local() {
+                tasks = self.not_in_index(self.not_in_folders(tasks).await?).await?;
+            }
+            let files =
+                Vec::from_iter(tasks.iter().filter_map(|it| gaps.remove(&fingerprint(&it.key, &it.version))));
+            if !files.is_empty() {
+                let publish = Command::Publish { files, segments: Vec::new(), alerts: Vec::new() };
+                self.stalls.watch(self.node.catalog.commit(publish)).await.map_err(text)?;
+            }
+        }
+        Ok(twins)
+    }
+
+    /// What waited here when another source took its key is that one's to account for.
+    async fn hand_to_takers(&self, ledger: &Ledger, lost: &[Lost]) -> Result<(), String> {
+        let mut by_taker = BTreeMap::<_, Vec<_>>::new();
+        let given_up = Vec::from_iter(lost.iter().filter(|it| self.lister.excludes(&it.task.key)));
+        if !given_up.is_empty() {
+            let takers = Takers::of(&self.node, ledger.snapshot(), &self.source)?;
+            for Lost { task, .. } in given_up {
+                if let Some((source, key)) = takers.find(&task.key) {
+                    by_taker
+                        .entry(source)
+                        .or_default()
+                        .push((task.key.clone(), Task { source, key: key.into(), ..task.clone() }));
+                }
+            }
+        }
+        for (taker, tasks) in by_taker {
+            // One that was read here after all comes with its entry.
+            let if_unread = |(own_key, task): (Arc<str>, Task)| async move {
+                let entry = self.stalls.watch(ledger.file(self.source.id, &own_key)).await.map_err(text)?;
+                let is_later = |it: &FileEntry| {
+                    it.seq > task.found_by && it.file.version.modified >= task.version.modified
+                };
+                let is_read = entry.is_some_and(|it| is_done(&task, &it) || is_later(&it));
+                Ok::<_, String>(Vec::from_iter((!is_read).then_some(task)))
+            };
+            let tasks = stream::iter(tasks).map(if_unread).buffered(REQUESTS_AT_ONCE).try_concat().await?;
+            order(&self.node, taker, Order::Note(tasks)).await.map_err(text)?;
+        }
+        Ok(())
+    }
+
+    /// Those whose lines are not all in files that the listings of any node find.
+    async fn not_in_folders(&self, tasks: Vec<Task>) -> Result<Vec<Sought>, String> {
+        let mut all = Vec::from_iter(tasks.into_iter().map(Sought::of));
+        if !all.is_empty() {
+            all = self.stalls.watch(look_in_folders(&self.node, self.source.clone(), all)).await?;
+            all.retain(|it| !it.is_found());
+        }
+        if !all.is_empty() {
+            let (keys, question) =
+                (all.iter().map(|it| it.task.key.to_string()).collect(), (self.source.id, &all));
+            // What a node that does not answer has of them is found once it is indexed.
+            let answers = self.views.ask_about::<_, Vec<Sought>>(WHEREABOUTS, keys, &question).await;
+            for (at, theirs) in answers.into_iter().flatten().flat_map(|it| it.into_iter().enumerate()) {
+                all[at].shares.extend(theirs.shares);
+                all[at].has_heir |= theirs.has_heir;
+            }
+            all.retain(|it| !it.is_found());
+        }
+        Ok(all)
+    }
+
+    async fn not_in_index(&self, mut all: Vec<Sought>) -> Result<Vec<Task>, String> {
+        let unread = self.never_read(all.iter().map(|it| it.task.clone()).collect()).await?;
+        let unread = BTreeSet::from_iter(unread.iter().map(|it| fingerprint(&it.key, &it.version)));
+        all.retain(|it| unread.contains(&fingerprint(&it.task.key, &it.task.version)));
+        if !all.is_empty() {
+            let (ledger, mut searched) = (self.ledger().await?, Default::default());
+            lines::search(&self.node, &ledger, &self.source, &mut all, &mut searched).await.map_err(text)?;
+        }
+        Ok(all.into_iter().filter(|it| !it.is_found()).map(|it| it.task).collect())
+    }
+
+    /// Leaves out the files that were read under another name. logrotate renames a generation before it deletes it.
+    pub async fn never_read(&self, mut tasks: Vec<Task>) -> Result<Vec<Task>, String> {
+        let mut unread = BTreeSet::from_iter(tasks.iter().map(|task| content_hash(&task.version)));
+        // A log is read as it is by then, which may be longer than it was found.
+        let mut by_identity = HashMap::<_, Vec<_>>::new();
+        for task in tasks.iter().filter(|it| it.born.is_some() && it.glimpse.is_none()) {
+            let identity = task.version.etag.inode().map(|inode| file_identity(inode, task.born));
+            by_identity.entry((task.key.to_string(), identity)).or_default().push(task.version.clone());
+        }
+        let mut entries = self.ledger().await?.entries(self.source.id, (Bound::Unbounded, Bound::Unbounded));
+        while !unread.is_empty()
+            && let Some(entry) = self.stalls.watch(entries.try_next()).await.map_err(text)?
+        {
+            let was_read = matches!(entry.outcome, FileOutcome::Indexed { .. } | FileOutcome::Expired);
+            if (was_read && !entry.facts.unfinished) || (self.is_local() && entry.went_unread()) {
+                unread.remove(&content_hash(&entry.file.version));
+            }
+            let found = by_identity
+                .get(&(entry.name().to_owned(), entry.facts.stream.as_ref().and_then(|it| it.identity)))
+                .filter(|_| was_read);
+            for version in found.into_iter().flatten() {
+                let is_read = entry.facts.stream.as_ref().is_some_and(|it| it.mark.bytes >= version.size);
+                if is_read && version.etag.has_grown_to(&entry.file.version.etag) {
+                    unread.remove(&content_hash(version));
+                }
+            }
+        }
+        tasks.retain(|task| {
+            task.version.etag == Tag::Unknown
+                || match self.is_local() {
+                    // One file may have waited under several names.
+                    true => unread.remove(&content_hash(&task.version)),
+                    false => unread.contains(&content_hash(&task.version)),
+                }
+        });
+        Ok(tasks)
+    }
+
+    async fn fate_of(&self, ledger: &Ledger, Lost { task, twin, is_ousted }: Lost) -> Result<Fate, String> {
+        let Task { key, version, rechecks, .. } = &task;
+        let is_no_log = version.size == 0 || has_drafts_name(key) || self.lister.excludes(key);
+        if is_no_log || rechecks.is_some() || self.review().was_too_old(version) {
+            return Ok(Fate::AccountedFor);
+        }
+        let entry_of =
+            async |key: &str| self.stalls.watch(ledger.file(self.source.id, key)).await.map_err(text);
+        let entry = entry_of(key).await?;
+        if entry.as_ref().is_some_and(|it| accounts_for(it, &task))
+            || entry_of(&displaced_entry(&task).1).await?.is_some()
+        {
+            return Ok(Fate::AccountedFor);
+        }
+        let present = self.current_version(key.to_string()).await?.map(|it| it.version);
+        let is_overwritten = is_ousted
+            || present.is_some()
+            || (!self.is_local() && entry.as_ref().is_some_and(|it| has_overwritten(it, &task)));
+        // No node of format 4 would end the gap of an object that has only grown.
+        let is_given_up = self.source.settings.overwrites == Overwrites::Replace
+            || (!self.is_local() && self.node.catalog.format() < FIFTH);
+        if present.as_ref().is_some_and(|it| it.same_content(version)) || (is_overwritten && is_given_up) {
+            return Ok(Fate::AccountedFor);
+        }
+        if let Some(key) = twin
+            && let Some(twin) = self.current_version(key.to_string()).await?
+            && twin.version.same_content(version)
+        {
+            return Ok(Fate::InTwin(Task { key, version: twin.version, reason: Reason::Doubtful, ..task }));
+        }
+        // An object's text is not known before it is indexed, so its name must do.
+        for packed in COMPRESSIONS.iter().filter(|_| !self.is_local()).map(|suffix| format!("{key}{suffix}"))
+        {
+            if self
+                .current_version(packed)
+                .await?
+                .is_some_and(|it| it.version.written_by() >= version.modified)
+            {
+                return Ok(Fate::AccountedFor);
+            }
+        }
+        if is_overwritten && !self.is_local() {
+            let lost = FileRef {
+                id: FileId(0),
+                source: task.source,
+                key: key.to_string(),
+                version: version.clone(),
+            };
+            if objects::lives_on(&self.node, ledger, &self.source, &lost, present).await.map_err(text)? {
+                return Ok(Fate::AccountedFor);
+            }
+        }
+        let gap = self.gap_of(&task, entry, is_overwritten);
+        Ok(Fate::Unknown(task, gap.into()))
+    }
+
+    fn gap_of(&self, task: &Task, entry: Option<FileEntry>, is_overwritten: bool) -> PublishedFile {
+        let has_failed = |it: &FileEntry| matches!(it.outcome, FileOutcome::Failed { .. }) && it.is_unread();
+        let is_key_taken = is_overwritten || entry.as_ref().is_some_and(has_failed);
+        let entry = entry.filter(|_| !is_key_taken);
+        let generation = entry.as_ref().map_or(0, |entry| entry.facts.generation + 1);
+        let cause = match is_overwritten && self.node.catalog.format() >= FIFTH {
+            true => FileOutcome::OVERWRITTEN_UNREAD,
+            false => FileOutcome::WENT_UNREAD,
+        };
+        let mut gap = self.unread(task.key.to_string(), task.version.clone(), cause.into(), entry);
+        if is_key_taken {
+            (gap.file.id, gap.file.key) = displaced_entry(task);
+        }
+        // What was indexed of an earlier version stays, as a deleted file's lines do.
+        gap.log = Some(Succession::default());
+        (gap.facts.generation, gap.facts.start) = (generation, task.start);
+        gap.facts.checksums = task.glimpse.as_ref().map(|it| it.as_checksums()).unwrap_or_default();
+        gap
+    }
+}

@@ -1,0 +1,167 @@
+//! Looks for the lines of local files that went unread in the texts that their source has indexed.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::ops::Bound::Unbounded;
+use std::path::Path;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use spoor_catalog::{FileEntry, FileOutcome, Ledger};
+use spoor_model::rotation::{follows, log_name, split};
+use spoor_model::{FileId, FileVersion, Source};
+use spoor_net::Services;
+use spoor_store::Reader;
+use tokio::task::spawn_blocking;
+
+use crate::Error;
+use crate::glimpse::{Finder, Glimpse, Share, text_number};
+use crate::node::Node;
+use crate::pipeline::{HeldBlocks, Sought, lines_of, shares_of_version};
+use crate::views::serve_view;
+
+const SHARES: &str = "views.shares";
+/// One search reads no more, the likeliest texts first. The next goes on with the others.
+const TEXTS_PER_SEARCH: usize = 256;
+const BYTES_PER_SEARCH: u64 = 256 << 20;
+
+/// By the positions of the glimpses.
+type Found = BTreeMap<usize, Share>;
+
+/// Whether an equal line in the entry is the lost one, and not that of an earlier log which said the same.
+fn may_have_lines(entry: &FileEntry, Sought { task, glimpse, .. }: &Sought) -> bool {
+    let (name, version) = (entry.name(), &entry.file.version);
+    let is_its_start = name == &*task.key
+        && version.modified <= task.version.modified
+        && entry
+            .facts
+            .stream
+            .as_ref()
+            .zip(glimpse.as_ref())
+            .is_some_and(|(text, it)| text.mark.bytes == it.from);
+    // Some tools cut dates to the second, and logrotate dates a compressed file before the copy that it was made of.
+    let is_later = match name == &*task.key {
+        true => version.modified >= task.version.modified,
+        false => version.modified.seconds() >= task.version.modified.seconds(),
+    };
+    let has_followed = entry.seq > task.found_by && (name == &*task.key || follows(name, &task.key));
+    // It may be a trimmed form of an earlier text, or a copy. Only lines that state their times show that.
+    let came_before = (name == &*task.key || follows(&task.key, name))
+        && !entry.stated().is_empty()
+        && glimpse.as_ref().is_some_and(|it| !it.is_partial || name != &*task.key);
+    !is_its_start && (is_later || has_followed || came_before)
+}
+
+/// Adds to their shares those of the texts that have not been `searched`.
+pub(crate) async fn search(
+    node: &Node,
+    ledger: &Ledger,
+    source: &Source,
+    all: &mut [Sought],
+    searched: &mut HashSet<FileId>,
+) -> Result<(), Error> {
+    let mut open = Vec::from_iter(all.iter_mut().filter(|it| it.glimpse.is_some() && !it.is_found()));
+    if open.is_empty() {
+        return Ok(());
+    }
+    let finder = Arc::new(Finder::of(open.iter().filter_map(|it| it.glimpse.clone()).collect()));
+    // A large one may need the texts before and after it.
+    let mut bytes_left = BYTES_PER_SEARCH + 2 * open.iter().map(|it| it.task.version.size).sum::<u64>();
+    for entry in likeliest(ledger, source, &open, searched).await? {
+        if let Some(found) = shares_of(node, ledger, source, &entry, &finder).await {
+            searched.insert(entry.file.id);
+            for (at, share) in found {
+                if may_have_lines(&entry, open[at]) {
+                    open[at].shares.entry(text_number(&entry.file.version)).or_insert(share);
+                }
+            }
+            bytes_left = bytes_left.saturating_sub(entry.file.version.size);
+        }
+        if bytes_left == 0 || open.iter().all(|it| it.is_found()) {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Those that share a name or a start with any come first, and then those that were written nearest to one.
+async fn likeliest(
+    ledger: &Ledger,
+    source: &Source,
+    open: &[&mut Sought],
+    searched: &HashSet<FileId>,
+) -> Result<Vec<FileEntry>, Error> {
+    let logs = HashSet::<_>::from_iter(open.iter().map(|it| log_name(split(&it.task.key).1)));
+    let starts = HashSet::<_>::from_iter(open.iter().filter_map(|it| Some(it.task.start?.hash)));
+    let dates = BTreeSet::from_iter(open.iter().map(|it| it.task.version.modified.seconds()));
+    let (mut entries, mut best) = (ledger.entries(source.id, (Unbounded, Unbounded)), BTreeMap::new());
+    while let Some(entry) = entries.try_next().await? {
+        let (id, date) = (entry.file.id, entry.file.version.modified.seconds());
+        let was_read = matches!(entry.outcome, FileOutcome::Indexed { .. } | FileOutcome::Expired);
+        let start = entry.facts.stream.as_ref().and_then(|it| it.head);
+        let is_kin = logs.contains(&log_name(split(entry.name()).1))
+            || start.is_some_and(|it| starts.contains(&it.hash));
+        let (before, after) =
+            (dates.range(..=date).next_back(), dates.range(date..).next().filter(|_| is_kin));
+        let distance = before.into_iter().chain(after).map(|it| it.abs_diff(date)).min();
+        if was_read && entry.file.version.size > 0 && distance.is_some() && !searched.contains(&id) {
+            best.insert((!is_kin, distance, id), entry);
+            if best.len() > TEXTS_PER_SEARCH + 2 * open.len() {
+                best.pop_last();
+            }
+        }
+    }
+    Ok(best.into_values().collect())
+}
+
+/// From its file, on any node, or else from the index's copy. `None` if neither can be read now.
+async fn shares_of(
+    node: &Node,
+    ledger: &Ledger,
+    source: &Source,
+    entry: &FileEntry,
+    finder: &Arc<Finder>,
+) -> Option<Found> {
+    let (key, version) = (entry.name().to_owned(), &entry.file.version);
+    let has_file = !entry.facts.gone && !entry.is_displaced();
+    if has_file {
+        let here = shares_here(source.url.clone(), key.clone(), version.clone(), finder.clone()).await;
+        if let Ok(Some(found)) = here {
+            return Some(found);
+        }
+        let question = (&key, version, finder.glimpses());
+        let answers =
+            node.views(&source.url).ask_about::<_, Option<Found>>(SHARES, vec![key.clone()], &question).await;
+        if let Some(found) = answers.into_iter().flatten().flatten().next() {
+            return Some(found);
+        }
+    }
+    if !entry.facts.copied || entry.records() == 0 {
+        return (!has_file || !entry.is_listed()).then(Found::new);
+    }
+    let rows = HeldBlocks::of(node, ledger, vec![entry]).await.ok()?.take_undamaged(entry)?;
+    let (index, mut search) = (Reader::from(node.config.index.clone()), finder.search());
+    for row in rows.iter().filter(|row| row.info.raw.is_empty()) {
+        if !search.has_all() {
+            search.add(&lines_of(&index, row).await.ok()??);
+            search.add(b"\n");
+        }
+    }
+    Some(search.end())
+}
+
+async fn shares_here(
+    root: String,
+    key: String,
+    version: FileVersion,
+    finder: Arc<Finder>,
+) -> Result<Option<Found>, String> {
+    let look = move || shares_of_version(Path::new(&root), (&key, &version), &finder);
+    spawn_blocking(look).await.map_err(|error| error.to_string())
+}
+
+pub(super) fn offer(services: &Services) {
+    let look = |root, (key, version, glimpses): (_, _, Vec<Glimpse>)| {
+        shares_here(root, key, version, Finder::of(glimpses).into())
+    };
+    services.register(SHARES, serve_view(look));
+}

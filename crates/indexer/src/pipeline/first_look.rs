@@ -1,0 +1,90 @@
+//! Notes what a local file holds when it is found, since it may be gone before it is read. It blocks.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use spoor_catalog::{FileEntry, Mark};
+use spoor_model::{FileVersion, Timestamp};
+use spoor_records::text_of;
+
+use super::folder::Stat;
+use super::local::open;
+use super::marks::{Marker, head, starts_with};
+use crate::glimpse::{Glimpse, SEEN_BYTES};
+
+/// Of a compressed file that has changed, so much text is inflated to see what is new at its end.
+const CHANGED_BYTES_MAX: u64 = 16 << 20;
+
+/// What the ledger has under a file's key.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Known {
+    version: FileVersion,
+    /// Its head and length.
+    text: Option<(Mark, u64)>,
+}
+
+impl Known {
+    pub fn of(entry: &FileEntry) -> Self {
+        let text = entry.facts.stream.as_ref().and_then(|it| Some((it.head?, it.mark.bytes)));
+        Self { version: entry.file.version.clone(), text: text.filter(|_| entry.is_listed()) }
+    }
+}
+
+/// It is empty if the file has left its name already.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct FirstLook {
+    /// The first few kilobytes of its text.
+    pub head: Vec<u8>,
+    pub born: Option<Timestamp>,
+    pub glimpse: Option<Glimpse>,
+}
+
+impl FirstLook {
+    /// `None` if it cannot be opened.
+    pub fn at(root: &Path, key: &str, version: &FileVersion, known: Option<&Known>) -> Option<Self> {
+        let mut file = match open(&root.join(key)) {
+            Ok(file) => file,
+            Err(error) => return (error.kind() == ErrorKind::NotFound).then(Self::default),
+        };
+        let Stat { version: now, born, .. } = Stat::of(&file.metadata().ok()?).ok()?;
+        if now.etag.inode() != version.etag.inode() {
+            return Some(Self::default());
+        }
+        let head = head(&mut file);
+        let may_be_torn = known.is_some_and(|it| it.version.is_overwritten_in_place(&now));
+        let glimpse = glimpse_of(&file, now.size, &head, known).ok().flatten();
+        Some(Self { head, born, glimpse: glimpse.map(|it| it.torn_if(may_be_torn)) })
+    }
+
+    pub fn start(&self) -> Mark {
+        let mut marker = Marker::stopping_at([]);
+        marker.add(&self.head);
+        marker.mark_before_fill()
+    }
+}
+
+fn glimpse_of(mut file: &File, size: u64, head: &[u8], known: Option<&Known>) -> io::Result<Option<Glimpse>> {
+    let stored = move |at, length| {
+        let (mut file, mut bytes) = (file, Vec::with_capacity(length as usize));
+        file.seek(SeekFrom::Start(at))?;
+        file.take(length).read_to_end(&mut bytes).map(|_| bytes)
+    };
+    let indexed = known.and_then(|it| it.text).filter(|(start, _)| starts_with(head, *start));
+    let unread = |end: u64| (indexed.map(|(_, bytes)| bytes).filter(|it| *it < end).unwrap_or(0), end);
+    if head.is_empty() {
+        return Ok(None);
+    } else if stored(0, head.len() as u64)? == head {
+        return Glimpse::of(unread(size), stored);
+    }
+    let (most, mut text) = (if known.is_some() { CHANGED_BYTES_MAX } else { SEEN_BYTES }, Vec::new());
+    file.rewind()?;
+    // One that is still being written breaks off.
+    let _ = text_of(&mut file).map(|it| it.take(most).read_to_end(&mut text));
+    let end = text.len() as u64;
+    let mut glimpse =
+        Glimpse::of(unread(end), |at, length| Ok(text[at as usize..][..length as usize].to_vec()))?;
+    glimpse.iter_mut().for_each(|it| it.is_partial = end == most);
+    Ok(glimpse)
+}
