@@ -8,6 +8,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
@@ -130,11 +131,19 @@ pub(crate) struct Views {
     shared: Mutex<HashMap<NodeAddress, (HashSet<FolderId>, Instant)>>,
     /// The nodes that had files of their own. Their silence does not show that those are gone.
     needed: Mutex<HashSet<NodeAddress>>,
+    have_differed: AtomicBool,
 }
 
 impl Views {
     pub fn new(catalog: Catalog, transport: Arc<dyn Transport>, root: String) -> Self {
-        Self { catalog, transport, root, shared: Mutex::default(), needed: Mutex::default() }
+        Self {
+            catalog,
+            transport,
+            root,
+            shared: Mutex::default(),
+            needed: Mutex::default(),
+            have_differed: false.into(),
+        }
     }
 
     pub fn ask_all_again(&self) {
@@ -145,8 +154,9 @@ impl Views {
         self.needed.lock().insert(node.clone());
     }
 
-    pub fn are_relied_on(&self) -> bool {
-        !self.needed.lock().is_empty()
+    /// Whether any node has ever had other folders.
+    pub fn differ(&self) -> bool {
+        self.have_differed.load(Relaxed)
     }
 
     pub fn complaint(&self, other: &NodeAddress) -> String {
@@ -192,6 +202,7 @@ impl Views {
                 }
             }
         }
+        self.have_differed.fetch_or(!answers.is_empty(), Relaxed);
         Ok(answers)
     }
 

@@ -41,7 +41,7 @@ pub struct Scatter {
     /// Of attempts that have ended.
     spent: Stats,
     workers: HashSet<u64>,
-    second_opinions: SecondOpinions,
+    pub second_opinions: SecondOpinions,
 }
 
 pub struct Settled {

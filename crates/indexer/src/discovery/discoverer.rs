@@ -635,6 +635,7 @@ impl Discoverer {
         if scan.has_overflow && tasks.iter().any(|task| self.has_just_landed(task, store_time)) {
             self.arrivals.landed(now);
         }
+        scanned.hidden.into_iter().for_each(|task| self.pending.add_ousted(task, Duration::ZERO, now));
         let unlisted_for = self.unlisted_for(now);
         let (unqueued, overflow) = self.admit(scanned.missing, unlisted_for, scan.landed_since, now);
         self.add_overflow(&scan.after, scanned.rest_after.as_deref().or(scan.through.as_deref()), overflow);

@@ -104,6 +104,8 @@ pub(crate) struct Page {
     pub targets: HashMap<String, PathBuf>,
     /// Those of a directory that were entered.
     pub folders: Vec<FolderId>,
+    /// Those of whose keys another node has a later file.
+    pub hidden: Vec<ListedFile>,
     /// A node that has more of the files than this one.
     pub better_seen_by: Option<NodeAddress>,
     /// The page was full, and ends with this key.
@@ -128,15 +130,23 @@ impl Page {
         theirs.retain(|file| file.obstacle.is_none());
         let has_more = theirs.len() > self.files.len();
         let mut all = BTreeMap::from_iter(self.files.drain(..).map(|file| (file.key.clone(), file)));
-        theirs.retain(|file| {
-            let rival = all.get(&file.key);
-            rival.is_none_or(|it| prevails((&file.version, file.landed_by), (&it.version, it.landed_by)))
-        });
-        let adds = !theirs.is_empty();
+        let mut adds = false;
+        for mut file in theirs {
+            let Some(shown) = all.get_mut(&file.key) else {
+                all.insert(file.key.clone(), file);
+                adds = true;
+                continue;
+            };
+            if prevails((&file.version, file.landed_by), (&shown.version, shown.landed_by)) {
+                std::mem::swap(shown, &mut file);
+                adds = true;
+            }
+            let [one, other] = [&file, &*shown].map(|it| (it.version.modified, it.version.size));
+            self.hidden.extend((one != other).then_some(file));
+        }
         if adds && has_more {
             self.better_seen_by = Some(node.clone());
         }
-        all.extend(theirs.into_iter().map(|file| (file.key.clone(), file)));
         self.files = all.into_values().collect();
         adds
     }

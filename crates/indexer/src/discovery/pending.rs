@@ -220,6 +220,12 @@ impl Pending {
         }
     }
 
+    /// For a version whose key has another already.
+    pub fn add_ousted(&mut self, task: Task, age: Duration, now: Instant) {
+        let entry = self.new_entry(Task { head: Box::default(), ..task }, age, now, now);
+        self.oust(entry, now);
+    }
+
     fn note_ousting(&mut self, key: &str, now: Instant) {
         if let Some(entry) = self.entries.get(key).cloned() {
             self.oust(entry, now);
@@ -360,8 +366,7 @@ impl Pending {
         } else if let Some(own) = self.entries.get_mut(&key).filter(|it| it.task.same_work(&task)) {
             own.task.glimpse = own.task.glimpse.take().or(task.glimpse);
         } else if !stands_for(&self.entries[&key].task, &task) {
-            let entry = self.new_entry(task, age, now, now);
-            self.oust(entry, now);
+            self.add_ousted(task, age, now);
         }
         if let Some(entry) = self.entries.get_mut(&key) {
             entry.stale |= is_new;

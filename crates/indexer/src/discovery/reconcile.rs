@@ -76,6 +76,8 @@ pub(super) struct Reconciler {
     absences: Mutex<Absences>,
     mapped: Arc<MappedLogs>,
     views: Arc<Views>,
+    /// The fingerprints of the files that were last hidden under each key.
+    hidden: Mutex<HashMap<String, Vec<u64>>>,
     /// One file may have waited under several names, and only the ledger tells that it has its gap already.
     recording: tokio::sync::Mutex<()>,
     /// Every wait goes through this, but for listings, which the lister watches.
@@ -90,6 +92,8 @@ pub(super) struct Missing {
 
 pub(super) struct Scanned {
     pub missing: Missing,
+    /// Those that cannot be read, since another node has a later file of their key.
+    pub hidden: Vec<Task>,
     pub fingerprints: Vec<u64>,
     pub skipped: u64,
     pub drafts: Vec<String>,
@@ -138,6 +142,7 @@ impl Reconciler {
             census_taker: mark.is_some().then(|| node.environment.random()),
             end_of_history: Mutex::new(mark),
             views: node.views(&source.url),
+            hidden: Default::default(),
             recording: Default::default(),
             mapped: Arc::new(MappedLogs::new(source.url.clone().into())),
             node,
@@ -233,6 +238,7 @@ impl Reconciler {
         tasks.extend(duplicates.into_iter().chain(filled));
         Ok(Scanned {
             missing: Missing { tasks, as_of },
+            hidden: self.newly_hidden(page.hidden).await?,
             merged_with_ledger: seen.is_none(),
             fingerprints,
             skipped: page.skipped.len() as u64,
@@ -370,21 +376,29 @@ impl Reconciler {
         Ok(tasks.into_values().flatten().collect())
     }
 
-    /// Those that a listing would have shown, and of which the ledger has nothing, or only an earlier version.
+    /// Those that a listing would have shown, and whose version neither the ledger nor the store has. One `overwrites` if its
+    /// key has a later one.
     pub async fn without_entry(&self, tasks: Vec<Task>) -> Result<Vec<Task>, String> {
         let ledger = &self.ledger().await?;
         let check = |task: Task| async move {
-            let lacks_it = match ledger.file(self.source.id, &task.key).await.map_err(text)? {
-                None => true,
-                Some(FileEntry { file: FileRef { version, .. }, .. }) => {
-                    task.version.etag != Tag::Unknown
-                        && !version.same_content(&task.version)
-                        && version.modified <= task.version.modified
-                        && self.current_version(task.key.to_string()).await?.is_none()
+            let (told, is_told) = (&task.version, task.version.etag != Tag::Unknown);
+            let held = ledger.file(self.source.id, &task.key).await.map_err(text)?.map(|it| it.file.version);
+            if held.as_ref().is_some_and(|it| !is_told || it.same_content(told))
+                || self.lister.leaves_out(&task.key).await.map_err(text)?
+            {
+                return Ok(Vec::new());
+            }
+            let present = self.current_version(task.key.to_string()).await?.map(|it| it.version);
+            let lacks_it = match &present {
+                // A store that encrypts may give one upload two ETags.
+                Some(now) => {
+                    is_told
+                        && !now.same_content(told)
+                        && (now.size != told.size || now.modified > told.modified)
                 }
+                None => held.is_none_or(|it| it.modified <= told.modified),
             };
-            let is_unknown = lacks_it && !self.lister.leaves_out(&task.key).await.map_err(text)?;
-            Ok(Vec::from_iter(is_unknown.then_some(task)))
+            Ok(Vec::from_iter(lacks_it.then_some(Task { overwrites: present.is_some(), ..task })))
         };
         stream::iter(tasks)
             .map(|task| self.stalls.watch(check(task)))

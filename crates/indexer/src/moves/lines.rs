@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use spoor_catalog::{FileEntry, FileOutcome, Ledger};
-use spoor_model::rotation::{follows, log_name, split};
+use spoor_model::rotation::{follows, log_name, split, uncompressed};
 use spoor_model::{FileId, FileVersion, Source};
 use spoor_net::Services;
 use spoor_store::Reader;
@@ -43,12 +43,21 @@ fn may_have_lines(entry: &FileEntry, Sought { task, glimpse, .. }: &Sought) -> b
         true => version.modified >= task.version.modified,
         false => version.modified.seconds() >= task.version.modified.seconds(),
     };
-    let has_followed = entry.seq > task.found_by && (name == &*task.key || follows(name, &task.key));
+    let is_dated = !entry.stated().is_empty();
+    let has_followed = entry.seq > task.found_by
+        && (name == &*task.key || uncompressed(name) == &*task.key || (is_dated && follows(name, &task.key)));
     // It may be a trimmed form of an earlier text, or a copy. Only lines that state their times show that.
     let came_before = (name == &*task.key || follows(&task.key, name))
-        && !entry.stated().is_empty()
+        && is_dated
         && glimpse.as_ref().is_some_and(|it| !it.is_partial || name != &*task.key);
     !is_its_start && (is_later || has_followed || came_before)
+}
+
+/// That needs none of its text, which may be gone.
+fn is_mirror_of(FileEntry { file, facts, .. }: &FileEntry, Sought { task, .. }: &Sought) -> bool {
+    (file.version.modified, file.version.size) == (task.version.modified, task.version.size)
+        && !facts.unfinished
+        && facts.stream.as_ref().is_some_and(|it| it.head == task.start)
 }
 
 /// Adds to their shares those of the texts that have not been `searched`.
@@ -67,6 +76,7 @@ pub(crate) async fn search(
     // A large one may need the texts before and after it.
     let mut bytes_left = BYTES_PER_SEARCH + 2 * open.iter().map(|it| it.task.version.size).sum::<u64>();
     for entry in likeliest(ledger, source, &open, searched).await? {
+        open.iter_mut().for_each(|it| it.has_heir |= is_mirror_of(&entry, it));
         if let Some(found) = shares_of(node, ledger, source, &entry, &finder).await {
             searched.insert(entry.file.id);
             for (at, share) in found {

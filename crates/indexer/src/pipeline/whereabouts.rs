@@ -35,13 +35,22 @@ pub(crate) struct Sought {
     pub shares: Shares,
     /// A file has all of it, by other evidence than its lines.
     pub has_heir: bool,
+    /// Another node has a later file of its key, so its own will not be read even if it is still there.
+    pub is_hidden: bool,
 }
 
 impl Sought {
     pub fn of(task: Task) -> Self {
         let glimpse = task.glimpse.as_deref().cloned();
         let has_no_text = glimpse.is_none() && task.start.is_some_and(|start| start.bytes == 0);
-        Self { task, glimpse, shares: Shares::new(), has_heir: has_no_text }
+        Self { task, glimpse, shares: Shares::new(), has_heir: has_no_text, is_hidden: false }
+    }
+
+    fn is_hidden_as(&self, key: &str, file: &Stat) -> bool {
+        let Task { version, born, .. } = &self.task;
+        self.is_hidden
+            && *key == *self.task.key
+            && (file.version.etag.inode(), file.born) == (version.etag.inode(), *born)
     }
 
     pub fn is_found(&self) -> bool {
@@ -94,6 +103,7 @@ pub(crate) fn look_for(
     for sought in all.iter_mut() {
         if let Some((glimpse, (file, stat))) =
             sought.glimpse.clone().zip(folder().open(&sought.task.key).ok())
+            && !sought.is_hidden_as(&sought.task.key, &stat)
         {
             let shares = shares_of(&file, &Finder::of(vec![glimpse])).into_values();
             sought.shares.extend(shares.map(|it| (text_number(&stat.version), it)));
@@ -160,12 +170,13 @@ fn is_rotated(folder: &Folder, task: &Task) -> bool {
 /// A file that has its lines, compressed or not, may have any name. It is no older, is the same on disk, or has its name in
 /// compressed form: logrotate dates that one before the copy that it was made of. Or it is the longer original of a
 /// download that was given up.
-fn may_have_lines(key: &str, file: &Stat, task: &Task) -> bool {
-    is_as_new(file, task)
+fn may_have_lines(key: &str, file: &Stat, sought @ Sought { task, .. }: &Sought) -> bool {
+    let may_be_later = is_as_new(file, task)
         || uncompressed(key) == &*task.key
         || is_packed_since(key, file, task)
         || (file.version.size > task.version.size && follows(&task.key, key))
-        || file.version.etag.inode() == task.version.etag.inode()
+        || file.version.etag.inode() == task.version.etag.inode();
+    may_be_later && !sought.is_hidden_as(key, file)
 }
 
 /// `read` has the texts that were searched to their ends, and how many bytes of them were strangers'. False if a file left
@@ -207,8 +218,9 @@ fn look_in_files(
         let length = file.read_at(&mut stored, 0).unwrap_or_default();
         let mut is_stranger = true;
         open.retain(|&at| {
+            let may_be_it = may_have_lines(key, &stat, all[at]);
             let Sought { task, glimpse, has_heir, .. } = &mut *all[at];
-            if let Some(start) = task.start.filter(|_| may_have_lines(key, &stat, task)) {
+            if let Some(start) = task.start.filter(|_| may_be_it) {
                 let begins_alike = starts_with(&text, start);
                 is_stranger &= !begins_alike && !follows(key, &task.key);
                 // A compressed file that was found after its first bytes passed for plain text.
@@ -221,7 +233,7 @@ fn look_in_files(
         if *strangers_bytes + cost <= STRANGERS_BYTES && read.insert(number) {
             *strangers_bytes += cost;
             for (at, share) in shares_of(&file, &finder) {
-                if may_have_lines(key, &stat, &all[at].task) {
+                if may_have_lines(key, &stat, all[at]) {
                     all[at].shares.insert(number, share);
                 }
                 if all[at].is_found() {

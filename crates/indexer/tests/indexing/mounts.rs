@@ -12,7 +12,9 @@ use spoor_model::{Environment, SourceId};
 use spoor_net::Services;
 use tempfile::TempDir;
 
-use crate::cluster::{Cluster, eventually};
+use crate::cluster::{Cluster, eventually, gzip};
+use crate::finding::{failed_files, land};
+use crate::vanishing::ousted::until_noted;
 
 /// One process has one set of mounts. So the second node takes no work, and looks at `there` when asked about `here`.
 struct TwoViews {
@@ -153,4 +155,49 @@ async fn a_failed_file_stays_failed_while_its_volume_is_away() {
     fs::remove_file(folder.join("a.zip")).unwrap();
     cluster.settle().await;
     assert_eq!(cluster.ledger().await.len(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_failed_file_is_forgotten_once_its_folder_is_made_anew() {
+    let (cluster, root) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let folder = root.path().join("inner");
+    fs::create_dir(&folder).unwrap();
+    fs::write(folder.join("a.zip"), [&b"PK\x03\x04"[..], &[0; 99]].concat()).unwrap();
+    let source = cluster.node().indexer.add_source("logs", root.path().to_str().unwrap(), Default::default());
+    let added_at = source.await.unwrap().added_at;
+    cluster.settle().await;
+    assert_eq!(failed_files(&cluster).await, ["inner/a.zip"]);
+    // Files are dated by a coarser clock.
+    eventually(async || Environment::system().now().since(added_at).as_millis() > 50).await;
+    fs::remove_dir_all(&folder).unwrap();
+    fs::create_dir(&folder).unwrap();
+    cluster.settle().await;
+    assert_eq!(cluster.ledger().await.len(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_another_node_s_namesake_hides_is_a_gap_unless_its_lines_are_read() {
+    for (later, gaps) in [("another host's line\n", 1), ("a line\nand the next\n", 0)] {
+        let views = TwoViews::with(&[]).await;
+        // So that it has changed before its namesake, and is found after it.
+        let draft = views.there.join(".next");
+        fs::create_dir(&draft).unwrap();
+        fs::write(draft.join("app.log"), "a line\n").unwrap();
+        land(&views.here.join("inner/app.log"), later);
+        views.cluster.settle().await;
+        fs::rename(draft, views.there.join("inner")).unwrap();
+        views.cluster.settle().await;
+        assert_eq!(failed_files(&views.cluster).await.len(), gaps, "{later}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_only_another_node_saw_is_a_gap_until_its_lines_are_read() {
+    let views = TwoViews::with(&[]).await;
+    land(&views.there.join("app.log"), "a line\n");
+    until_noted(&views.cluster, "a line\n").await;
+    land(&views.there.join("app.log"), "");
+    eventually(async || failed_files(&views.cluster).await.len() == 1).await;
+    land(&views.here.join("app.log.1.gz"), gzip("a line\nand the next\n"));
+    eventually(async || failed_files(&views.cluster).await.is_empty()).await;
 }

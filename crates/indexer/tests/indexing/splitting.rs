@@ -463,9 +463,11 @@ async fn remove_outer_source_that_is_behind(is_rotated: bool) {
     })
     .await;
     indexer.remove_source("logs").await.unwrap();
-    // The inner source may have read the third line only now, which then alerts again, or have missed it.
-    let (records, _, alerts) = outcome(&pair.cluster).await;
-    assert!((records == 4 || is_rotated) && alerts >= 4, "{is_rotated} {records} {alerts}");
+    // The inner source may have read the third line only now, which then alerts again, or have a gap for it.
+    pair.cluster.settle().await;
+    let (totals, alerts) = (latest(), pair.cluster.alerts().await.len());
+    assert_eq!(totals.records + totals.files_failed, 4);
+    assert!((totals.files_failed == 0 || is_rotated) && alerts >= 4, "{is_rotated} {alerts}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

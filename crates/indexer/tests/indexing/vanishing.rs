@@ -1,7 +1,8 @@
 //! Files that leave their names while they wait. Only those whose lines are lost are gaps.
 
-mod ousted;
+pub mod ousted;
 mod overflow;
+mod overwritten;
 mod told;
 
 use std::fs;
@@ -12,13 +13,19 @@ use std::time::{Duration, SystemTime};
 use object_store::ObjectStoreExt;
 use object_store::limit::LimitStore;
 use spoor_catalog::{Command, FileOutcome, PublishedFile, RegisterUpdate};
-use spoor_model::{FileId, FileRef, FileVersion, TimeRange, Timestamp};
+use spoor_model::{FileId, FileRef, FileVersion, Overwrites, SourceId, SourceSettings, TimeRange, Timestamp};
 
-use crate::cluster::{Cluster, eventually, gzip};
+use crate::cluster::{Cluster, LOGS, eventually, gzip};
 use crate::finding::{add_folder, failed_files, land, with_idle_discoverer};
 
 async fn until_pending(cluster: &Cluster, files: u64) {
     eventually(async || cluster.node().indexer.status().await.files_pending() == files).await;
+}
+
+/// One in which a version that is overwritten unread is no loss, unlike one that is deleted.
+async fn add_replacing_source(cluster: &Cluster) -> SourceId {
+    let settings = SourceSettings { overwrites: Overwrites::Replace, ..Default::default() };
+    cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap().id
 }
 
 async fn failed_once_indexed(cluster: &mut Cluster) -> Vec<String> {
@@ -246,7 +253,7 @@ async fn a_waiting_copy_is_no_gap_if_its_compressed_form_has_its_lines_and_an_ea
 #[tokio::test(flavor = "multi_thread")]
 async fn a_waiting_version_is_not_lost_if_another_node_has_indexed_a_later_one() {
     let mut cluster = with_idle_discoverer(|_| {}).await;
-    let source = cluster.add_source().await.id;
+    let source = add_replacing_source(&cluster).await;
     // How much later and longer the indexed version is.
     let indexed =
         [("earlier", -1, 1), ("later", 1, -1), ("same-second-longer", 0, 1), ("same-second-shorter", 0, -1)];
@@ -278,7 +285,7 @@ async fn a_waiting_version_is_not_lost_if_another_node_has_indexed_a_later_one()
 /// Another node commits a shorter upload of the same second as the version that waits, and the key is deleted.
 async fn failed_after_another_upload(is_read_after_the_find: bool) -> Vec<String> {
     let mut cluster = with_idle_discoverer(|_| {}).await;
-    let source = cluster.add_source().await.id;
+    let source = add_replacing_source(&cluster).await;
     let before = cluster.node().catalog.latest().seq();
     cluster.put("a.log", "the first upload\n").await;
     until_pending(&cluster, 1).await;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use spoor_catalog::{Pin, Segment, Snapshot};
 use spoor_model::SegmentId;
+use spoor_store::Abilities;
 
 use super::backlog::{Flight, Flights, Occupancy, Queue};
 use super::question::{Question, Selection};
@@ -18,7 +19,7 @@ use crate::outcome::{Cause, Done, Outcome, PIECE_BYTES};
 use crate::piece::{Piece, Work, cut, probe_weight};
 use crate::position::Position;
 use crate::protocol::{Lane, SegmentView, Task, Terms, Vitals};
-use crate::scatter::Scatter;
+use crate::scatter::{Scatter, Settled};
 use crate::schedule::hedging::Role;
 use crate::schedule::pace::{Demand, Pace};
 use crate::schedule::placement::FAN_OUT;
@@ -41,6 +42,8 @@ pub struct Gather {
     _pin: Pin,
     terms: Terms,
     scatter: Scatter,
+    /// It has been taken from there, and is yet to be handed on.
+    settled: Option<Settled>,
     pace: Pace,
     routes: Routes,
     /// All are asked at once, whatever the pace of the other lookups.
@@ -163,6 +166,7 @@ impl Gather {
             },
             selection,
             scatter,
+            settled: None,
             pace: Pace::new(
                 workers.clamp(1, local.config.most_workers),
                 question.tuning.workers.is_some(),
@@ -416,7 +420,11 @@ impl Gather {
     }
 
     async fn next_from_workers(&mut self) -> Option<Outcome> {
-        let Some(settled) = self.scatter.next().await else { return self.abandon() };
+        if self.settled.is_none() {
+            self.settled = self.scatter.next().await;
+        }
+        self.ask_no_further_for_gone_files().await;
+        let Some(settled) = self.settled.take() else { return self.abandon() };
         self.flights.remove(settled.id);
         let mut outcome = settled.outcome;
         // Blocks that all turn out to be another source's count too, or the pace would never grow past them.
@@ -436,6 +444,29 @@ impl Gather {
         self.judge_prospects(&outcome);
         self.follow_routers(&mut outcome);
         Some(outcome)
+    }
+
+    /// A listing has asked every node for those already.
+    async fn ask_no_further_for_gone_files(&mut self) {
+        let Some(settled) = &mut self.settled else { return };
+        for piece in &mut settled.outcome.next {
+            let Some(file) = piece.block().filter(|_| piece.failures > 0).map(|it| it.info.file.clone())
+            else {
+                continue;
+            };
+            let ledger = self.local.catalog.ledger();
+            if settled.outcome.done.store_failures == 0
+                && ledger.snapshot().source(file.source).is_some_and(|it| {
+                    it.totals.files_gone > 0 && Abilities::of(&it.source.url).is_file_system
+                })
+                && ledger
+                    .entry_of(&file)
+                    .await
+                    .is_ok_and(|it| it.is_some_and(|it| it.facts.gone && !it.facts.copied))
+            {
+                self.scatter.second_opinions.waive(piece);
+            }
+        }
     }
 
     /// A query that cannot end within its limit stops as soon as that is known. But the blocks found may be

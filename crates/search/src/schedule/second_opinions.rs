@@ -34,6 +34,14 @@ impl SecondOpinions {
         }
     }
 
+    /// Its next try is its last, and may be anywhere.
+    pub fn waive(&mut self, piece: &mut Piece) {
+        if let Some(block) = failed_block(piece) {
+            self.0.remove(&block);
+        }
+        piece.failures = MOST_FAILURES;
+    }
+
     /// Those of the piece that is nearest to being given up.
     pub fn nodes_that_failed(&self, pieces: &[Piece]) -> Vec<NodeAddress> {
         let tries = pieces.iter().filter_map(|piece| self.0.get(&failed_block(piece)?));

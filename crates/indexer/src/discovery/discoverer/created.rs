@@ -2,7 +2,10 @@
 //!
 //! They are audited like the files that had no room in the queue, so one that was only moved is no gap.
 
+use std::time::Duration;
+
 use spoor_model::{FileId, FileRef, FileVersion, Tag};
+use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Discoverer, Event, Reply};
@@ -26,7 +29,8 @@ impl Discoverer {
                 && task.version.modified.seconds() >= self.source.added_at.seconds()
                 && !task.key.ends_with('/')
                 && !has_drafts_name(&task.key)
-                && !self.pending.knows(task)
+                && !self.pending.knows_version(task)
+                && (task.version.etag != Tag::Unknown || !self.pending.knows(task))
                 && !self.pending.has_heir_of(task)
         };
         let tasks = Vec::from_iter(tasks.filter(may_be_lost));
@@ -38,6 +42,11 @@ impl Discoverer {
     }
 
     pub(super) fn note_untraced(&mut self, tasks: Vec<Task>, reply: Reply) {
+        // Their keys' later versions are asked first, which spares reading the whole ledger.
+        if !tasks.is_empty() && tasks.iter().all(|it| it.overwrites) {
+            tasks.into_iter().for_each(|it| self.pending.add_ousted(it, Duration::ZERO, Instant::now()));
+            return self.answer_once_noted(reply);
+        }
         for mut task in tasks {
             // Or all such objects would pass for copies of each other.
             if task.version.etag == Tag::Unknown {

@@ -4,11 +4,12 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::path::Path;
 
-use spoor_model::FileVersion;
+use spoor_model::{FileId, FileRef, FileVersion};
 use spoor_net::Services;
 use tokio::task::spawn_blocking;
 
 use super::{Reconciler, text};
+use crate::discovery::page::ListedFile;
 use crate::pipeline::{FirstLook, Known};
 use crate::task::{Reason, Task};
 use crate::views::serve_view;
@@ -36,6 +37,30 @@ fn note(task: &mut Task, look: FirstLook) {
 }
 
 impl Reconciler {
+    pub(super) async fn newly_hidden(&self, mut files: Vec<ListedFile>) -> Result<Vec<Task>, String> {
+        let mut now = HashMap::<_, Vec<_>>::new();
+        files.retain(|it| it.version.size > 0 && !self.lister.excludes(&it.key));
+        files.iter().for_each(|it| now.entry(it.key.clone()).or_default().push(it.fingerprint()));
+        files
+            .retain(|it| !self.hidden.lock().get(&it.key).is_some_and(|all| all.contains(&it.fingerprint())));
+        if files.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (ledger, mut tasks, mut known) = (self.ledger().await?, Vec::new(), HashMap::new());
+        for (ListedFile { key, version, .. }, entry) in self.look_up(&ledger, files).await? {
+            known.extend(entry.map(|it| (key.clone(), Known::of(&it))));
+            tasks.push(Task::of(
+                FileRef { id: FileId(0), source: self.source.id, key, version },
+                Reason::Fresh,
+            ));
+        }
+        let mut tasks = self.look_at(tasks, known).await;
+        // It has been replaced since, or its node has not answered. The next listing tells.
+        tasks.extract_if(.., |it| it.head.is_empty()).for_each(|it| drop(now.remove(&*it.key)));
+        self.hidden.lock().extend(now);
+        Ok(tasks)
+    }
+
     pub(super) async fn look_at(&self, mut tasks: Vec<Task>, known: HashMap<String, Known>) -> Vec<Task> {
         let unread = (0..tasks.len()).filter(|&at| self.is_local() && tasks[at].reason.redoes().is_none());
         let (mut chosen, mut old): (Vec<_>, Vec<_>) =
@@ -54,12 +79,12 @@ impl Reconciler {
         let mut unseen = Vec::new();
         for (at, look) in chosen.into_iter().zip(looks.unwrap_or_default()) {
             // It may not have left its name, but be another node's.
-            match look.filter(|it| !it.head.is_empty() || !self.views.are_relied_on()) {
-                Some(look) => note(&mut tasks[at], look),
-                None => unseen.push(at),
+            unseen.extend(look.as_ref().is_none_or(|it| it.head.is_empty()).then_some(at));
+            if let Some(look) = look.filter(|it| !it.head.is_empty() || !self.views.differ()) {
+                note(&mut tasks[at], look);
             }
         }
-        if self.views.are_relied_on() && !unseen.is_empty() {
+        if self.views.differ() && !unseen.is_empty() {
             let files = files(&tasks, &unseen);
             let keys = files.iter().map(|(key, ..)| key.clone()).collect();
             let answers = self.views.ask_about::<_, Vec<Option<FirstLook>>>(LOOKS, keys, &files).await;

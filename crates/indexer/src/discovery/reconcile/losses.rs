@@ -166,6 +166,12 @@ impl Reconciler {
     /// Those whose lines are not all in files that the listings of any node find.
     async fn not_in_folders(&self, tasks: Vec<Task>) -> Result<Vec<Sought>, String> {
         let mut all = Vec::from_iter(tasks.into_iter().map(Sought::of));
+        if self.views.differ() {
+            for Sought { task, is_hidden, .. } in &mut all {
+                let shown = self.current_version(task.key.to_string()).await?;
+                *is_hidden = shown.is_some_and(|it| it.version.etag.inode() != task.version.etag.inode());
+            }
+        }
         if !all.is_empty() {
             all = self.stalls.watch(look_in_folders(&self.node, self.source.clone(), all)).await?;
             all.retain(|it| !it.is_found());

@@ -1,6 +1,8 @@
 //! Files that go unread while other files take their names.
 
 use std::fs;
+use std::io::Write;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,8 +10,8 @@ use std::time::Duration;
 use spoor_store::testing::{Faults, FaultyStore};
 use tempfile::TempDir;
 
-use crate::cluster::{Cluster, eventually};
-use crate::finding::with_idle_discoverer;
+use crate::cluster::{Cluster, eventually, gzip};
+use crate::finding::{failed_files, with_idle_discoverer};
 
 async fn idle_folder() -> (Cluster, TempDir) {
     let (cluster, folder) = (with_idle_discoverer(|_| {}).await, tempfile::tempdir().unwrap());
@@ -27,6 +29,11 @@ async fn land(cluster: &Cluster, folder: &Path, name: &str, text: &str) {
     let draft = tempfile::NamedTempFile::new().unwrap();
     fs::write(&draft, text).unwrap();
     draft.persist(folder.join(name)).unwrap();
+    until_noted(cluster, text).await;
+}
+
+pub async fn until_noted(cluster: &Cluster, text: impl AsRef<[u8]>) {
+    let text = text.as_ref();
     let is_noted = |note: &[u8]| String::from_utf8_lossy(note).contains(&format!("\"size\":{},", text.len()));
     eventually(async || {
         cluster.node().catalog.latest().registers("waiting/").any(|(_, it)| is_noted(&it.value))
@@ -78,20 +85,14 @@ async fn a_log_that_waited_under_two_names_is_one_gap_however_slow_the_commits()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_waiting_file_that_is_rewritten_is_no_gap() {
-    let (mut cluster, folder) = idle_folder().await;
-    land(&cluster, folder.path(), "export.log", "a mistake\n").await;
-    land(&cluster, folder.path(), "export.log", "its correction\n").await;
-    assert_eq!(once_indexed(&mut cluster).await, (1, 0));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_waiting_file_that_is_rewritten_beside_an_old_generation_is_no_gap() {
-    let (mut cluster, folder) = idle_folder().await;
-    land(&cluster, folder.path(), "export.log.1", "yesterday's lines\n").await;
-    land(&cluster, folder.path(), "export.log", "a mistake\n").await;
-    land(&cluster, folder.path(), "export.log", "its correction\n").await;
-    assert_eq!(once_indexed(&mut cluster).await, (2, 0));
+async fn a_waiting_file_that_is_rewritten_is_a_gap_only_if_it_loses_a_line() {
+    for (next, gaps) in [("the newest line\na line\n", 0), ("some other line\n", 1)] {
+        let (mut cluster, folder) = idle_folder().await;
+        land(&cluster, folder.path(), "export.log.1", "yesterday's lines\n").await;
+        land(&cluster, folder.path(), "export.log", "a line\n").await;
+        land(&cluster, folder.path(), "export.log", next).await;
+        assert_eq!(once_indexed(&mut cluster).await, (2, gaps));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -108,27 +109,84 @@ async fn the_gap_of_a_lost_file_ends_when_its_text_comes_back_and_not_its_name()
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a waiting object that is deleted and replaced between two looks passes for a rewritten one"]
-async fn known_issue_a_waiting_object_that_is_deleted_and_replaced_is_a_gap() {
-    let mut cluster = with_idle_discoverer(|_| {}).await;
-    cluster.add_source().await;
-    cluster.put("a", "lost\n").await;
-    eventually(async || cluster.node().indexer.pending_files().await.unwrap().len() == 1).await;
-    cluster.kill(0);
-    object_store::ObjectStoreExt::delete(&cluster.bucket, &"logs/a".into()).await.unwrap();
-    cluster.put("a", "other lines\n").await;
-    assert_eq!(once_indexed(&mut cluster).await, (1, 1));
+/// Writes in place, and returns once that waits.
+async fn write(cluster: &Cluster, folder: &Path, name: &str, text: &str) {
+    fs::write(folder.join(name), text).unwrap();
+    until_noted(cluster, text).await;
+}
+
+fn append(path: &Path, bytes: &[u8]) {
+    fs::File::options().create(true).append(true).open(path).unwrap().write_all(bytes).unwrap();
+}
+
+/// Rotates a log twice while nothing is read. Gives how many of its six lines are indexed then, and whether there is a gap.
+async fn after_a_stall(rotate: impl Fn(&Path, &str)) -> (u64, bool) {
+    let (mut cluster, folder) = idle_folder().await;
+    for n in 1..=3 {
+        let text = format!("generation {n}\n").repeat(n);
+        write(&cluster, folder.path(), "app.log", &text).await;
+        if n < 3 {
+            rotate(folder.path(), &text);
+        }
+    }
+    let (_, gaps) = once_indexed(&mut cluster).await;
+    (cluster.ledger().await.into_values().flatten().sum(), gaps > 0)
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a waiting log that rotation drops leaves no gap under other names than logrotate's"]
-async fn known_issue_a_waiting_log_that_log4j_drops_is_a_gap() {
-    let ((mut cluster, folder), mut kept) = (idle_folder().await, Vec::new());
-    for n in 1..=3 {
-        let _ = fs::rename(folder.path().join("app.log"), folder.path().join("app-1.log"));
-        land(&cluster, folder.path(), "app.log", &format!("generation {n}\n").repeat(n)).await;
-        kept.push(fs::File::open(folder.path().join("app.log")).unwrap());
+async fn a_waiting_log_that_is_renamed_away_is_a_gap_whatever_the_names() {
+    for name in ["app-1.log", "app.log.old", "previous"] {
+        let rotate = |root: &Path, _: &str| fs::rename(root.join("app.log"), root.join(name)).unwrap();
+        assert_eq!(after_a_stall(rotate).await, (5, true), "{name}");
     }
-    assert_eq!(once_indexed(&mut cluster).await, (2, 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_waiting_log_whose_copy_is_overwritten_is_a_gap() {
+    let copy = |root: &Path, text: &str| fs::write(root.join("app.log.1"), text).unwrap();
+    assert_eq!(after_a_stall(copy).await, (5, true));
+    let pack = |root: &Path, text: &str| fs::write(root.join("app.log.1.gz"), gzip(text)).unwrap();
+    assert_eq!(after_a_stall(pack).await, (5, true));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_waiting_log_that_is_appended_to_an_archive_is_no_gap() {
+    for name in ["app.log.1", "app.log.gz", "everything"] {
+        let rotate = |root: &Path, text: &str| {
+            append(&root.join(name), &if name.ends_with("gz") { gzip(text) } else { text.into() });
+            fs::remove_file(root.join("app.log")).unwrap();
+        };
+        assert_eq!(after_a_stall(rotate).await, (6, false), "{name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gap_ends_once_all_its_lines_are_read_in_any_file() {
+    for (found, gaps) in [("first\nlost\nlost too\nlast\n", 0), ("lost\nbut not the other\n", 1)] {
+        let (mut cluster, folder) = idle_folder().await;
+        land(&cluster, folder.path(), "app.log", "lost\nlost too\n").await;
+        fs::remove_file(folder.path().join("app.log")).unwrap();
+        assert_eq!(once_indexed(&mut cluster).await, (0, 1));
+        crate::finding::land(&folder.path().join("recovered.gz"), gzip(found));
+        cluster.settle().await;
+        assert_eq!(failed_files(&cluster).await.len(), gaps, "{found}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_version_of_a_sliding_export_is_a_gap_only_if_those_around_it_lack_a_line() {
+    let export = |minutes: Range<u32>| {
+        String::from_iter(minutes.map(|it| format!("2026-03-01T10:{it:02}:00Z a line\n")))
+    };
+    for (last, gaps) in [(6..15, 0), (7..16, 1)] {
+        let (mut cluster, folder) = idle_folder().await;
+        land(&cluster, folder.path(), "export", &export(0..6)).await;
+        once_indexed(&mut cluster).await;
+        (0..2).for_each(|node| cluster.kill(node));
+        let idle = cluster.add_node(|config| config.threads = 0).await;
+        land(&cluster, folder.path(), "export", &export(2..10)).await;
+        cluster.kill(idle);
+        crate::finding::land(&folder.path().join("export"), export(last));
+        assert_eq!(once_indexed(&mut cluster).await, (2, gaps));
+    }
 }

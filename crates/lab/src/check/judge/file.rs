@@ -29,10 +29,10 @@ impl File {
         self.deleted.or(self.overwritten).is_none()
     }
 
-    /// Whether it was deleted before `moment`, and no client can tell that its last upload had been read.
+    /// Whether it was deleted or overwritten before `moment`, and no client can tell that its last upload had been read.
     pub fn may_be_lost_unread(&self, moment: Seconds) -> bool {
         let last = self.last();
-        self.deleted.is_some_and(|deleted| deleted < moment)
+        self.deleted.or(self.overwritten).is_some_and(|left| left < moment)
             && (last.known_saved.is_infinite() || last.uploads.len() > 1)
     }
 

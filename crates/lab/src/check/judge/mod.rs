@@ -148,7 +148,10 @@ fn check_bookkeeping(world: &World, entry: &Entry, verdict: &mut Verdict) {
             if is_final {
                 // The earlier files of a name are listed too, and each has another number of records.
                 let is_earlier = |row: &&FileRow| {
-                    let is_it = |it: &file::File| it.overwritten.is_some() && describes(row, it.last());
+                    let is_lost = |it: &file::File| row.state == "failed" && it.may_be_lost_unread(entry.end);
+                    let is_it = |it: &file::File| {
+                        it.overwritten.is_some() && (describes(row, it.last()) || is_lost(it))
+                    };
                     world.files_named(&row.file).any(is_it)
                         || is_lost_later_upload(world, row, rows, entry.end)
                 };

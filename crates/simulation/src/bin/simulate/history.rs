@@ -68,13 +68,23 @@ impl History {
         self.is_succeeded(name) && BTreeSet::from_iter(until_it).len() <= 1
     }
 
+    /// How many versions may have been overwritten before their lines were saved, in a source that keeps old lines.
+    fn overwritten_unread(&self, source: &str) -> usize {
+        let is_unread = |(name, version): &&(FileName, Version)| {
+            source_name(name.source) == source
+                && self.is_succeeded(*name)
+                && self.saved.get(name) < Some(version)
+        };
+        self.by_etag.values().filter(is_unread).count()
+    }
+
     /// A gap for failed files must count no more than may be lost. Gives those that it covers.
     pub fn lost_under(&self, source: &str, time: TimeRange, reason: &str) -> Result<Vec<FileName>> {
         let names = self.landed.keys().copied().filter(|name| source_name(name.source) == source);
         let mut lost = Vec::from_iter(names.filter(|name| self.may_be_lost(*name)));
         let counted = reason.split(' ').next().and_then(|count| count.parse().ok());
         ensure!(
-            counted.is_some_and(|count: usize| count <= lost.len()),
+            counted.is_some_and(|count: usize| count <= lost.len() + self.overwritten_unread(source)),
             "nothing excuses `{reason}` in {source}, as only {lost:?} may be lost"
         );
         lost.retain(|name| time.contains(name.time()));

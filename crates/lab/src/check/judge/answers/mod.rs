@@ -180,7 +180,9 @@ impl<'a> Answer<'a> {
 
     fn has_lasting_cause(&self, gap: &Uncovered) -> bool {
         let mut files = self.world.files.iter().filter(|file| file.source == gap.source);
-        files.any(|file| file.deleted.is_some() || file.last().content.damaged)
+        files.any(|file| {
+            file.deleted.is_some() || file.last().content.damaged || file.may_be_lost_unread(f64::INFINITY)
+        })
     }
 
     /// That reason excuses a whole source, so it is not taken on trust.

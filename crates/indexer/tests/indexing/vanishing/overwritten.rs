@@ -1,0 +1,85 @@
+//! Objects that are overwritten before they are read.
+
+use object_store::ObjectStoreExt;
+use serde_json::json;
+use spoor_catalog::{Command, FileOutcome, PublishedFile};
+use spoor_model::{FileId, FileRef, FileVersion};
+
+use super::add_replacing_source;
+use super::ousted::until_noted;
+use crate::cluster::{Cluster, gzip};
+use crate::finding::{failed_files, with_idle_discoverer};
+
+async fn gaps_after(mut cluster: Cluster, versions: [&[u8]; 2], restarts: bool) -> usize {
+    cluster.put("a", versions[0]).await;
+    until_noted(&cluster, versions[0]).await;
+    if restarts {
+        cluster.kill(0);
+    }
+    cluster.bucket.delete(&"logs/a".into()).await.unwrap();
+    cluster.put("a", versions[1]).await;
+    super::failed_once_indexed(&mut cluster).await.len()
+}
+
+async fn idle_bucket() -> Cluster {
+    let cluster = with_idle_discoverer(|_| {}).await;
+    cluster.add_source().await;
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_waiting_object_that_is_replaced_is_a_gap_and_one_that_grows_is_none() {
+    for restarts in [false, true] {
+        assert_eq!(gaps_after(idle_bucket().await, [b"a lost line\n", b"other\n"], restarts).await, 1);
+        assert_eq!(gaps_after(idle_bucket().await, [b"one\n", b"one\ntwo\n"], restarts).await, 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_source_that_wants_only_the_newest_version_has_no_gap_for_another() {
+    let cluster = with_idle_discoverer(|_| {}).await;
+    add_replacing_source(&cluster).await;
+    assert_eq!(gaps_after(cluster, [b"a mistake\n", b"right\n"], false).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_denied_object_that_is_replaced_stays_a_gap_and_one_that_grows_does_not() {
+    for (next, gaps) in [("other\n", 1), ("a denied line\nand more\n", 0)] {
+        let cluster = Cluster::of(1).await;
+        let source = cluster.add_source().await;
+        let version = FileVersion::new("denied", 14, source.added_at);
+        let denied = PublishedFile {
+            file: FileRef { id: FileId(1), source: source.id, key: "a".into(), version },
+            replaces: None,
+            outcome: FileOutcome::Failed { cause: "access denied".into(), tag: FileOutcome::UNREADABLE },
+            facts: Default::default(),
+            alerts: Vec::new(),
+            log: None,
+        };
+        let publish = Command::Publish { files: vec![denied], segments: Vec::new(), alerts: Vec::new() };
+        cluster.node().catalog.commit(publish).await.unwrap();
+        cluster.put("a", next).await;
+        cluster.settle().await;
+        assert_eq!(failed_files(&cluster).await.len(), gaps, "{next}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_that_was_replaced_before_its_notification_was_read_is_a_gap() {
+    let cluster = Cluster::of(1).await;
+    let time = cluster.add_source().await.added_at;
+    cluster.put("a", "other\n").await;
+    cluster.settle().await;
+    let place =
+        json!({"bucket": {"name": "bucket"}, "object": {"key": "logs/a", "size": 70, "eTag": "lost"}});
+    let event = json!({"eventName": "ObjectCreated:Put", "eventTime": time, "s3": place});
+    cluster.node().indexer.notify(event.to_string().as_bytes()).await.unwrap();
+    cluster.settle().await;
+    assert_eq!(failed_files(&cluster).await.len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a compressed or encrypted object that is replaced unread by a longer one passes for grown"]
+async fn known_issue_a_compressed_object_that_is_replaced_by_a_longer_one_is_a_gap() {
+    assert_eq!(gaps_after(idle_bucket().await, [&gzip("lost\n"), &gzip("other lines\n")], true).await, 1);
+}
