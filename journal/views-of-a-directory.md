@@ -27,4 +27,4 @@ A log under a mount point is indexed like any other, and pages if `source add` d
 
 ## Left
 
-A file is hidden while another node has a later one of the same name. A node that is down or silent, and was not known to have files of its own, counts as having none.
+A file is not read while another node has a later one of the same name, and is [a gap](bugs/namesake_on_another_node_hides_file.md). A node that is down or silent, and was not known to have files of its own, counts as having none.

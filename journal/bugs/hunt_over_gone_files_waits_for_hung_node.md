@@ -6,6 +6,11 @@
 
 **Cause.** Since [views](../views-of-a-directory.md), an unreadable block is tried on every node, the hung one too.
 
-**Fix.** None yet.
+**Fix.** A file that the ledger marks as gone gets no second opinion, since its listing has asked every node.
+Counting a silent node as asked was rejected: one that is only slow, and alone has the volume, would make answers partial.
 
-**Test.** None.
+**Left.** Until the next listing has marked the file, a hunt still asks every node.
+
+**Test.** `a_hunt_that_meets_a_gone_file_does_not_wait_for_a_hung_node`.
+
+**Cost.** A lookup in the ledger for each local block that cannot be read.

@@ -8,7 +8,7 @@
 
 **Fix.** The search asks every node that has another folder there. Where no first bytes are known, the proof is an indexed file, under the log's name or a rotated one, that has its inode, is longer, and was born before the lost version was written. The inode alone would not do: a new file often gets a deleted one's.
 
-**Left.** Without first bytes, the gap stays if the log was compressed meanwhile, or if the file system tells no births. And such a log that is emptied in place and grows past its old size passes for one that grew.
+**Later.** Without first bytes, the gap stayed if the log was compressed meanwhile. The node that has the file now gives [the lines that were seen of it](../fate-of-waiting-files.md).
 
 **Test.** `a_log_that_was_never_opened_is_continued_only_by_itself` covers the rule, and came with it. Three real nodes with mounts of their own gave complete answers for 6 of 6 sources, with and without rotation; no test in the repository does that.
 

@@ -8,4 +8,8 @@
 
 **Fix.** Another generation must have changed since the file was written, and the file's start must be known. So a pending log that only another node sees can still be rotated away with no gap.
 
-**Test.** `a_waiting_file_that_is_rewritten_beside_an_old_generation_is_no_gap` in `indexer/tests/indexing/vanishing/ousted.rs`. The mirrors have none.
+**Later.** Neighbours have no say any more: it goes by [the lines that were seen of it](../fate-of-waiting-files.md).
+
+**Test.** `a_waiting_file_that_is_rewritten_is_a_gap_only_if_it_loses_a_line`.
+
+**Cost.** See that entry.

@@ -13,7 +13,7 @@ A file that is rewritten by a rename also loses its name. It counts only if the 
 
 At first a log that had waited under two names made two entries. A log that was read longer than it was found is known by its inode and birth, but only under its own name: an older test showed that under another it may hold other text. That case has no test of its own.
 
-**Left.** A waiting object, or a local file in no rotation, that is deleted and replaced between two looks passes for a rewritten one (`known_issue_a_waiting_object_that_is_deleted_and_replaced_is_a_gap`). So does one that was denied until it was replaced. An event of removal could tell, and has not been tried.
+**Later.** That test of names [hid other losses](replaced_waiting_file_leaves_no_gap.md), and is gone.
 
 **Test.** `indexer/tests/indexing/vanishing/ousted.rs`, and `a_waiting_file_that_is_deleted_as_its_kind_is_split_off_is_a_gap`.
 
