@@ -574,7 +574,9 @@ impl Pending {
 
     pub fn waits_since(&self, key: &str, since: Instant) -> bool {
         let entry = self.entries.get(key).or(self.vanished.get(key).map(|it| &it.entry));
-        let ousted = self.ousted.range(versions_of(key)).map(|(_, it)| &it.entry);
+        // A successor that keeps changing must not hold anyone for ever.
+        let is_due = |it: &&Vanished| !it.awaits_successor || !self.has(key);
+        let ousted = self.ousted.range(versions_of(key)).map(|(_, it)| it).filter(is_due).map(|it| &it.entry);
         entry.into_iter().chain(ousted).any(|entry| entry.entered <= since)
     }
 

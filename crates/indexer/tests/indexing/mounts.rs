@@ -180,7 +180,7 @@ async fn a_file_that_another_node_s_namesake_hides_is_a_gap_unless_its_lines_are
     for (later, gaps) in [("another host's line\n", 1), ("a line\nand the next\n", 0)] {
         let views = TwoViews::with(&[]).await;
         // So that it has changed before its namesake, and is found after it.
-        let draft = views.there.join(".next");
+        let draft = views.there.with_file_name("next");
         fs::create_dir(&draft).unwrap();
         fs::write(draft.join("app.log"), "a line\n").unwrap();
         land(&views.here.join("inner/app.log"), later);

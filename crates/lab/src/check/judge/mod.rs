@@ -146,12 +146,10 @@ fn check_bookkeeping(world: &World, entry: &Entry, verdict: &mut Verdict) {
                 accuse(Promise::WellFormed, node, format!("{row:?} fits no version of {file:?}"));
             }
             if is_final {
+                let rows = &without_overwritten_unread(world, rows, entry.end);
                 // The earlier files of a name are listed too, and each has another number of records.
                 let is_earlier = |row: &&FileRow| {
-                    let is_lost = |it: &file::File| row.state == "failed" && it.may_be_lost_unread(entry.end);
-                    let is_it = |it: &file::File| {
-                        it.overwritten.is_some() && (describes(row, it.last()) || is_lost(it))
-                    };
+                    let is_it = |it: &file::File| it.overwritten.is_some() && describes(row, it.last());
                     world.files_named(&row.file).any(is_it)
                         || is_lost_later_upload(world, row, rows, entry.end)
                 };
@@ -172,6 +170,20 @@ fn check_bookkeeping(world: &World, entry: &Entry, verdict: &mut Verdict) {
         }
         _ => {}
     }
+}
+
+/// Leaves out one failed row for each file that may have been overwritten unread, but not that of a damaged file of its name.
+fn without_overwritten_unread(world: &World, rows: &[FileRow], listed: Seconds) -> Vec<FileRow> {
+    let mut rows = rows.to_vec();
+    for lost in world.files.iter().filter(|it| it.overwritten.is_some() && it.may_be_lost_unread(listed)) {
+        let is_damaged = world.file(&lost.name).is_some_and(|it| it.last().content.damaged);
+        let mut failed =
+            (0..rows.len()).filter(|&at| rows[at].file == lost.name && rows[at].state == "failed");
+        if let Some(at) = failed.nth(usize::from(is_damaged)) {
+            rows.remove(at);
+        }
+    }
+    rows
 }
 
 /// Whether the row is of a name's last upload, deleted unread, and stands beside the row of an upload before it.
