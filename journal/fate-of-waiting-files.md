@@ -37,4 +37,4 @@ Bytes cannot tell if the object is compressed or under KMS. A gap would then fol
 ## Left
 
 Of over 16 unread lines, a loss that lies between two samples goes unnoticed if the text has gained as many others.
-A file that was being overwritten in place is allowed one line that is found nowhere, since that may have been half new and half old.
+A file that was being overwritten in place is allowed one line, not its first or last, that is found nowhere, since that may have been half new and half old.

@@ -29,7 +29,7 @@ pub(crate) struct Glimpse {
     pub from: u64,
     /// It is compressed, and its end was not reached.
     pub is_partial: bool,
-    /// It was being overwritten in place, so one line may be half new and half old.
+    /// It may have been seen while it was overwritten in place, so one inner line may be half new and half old.
     may_be_torn: bool,
 }
 
@@ -97,11 +97,15 @@ impl Glimpse {
     pub fn is_in<'a>(&self, shares: impl Iterator<Item = &'a Share> + Clone) -> bool {
         let found = Vec::from_iter(shares.clone().flat_map(|it| &it.samples).copied());
         let is_missing =
-            |(at, hash): &(usize, &u64)| count(&self.samples[..=*at], **hash) > count(&found, **hash);
-        let missing = self.samples.iter().enumerate().filter(is_missing).count() as u64
-            + u64::from(self.open.is_some() && !shares.clone().any(|it| it.has_open));
-        let spared = u64::from(self.may_be_torn && !found.is_empty());
-        missing <= spared && shares.map(|it| it.lines).sum::<u64>() + spared >= self.lines
+            |at: &usize| count(&self.samples[..=*at], self.samples[*at]) > count(&found, self.samples[*at]);
+        let has_samples = match Vec::from_iter((0..self.samples.len()).filter(is_missing))[..] {
+            [] => true,
+            [at] => self.may_be_torn && at > 0 && at + 1 < self.samples.len(),
+            _ => false,
+        };
+        has_samples
+            && (self.open.is_none() || shares.clone().any(|it| it.has_open))
+            && shares.map(|it| it.lines).sum::<u64>() >= self.lines
     }
 }
 
@@ -296,6 +300,16 @@ mod tests {
             (&lines(0..90_000), &(lines(0..30_000) + &lines(50_000..200_000))),
         ] {
             assert!(!is_in(text, 0, &[other]), "{:?}", &text[..text.len().min(30)]);
+        }
+    }
+
+    #[test]
+    fn a_file_that_is_being_overwritten_may_have_one_inner_line_that_nobody_wrote() {
+        for (other, is_found) in [("a\nc\nd\ne\n", true), ("a\nd\ne\nf\n", false), ("a\nb\nc\ne\n", false)] {
+            let glimpse =
+                Glimpse::of((0, 8), |_, _| Ok(b"a\nb\nc\nd\n".into())).unwrap().unwrap().torn_if(true);
+            let shares = Finder::of(vec![glimpse.clone()]).shares_of(&mut other.as_bytes());
+            assert_eq!(glimpse.is_in(shares.values()), is_found, "{other}");
         }
     }
 

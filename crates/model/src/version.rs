@@ -109,10 +109,10 @@ impl FileVersion {
         self.etag == other.etag && self.size == other.size
     }
 
-    /// Whether a local file has been written to, and has kept its inode and size.
+    /// Whether a local file has been written to, and is no shorter for it.
     pub fn is_overwritten_in_place(&self, later: &Self) -> bool {
         let is_same_file = self.etag.inode().is_some() && self.etag.inode() == later.etag.inode();
-        is_same_file && self.size == later.size && self.etag != later.etag
+        is_same_file && self.size <= later.size && self.etag != later.etag
     }
 
     /// When all of it had been written. S3 dates an object to the second.

@@ -43,7 +43,7 @@ use crate::failure::{
     Failure, Need, crashed_under_other_rules, failed_before, need, reading_of, was_unreadable,
 };
 use crate::node::{Node, Place};
-use crate::pipeline::{Known, begins_with, has_drafts_name, may_be_mapped};
+use crate::pipeline::{Known, has_drafts_name, may_be_mapped};
 use crate::readable::can_be_read;
 use crate::task::{Reason, Task};
 use crate::views::Views;

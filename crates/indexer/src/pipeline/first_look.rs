@@ -53,7 +53,11 @@ impl FirstLook {
             return Some(Self::default());
         }
         let head = head(&mut file);
-        let may_be_torn = known.is_some_and(|it| it.version.is_overwritten_in_place(&now));
+        let is_extended = |it: &Known| {
+            it.text.is_some_and(|(start, _)| starts_with(&head, start)) && it.version.size < now.size
+        };
+        let may_be_torn =
+            known.is_some_and(|it| it.version.is_overwritten_in_place(&now) && !is_extended(it));
         let glimpse = glimpse_of(&file, now.size, &head, known).ok().flatten();
         Some(Self { head, born, glimpse: glimpse.map(|it| it.torn_if(may_be_torn)) })
     }

@@ -55,7 +55,9 @@ fn accounts_for(entry: &FileEntry, task: &Task) -> bool {
     let begins_alike = task.start.is_some() && facts.stream.as_ref().and_then(|it| it.head) == task.start;
     // No search could tell more: one has no lines to look for, and the other none to look in.
     let is_past_telling = task.glimpse.is_none() || entry.outcome == FileOutcome::Expired;
-    let was_touched = file.version.is_overwritten_in_place(version) && !facts.unfinished;
+    let was_touched = file.version.is_overwritten_in_place(version)
+        && file.version.size == version.size
+        && !facts.unfinished;
     match version.etag.has_grown_to(&file.version.etag) {
         true => file.version.modified >= version.modified && (begins_alike || is_past_telling),
         false => {
