@@ -201,6 +201,9 @@ pub enum Amend {
     ReadsAlike {
         reading: spoor_model::Reading,
         as_of: Seq,
+        /// The clue and the checksums by which a moved or joined object finds it. Format 4 left neither.
+        opening: Option<u64>,
+        checksums: Vec<u8>,
     },
 }
 

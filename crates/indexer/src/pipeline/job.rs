@@ -185,10 +185,10 @@ impl Job {
         let originals = self.compare(&ledger).await?;
         // A log without times may say the same in its next generation, which only the comparison tells.
         self.pass_over_repeats(|file| file.folder.is_some() && file.plan.only_continues_own()).await?;
-        for admitted in unchanged::take(&self.node, &ledger, (&self.tools, &rules), &mut self.to_read).await?
+        for (admitted, change) in
+            unchanged::take(&self.node, &ledger, (&self.tools, &rules), &mut self.to_read).await?
         {
-            let (reading, as_of) = (admitted.item.reading, ledger.snapshot().seq());
-            self.amend(&admitted, Amend::ReadsAlike { reading, as_of }, Outcome::Done);
+            self.amend(&admitted, change, Outcome::Done);
         }
         older_files::recognise(&self.node, &ledger, &self.tools, &mut self.to_read).await?;
         recall(&self.node, &ledger, self.to_read.iter_mut().collect()).await?;

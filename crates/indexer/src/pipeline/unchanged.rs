@@ -3,9 +3,10 @@
 //! Neither the ledger nor the index tells which those are: a comma can decide, and no term has it. So each file is read
 //! both ways, which needs no terms, rules, uploads or merges. See journal/upgrades.md.
 
+use std::collections::HashMap;
 use std::ops::ControlFlow;
 
-use spoor_catalog::{FileEntry, Ledger};
+use spoor_catalog::{Amend, FileEntry, Ledger};
 use spoor_model::BlockInfo;
 use spoor_records::{Block, ReadOptions, ReadingComparison, is_asides, own_records, read_file};
 use spoor_rules::RuleSet;
@@ -13,6 +14,7 @@ use spoor_segment::Candidate;
 
 use super::admit::{Admitted, Item, trouble};
 use super::held_blocks::HeldBlocks;
+use super::identity::{Opening, RecordSum};
 use super::input::FileInput;
 use super::origin::Origin;
 use super::stall_detector::StallDetector;
@@ -24,13 +26,13 @@ use crate::task::{Outcome, Reason};
 /// Earlier readings made other terms, so all their files are indexed again.
 const FIRST_READING_WITH_TODAYS_TERMS: u16 = 2;
 
-/// Takes them out of `files`.
+/// Takes them out of `files`, each with what is to change in its entry.
 pub(super) async fn take(
     node: &Node,
     ledger: &Ledger,
     (tools, rules): (&Tools, &RuleSet),
     files: &mut Vec<Admitted>,
-) -> Result<Vec<Admitted>, Outcome> {
+) -> Result<Vec<(Admitted, Amend)>, Outcome> {
     let candidates = Vec::from_iter(files.iter().filter_map(|it| Some((it, may_stay(ledger, rules, it)?))));
     let mut held =
         HeldBlocks::of(node, ledger, candidates.iter().map(|it| it.1).collect()).await.map_err(trouble)?;
@@ -49,15 +51,20 @@ pub(super) async fn take(
         StallDetector::default(),
     );
     let inputs = Vec::from_iter(tools.fetcher.start(inputs).into_iter().map(|it| it.watched_by(&detector)));
+    let as_of = ledger.snapshot().seq();
     let check_all = move || {
         let alike = checks.into_iter().zip(inputs).filter_map(|((position, item, blocks), input)| {
-            blocks.are_read_from(input, &item, options).then_some(position)
+            let (opening, sum) = blocks.read_alike(input, &item, options)?;
+            let (opening, checksums) = (opening.map(Opening::clue), sum.as_checksums());
+            Some((position, Amend::ReadsAlike { reading: item.reading, as_of, opening, checksums }))
         });
-        Vec::from_iter(alike)
+        HashMap::<_, _>::from_iter(alike)
     };
     // If it hangs or panics, indexing finds the file that is to blame.
     let alike = tools.pool.run_until(detector.stalled(node.config.stall_limit), check_all).await;
-    Ok(files.extract_if(.., |it| alike.iter().any(|all| all.contains(&it.position))).collect())
+    let alike = alike.unwrap_or_default();
+    let files = files.extract_if(.., |it| alike.contains_key(&it.position));
+    Ok(files.map(|it| (alike[&it.position].clone(), it)).map(|(change, it)| (it, change)).collect())
 }
 
 /// Its entry, unless indexing it again would do more than apply today's reading. A local file, or one with namesakes, gains
@@ -99,11 +106,20 @@ impl IndexedBlocks {
         Some(Self { of_records, of_asides })
     }
 
-    /// It stops at the first block that differs.
-    fn are_read_from(self, mut input: FileInput, item: &Item, options: ReadOptions) -> bool {
+    /// `None` as soon as a block differs.
+    fn read_alike(
+        self,
+        mut input: FileInput,
+        item: &Item,
+        options: ReadOptions,
+    ) -> Option<(Option<Opening>, RecordSum)> {
+        let (mut opening, mut sum) = (None, RecordSum::default());
         let (mut comparison, mut is_alike) = (ReadingComparison::default(), true);
         let mut left = [&self.of_records[..], &self.of_asides[..]];
         let compare = |block: &Block<'_>| {
+            opening.get_or_insert_with(|| Opening::of(block));
+            let records = block.records().filter(|raw| raw.number < spoor_model::FIRST_ASIDE);
+            sum = records.fold(sum, |sum, raw| sum.plus(RecordSum::of(raw.bytes)));
             let last = block.record(block.record_count() - 1).number;
             let left = &mut left[usize::from(last >= spoor_model::FIRST_ASIDE)];
             let indexed;
@@ -116,6 +132,7 @@ impl IndexedBlocks {
         let is_whole = read.is_ok_and(|summary| {
             summary.unreadable.is_none() && !summary.ends_in_record && summary.garbled_records == 0
         });
-        is_alike && is_whole && input.take_error().is_none() && left.iter().all(|blocks| blocks.is_empty())
+        (is_alike && is_whole && input.take_error().is_none() && left.iter().all(|blocks| blocks.is_empty()))
+            .then_some((opening.flatten(), sum))
     }
 }

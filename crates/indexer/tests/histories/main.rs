@@ -101,8 +101,12 @@ async fn a_bucket_that_keeps_versions_has_no_gap_either() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn seeds_that_once_failed() {
-    play_all([811, 2_701_547, 5_100_196, 5_100_752, 5_100_929].into_iter().map(History::of), false, None)
-        .await;
+    play_all(
+        [811, 2_701_547, 5_100_196, 5_100_752, 5_100_929, 6_100_818, 6_101_206].into_iter().map(History::of),
+        false,
+        None,
+    )
+    .await;
 }
 
 async fn play_all(

@@ -165,9 +165,29 @@ async fn a_compaction_that_spreads_a_file_over_several_shows_its_rows_once_in_ei
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: rows double if a table's rewrite only splits or thins a single file"]
-async fn known_issue_rewrite_of_a_single_parquet_file_doubles_its_rows() {
-    compact(&[0..15, 0..8, 8..15]).await;
+async fn a_parquet_file_that_is_split_shows_its_rows_once() {
+    for mut scene in [Scene::bucket(false).await, Scene::directory().await] {
+        scene.put("a table/whole.parquet", parquet(0..15).0).await;
+        scene.rest().await;
+        for numbers in [0..4, 4..9, 20..30, 9..15] {
+            scene.put(&format!("a table/{}.parquet", numbers.start), parquet(numbers).0).await;
+        }
+        scene.assert_once(&(parquet(0..15).1 + &parquet(20..30).1)).await;
+        scene.delete("a table/whole.parquet").await;
+        scene.assert_once(&(parquet(0..15).1 + &parquet(20..30).1)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn parquet_files_that_lack_some_rows_of_another_are_not_its_pieces() {
+    let (mut scene, mut rows) = (Scene::bucket(false).await, parquet(0..15).1);
+    scene.put("whole.parquet", parquet(0..15).0).await;
+    scene.rest().await;
+    for (name, numbers) in [("logins.parquet", 1..6), ("errors.parquet", 7..15)] {
+        scene.put(name, parquet(numbers.clone()).0).await;
+        rows += &parquet(numbers).1;
+    }
+    scene.assert_once(&rows).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

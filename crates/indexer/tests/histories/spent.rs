@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
+use spoor_catalog::Command;
 use spoor_model::Overwrites;
 
 use crate::logs::Logs;
-use crate::scene::{Scene, gzip, parquet, sparse};
+use crate::scene::{Scene, at, gzip, parquet, sparse};
 
 const TABLE: [(&str, Range<u64>); 4] = [("a", 0..5), ("b", 5..6), ("c", 6..15), ("whole", 0..15)];
 const ORDERS: [[usize; 4]; 4] = [[0, 1, 2, 3], [3, 2, 1, 0], [1, 3, 0, 2], [2, 0, 3, 1]];
@@ -147,4 +148,31 @@ async fn another_hosts_log_that_equals_a_backup_has_lines_of_its_own() {
     scene.rest().await;
     scene.put("db7/jobs.log", sparse(0..40, 1)).await;
     scene.assert_once(&sparse(0..40, 1).repeat(2)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn files_whose_lines_have_expired_do_not_alert_again_when_they_are_moved_joined_or_compacted() {
+    let text = |numbers| parquet(numbers).1.into_bytes();
+    let forms: [fn(Range<u64>) -> Vec<u8>; 2] = [text, |numbers| parquet(numbers).0];
+    for (is_bucket, form) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        let mut scene = Scene::of(Logs::new(is_bucket, false)).await;
+        for (key, numbers) in [("t/a", 0..5), ("t/b", 5..10), ("t/c", 10..15)] {
+            scene.put(key, forms[form](numbers)).await;
+        }
+        scene.rest().await;
+        scene
+            .spoor
+            .catalog
+            .commit(Command::Retain { source: scene.spoor.source, from: at(99) })
+            .await
+            .unwrap();
+        scene.rest().await;
+        scene.put("archive/moved", forms[form](0..5)).await;
+        scene.put("t/joined", forms[form](5..15)).await;
+        for key in ["t/a", "t/b", "t/c"] {
+            scene.delete(key).await;
+        }
+        scene.rest().await;
+        assert_eq!(scene.spoor.alerts().await.len(), 15, "{is_bucket} {form}");
+    }
 }

@@ -7,6 +7,7 @@ use spoor_catalog::FIFTH;
 use spoor_model::{CopyPolicy, Reading, SourceSettings};
 
 use crate::cluster::{Cluster, LOGS, lines};
+use crate::streams::totals;
 
 async fn in_format_4() -> Cluster {
     let mut cluster = Cluster::of(0).await;
@@ -92,4 +93,26 @@ async fn the_gap_of_lines_that_expired_by_a_misread_time_ends_only_once_they_are
         let entry = ledger.file(source, key).await.unwrap().unwrap();
         assert_eq!(entry.time().from.seconds(), now.seconds(), "{key}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn objects_whose_index_an_upgrade_has_kept_can_be_moved_and_joined() {
+    let text = |seconds: std::ops::Range<u32>| {
+        String::from_iter(seconds.map(|it| format!("2026-03-01T10:00:{it:02}Z evil\n")))
+    };
+    let mut cluster = in_format_4().await;
+    cluster.add_rule("evil").await;
+    cluster.add_source().await;
+    for (key, seconds) in [("in/a", 0..5), ("in/b", 5..10), ("in/c", 10..15)] {
+        cluster.put(key, text(seconds)).await;
+    }
+    cluster.settle().await;
+    upgrade(&mut cluster).await;
+    for key in ["a", "b", "c"] {
+        cluster.bucket.delete(&format!("logs/in/{key}").into()).await.unwrap();
+    }
+    cluster.put("out/moved", text(0..5)).await;
+    cluster.put("out/joined", text(5..15)).await;
+    let records = totals(&cluster).await.records;
+    assert_eq!((records, cluster.alerts().await.len()), (15, 15));
 }

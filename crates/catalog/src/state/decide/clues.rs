@@ -70,7 +70,7 @@ impl Draft<'_> {
         Ok(overtaken)
     }
 
-    /// Every object leaves a clue, which must not outlast its lines. It takes entries before and after a change.
+    /// Every object leaves a clue, which must not outlast its entry. It takes entries before and after a change.
     pub(super) fn remove_openings(
         &mut self,
         entries: &[(Option<FileEntry>, Option<FileEntry>)],

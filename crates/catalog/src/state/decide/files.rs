@@ -8,7 +8,7 @@ use super::{DROPS_A_LINE, Draft, Stop, distinct, require};
 use crate::codec;
 use crate::state::change::Change;
 use crate::state::rows::Table;
-use crate::state::succession::Clue;
+use crate::state::succession::{Clue, Mark};
 use crate::state::{Amend, Amendment, FileEntry, FileFacts, FileOutcome, PublishedFile, Refusal};
 
 /// A key's entry before and after.
@@ -116,6 +116,16 @@ impl Draft<'_> {
             if let (Amend::Retag { .. } | Amend::Adopt, Some(new)) = (change, &new) {
                 let inode = Clue::of_inode(&new.file.version.etag);
                 clues.extend(inode.map(|hash| (new.file.clone(), new.stream_id(), hash)));
+            }
+            if let Amend::ReadsAlike { opening: Some(hash), .. } = change {
+                clues.push((old.file.clone(), old.stream_id(), *hash));
+            }
+            // An object whose lines have expired can still be moved, and must not alert again.
+            if let Some(new) = &mut new
+                && [&old.outcome, &new.outcome].contains(&&FileOutcome::Expired)
+                && old.opening_clue().is_some()
+            {
+                new.facts.start = old.facts.start;
             }
             if let Some(key) = old.key_by_time().filter(|_| *change == Amend::Adopt) {
                 self.write(key, Some(old.encode()));
@@ -237,7 +247,9 @@ fn amended(mut entry: FileEntry, change: &Amend, retained_from: Timestamp, seq: 
             entry.facts.dismissed |= entry.is_unread() || entry.facts.excused;
             entry.facts.undecoded_is_dismissed |= entry.is_undecoded();
         }
-        Amend::ReadsAlike { reading, as_of } => {
+        Amend::ReadsAlike { reading, as_of, opening, checksums } => {
+            entry.facts.start = opening.map(|hash| Mark { bytes: 0, hash });
+            entry.facts.checksums = checksums.clone();
             (entry.facts.reading, entry.seq) = (*reading, entry.seq.max(*as_of))
         }
         Amend::Excuse(excused) => entry.facts.excused = *excused,

@@ -6,6 +6,7 @@ mod appended;
 mod joined;
 mod rewritten;
 mod spent;
+mod split;
 mod waiting;
 
 use std::cmp::Reverse;
@@ -57,6 +58,7 @@ pub async fn compare(context: &Context<'_>, subject: &Subject<'_>) -> Result<Ver
         ends_in_a_record: false,
         is_parquet: false,
         is_packed: false,
+        expired_parts: Vec::new(),
         plan: Plan::default(),
     };
     Ok(match comparison.run().await? {
@@ -98,6 +100,8 @@ struct Comparison<'a> {
     is_parquet: bool,
     /// It is local and compressed.
     is_packed: bool,
+    /// The texts that it may have been joined from, of which only the alerts are left.
+    expired_parts: Vec<FileEntry>,
     plan: Plan,
 }
 
@@ -1093,6 +1097,7 @@ impl Comparison<'_> {
             self.plan.givers.iter().filter(|it| !matches!(it.gift, Gift::Whole(_))).map(|it| &it.entry);
         let others = self.found.entries.iter().map(|it| &it.entry).filter(is_its_own);
         let mut expired = Vec::from_iter(in_part.chain(others.filter(|_| self.plan.continued().is_none())));
+        expired.extend(&self.expired_parts);
         expired.retain(|entry| !expired_of(entry).is_empty());
         let expired = saved::with_dropped_rows(self.context, expired).await?;
         let rules_saved = spoor_alerts::RuleBook::version_in(self.context.ledger.snapshot());

@@ -304,6 +304,12 @@ impl Survey {
         (0..self.surveyed()).scan(0, next).collect()
     }
 
+    pub fn take_times(&mut self, times: TimeRange) {
+        for (line, is_taken) in self.lines.iter().zip(&mut self.is_taken) {
+            *is_taken |= line.time().is_some_and(|time| times.contains(time));
+        }
+    }
+
     /// They are sorted.
     pub fn take_numbers(&mut self, numbers: &[u64]) {
         for (line, is_taken) in self.lines.iter().zip(&mut self.is_taken) {

@@ -3,7 +3,7 @@
 //! Its parts must be gone, or it could be a second log that says the same. But a table keeps the files that it has compacted for
 //! days, and may spread one over several. So a Parquet file takes its rows from any others of its folder that have them all.
 
-use spoor_catalog::{FileEntry, Share};
+use spoor_catalog::{FileEntry, FileOutcome, Share};
 use spoor_model::rotation::split;
 use spoor_store::ReadError;
 
@@ -17,7 +17,9 @@ impl Comparison<'_> {
     /// The others of its table that have one of its rows.
     fn is_of_its_table(&self, earlier: &Earlier) -> bool {
         let relation = self.relation(earlier);
-        self.is_parquet && self.has_sample_of(earlier) && relation.is_same_folder && !relation.is_same_key
+        let has_a_row = self.has_sample_of(earlier)
+            || (earlier.entry.outcome == FileOutcome::Expired && earlier.whole.is_some());
+        self.is_parquet && has_a_row && relation.is_same_folder && !relation.is_same_key
     }
 
     pub(super) fn is_first_part(&self, entry: &FileEntry) -> bool {
@@ -57,7 +59,10 @@ impl Comparison<'_> {
                     && times.covers(it.stated())
             }
         };
-        self.find_in_folder(&folder, may_be_part).await?;
+        let may_have_been_part = |it: &FileEntry| {
+            it.outcome == FileOutcome::Expired && !it.stated().is_empty() && times.covers(it.stated())
+        };
+        self.find_in_folder(&folder, |it| may_be_part(it) || may_have_been_part(it)).await?;
         // Those that it must have all of come last, and so give first.
         self.found.entries.sort_by_key(|it| (it.seems_gone(), times.covers(it.entry.stated())));
         let mut parts = Vec::new();
@@ -84,14 +89,29 @@ impl Comparison<'_> {
                 parts.extend(survey.take_run(taken, sum).map(|numbers| (at, numbers, whole)));
             }
         }
+        let mut expired = Vec::new();
+        for (at, Earlier { entry, name, .. }) in self.found.entries.iter().enumerate() {
+            if may_have_been_part(entry)
+                && split(name).0 == folder
+                && (is_table || self.holder_of(at).await?.is_none())
+            {
+                survey.take_times(entry.stated());
+                expired.push(entry.clone());
+            }
+        }
         // One with lines of its own may be another host's.
         if survey.has_free_records() {
             return Ok(Outcome::Index);
         }
-        // So may one that only repeats a single file, unless the compaction's next file leaves a rest of that.
+        if parts.len() + expired.len() > usize::from(self.log.is_none()) {
+            self.expired_parts = expired;
+        }
+        // So may one that only repeats a single file, unless other new files have the rest of that.
         if let [(at, ..)] = parts[..]
             && self.log.is_none()
+            && self.expired_parts.is_empty()
             && !self.found.entries[at].is_rest()
+            && !(is_table && self.is_split_from(at, &survey).await?)
         {
             return Ok(if self.may_wait() { Outcome::Wait } else { Outcome::Index });
         }

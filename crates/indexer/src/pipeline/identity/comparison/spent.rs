@@ -13,6 +13,7 @@ use spoor_model::{TimeRange, Timestamp};
 use spoor_store::ReadError;
 
 use super::super::earlier::{Earlier, clue_of_places, clue_of_takers};
+use super::super::evidence::is_edit;
 use super::super::lines::{has_two_times, times_of};
 use super::super::presence::{look, starts_with, unless_unreadable};
 use super::super::subject::{Seen, unavailable};
@@ -168,8 +169,14 @@ impl Comparison<'_> {
             if shared.records() > 0 {
                 gifts.push((at, survey.take(&shared), gift));
             }
-            let had_lines = is_spent && entry.stated().overlaps(expired);
-            heir = heir.or(file.filter(|_| shared.records() > 0 || had_lines));
+            // A next log may have taken a few equal lines on less evidence, when the text seemed gone.
+            let is_heir = match is_spent || self.is_parquet {
+                true => shared.records() > 0 || entry.stated().overlaps(expired),
+                false => {
+                    is_edit(&shared, times) || shared.records() == entry.records().min(survey.records).max(1)
+                }
+            };
+            heir = heir.or(file.filter(|_| is_heir));
         }
         // It stays spent when some of its lines expire or are dismissed, but not once a longer retention wants them back.
         let restored = state.once_retained_from.map(|to| TimeRange { from: state.retained_from, to });

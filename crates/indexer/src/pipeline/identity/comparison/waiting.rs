@@ -6,6 +6,7 @@
 use std::io::Read;
 use std::time::Duration;
 
+use spoor_catalog::FileOutcome;
 use spoor_model::TimeRange;
 use spoor_model::rotation::earlier_keys;
 use spoor_store::ReadError;
@@ -187,7 +188,9 @@ impl Comparison<'_> {
         let others = || others().filter(|it| has_two_times(it.entry.stated()) && it.name != self.file.key);
         let Some(stat) = self.file.stat.as_ref().filter(|_| self.may_wait()) else {
             // An object is moved by a copy, and then a deletion.
-            let may_be_moved = |it: &Earlier| it.whole.is_some() && !it.seems_gone() && it.entry.is_listed();
+            let may_be_moved = |it: &Earlier| {
+                it.whole.is_some() && !it.seems_gone() && it.entry.outcome != FileOutcome::Forgotten
+            };
             let sightings = &self.context.node.sightings;
             others()
                 .filter(|it| may_be_moved(it))
@@ -213,10 +216,17 @@ impl Comparison<'_> {
                 && (shared.from > stated.from
                     || (!is_generation && (self.ends_in_a_record || is_older(other))));
             let is_its_next_log = relation.is_followed && relation.is_same_folder;
+            let is_its_last_log = is_generation
+                && self.log != Some(other.log())
+                && self.plan.continued().is_some_and(|it| it.name() == other.name);
             // Files of one kind may open and close with the same lines.
             let shares_only_ends = matches!(&self.samples[..], [first, inner @ .., last]
                 if is_held(&first) && is_held(&last) && !inner.is_empty() && !inner.iter().any(|it| is_held(&it)));
-            if (has_two_times(shared) || is_within) && !is_its_next_log && !shares_only_ends {
+            if (has_two_times(shared) || is_within)
+                && !is_its_next_log
+                && !is_its_last_log
+                && !shares_only_ends
+            {
                 let last = self.samples.last().filter(is_held);
                 repeats |= !self.plan.continues_own || is_older(other);
                 only_repeats |= stat.born.is_some()

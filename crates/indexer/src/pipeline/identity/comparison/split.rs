@@ -1,0 +1,79 @@
+//! A table's rewrite may split one file into several. Each of those only repeats some of its rows, as another writer's file
+//! could. Together they have each of its rows once and nothing else, which is the evidence of a compaction the other way round.
+
+use std::collections::BTreeSet;
+
+use futures::TryStreamExt;
+use spoor_model::rotation::split;
+use spoor_store::{ReadError, object_path};
+
+use super::super::lines::Survey;
+use super::super::presence::{look, unless_unreadable};
+use super::super::saved;
+use super::super::subject::{Seen, unavailable};
+use super::Comparison;
+use crate::node::Place;
+
+/// The pieces are written together, so it looks among so many files of the nearest dates.
+const SIBLINGS_MAX: usize = 64;
+
+impl Comparison<'_> {
+    /// Whether the subject, all of whose rows the entry has, and files beside it that are still unread are that entry's pieces.
+    pub(super) async fn is_split_from(&self, at: usize, own: &Survey) -> Result<bool, ReadError> {
+        let (entry, equality) = (&self.found.entries[at].entry, self.surveyor().equality);
+        let mut left = entry.records().saturating_sub(own.records);
+        let siblings = if left > 0 { self.unread_siblings().await? } else { Vec::new() };
+        if siblings.is_empty() {
+            return Ok(false);
+        }
+        let saved = saved::in_rows(self.context, entry, None, equality, Vec::new(), |_| true).await?;
+        let mut whole = Survey::of(saved.unwrap_or_default().lines);
+        whole.take(&whole.share(&own.lines, false));
+        for sibling in siblings {
+            let surveyor = self.surveyor();
+            let read = self.subject.read(self.context.tools, &sibling, |stored| surveyor.read(stored));
+            let piece = match read.await.and_then(Option::transpose) {
+                Err(error @ ReadError::Unavailable(_)) => return Err(error),
+                // Another file's troubles must not hold up the subject.
+                read => read.ok().flatten().unwrap_or_default(),
+            };
+            let shared = whole.share(&piece.lines, false);
+            if shared.records() == piece.records {
+                whole.take(&shared);
+                left = left.saturating_sub(piece.records);
+            }
+            if left == 0 {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn unread_siblings(&self) -> Result<Vec<Seen>, ReadError> {
+        let logs = self.context.node.reader(Place::of(&self.subject.source)).map_err(unavailable)?;
+        let folder = split(&self.file.key).0;
+        let prefix = folder.strip_suffix('/').map(object_path);
+        let (mut listing, mut nearest) = (logs.store().list(prefix.as_ref()), BTreeSet::new());
+        while let Some(file) =
+            listing.try_next().await.map_err(ReadError::from).or_else(|it| unless_unreadable(Err(it)))?
+        {
+            let key = file.location.to_string();
+            if split(&key).0 == folder && key != self.file.key {
+                let date = file.last_modified.timestamp_nanos_opt().unwrap_or_default();
+                nearest.insert((date.abs_diff(self.file.version.modified.0), key));
+                if nearest.len() > SIBLINGS_MAX {
+                    nearest.pop_last();
+                }
+            }
+        }
+        let mut siblings = Vec::new();
+        for (_, key) in nearest {
+            let entry =
+                self.context.ledger.file(self.subject.file.source, &key).await.map_err(unavailable)?;
+            if entry.is_none_or(|it| !it.knows_a_text() && it.facts.duplicate_of.is_none()) {
+                siblings.extend(unless_unreadable(look(self.subject, &key).await)?);
+            }
+        }
+        Ok(siblings)
+    }
+}
