@@ -201,7 +201,11 @@ pub enum Amend {
     ReadsAlike {
         reading: spoor_model::Reading,
         as_of: Seq,
-        /// The clue and the checksums by which a moved or joined object finds it. Format 4 left neither.
+    },
+    /// From format 5 on. As `ReadsAlike`, and it gains the clue and the checksums by which a moved or joined object finds it.
+    ReadsAlikeWith {
+        reading: spoor_model::Reading,
+        as_of: Seq,
         opening: Option<u64>,
         checksums: Vec<u8>,
     },

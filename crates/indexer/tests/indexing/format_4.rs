@@ -23,6 +23,10 @@ async fn replace_node(cluster: &mut Cluster) {
     cluster.add_node(|_| {}).await;
 }
 
+fn text(seconds: std::ops::Range<u32>) -> String {
+    String::from_iter(seconds.map(|it| format!("2026-03-01T10:00:{it:02}Z evil\n")))
+}
+
 async fn upgrade(cluster: &mut Cluster) {
     replace_node(cluster).await;
     cluster.settle().await;
@@ -97,9 +101,6 @@ async fn the_gap_of_lines_that_expired_by_a_misread_time_ends_only_once_they_are
 
 #[tokio::test(flavor = "multi_thread")]
 async fn objects_whose_index_an_upgrade_has_kept_can_be_moved_and_joined() {
-    let text = |seconds: std::ops::Range<u32>| {
-        String::from_iter(seconds.map(|it| format!("2026-03-01T10:00:{it:02}Z evil\n")))
-    };
     let mut cluster = in_format_4().await;
     cluster.add_rule("evil").await;
     cluster.add_source().await;
@@ -115,4 +116,18 @@ async fn objects_whose_index_an_upgrade_has_kept_can_be_moved_and_joined() {
     cluster.put("out/joined", text(5..15)).await;
     let records = totals(&cluster).await.records;
     assert_eq!((records, cluster.alerts().await.len()), (15, 15));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: an upgrade gives no prints to the objects whose index it keeps"]
+async fn known_issue_the_first_overwrite_of_an_object_of_format_4_pages_a_newer_rule() {
+    let mut cluster = in_format_4().await;
+    cluster.add_source().await;
+    cluster.put("export", text(0..10)).await;
+    cluster.settle().await;
+    upgrade(&mut cluster).await;
+    cluster.add_rule("evil").await;
+    cluster.put("export", text(2..12)).await;
+    cluster.settle().await;
+    assert_eq!(cluster.alerts().await.len(), 2);
 }

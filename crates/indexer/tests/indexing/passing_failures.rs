@@ -127,6 +127,24 @@ async fn a_copy_that_stays_lost_becomes_a_gap_and_its_lines_do_not_alert_again()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a copy that cannot be read for over a minute while its file is overwritten stays a gap"]
+async fn known_issue_a_copy_that_comes_back_after_its_file_was_overwritten_stays_a_gap() {
+    let rig = Rig::new(CopyPolicy::Always, |config| config.absence_patience = Duration::from_secs(1)).await;
+    rig.write(0..20).await;
+    let mut objects = Vec::new();
+    for object in rig.catalog().latest().segments().flat_map(|it| &it.meta.objects) {
+        let path = object_path(&object.key(ObjectKind::Segment));
+        objects.push((rig.cluster.index.get(&path).await.unwrap().bytes().await.unwrap(), path));
+    }
+    rig.lose_newest_segment().await;
+    rig.write(5..25).await;
+    for (bytes, path) in objects {
+        rig.cluster.index.put(&path, bytes.into()).await.unwrap();
+    }
+    assert_eq!((totals(&rig.cluster).await.records, rig.has_gap()), (25, false));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn dismissing_a_lost_copy_spares_the_sound_ones_of_its_name() {
     let check = async |is_named: bool| {
         let rig = Rig::new(CopyPolicy::Always, |_| {}).await;

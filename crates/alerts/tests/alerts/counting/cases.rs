@@ -627,6 +627,22 @@ async fn a_line_with_the_time_and_text_of_a_gone_one_is_new_unless_its_source_me
     }
 }
 
+/// While the source is away, its log is rotated. Or it is rotated twice, with an equal event in between, and the older
+/// generation is dropped. Both leave the same file, and only counting it misses no alert.
+#[tokio::test(start_paused = true)]
+async fn a_rotated_log_of_one_line_is_taken_for_a_next_one_after_its_source_is_added_again() {
+    let (first, second) = (a("ann", [0]), a("ann", [0]));
+    let (once, twice) = (vec![&first], vec![&first, &second]);
+    assert_eq!(once.last(), twice.last());
+    for (overwrites, generations) in [(Overwrites::Keep, twice), (Overwrites::Merge, once)] {
+        let rig = Rig::new(&count(">= 2")).await;
+        rig.node.land("auth.json", generations[0]).await;
+        add_the_source_again(&rig, SourceSettings { overwrites, ..Default::default() }).await;
+        rig.node.land_in("logs", "auth.1.json", generations.last().unwrap(), true).await;
+        assert_eq!(rig.outcome().await.len(), generations.len() / 2);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_log_that_was_rotated_before_its_source_was_added_again_counts_once() {
     let rig = Rig::new(&count(">= 2")).await;

@@ -117,7 +117,7 @@ impl Draft<'_> {
                 let inode = Clue::of_inode(&new.file.version.etag);
                 clues.extend(inode.map(|hash| (new.file.clone(), new.stream_id(), hash)));
             }
-            if let Amend::ReadsAlike { opening: Some(hash), .. } = change {
+            if let Amend::ReadsAlikeWith { opening: Some(hash), .. } = change {
                 clues.push((old.file.clone(), old.stream_id(), *hash));
             }
             // An object whose lines have expired can still be moved, and must not alert again.
@@ -247,9 +247,12 @@ fn amended(mut entry: FileEntry, change: &Amend, retained_from: Timestamp, seq: 
             entry.facts.dismissed |= entry.is_unread() || entry.facts.excused;
             entry.facts.undecoded_is_dismissed |= entry.is_undecoded();
         }
-        Amend::ReadsAlike { reading, as_of, opening, checksums } => {
+        &Amend::ReadsAlikeWith { reading, as_of, opening, ref checksums } => {
             entry.facts.start = opening.map(|hash| Mark { bytes: 0, hash });
             entry.facts.checksums = checksums.clone();
+            return amended(entry, &Amend::ReadsAlike { reading, as_of }, retained_from, seq);
+        }
+        Amend::ReadsAlike { reading, as_of } => {
             (entry.facts.reading, entry.seq) = (*reading, entry.seq.max(*as_of))
         }
         Amend::Excuse(excused) => entry.facts.excused = *excused,

@@ -99,9 +99,10 @@ impl Comparison<'_> {
                 expired.push(entry.clone());
             }
         }
-        // One with lines of its own may be another host's.
+        // One with lines of its own may be another host's, or its other parts may be still unread.
         if survey.has_free_records() {
-            return Ok(Outcome::Index);
+            let may_be_early = is_table && !parts.is_empty() && self.may_wait() && self.is_young();
+            return Ok(if may_be_early { Outcome::Wait } else { Outcome::Index });
         }
         if parts.len() + expired.len() > usize::from(self.log.is_none()) {
             self.expired_parts = expired;

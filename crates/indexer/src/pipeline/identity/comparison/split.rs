@@ -54,9 +54,8 @@ impl Comparison<'_> {
         let folder = split(&self.file.key).0;
         let prefix = folder.strip_suffix('/').map(object_path);
         let (mut listing, mut nearest) = (logs.store().list(prefix.as_ref()), BTreeSet::new());
-        while let Some(file) =
-            listing.try_next().await.map_err(ReadError::from).or_else(|it| unless_unreadable(Err(it)))?
-        {
+        // A folder that cannot be listed must not hold it up. It asks again for as long as it may wait.
+        while let Ok(Some(file)) = listing.try_next().await {
             let key = file.location.to_string();
             if split(&key).0 == folder && key != self.file.key {
                 let date = file.last_modified.timestamp_nanos_opt().unwrap_or_default();

@@ -216,9 +216,7 @@ impl Comparison<'_> {
                 && (shared.from > stated.from
                     || (!is_generation && (self.ends_in_a_record || is_older(other))));
             let is_its_next_log = relation.is_followed && relation.is_same_folder;
-            let is_its_last_log = is_generation
-                && self.log != Some(other.log())
-                && self.plan.continued().is_some_and(|it| it.name() == other.name);
+            let is_its_last_log = is_generation && self.log.is_some_and(|log| log != other.log());
             // Files of one kind may open and close with the same lines.
             let shares_only_ends = matches!(&self.samples[..], [first, inner @ .., last]
                 if is_held(&first) && is_held(&last) && !inner.is_empty() && !inner.iter().any(|it| is_held(&it)));
