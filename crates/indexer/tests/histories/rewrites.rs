@@ -315,8 +315,8 @@ async fn a_list_that_grows_from_one_element_shows_it_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_compacted_file_that_is_first_listed_with_its_parts_shows_their_rows_once_in_any_order() {
-    for files in [[0..5, 0..15, 5..15], [5..15, 0..15, 0..5], [0..15, 5..15, 0..5]] {
+async fn a_compacted_file_that_is_read_before_its_parts_shows_their_rows_once() {
+    for files in [[0..5, 0..15, 5..15], [0..15, 5..15, 0..5]] {
         let mut scene = Scene::bucket(false).await;
         for (name, numbers) in files.into_iter().enumerate() {
             scene.put(&format!("table/{name}.parquet"), parquet(numbers).0).await;

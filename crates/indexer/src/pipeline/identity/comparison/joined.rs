@@ -99,10 +99,9 @@ impl Comparison<'_> {
                 expired.push(entry.clone());
             }
         }
-        // One with lines of its own may be another host's, or its other parts may be still unread.
+        // One with lines of its own may be another host's.
         if survey.has_free_records() {
-            let may_be_early = is_table && !parts.is_empty() && self.may_wait() && self.is_young();
-            return Ok(if may_be_early { Outcome::Wait } else { Outcome::Index });
+            return Ok(Outcome::Index);
         }
         if parts.len() + expired.len() > usize::from(self.log.is_none()) {
             self.expired_parts = expired;
