@@ -50,7 +50,7 @@ pub struct BlockInfo {
     pub records: u32,
     /// Uncompressed size.
     pub bytes: u32,
-    /// The tightest range that holds every record's time.
+    /// The tightest range that holds every record's time, and the file's if a record expires only with that.
     pub time: TimeRange,
     /// What to fetch of the log file. Empty when the sidecar is a copy.
     pub raw: Range<u64>,

@@ -97,6 +97,24 @@ impl Query {
     }
 }
 
+impl Pipeline {
+    /// All that it reads from a line.
+    pub fn inputs(&self) -> Vec<&Input> {
+        match self {
+            Self::Lines { fields, .. } => fields.iter().collect(),
+            // Time breaks ties.
+            Self::Sorted { order, fields, .. } => {
+                order.iter().map(|it| &it.by).chain(fields).chain([&Input::Time]).collect()
+            }
+            Self::Aggregate { aggregate: Aggregate { by, measures }, .. } => {
+                let keys =
+                    by.iter().map(|key| if let Key::Value(input) = key { input } else { &Input::Time });
+                keys.chain(measures.iter().filter_map(|it| it.function.input())).collect()
+            }
+        }
+    }
+}
+
 impl Input {
     /// What a condition calls `@source` and `@file`, since a line may have fields of those very names.
     pub const SOURCE_PATH: &str = "@origin.source";

@@ -1,7 +1,9 @@
 //! Counts the records that hold what is no text, even once their file is recoded.
 
 use std::collections::HashSet;
+use std::io::Read;
 
+use brotli_decompressor::Decompressor;
 use flate2::{Decompress, FlushDecompress};
 use memchr::{memchr_iter, memmem};
 
@@ -30,29 +32,44 @@ pub(crate) fn may_hide_lines(bytes: &[u8], spans: &[Span], origin: Origin) -> bo
     };
     spans.iter().map(|span| span.of(bytes)).any(|text| hides(text) && is_garbled(text, origin))
         || has_long_noise(bytes, spans)
-        || has_deflate(bytes)
+        || has_short_stream(bytes)
 }
 
-/// Whether text comes of inflating from some place shortly before the first stray byte of a line.
-fn has_deflate(bytes: &[u8]) -> bool {
+fn is_control(byte: &u8) -> bool {
+    *byte < b' ' && !b"\t\n\r\x1b".contains(byte)
+}
+
+/// For what a decoder has made of stray bytes.
+fn is_text(text: &[u8]) -> bool {
+    let stray_bytes: usize = text.utf8_chunks().map(|it| it.invalid().len()).sum();
+    // Noise can decode to one letter and a long copy of it.
+    HashSet::<_>::from_iter(text).len() >= 8 && !text.iter().any(is_control) && stray_bytes * 24 <= text.len()
+}
+
+/// Noise can decode to words of Brotli's dictionary, so the stream must come to its end, or go on for long.
+fn is_brotli(bytes: &[u8]) -> bool {
+    const ENOUGH: u64 = 64 << 10;
+    let mut text = Vec::new();
+    Decompressor::new(bytes, 1 << 10).take(ENOUGH).read_to_end(&mut text).is_ok()
+        && is_text(&text)
+        // A stream that is only stored shows its text.
+        && memmem::find(&bytes[..bytes.len().min(64)], &text[..8]).is_none()
+}
+
+/// Whether text comes of decompressing from some place shortly before the first stray byte of a line.
+fn has_short_stream(bytes: &[u8]) -> bool {
     /// Fewer than half of all bytes look like text, so no more of a stream's first ones do.
     const REACH: usize = 24;
-    let is_control = |byte: &u8| *byte < b' ' && !b"\t\n\r\x1b".contains(byte);
     let (mut inflater, mut text) = (Decompress::new(false), [0; 256]);
     let mut inflates = |start: usize| {
         // Only a block with codes. A stored one shows its text.
         matches!(bytes[start] >> 1 & 3, 1 | 2) && {
             inflater.reset(false);
-            let is_sound = inflater.decompress(&bytes[start..], &mut text, FlushDecompress::None).is_ok();
-            let text = &text[..inflater.total_out() as usize];
-            let stray_bytes: usize = text.utf8_chunks().map(|it| it.invalid().len()).sum();
-            // Noise can decode to one letter and a long copy of it.
-            is_sound
-                && HashSet::<_>::from_iter(text).len() >= 8
-                && !text.iter().any(is_control)
-                && stray_bytes * 24 <= text.len()
+            inflater.decompress(&bytes[start..], &mut text, FlushDecompress::None).is_ok()
+                && is_text(&text[..inflater.total_out() as usize])
         }
     };
+    let mut is_stream = |start: usize| inflates(start) || is_brotli(&bytes[start..]);
     let mut line_starts = std::iter::once(0).chain(memchr_iter(b'\n', bytes).map(|at| at + 1));
     line_starts.any(|start| {
         let mut line = bytes[start..].iter().take_while(|&&byte| byte != b'\n');
@@ -60,7 +77,7 @@ fn has_deflate(bytes: &[u8]) -> bool {
             // Text in a code page has none, and would cost a try for each line.
             let at = start + offset;
             bytes[at..].iter().take(256).any(is_control)
-                && (at.saturating_sub(REACH)..=at + 1).filter(|it| *it < bytes.len()).any(&mut inflates)
+                && (at.saturating_sub(REACH)..=at + 1).filter(|it| *it < bytes.len()).any(&mut is_stream)
         })
     })
 }

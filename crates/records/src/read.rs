@@ -31,6 +31,8 @@ const WIDE_HEAD_BYTES: usize = 1 << 20;
 const SAMPLE_BYTES: usize = 16 << 10;
 /// What is first decoded past a cut to finish the record there. Searches fetch whatever this overshoots.
 const FIRST_EXTRA_BYTES: usize = 2 << 10;
+const ENDS_IN_RETURNS: &str =
+    "its last record has several parts that end in CR; if those are lines, set the source's line_end to cr";
 
 #[derive(Clone, Copy, Debug)]
 pub struct ReadOptions {
@@ -199,7 +201,7 @@ pub fn follow_excerpt(
     content.advance(preamble);
 
     let (origin, misfit) = (content.origin(), content.misfit());
-    let mut first_oversized = None;
+    let (mut first_oversized, mut ends_in_returns) = (None, false);
     // Asides have the time of the first record, so that a search of the records' time finds them.
     let (mut first_time, mut flow) = (None, ControlFlow::Continue(()));
     while !content.is_finished() && flow.is_continue() {
@@ -245,6 +247,11 @@ pub fn follow_excerpt(
                 && spans.last().is_some_and(|last| {
                     framer.breaks_off(last.of(bytes), &content.bytes()[last.start as usize..])
                 });
+            ends_in_returns = is_last_block
+                && settings.line_end.is_none()
+                && framer.line_end == b'\n'
+                && bytes.ends_with(b"\r")
+                && spans.last().is_some_and(|last| last.of(bytes).contains(&b'\r'));
             let garbled = garbled::count(bytes, &spans, origin);
             summary.garbled_records += garbled;
             summary.may_hide_lines |= garbled > 0 && garbled::may_hide_lines(bytes, &spans, origin);
@@ -294,7 +301,9 @@ pub fn follow_excerpt(
     if summary.has_fill && !summary.is_unfinished {
         on_text(&[0; FILL_BYTES_MIN]);
     }
-    summary.warning = misfit.or_else(|| context.time.warning()).or_else(|| warning_of_layout(&context));
+    let of_line_ends = ends_in_returns.then(|| ENDS_IN_RETURNS.into());
+    summary.warning =
+        misfit.or(of_line_ends).or_else(|| context.time.warning()).or_else(|| warning_of_layout(&context));
     Ok(summary)
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{BlockInfo, FileId, SourceId, TimeRange};
+use spoor_model::{BlockInfo, FileId, FileRef, SourceId, TimeRange};
 use spoor_query::text::Address;
 use spoor_query::{Expr, Indicator, Input, Leaf, Origin, Partial, Pipeline, Test};
 
@@ -37,9 +37,32 @@ pub struct JobSource {
     pub ceded: Vec<(String, TimeRange)>,
     /// Which of the job's filters applies.
     pub filter: usize,
+    /// The part of the query's range before the retention's bound, where `time` starts. It travels after the job, where format 4
+    /// does not look.
+    #[serde(skip)]
+    pub expired: Option<TimeRange>,
 }
 
 impl JobSource {
+    /// A block may hold part of the answer only if it overlaps this. One with a line that expires with its file lies across the bound.
+    pub fn reach(&self) -> TimeRange {
+        match self.expired {
+            Some(_) if self.time.is_empty() => TimeRange::at(self.time.from),
+            _ => self.time,
+        }
+    }
+
+    /// Whether a line of this time belongs to the answer if it expires only with its file.
+    pub fn spares(&self, file: &FileRef, time: TimeRange) -> bool {
+        self.expired.is_some_and(|it| it.covers(time))
+            && file.version.modified >= self.time.from
+            && !self.has_ceded(&file.key, time)
+    }
+
+    fn has_ceded(&self, key: &str, time: TimeRange) -> bool {
+        self.ceded.iter().any(|(prefix, ceded)| ceded.overlaps(time) && key.starts_with(prefix))
+    }
+
     /// Whether all that a file has of this time belongs to the answer.
     pub fn gives(&self, key: &str, time: TimeRange) -> bool {
         self.gives_guesses(key, time) && self.only_guesses.is_none_or(|it| !it.overlaps(time))
@@ -47,8 +70,7 @@ impl JobSource {
 
     /// Likewise, of the lines whose times were guessed.
     pub fn gives_guesses(&self, key: &str, time: TimeRange) -> bool {
-        self.time.covers(time)
-            && !self.ceded.iter().any(|(prefix, ceded)| ceded.overlaps(time) && key.starts_with(prefix))
+        self.time.covers(time) && !self.has_ceded(key, time)
     }
 }
 
@@ -124,6 +146,18 @@ impl Goal {
 }
 
 impl Job {
+    pub fn encode(&self) -> Vec<u8> {
+        let expired = Vec::from_iter(self.sources.values().map(|source| source.expired));
+        postcard::to_stdvec(&(self, expired)).expect("a job always encodes")
+    }
+
+    pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        let (mut job, rest): (Self, _) = postcard::take_from_bytes(bytes)?;
+        let expired: Vec<_> = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? };
+        job.sources.values_mut().zip(expired).for_each(|(source, time)| source.expired = time);
+        Ok(job)
+    }
+
     /// Whether addresses may be. The index counts by source and time, and knows no keys.
     pub fn is_counted_by_index(&self) -> bool {
         self.files.are_all()
@@ -133,7 +167,7 @@ impl Job {
     /// False only if no line of the block can be part of the answer.
     pub fn wants(&self, block: &BlockInfo) -> bool {
         let in_range = self.sources.get(&block.file.source).is_some_and(|source| {
-            source.time.overlaps(block.time) && self.files.include(&source.name, &block.file.key)
+            source.reach().overlaps(block.time) && self.files.include(&source.name, &block.file.key)
         });
         if let Goal::Misreadings(_) = self.goal {
             return in_range && spoor_records::is_of_earlier_reading(block);

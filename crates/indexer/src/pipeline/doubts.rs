@@ -10,6 +10,8 @@ pub(super) const ENDS_IN_RECORD: &str = "it ends inside a record";
 #[derive(Clone, Copy, Default)]
 pub(super) struct Doubts {
     pub guessed_times: u64,
+    /// Those of them that are dates in prose, which 0.4.0 took as sure.
+    pub in_prose: u64,
     pub without_fields: u64,
     past_limits: u64,
     zone: Option<TimeDoubt>,
@@ -23,6 +25,7 @@ impl Doubts {
         }
         if let Some(doubt) = record.time_doubt() {
             self.guessed_times += 1;
+            self.in_prose += u64::from(doubt == TimeDoubt::InProse);
             if doubt != TimeDoubt::FromFile {
                 self.zone = Some(doubt);
             }
@@ -33,6 +36,7 @@ impl Doubts {
 
     pub fn add(&mut self, more: Self) {
         self.guessed_times += more.guessed_times;
+        self.in_prose += more.in_prose;
         self.without_fields += more.without_fields;
         self.past_limits += more.past_limits;
         self.zone = self.zone.max(more.zone);

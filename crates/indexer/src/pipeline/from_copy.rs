@@ -86,9 +86,10 @@ pub(super) fn reads_worse(Admitted { origin, replaces, .. }: &Admitted, result: 
     let (Origin::Copy(copy), Some(old), doubts) = (origin, replaces, result.findings.doubts) else {
         return false;
     };
+    let newly_doubted = if old.facts.reading.version > Reading::OF_FORMAT_4 { 0 } else { doubts.in_prose };
     copy.own_bytes.is_some()
         && (doubts.without_fields > old.facts.records_without_fields
-            || doubts.guessed_times > old.facts.guessed_times)
+            || doubts.guessed_times > old.facts.guessed_times + newly_doubted)
 }
 
 /// A mistaken setting may date a gone file's lines past the retention, and nothing could bring them back.

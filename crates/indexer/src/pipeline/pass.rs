@@ -109,6 +109,7 @@ impl Pass {
             .runs_rules
             .then(|| detectors.entry(source.id).or_insert_with(|| Detector::new(rules, source)));
         let (mut range, mut findings) = (TimeRange::EMPTY, Findings::default());
+        let mut lasting = Vec::new();
         let needs_prints = !block.is_copied() && item.reading.version > Reading::OF_FORMAT_4;
         times.clear();
         prints.clear();
@@ -136,6 +137,7 @@ impl Pass {
             let record = parser.parse(block, raw);
             let time = record.time();
             findings.doubts.note(&record);
+            lasting.extend(record.expires_with_its_file().then_some(times.len() as u32));
             if record.is_aside() {
                 findings.asides += 1;
             } else if past.notes_cut {
@@ -194,13 +196,15 @@ impl Pass {
             });
         }
         if added.len() < times.len() || findings.bytes_left_out > 0 {
-            return (self.index_by_time(block, &item.left_out), findings);
+            return (self.index_by_time(block, &item.left_out, &lasting), findings);
         }
+        let range = Row::time_of(range, !lasting.is_empty(), file);
         builder.end_block_with_prints(block.info(range), block.sidecar(), &Print::pack(prints));
-        (vec![Row { blocks: builder.take(), time: range, is_stray: false }], findings)
+        (vec![Row { blocks: builder.take(), time: range, is_stray: !lasting.is_empty() }], findings)
     }
 
-    fn index_by_time(&mut self, block: &Block<'_>, left_out: &[u64]) -> Vec<Row> {
+    /// `lasting` has the places in `times` of the records that expire with their file.
+    fn index_by_time(&mut self, block: &Block<'_>, left_out: &[u64], lasting: &[u32]) -> Vec<Row> {
         let Self { parser, builder, times, prints, added, .. } = self;
         if times.is_empty() {
             builder.take();
@@ -210,7 +214,8 @@ impl Pass {
         let (rows, kept) = (strays::rows(times), Vec::<u32>::from_iter(kept.map(|(index, _)| index)));
         let index_row = |(position, indexes): (usize, &Vec<u32>)| {
             let instants = indexes.iter().map(|&index| TimeRange::at(times[index as usize]));
-            let time = instants.fold(TimeRange::EMPTY, TimeRange::hull);
+            let lasts = indexes.iter().any(|index| lasting.binary_search(index).is_ok());
+            let time = Row::time_of(instants.fold(TimeRange::EMPTY, TimeRange::hull), lasts, block.file());
             let prints = Print::pack(&Vec::from_iter(
                 indexes.iter().filter_map(|&it| prints.get(it as usize).copied()),
             ));
@@ -227,7 +232,7 @@ impl Pass {
                 part.records().for_each(|raw| builder.add_record(&parser.parse(part, raw)));
                 builder.end_block_with_prints(part.info(time), part.sidecar(), &prints);
             }
-            Row { blocks: builder.take(), time, is_stray: position > 0 }
+            Row { blocks: builder.take(), time, is_stray: position > 0 || lasts }
         };
         rows.iter().enumerate().map(index_row).collect()
     }

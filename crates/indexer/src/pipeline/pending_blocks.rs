@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use spoor_model::{SegmentMeta, Source, TimeRange, Timestamp};
+use spoor_model::{FileRef, SegmentMeta, Source, TimeRange, Timestamp};
 use spoor_segment::IndexedBlocks;
 
 /// A block, or those of its records whose times lie together.
@@ -14,6 +14,13 @@ pub(super) struct Row {
     pub blocks: IndexedBlocks,
     pub time: TimeRange,
     pub is_stray: bool,
+}
+
+impl Row {
+    /// If one of its records expires only with its file, it reaches to that time, so that merges and the ledger keep it so long.
+    pub fn time_of(records: TimeRange, lasts: bool, file: &FileRef) -> TimeRange {
+        if lasts { records.hull(TimeRange::at(file.version.modified)) } else { records }
+    }
 }
 
 /// Where each age ends, for searches of the last day, week and month or two. Few, as each may add a segment to a batch.

@@ -22,6 +22,8 @@ pub(super) enum Stated {
         time: FoundTime,
         /// The label is one that an entry could start with, if the line above is only a title.
         may_be_entry: bool,
+        /// It is a guess, unless it follows the time of an entry.
+        is_in_prose: bool,
     },
     Clock(Civil),
     Nothing,
@@ -33,7 +35,7 @@ impl Stated {
         const DISORDER: Duration = Duration::from_mins(5);
         let time = match (self, above.time.value()) {
             (Self::Own(time), _) => return InForce { time, is_from_entry: time.value().is_some() },
-            (Self::Labelled { time, may_be_entry }, Some(last)) if above.is_from_entry => {
+            (Self::Labelled { time, may_be_entry, .. }, Some(last)) if above.is_from_entry => {
                 let follows = |time| (last.minus(DISORDER)..=rules.latest().max(last)).contains(&time);
                 match time.value() {
                     Some(own) if follows(own) => time,
@@ -45,9 +47,12 @@ impl Stated {
                     _ => above.time,
                 }
             }
+            (Self::Labelled { time, is_in_prose: true, .. }, _) => time.guessed(Guess::InProse),
             (Self::Labelled { time, .. }, _) => time,
             (Self::Clock(clock), Some(last)) => {
-                FoundTime::from(rules.at_clock_after(last, clock)).guessed(Guess::DateFromAbove)
+                let guess =
+                    if above.time.may_be_mention() { Guess::DateFromProse } else { Guess::DateFromAbove };
+                FoundTime::from(rules.at_clock_after(last, clock)).guessed(guess)
             }
             (Self::Clock(_) | Self::Nothing, _) => above.time,
         };

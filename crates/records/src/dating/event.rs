@@ -29,6 +29,13 @@ impl Record<'_> {
         self.time_doubt().is_some()
     }
 
+    /// Whether retention goes by its file's time, since its own may be the mere mention of a long past date.
+    #[inline]
+    pub fn expires_with_its_file(&self) -> bool {
+        self.found_time().may_be_mention()
+            && self.time() < self.context.time.file_time.minus(Timestamp::GUESS_MARGIN)
+    }
+
     /// False for a line that only continues another, as those of a stack trace do.
     pub fn states_time(&self) -> bool {
         !matches!(self.stated_time(), Stated::Nothing | Stated::Own(FoundTime::None))
@@ -96,12 +103,17 @@ impl Record<'_> {
         };
         let margin = if rules.edition.since_fifth() { Timestamp::GUESS_MARGIN } else { DAY };
         match standing {
-            Standing::Labelled if may_continue() => {
+            Standing::Labelled | Standing::InProse { is_labelled: true } if may_continue() => {
                 let may_be_entry = rules.edition.since_fourth()
                     && !rules.knows_entries()
                     && in_text::starts_with_name_of_time(line);
-                Stated::Labelled { time: found, may_be_entry }
+                Stated::Labelled {
+                    time: found,
+                    may_be_entry,
+                    is_in_prose: !matches!(standing, Standing::Labelled),
+                }
             }
+            Standing::InProse { .. } => Stated::Own(found.guessed(Guess::InProse)),
             // It may lie any time before the event, and retention must not remove a fresh record by it.
             Standing::EarlierMoment if found.value() < Some(rules.file_time.minus(margin)) => {
                 Stated::Own(FoundTime::Likely(rules.file_time, Guess::OtherMoment))

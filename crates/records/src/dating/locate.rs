@@ -13,7 +13,7 @@ use crate::time::in_text::{
     in_text, is_beside_level, is_in_trace, is_labelled, is_value, leading, leading_number, of_audit_entry,
     opens_message, time_at, word_starts,
 };
-use crate::time::{DAY, TimeRules, Written, epoch_millis, usual, whole};
+use crate::time::{DAY, TimeRules, Written, epoch_millis, prose, usual, whole};
 use crate::view::View;
 
 /// Best first. Case does not matter. Sysmon's `UtcTime` comes before `EventTime`, which shippers write in
@@ -177,7 +177,10 @@ pub(super) fn locate(view: View<'_>, raw: &[u8], context: &Context) -> Option<Lo
         "csv" | "zeek" => in_fields(),
         // In a line like `<time> job done start=<time>`, the first is the line's own.
         "text" => leading(raw, edition).map(own).or_else(|| within_text(view, raw, rules)),
-        _ => leading(raw, edition).map(own).or_else(in_fields).or_else(|| Some(own(in_text(raw, rules)?.1))),
+        _ => leading(raw, edition).map(own).or_else(in_fields).or_else(|| {
+            let (start, written) = in_text(raw, rules)?;
+            Some(prose::weigh(raw, start, own(written), rules))
+        }),
     }
 }
 
@@ -194,11 +197,11 @@ fn within_text(view: View<'_>, line: &[u8], rules: &TimeRules) -> Option<Located
     let since_third = rules.edition.since_third();
     let standing = |is_labelled| if is_labelled && since_third { Standing::Labelled } else { Standing::Own };
     let bare = in_text(line, rules).map(|(index, written)| (&line[..index], written));
-    let in_line = |(before, written): (&[u8], _)| Located {
-        written,
-        standing: standing(
-            is_labelled(before) && !is_beside_level(line, before.len()) && !opens_message(line, before.len()),
-        ),
+    let in_line = |(before, written): (&[u8], _)| {
+        let start = before.len();
+        let standing =
+            standing(is_labelled(before) && !is_beside_level(line, start) && !opens_message(line, start));
+        prose::weigh(line, start, Located { written, standing }, rules)
     };
     let may_have_own = !is_in_trace(line);
     if let Some((before, _)) = bare.filter(|_| since_third) {

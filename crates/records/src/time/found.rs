@@ -22,12 +22,18 @@ pub(crate) enum Standing {
     EarlierMoment,
     /// It is the latest in a list of things that each have a time.
     OneOfSeveral,
+    /// It stands among words, which may tell the event's time or any other.
+    InProse {
+        is_labelled: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum TimeDoubt {
     /// The record has no usable time, so it has the file's.
     FromFile,
+    /// Its date stands among words, and may be a mention.
+    InProse,
     /// Its zone has a name with several meanings, of which the commonest was taken.
     AmbiguousZone(&'static str),
     /// Its zone has a name that is not known, so UTC was taken.
@@ -40,6 +46,9 @@ impl fmt::Display for TimeDoubt {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::FromFile => write!(f, "no time was found; set the source's time_field or time_format"),
+            Self::InProse => f.write_str(
+                "a line's date stands among words, and may be a mention; if it is none, set the source's time_format",
+            ),
             Self::Inferred(cause) => f.write_str(cause),
             Self::UnknownZone => {
                 write!(f, "a zone's name is unknown and was taken as UTC; set the source's timezone")
@@ -75,6 +84,8 @@ pub(crate) enum Guess {
     ZoneOrHost,
     HalfOfDay,
     OneOfSeveral,
+    InProse,
+    DateFromProse,
 }
 
 impl From<Guess> for TimeDoubt {
@@ -82,6 +93,7 @@ impl From<Guess> for TimeDoubt {
         Self::Inferred(match guess {
             Guess::UnknownZone => return Self::UnknownZone,
             Guess::AmbiguousZone(zone) => return Self::AmbiguousZone(zones::ambiguous_name(zone)),
+            Guess::InProse => return Self::InProse,
             Guess::ZoneOrWord => {
                 "a word after a time may or may not be its zone; set the source's time_format"
             }
@@ -90,7 +102,7 @@ impl From<Guess> for TimeDoubt {
                 "a date's year of two digits may stand first or last; set the source's time_format"
             }
             Guess::Year => "times have no year, and the file's name and its date disagree about it",
-            Guess::DateFromAbove => {
+            Guess::DateFromAbove | Guess::DateFromProse => {
                 "times of day have no date that can be read, and took that of a line above; set the source's time_format"
             }
             Guess::Number => {
@@ -124,6 +136,11 @@ impl FoundTime {
     #[inline]
     pub fn if_sure(self) -> Option<Timestamp> {
         if let Self::Sure(time) = self { Some(time) } else { None }
+    }
+
+    #[inline]
+    pub fn may_be_mention(self) -> bool {
+        matches!(self, Self::Likely(_, Guess::InProse | Guess::DateFromProse))
     }
 
     pub fn guessed(self, guess: Guess) -> Self {

@@ -8,6 +8,7 @@ mod in_force;
 pub(crate) mod in_text;
 pub(crate) mod names;
 mod placing;
+pub(crate) mod prose;
 pub(crate) mod small_letters;
 pub(crate) mod usual;
 pub(crate) mod written;

@@ -259,19 +259,61 @@ fn a_log_that_ends_in_a_progress_bar_keeps_its_line_feeds() {
 }
 
 #[test]
-#[ignore = "known issue: a date in bare prose is taken as sure, in a log whose lines have no other"]
-fn known_issue_date_in_prose_is_no_guess() {
-    assert!(one("ann set the limit to 2020-01-01 00:00:00").time_is_guessed);
+fn a_date_in_prose_is_kept_as_a_guess_unless_a_layout_names_it() {
+    const WRITTEN: &str = "2020-01-01T00:00:00Z";
+    for line in [
+        "ann set the limit to DATE",
+        "ann logged in at DATE",
+        "ann set limit 7 to [DATE] for bob",
+        "user7 -> limit (DATE)",
+        "将期限设为 DATE",
+        "a=1 b=2 c=3 moved back to DATE",
+    ] {
+        let line = line.replace("DATE", "2020-01-01 00:00:00");
+        assert_redated(&line, WRITTEN, true);
+        let settings =
+            ReadSettings { time_format: Some("%Y-%m-%d %H:%M:%S".into()), ..ReadSettings::default() };
+        let settled = Reading::with(settings).run(line.as_bytes()).unwrap();
+        assert_eq!(dated(&settled.records[0]), (time(WRITTEN), false), "{line}");
+    }
+}
+
+/// The number may still be an ID, in an old log that was copied lately.
+#[test]
+fn a_first_cell_beats_a_date_in_prose_that_is_earlier_or_after_the_file_as_a_guess() {
+    for date in ["2020-01-01", "2026-02-28", "2031-01-01"] {
+        assert_redated(&format!("1772359200123 ann set the expiry to {date} 00:00:00"), TEN, true);
+    }
+    assert_redated("1759064000 bob logged in at 2026-03-01 10:00:00", TEN, true);
 }
 
 #[test]
-#[ignore = "known issue: a date in prose beats a number of milliseconds in the first cell"]
-fn known_issue_date_in_prose_beats_the_first_cell() {
-    assert_redated("1772359200123 ann set the expiry to 2020-01-01 00:00:00", TEN, false);
-}
+fn the_shortest_brotli_after_text_may_hide_lines_and_noise_does_not() {
+    use std::io::Read;
 
-#[test]
-#[ignore = "known issue: an early LF joins the lines of a log that ends them with CR"]
-fn known_issue_early_line_feed_joins_lines() {
-    assert_eq!(read("user=ann\ruser=bob\nuser=eve\r").records.len(), 3);
+    let text = "2026-03-01 10:00:00 ann logged in\n".repeat(200);
+    let hides = |parts: &[&[u8]]| read(parts.concat()).summary.may_hide_lines;
+    for count in 1..60u64 {
+        let lines =
+            String::from_iter((0..count).map(|it| format!("user{} logged in\n", (it + count).pow(3))));
+        for (quality, window) in [(1, 22), (5, 16), (11, 24)] {
+            let mut stream = Vec::new();
+            brotli::CompressorReader::new(lines.as_bytes(), 4096, quality, window)
+                .read_to_end(&mut stream)
+                .unwrap();
+            let is_stored = String::from_utf8_lossy(&stream).contains(&lines);
+            for [before, after] in [[&text, ""], [text.trim_end(), ""], [&text, &text]] {
+                assert!(
+                    is_stored || hides(&[before.as_bytes(), &stream, after.as_bytes()]),
+                    "{count} {quality}"
+                );
+            }
+        }
+    }
+    for seed in 0..300 {
+        let noise = Vec::from_iter(
+            (0..2).flat_map(|it| xxhash_rust::xxh3::xxh3_64_with_seed(&[it], seed).to_le_bytes()),
+        );
+        assert!(!hides(&[text.as_bytes(), &noise, text.repeat(12).as_bytes()]), "{seed}");
+    }
 }

@@ -156,7 +156,9 @@ impl Coverage {
         }
         for (id, source) in &selection.sources {
             let held = if selection.confined { Some(&TimeRange::ALL) } else { held.get(id) };
-            let time = held.map_or(TimeRange::EMPTY, |time| time.intersect(source.time).intersect(rest));
+            // Lines that expire with their files may be all that is left.
+            let asked = source.expired.filter(|_| !source.time.overlaps(rest)).unwrap_or(source.time);
+            let time = held.map_or(TimeRange::EMPTY, |time| time.intersect(asked).intersect(rest));
             self.gaps
                 .insert((*id, Uncovered::LIMIT.into()), if time.is_empty() { vec![] } else { vec![time] });
         }
@@ -222,9 +224,9 @@ fn for_each_gap(
     let is_secret = selection.confined && sources.iter().any(|id| !selection.sources.contains_key(id));
     for (id, source) in unrebuilt.sources_among(sources).filter_map(|id| selection.sources.get_key_value(id))
     {
-        let gaps = unrebuilt.times(*id).map(|it| it.intersect(time).intersect(source.time));
+        let gaps = unrebuilt.times(*id).map(|it| it.intersect(time).intersect(source.reach()));
         gaps.filter(|gap| !gap.is_empty())
-            .for_each(|gap| take(*id, if is_secret { source.time } else { gap }));
+            .for_each(|gap| take(*id, if is_secret { source.reach() } else { gap }));
     }
 }
 

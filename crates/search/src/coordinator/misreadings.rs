@@ -10,7 +10,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt};
 use spoor_catalog::{FileOutcome, Ledger, SourceState};
 use spoor_model::{SourceId, TimeRange, Timestamp};
-use spoor_query::{Aggregate, Edge, Expr, Indicator, Input, Key, Leaf, Pipeline, Test};
+use spoor_query::{Edge, Expr, Indicator, Input, Leaf, Test};
 
 use super::question::Selection;
 use super::undecoded::{MOST_FILES_READ, times_in_doubt};
@@ -128,7 +128,7 @@ fn asked<'a>(
             (question.filters.clone(), inputs.iter().collect())
         }
         Goal::Lines(_) => (question.filters.clone(), Vec::new()),
-        Goal::Aggregate { pipeline, .. } => (question.filters.clone(), inputs_of(pipeline)),
+        Goal::Aggregate { pipeline, .. } => (question.filters.clone(), pipeline.inputs()),
         Goal::Sweep(all) => (vec![Expr::any(all.iter().map(Indicator::to_index_expr))], Vec::new()),
     };
     let reads_fields = inputs.iter().any(|it| matches!(it, Input::Field(_)));
@@ -144,20 +144,6 @@ fn asked<'a>(
     }
     let sources = old.map(|id| (*id, (selection.sources[id].filter, selection.sources[id].time))).collect();
     may_differ.then_some(Asked { filters, sources, reads_fields })
-}
-
-fn inputs_of(pipeline: &Pipeline) -> Vec<&Input> {
-    match pipeline {
-        Pipeline::Lines { fields, .. } => fields.iter().collect(),
-        // Time breaks ties.
-        Pipeline::Sorted { order, fields, .. } => {
-            order.iter().map(|it| &it.by).chain(fields).chain([&Input::Time]).collect()
-        }
-        Pipeline::Aggregate { aggregate: Aggregate { by, measures }, .. } => {
-            let keys = by.iter().map(|key| if let Key::Value(input) = key { input } else { &Input::Time });
-            keys.chain(measures.iter().filter_map(|it| it.function.input())).collect()
-        }
-    }
 }
 
 fn is_of_text(test: &Test) -> bool {

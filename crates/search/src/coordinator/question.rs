@@ -313,6 +313,10 @@ impl Question {
                 self.filter_of_source.as_ref().map_or(Some(0), |filters| filters.get(&source.id).copied())?;
             let time = self.scope.time.intersect(TimeRange { from: state.retained_from, to: Timestamp::MAX });
             let only_guesses = state.only_guesses_before.map(|to| time.intersect(TimeRange { to, ..time }));
+            // A range that ends before the bound is a gap as a whole, unless it is only what is left of a longer one.
+            let expired =
+                self.scope.time.intersect(TimeRange { from: Timestamp::MIN, to: state.retained_from });
+            let has_expired = !expired.is_empty() && (!time.is_empty() || self.cursor.is_some());
             Some((
                 source.id,
                 JobSource {
@@ -323,6 +327,7 @@ impl Question {
                     only_guesses: only_guesses.filter(|it| !it.is_empty()),
                     ceded: Vec::new(),
                     filter,
+                    expired: (has_expired && state.totals.guessed_times > 0).then_some(expired),
                 },
             ))
         };
@@ -333,7 +338,7 @@ impl Question {
         for segment in snapshot.segments().filter(|segment| segment.meta.time.overlaps(self.scope.time)) {
             let (meta, unrebuilt) = (&segment.meta, snapshot.unrebuilt(segment));
             let has_lines = |id: &SourceId| {
-                let wanted = sources.get(id).map_or(TimeRange::EMPTY, |it| it.time.intersect(meta.time));
+                let wanted = sources.get(id).map_or(TimeRange::EMPTY, |it| it.reach().intersect(meta.time));
                 unrebuilt.times(*id).any(|time| time.overlaps(wanted))
             };
             if unrebuilt.sources_among(&meta.sources).any(has_lines) {
@@ -350,7 +355,7 @@ impl Question {
         if let (false, Goal::Aggregate { counted_address, .. }) = (job.is_counted_by_index(), &mut job.goal) {
             *counted_address = None;
         }
-        let encoded = postcard::to_stdvec(&job).expect("a job always encodes").into();
+        let encoded = job.encode().into();
         Ok(Selection {
             snapshot,
             sources: job.sources,

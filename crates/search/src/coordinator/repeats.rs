@@ -25,7 +25,9 @@ pub(super) fn divide(snapshot: &Snapshot, sources: &mut BTreeMap<SourceId, JobSo
         // The inner source answers for what only it has kept.
         let (from, to) = (inner.retained_from, outer.retained_from);
         let only_inner = if from < to { TimeRange { from, to } } else { TimeRange::EMPTY };
-        sources.entry(inner.source.id).and_modify(|job| job.time = job.time.intersect(only_inner));
+        sources
+            .entry(inner.source.id)
+            .and_modify(|job| (job.time, job.expired) = (job.time.intersect(only_inner), None));
         sources.entry(outer.source.id).and_modify(|job| {
             if only_inner.overlaps(job.time) {
                 job.ceded.push((pair.prefix(), only_inner));

@@ -29,7 +29,7 @@ pub struct SweepPlans<'a> {
 
 impl Compiled {
     pub fn new(encoded: Bytes) -> Result<Self, String> {
-        let job = postcard::from_bytes(&encoded)
+        let job = Job::decode(&encoded)
             .map_err(|error| format!("a worker cannot read the query; is it of another version? {error}"))?;
         Ok(Self {
             encoded,

@@ -336,14 +336,14 @@ impl<'a> Lookup<'a> {
         let mut scopes = BTreeMap::new();
         for id in &self.meta.sources {
             let wanted =
-                self.compiled.job.sources.get(id).filter(|source| source.time.overlaps(self.meta.time));
+                self.compiled.job.sources.get(id).filter(|source| source.reach().overlaps(self.meta.time));
             let Some(source) = wanted else { continue };
             let scope = scopes.entry(group(source)).or_insert_with(|| Scope {
                 time: TimeRange::EMPTY,
                 sources: None,
                 hidden: self.view.hidden.clone(),
             });
-            scope.time = scope.time.hull(source.time);
+            scope.time = scope.time.hull(source.reach());
             scope.sources.get_or_insert_default().push(*id);
         }
         for scope in scopes.values_mut() {

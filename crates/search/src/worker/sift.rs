@@ -1,8 +1,8 @@
 //! Finds what a job wants in one block.
 
-use spoor_model::{BlockInfo, SegmentId, TimeRange};
+use spoor_model::{BlockInfo, SegmentId, TimeRange, Timestamp};
 use spoor_query::{
-    Expr, MEMORY_LIMIT, Origin, Partial, Pipeline, ScanBuffers, SweepBuffers, Unsettled, project,
+    Expr, Input, MEMORY_LIMIT, Origin, Partial, Pipeline, ScanBuffers, SweepBuffers, Unsettled, project,
     project_exactly,
 };
 use spoor_records::{Block, Parser, Record, is_asides, may_be_no_log, own_records};
@@ -50,7 +50,12 @@ impl<'a> Sifter<'a> {
                 if is_asides(info) {
                     return Ok(true);
                 }
-                let Some(records) = own_records(info).filter(|_| !may_be_no_log(info)) else {
+                // A range that ends with the file's time may do so with no line there.
+                let of_file = TimeRange::at(info.file.version.modified);
+                let is_loose = info.time.to == of_file.to
+                    && info.time.from < of_file.from.minus(Timestamp::GUESS_MARGIN);
+                let must_read = is_loose && pipeline.inputs().contains(&&Input::Time) || may_be_no_log(info);
+                let Some(records) = own_records(info).filter(|_| !must_read) else {
                     return Ok(false);
                 };
                 let added =
@@ -207,7 +212,10 @@ fn giving(source: &JobSource, info: &BlockInfo) -> impl Fn(&Record<'_>) -> bool 
     let gives_all = gives(info.time);
     move |record| {
         let time = || TimeRange::at(record.time());
-        gives_all || gives(time()) || source.gives_guesses(&info.file.key, time()) && record.time_is_guessed()
+        gives_all
+            || gives(time())
+            || source.gives_guesses(&info.file.key, time()) && record.time_is_guessed()
+            || source.spares(&info.file, time()) && record.expires_with_its_file()
     }
 }
 

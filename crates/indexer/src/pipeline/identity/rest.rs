@@ -101,7 +101,11 @@ impl Sieve {
             let record = parser.parse(block, raw);
             builder.add_record(&record);
             kept.push((raw.number - first) as u32);
-            time = time.hull(TimeRange::at(record.time()));
+            time = time.hull(Row::time_of(
+                TimeRange::at(record.time()),
+                record.expires_with_its_file(),
+                &self.file,
+            ));
             if !record.is_aside() {
                 self.rest.records += 1;
                 self.rest.log_bytes += raw.bytes.len() as u64 + 1;

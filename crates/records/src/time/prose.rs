@@ -1,0 +1,73 @@
+//! Whether a date inside a line of text may be a mere mention, by its place alone.
+//!
+//! `ann logged in at DATE` and `ann set the limit to DATE` differ only in their meaning, so neither is sure. Both keep their date:
+//! the file's time would be wrong for the first, and differs from version to version of a log.
+
+use spoor_model::Timestamp;
+
+use super::found::{Located, Standing};
+use super::in_text::{FIRST_CELL_REACH, first_cell, is_beside_level, is_level};
+use super::names::is_name_of_time;
+use super::{DAY, TimeRules, Written, scan};
+
+/// `found` starts at `start`, and has the standing that earlier editions give it.
+pub(crate) fn weigh(line: &[u8], start: usize, found: Located, rules: &TimeRules) -> Located {
+    let (before, rest) = line.split_at(start);
+    if !rules.edition.since_fifth()
+        || !is_in_prose(before, rest, rules)
+        || rules.by_layout(rest).is_some()
+        || is_beside_level(line, start)
+        || is_named(before)
+    {
+        return found;
+    }
+    // The number may be an ID. But few of those fall between a line's own date and its file's, and no own date is after that.
+    let beats_date = |number: &Timestamp| {
+        let is_beaten = |date: Timestamp| {
+            date.seconds() < number.seconds() || date > number.plus(FIRST_CELL_REACH + 2 * DAY)
+        };
+        rules.place(found.written).value().is_some_and(is_beaten)
+    };
+    let (written, is_labelled) = match first_cell(line, rules).filter(beats_date) {
+        Some(number) => (Written::Instant(number), false),
+        None => (found.written, matches!(found.standing, Standing::Labelled)),
+    };
+    Located { written, standing: Standing::InProse { is_labelled } }
+}
+
+/// Without the quote or bracket that opens the date.
+fn unopened(before: &[u8]) -> &[u8] {
+    if let [rest @ .., b'"' | b'\'' | b'[' | b'('] = before { rest } else { before }
+}
+
+/// A key's value is judged by the key, as any field is.
+fn is_named(before: &[u8]) -> bool {
+    match unopened(before).trim_ascii_end() {
+        [.., b'='] | [.., b'"' | b'\'', b':'] => true,
+        [.., last, b'>'] => last.is_ascii_alphanumeric() && before.contains(&b'<'),
+        [label @ .., b':'] => label.rsplit(u8::is_ascii_whitespace).next().is_some_and(is_name_of_time),
+        _ => false,
+    }
+}
+
+/// A date is in no prose if it starts a cell, or stands before a message and after no more words than a host and a program.
+fn is_in_prose(before: &[u8], rest: &[u8], rules: &TimeRules) -> bool {
+    const CELL_MARKS: &[u8] = b",;|\t";
+    let before = unopened(before);
+    let unspaced = before.strip_suffix(b" ").unwrap_or(before);
+    let starts_cell = matches!(unspaced, [.., b']' | b' '] | [.., b' ', b'-'])
+        || unspaced.last().is_none_or(|it| CELL_MARKS.contains(it));
+    let is_word = |word: &&[u8]| {
+        word.len() > 1 && word.iter().all(|it| it.is_ascii_alphabetic() || !it.is_ascii()) && !is_level(word)
+    };
+    let has_message = || {
+        let is_text = |it: &u8| it.is_ascii_alphanumeric() || !it.is_ascii();
+        scan(rest, rules.edition).is_some_and(|(_, end)| rest[end..].iter().any(is_text))
+    };
+    !starts_cell
+        && match before.split(|it| *it == b' ' || CELL_MARKS.contains(it)).filter(is_word).count() {
+            0 => false,
+            1 | 2 => !has_message(),
+            _ => true,
+        }
+}
