@@ -35,6 +35,7 @@ impl Test {
             | Self::Format(_)
             | Self::TimePart { .. }
             | Self::Time(..)
+            | Self::AsTime(_)
             | Self::Since(_) => true,
         }
     }

@@ -94,6 +94,9 @@ impl Display for Leaf {
                 write!(f, "{}url({part:?}, {})", head(":"), Self { field: None, test: (**test).clone() })
             }
             Test::AsWritten(inner) => write!(f, "as_written({inner})"),
+            Test::AsTime(test) => {
+                write!(f, "{}as_time({})", head(":"), Self { field: None, test: (**test).clone() })
+            }
             Test::Since(time) => write!(f, "since({time})"),
             Test::Format(format) => write!(f, "format({format})"),
         }

@@ -135,6 +135,7 @@ impl Test {
             | Self::Time(..)
             | Self::TimePart { .. }
             | Self::Since(_)
+            | Self::AsTime(_)
             | Self::Format(_) => Required::NOTHING,
         }
     }

@@ -8,7 +8,7 @@ use crate::formats::LogFormat;
 use crate::nodes::Span;
 use crate::resume::{Head, Resume};
 use crate::time::TimeRules;
-use crate::{Block, ReadError, framing};
+use crate::{Block, OwnedBlock, ReadError, framing};
 
 /// Reopens blocks at search time. Keep one per thread.
 #[derive(Default)]
@@ -51,6 +51,16 @@ impl BlockReader {
         text: &'a [u8],
     ) -> Result<Block<'a>, ReadError> {
         self.framed.block(info, Resume { owned: Vec::new(), ..Resume::decode(&info.resume)? }, text)
+    }
+}
+
+impl OwnedBlock {
+    /// The block that `info` describes, from its text, as a copy that can be indexed.
+    pub fn copy_of(info: &BlockInfo, text: &[u8]) -> Result<Self, ReadError> {
+        let mut framed = Framed::default();
+        let block = framed.block(info, Resume::decode(&info.resume)?, text)?;
+        let (info, sidecar) = block.as_copy(info.clone());
+        Ok(Self { info, sidecar, ..block.to_owned() })
     }
 }
 

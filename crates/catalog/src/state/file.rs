@@ -258,7 +258,7 @@ impl FileEntry {
     }
 
     /// For a file that has just turned out to stay as it is. Before 0.3.0, nothing told what could not be decoded.
-    pub(super) fn doubt_first_reading(&mut self) {
+    pub fn doubt_first_reading(&mut self) {
         if self.facts.reading.version < READING_OF_0_3_0 {
             self.facts.undecoded = Undecoded::Unknown;
         }

@@ -11,6 +11,7 @@ mod hints;
 mod ledger;
 mod lengthened;
 mod load;
+mod mentions;
 mod openapi;
 mod organisation;
 mod pitfalls;

@@ -65,6 +65,9 @@ pub(super) struct Item {
     /// That copy is of Parquet.
     pub is_of_rows: bool,
     pub numbering: Numbering,
+    pub rows_of_copy: Arc<[spoor_segment::Candidate]>,
+    /// Why those are indexed as they were read before.
+    pub kept: Option<spoor_catalog::Kept>,
 }
 
 impl Item {
@@ -90,6 +93,8 @@ impl Item {
             readable_bytes: None,
             is_of_rows: false,
             numbering: Numbering::default(),
+            rows_of_copy: Arc::default(),
+            kept: None,
         }
     }
 

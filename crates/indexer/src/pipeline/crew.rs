@@ -20,6 +20,7 @@ use spoor_store::ReadError;
 use tokio::sync::mpsc;
 
 use super::admit::Item;
+use super::as_indexed;
 use super::identity::{Opening, Sample};
 use super::input::FileInput;
 use super::marks::{HEAD_BYTES, Marker};
@@ -263,6 +264,9 @@ impl Crew {
             (&item.settings(), Following { is_open: item.is_open, on_text, earlier_asides });
         let read = contain(|| {
             let mut stored = std::io::Read::take(&mut input, item.readable_bytes.unwrap_or(u64::MAX));
+            if item.kept.is_some() {
+                return as_indexed::read(stored, item, &file, &mut sink);
+            }
             follow_excerpt(
                 &mut stored,
                 item.numbering.clone(),

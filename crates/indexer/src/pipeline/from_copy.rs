@@ -8,7 +8,7 @@ use spoor_model::{Reading, Timestamp};
 use spoor_store::{ReadError, Reader};
 
 use super::admit::{Admitted, trouble};
-use super::crew::FileResult;
+use super::crew::{Fault, FileResult};
 use super::held_blocks::{HeldBlocks, report_row};
 use super::origin::Origin;
 use super::{index_copy, whole_copy};
@@ -61,7 +61,7 @@ async fn use_copy(
         Some(entry.time().from) < state.once_retained_from.max(Some(state.retained_from))
             && !state.lacks_lines_of(entry)
     });
-    let assembled = whole_copy::assemble(index, entry, rows, may_have_expired).await;
+    let assembled = whole_copy::assemble(index, entry, rows.clone(), may_have_expired).await;
     let Some(copy) = assembled.map_err(Error::unavailable)? else { return Ok(()) };
     // 0.1.0 and 0.2.0 cut many a record into its lines.
     let fewest_records = if entry.facts.reading == Reading::default() { 0 } else { copy.records() };
@@ -70,7 +70,7 @@ async fn use_copy(
     item.text_of_file = entry.facts.stream.as_ref().map(|it| it.mark);
     item.is_of_rows = copy.blocks.first().is_some_and(|it| spoor_records::is_of_rows(&it.info));
     item.is_decoded = true;
-    item.numbering = copy.numbering();
+    (item.numbering, item.rows_of_copy) = (copy.numbering(), rows.into());
     if item.source.settings.read.encoding.is_some() && entry.facts.undecoded != Undecoded::Nothing {
         for block in &copy.blocks {
             let text = index_copy::open(index, block).await.map_err(Error::unavailable)?;
@@ -81,8 +81,19 @@ async fn use_copy(
     Ok(())
 }
 
+/// Why a new reading must not replace that of a file which cannot be fetched.
+pub(super) fn why_worse<'a>(snapshot: &Snapshot, file: &Admitted, result: &'a FileResult) -> Option<&'a str> {
+    match (&result.read, &file.origin) {
+        (Err(Fault::Content(cause)), Origin::Copy(_)) => Some(cause),
+        _ if file.item.kept.is_some() => None,
+        _ if reads_worse(file, result) => Some("what is left of its copy lacks what its records are read by"),
+        _ => would_expire(snapshot, file, result)
+            .then_some("it is gone, and these settings would date its lines past the retention"),
+    }
+}
+
 /// Records that are read without the text around them may lose their fields or times, which could never be undone.
-pub(super) fn reads_worse(Admitted { origin, replaces, .. }: &Admitted, result: &FileResult) -> bool {
+fn reads_worse(Admitted { origin, replaces, .. }: &Admitted, result: &FileResult) -> bool {
     let (Origin::Copy(copy), Some(old), doubts) = (origin, replaces, result.findings.doubts) else {
         return false;
     };
@@ -93,7 +104,7 @@ pub(super) fn reads_worse(Admitted { origin, replaces, .. }: &Admitted, result: 
 }
 
 /// A mistaken setting may date a gone file's lines past the retention, and nothing could bring them back.
-pub(super) fn would_expire(
+fn would_expire(
     snapshot: &Snapshot,
     Admitted { origin, replaces, .. }: &Admitted,
     result: &FileResult,

@@ -20,6 +20,7 @@ use spoor_store::{ReadError, object_path, put_immutable};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::admit::{Admitted, admit, trouble};
+use super::as_indexed;
 use super::crew::{self, Fault, FileResult, Plan, Product, ReadResults};
 use super::folder::Folder;
 use super::from_gap::use_old_versions_of_gaps;
@@ -458,24 +459,7 @@ impl Job {
     /// Publishes what was read, unless a file that failed midway has spoilt it.
     async fn conclude(&mut self, results: ReadResults, mut uploaded: Uploaded) -> Result<(), Outcome> {
         assert_eq!(results.files.len(), self.to_read.len(), "each file that was read has a result");
-        let mut pairs = self.to_read.iter().zip(&results.files);
-        if let Some(at) = pairs.position(|(admitted, result)| from_copy::reads_worse(admitted, result)) {
-            let admitted = self.to_read.remove(at);
-            self.give_up(
-                admitted,
-                Fault::Content("what is left of its copy lacks what its records are read by".into()),
-            );
-            return Ok(());
-        }
-        let (snapshot, mut pairs) = (self.node.catalog.latest(), self.to_read.iter().zip(&results.files));
-        if let Some(at) = pairs.position(|(file, result)| from_copy::would_expire(&snapshot, file, result)) {
-            let admitted = self.to_read.remove(at);
-            self.give_up(
-                admitted,
-                Fault::Content(
-                    "it is gone, and these settings would date its lines past the retention".into(),
-                ),
-            );
+        if self.keep_readings(&results.files) {
             return Ok(());
         }
         if self.compare_again(&results.files).await? {
@@ -515,7 +499,10 @@ impl Job {
                 }
                 Ok(summary) => {
                     let alerts = uploaded.alerts_of.remove(&admitted.item.file.id).unwrap_or_default();
-                    files.push((admitted.position, indexed(&admitted, summary, result, alerts)));
+                    files.push((
+                        admitted.position,
+                        as_indexed::with_old_facts(&admitted, indexed(&admitted, summary, result, alerts)),
+                    ));
                     self.to_read.push(admitted);
                 }
             }
@@ -531,6 +518,20 @@ impl Job {
             async move { rules.note_recognised(source, &kinds).await.ok() }
         };
         tokio::join!(self.publish(files, uploaded), join_all(results.recognised.into_iter().map(note))).0
+    }
+
+    /// True if some file would lose by its new reading, so that what was read is of no use.
+    fn keep_readings(&mut self, results: &[FileResult]) -> bool {
+        let (snapshot, mut is_any_kept) = (self.node.catalog.latest(), false);
+        for (mut file, result) in std::mem::take(&mut self.to_read).into_iter().zip(results) {
+            let cause = from_copy::why_worse(&snapshot, &file, result);
+            is_any_kept |= cause.is_some();
+            match cause.filter(|cause| !as_indexed::begin(&mut file, cause)) {
+                Some(cause) => self.give_up(file, Fault::Content(cause.into())),
+                None => self.to_read.push(file),
+            }
+        }
+        is_any_kept
     }
 
     /// True if some file has turned out to need that, so that what was read is of no use.

@@ -4,6 +4,7 @@
 //! which shares their blocks with any threads that have nothing else to do.
 
 mod admit;
+mod as_indexed;
 mod breadcrumbs;
 mod crew;
 mod decoding;

@@ -152,8 +152,10 @@ impl Pass {
             if is_dated {
                 findings.stated = findings.stated.hull(TimeRange::at(time));
             }
-            // A record that may be a stray waits until the times of all are known.
-            if added.is_empty() || (range.from.minus(strays::GAP)..range.to.plus(strays::GAP)).contains(&time)
+            // A record that may be a stray waits until the times of all are known. A row that is kept has none.
+            if added.is_empty()
+                || item.kept.is_some()
+                || (range.from.minus(strays::GAP)..range.to.plus(strays::GAP)).contains(&time)
             {
                 range = range.hull(TimeRange::at(time));
                 added.push(times.len() as u32);

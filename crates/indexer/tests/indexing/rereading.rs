@@ -356,3 +356,41 @@ async fn a_late_line_pages_though_its_time_was_once_past_the_retention() {
     cluster.settle().await;
     assert_eq!(alerts(&cluster).await, [evil(5..6).trim()]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gone_file_that_keeps_its_reading_meets_a_newer_rule_by_that_reading_once() {
+    let now = spoor_model::Environment::system().now();
+    // One is a stray.
+    let time = |n: u64| now.minus(Duration::from_secs(if n == 3 { 200_000 } else { 99 - n }));
+    let user = |n| match n {
+        0 => "evil",
+        1 | 3 | 6 => "bob",
+        _ => "ann",
+    };
+    let rows = String::from_iter((0..10).map(|n| format!("{},{},2020-03-01T10:00:00Z\n", time(n), user(n))));
+    let mistakes: [fn(&mut SourceSettings); 2] = [
+        |it| it.read.line_end = Some(spoor_model::LineEnd::Cr),
+        |it| it.read.time_field = Some("born".into()),
+    ];
+    for mistake in mistakes {
+        let cluster = with_a_deleted_file(format!("time,user,born\n{rows}")).await;
+        let node = cluster.node();
+        let source = node.indexer.update_source("logs", crate::retention::keeping(7)).await.unwrap().id;
+        node.catalog
+            .commit(Command::Retain { source, from: now.minus(Duration::from_hours(8 * 24)) })
+            .await
+            .unwrap();
+        let rule = RuleFile { name: "rule.yml".into(), text: "id: bob\nquery: user=bob\n".into() };
+        node.alerts.rules().add(vec![rule]).await.unwrap();
+        for (change, kept) in [(mistake, 1), (mistake, 1), (|_| {}, 0)] {
+            let after = reindex_with(&cluster, |it| {
+                it.retention_days = Some(7);
+                change(it)
+            })
+            .await;
+            assert_eq!((after.records, after.guessed_times, after.files_kept), (10, 0, kept));
+            let found = Vec::from_iter(cluster.alerts().await.into_iter().map(|it| (it.1, it.2)));
+            assert_eq!(found, [(1, false), (2, true), (4, true), (7, true)]);
+        }
+    }
+}

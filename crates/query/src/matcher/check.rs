@@ -12,7 +12,8 @@ use super::InvalidRegex;
 use super::glob::Glob;
 use super::sets::{LiteralSet, NetworkSet, SharedLists};
 use crate::text::{
-    Mac, Number, any_address, find_macs, fold_into, may_end_word, may_start_word, parse_address, word_at,
+    Mac, Number, any_address, find_macs, fold_into, may_end_word, may_start_word, parse_address,
+    time_of_milliseconds, word_at,
 };
 use crate::{Comparison, Edge, Pattern, Test, TimeUnit};
 
@@ -64,6 +65,7 @@ pub(super) enum Check {
     Compare(Comparison, Number),
     Time(Comparison, Timestamp),
     TimePart(TimeUnit, Comparison, i64),
+    AsTime(Vec<Check>),
 }
 
 /// Checks of which one passes exactly when one of the tests holds.
@@ -85,6 +87,7 @@ pub(super) fn compile(tests: &[&Test]) -> Result<Vec<Check>, InvalidRegex> {
             Test::TimePart { unit, comparison, value } => {
                 checks.push(Check::TimePart(*unit, *comparison, *value))
             }
+            Test::AsTime(test) => checks.push(Check::AsTime(compile(&[test])?)),
             Test::Exists
             | Test::Null
             | Test::FieldRef { .. }
@@ -150,7 +153,7 @@ impl Check {
             Self::Compare(..) | Self::Networks { .. } | Self::Mac { .. } => 2,
             Self::Glob(_) | Self::CasedGlob(_) | Self::Domain(_) => 3,
             Self::Literals(_) | Self::Time(..) | Self::TimePart(..) => 10,
-            Self::Regex(_) => 20,
+            Self::Regex(_) | Self::AsTime(_) => 20,
         }
     }
 
@@ -189,11 +192,19 @@ impl Check {
                 Number::parse(text.trim_ascii()).is_some_and(|value| comparison.holds(value.cmp(number)))
             }
             Self::Time(comparison, wanted) => time(text).is_some_and(|it| comparison.holds(it.cmp(wanted))),
+            Self::AsTime(checks) => passes_as_time(checks, text, record),
             Self::TimePart(unit, comparison, wanted) => {
                 time_part(text, *unit, record).is_some_and(|part| comparison.holds(part.cmp(wanted)))
             }
         }
     }
+}
+
+#[cold]
+fn passes_as_time(checks: &[Check], digits: &[u8], record: &Record<'_>) -> bool {
+    time_of_milliseconds(digits).is_some_and(|text| {
+        checks.iter().any(|check| check.passes(&mut Subject::new(text.as_bytes(), &mut Vec::new()), record))
+    })
 }
 
 /// None for valid UTF-8. `.` and `[^;]` match only characters, so one Latin-1 letter would hide a line from them.

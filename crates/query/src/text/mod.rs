@@ -18,3 +18,9 @@ pub use chars::{
 pub use mac::{Mac, find_macs, find_macs_from};
 pub use network::{Network, to_ip};
 pub use number::{Number, nearest_double};
+
+/// In RFC 3339, for a count from 1970.
+pub fn time_of_milliseconds(digits: &[u8]) -> Option<String> {
+    let nanoseconds = str::from_utf8(digits).ok()?.parse::<i64>().ok()?.checked_mul(1_000_000)?;
+    Some(spoor_model::Timestamp(nanoseconds).to_string())
+}

@@ -17,6 +17,7 @@ mod open_files;
 mod own_fields;
 mod own_records;
 mod own_times;
+mod pairs;
 mod parquet;
 mod product_logs;
 mod properties;

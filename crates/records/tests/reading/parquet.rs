@@ -174,3 +174,18 @@ fn a_value_in_the_page_index_is_no_seam_between_files() {
     group.close().unwrap();
     assert!(glance(&writer.into_inner().unwrap()).is_ok());
 }
+
+#[test]
+fn without_checksums_a_damaged_value_is_a_sound_file_of_another_value() {
+    let plain = |user| {
+        let (rows, mut file) =
+            (["ann", user, "zoe"].map(|it| format!("{{\"user\":\"{it}\"}}\n")).concat(), Vec::new());
+        write_parquet(rows.as_bytes(), Pages::Snappy, &mut file).unwrap();
+        file
+    };
+    let mut damaged = plain("bob");
+    let at = memchr::memmem::find(&damaged, b"bob").unwrap();
+    damaged[at] ^= 0x10;
+    assert_eq!(damaged, plain("rob"));
+    assert_eq!(read(&damaged).raws()[1], r#"{"user":"rob"}"#);
+}

@@ -46,6 +46,8 @@ pub enum Reach {
     Items,
     /// `name$`: a domain's name, with or without the root's dot after it.
     Rooted,
+    /// `#name`: a time, in milliseconds since 1970.
+    Milliseconds,
 }
 
 impl Reach {
@@ -61,6 +63,7 @@ impl Reach {
             ((".", name), _) => (name, Self::Url(UrlPart::Extension)),
             (("@", name), _) => (name, Self::Account),
             ((",", name), _) => (name, Self::Items),
+            (("#", name), _) => (name, Self::Milliseconds),
             (_, (name, "$")) => (name, Self::Rooted),
             (_, (name, "?")) => (name, Self::Url(UrlPart::Path)),
             (_, (name, "/")) => (name, Self::Url(UrlPart::Request)),
@@ -169,6 +172,7 @@ impl Mapping {
                 account::full_name(text, &of(self.domain()), &of(self.sid()))
             }
             Reach::Rooted => text.trim_end_matches('.').to_owned(),
+            Reach::Milliseconds => spoor_query::text::time_of_milliseconds(text.as_bytes()).unwrap_or(text),
             _ => text,
         };
         if self.reach == Reach::Items {

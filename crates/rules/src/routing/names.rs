@@ -259,6 +259,9 @@ fn tests(test: &Test, mapping: &Mapping) -> Vec<Test> {
         (Test::Pattern(_) | Test::Regex(_), Reach::Url(part)) => {
             vec![Test::InUrl(part, Box::new(test.clone()))]
         }
+        (Test::Pattern(_) | Test::Regex(_), Reach::Milliseconds) => {
+            vec![test.clone(), Test::AsTime(test.clone().into())]
+        }
         (Test::Pattern(_) | Test::Regex(_), Reach::AfterHost) => after("host".into(), None),
         (Test::Pattern(_) | Test::Regex(_), _) if let Some(domain) = mapping.domain() => {
             after(domain, Some(b'\\'))

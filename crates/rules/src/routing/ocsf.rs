@@ -14,7 +14,7 @@ const CLOUDTRAIL: Naming = Naming {
         ("eventName", &["api.operation"]),
         ("eventSource", &["api.service.name"]),
         ("eventID", &["metadata.uid"]),
-        ("eventTime", &["time_dt", "time"]),
+        ("eventTime", &["time_dt", "#time"]),
         ("eventType", &["metadata.event_code", "unmapped.eventType"]),
         ("eventCategory", &["metadata.product.feature.name"]),
         ("eventVersion", &["metadata.product.version"]),

@@ -289,10 +289,31 @@ fn lists_are_followed_to_any_depth() {
 }
 
 #[test]
-#[ignore = "known issue: without `time_dt`, a test of `eventTime`'s text sees a number"]
-fn known_issue_event_time_is_a_number_in_the_lake() {
-    let set = rule_set(&rule("product: aws", "eventTime|startswith: '2026-03'", "it"));
-    for file in in_each_form(&[event(r#""readOnly":true"#)]) {
-        assert_eq!(matches(&set, &source("s"), &file).len(), 1);
+fn a_test_of_the_event_times_text_meets_the_lakes_number() {
+    for (test, count) in [
+        ("|startswith: '2026-03'", 1),
+        (": '2026-03-04T03:00:07Z'", 1),
+        ("|contains: 't03:'", 1),
+        ("|re: 'T0[0-5]:'", 1),
+        ("|startswith: '2026-04'", 0),
+    ] {
+        for (condition, count) in [("it", count), ("not it", 1 - count)] {
+            let set = rule_set(&rule("product: aws", &format!("eventTime{test}"), condition));
+            for file in in_each_form(&[event(r#""eventTime":"2026-03-04T03:00:07Z""#)]) {
+                assert_eq!(matches(&set, &source("s"), &file).len(), count, "{condition}: {test}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_list_and_a_value_with_a_comma_are_one_row_of_the_lake_which_meets_the_rules_of_both() {
+    let [of_two, of_one] = [r#"["a","b"]"#, r#"["a,b"]"#]
+        .map(|it| in_each_form(&[event(&format!(r#""additionalEventData":{{"x":{it}}}"#))]));
+    let alike = Vec::from_iter(of_two.into_iter().zip(of_one).filter(|(a, b)| a == b));
+    assert!(!alike.is_empty());
+    for value in ["b", "a,b"] {
+        let set = rule_set(&rule("product: aws", &format!("additionalEventData.x: '{value}'"), "it"));
+        assert!(alike.iter().all(|(file, _)| matches(&set, &source("s"), file).len() == 1), "{value}");
     }
 }
