@@ -3,6 +3,8 @@
 use std::fs;
 use std::time::{Duration, SystemTime};
 
+use serde_json::{Value, json};
+
 use crate::user::{User, eventually};
 
 fn mentions(days: std::ops::Range<u32>) -> String {
@@ -27,6 +29,21 @@ async fn assert_latest(user: &User, day: &str) {
     }
 }
 
+/// The size of each page.
+async fn paged(user: &User) -> Vec<u64> {
+    let (mut sizes, mut cursor) = (Vec::new(), Value::Null);
+    while sizes.is_empty() || !cursor.is_null() {
+        let request = reqwest::Client::new().post(format!("{}/api/v1/search", user.cluster.url(0)));
+        let request = request.json(&json!({ "query": "ann", "limit": 2, "cursor": cursor }));
+        let answer = request.send().await.unwrap().text().await.unwrap();
+        let summary: Value = serde_json::from_str(answer.lines().last().unwrap()).unwrap();
+        sizes.push(summary["lines"].as_u64().unwrap());
+        cursor = summary["cursor"].clone();
+        assert!(cursor.is_null() || summary["status"] == "partial");
+    }
+    sizes
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_line_with_a_date_in_prose_keeps_that_date_and_expires_with_its_file() {
     let user = User::new().await;
@@ -45,6 +62,9 @@ async fn a_line_with_a_date_in_prose_keeps_that_date_and_expires_with_its_file()
     assert_finds(&user, 5).await;
     assert_latest(&user, "2020-01-05").await;
     assert_eq!(user.search(&["ann", "--from=2020-01-04"]).await.len(), 2);
+    let sweep = user.json(&["sweep", &user.write("list", "10.0.0.1\n")]).await;
+    assert!(sweep.iter().any(|it| it["lines"] == 5), "{sweep:?}");
+    assert_eq!(paged(&user).await, [2, 2, 1]);
 
     user.land("fresh.log", mentions(3..8)).await;
     assert_finds(&user, 7).await;

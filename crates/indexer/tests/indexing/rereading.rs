@@ -368,12 +368,17 @@ async fn a_gone_file_that_keeps_its_reading_meets_a_newer_rule_by_that_reading_o
         _ => "ann",
     };
     let rows = String::from_iter((0..10).map(|n| format!("{},{},2020-03-01T10:00:00Z\n", time(n), user(n))));
-    let mistakes: [fn(&mut SourceSettings); 2] = [
-        |it| it.read.line_end = Some(spoor_model::LineEnd::Cr),
-        |it| it.read.time_field = Some("born".into()),
-    ];
-    for mistake in mistakes {
-        let cluster = with_a_deleted_file(format!("time,user,born\n{rows}")).await;
+    let time_field: fn(&mut SourceSettings) = |it| it.read.time_field = Some("born".into());
+    for (text, records, mistake, alerts) in [
+        (
+            format!("time,user,born\n{rows}"),
+            10,
+            time_field,
+            &[(1, false), (2, true), (4, true), (7, true)][..],
+        ),
+        (format!("{now} ann, user=bob\n"), 1, |it| it.read.format = Some("csv".into()), &[(1, true)]),
+    ] {
+        let cluster = with_a_deleted_file(text).await;
         let node = cluster.node();
         let source = node.indexer.update_source("logs", crate::retention::keeping(7)).await.unwrap().id;
         node.catalog
@@ -388,9 +393,9 @@ async fn a_gone_file_that_keeps_its_reading_meets_a_newer_rule_by_that_reading_o
                 change(it)
             })
             .await;
-            assert_eq!((after.records, after.guessed_times, after.files_kept), (10, 0, kept));
+            assert_eq!((after.records, after.guessed_times, after.files_kept), (records, 0, kept));
             let found = Vec::from_iter(cluster.alerts().await.into_iter().map(|it| (it.1, it.2)));
-            assert_eq!(found, [(1, false), (2, true), (4, true), (7, true)]);
+            assert_eq!(found, alerts);
         }
     }
 }

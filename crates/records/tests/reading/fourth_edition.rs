@@ -264,6 +264,7 @@ fn a_date_in_prose_is_kept_as_a_guess_unless_a_layout_names_it() {
     for line in [
         "ann set the limit to DATE",
         "ann logged in at DATE",
+        "token expires at 2030-01-01 00:00:00, said on DATE",
         "ann set limit 7 to [DATE] for bob",
         "user7 -> limit (DATE)",
         "将期限设为 DATE",

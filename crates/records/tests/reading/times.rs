@@ -164,7 +164,7 @@ fn any_field_at_any_depth_gives_the_time_of_the_event() {
         r#"{"stream":"stdout","log":"INFO 2026-03-21 22:00:00 up"}"#,
         r#"{"log":"{\"when\":1774130400}"}"#,
         "user=ann expires=2030-01-01T00:00:00Z logged=1 seen=1774130400",
-        "token expires at 2030-01-01 00:00:00, said on 2026-03-21 22:00:00",
+        "token expires at 2030-01-01 00:00:00, 2026-03-21 22:00:00",
         "I0321 22:00:00.000000       1 main.go:5] up",
         "Birthday,Valid until,Zeitpunkt\n1980-01-01 00:00,2030-01-01 00:00,2026-03-21 22:00",
     ] {

@@ -487,3 +487,12 @@ fn a_pattern_of_many_wildcards_spans_a_path_and_its_query() {
         assert_eq!(fires("category: webserver", few, &log), expected, "{query}");
     }
 }
+
+#[test]
+fn a_pair_beside_a_return_meets_a_rule_whether_or_not_that_ends_a_line() {
+    let file = "Started\n2026-03-01T10:00:00Z user=bob\r2026-03-01T10:00:01Z user=ann\ruser=eve\rnote=a\rb\r";
+    for query in ["user=bob", "user=ann", "user=eve", "note=a", "user:/ann.user/"] {
+        let set = rule_set(&format!("id: it\nquery: '{query}'"));
+        assert_eq!(crate::matches(&set, &source("s"), file.as_bytes()).len(), 1, "{query}");
+    }
+}

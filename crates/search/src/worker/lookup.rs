@@ -59,6 +59,9 @@ impl<'a> Lookup<'a> {
         let (view, terms, (to_read_here, outcome)) =
             (&task.segments[&piece.segment], &task.terms, Default::default());
         let (meta, segment) = (&*view.meta, SegmentReader::new(index.clone(), &view.meta)?);
+        let segment = segment.with_early_lines(
+            meta.sources.iter().filter_map(|id| compiled.job.sources.get(id)).any(|it| it.expired.is_some()),
+        );
         let mut lookup = Self { compiled, meta, view, terms, allowance, to_read_here, segment, outcome };
         match piece.work {
             Work::List(ref blocks) => lookup.outcome.next = lookup.list(blocks).await?,

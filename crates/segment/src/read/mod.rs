@@ -48,11 +48,12 @@ impl Scope {
 /// Making one costs no request.
 pub struct SegmentReader {
     pub(crate) tables: Tables,
+    has_early_lines: bool,
 }
 
 impl SegmentReader {
     pub fn new(reader: Reader, meta: &SegmentMeta) -> Result<Self, SegmentError> {
-        Ok(Self { tables: Tables::new(reader, meta)? })
+        Ok(Self { tables: Tables::new(reader, meta)?, has_early_lines: false })
     }
 
     /// What the index's bytes are spent on. `Blocks` includes the sidecars.

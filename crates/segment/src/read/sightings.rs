@@ -87,6 +87,11 @@ struct Tally {
 }
 
 impl SegmentReader {
+    /// For a caller who may want lines from before a scope's time, in the blocks that straddle its start.
+    pub fn with_early_lines(self, has_early_lines: bool) -> Self {
+        Self { has_early_lines, ..self }
+    }
+
     /// For `ADDRESS | count`: the exact number of lines in scope that hold the address anywhere, but for
     /// those in the returned blocks, which straddle a time bound and must be read.
     pub async fn count_address(
@@ -229,9 +234,11 @@ impl SegmentReader {
         let keys = addresses.iter().copied().map(address_key).filter(|(of, _)| *of == table);
         let keys = keys.map(|(_, key)| key..=key).collect();
         let bounds = |seen: Option<Seen>| seen.map_or(self.tables.meta.time, Seen::range);
+        let reach =
+            if self.has_early_lines { TimeRange { to: scope.time.to, ..TimeRange::ALL } } else { scope.time };
         let mut tallies = Vec::new();
         let mut add = |key, postings: &Postings| {
-            if scope.time.overlaps(bounds(postings.seen)) {
+            if reach.overlaps(bounds(postings.seen)) {
                 let counted = postings.blocks.iter().copied().zip(postings.lines.iter().copied()).collect();
                 let (seen, within_time) =
                     (postings.seen.map(Seen::range), scope.time.covers(bounds(postings.seen)));
@@ -242,7 +249,7 @@ impl SegmentReader {
             }
         };
         let mut long = self.entries(table, keys, &mut add).await?;
-        long.retain(|list| scope.time.overlaps(bounds(list.seen)));
+        long.retain(|list| reach.overlaps(bounds(list.seen)));
         let (summed, unsummed): (Vec<_>, Vec<_>) =
             long.into_iter().partition(|list| sums_suffice && scope.time.covers(bounds(list.seen)));
         self.read_lists(unsummed.into_iter().map(|list| (list.clone(), list.key())).collect(), add).await?;

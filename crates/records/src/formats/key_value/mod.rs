@@ -88,20 +88,24 @@ pub(super) fn each_pair<'a>(
 ) {
     let (mut text, mut starts_word, mut is_first) = (whole, true, true);
     let (mut brackets, mut cells) = (OpenBrackets::default(), Cells::of(whole));
+    // The end of the last bare value with a CR in it, which may be a client's or end a line.
+    let (mut parted_until, has_returns) = (0, memchr::memchr(b'\r', whole).is_some());
     while let Some(equals) = find_near(b'=', text) {
         let rest = &text[equals + 1..];
         let key_length = key_length(&whole[..whole.len() - rest.len() - 1], equals);
         let (before, key) = text[..equals].split_at(equals - key_length);
         let (before, key) = if key.starts_with(b"[") { (&b"["[..], &key[1..]) } else { (before, key) };
         // Not the query of a URL, nor the padding of base64.
-        let is_apart =
-            before.last().map_or(starts_word, |&byte| CLASSES[usize::from(byte)] & MAY_PRECEDE_KEY != 0);
+        let is_apart = before.last().map_or(starts_word, |&byte| {
+            CLASSES[usize::from(byte)] & MAY_PRECEDE_KEY != 0 || byte == b'\r' && edition.since_fifth()
+        });
         starts_word = false;
         text = rest;
         if is_apart && starts_well(key) && !rest.starts_with(b"=") {
             let (opener, start) = (before.last().copied(), whole.len() - rest.len());
+            let line = whole.get(start..parted_until).and_then(|it| Some(&it[..find_near(b'\r', it)?]));
             let (value, length) = match edition.since_third() {
-                true => whole_value(rest, opener, |at| brackets.are_open(whole, start + at)),
+                true => whole_value(line.unwrap_or(rest), opener, |at| brackets.are_open(whole, start + at)),
                 false => {
                     value(rest, |at| matches!((opener, rest[at]), (Some(b'('), b')') | (Some(b'['), b']')))
                 }
@@ -115,9 +119,14 @@ pub(super) fn each_pair<'a>(
                 Some(cell) if !is_first || before.is_empty() => (cell, Some(value.bytes)),
                 _ => (value.bytes, in_cell),
             };
+            let line_end = (is_bare && has_returns && !matches!(rest, [b'{' | b'[', ..]))
+                .then(|| find_near(b'\r', value.bytes.trim_ascii_end()))
+                .flatten();
+            let other = line_end.map(|end| &rest[..end]).or(other);
             found(key, PairValue { bytes, other: other.filter(|it| *it != bytes), ..value });
             is_first = false;
-            text = &rest[length..];
+            parted_until = if line_end.is_some() { start + length } else { parted_until };
+            text = &rest[line_end.unwrap_or(length)..];
         }
     }
 }
