@@ -1,4 +1,4 @@
-# A date in prose is taken for a sure time
+# A date in prose was taken for a sure time
 
 **Found by** a tester of the fixes to reading (a model).
 
@@ -12,9 +12,12 @@ The real logs and recorded cases changed in one record only, so we took such lay
 - 27 of 70 layouts lost a right time, `HOST APP DATE msg` among them. A search of six hours gave 0 lines of 12 as complete, and a counting rule alerted for a burst that never was.
 - The file's time differs in each version, so a trimmed log's kept lines were not recognised: 15 lines gave 27, and 27 alerts.
 
-That is worse than the bug, which stands. Not tried: keeping the written date as a guess, while only retention goes by the later of it and the file's.
-Dates that run forward through a file would vouch for each other, but so do those of `purged through DATE`.
+**Fix.** The line keeps the written date as a guess, and [expires with its file](../dates-in-prose.md). A first cell that is later than the date wins, as a guess.
+Our first guess, that the index prunes by blocks' times alone, was wrong: `ADDRESS | count` gave 0, since each address has its own first and last time.
+Two words, a date and a message stay sure, since they are `HOST APP DATE msg`.
 
-**Test.** In `records/tests/reading/fourth_edition.rs`: `known_issue_date_in_prose_is_no_guess`, `known_issue_date_in_prose_beats_the_first_cell` and, against the regression, `a_date_after_a_host_and_a_program_is_the_lines_own`.
+**Test.** `a_date_in_prose_is_kept_as_a_guess_unless_a_layout_names_it` and `a_first_cell_beats_a_date_in_prose_that_is_earlier_or_after_the_file_as_a_guess` in `records/tests/reading/fourth_edition.rs`, and `cli/tests/end_to_end/mentions.rs`.
+
+**Cost.** Blocks with such lines are read by every search between their dates and their file's, and stay until that expires. A source with guessed times and a retention reads more block times to count an address at its bound.
 
 **Kept.** A field such as `firstSeen` gives the time only within retention's margin of 14 hours. It had 24.

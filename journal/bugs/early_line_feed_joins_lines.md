@@ -10,6 +10,12 @@
 The tester of the fixes to answers and reading (a model) found that a log of LFs was read anew with CRs whenever it ended in a progress bar, and for good after a bar of 64 KiB.
 A saved line with a CR was cut up, so a search that had found it was empty and complete. Eleven lines gave 51 alerts.
 
-That is worse than the bug, which stands. `--line-end` chooses. A fix must give the same verdict at each length of a growing file.
+**It is a look-alike.** Lines of CR after an LF are, byte for byte, the start of one line with a client's CRs. Any verdict but LF would change when that line ends.
 
-**Test.** In `records/tests/reading/fourth_edition.rs`: `known_issue_early_line_feed_joins_lines` and, against the regression, `a_log_that_ends_in_a_progress_bar_keeps_its_line_feeds`.
+**Fix.** The record stays whole, but a bare value with a CR is also read up to that CR, and the pairs after it are fields. Before, `user=bob\ruser=eve` met the rules of neither user.
+A client gains nothing, since a space did the same. A file whose last record has several parts that end in CR gets a warning that names `line_end`.
+An exclusion and a count still see one record.
+
+**Test.** `a_pair_beside_a_return_meets_a_rule_whether_or_not_that_ends_a_line` in `rules/tests/rules/misses.rs`, and `lines_of_returns_after_a_line_feed_are_a_clients_returns_in_a_line_that_is_still_being_written` in `records/tests/reading/pairs.rs`.
+
+**Cost.** One more search for a byte in each line of pairs. Not measured.

@@ -18,4 +18,4 @@
 
 **Second regression.** A tester of the fixes, a model, found that a meter with a row of names, redrawn by CR, then made a table of the log under it, with 0 alerts of 5. A line between LFs that is no row, is in no quotes, and has a time or fields now shows the file to be a log. Tests: `a_logs_first_lines_make_no_table_of_it` and, against overreach, `a_table_with_returns_may_quote_a_log_and_go_on_with_line_feeds`.
 
-**Open** for text that is no table: [a fix was tried and undone](early_line_feed_joins_lines.md).
+Text that is no table [is a look-alike](early_line_feed_joins_lines.md).

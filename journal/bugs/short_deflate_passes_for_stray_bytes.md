@@ -7,7 +7,6 @@
 **Cause.** Only its length told it from a client's greeting.
 
 **Fix.** The bytes are inflated, from each of the 24 places before a line's first stray byte. If text comes out, the file may hide lines. That finds zlib too.
-Brotli under 4 KiB still passes, since Spoor has no decoder for it.
 
 **Test.** `the_shortest_deflate_after_text_may_hide_lines_and_noise_does_not` in `records/tests/reading/fourth_edition.rs`.
 

@@ -33,7 +33,7 @@ async fn assert_latest(user: &User, day: &str) {
 async fn paged(user: &User) -> Vec<u64> {
     let (mut sizes, mut cursor) = (Vec::new(), Value::Null);
     while sizes.is_empty() || !cursor.is_null() {
-        let request = reqwest::Client::new().post(format!("{}/api/v1/search", user.cluster.url(0)));
+        let request = reqwest::Client::new().post(format!("{}/api/v1/search", user.cluster.client(0).url()));
         let request = request.json(&json!({ "query": "ann", "limit": 2, "cursor": cursor }));
         let answer = request.send().await.unwrap().text().await.unwrap();
         let summary: Value = serde_json::from_str(answer.lines().last().unwrap()).unwrap();
@@ -63,7 +63,7 @@ async fn a_line_with_a_date_in_prose_keeps_that_date_and_expires_with_its_file()
     assert_latest(&user, "2020-01-05").await;
     assert_eq!(user.search(&["ann", "--from=2020-01-04"]).await.len(), 2);
     let sweep = user.json(&["sweep", &user.write("list", "10.0.0.1\n")]).await;
-    assert!(sweep.iter().any(|it| it["lines"] == 5), "{sweep:?}");
+    assert!(sweep.iter().any(|it| it["count"] == 5), "{sweep:?}");
     assert_eq!(paged(&user).await, [2, 2, 1]);
 
     user.land("fresh.log", mentions(3..8)).await;

@@ -230,7 +230,7 @@ fn decode_at(
         Percent => return percent::decode(text, at, out),
         Colour => return Some(marks::colour_length(rest)),
         DnsName => return marks::dns_name(rest, out),
-        Link => return links::decode(rest, out),
+        Link => return links::decode(rest, edition, out),
         Plus => (' ', 1),
         MailWord => return mime::decode(rest, out),
         Entity => {

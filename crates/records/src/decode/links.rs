@@ -6,18 +6,20 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use memchr::memmem;
 
+use crate::edition::Edition;
+
 /// What follows the first letter of the wrapper's host name.
 pub(super) const SIGN: &[u8] = b"rldefense";
 
 /// `text` starts with the sign. Says how much of it the link took.
-pub(super) fn decode(text: &[u8], out: &mut Vec<u8>) -> Option<usize> {
+pub(super) fn decode(text: &[u8], edition: Edition, out: &mut Vec<u8>) -> Option<usize> {
     const LONGEST_HOST: usize = "urldefense.proofpoint.com/".len();
     let (host, path) = text.split_at(text.iter().take(LONGEST_HOST).position(|&byte| byte == b'/')?);
     out.extend_from_slice(host);
     out.push(b' ');
     let rest = match (path.strip_prefix(b"/v2/url?u="), path.strip_prefix(b"/v3/__")) {
         (Some(link), _) => second_version(link, out),
-        (_, Some(link)) => third_version(link, out),
+        (_, Some(link)) => third_version(link, edition, out),
         _ => return None,
     };
     out.push(b' ');
@@ -41,9 +43,15 @@ fn second_version<'a>(text: &'a [u8], out: &mut Vec<u8>) -> &'a [u8] {
 
 /// `LINK__;BASE64!`: each `*` in the link stands for the next character of the Base64, and `**A` for the next two,
 /// `**B` for three, and so on. A link that was cut short keeps its stars.
-fn third_version<'a>(text: &'a [u8], out: &mut Vec<u8>) -> &'a [u8] {
+fn third_version<'a>(text: &'a [u8], edition: Edition, out: &mut Vec<u8>) -> &'a [u8] {
     const RUN_LENGTHS: &[u8] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
-    let (word, rest) = split_where(text, |byte| byte <= b' ' || b"\"<>".contains(&byte));
+    // A wrapper that starts before any has ended lies inside this one.
+    let mut has_ended = false;
+    let is_past = |&at: &usize| {
+        has_ended |= edition.since_fifth() && text[at..].starts_with(b"__;");
+        text[at] <= b' ' || b"\"<>".contains(&text[at]) || has_ended && text[at..].starts_with(SIGN)
+    };
+    let (word, rest) = text.split_at((0..text.len()).find(is_past).unwrap_or(text.len()));
     let (mut link, tail) =
         memmem::rfind(word, b"__;").map_or((word, &[][..]), |at| (&word[..at], &word[at + 3..]));
     let (digits, after) = split_where(tail, |byte| !RUN_LENGTHS.contains(&byte));

@@ -347,11 +347,13 @@ fn parse_coloured(raw: &[u8], table: &mut Table, scratch: &Cell<Vec<u8>>) -> &'s
     format
 }
 
-/// Whether its format may give a value a second spelling as a reading: Parquet's bytes, or a pair before bars or tabs.
+/// Whether its format may give a value a second spelling as a reading: Parquet's bytes, or a pair before bars, tabs or a CR.
 #[inline]
 pub(crate) fn may_spell_twice(context: &Context, record: &[u8]) -> bool {
-    let has_cells =
-        || memchr::memchr2(b'|', b'\t', record).is_some_and(|at| memchr(b'=', &record[at..]).is_some());
+    let has_cells = || {
+        let first = memchr::memchr3(b'|', b'\t', b'\r', record);
+        first.is_some_and(|at| memchr::memchr2(b'=', b'\r', &record[at..]).is_some())
+    };
     context.edition.since_fifth() && (matches!(context.layout, Layout::JsonLines) || has_cells())
 }
 

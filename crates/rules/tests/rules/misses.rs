@@ -496,3 +496,19 @@ fn a_pair_beside_a_return_meets_a_rule_whether_or_not_that_ends_a_line() {
         assert_eq!(crate::matches(&set, &source("s"), file.as_bytes()).len(), 1, "{query}");
     }
 }
+
+#[test]
+fn each_of_several_rewritten_links_in_one_word_is_decoded_by_its_own_end() {
+    let link = |url, characters| format!("https://urldefense.com/v3/__{url}__;{characters}!!AB!cd$");
+    for mark in [",", ";", "|", ""] {
+        let links = [link("http://a.test/x*y", "Iw"), link("http://b.test/*ann", "fg")].join(mark);
+        for url in ["a.test/x#y", "b.test/~ann"] {
+            let set = rule_set(&format!("id: it\nquery: '\"{url}\"'"));
+            assert_eq!(
+                matched_ids(&set, &source("s"), &format!(r#"{{"urls":"{links}"}}"#)).len(),
+                1,
+                "{links}"
+            );
+        }
+    }
+}

@@ -1,0 +1,13 @@
+# Under 4 KiB of Brotli after text passed for harmless bytes
+
+**Found by** the compiler of the list of known bugs (a model).
+
+**How it showed.** A hunt for a word in it was empty and complete.
+
+**Cause.** Brotli has no signature, and Spoor had no decoder.
+
+**Fix.** `brotli-decompressor` is tried wherever [deflate is](short_deflate_passes_for_stray_bytes.md). Noise can decode to words of its dictionary, so the stream must end soundly, or give 64 KiB of text.
+
+**Test.** `the_shortest_brotli_after_text_may_hide_lines_and_noise_does_not` in `records/tests/reading/fourth_edition.rs`.
+
+**Cost.** One more library, and up to 26 tries for each line with control bytes, in blocks that are garbled.
