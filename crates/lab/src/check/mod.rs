@@ -1,8 +1,9 @@
 //! `spoor-lab check`: holds a cluster to its promises, from outside.
 //!
 //! `record` uses the cluster as clients would and writes a `history`; `judge` reads nothing but that
-//! history. `local` supplies a cluster and its faults when the caller brings none.
+//! history. `local` supplies a cluster and its faults when the caller brings none. `chores` is a check of its own.
 
+mod chores;
 mod coverage;
 mod history;
 mod judge;
@@ -105,6 +106,11 @@ pub struct Args {
     /// Inject no faults into nodes, network or store
     #[arg(long, help_heading = LOCAL)]
     pub calm: bool,
+    // Off by default, because it takes the place of the other load and faults. It checks that no passing failure becomes
+    // a lasting fact. Turn it on after changing what a store's error leads to. See journal/chores-under-lies.md.
+    /// Instead, so many times: overwrite, rebuild, dismiss or change the retention while the store gives false answers
+    #[arg(long, value_name = "N", conflicts_with_all = ["servers", "judge_only", "upgrade_from", "faketime"], help_heading = LOCAL)]
+    pub chores: Option<usize>,
 
     /// Its nodes. Without --beside they must use the empty index s3://index/spoor. Faults are yours to inject
     #[arg(long, value_name = "URL,...", value_delimiter = ',', requires = "store", help_heading = EXISTING)]
@@ -146,6 +152,9 @@ const LOCAL: &str = "A cluster started here";
 const EXISTING: &str = "An existing cluster";
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
+    if let Some(episodes) = args.chores {
+        return chores::run(&args, episodes).await;
+    }
     let verdict = check(&args).await?;
     println!("{verdict}");
     ensure!(verdict.is_clean(), "the check failed; the history is in {}", args.out.display());

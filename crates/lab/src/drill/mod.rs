@@ -5,7 +5,7 @@
 
 mod catch_up;
 mod clients;
-mod gateway;
+pub(crate) mod gateway;
 mod history;
 mod judge;
 #[cfg(test)]
