@@ -24,6 +24,7 @@ mod former_index;
 mod glimpse;
 mod handover;
 mod indexer;
+mod kept_versions;
 mod key_filter;
 mod kinds;
 mod lag;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use spoor_catalog::{Command, CommitError, Refusal, RegisterUpdate, Snapshot};
-use spoor_model::{Source, SourceSettings};
+use spoor_model::{Source, SourceSettings, Timestamp};
 use spoor_store::Location;
 use tokio::time::Instant;
 
@@ -11,6 +11,7 @@ use crate::discovery::{
     Lister, baseline_register, history_end_register, inherit_baseline, note_baseline, overflow_registers,
     ranges_register, waiting_register, watermark_register,
 };
+use crate::kept_versions::owe_from;
 use crate::kinds::keep_kinds_apart;
 use crate::node::Place;
 use crate::old_versions::OldVersions;
@@ -78,6 +79,15 @@ impl Indexer {
 
     pub async fn add_checked_source(&self, source: CheckedSource) -> Result<Source, Error> {
         let (node, CheckedSource { ref name, mut commands, snapshot, handover }) = (&self.node, source);
+        // In a new index nothing can have been dismissed.
+        if let Some(owe_all) = owe_from(node, &snapshot, Timestamp::MIN)
+            && sources(&snapshot).all(|it| it.is_internal() || !it.url.starts_with("s3:"))
+        {
+            match node.catalog.commit(owe_all).await {
+                Ok(_) | Err(CommitError::Refused(_)) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
         let is_split = handover.is_some();
         commands.extend(handover);
         node.catalog.commit(Command::Together(commands)).await?;

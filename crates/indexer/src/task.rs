@@ -137,6 +137,11 @@ impl Task {
         }
     }
 
+    /// Only a listing of versions gives a new file's ID.
+    pub fn is_of_deleted_object(&self) -> bool {
+        self.version.id.is_some() && self.reason == Reason::Fresh && self.rechecks.is_none()
+    }
+
     pub fn same_work(&self, other: &Self) -> bool {
         self.version.same_content(&other.version)
             && self.reason.redoes() == other.reason.redoes()

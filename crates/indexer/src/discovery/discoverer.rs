@@ -720,7 +720,10 @@ impl Discoverer {
         let is_just_upgraded = watermark::of(&self.node.catalog.latest(), &self.source).is_none();
         let source_age = self.node.catalog.added_within(self.source.id);
         for task in missing.tasks {
-            if !self.pending.lacks(&task, missing.as_of) {
+            // If it was only renamed, that shows once its heir is indexed.
+            let has_heir =
+                task.is_of_deleted_object() && !self.pending.knows(&task) && self.pending.has_heir_of(&task);
+            if has_heir || !self.pending.lacks(&task, missing.as_of) {
                 continue;
             }
             let (fresh, room) = (task.reason == Reason::Fresh, self.pending.room(self.allowance));

@@ -3,6 +3,7 @@
 mod absences;
 mod baseline;
 mod census;
+mod deleted;
 mod directory;
 mod discoverer;
 mod drafts;

@@ -23,6 +23,7 @@ use tokio::time::{Instant, timeout};
 use super::absences::Absences;
 use super::baseline::{Baseline, note_skipped_logs};
 use super::census::Census;
+use super::deleted::{DeletedObjects, Look};
 use super::given_up::twins_of;
 use super::history_end;
 use super::lister::Lister;
@@ -73,6 +74,7 @@ pub(super) struct Reconciler {
     census_taker: Option<u64>,
     /// As [`saved_ranges::terms`] gives them.
     pub terms: Option<u64>,
+    deleted: DeletedObjects,
     absences: Mutex<Absences>,
     mapped: Arc<MappedLogs>,
     views: Arc<Views>,
@@ -151,6 +153,7 @@ impl Reconciler {
             reader,
             baseline,
             terms,
+            deleted: DeletedObjects::default(),
             absences: Mutex::new(Absences::new(patience)),
             stalls,
         })
@@ -236,6 +239,13 @@ impl Reconciler {
         self.record_too_old(&pairs, has_landed).await?;
         let mut tasks = self.tasks(pairs, has_landed, scan.last_listing.as_deref()).await;
         tasks.extend(duplicates.into_iter().chain(filled));
+        if seen.is_none() {
+            let (node, source, lister, after) = (&*self.node, &*self.source, &self.lister, &*scan.after);
+            let is_empty = fingerprints.is_empty() && after.is_empty() && through.is_none();
+            tasks.extend(
+                self.deleted.find(Look { node, source, lister, review, after, through }, is_empty).await,
+            );
+        }
         Ok(Scanned {
             missing: Missing { tasks, as_of },
             hidden: self.newly_hidden(page.hidden).await?,
@@ -492,6 +502,7 @@ impl Reconciler {
         let mut pairs: Vec<Pair> = files.into_iter().map(|file| (file, None)).collect();
         let (mut at, mut amendments) = (0, Vec::new());
         while let Some(entry) = self.stalls.watch(entries.try_next()).await.map_err(text)? {
+            self.deleted.learn_from(&entry);
             if takers.await_handover_of(entry.name()) {
                 continue;
             }

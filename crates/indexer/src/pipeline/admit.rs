@@ -21,6 +21,7 @@ use super::identity::{Plan, Subject};
 use super::local::explain;
 use super::origin::Origin;
 use super::past::Past;
+use super::skipped_versions::Turn;
 use crate::divisions::Takers;
 use crate::exclusions::Exclusions;
 use crate::failure::{Need, has_crashed, need, reading_of};
@@ -123,6 +124,7 @@ pub(super) struct Admitted {
     pub exclusions: Arc<Exclusions>,
     pub folder: Option<Folder>,
     pub plan: Plan,
+    pub turn: Turn,
     /// This much of its text was there when its source was added.
     pub historical_bytes: u64,
     /// Once reading it has shown that the text which it continues was cut into other records, how those were cut.
@@ -156,7 +158,7 @@ impl Admitted {
         }
     }
 
-    /// Its key has a later one, which is still to be read.
+    /// It has left its key.
     pub fn is_skipped_version(&self) -> bool {
         matches!(self.origin, Origin::Skipped(_))
     }
@@ -246,6 +248,10 @@ pub(super) async fn admit(
         for pair in outers().filter(|_| task.reason == Reason::Fresh) {
             wait_for_outer(node, ledger, pair, &task.version, replaces.as_ref(), &mut item).await?;
         }
+        let origin = match origin {
+            Origin::Bucket(logs) if task.is_of_deleted_object() => Origin::Skipped(logs),
+            other => other,
+        };
         let (item, plan) = (Arc::new(item), Plan::default());
         // One that is tried again must not cost another node.
         let leased =
@@ -259,6 +265,7 @@ pub(super) async fn admit(
             exclusions,
             folder,
             plan,
+            turn: Turn::Unknown,
             historical_bytes: 0,
             old_cuts: None,
             unfounded: Vec::new(),

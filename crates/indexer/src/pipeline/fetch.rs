@@ -143,6 +143,9 @@ fn without_version(bytes: Bytes) -> Body {
 }
 
 async fn fetch_old(old: Arc<OldVersion>, range: Range<u64>) -> Result<Body, ReadError> {
+    if range.is_empty() {
+        return Ok(Body::default());
+    }
     old.range(range).await.map(without_version)
 }
 

@@ -34,6 +34,7 @@ use super::old_logs::OldLogs;
 use super::origin::Origin;
 use super::past::Review;
 use super::published::{duplicate, failed, indexed};
+use super::skipped_versions::Turn;
 use super::stall_detector::StallDetector;
 use super::tools::Tools;
 use super::trial::{Setup, Trial, Verdict};
@@ -47,6 +48,7 @@ use crate::protocol::LeasedFile;
 use crate::task::{Outcome, Reason};
 
 const UPLOADS_AT_ONCE: usize = 2;
+const LISTINGS_AT_ONCE: usize = 32;
 /// Each local one keeps a file open.
 const COMPARISONS_AT_ONCE: usize = 16;
 /// A denial may be one node's, or a credential that is being renewed.
@@ -269,7 +271,8 @@ impl Job {
         let verdicts: Vec<_> = stream::iter(files).map(compare).buffered(COMPARISONS_AT_ONCE).collect().await;
         let (mut planned, mut old_logs, mut originals) = (Vec::new(), HashMap::new(), Vec::new());
         for (mut file, verdict) in verdicts {
-            self.behind.extend(file.is_skipped_version().then_some(file.position));
+            let is_behind = file.is_skipped_version() && file.item.file.version != file.leased.task.version;
+            self.behind.extend(is_behind.then_some(file.position));
             match verdict {
                 Err(error) => self.give_up(file, Fault::Store(error)),
                 // A new version is offered afresh, and so waits from now.
@@ -305,6 +308,10 @@ impl Job {
                 self.to_read.push(file);
                 continue;
             };
+            if file.turn == (Turn::HasCome { was_deleted: true }) {
+                self.failed.push((file.position, failed(&file, FileOutcome::Forgotten)));
+                continue;
+            }
             originals.extend(file.folder.clone().map(|folder| (file.position, folder, original.clone())));
             self.failed.push((file.position, duplicate(&file, original)));
         }
@@ -462,7 +469,7 @@ impl Job {
         if self.keep_readings(&results.files) {
             return Ok(());
         }
-        if self.compare_again(&results.files).await? {
+        if self.heed_versions(&results.files).await? || self.compare_again(&results.files).await? {
             return Ok(());
         }
         let (snapshot, mut of_file) = (self.node.catalog.latest(), results.files.iter());
@@ -534,6 +541,40 @@ impl Job {
         is_any_kept
     }
 
+    /// Only a read tells that a bucket keeps versions. True if that changes what is to be read.
+    async fn heed_versions(&mut self, results: &[FileResult]) -> Result<bool, Outcome> {
+        if results.iter().all(|it| it.version_id.is_none()) {
+            return Ok(false);
+        }
+        let (node, tools, ledger) = (&*self.node, &self.tools, self.node.catalog.ledger());
+        let context = &Context { node, ledger: &ledger, tools, divisions: Vec::new(), lost_rows: None };
+        let check = |(at, mut file): (usize, Admitted)| async move {
+            let outcome = skipped_versions::if_it_lives_on(context, &file, &results[at]).await?;
+            let continues_own = file.plan.continues_own;
+            let went_back = results[at].version_id.is_some()
+                && skipped_versions::go_back(context, &mut file, continues_own).await?;
+            Ok::<_, ReadError>((file, went_back, outcome))
+        };
+        let checks = stream::iter(std::mem::take(&mut self.to_read).into_iter().enumerate()).map(check);
+        let checked: Vec<_> = checks.buffered(LISTINGS_AT_ONCE).try_collect().await.map_err(trouble)?;
+        let mut others = Vec::new();
+        for ((file, went_back, outcome), result) in checked.into_iter().zip(results) {
+            match outcome.map(|outcome| failed(&file, outcome)) {
+                Some(mut unshown) => {
+                    unshown.facts.digest = result.digest.or(Some(result.mark.hash));
+                    self.failed.push((file.position, unshown));
+                }
+                None if went_back => self.to_read.push(file),
+                None => others.push(file),
+            }
+        }
+        let has_changed = others.len() < results.len();
+        self.compare(&ledger).await?;
+        recall(&self.node, &ledger, self.to_read.iter_mut().collect()).await?;
+        self.to_read.append(&mut others);
+        Ok(has_changed)
+    }
+
     /// True if some file has turned out to need that, so that what was read is of no use.
     async fn compare_again(&mut self, results: &[FileResult]) -> Result<bool, Outcome> {
         let ledger = self.node.catalog.ledger();
@@ -594,6 +635,7 @@ impl Job {
         };
         let outcomes = Vec::from_iter(files.iter().map(done));
         for (admitted, file) in self.to_read.iter().zip(&mut files) {
+            file.facts.gone |= admitted.turn == Turn::HasCome { was_deleted: true };
             let rests =
                 identity::write_rests(&self.node, &admitted.plan, &admitted.item.source, &mut segments);
             let takes = rests.await.map_err(trouble)?;
@@ -677,7 +719,9 @@ impl Job {
 async fn compare_next_version(context: &Context<'_>, file: &mut Admitted) -> Result<Identity, ReadError> {
     let verdict = identity::compare(context, &file.subject(context.node)).await?;
     let continues_own = matches!(&verdict, Identity::Index(plan) if plan.continues_own);
-    match skipped_versions::go_back(context.node, file, continues_own).await? {
+    let keeps_versions =
+        file.is_skipped_version() || file.replaces.as_ref().is_some_and(|it| it.file.version.id.is_some());
+    match keeps_versions && skipped_versions::go_back(context, file, continues_own).await? {
         true => identity::compare(context, &file.subject(context.node)).await,
         false => Ok(verdict),
     }

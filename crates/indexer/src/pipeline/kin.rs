@@ -41,7 +41,9 @@ pub(super) async fn find(
     order.sort_by_key(|&at| is_uncompared(&files[at]));
     for at in order {
         let (file, result) = (&mut files[at], &results[at]);
-        let (Origin::Bucket(_), Some(opening), Ok(_)) = (&file.origin, result.opening, &result.read) else {
+        let (Origin::Bucket(_) | Origin::Skipped(_), Some(opening), Ok(_)) =
+            (&file.origin, result.opening, &result.read)
+        else {
             continue;
         };
         let (key, hash) = (&file.item.file.key, opening.clue());

@@ -20,7 +20,7 @@ pub(crate) enum Origin {
     Copy(Arc<IndexCopy>),
     /// For one object, which has been overwritten or deleted.
     OldVersion(Arc<OldVersion>),
-    /// For a version that was overwritten before it was read. It is fetched by its ID, and other objects as they are now.
+    /// For a version that was overwritten or deleted before it was read. It is fetched by its ID, and other objects as they are now.
     Skipped(Reader),
 }
 

@@ -1,20 +1,19 @@
-//! The versions that a bucket keeps of one key, for which the library has no call.
+//! The versions that a bucket keeps, for which the library has no call.
 
 use std::sync::Arc;
 
 use object_store::client::HttpRequestBody;
 use serde::Deserialize;
-use serde::de::IgnoredAny;
 use spoor_model::{Access, FileVersion, Timestamp, VersionId};
 
 use super::marks::{RESERVED, decode_name, respell};
 use super::refusal::causes;
-use super::service::has_root;
+use super::service::{has_root, holds_a_listing};
 use super::{Cloud, Refusal};
 
 /// Versions and delete markers stand in one row.
 #[derive(Deserialize)]
-struct Page {
+struct Reply {
     #[serde(rename = "$value", default)]
     parts: Vec<Part>,
 }
@@ -22,9 +21,8 @@ struct Page {
 #[derive(Deserialize)]
 enum Part {
     Version(Version),
-    DeleteMarker(IgnoredAny),
+    DeleteMarker(Marker),
     IsTruncated(bool),
-    NextKeyMarker(String),
     NextVersionIdMarker(String),
     EncodingType(String),
     #[serde(other)]
@@ -42,65 +40,127 @@ struct Version {
     last_modified: jiff::Timestamp,
 }
 
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Marker {
+    key: String,
+    is_latest: bool,
+    last_modified: jiff::Timestamp,
+}
+
+#[derive(Default)]
+struct Page {
+    /// By key, and then newest first.
+    versions: Vec<(String, FileVersion)>,
+    markers: Vec<Marker>,
+    /// The key and ID to go on from.
+    next: Option<(String, String)>,
+}
+
+/// Of one key.
+#[derive(Default)]
+pub struct Versions {
+    pub newest_first: Vec<FileVersion>,
+    /// `None` if it has not been since the oldest of them.
+    pub last_deleted: Option<Timestamp>,
+}
+
+fn timestamp(time: jiff::Timestamp) -> Timestamp {
+    Timestamp(time.as_nanosecond() as i64)
+}
+
 impl Cloud {
-    /// Those that were written after this one, newest first.
+    /// Those that were written after the newest one that `is_known`.
     pub async fn versions_after(
         self: &Arc<Self>,
-        (bucket, access): (&str, &Access),
+        bucket: (&str, &Access),
         key: &str,
-        known: &FileVersion,
-    ) -> Result<Vec<FileVersion>, Refusal> {
-        let (client, spelt) = (self.client(bucket, access)?, respell(key, RESERVED));
-        let (mut versions, mut markers) = (Vec::new(), String::new());
+        is_known: impl Fn(&FileVersion) -> bool,
+    ) -> Result<Versions, Refusal> {
+        let (mut found, spelt, mut from) = (Versions::default(), respell(key, RESERVED), String::new());
         loop {
-            let target = format!("/?versions=&encoding-type=url&max-keys=100&prefix={spelt}{markers}");
-            let request =
-                http::Request::get(target).body(HttpRequestBody::empty()).map_err(Refusal::lasting)?;
-            let body = async { client.execute(request).await?.into_body().bytes().await };
-            let body = body.await.map_err(|error| {
-                causes(&error)
-                    .find_map(|it| it.downcast_ref())
-                    .cloned()
-                    .unwrap_or_else(|| Refusal::passing(&error))
-            })?;
-            let Some(marker) = read_page(&body, key, known, &mut versions)? else { return Ok(versions) };
-            markers = format!("&key-marker={spelt}&version-id-marker={}", respell(&marker, RESERVED));
+            let page = self.versions_page(bucket, &format!("max-keys=100&prefix={spelt}{from}")).await?;
+            let deletions =
+                page.markers.iter().filter(|it| it.key == key).map(|it| timestamp(it.last_modified));
+            found.last_deleted = deletions.chain(found.last_deleted).max();
+            for (_, version) in page.versions.into_iter().filter(|(name, _)| name == key) {
+                if is_known(&version) {
+                    return Ok(found);
+                }
+                found.newest_first.push(version);
+            }
+            let Some((_, id)) = page.next.filter(|(name, _)| name == key) else { return Ok(found) };
+            from = format!("&key-marker={spelt}&version-id-marker={}", respell(&id, RESERVED));
         }
+    }
+
+    /// The last version of each key that is deleted, in one page of those above `after`. Also gives the page's last key, if
+    /// there are more.
+    pub async fn deleted_objects(
+        self: &Arc<Self>,
+        bucket: (&str, &Access),
+        prefix: &str,
+        after: Option<&str>,
+    ) -> Result<(Vec<(String, FileVersion)>, Option<String>), Refusal> {
+        let from = after.map(|key| format!("&key-marker={}", respell(key, RESERVED))).unwrap_or_default();
+        let mut page =
+            self.versions_page(bucket, &format!("prefix={}{from}", respell(prefix, RESERVED))).await?;
+        let mut deleted = Vec::new();
+        for Marker { key, .. } in page.markers.iter().filter(|it| it.is_latest) {
+            // The page may end between a marker and its version.
+            if page.next.as_ref().is_some_and(|(last, _)| last == key) {
+                let own = format!("max-keys=100&prefix={}", respell(key, RESERVED));
+                page.versions.extend(self.versions_page(bucket, &own).await?.versions);
+            }
+            deleted.extend(page.versions.iter().find(|(name, _)| name == key).cloned());
+        }
+        Ok((deleted, page.next.map(|(key, _)| key)))
+    }
+
+    async fn versions_page(
+        self: &Arc<Self>,
+        (bucket, access): (&str, &Access),
+        query: &str,
+    ) -> Result<Page, Refusal> {
+        let (client, target) =
+            (self.client(bucket, access)?, format!("/?versions=&encoding-type=url&{query}"));
+        let request = http::Request::get(target).body(HttpRequestBody::empty()).map_err(Refusal::lasting)?;
+        let body = async { client.execute(request).await?.into_body().bytes().await };
+        let body = body.await.map_err(|error| {
+            causes(&error)
+                .find_map(|it| it.downcast_ref())
+                .cloned()
+                .unwrap_or_else(|| Refusal::passing(&error))
+        })?;
+        read_page(&body)
     }
 }
 
-/// Gives the ID to go on from, if the next page may have more.
-fn read_page(
-    body: &[u8],
-    key: &str,
-    known: &FileVersion,
-    versions: &mut Vec<FileVersion>,
-) -> Result<Option<String>, Refusal> {
+fn read_page(body: &[u8]) -> Result<Page, Refusal> {
     if !has_root(body, &["ListVersionsResult"]) {
-        return Err(Refusal::lasting("the bucket does not list its versions"));
+        // A server that ignores the question lists its objects.
+        let refusal = if holds_a_listing(body) { Refusal::lasting } else { Refusal::passing };
+        return Err(refusal("the bucket does not list its versions"));
     }
-    let Page { parts } = quick_xml::de::from_reader(body).map_err(Refusal::lasting)?;
+    let Reply { parts } = quick_xml::de::from_reader(body).map_err(Refusal::lasting)?;
     let is_encoded = parts.iter().any(|it| matches!(it, Part::EncodingType(name) if name == "url"));
-    let is_key = |name: &str| if is_encoded { decode_name(name) == key } else { name == key };
-    let (mut is_truncated, mut ends_in_key, mut marker) = (false, false, None);
+    let decode = |name: String| if is_encoded { decode_name(&name) } else { name };
+    let (mut page, mut is_truncated, mut last_id) = (Page::default(), false, String::new());
     for part in parts {
         match part {
-            Part::Version(it) if is_key(&it.key) => {
-                let (id, modified) = (
-                    Some(VersionId(it.version_id.into())),
-                    Timestamp(it.last_modified.as_nanosecond() as i64),
-                );
-                // The known one may have expired.
-                if id == known.id || modified.seconds() < known.modified.seconds() {
-                    return Ok(None);
-                }
-                versions.push(FileVersion { id, ..FileVersion::new(it.etag, it.size, modified) });
+            Part::Version(it) => {
+                let version = FileVersion::new(it.etag, it.size, timestamp(it.last_modified));
+                let id = Some(VersionId(it.version_id.into()));
+                page.versions.push((decode(it.key), FileVersion { id, ..version }));
             }
+            Part::DeleteMarker(it) => page.markers.push(Marker { key: decode(it.key), ..it }),
             Part::IsTruncated(it) => is_truncated = it,
-            Part::NextKeyMarker(it) => ends_in_key = is_key(&it),
-            Part::NextVersionIdMarker(it) => marker = Some(it),
+            Part::NextVersionIdMarker(it) => last_id = it,
             _ => {}
         }
     }
-    Ok(marker.filter(|_| is_truncated && ends_in_key))
+    // MinIO's own marker is no key.
+    let keys = page.versions.iter().map(|(key, _)| key).chain(page.markers.iter().map(|it| &it.key));
+    page.next = keys.max().filter(|_| is_truncated).map(|key| (key.clone(), last_id));
+    Ok(page)
 }

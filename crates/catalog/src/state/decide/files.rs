@@ -260,8 +260,8 @@ fn amended(mut entry: FileEntry, change: &Amend, retained_from: Timestamp, seq: 
         Amend::Expire if entry.is_listed() && entry.time().to <= retained_from => {
             entry = FileEntry { seq, ..memory(entry, FileOutcome::Expired) }
         }
-        // Or a notification that is repeated would make a lost object of it.
-        Amend::Forget if is_failed_object(&entry) => entry = memory(entry, FileOutcome::Forgotten),
+        // Or a notification that is repeated, or a listing of versions, would make a lost object of it.
+        Amend::Forget if is_object_without_text(&entry) => entry = memory(entry, FileOutcome::Forgotten),
         Amend::Forget if entry.alerts.is_empty() && (entry.facts.generation == 0 || entry.is_displaced()) => {
             return None;
         }
@@ -272,9 +272,9 @@ fn amended(mut entry: FileEntry, change: &Amend, retained_from: Timestamp, seq: 
     Some(entry)
 }
 
-fn is_failed_object(entry: &FileEntry) -> bool {
+fn is_object_without_text(entry: &FileEntry) -> bool {
     let etag = &entry.file.version.etag;
-    matches!(entry.outcome, FileOutcome::Failed { .. })
+    (matches!(entry.outcome, FileOutcome::Failed { .. }) || entry.facts.duplicate_of.is_some())
         && !entry.is_displaced()
         && etag.inode().is_none()
         && *etag != spoor_model::Tag::Unknown

@@ -54,10 +54,28 @@ impl Site {
 
     /// Gives the version's ID.
     async fn write(&self, name: &str, numbers: Range<u32>) -> Option<String> {
+        let id = self.put(name, numbers).await;
+        self.user.cluster.wait_until_indexed().await.unwrap();
+        id
+    }
+
+    /// While no node runs, it writes each key, or deletes it if it is given no lines.
+    async fn during_an_outage(&mut self, steps: &[(&str, Range<u32>)]) {
+        self.user.cluster.nodes.remove(0).process.terminate().await.unwrap();
+        for (name, numbers) in steps {
+            match numbers.is_empty() {
+                true => self.logs.delete(&object_path(&format!("app/{name}"))).await.unwrap(),
+                false => drop(self.put(name, numbers.clone()).await),
+            }
+        }
+        self.user.cluster = Cluster::start(self.user.cluster.setup.clone(), 1).await.unwrap();
+        self.user.cluster.wait_until_indexed().await.unwrap();
+    }
+
+    async fn put(&self, name: &str, numbers: Range<u32>) -> Option<String> {
         let mut gzip = GzEncoder::new(Vec::new(), Default::default());
         numbers.for_each(|number| writeln!(gzip, "{}", line(number)).unwrap());
         let put = self.logs.put(&object_path(&format!("app/{name}")), gzip.finish().unwrap().into()).await;
-        self.user.cluster.wait_until_indexed().await.unwrap();
         put.unwrap().version
     }
 
@@ -205,4 +223,61 @@ async fn versions_that_were_overwritten_unread_are_indexed_in_turn_on_minio() {
     site.user.cluster.wait_until_indexed().await.unwrap();
     site.assert_finds(0..50, 30).await;
     assert_eq!(site.user.json(&["alerts", "--limit=5000"]).await.len(), 30);
+}
+
+const DELETE: Range<u32> = 0..0;
+
+async fn site_with_a_rule() -> Site {
+    let site = Site::new().await;
+    site.turn_versioning_on().await;
+    site.user.add_rules("id: all\nquery: event\n").await;
+    site
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn versions_before_a_keys_first_read_and_its_deletion_are_read_once_on_minio() {
+    let mut site = site_with_a_rule().await;
+    site.write("known.gz", 0..10).await;
+    site.during_an_outage(&[
+        ("known.gz", 5..20),
+        ("known.gz", 20..30),
+        ("known.gz", DELETE),
+        ("a/never seen+.gz", 30..40),
+        ("a/never seen+.gz", 30..50),
+        ("a/never seen+.gz", DELETE),
+        ("new.gz", 50..60),
+        ("new.gz", DELETE),
+        ("new.gz", 60..70),
+        ("new.gz", 70..80),
+    ])
+    .await;
+    site.assert_finds(0..80, 70).await;
+    site.user.alerts("all", 80).await;
+    site.user.ok(&["source", "dismiss", "logs", "known.gz", "a/never seen+.gz"]).await;
+    site.during_an_outage(&[]).await;
+    site.assert_finds(50..80, 20).await;
+    site.user.alerts("all", 80).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn the_only_object_of_a_source_is_read_after_its_deletion_on_minio() {
+    let mut site = site_with_a_rule().await;
+    site.during_an_outage(&[("only.gz", 0..10), ("only.gz", DELETE)]).await;
+    site.assert_finds(0..10, 10).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn objects_that_were_renamed_unseen_are_not_read_under_both_keys_on_minio() {
+    let mut site = site_with_a_rule().await;
+    site.write("first.gz", 0..10).await;
+    let rename = |to, lines: Range<u32>| [("staged.gz", lines.clone()), (to, lines), ("staged.gz", DELETE)];
+    site.during_an_outage(&[rename("one.gz", 10..20), rename("two.gz", 20..21)].concat()).await;
+    for _ in 0..2 {
+        site.assert_finds(0..21, 0).await;
+        site.during_an_outage(&[]).await;
+    }
+    site.user.alerts("all", 21).await;
 }

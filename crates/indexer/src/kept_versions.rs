@@ -1,0 +1,48 @@
+//! Which of the versions that a bucket keeps are to be read.
+
+use spoor_catalog::{Command, FIFTH, FileEntry, RegisterUpdate, Snapshot};
+use spoor_model::{Overwrites, Source, Timestamp};
+use spoor_store::Location;
+
+use crate::failure::was_unreadable;
+use crate::node::Node;
+
+/// Holds a time. Earlier releases kept no entry of a file that was dismissed, so what they may have known must not come back.
+const REGISTER: &str = "versions-from";
+
+pub(crate) struct KeptVersions {
+    pub bucket: String,
+    /// With its slash, unless it is empty.
+    pub folder: String,
+    /// Each version that has landed since is owed. `None` until that is settled, from format 5 on.
+    pub since: Option<Timestamp>,
+}
+
+impl KeptVersions {
+    pub fn of(node: &Node, source: &Source) -> Option<Self> {
+        let Ok(Location::S3 { bucket, prefix }) = Location::parse(&source.url) else { return None };
+        let snapshot = node.catalog.latest();
+        let from = snapshot.register(REGISTER).and_then(|it| postcard::from_bytes(&it.value).ok());
+        // S3 dates an object to the second.
+        let added = Timestamp::from_seconds(source.added_at.seconds());
+        let folder = if prefix.is_empty() { prefix } else { prefix + "/" };
+        let is_wanted = source.settings.overwrites != Overwrites::Replace && !source.is_internal();
+        (node.config.lists_uploads && is_wanted).then(|| Self {
+            bucket,
+            folder,
+            since: from.map(|it| added.max(Timestamp(it))),
+        })
+    }
+}
+
+/// What settles from when on versions are owed, unless that is done or cannot be yet.
+pub(crate) fn owe_from(node: &Node, snapshot: &Snapshot, time: Timestamp) -> Option<Command> {
+    let update = RegisterUpdate::set(REGISTER, None, postcard::to_stdvec(&time.0).ok()?);
+    (node.config.lists_uploads && node.catalog.format() >= FIFTH && snapshot.register(REGISTER).is_none())
+        .then(|| Command::Transact { registers: vec![update], alerts: Vec::new() })
+}
+
+/// Whether the entry's version has had its turn, and so have all before it.
+pub(crate) fn had_its_turn(entry: &FileEntry) -> bool {
+    !was_unreadable(entry) || entry.records() > 0 || entry.facts.dismissed || entry.facts.digest.is_some()
+}
