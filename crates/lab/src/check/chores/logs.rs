@@ -27,8 +27,15 @@ pub struct Logs {
 impl Logs {
     /// Gives the keys to write, with their texts. Each comes once, since a version that is overwritten unread is lost.
     pub fn change(&mut self, random: &mut SmallRng, may_drop_lines: bool) -> Vec<(String, String)> {
-        let keys =
-            [OLD_LOG, "app.json", "web.json", &format!("day{}/new.json", self.files.len())].map(String::from);
+        let keys = [
+            OLD_LOG,
+            "app.json",
+            "dns.json",
+            "vpn.json",
+            "web.json",
+            &format!("day{}/new.json", self.files.len()),
+        ]
+        .map(String::from);
         let change = |key: String| {
             let lines = self.files.entry(key.clone()).or_default();
             match if may_drop_lines && key != OLD_LOG && lines.len() > 4 {

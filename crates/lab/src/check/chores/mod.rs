@@ -68,7 +68,8 @@ pub async fn run(args: &Args, episodes: usize) -> Result<()> {
         };
         let what = format!("{chore:?} during {} for {area}, on {} nodes", lie.name, args.nodes - spared);
         let (saved, writes, pick) = (logs.saved(), logs.change(random, !only_grow), random.random());
-        let [lie_from, lie_for, write_at, chore_at] = [0.0..2.0, 3.0..12.0, 0.0..3.0, 0.0..4.0]
+        // A lie outlasts a poll, so that the writes are found during it.
+        let [lie_from, lie_for, write_at, chore_at] = [0.0..1.0, 7.0..14.0, 0.5..2.0, 0.0..4.0]
             .map(|it| Duration::from_secs_f64(random.random_range(it)));
         let play = async {
             tokio::try_join!(
