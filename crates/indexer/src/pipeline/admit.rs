@@ -21,7 +21,6 @@ use super::identity::{Plan, Subject};
 use super::local::explain;
 use super::origin::Origin;
 use super::past::Past;
-use super::skipped_versions::Turn;
 use crate::divisions::Takers;
 use crate::exclusions::Exclusions;
 use crate::failure::{Need, has_crashed, need, reading_of};
@@ -111,6 +110,13 @@ impl Item {
             ..read.clone()
         }
     }
+}
+
+/// Whether the version to read is the oldest of its key that is owed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Turn {
+    Unknown,
+    HasCome { was_deleted: bool },
 }
 
 pub(super) struct Admitted {

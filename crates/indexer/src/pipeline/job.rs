@@ -19,7 +19,7 @@ use spoor_rules::RuleSet;
 use spoor_store::{ReadError, object_path, put_immutable};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
-use super::admit::{Admitted, admit, trouble};
+use super::admit::{Admitted, Turn, admit, trouble};
 use super::as_indexed;
 use super::crew::{self, Fault, FileResult, Plan, Product, ReadResults};
 use super::folder::Folder;
@@ -34,7 +34,6 @@ use super::old_logs::OldLogs;
 use super::origin::Origin;
 use super::past::Review;
 use super::published::{duplicate, failed, indexed};
-use super::skipped_versions::Turn;
 use super::stall_detector::StallDetector;
 use super::tools::Tools;
 use super::trial::{Setup, Trial, Verdict};

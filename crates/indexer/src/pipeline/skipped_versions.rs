@@ -7,18 +7,11 @@ use spoor_catalog::{CatalogError, FileEntry, FileOutcome, Ledger};
 use spoor_model::{FileVersion, Timestamp};
 use spoor_store::{OldVersion, ReadError, RefusalKind, object_path};
 
-use super::admit::Admitted;
+use super::admit::{Admitted, Turn};
 use super::crew::FileResult;
 use super::identity::{Context, has_two_times};
 use super::origin::Origin;
 use crate::kept_versions::{KeptVersions, had_its_turn};
-
-/// Whether the version to read is the oldest of its key that is owed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Turn {
-    Unknown,
-    HasCome { was_deleted: bool },
-}
 
 fn unavailable(error: impl ToString) -> ReadError {
     ReadError::Unavailable(error.to_string())
