@@ -21,11 +21,15 @@ The folders of all nodes are searched first, since a file there waits in its tur
 
 ## Objects
 
-A glimpse would take a second GET for each of 2 million objects a day, by one node, before any could be counted, and would fail just when reads do. So an object is known by its ETag and size.
-One that is overwritten is judged once its successor has been read: that must start with bytes that give the ETag, or share lines with the version before.
+| Option | Extra GETs a day, of 2 million objects | Why it lost |
+|---|---|---|
+| A glimpse of each, before it is counted | 2 million, by one node | It delays every alert, and fails just when reads do |
+| Its ETag and size alone | 0 | Built first. Bytes give no ETag if the object is compressed or under KMS. Of 20 ever longer uploads with other lines, on a store with no MD5s, 23 of 210 lines were found and no file failed |
+| A gap whenever growth is unproven | 0 | Each skipped version of a growing compressed log would be one, for good, with no fault at all |
+| **Its ETag and size, and a glimpse of its start if it has overwritten another or waited for 2 s** | One for each overwrite. In a backlog, about 32 a second for a source | Built |
 
-Bytes cannot tell if the object is compressed or under KMS. A gap would then follow each skipped version of a growing log, for good, with no fault at all. So a successor that is no shorter passes for grown:
-[that miss stands](bugs/compressed_object_replaced_by_longer_one.md).
+An overwritten object is judged once its successor has been read. That must have the glimpse's lines, start with bytes that give the ETag, or share lines with the version before.
+Where none of those can tell, a successor that is no shorter passes for grown: [that miss stands](bugs/compressed_object_replaced_by_longer_one.md).
 
 ## Cost
 

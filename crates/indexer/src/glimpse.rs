@@ -7,6 +7,7 @@ use std::io::{self, Read};
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{FileEntry, Mark};
 use spoor_model::FileVersion;
+use spoor_records::text_of;
 use xxhash_rust::xxh3::xxh3_64;
 
 const SAMPLES: usize = 16;
@@ -78,6 +79,16 @@ impl Glimpse {
         let samples = (0..kept).map(|at| hashes[at * (lines - 1) / (kept - 1).max(1)]).collect();
         let glimpse = Self { samples, open, lines: lines as u64, from, ..Self::default() };
         Ok((lines > 0 || open.is_some() || !has_text).then_some(glimpse))
+    }
+
+    /// Decodes at `most` so much text. `unread` picks the bytes to look at, given its length.
+    pub fn of_stored(stored: &mut dyn Read, most: u64, unread: impl Fn(u64) -> (u64, u64)) -> Option<Self> {
+        let mut text = Vec::new();
+        // One that is still being written breaks off.
+        let _ = text_of(stored).ok()?.take(most).read_to_end(&mut text);
+        let end = Some(text.len() as u64).filter(|it| *it > 0)?;
+        let glimpse = Self::of(unread(end), |at, length| Ok(text[at as usize..][..length as usize].to_vec()));
+        Some(Self { is_partial: end == most, ..glimpse.ok()?? })
     }
 
     pub fn torn_if(self, may_be_torn: bool) -> Self {
@@ -311,6 +322,12 @@ mod tests {
             let shares = Finder::of(vec![glimpse.clone()]).shares_of(&mut other.as_bytes());
             assert_eq!(glimpse.is_in(shares.values()), is_found, "{other}");
         }
+    }
+
+    #[test]
+    #[ignore = "known issue: of over 16 unread lines, one that is swapped for another between two samples leaves no gap"]
+    fn known_issue_a_line_between_two_samples_is_missed() {
+        assert!(!is_in(&lines(0..100), 0, &[&lines(0..100).replace("line 3\n", "another\n")]));
     }
 
     #[test]

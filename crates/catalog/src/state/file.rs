@@ -53,12 +53,12 @@ pub struct FileFacts {
     pub successors: Vec<(u64, Timestamp)>,
     /// It was cut short, which is no gap while its source excludes it.
     pub excused: bool,
-    /// Its inode has had another text since.
+    /// Its inode has had another text since. For an object that went unread, its key has.
     pub overwritten: bool,
     /// If it stands for lines that were saved and have no copy, their times. An indexed file has this while it
     /// [lacks expired lines](FileEntry::lacks_expired_lines).
     pub lost: Option<TimeRange>,
-    /// What such lines' text can be known by, if it has no mark, or that of a local file which went unread. Only
+    /// What such lines' text can be known by, if it has no mark, or that of a file which went unread. Only
     /// `spoor-indexer` reads it.
     pub checksums: Vec<u8>,
     /// For a gap, the numbers of the alerted lines that other files have taken, sorted.

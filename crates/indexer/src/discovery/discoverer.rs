@@ -34,6 +34,7 @@ use crate::task::{Reason, Task};
 
 const OFFERS_PER_REPORT: usize = 10_000;
 const INHERITED_KEYS_PER_ROUND: usize = 1_000;
+const GLIMPSES_PER_ROUND: usize = 32;
 const ALLOWANCE_UNTIL_TOLD: u64 = 20_000;
 /// A wait gives up on a source once its listing has failed for this long.
 const FAILING_FOR_MAX: Duration = Duration::from_secs(8);
@@ -57,6 +58,7 @@ enum Event {
     /// With the twins that have the lines of some.
     RecordedLost(Vec<Lost>, Vec<Task>),
     Overflow(OverflowEvent),
+    Glimpsed(Vec<Task>),
     /// Files that a notification told of, and that neither wait nor are in the ledger.
     Untraced(Result<Vec<Task>, String>, Reply),
     Noted(Option<Note>),
@@ -95,6 +97,7 @@ struct Discoverer {
     inherited_keys: Vec<Arc<str>>,
     overflow: Overflow,
     overflow_work: OverflowWork,
+    is_glimpsing: bool,
     allowance: u64,
     work: JoinSet<Event>,
     waiters: Vec<Waiter>,
@@ -208,6 +211,7 @@ impl Discoverer {
             inherited_keys: Vec::new(),
             overflow: Overflow::default(),
             overflow_work: OverflowWork::default(),
+            is_glimpsing: false,
             work: JoinSet::new(),
             waiters: Vec::new(),
             early_orders: Vec::new(),
@@ -264,9 +268,23 @@ impl Discoverer {
             self.renew_note(now);
         }
         self.tend_overflow();
+        self.glimpse_objects(now);
         self.advance_watermark(now);
         self.mark_end_of_history();
         self.report_due = true;
+    }
+
+    fn glimpse_objects(&mut self, now: Instant) {
+        if let Some((reconciler, _)) = &self.listing
+            && kind_of(&self.source) == Kind::Bucket
+            && !self.is_glimpsing
+            && let tasks = self.pending.unseen_objects(GLIMPSES_PER_ROUND, now)
+            && !tasks.is_empty()
+        {
+            let reconciler = reconciler.clone();
+            self.is_glimpsing = true;
+            self.work.spawn(async move { Event::Glimpsed(reconciler.look_at_objects(tasks).await) });
+        }
     }
 
     fn save_ranges(&mut self, sources: u32, now: Instant) {
@@ -595,6 +613,10 @@ impl Discoverer {
                 }
             }
             Event::Marked => {}
+            Event::Glimpsed(tasks) => {
+                self.is_glimpsing = false;
+                tasks.into_iter().for_each(|task| self.pending.note_glimpse(task));
+            }
             Event::Untraced(Ok(tasks), reply) => self.note_untraced(tasks, reply),
             Event::Untraced(Err(cause), reply) => drop(reply.send(Err(cause))),
             Event::Overflow(event) => self.on_overflow(event, now),
@@ -719,6 +741,7 @@ impl Discoverer {
         let (mut unqueued, mut overflow) = (Unqueued::default(), Vec::new());
         let is_just_upgraded = watermark::of(&self.node.catalog.latest(), &self.source).is_none();
         let source_age = self.node.catalog.added_within(self.source.id);
+        let mut has_overwrites = false;
         for task in missing.tasks {
             // If it was only renamed, that shows once its heir is indexed.
             let has_heir =
@@ -747,6 +770,7 @@ impl Discoverer {
                     && self.pending.has_reserve(self.allowance, now));
             // A newer version takes no more room, and in a full queue of stale ones it would wait for ever.
             if has_room || self.pending.has(&task.key) {
+                has_overwrites |= task.overwrites || self.pending.has(&task.key);
                 self.pending.add_seen(task, age, missing.as_of, now);
             } else {
                 if task.reason.redoes().is_none() && task.rechecks.is_none() {
@@ -758,6 +782,9 @@ impl Discoverer {
                     now,
                 );
             }
+        }
+        if has_overwrites {
+            self.glimpse_objects(now);
         }
         (unqueued, overflow)
     }

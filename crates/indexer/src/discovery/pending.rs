@@ -22,6 +22,9 @@ const REMEMBER_FINISHED_FOR: Duration = Duration::from_secs(30);
 /// A busy log can be caught between a write's new date and its bytes, so one failed read does not end a wait.
 const STALE_READS_AWAITED: u8 = 3;
 
+/// An object that is read in the usual time costs no second request.
+const GLIMPSE_AFTER: Duration = Duration::from_secs(2);
+
 /// Numbers a discoverer's files in the order in which they were found.
 pub(super) type Serial = u64;
 
@@ -54,6 +57,8 @@ struct Entry {
     /// What this version lacks has landed since.
     seen: Instant,
     troubled: bool,
+    /// It is an object whose start has been fetched, with or without a glimpse to show for it.
+    was_looked_at: bool,
     /// A file with its bytes was found under another name, and is a gap in its place if it goes too.
     has_heir: bool,
     /// A file that was found before it, and may be a link to it or a copy.
@@ -188,6 +193,8 @@ impl Pending {
             let is_in_place = before.task.version.is_overwritten_in_place(&entry.task.version);
             entry.task.glimpse = entry.task.glimpse.map(|it| it.torn_if(is_in_place).into());
             self.note_ousting(&key, now);
+        } else if let Some(same) = self.entries.get(&key).filter(|it| it.task.same_work(&entry.task)) {
+            entry.task.glimpse = entry.task.glimpse.or(same.task.glimpse.clone());
         }
         self.put(entry, age, now);
     }
@@ -207,6 +214,7 @@ impl Pending {
             inherited: false,
             seen,
             troubled: false,
+            was_looked_at: false,
             has_heir: false,
             twin: None,
         }
@@ -224,6 +232,32 @@ impl Pending {
     pub fn add_ousted(&mut self, task: Task, age: Duration, now: Instant) {
         let entry = self.new_entry(Task { head: Box::default(), ..task }, age, now, now);
         self.oust(entry, now);
+    }
+
+    /// Some of the new objects that are held up or have overwritten others, and of whose lines nothing is known.
+    pub fn unseen_objects(&self, most: usize, now: Instant) -> Vec<Task> {
+        let is_changing = |it: &Task| {
+            it.overwrites
+                || (!self.ousted.is_empty() && self.ousted.range(versions_of(&it.key)).next().is_some())
+        };
+        let is_due = |it: &&Entry| {
+            it.task.reason == Reason::Fresh
+                && it.task.version.size > 0
+                && !it.stale
+                && !it.was_looked_at
+                && it.task.glimpse.is_none()
+                && (now - it.entered >= GLIMPSE_AFTER || is_changing(&it.task))
+        };
+        self.entries.values().filter(is_due).take(most).map(|it| it.task.clone()).collect()
+    }
+
+    pub fn note_glimpse(&mut self, task: Task) {
+        let waiting = self.entries.get_mut(&task.key).filter(|it| it.task.same_work(&task));
+        if let Some(entry) = waiting.or(self.ousted.get_mut(&version_key(&task)).map(|it| &mut it.entry)) {
+            // So that it is noted again.
+            self.last_serial += 1;
+            (entry.task.glimpse, entry.was_looked_at, entry.serial) = (task.glimpse, true, self.last_serial);
+        }
     }
 
     fn note_ousting(&mut self, key: &str, now: Instant) {

@@ -1,17 +1,30 @@
 //! Whether an object has the bytes of one that went unread. A bucket renames by copying, and the copy may get another ETag.
 //! An equal size alone is no proof.
 
-use spoor_catalog::{FileEntry, FileOutcome, Ledger, Stream};
+use std::ops::Range;
+
+use bytes::Bytes;
+use spoor_catalog::{Command, FileEntry, FileFacts, FileOutcome, Ledger, PublishedFile, Stream};
 use spoor_model::rotation::{follows, uncompressed};
-use spoor_model::{FileRef, FileVersion, Source};
+use spoor_model::{FileId, FileRef, FileVersion, Source};
+use spoor_records::text_of;
 use spoor_store::{EtagCheck, ReadError, Reader, object_path};
 use tokio::task::spawn_blocking;
 
 use crate::Error;
+use crate::glimpse::{Finder, Glimpse};
 use crate::node::{Node, Place};
 use crate::notification::UNTOLD_ETAG;
 
 const BYTES_PER_READ: u64 = 16 << 20;
+
+pub(crate) struct Lost {
+    pub file: FileRef,
+    pub glimpse: Option<Glimpse>,
+    pub was_overwritten: bool,
+    /// Where bytes cannot tell, an heir that is no shorter passes for grown.
+    pub may_have_grown: bool,
+}
 
 pub(crate) struct Heir<'a> {
     file: FileRef,
@@ -38,12 +51,34 @@ impl<'a> Heir<'a> {
     }
 }
 
+/// Takes an entry of a lost object's name.
+pub(crate) fn was_read_after(entry: &FileEntry, lost: &FileRef) -> bool {
+    let FileRef { source, version, .. } = &entry.file;
+    *source == lost.source
+        && version.etag.inode().is_none()
+        && entry.records() > 0
+        && version.modified > lost.version.modified
+}
+
+/// Notes that the version which came after a lost object lacked its bytes.
+pub(super) fn mark_succeeded(FileEntry { file, outcome, facts, .. }: &FileEntry) -> Command {
+    let marked = PublishedFile {
+        file: FileRef { id: FileId(!file.id.0), ..file.clone() },
+        replaces: Some(file.id),
+        outcome: outcome.clone(),
+        facts: FileFacts { overwritten: true, ..facts.clone() },
+        alerts: Vec::new(),
+        log: None,
+    };
+    Command::Publish { files: vec![marked], segments: Vec::new(), alerts: Vec::new() }
+}
+
 /// Whether a version of its own key has the lines of an object that was overwritten.
 pub(crate) async fn lives_on(
     node: &Node,
     ledger: &Ledger,
     source: &Source,
-    lost: &FileRef,
+    sought @ Lost { file: lost, .. }: &Lost,
     present: Option<FileVersion>,
 ) -> Result<bool, Error> {
     let mut entries = Vec::from_iter(ledger.file(source.id, &lost.key).await?);
@@ -56,7 +91,7 @@ pub(crate) async fn lives_on(
     });
     let unread = unread.map(|version| Heir { file: FileRef { version, ..lost.clone() }, text: None });
     for heir in Vec::from_iter(entries.iter().map(Heir::of).chain(unread)) {
-        match has_bytes_of(node, source, &heir, lost, true).await {
+        match has_bytes_of(node, source, &heir, sought).await {
             Ok(true) => return Ok(true),
             Err(error @ ReadError::Unavailable(_)) => return Err(Error::unavailable(error)),
             Ok(false) | Err(_) => {}
@@ -70,9 +105,10 @@ pub(super) async fn has_bytes_of(
     node: &Node,
     source: &Source,
     heir: &Heir<'_>,
-    FileRef { source: lost_from, key: name, version: lost, .. }: &FileRef,
-    was_overwritten: bool,
+    Lost { file, glimpse, was_overwritten, may_have_grown }: &Lost,
 ) -> Result<bool, ReadError> {
+    let (FileRef { source: lost_from, key: name, version: lost, .. }, &was_overwritten) =
+        (file, was_overwritten);
     let (FileRef { key, version, .. }, is_here) = (&heir.file, heir.file.source == *lost_from);
     let (has_its_name, is_later) = (is_here && key == name, version.written_by() >= lost.modified);
     let has_its_place = was_overwritten && (has_its_name || (is_here && follows(key, name)));
@@ -81,8 +117,18 @@ pub(super) async fn has_bytes_of(
     } else if !is_later && (was_overwritten || !has_its_name) {
         return Ok(false);
     }
+    let may_have_grown = has_its_place && *may_have_grown;
+    if may_have_grown && has_its_name && heir.has_slid() {
+        return Ok(true);
+    }
+    let reader = node.reader(Place::of(source)).map_err(|it| ReadError::Unavailable(it.to_string()))?;
     let is_packed_since = uncompressed(key) != key && uncompressed(name) == name;
-    if has_its_place && ((has_its_name && heir.has_slid()) || is_packed_since) {
+    if let Some(glimpse) = glimpse.as_ref().filter(|_| has_its_place)
+        && let Some(is_found) = has_lines_of(&reader, &heir.file, glimpse.clone()).await?
+    {
+        return Ok(is_found && (!glimpse.is_partial || version.size >= lost.size || is_packed_since));
+    }
+    if may_have_grown && is_packed_since {
         return Ok(true);
     } else if version.size < lost.size {
         return Ok(false);
@@ -90,13 +136,40 @@ pub(super) async fn has_bytes_of(
         // Its name is all that is known.
         return Ok(has_its_name);
     }
-    let reader = node.reader(Place::of(source)).map_err(|it| ReadError::Unavailable(it.to_string()))?;
     match starts_with(&reader, &heir.file, lost).await? {
         Some(true) => Ok(true),
-        None => Ok(has_its_place || (has_its_name && version.size == lost.size && !is_hash(lost))),
+        None => Ok(may_have_grown || (has_its_name && version.size == lost.size && !is_hash(lost))),
         // The bytes of a compressed log all change when it grows, and under KMS no ETag is a hash.
-        Some(false) => Ok(has_its_place
+        Some(false) => Ok(may_have_grown
             && (heir.is_compressed() || starts_with(&reader, &heir.file, version).await? == Some(false))),
+    }
+}
+
+/// Only its start is searched. `None` if it has gone.
+async fn has_lines_of(
+    reader: &Reader,
+    object: &FileRef,
+    glimpse: Glimpse,
+) -> Result<Option<bool>, ReadError> {
+    if object.version.size == 0 {
+        return Ok(Some(glimpse.is_in([].iter())));
+    }
+    let Some(stored) = read(reader, object, 0..object.version.size.min(BYTES_PER_READ)).await? else {
+        return Ok(None);
+    };
+    let search = move || {
+        let shares =
+            text_of(&mut &stored[..]).map(|mut it| Finder::of(vec![glimpse.clone()]).shares_of(&mut it));
+        glimpse.is_in(shares.unwrap_or_default().values())
+    };
+    Ok(Some(spawn_blocking(search).await.unwrap_or_default()))
+}
+
+/// `None` if it has gone.
+async fn read(reader: &Reader, object: &FileRef, range: Range<u64>) -> Result<Option<Bytes>, ReadError> {
+    match reader.range(&object_path(&object.key), range, Some(&object.version.etag)).await {
+        Err(ReadError::Missing | ReadError::Changed) => Ok(None),
+        read => read.map(Some),
     }
 }
 
@@ -113,10 +186,7 @@ async fn starts_with(
     let Some(mut check) = EtagCheck::of(&start.etag.text(), start.size) else { return Ok(None) };
     for from in (0..start.size).step_by(BYTES_PER_READ as usize) {
         let range = from..start.size.min(from + BYTES_PER_READ);
-        let bytes = match reader.range(&object_path(&object.key), range, Some(&object.version.etag)).await {
-            Err(ReadError::Missing | ReadError::Changed) => return Ok(None),
-            read => read?,
-        };
+        let Some(bytes) = read(reader, object, range).await? else { return Ok(None) };
         check = spawn_blocking(move || check.with(&bytes))
             .await
             .map_err(|it| ReadError::Unavailable(it.to_string()))?;

@@ -7,7 +7,6 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{FileEntry, Mark};
 use spoor_model::{FileVersion, Timestamp};
-use spoor_records::text_of;
 
 use super::folder::Stat;
 use super::local::open;
@@ -82,13 +81,7 @@ fn glimpse_of(mut file: &File, size: u64, head: &[u8], known: Option<&Known>) ->
     } else if stored(0, head.len() as u64)? == head {
         return Glimpse::of(unread(size), stored);
     }
-    let (most, mut text) = (if known.is_some() { CHANGED_BYTES_MAX } else { SEEN_BYTES }, Vec::new());
     file.rewind()?;
-    // One that is still being written breaks off.
-    let _ = text_of(&mut file).map(|it| it.take(most).read_to_end(&mut text));
-    let end = text.len() as u64;
-    let mut glimpse =
-        Glimpse::of(unread(end), |at, length| Ok(text[at as usize..][..length as usize].to_vec()))?;
-    glimpse.iter_mut().for_each(|it| it.is_partial = end == most);
-    Ok(glimpse)
+    let most = if known.is_some() { CHANGED_BYTES_MAX } else { SEEN_BYTES };
+    Ok(Glimpse::of_stored(&mut file, most, unread))
 }

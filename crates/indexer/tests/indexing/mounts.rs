@@ -175,18 +175,39 @@ async fn a_failed_file_is_forgotten_once_its_folder_is_made_anew() {
     assert_eq!(cluster.ledger().await.len(), 0);
 }
 
+async fn with_a_line_hidden_by(later: &str) -> TwoViews {
+    let views = TwoViews::with(&[]).await;
+    // So that it has changed before its namesake, and is found after it.
+    let draft = views.there.with_file_name("next");
+    fs::create_dir(&draft).unwrap();
+    fs::write(draft.join("app.log"), "a line\n").unwrap();
+    land(&views.here.join("inner/app.log"), later);
+    views.cluster.settle().await;
+    fs::rename(draft, views.there.join("inner")).unwrap();
+    views.cluster.settle().await;
+    views
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a file is a gap, and is not read, while another node has a later one of its name"]
+async fn known_issue_a_file_that_another_node_s_namesake_hides_is_read() {
+    let views = TwoViews::with(&[]).await;
+    let draft = views.here.with_file_name("next");
+    fs::create_dir(&draft).unwrap();
+    fs::write(draft.join("app.log"), "a line\n").unwrap();
+    land(&views.there.join("inner/app.log"), "another host's line\n");
+    until_noted(&views.cluster, "another host's line\n").await;
+    fs::rename(draft, views.here.join("inner")).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    land(&views.there.join("inner/app.log"), "another host's line\nand its next\n");
+    eventually(async || !views.cluster.ledger().await.is_empty()).await;
+    assert_eq!(Vec::from_iter(views.cluster.ledger().await.into_values()), [Ok(1)]);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_file_that_another_node_s_namesake_hides_is_a_gap_unless_its_lines_are_read() {
     for (later, gaps) in [("another host's line\n", 1), ("a line\nand the next\n", 0)] {
-        let views = TwoViews::with(&[]).await;
-        // So that it has changed before its namesake, and is found after it.
-        let draft = views.there.with_file_name("next");
-        fs::create_dir(&draft).unwrap();
-        fs::write(draft.join("app.log"), "a line\n").unwrap();
-        land(&views.here.join("inner/app.log"), later);
-        views.cluster.settle().await;
-        fs::rename(draft, views.there.join("inner")).unwrap();
-        views.cluster.settle().await;
+        let views = with_a_line_hidden_by(later).await;
         assert_eq!(failed_files(&views.cluster).await.len(), gaps, "{later}");
     }
 }

@@ -1,15 +1,18 @@
-//! Opens each new local file, on whichever node has it, before it counts as waiting.
+//! Opens each new local file, on whichever node has it, before it counts as waiting. And each object that is held up.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::path::Path;
 
+use futures::future::join_all;
 use spoor_model::{FileId, FileRef, FileVersion};
 use spoor_net::Services;
+use spoor_store::{ReadError, object_path};
 use tokio::task::spawn_blocking;
 
 use super::{Reconciler, text};
 use crate::discovery::page::ListedFile;
+use crate::glimpse::{Glimpse, SEEN_BYTES};
 use crate::pipeline::{FirstLook, Known};
 use crate::task::{Reason, Task};
 use crate::views::serve_view;
@@ -17,6 +20,8 @@ use crate::views::serve_view;
 const LOOKS: &str = "views.first_looks";
 /// Of a page's old files, only the newest are opened, or a large backfill would hold up the listing.
 const OLD_FILES_PER_PAGE: usize = 1_000;
+/// Enough for a block of zstd.
+const OBJECT_BYTES: u64 = 256 << 10;
 
 type Files = Vec<(String, FileVersion, Option<Known>)>;
 
@@ -37,6 +42,22 @@ fn note(task: &mut Task, look: FirstLook) {
 }
 
 impl Reconciler {
+    /// Leaves out those that are worth another try. Reads that hang are for the indexers to report.
+    pub async fn look_at_objects(&self, tasks: Vec<Task>) -> Vec<Task> {
+        let look = |mut task: Task| async move {
+            let (path, FileVersion { etag, size, .. }) = (object_path(&task.key), &task.version);
+            let start = match self.reader.range(&path, 0..OBJECT_BYTES.min(*size), Some(etag)).await {
+                Ok(start) => start,
+                Err(error) => return (!matches!(error, ReadError::Unavailable(_))).then_some(task),
+            };
+            let decode = move || Glimpse::of_stored(&mut &start[..], SEEN_BYTES, |end| (0, end));
+            task.glimpse = spawn_blocking(decode).await.ok().flatten().map(Box::new);
+            task.glimpse.iter_mut().for_each(|it| it.is_partial |= *size > OBJECT_BYTES);
+            Some(task)
+        };
+        join_all(tasks.into_iter().map(look)).await.into_iter().flatten().collect()
+    }
+
     pub(super) async fn newly_hidden(&self, mut files: Vec<ListedFile>) -> Result<Vec<Task>, String> {
         let mut now = HashMap::<_, Vec<_>>::new();
         files.retain(|it| it.version.size > 0 && !self.lister.excludes(&it.key));

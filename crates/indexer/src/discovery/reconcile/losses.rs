@@ -289,6 +289,12 @@ impl Reconciler {
                 key: key.to_string(),
                 version: version.clone(),
             };
+            let lost = objects::Lost {
+                file: lost,
+                glimpse: task.glimpse.as_deref().cloned(),
+                was_overwritten: true,
+                may_have_grown: true,
+            };
             if objects::lives_on(&self.node, ledger, &self.source, &lost, present).await.map_err(text)? {
                 return Ok(Fate::AccountedFor);
             }
@@ -300,7 +306,7 @@ impl Reconciler {
     fn gap_of(&self, task: &Task, entry: Option<FileEntry>, is_overwritten: bool) -> PublishedFile {
         let has_failed = |it: &FileEntry| matches!(it.outcome, FileOutcome::Failed { .. }) && it.is_unread();
         let is_key_taken = is_overwritten || entry.as_ref().is_some_and(has_failed);
-        let entry = entry.filter(|_| !is_key_taken);
+        let (successor, entry) = if is_key_taken { (entry, None) } else { (None, entry) };
         let generation = entry.as_ref().map_or(0, |entry| entry.facts.generation + 1);
         let cause = match is_overwritten && self.node.catalog.format() >= FIFTH {
             true => FileOutcome::OVERWRITTEN_UNREAD,
@@ -313,6 +319,7 @@ impl Reconciler {
         // What was indexed of an earlier version stays, as a deleted file's lines do.
         gap.log = Some(Succession::default());
         (gap.facts.generation, gap.facts.start) = (generation, task.start);
+        gap.facts.overwritten = successor.is_some_and(|it| objects::was_read_after(&it, &gap.file));
         gap.facts.checksums = task.glimpse.as_ref().map(|it| it.as_checksums()).unwrap_or_default();
         gap
     }

@@ -7,7 +7,7 @@ use spoor_model::{FileId, FileRef, FileVersion};
 
 use super::add_replacing_source;
 use super::ousted::until_noted;
-use crate::cluster::{Cluster, gzip};
+use crate::cluster::{Cluster, eventually, gzip};
 use crate::finding::{failed_files, with_idle_discoverer};
 
 async fn gaps_after(mut cluster: Cluster, versions: [&[u8]; 2], restarts: bool) -> usize {
@@ -61,6 +61,9 @@ async fn a_denied_object_that_is_replaced_stays_a_gap_and_one_that_grows_does_no
         cluster.put("a", next).await;
         cluster.settle().await;
         assert_eq!(failed_files(&cluster).await.len(), gaps, "{next}");
+        cluster.put("a", [next, "until it is the longer one\n"].concat()).await;
+        cluster.settle().await;
+        assert_eq!(failed_files(&cluster).await.len(), gaps, "{next}");
     }
 }
 
@@ -79,7 +82,30 @@ async fn an_object_that_was_replaced_before_its_notification_was_read_is_a_gap()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a compressed or encrypted object that is replaced unread by a longer one passes for grown"]
+async fn an_object_that_was_held_up_is_known_by_its_lines_whatever_its_size() {
+    let (first, long) = (gzip("one\ntwo\n"), crate::cluster::lines(20));
+    for (next, gaps) in [(gzip(&long), 1), (gzip(&format!("{long}two\none\n")), 0), (b"one\ntwo\n".into(), 0)]
+    {
+        let mut cluster = idle_bucket().await;
+        cluster.put("a", first.clone()).await;
+        let has_glimpse = |note: &[u8]| String::from_utf8_lossy(note).contains("glimpse");
+        eventually(async || {
+            cluster.node().catalog.latest().registers("waiting/").any(|(_, it)| has_glimpse(&it.value))
+        })
+        .await;
+        cluster.kill(0);
+        cluster.put("a", next).await;
+        assert_eq!(super::failed_once_indexed(&mut cluster).await.len(), gaps);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a compressed or encrypted object that is replaced unseen by a longer one passes for grown"]
 async fn known_issue_a_compressed_object_that_is_replaced_by_a_longer_one_is_a_gap() {
-    assert_eq!(gaps_after(idle_bucket().await, [&gzip("lost\n"), &gzip("other lines\n")], true).await, 1);
+    let (mut cluster, old) = (with_idle_discoverer(|_| {}).await, gzip("lost\n"));
+    cluster.put("a", old.clone()).await;
+    cluster.add_source().await;
+    until_noted(&cluster, old).await;
+    cluster.put("a", gzip("other lines\n")).await;
+    assert_eq!(super::failed_once_indexed(&mut cluster).await.len(), 1);
 }
