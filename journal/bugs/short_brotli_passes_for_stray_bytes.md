@@ -10,4 +10,5 @@
 
 **Test.** `the_shortest_brotli_after_text_may_hide_lines_and_noise_does_not` in `records/tests/reading/fourth_edition.rs`.
 
-**Cost.** One more library, and up to 26 tries for each line with control bytes, in blocks that are garbled.
+**Cost.** One more library, and up to 26 tries for each line with control bytes, in blocks that are garbled: 0.65 ms a line in a debug build. So after 2,000 tries in a block only the starts of lines are tried, up to 40,000.
+None of 3,000 files with a line of random bytes was blamed.

@@ -62,7 +62,11 @@ impl Display for Leaf {
             }
             Test::Regex(regex) => write!(f, "{}/{regex}/", head(":")),
             Test::Network { network, whole } => {
-                write!(f, "{}{network}", head(if *whole { "=" } else { ":" }))
+                // `db8:65d::4` would be read as a field and an address.
+                let text = network.to_string();
+                let first_group = text.find(':').filter(|_| text.starts_with(char::is_alphabetic));
+                let zeros = "0".repeat(first_group.map_or(0, |digits| 4usize.saturating_sub(digits)));
+                write!(f, "{}{zeros}{text}", head(if *whole { "=" } else { ":" }))
             }
             Test::Mac { mac, whole, is_bare } => {
                 let text = if *is_bare { mac.digits().to_owned() } else { mac.to_string() };

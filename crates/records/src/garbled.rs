@@ -60,6 +60,8 @@ fn is_brotli(bytes: &[u8]) -> bool {
 fn has_short_stream(bytes: &[u8]) -> bool {
     /// Fewer than half of all bytes look like text, so no more of a stream's first ones do.
     const REACH: usize = 24;
+    /// Anywhere, and then only where a line starts. Each is costly, and a client can fill a block with stray bytes.
+    const TRIES_OF_BROTLI: [usize; 2] = [2_000, 40_000];
     let (mut inflater, mut text) = (Decompress::new(false), [0; 256]);
     let mut inflates = |start: usize| {
         // Only a block with codes. A stored one shows its text.
@@ -69,7 +71,12 @@ fn has_short_stream(bytes: &[u8]) -> bool {
                 && is_text(&text[..inflater.total_out() as usize])
         }
     };
-    let mut is_stream = |start: usize| inflates(start) || is_brotli(&bytes[start..]);
+    let mut tries = 0;
+    let mut is_stream = |start: usize| {
+        let may_try = tries < TRIES_OF_BROTLI[usize::from(bytes[..start].ends_with(b"\n"))];
+        tries += usize::from(may_try);
+        inflates(start) || may_try && is_brotli(&bytes[start..])
+    };
     let mut line_starts = std::iter::once(0).chain(memchr_iter(b'\n', bytes).map(|at| at + 1));
     line_starts.any(|start| {
         let mut line = bytes[start..].iter().take_while(|&&byte| byte != b'\n');

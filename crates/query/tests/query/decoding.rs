@@ -340,3 +340,17 @@ fn a_number_in_a_table_is_compared_under_each_reading_wherever_it_stands() {
     let others = "time;n\n2026-03-01 10:07:00;0.250\n2026-03-01 10:07:00;192.168.100.200\n";
     assert!(scan(&parse("n>1").unwrap().filter, others.as_bytes(), 1 << 20).is_empty());
 }
+
+#[test]
+fn an_address_that_starts_like_a_fields_name_is_shown_as_a_query_that_finds_it() {
+    for typed in ["0db8:65d::4", "000f:2001:db8::/48", "fe80::1", "src=0db8:65d::4"] {
+        let filter = spoor_query::parse(typed).unwrap().filter;
+        assert_eq!(spoor_query::parse(&filter.to_string()).unwrap().filter, filter, "{typed}");
+    }
+}
+
+#[test]
+#[ignore = "known issue: an escape between capitals and small letters is taken for an account's backslash"]
+fn known_issue_escape_after_capitals_hides_a_name() {
+    check_everywhere("domain(evil.com)", &[r"NOERROR\tevil.com"], &[]);
+}

@@ -39,7 +39,15 @@ struct Setup {
     config: spoor_search::Config,
 }
 
-async fn upgraded_with(logs: &[&[u8]], Setup { folder, retained_from, config }: Setup) -> Rig {
+async fn upgraded_with(logs: &[&[u8]], setup: Setup) -> Rig {
+    let rig = with_new_nodes(logs, setup).await;
+    while rig.nodes[1].catalog.format() < FIFTH {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    rig
+}
+
+async fn with_new_nodes(logs: &[&[u8]], Setup { folder, retained_from, config }: Setup) -> Rig {
     let (bucket, services): (Store, _) = (Arc::new(InMemory::new()), Services::default());
     let old = Catalog::start(
         Arc::new(PrefixStore::new(bucket.clone(), "index")),
@@ -65,11 +73,7 @@ async fn upgraded_with(logs: &[&[u8]], Setup { folder, retained_from, config }: 
         old.commit(Command::Retain { source: SourceId(1), from }).await.unwrap();
     }
     drop((old, services));
-    let rig = Rig::over(bucket, 2, |_| config).await;
-    while rig.nodes[1].catalog.format() < FIFTH {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-    }
-    rig
+    Rig::over(bucket, 2, |_| config).await
 }
 
 async fn publish(catalog: &Catalog, bucket: &Store, (folder, number): (&str, u64), text: &[u8]) {
@@ -254,4 +258,11 @@ async fn lines_that_may_have_expired_by_a_misread_time_are_a_gap_until_their_tur
     assert_eq!(reasons(&rig, request("mallory")).await.len(), 1);
     rig.commit(Command::EndRedating { source: rig.source("old") }).await;
     assert_eq!(reasons(&rig, request("mallory")).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: while format 4 is in force, answers go by its reading and are complete"]
+async fn known_issue_under_format_four_a_misread_line_is_no_gap() {
+    let rig = with_new_nodes(&LOGS, Setup::default()).await;
+    assert_eq!(reasons(&rig, in_hour("mallory", 10)).await, [Uncovered::MISREAD]);
 }
