@@ -5,18 +5,21 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectMeta, ObjectStoreExt};
 use serde::Serialize;
+use spoor_model::ObjectKind;
 use spoor_store::{Path, Priority, ReadError, Reader, Retry, Store, put_immutable};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 
 use crate::Error;
 use crate::listing::{children, keys_in};
 
 const OBJECTS_AT_ONCE: usize = 128;
+const TRIES: usize = 3;
 /// Most objects are smaller, and take one read. Of a larger one the size is asked, and room is waited for.
 const SMALL_BYTES: u64 = 256 << 10;
 const LARGE_MIB_AT_ONCE: u64 = 256;
@@ -51,6 +54,8 @@ impl Counter {
 pub(crate) struct Copier {
     pub from: Reader,
     pub copies: Reader,
+    /// The folders whose objects the caller checks against their own checksums. Other copies are compared.
+    checked: Vec<Path>,
     room: Semaphore,
     counter: Counter,
 }
@@ -58,11 +63,34 @@ pub(crate) struct Copier {
 impl Copier {
     pub fn new(from: Store, to: Store, counter: Counter) -> Self {
         let [from, copies] = [from, to].map(|it| Reader::from(it).with_priority(Priority::Background));
-        Self { from, copies, room: Semaphore::new(LARGE_MIB_AT_ONCE as usize), counter }
+        let checked = ObjectKind::ALL.map(|kind| kind.folder().into()).into();
+        Self { from, copies, checked, room: Semaphore::new(LARGE_MIB_AT_ONCE as usize), counter }
+    }
+
+    pub fn without_comparing(mut self, folder: &str) -> Self {
+        self.checked.push(folder.into());
+        self
     }
 
     /// False if the origin lacks it.
     pub async fn copy(&self, key: &Path, new_key: &Path) -> Result<bool, Error> {
+        for _ in 0..TRIES {
+            let Some((bytes, _room)) = self.read(key).await? else { return Ok(false) };
+            let is_checked = self.checked.iter().any(|folder| key.prefix_matches(folder));
+            if !is_checked && !holds(&self.from, key, &bytes).await? {
+                continue;
+            }
+            let written = put_immutable(self.copies.store(), new_key, bytes.clone()).await;
+            written.map_err(|error| Error::cannot("write", new_key, ReadError::from(error)))?;
+            if is_checked || holds(&self.copies, new_key, &bytes).await? {
+                self.counter.add(bytes.len() as u64);
+                return Ok(true);
+            }
+        }
+        Err(Error::cannot("copy", key, "its bytes keep changing on the way"))
+    }
+
+    async fn read(&self, key: &Path) -> Result<Option<(Bytes, Option<SemaphorePermit<'_>>)>, Error> {
         let read = async {
             let start = self.from.range(key, 0..SMALL_BYTES, None).await?;
             if (start.len() as u64) < SMALL_BYTES {
@@ -74,15 +102,10 @@ impl Copier {
                 self.room.acquire_many(meta.size.div_ceil(1 << 20).min(LARGE_MIB_AT_ONCE) as u32).await;
             Ok((self.from.range(key, 0..meta.size, None).await?, room.ok()))
         };
-        let (bytes, _room) = match read.await {
-            Err(ReadError::Missing) => return Ok(false),
-            read => read.map_err(|error| Error::cannot("read", key, error))?,
-        };
-        let size = bytes.len() as u64;
-        let written = put_immutable(self.copies.store(), new_key, bytes).await;
-        written.map_err(|error| Error::cannot("write", new_key, ReadError::from(error)))?;
-        self.counter.add(size);
-        Ok(true)
+        match read.await {
+            Err(ReadError::Missing) => Ok(None),
+            read => read.map(Some).map_err(|error| Error::cannot("read", key, error)),
+        }
     }
 
     /// For an object that a listing has shown. False only once a listing no longer does.
@@ -150,5 +173,12 @@ impl Copier {
             folders.extend(listed.common_prefixes.into_iter().filter(is_due));
         }
         Ok(())
+    }
+}
+
+async fn holds(place: &Reader, key: &Path, bytes: &Bytes) -> Result<bool, Error> {
+    match place.whole(key).await {
+        Err(ReadError::Missing) => Ok(false),
+        read => read.map(|it| it == bytes).map_err(|error| Error::cannot("read", key, error)),
     }
 }

@@ -23,7 +23,7 @@ pub(crate) fn audit_folder_and_key(entry: &FileEntry) -> (Path, Path) {
 
 /// Where a backup keeps the index's [loose objects](loose_objects).
 pub(crate) const LOOSE: &str = "other";
-const CATALOG: &str = "catalog";
+pub(crate) const CATALOG: &str = "catalog";
 const PAGE_OBJECTS: usize = 1_000;
 const FOLDERS_AT_ONCE: usize = 64;
 /// The folders of a backup whose objects are large and few, and are replaced as time goes on. Listing them whole takes

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use spoor_catalog::{AlertPosition, BACKUP_MANIFEST, Image};
 use spoor_model::{Environment, ObjectId, ObjectKind, SegmentId, Timestamp};
 use spoor_store::{ReadError, RefusalKind, Retry, Store};
+use tokio::sync::Mutex;
 
 use crate::Error;
 use crate::scrub::Scrubbed;
@@ -127,7 +128,10 @@ impl Manifest {
         struct Format {
             format: u32,
         }
-        let Some((bytes, version)) = read(store).await? else { return Ok(None) };
+        // It has no checksum, and what is read of it is written back.
+        let stored = read(store).await?;
+        let stored = if stored == read(store).await? { stored } else { read(store).await? };
+        let Some((bytes, version)) = stored else { return Ok(None) };
         let damaged = |error| Error::Refused(format!("{BACKUP_MANIFEST} cannot be read: {error}"));
         let Format { format } = serde_json::from_slice(&bytes).map_err(damaged)?;
         if format > FORMAT {
@@ -140,13 +144,19 @@ impl Manifest {
     pub async fn save(&mut self, store: &Store, environment: &Environment) -> Result<(), Error> {
         self.nonce = environment.random();
         let bytes = &Bytes::from(serde_json::to_vec_pretty(self).expect("a manifest has only string keys"));
-        let replaces = &self.version;
+        let last_own = &Mutex::new(self.version.clone());
         let attempt = || async move {
+            let mut replaces = last_own.lock().await;
             let mode = replaces.clone().map_or(PutMode::Create, PutMode::Update);
             let reply = store.put_opts(&BACKUP_MANIFEST.into(), bytes.clone().into(), mode.into()).await;
             // No reply says what happened: a failed condition may have been caused by our own earlier attempt.
             match read(store).await? {
                 Some((stored, version)) if stored == bytes => Ok(version),
+                Some((_, version)) if reply.as_ref().is_ok_and(|it| it.e_tag == version.e_tag) => {
+                    // Left as it is, it would take every kept backup with it.
+                    *replaces = Some(version);
+                    Err(Error::cannot("write", BACKUP_MANIFEST, "its bytes keep changing on the way"))
+                }
                 now if now.as_ref().map(|(_, version)| version) != replaces.as_ref() => Err(Error::Overtaken),
                 _ => Err(match reply {
                     Ok(_) => {

@@ -23,7 +23,7 @@ use crate::changes::Changes;
 use crate::checker::{Checker, Checks, Item};
 use crate::copier::{Copied, Copier, Counter};
 use crate::listing::{
-    AUDIT, LOOSE, fingerprint, is_as_long, is_empty, list_replaced, log_folders, loose_objects,
+    AUDIT, CATALOG, LOOSE, fingerprint, is_as_long, is_empty, list_replaced, log_folders, loose_objects,
 };
 use crate::lost_copies::lost_copies;
 use crate::manifest::{Alerts, Backup, LooseObject, Manifest, Segments};
@@ -115,7 +115,7 @@ impl Session {
             ))
         })?;
         let (counter, held) = (Counter::default(), BTreeSet::new());
-        let copier = Copier::new(index.clone(), target.clone(), counter.clone());
+        let copier = Copier::new(index.clone(), target.clone(), counter.clone()).without_comparing(CATALOG);
         Ok(Self {
             catalog,
             index,

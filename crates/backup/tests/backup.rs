@@ -24,7 +24,7 @@ use spoor_net::Services;
 use spoor_net::memory::Network;
 use spoor_segment::{Builder, build_segment};
 use spoor_store::Store;
-use spoor_store::testing::{Faults, FaultyStore};
+use spoor_store::testing::{Faults, FaultyStore, Verb};
 use tokio::time::{Instant, sleep, timeout};
 
 const SOURCE: SourceId = SourceId(1);
@@ -103,10 +103,14 @@ impl Bucket {
         (Index::start(bucket, store, Config::default()).await, filling)
     }
 
+    async fn restore_afresh(&self) -> Result<Self, Error> {
+        let bucket = Self::new();
+        self.plan(&bucket).await.begin(&Environment::system()).await?.finish().await.map(|_| bucket)
+    }
+
     /// With a node that cannot read the backup.
     async fn restore(&self) -> Index {
-        let bucket = Self::new();
-        self.plan(&bucket).await.begin(&Environment::system()).await.unwrap().finish().await.unwrap();
+        let bucket = self.restore_afresh().await.unwrap();
         let index = Index::start(bucket.clone(), bucket.store(), Config::default()).await;
         index.assert_whole().await;
         index
@@ -713,4 +717,70 @@ async fn a_sound_copy_that_was_only_written_again_is_not_replaced_by_a_corrupt_o
     let sound = index.bucket.corrupt(&key).await;
     assert!(index.back_up(&backup).await.missing.is_empty());
     assert_eq!(backup.get(&key).await, sound);
+}
+
+/// Its catalog has runs, and rows that are in none.
+async fn with_all_kinds_of_object() -> Index {
+    let index = Index::new(restless()).await;
+    for commit in 0..21 {
+        index.publish(commit..commit + 1, false).await;
+    }
+    index.bucket.put("audit/2026/a").await;
+    index.bucket.put("cluster/authority.json").await;
+    sleep(Duration::from_secs(60)).await;
+    index
+}
+
+async fn assert_has_all_kinds_of_object(bucket: Bucket, case: &str) {
+    for key in ["audit/2026/a", "cluster/authority.json"] {
+        assert_eq!(bucket.get(key).await, key.as_bytes(), "{case}");
+    }
+    let restored = Index::start(bucket.clone(), bucket.store(), Config::default()).await;
+    restored.catalog.ledger().check().await.expect(case);
+    assert_eq!(restored.files().await, 21, "{case}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bit_that_flips_on_its_way_into_a_backup_does_not_stay() {
+    let of_index = ["audit/", "authority"].map(|keys| (true, Verb::Get, keys));
+    let of_backup = ["audit/", "other/", "catalog/", "spoor-backup"].map(|keys| (false, Verb::Put, keys));
+    for (is_index, verb, keys) in [&of_index[..], &of_backup, &[(false, Verb::Get, "spoor-backup")]].concat()
+    {
+        let (index, backup) = (with_all_kinds_of_object().await, Bucket::new());
+        if keys == "spoor-backup" {
+            index.back_up(&backup).await;
+        }
+        let faulty = if is_index { &index.bucket.distant } else { &backup.distant };
+        faulty.flip_a_bit(verb, keys);
+        index.try_back_up(&backup, Options::default()).await.expect(keys);
+        assert!(faulty.has_flipped(), "{keys}");
+        assert_has_all_kinds_of_object(backup.restore_afresh().await.unwrap(), keys).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bit_that_flips_on_its_way_out_of_a_backup_does_not_stay() {
+    let (index, backup) = (with_all_kinds_of_object().await, Bucket::new());
+    index.back_up(&backup).await;
+    let early = [(Verb::Get, "other/"), (Verb::Put, "authority"), (Verb::Put, "catalog/objects")];
+    let late =
+        [Verb::Get, Verb::Put].map(|verb| ["audit/", "catalog/objects"].map(|keys| (verb, keys))).concat();
+    for (case, (verb, keys)) in early.into_iter().chain(late).enumerate() {
+        let (bucket, system) = (Bucket::new(), Environment::system());
+        let faulty = if verb == Verb::Get { &backup.distant } else { &bucket.distant };
+        let plan = backup.plan(&bucket).await;
+        if case < early.len() {
+            faulty.flip_a_bit(verb, keys);
+        }
+        let filling = match plan.begin(&system).await {
+            Ok(filling) => filling,
+            Err(_) => backup.plan(&bucket).await.begin(&system).await.unwrap(),
+        };
+        if case >= early.len() {
+            faulty.flip_a_bit(verb, keys);
+        }
+        assert_eq!(filling.finish().await.unwrap(), BTreeSet::new());
+        assert!(faulty.has_flipped(), "{keys}");
+        assert_has_all_kinds_of_object(bucket.clone(), keys).await;
+    }
 }

@@ -199,13 +199,16 @@ impl Revival {
         for (key, (_, value)) in &self.ledger.view().state.recent_rows {
             writer.push((key.clone(), value.clone())).await?;
         }
-        let runs = old.layout.runs.iter().copied().chain(writer.finish().await?).collect();
+        let runs = Vec::from_iter(writer.finish().await?);
         let checkpoint = Some(index.put_checkpoint(name(), self.snapshot.into()).await?);
         let Head { identity, write, nonce, terms, .. } = Head::first(environment, old.format);
         let mut head = Head { identity, write, nonce, terms, ..old.clone() };
         (head.tail_after, head.tail) = (head.seq, Vec::new());
         head.leadership = Leadership { epoch, holder: None };
         head.layout = Layout { checkpoint, chunks: Vec::new(), runs };
+        // Only what was just written is there yet. Once there is a head, the restore cannot be begun again.
+        Image(head.clone()).check(index.store().clone(), head.format).await?;
+        head.layout.runs.splice(..0, old.layout.runs.iter().copied());
         match index.create_head(&head).await? {
             Swap::Won(_) => Ok(()),
             // A node that was waiting for the head may have replaced it already.

@@ -9,12 +9,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, PutMode,
-    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -85,6 +86,7 @@ pub struct FaultyStore {
     state: Arc<Mutex<(Faults, StdRng)>>,
     reads: Arc<AtomicU64>,
     dates: Option<Arc<Dates>>,
+    flip: Arc<Mutex<Option<(Verb, &'static str)>>>,
 }
 
 struct Dates {
@@ -113,6 +115,7 @@ impl FaultyStore {
             state: Arc::new(Mutex::new((faults, StdRng::seed_from_u64(seed)))),
             reads: Arc::default(),
             dates: None,
+            flip: Arc::default(),
         }
     }
 
@@ -123,6 +126,19 @@ impl FaultyStore {
 
     pub fn set_faults(&self, faults: Faults) {
         self.state.lock().0 = faults;
+    }
+
+    /// Changes one bit of the next body that is read or written under a key that holds this text.
+    pub fn flip_a_bit(&self, verb: Verb, keys: &'static str) {
+        *self.flip.lock() = Some((verb, keys));
+    }
+
+    pub fn has_flipped(&self) -> bool {
+        self.flip.lock().is_none()
+    }
+
+    fn must_flip(&self, verb: Verb, path: &Path) -> bool {
+        self.flip.lock().take_if(|(due, keys)| *due == verb && path.as_ref().contains(*keys)).is_some()
     }
 
     /// How many have been answered.
@@ -163,6 +179,12 @@ impl FaultyStore {
     }
 }
 
+fn flipped(body: Bytes) -> Bytes {
+    let (middle, mut body) = (body.len() / 2, Vec::from(body));
+    body.get_mut(middle).into_iter().for_each(|byte| *byte ^= 1);
+    body.into()
+}
+
 impl Fate {
     async fn befall<T>(self, request: impl Future<Output = Result<T>>) -> Result<T> {
         tokio::time::sleep(self.outward).await;
@@ -198,6 +220,8 @@ impl ObjectStore for FaultyStore {
         if let Some(dates) = &self.dates {
             dates.written_at.lock().insert(location.clone(), dates.clock.now());
         }
+        let payload =
+            if self.must_flip(Verb::Put, location) { flipped(payload.into()).into() } else { payload };
         let (inner, location) = (self.inner.clone(), location.clone());
         self.write(async move { inner.put_opts(&location, payload, options).await }).await
     }
@@ -219,7 +243,12 @@ impl ObjectStore for FaultyStore {
             return Err(Error::NotFound { path: location.to_string(), source: "injected".into() });
         }
         self.admit(Verb::Get, Some(location)).await?;
+        let has_body = !options.head;
         let mut reply = self.read(self.inner.get_opts(location, options)).await?;
+        if has_body && self.must_flip(Verb::Get, location) {
+            let body = self.inner.get_range(location, reply.range.clone()).await.map(flipped);
+            reply.payload = GetResultPayload::Stream(stream::iter([body]).boxed());
+        }
         if let Some(date) = self.dates.as_ref().and_then(|it| it.written_at.lock().get(location).copied()) {
             reply.meta.last_modified = (UNIX_EPOCH + date.since(Timestamp(0))).into();
         }

@@ -91,7 +91,7 @@ impl Bucket {
         single.map(|name| path(name, 0)).chain(parts).collect()
     }
 
-    fn store(&self) -> &Store {
+    pub fn store(&self) -> &Store {
         self.reader.store()
     }
 
