@@ -28,9 +28,10 @@ fn step(comment: &str) -> &'static str {
 
 /// The guide's buckets, and a webhook.
 pub struct Site {
+    /// Dropped first, so that a failure can still print its logs.
+    cluster: Cluster,
     scratch: tempfile::TempDir,
     server: Server,
-    cluster: Cluster,
     /// In place of the guide's buckets.
     directories: bool,
     hook: String,
@@ -612,8 +613,7 @@ async fn an_object_that_was_overwritten_twice_since_the_backup_alerts_under_the_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: now and then, `status --wait` returns while copied logs are still a gap"]
-async fn known_issue_a_wait_after_a_restore_lasts_until_copied_logs_are_rebuilt() {
+async fn a_wait_after_a_restore_lasts_until_copied_logs_are_rebuilt() {
     let mut site = Site::new(true).await;
     let (logs, old) = (site.path("logs"), site.path("old"));
     std::fs::create_dir(&logs).unwrap();

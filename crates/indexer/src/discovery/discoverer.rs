@@ -78,6 +78,8 @@ struct Waiter {
     since: Instant,
     /// `None` until everything has been listed, and queued, since.
     keys: Option<Vec<Arc<str>>>,
+    /// To be redone once those are no longer waiting.
+    put_off: Vec<Task>,
 }
 
 struct Discoverer {
@@ -488,7 +490,7 @@ impl Discoverer {
                 if let Some((_, ranges)) = &mut self.listing {
                     ranges.relist(now);
                 }
-                self.waiters.push(Waiter { reply, since: now, keys: None });
+                self.waiters.push(Waiter { reply, since: now, keys: None, put_off: Vec::new() });
                 self.report_due = true;
             }
             Order::Note(mut tasks) => {
@@ -504,15 +506,18 @@ impl Discoverer {
             }
             Order::Created(files) => self.trace(files, reply),
             Order::Redo(tasks) => {
-                let mut keys = Vec::new();
+                let (mut keys, mut put_off) = (Vec::new(), Vec::new());
                 for task in tasks {
                     keys.push(task.key.clone());
                     // A newer version that is on its way replaces the old one just as well.
                     if !self.pending.waits_since(&task.key, now) {
                         self.pending.add(task, Duration::ZERO, now);
+                    } else if self.pending.has_as_new(&task) {
+                        // That will find its version in the ledger, and index nothing.
+                        put_off.push(task);
                     }
                 }
-                self.waiters.push(Waiter { reply, since: now, keys: Some(keys) });
+                self.waiters.push(Waiter { reply, since: now, keys: Some(keys), put_off });
                 self.report_due = true;
             }
         }
@@ -720,6 +725,7 @@ impl Discoverer {
                     reply,
                     since: now,
                     keys: Some(keys.into_iter().map(Into::into).collect()),
+                    put_off: Vec::new(),
                 });
             }
         }
@@ -888,6 +894,9 @@ impl Discoverer {
                 while keys.pop_if(|key| !self.pending.waits_since(key, waiter.since)).is_some() {}
             }
             match (&waiter.keys, &self.failing) {
+                (Some(keys), _) if keys.is_empty() && !waiter.put_off.is_empty() => {
+                    self.on_order(Order::Redo(waiter.put_off), waiter.reply, now)
+                }
                 (Some(keys), _) if keys.is_empty() => self.satisfied.push(waiter.reply),
                 (None, Some((cause, since))) if now - waiter.since.max(*since) > FAILING_FOR_MAX => {
                     let _ = waiter.reply.send(Err(cause.clone()));

@@ -429,6 +429,12 @@ impl Pending {
             || self.vanished.range::<str, _>(keys).next().is_some()
     }
 
+    /// Whether its version waits, but not to be redone.
+    pub fn has_as_new(&self, task: &Task) -> bool {
+        let waiting = self.entries.get(&task.key).map(|entry| &entry.task);
+        waiting.is_some_and(|it| it.reason.redoes().is_none() && it.version.same_content(&task.version))
+    }
+
     pub fn is_stale(&self, key: &str) -> bool {
         self.entries.get(key).is_some_and(|entry| entry.stale)
     }
