@@ -14,7 +14,7 @@ const GIANT_BLOCK_BYTES: u32 = 4 << 20;
 /// A record of nothing but short values takes so many times its size once parsed.
 const PARSED_GROWTH: usize = 24;
 /// A probe looks up so many itself. More are left to later pieces, which run side by side or are never needed.
-pub const FEW_BLOCKS: usize = 32;
+pub use spoor_segment::FEW_BLOCKS;
 /// A lookup is two or three requests.
 pub const LOOKUP_WEIGHT: u64 = 384 << 10;
 /// Each read has been retried already. These further tries go to other nodes.

@@ -30,5 +30,5 @@ pub use generation::Generation;
 pub use merge::{MAX_BLOCKS, MergeInput, MergePlan, extract_files};
 pub use output::Written as MergeOutput;
 pub use plan::Plan;
-pub use read::{End, Scope, SegmentReader, Sightings, Zone};
+pub use read::{End, FEW_BLOCKS, Scope, SegmentReader, Sightings, Zone};
 pub use router::{Excerpt, Named, Router, RouterPart, RouterPlan};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use spoor_catalog::{Pin, Segment, Snapshot};
-use spoor_model::SegmentId;
+use spoor_model::{SegmentId, Timestamp};
 use spoor_store::Abilities;
 
 use super::backlog::{Flight, Flights, Occupancy, Queue};
@@ -149,6 +149,11 @@ impl Gather {
             },
         });
         let limited = matches!(question.first_demand(), Demand::Lines(_));
+        let workers = workers.clamp(1, local.config.most_workers);
+        let mut pace = Pace::new(workers, question.tuning.workers.is_some(), limited, question.must_scan);
+        if selection.confined {
+            pace.confine();
+        }
         Ok(Self {
             local: local.clone(),
             question: question.clone(),
@@ -167,12 +172,7 @@ impl Gather {
             selection,
             scatter,
             settled: None,
-            pace: Pace::new(
-                workers.clamp(1, local.config.most_workers),
-                question.tuning.workers.is_some(),
-                limited,
-                question.must_scan,
-            ),
+            pace,
             routes: Routes::default(),
             weight: 0,
             blocks_in_windows: 0,
@@ -299,7 +299,11 @@ impl Gather {
             return Err(Outgrown(lane));
         }
         self.weight += weight;
-        self.terms.read_down_to = self.lookups.bound().map(|bound| bound.time);
+        self.terms.read_down_to = match demand {
+            // Its probes start together, so any of them may find newer blocks than another.
+            Demand::Lines(_) if self.selection.confined => Some(Timestamp::MAX),
+            _ => self.lookups.bound().map(|bound| bound.time),
+        };
         let at_most: u64 = lookups.iter().chain(&reads).map(|piece| piece.most_scanned_bytes(true)).sum();
         self.terms.is_near_scan_limit = self.flights.occupancy().most_scanned_bytes + at_most > within_limit;
         self.launch(lookups, true);

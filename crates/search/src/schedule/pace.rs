@@ -50,6 +50,7 @@ pub struct Pace {
     wary: bool,
     limited: bool,
     scans: bool,
+    confined: bool,
     /// The query's share of the node's memory.
     pub memory: usize,
     read: f64,
@@ -82,6 +83,12 @@ impl Pace {
             memory: usize::MAX,
             ..Self::default()
         }
+    }
+
+    /// For a caller who may not see all sources. Its probes start together: each further wave would take longer for a
+    /// name that a hidden source holds, and what routers name may all be hidden.
+    pub fn confine(&mut self) {
+        (self.confined, self.wary) = (true, self.wary && self.scans);
     }
 
     pub fn workers(&self) -> usize {
@@ -120,7 +127,8 @@ impl Pace {
         // Zones overlap in time, and a limit takes only the newest few blocks of each.
         let per_listed_block = if self.limited { 16 << 10 } else { 1 << 20 };
         let by_size = load.probed_blocks as f64 * self.weight_found as f64 / self.blocks_probed.max(1) as f64;
-        let of_probes = if self.forced { 0 } else { (by_size as u64).max(load.named * LEAST_BLOCK_WEIGHT) };
+        let named = if self.confined { 0 } else { load.named };
+        let of_probes = if self.forced { 0 } else { (by_size as u64).max(named * LEAST_BLOCK_WEIGHT) };
         of_probes + load.listed_blocks * per_listed_block
     }
 

@@ -125,9 +125,10 @@ async fn the_time_of_an_answer_does_not_tell_what_other_sources_hold() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known issue: a name in thousands of a hidden source's blocks can outlast the reads that cover a search"]
-async fn known_issue_common_name_outlasts_its_cover() {
-    assert_times_hide(&beside_a_hidden_source(100, 200, true).await, "commonname").await;
+async fn a_name_in_thousands_of_hidden_blocks_takes_no_longer() {
+    for is_routed in [false, true] {
+        assert_times_hide(&beside_a_hidden_source(100, 200, is_routed).await, "commonname").await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -17,6 +17,7 @@ use crate::SegmentError;
 use crate::key::Table;
 use crate::table::Tables;
 
+pub use probe::FEW_BLOCKS;
 pub use sightings::{End, Sightings};
 
 /// The part of a segment that a query may see.

@@ -16,6 +16,8 @@ use crate::{BlockSet, Plan, SegmentError};
 
 /// Up to this many candidates, the block table sorts out sources and files with no extra round trip.
 const UNNARROWED_MAX: usize = 256;
+/// A search looks up so many at once. More are paced, and time would tell of those that are another source's.
+pub const FEW_BLOCKS: usize = 32;
 /// Small networks are looked up address by address only if they have so many in all. Otherwise the blocks of their
 /// neighbours are read too.
 const MEMBER_KEYS_MAX: usize = 2048;
@@ -55,7 +57,8 @@ impl SegmentReader {
         let every_block = || BlockSet::from(0..self.tables.meta.blocks);
         let mut sets: Vec<BlockSet> =
             needs().map(|need| answers.blocks(need).unwrap_or_else(every_block)).collect();
-        if sets.iter().any(|set| set.len() > UNNARROWED_MAX) {
+        let most = if scope.sources.is_some() { FEW_BLOCKS } else { UNNARROWED_MAX };
+        if sets.iter().any(|set| set.len() > most) {
             let excluded = self.excluded(scope).await?;
             sets.iter_mut().for_each(|set| *set = set.difference(&excluded));
         }
