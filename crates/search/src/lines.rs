@@ -15,6 +15,8 @@ use crate::position::{Position, version_name, version_of};
 
 const PATH_BYTES_PER_BYTE: usize = 8;
 const SPARE_PATH_BYTES: usize = 16 << 10;
+/// How much longer than their lines the chosen fields of one block may be. Each line repeats every name.
+const SPARE_FIELD_BYTES: usize = 32 << 20;
 
 /// The matches of one block, packed so that no line costs an allocation.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,11 +45,13 @@ struct Head {
 pub struct BlockLinesBuilder {
     heads: Vec<Head>,
     text: Vec<u8>,
+    raw_bytes: usize,
 }
 
 impl BlockLinesBuilder {
     pub fn push(&mut self, record: &Record<'_>, fields: Option<&Map<String, Value>>, fields_cut: bool) {
         let (start, raw_bytes) = (self.text.len(), record.raw().len());
+        self.raw_bytes += raw_bytes;
         self.text.extend_from_slice(record.raw());
         if let Some(fields) = fields {
             serde_json::to_writer(&mut self.text, fields).expect("a JSON map always encodes");
@@ -63,6 +67,15 @@ impl BlockLinesBuilder {
         });
     }
 
+    pub fn check_chosen_fields(&self) -> Result<(), String> {
+        if self.text.len() > SPARE_FIELD_BYTES + PATH_BYTES_PER_BYTE * self.raw_bytes {
+            return Err(
+                "`fields` makes the lines many times as long; ask for fewer fields, or shorter names".into(),
+            );
+        }
+        Ok(())
+    }
+
     /// The newest `most` lines, or None if there is none.
     pub fn finish(mut self, segment: SegmentId, block: &BlockInfo, most: usize) -> Option<BlockLines> {
         self.heads.sort_unstable_by_key(|head| std::cmp::Reverse((head.time, head.record)));
@@ -74,7 +87,7 @@ impl BlockLinesBuilder {
                 self.text.extend_from_slice(&all[start..][..head.raw_bytes + head.field_bytes]);
             }
         }
-        let Self { heads, text } = self;
+        let Self { heads, text, .. } = self;
         let (file, may_be_gone) = (&block.file, block.raw.is_empty());
         (!heads.is_empty()).then(|| BlockLines {
             segment,

@@ -192,3 +192,15 @@ async fn a_rule_s_earlier_text_is_kept() {
     let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
     assert!(http.get(url).send().await.unwrap().text().await.unwrap().contains("first"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fields_that_dwarf_their_lines_are_refused() {
+    let user = User::new().await;
+    user.land("a.log", &"wipe\n".repeat(2000)).await;
+    let query = |length| {
+        format!("wipe | fields {}", Vec::from_iter((0..60).map(|n| format!("f{n:0length$}"))).join(", "))
+    };
+    assert_eq!(summary(&user, &["search", &query(2)]).await["status"], "complete");
+    let ran = user.run(&["search", &query(2000)]).await;
+    assert!(ran.err.contains("ask for fewer fields"), "{}", ran.err);
+}

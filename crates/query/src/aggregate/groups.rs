@@ -186,8 +186,12 @@ impl Groups {
         }
     }
 
-    /// In the order of the keys.
-    pub fn into_table(self) -> Table {
+    /// In the order of the keys. `hold` is asked for the bytes first, since a key of one byte becomes a whole cell.
+    pub fn into_table(self, hold: &mut impl FnMut(usize) -> bool) -> Result<Table, TooLarge> {
+        let row_bytes = size_of::<Vec<Cell>>() + self.aggregate.columns().len() * size_of::<Cell>();
+        if !hold(self.bytes + self.index.len() * row_bytes) {
+            return Err(TooLarge::Budget);
+        }
         let Self { aggregate, index, columns, .. } = self;
         let row = |(group, (key, quoted)): (usize, (Box<[u8]>, u64))| {
             let mut rest = &key[..];
@@ -198,7 +202,7 @@ impl Groups {
         let mut table =
             Table { columns: aggregate.columns(), rows: index.into_iter().enumerate().map(row).collect() };
         table.sort((0..aggregate.by.len()).map(|column| (column, false)));
-        table
+        Ok(table)
     }
 }
 

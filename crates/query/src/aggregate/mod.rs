@@ -126,9 +126,11 @@ impl Partial {
     /// `hold` is told the bytes that later stages have in use, and may refuse them.
     pub fn finish_within(self, mut hold: impl FnMut(usize) -> bool) -> Result<Rows, TooLarge> {
         let table = match self.state {
-            State::Groups(groups, steps) => steps
-                .into_iter()
-                .try_fold(groups.into_table(), |table, step| steps::apply(table, step, &mut hold))?,
+            State::Groups(groups, steps) => {
+                steps.into_iter().try_fold(groups.into_table(&mut hold)?, |table, step| {
+                    steps::apply(table, step, &mut hold)
+                })?
+            }
             State::Sorted(lines) => lines.into_table(),
         };
         let Table { columns, rows } = table;

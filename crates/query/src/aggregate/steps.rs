@@ -63,7 +63,7 @@ fn regroup(
             return Err(TooLarge::Budget);
         }
     }
-    let mut rows = groups.into_table().rows;
+    let mut rows = groups.into_table(hold)?.rows;
     for row in &mut rows {
         times.iter().for_each(|&column| restore_time(&mut row[column]));
     }

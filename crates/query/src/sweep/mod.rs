@@ -94,6 +94,11 @@ impl Indicator {
         if let Target::Url(url) = &self.target { url.implied_bytes() } else { 0 }
     }
 
+    /// Whether it is an entry, and a URL that goes on from the other, which every line with it thus holds too.
+    pub fn extends(&self, other: &Self) -> bool {
+        matches!((&self.target, &other.target), (Target::Url(url), Target::Url(start)) if self.doubt.is_none() && url.extends(start))
+    }
+
     /// The search that finds the same lines.
     pub fn to_expr(&self) -> Expr {
         self.target.to_expr()

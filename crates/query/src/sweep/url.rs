@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::slice::from_ref;
-use std::sync::OnceLock;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use foldhash::HashMap;
 use percent_encoding::percent_decode_str;
@@ -18,6 +18,8 @@ use crate::{Edge, Expr, Matcher, Pattern, Test};
 
 /// After any other, only an address or a dotted name is a host.
 const SCHEMES: &str = "http https ftp ftps sftp ws wss tcp udp tls ldap ldaps rmi";
+/// Each takes about 100 KB.
+const MOST_HOSTS_COMPILED: usize = 128;
 
 /// A record holds it if it holds one of each list that is not empty.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -44,10 +46,11 @@ fn other_spellings(host: &Target, written: &str) -> Vec<String> {
     others
 }
 
-/// As listed, and as a log that decodes URLs has it.
-fn spellings(part: &str) -> impl Iterator<Item = Cow<'_, str>> {
+/// As listed, and as a log that decodes URLs has it. Each ends with its last word, since a value follows the `=` of `?id=`.
+fn spellings(part: &str) -> impl Iterator<Item = String> {
     let decoded = percent_decode_str(part).decode_utf8().ok().filter(|decoded| decoded != part);
-    [part.into()].into_iter().chain(decoded).filter(|part: &Cow<'_, str>| part.contains(is_word_char))
+    let to_last_word = |part: Cow<'_, str>| fold(part.trim_end_matches(|c: char| c.is_ascii_punctuation()));
+    [part.into()].into_iter().chain(decoded).map(to_last_word).filter(|part| part.contains(is_word_char))
 }
 
 fn is_bare(path: &Target) -> bool {
@@ -119,6 +122,16 @@ impl Url {
         )
     }
 
+    pub(super) fn extends(&self, start: &Self) -> bool {
+        let goes_on = |long: Option<String>, short: Option<String>| {
+            let long = long.unwrap_or_default();
+            short.is_none_or(|it| long.strip_prefix(&it).is_some_and(|rest| !rest.starts_with(is_word_char)))
+        };
+        self.hosts == start.hosts
+            && goes_on(self.paths.first().cloned(), start.paths.first().cloned())
+            && goes_on(self.queries.first().and_then(name_of), start.queries.first().and_then(name_of))
+    }
+
     pub(super) fn is_only_host(&self) -> bool {
         self.paths.is_empty() && self.queries.is_empty()
     }
@@ -157,10 +170,9 @@ impl Url {
             before.push(name.to_owned());
             before.extend(ports.iter().map(|port| format!("{name}:{port}")));
         }
-        let word = |text: &str| Target::Word(fold(text));
-        let paths = Vec::from_iter(spellings(path).map(|path| fold(&path)));
+        let paths = Vec::from_iter(spellings(path));
         let before_paths = before.iter().filter(|_| !paths.is_empty()).map(|it| fold(it)).collect();
-        let queries = spellings(query.trim_end_matches('*')).map(|query| word(&query));
+        let queries = spellings(query).map(Target::Word);
         let hosts = [host.clone()].into_iter().chain(others.into_iter().map(Target::Domain));
         let url = Self { hosts: hosts.collect(), paths, before_paths, queries: queries.collect() };
         Some(if url.is_only_host() { Self::of_host(host, authority) } else { Target::Url(url.into()) })
@@ -198,12 +210,11 @@ pub struct IndicatorMatcher {
     parts: Finder,
     /// From a host and a part to the indicators that they may complete, each with what it still needs.
     urls: HashMap<(u32, u32), Vec<Rest>>,
-    /// For each host.
-    apart: Vec<Apart>,
+    /// For each host, its spellings.
+    spellings: Vec<Vec<Target>>,
+    /// The [`stands_apart`] of hosts that have been seen.
+    apart: Mutex<HashMap<u32, Arc<Option<Matcher>>>>,
 }
-
-/// A host's spellings and their [`stands_apart`], which few ever need compiled.
-struct Apart(Vec<Target>, OnceLock<Option<Box<Matcher>>>);
 
 struct Rest {
     indicator: u32,
@@ -242,7 +253,7 @@ impl IndicatorMatcher {
             Target::Url(url) => url.spelt_paths().collect(),
             _ => Vec::new(),
         }));
-        let mut apart = Vec::new();
+        let mut spellings = Vec::new();
         for ((Indicator { target, .. }, spelt_paths), position) in indicators.iter().zip(&spelt).zip(0..) {
             let url = match target {
                 Target::Url(url) if !url.is_only_host() => url,
@@ -256,8 +267,8 @@ impl IndicatorMatcher {
             let [paths, queries] = [spelt_paths, &url.queries]
                 .map(|list| Vec::from_iter(list.iter().map(|it| parts.number(it))));
             for host in url.hosts.iter().map(|host| hosts.number(host)) {
-                if host as usize == apart.len() {
-                    apart.push(Apart(url.hosts.clone(), OnceLock::new()));
+                if host as usize == spellings.len() {
+                    spellings.push(url.hosts.clone());
                 }
                 // Many URLs may share a script and differ in their queries, so those are the key.
                 let (keys, others) = if queries.is_empty() { (&paths, &queries) } else { (&queries, &paths) };
@@ -273,13 +284,35 @@ impl IndicatorMatcher {
             }
         }
         first.extend(hosts.targets);
-        Self { first: Finder::new(&first), plain, parts: Finder::new(&parts.targets), urls, apart }
+        Self {
+            first: Finder::new(&first),
+            plain,
+            parts: Finder::new(&parts.targets),
+            urls,
+            spellings,
+            apart: Mutex::default(),
+        }
     }
 
     fn stands_apart(&self, host: u32, record: &Record<'_>) -> bool {
-        let Apart(spellings, matcher) = &self.apart[host as usize];
-        let matcher = matcher.get_or_init(|| Matcher::new(&stands_apart(spellings)).ok().map(Box::new));
-        matcher.as_ref().is_none_or(|matcher| matcher.matches(record))
+        if memchr::memmem::find(record.text(), b"://").is_none() {
+            return true;
+        }
+        let compiled = || self.apart.lock().unwrap_or_else(PoisonError::into_inner);
+        let known = compiled().get(&host).cloned();
+        let matcher = known.unwrap_or_else(|| {
+            let matcher = Arc::new(Matcher::new(&stands_apart(&self.spellings[host as usize])).ok());
+            let mut compiled = compiled();
+            if compiled.len() >= MOST_HOSTS_COMPILED {
+                compiled.clear();
+            }
+            compiled.entry(host).or_insert(matcher).clone()
+        });
+        Option::as_ref(&matcher).is_none_or(|matcher| matcher.matches(record))
+    }
+
+    pub fn hosts_compiled(&self) -> usize {
+        self.apart.lock().unwrap_or_else(PoisonError::into_inner).len()
     }
 
     /// The positions, rising, of the indicators that the record holds.

@@ -24,7 +24,34 @@ pub(super) fn variants(entry: &Indicator) -> Vec<(String, DoubtKind)> {
         },
         _ => Vec::new(),
     };
-    parts.into_iter().map(|part| (part, DoubtKind::Wrapped)).collect()
+    let is_marked_up = !is_verbatim(&entry.text) && entry.target.kind() != "hash";
+    let plain = if is_marked_up { without_markup(&text()) } else { Vec::new() };
+    parts.into_iter().chain(plain).map(|part| (part, DoubtKind::Wrapped)).collect()
+}
+
+/// What is left if its backslashes are escapes, if its quotes enclose values, or if it is a path with a placeholder.
+fn without_markup(text: &str) -> Vec<String> {
+    static MARKUP: LazyLock<[Regex; 3]> = LazyLock::new(|| {
+        [
+            r"\\([[:punct:]])",
+            r#""([^"]+)(?:"|$)|'([^']+)'"#,
+            r"^.*(?:%\w+%|<[\w -]+>|\{\w+\}|\$[\w:]+|~)[\\/](.+)",
+        ]
+        .map(regex)
+    });
+    if !text.contains(['\\', '"', '\'', '/']) {
+        return Vec::new();
+    }
+    let [escape, quoted, after_placeholder] = &*MARKUP;
+    let unescaped = Some(escape.replace_all(text, "$1").into_owned()).filter(|it| it != text);
+    // In a path as it is logged, most backslashes escape nothing.
+    let unescaped = unescaped.filter(|_| !escape.replace_all(text, "").contains('\\'));
+    let values = quoted.captures_iter(text).take_while(|_| text.starts_with(['[', '{', '(', '=']));
+    let parts = values.chain(after_placeholder.captures(text).filter(|_| !text.contains("://")));
+    parts
+        .filter_map(|it| Some(it.iter().skip(1).flatten().next()?.as_str().to_owned()))
+        .chain(unescaped)
+        .collect()
 }
 
 /// None if markup has escaped none.
@@ -43,10 +70,13 @@ fn before_port(text: &str) -> Vec<(String, DoubtKind)> {
     addresses
 }
 
-/// What comes before a placeholder or a chat's label, the URL that a mail gateway wrapped, and the hash that a page is about.
+/// What comes before a placeholder, a chat's label, the next cell, a filter's options or a word with a wildcard, the URL
+/// that a mail gateway wrapped, and the hash that a page is about.
 fn parts_of_url(url: &str) -> Vec<String> {
-    static PARTS: LazyLock<[Regex; 3]> = LazyLock::new(|| {
+    static PARTS: LazyLock<[Regex; 5]> = LazyLock::new(|| {
         [
+            r"^([^,;^]*)[,;^]",
+            r"^(.*[^\pL\pN*])[\pL\pN]+\*+$",
             r"^([^|?]*/)[^/|?]*(?:\{[A-Za-z_]+\}|\[[A-Za-z_]+\]|\[[^/]*\]\{)|^([^|]*)\|",
             r"(?i-u)(?:safelinks|urldefense|web\.archive\.org|google\.com/url)[ -~]*?(https?(?::|%3a)[!-%'-~]*?)(?:&|__;|$)",
             r"(?i-u)/(?:file|files|sample|samples|hash|analysis)/([0-9a-f]{32,})\b",

@@ -298,3 +298,14 @@ fn a_later_aggregate_is_held_to_the_budget() {
         assert_eq!(table.finish_within(|bytes| bytes < 200_000).err(), refusal);
     }
 }
+
+#[test]
+fn the_cells_of_a_wide_table_are_held_to_the_budget() {
+    let lines = String::from_iter((0..500).map(|n| format!("{{\"a\":{n}}}\n")));
+    for (absent, refusal) in [(0, None), (60, Some(TooLarge::Budget))] {
+        let keys = String::from_iter((0..absent).map(|n| format!(", z{n}")));
+        let mut table = empty(&format!("| top 1 a{keys}"));
+        for_each_record(lines.as_bytes(), |record| table.add(record, ORIGIN).unwrap());
+        assert_eq!(table.finish_within(|bytes| bytes < 400_000).err(), refusal);
+    }
+}

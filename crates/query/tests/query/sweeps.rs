@@ -287,3 +287,77 @@ fn long_indicators_that_start_alike_are_told_apart() {
     for_each_record(log.as_bytes(), |record| found.push(sweep.find(record, &mut buffers).to_vec()));
     assert_eq!(found, [vec![1], vec![0, 2], vec![], vec![]]);
 }
+
+/// Whether an entry of the list finds the line, and whether a doubt does.
+fn finds(list: &str, line: &str) -> [bool; 2] {
+    let list = IndicatorList::read(list.as_bytes()).unwrap();
+    [list.indicators, list.doubtful].map(|indicators| {
+        let (matcher, mut is_found) = (IndicatorMatcher::new(&indicators), false);
+        for_each_record(line.as_bytes(), |record| {
+            is_found = !matcher.find(record, &mut SweepBuffers::default()).is_empty();
+        });
+        is_found
+    })
+}
+
+#[test]
+fn a_url_that_ends_before_its_value_finds_every_value() {
+    for (listed, logged) in [
+        ("gate.php?id=", "gate.php?id=123"),
+        ("gate.php?id=*", "gate.php?id=123"),
+        ("gate.php?a=1&", "gate.php?a=1&b=2"),
+        ("payload_*", "payload_7"),
+        ("x?id%3D", "x?id%3D7"),
+    ] {
+        assert!(
+            finds(&format!("https://evil.com/{listed}"), &format!("GET https://evil.com/{logged}"))[0],
+            "{listed}"
+        );
+    }
+}
+
+#[test]
+fn markup_in_an_entry_gives_no_all_clear() {
+    let (gate, zork) = ("GET https://evil.com/gate.php", r"ran C:\Users\bob\AppData\zork.exe");
+    for (listed, line) in [
+        ("https://evil.com/payload*", "GET https://evil.com/payload7"),
+        ("https://evil.com/gate.php,2024-01-01,emotet", gate),
+        ("https://evil.com/gate.php;emotet", gate),
+        ("||evil.com/gate.php^$all", gate),
+        (r"- https://evil.com/my\_gate", "GET https://evil.com/my_gate"),
+        (r"- svc\_backup", "login of svc_backup"),
+        (r#"- "C:\\Users\\bob\\AppData\\zork.exe""#, zork),
+        (r"%APPDATA%\zork.exe", zork),
+        (r"C:\Users\<user>\AppData\zork.exe", zork),
+        ("~/.zork/run", "ran /home/bob/.zork/run"),
+        ("indicator,type\n\"[\"\"svc_backup\"\"]\",user", "login of svc_backup"),
+        ("indicator,type\n=\"svc_backup\",user", "login of svc_backup"),
+    ] {
+        assert_ne!(finds(listed, line), [false; 2], "{listed}");
+        assert_eq!(
+            finds(listed, r"bob ran C:\Users\bob\a.exe for https://good.com/gate.php"),
+            [false; 2],
+            "{listed}"
+        );
+    }
+}
+
+#[test]
+fn few_of_the_hosts_that_were_seen_stay_compiled() {
+    let hosts = Vec::from_iter((0..300).map(|n| format!("evil{n}.com")));
+    let urls = Vec::from_iter(hosts.iter().map(|it| Indicator::parse(&format!("http://{it}/gate")).unwrap()));
+    let lines = String::from_iter(hosts.iter().map(|it| format!("{it} /gate https://referrer.com/\n")));
+    let (matcher, mut buffers, mut found) = (IndicatorMatcher::new(&urls), SweepBuffers::default(), 0);
+    for_each_record(lines.as_bytes(), |record| found += matcher.find(record, &mut buffers).len());
+    assert_eq!(found, hosts.len());
+    assert!(matcher.hosts_compiled() <= 128);
+}
+
+#[test]
+#[ignore = "known issue: text beside an address in one cell is searched for only together with it"]
+fn known_issue_a_path_after_an_address_in_one_cell_is_missed() {
+    let list = "indicator,type\n46.0.0.9; C:\\Temp\\zork,mixed";
+    let read = IndicatorList::read(list.as_bytes()).unwrap();
+    let is_named = read.unsearched.iter().chain(&read.rejected).any(|it| it.text.contains("zork"));
+    assert!(is_named || finds(list, r"ran C:\Temp\zork") != [false; 2]);
+}

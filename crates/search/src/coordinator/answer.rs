@@ -205,7 +205,15 @@ async fn reports(session: &mut Session<'_>, indicators: &[Indicator]) -> Result<
         let Some(indicator) = indicators.get(number as usize) else { break };
         let seen = total.seen.get(&number);
         if let Some(doubt) = indicator.doubt {
-            if let Some(seen) = seen {
+            // The start of a URL is in every line that holds the URL.
+            let is_explained = |lines| {
+                total
+                    .seen
+                    .iter()
+                    .filter(|(_, it)| it.lines == lines)
+                    .any(|(other, _)| indicators[*other as usize].extends(indicator))
+            };
+            if let Some(seen) = seen.filter(|it| !is_explained(it.lines)) {
                 let event = Event::Rejected(doubt.report(&indicator.text, seen.lines));
                 session.send(event, 2 * indicator.text.len()).await?;
             }

@@ -46,7 +46,7 @@ impl Coverage {
             let unrestored = state.unrestored(selection.snapshot.seq());
             coverage.add_gap(id, unrestored.intersect(selection.time), Uncovered::RESTORING.into());
             // Any other range that reaches past the retention gets a warning: every search of all time does.
-            if selection.time.to <= state.searchable_from() {
+            if selection.asked_to <= state.searchable_from() {
                 coverage.add_gap(id, selection.time, Uncovered::EXPIRED.into());
             }
         }

@@ -39,6 +39,7 @@ pub struct Question {
     pub text: String,
     pub goal: Goal,
     pub cursor: Option<Cursor>,
+    asked_to: Timestamp,
     /// Confirmed already, by a caller that has looked something up in it.
     pub snapshot: Option<Arc<Snapshot>>,
     /// Of an aggregate.
@@ -72,6 +73,8 @@ pub struct Selection {
     pub sources: BTreeMap<SourceId, JobSource>,
     /// The query's range, of which retention may leave a source less.
     pub time: TimeRange,
+    /// Where that ended before a cursor narrowed it.
+    pub asked_to: Timestamp,
     /// Those to probe.
     pub segments: Vec<Arc<SegmentMeta>>,
     /// Those that have lines in range, and nothing to probe.
@@ -88,6 +91,7 @@ impl Question {
             text: String::new(),
             goal,
             cursor: None,
+            asked_to: scope.time.to,
             snapshot: None,
             most_rows: None,
             must_scan: false,
@@ -364,6 +368,7 @@ impl Question {
             snapshot,
             sources: job.sources,
             time: self.scope.time,
+            asked_to: self.asked_to,
             segments,
             lost,
             job: encoded,

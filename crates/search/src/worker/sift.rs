@@ -164,6 +164,9 @@ impl<'a> Sifter<'a> {
                 }
                 .unzip();
                 lines.push(record, fields.as_ref(), are_cut == Some(true));
+                if matches!(goal.fields, Fields::Only(_)) {
+                    lines.check_chosen_fields()?;
+                }
             }
             Ok(())
         })?;

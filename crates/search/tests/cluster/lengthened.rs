@@ -135,3 +135,14 @@ async fn the_expired_lines_of_a_deleted_file_are_no_gap() {
     let gaps = rig.search(request("*")).await.summary.uncovered;
     assert!(!gaps.is_empty() && gaps.iter().all(|gap| gap.from >= at(800)), "{gaps:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn pages_that_pass_the_retention_of_one_source_name_no_gap() {
+    let mut rig = with_a_bound().await;
+    rig.publish(vec![vec![file(1, 200, 0..1000)]]).await;
+    let all = rig.search(request(BUSY)).await;
+    let first = rig.search(SearchRequest { limit: Some(all.lines.len() as u64 - 1), ..request(BUSY) }).await;
+    assert!(first.lines.last().unwrap().0 < at(800));
+    let last = rig.search(SearchRequest { cursor: first.summary.cursor, ..request(BUSY) }).await;
+    assert_eq!((last.lines.len(), last.summary.status), (1, Status::Complete));
+}
