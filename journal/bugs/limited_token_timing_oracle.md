@@ -33,8 +33,12 @@ hidden lines of 200 segments took 19 s. They count now, and it takes 2.8 s.
 | B: `Lookup::schedule` lists up to 2,048 candidates of a shared segment at once, which drops the hidden ones | 1.1 | 2.9 | 6.8 |
 | A and B | 0.8 | 0.8 | 0.8 |
 
-A and B together are the fix to try next. They are not in, since there was no time to test the opposite mistake: with A, a page of a common visible word
-probes every segment and reads far ahead, so it may meet the scan limit. A should probably widen only the lookups. A name in over 2,048 blocks of one segment would still be paced.
+**Second fix.** A limited token's probes all start at once, but read no block until the pace allows it. A probe with over 32 candidates drops those of other sources itself,
+so they never reach the pace. With a limit of 10, the hidden name and an absent one now both take 0.8 s over 100, 400 and 1,000 segments.
 
-**Test.** `the_time_of_an_answer_does_not_tell_what_other_sources_hold` in `search/tests/cluster/confined.rs`; open: `known_issue_common_name_outlasts_its_cover`.
+**Cost.** Such a token's page of a common word probes as many segments as a count does. Any search of only some of a segment's sources takes one more round trip for 33 to 256 candidates.
+
+**Still left.** With more segments than the workers probe at once, the waves add up: over 3,000 on one small node, 2.5 s against 1.3 s. Only terms or segments by source would end that.
+
+**Test.** `the_time_of_an_answer_does_not_tell_what_other_sources_hold` in `search/tests/cluster/confined.rs` and `a_name_in_thousands_of_hidden_blocks_takes_no_longer`; open: `known_issue_common_name_outlasts_its_cover`.
 The earlier test counted requests as a stand-in for time. They still differ, but no caller sees them.

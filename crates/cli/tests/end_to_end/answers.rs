@@ -196,11 +196,14 @@ async fn a_rule_s_earlier_text_is_kept() {
 #[tokio::test(flavor = "multi_thread")]
 async fn fields_that_dwarf_their_lines_are_refused() {
     let user = User::new().await;
-    user.land("a.log", &"wipe\n".repeat(2000)).await;
-    let query = |length| {
-        format!("wipe | fields {}", Vec::from_iter((0..60).map(|n| format!("f{n:0length$}"))).join(", "))
+    user.land("a.json", &format!("{{\"ts\":1772359200,\"message\":\"{}\"}}\n", "wipe ".repeat(200_000)))
+        .await;
+    let spelling = |n: u8| {
+        let letter = |(at, c): (usize, char)| if n >> at & 1 == 1 { c.to_ascii_uppercase() } else { c };
+        String::from_iter("message".char_indices().map(letter))
     };
+    let query = |names| format!("wipe | fields {}", Vec::from_iter((0..names).map(spelling)).join(", "));
     assert_eq!(summary(&user, &["search", &query(2)]).await["status"], "complete");
-    let ran = user.run(&["search", &query(2000)]).await;
+    let ran = user.run(&["search", &query(60)]).await;
     assert!(ran.err.contains("ask for fewer fields"), "{}", ran.err);
 }

@@ -132,6 +132,12 @@ async fn a_name_in_thousands_of_hidden_blocks_takes_no_longer() {
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "known issue: a hidden name in more segments than are probed at once outlasts the reads that cover a search"]
+async fn known_issue_common_name_outlasts_its_cover() {
+    assert_times_hide(&beside_a_hidden_source(2500, 40, false).await, "commonname").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_confined_search_cannot_name_another_source() {
     let rig = beside_a_hidden_source(1, 10, false).await;
     let (sources, default_sources) = (Some(vec!["web".to_owned()]), Some(["auth".to_owned()].into()));
