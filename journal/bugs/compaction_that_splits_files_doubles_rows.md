@@ -8,8 +8,8 @@
 
 **Fix.** The first row of each new Parquet file is hunted in the index. If two or more files of its folder have all its rows, it takes them and leaves rests. Spent parts take their rows back once no file shows them.
 
-**It stands** for a rewrite of a single file, which cannot be told from another writer's file that says the same without reading the table's log, and in a backfill.
+A rewrite of a single file has [its own entry](split_parquet_file_doubles_rows.md).
 
-**Test.** `a_compaction_that_spreads_a_file_over_several_shows_its_rows_once_in_either_order`, `the_parts_of_a_compacted_file_that_is_deleted_do_not_alert_again` and `known_issue_rewrite_of_a_single_parquet_file_doubles_its_rows` in `indexer/tests/histories/rewrites.rs`.
+**Test.** `a_compaction_that_spreads_a_file_over_several_shows_its_rows_once_in_either_order` and `the_parts_of_a_compacted_file_that_is_deleted_do_not_alert_again` in `indexer/tests/histories/rewrites.rs`.
 
 **Cost.** One hunt for each new Parquet object.

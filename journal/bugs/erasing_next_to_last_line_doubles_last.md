@@ -6,6 +6,6 @@
 
 **Cause.** It was taken for a log that had been cut back and had said its last line again.
 
-**Fix.** That is believed only of a file that kept its inode, or an object that has repeated a line before. At first a file needed both, and a second reader (a model) saw that this lost an event. The test of a log that is cut back now keeps its inode.
+**Fix.** That is believed only of a file that kept its inode, or of [an object](object_cut_back_loses_equal_event.md). At first either also had to have repeated a line, and a second reader (a model) saw that this lost an event. The test of a log that is cut back now keeps its inode.
 
 **Test.** `erasing_the_lines_before_the_last_leaves_that_one_once` in `indexer/tests/histories/rewrites.rs`.

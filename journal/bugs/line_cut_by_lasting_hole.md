@@ -9,3 +9,6 @@
 **Fix.** None. Leaving the pieces out would lose a crashed writer's last line and its alert, so it takes the side that loses nothing. `--writer-patience` moves the bound. Withdrawing them once the hole is filled would drop saved lines, and was not tried.
 
 **Test.** `known_issue_line_that_a_lasting_hole_cuts_alerts_twice` in `indexer/tests/histories/transfers.rs`.
+`a_download_that_stalls_with_a_hole_is_taken_for_the_log_of_a_crashed_host` shows the two histories.
+
+**Cost.** None so far.

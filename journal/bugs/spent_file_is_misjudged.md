@@ -1,18 +1,20 @@
 # A spent file lost lines, or doubled them
 
-**Found by** the tester of the fixes for changing files (a model).
+**Found by** the testers of the fixes for changing files (models), and the model test.
 
-| How it showed | Cause | Fix |
-|---|---|---|
-| Lines that only a backup had did not come back with a longer retention | It stayed spent whatever had expired | It takes its lines back if it has one of the restored times that no entry holds |
-| Touching a compacted table's parts doubled every row | It was known by its version | It is known by its text |
-| Moving a backup to another folder doubled it | Only its present folder was searched | So are those of its rest and its last heir |
-| After a dismissal, deleting the log doubled the backup | The memory of the dismissed rest gave first, by its alerts | It gives last |
-| Of two logs that were appended to an archive at once, the second doubled | Only texts of the first one's name were tried | Trying any of its folder was undone: the last tester (a model) showed that an error log then took its equal lines out of another log's archive, which doubled or merged lines |
+**How it showed.** Touching, copying or moving a table just after its compaction doubled its rows and alerts. A `sed -i.bak` backup doubled its log when it was compressed or moved,
+after a retention was undone, and under `--overwrites replace`. Another host's equal log took the line that only the backup had.
 
-The first two fixes fall short on the real programs. The backup's lines come back, but those that the log has too are then doubled: 30 or 39 for 20. Touching a table just after its compaction still doubles its rows and alerts, which a7f48b47 did not.
+**Cause.** Nothing recorded that a text had given its lines away. Each look inferred it from the file's version, inode or entry, and two rounds of patches each added one more inference.
 
-**Test.** `a_backup_stays_a_copy_when_it_is_written_again_or_moved` and `known_issue_two_logs_that_are_appended_to_an_archive_at_once_alert_once` in `indexer/tests/histories`. The first and fourth rows have none.
+**Fix.** [The commit that takes the lines records it by the text.](../spent-files.md) After a longer retention, a backup waits until its log has been read again. A backup's lines are not replaced.
 
-Of 2,000 fresh seeds of the model test, three failed. In 5100196 and 5100752, late lines that were equal by chance made a sound file spent. So in a bucket only Parquet is spent,
-and the compressed form of a rest's text is not, which brings back a doubling: `known_issue_compressed_backup_of_an_edited_log_doubles`. In 5100929 the judge was stricter than the manual, which lets a file wait until it is 90 s old.
+| What failed on the way | Now |
+|---|---|
+| In a moved table, a part took its row back before the compacted file was read under its new name: 16 rows for 15 | It waits 30 s, and what it takes from is spent in turn |
+| A log that was restored from its backup passed for another host's: 41 lines for 40 | Under the taker's own name it is one more version |
+| In seed 6100818, also before this fix, a next log that repeated two late lines made a whole generation spent | An ordinary copy becomes spent only on the evidence of an edit |
+
+**Test.** `indexer/tests/histories/spent.rs`, and `seeds_that_once_failed`. The undone retention was tried only on the real programs.
+
+**Cost.** Lines stay marked as gone for 30 s after their heir is deleted. The design's entry has the rest.

@@ -187,3 +187,19 @@ async fn the_mirror_of_a_log_that_was_cut_back_is_taken_for_an_edit() {
     let mirrored = &["app.log 10 20 30 40", "app.log 10 20 40' 50"];
     assert_taken_for(Scene::directory().await, edited, mirrored).await;
 }
+
+/// The other side would double the second of two logs that are archived together.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_error_log_that_is_just_its_logs_unread_end_is_taken_for_a_second_archived_log() {
+    let both = &["all 10 20", "app 30 40", "db 50 60", "app 70", "db 80", ">all 10 20 30 40 50 60"];
+    let one = &[
+        "all 10 20",
+        "app 30 40",
+        "db 50' 60'",
+        "?app 30 40 50 60",
+        "app 70",
+        "db 80",
+        ">all 10 20 30 40 50 60",
+    ];
+    assert_taken_for(Scene::directory().await, both, one).await;
+}
