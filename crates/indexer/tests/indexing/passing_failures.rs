@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use object_store::ObjectStoreExt;
-use spoor_catalog::{Catalog, Command, Segment};
+use spoor_catalog::{Amend, Catalog, Command, Segment};
 use spoor_indexer::Config;
 use spoor_model::{CopyPolicy, Environment, ObjectKind, Source, SourceSettings, TimeRange};
 use spoor_store::object_path;
@@ -268,4 +268,38 @@ async fn the_check_before_a_removal_does_not_wait_out_a_failing_store_for_each_f
     let began = tokio::time::Instant::now();
     cluster.node().indexer.find_only_copy(&source).await.unwrap();
     assert!(began.elapsed() < Duration::from_secs(30), "{:?}", began.elapsed());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_text_that_expires_just_before_its_overwrite_is_committed_leaves_no_gap() {
+    let (is_open, arrivals) = (watch::Sender::new(true), watch::Sender::new(0));
+    let rig = Rig::new(CopyPolicy::Auto, |it| gate(it, (is_open.clone(), arrivals.clone()))).await;
+    rig.write(0..5).await;
+    is_open.send_replace(false);
+    arrivals.send_replace(0);
+    rig.cluster.put(KEY, "2026-03-01T10:00:02Z another line\n").await;
+    arrivals.subscribe().wait_for(|it| *it > 0).await.unwrap();
+    let (catalog, source) = (rig.catalog(), rig.source.id);
+    let old = catalog.ledger().file(source, KEY).await.unwrap().unwrap();
+    catalog.commit(Command::Retain { source, from: old.time().to }).await.unwrap();
+    catalog.commit(Command::Amend { source, files: vec![old.amend(Amend::Expire)] }).await.unwrap();
+    is_open.send_replace(true);
+    rig.cluster.settle().await;
+    assert!(!rig.has_gap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a wait does not look again for an object that was deleted before its commit"]
+async fn known_issue_a_wait_misses_the_deletion_of_a_file_in_flight() {
+    let (is_open, arrivals) = (watch::Sender::new(false), watch::Sender::new(0));
+    let rig = Rig::new(CopyPolicy::Always, |it| gate(it, (is_open.clone(), arrivals.clone()))).await;
+    rig.cluster.settle().await;
+    rig.land(0..5).await;
+    arrivals.subscribe().wait_for(|it| *it > 0).await.unwrap();
+    let after_the_listing = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        is_open.send_replace(true);
+    };
+    tokio::join!(rig.delete(), after_the_listing);
+    assert_eq!(rig.catalog().latest().source(rig.source.id).unwrap().totals.files_gone, 1);
 }

@@ -60,7 +60,12 @@ impl Entries<'_> {
             Share::Nothing if old.went_unread() && !old.file.version.same_content(&new.file.version) => {
                 return self.put(displaced(old));
             }
-            Share::Nothing if old.outcome == FileOutcome::Expired => return self.put(displaced(old)),
+            // It may have expired since it was compared.
+            Share::Nothing | Share::Unknown { .. } | Share::AllBut { .. }
+                if old.outcome == FileOutcome::Expired =>
+            {
+                return self.put(displaced(old));
+            }
             Share::Whole | Share::Lines { rest: None, .. } => None,
             Share::Lines { rest: Some(rest), .. } => {
                 let rest = rest_of(&old, rest);
