@@ -16,6 +16,8 @@ A saved line with a CR was cut up, so a search that had found it was empty and c
 A client gains nothing, since a space did the same. A file whose last record has several parts that end in CR gets a warning that names `line_end`.
 An exclusion and a count still see one record.
 
+**Regression.** A tester of the fixes (a model) hid later pairs with a quote after the CR. No part may now reach past the bare value: `a_quote_after_a_clients_return_hides_no_later_pair`.
+
 **Test.** `a_pair_beside_a_return_meets_a_rule_whether_or_not_that_ends_a_line` in `rules/tests/rules/misses.rs`, and `lines_of_returns_after_a_line_feed_are_a_clients_returns_in_a_line_that_is_still_being_written` in `records/tests/reading/pairs.rs`.
 
 **Cost.** One more search for a byte in each line of pairs. Not measured.

@@ -1,7 +1,6 @@
 //! Finds a time in free text.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use spoor_model::Timestamp;
 
@@ -14,8 +13,6 @@ use crate::edition::Edition;
 
 /// How far into a line of text its time may start.
 const TEXT_REACH: usize = 100;
-/// How long before its file the time of a first cell may be.
-pub(super) const FIRST_CELL_REACH: Duration = DAY.saturating_mul(1000);
 
 /// Also gives where it starts.
 pub(crate) fn in_text(line: &[u8], rules: &TimeRules) -> Option<(usize, Written)> {
@@ -37,13 +34,13 @@ pub(crate) fn in_text(line: &[u8], rules: &TimeRules) -> Option<(usize, Written)
 }
 
 /// A whole number since 1970 that a line starts with. One that gives no recent time is more likely an ID.
-pub(super) fn first_cell(line: &[u8], rules: &TimeRules) -> Option<Timestamp> {
+fn first_cell(line: &[u8], rules: &TimeRules) -> Option<Timestamp> {
     rules.edition.since_fifth().then_some(())?;
     let start = usize::from(line.starts_with(b"\""));
     let end = start + line[start..].iter().take_while(|byte| byte.is_ascii_digit()).count();
     let is_cell = matches!(end - start, 10 | 13 | 16 | 19) && b"\",;| \t".contains(line.get(end)?);
     let Written::Instant(time) = is_cell.then(|| epoch(&line[start..end]))?? else { return None };
-    (rules.file_time.minus(FIRST_CELL_REACH)..=rules.latest()).contains(&time).then_some(time)
+    (rules.file_time.minus(1000 * DAY)..=rules.latest()).contains(&time).then_some(time)
 }
 
 fn further_in(

@@ -3,12 +3,10 @@
 //! `ann logged in at DATE` and `ann set the limit to DATE` differ only in their meaning, so neither is sure. Both keep their date:
 //! the file's time would be wrong for the first, and differs from version to version of a log.
 
-use spoor_model::Timestamp;
-
 use super::found::{Located, Standing};
-use super::in_text::{FIRST_CELL_REACH, first_cell, is_beside_level, is_level};
+use super::in_text::{is_beside_level, is_level};
 use super::names::is_name_of_time;
-use super::{DAY, TimeRules, Written, scan};
+use super::{TimeRules, scan};
 
 /// `found` starts at `start`, and has the standing that earlier editions give it.
 pub(crate) fn weigh(line: &[u8], start: usize, found: Located, rules: &TimeRules) -> Located {
@@ -21,18 +19,8 @@ pub(crate) fn weigh(line: &[u8], start: usize, found: Located, rules: &TimeRules
     {
         return found;
     }
-    // The number may be an ID. But few of those fall between a line's own date and its file's, and no own date is after that.
-    let beats_date = |number: &Timestamp| {
-        let is_beaten = |date: Timestamp| {
-            date.seconds() < number.seconds() || date > number.plus(FIRST_CELL_REACH + 2 * DAY)
-        };
-        rules.place(found.written).value().is_some_and(is_beaten)
-    };
-    let (written, is_labelled) = match first_cell(line, rules).filter(beats_date) {
-        Some(number) => (Written::Instant(number), false),
-        None => (found.written, matches!(found.standing, Standing::Labelled)),
-    };
-    Located { written, standing: Standing::InProse { is_labelled } }
+    let is_labelled = matches!(found.standing, Standing::Labelled);
+    Located { standing: Standing::InProse { is_labelled }, ..found }
 }
 
 /// Without the quote or bracket that opens the date.

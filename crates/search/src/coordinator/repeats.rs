@@ -29,7 +29,7 @@ pub(super) fn divide(snapshot: &Snapshot, sources: &mut BTreeMap<SourceId, JobSo
             .entry(inner.source.id)
             .and_modify(|job| (job.time, job.expired) = (job.time.intersect(only_inner), None));
         sources.entry(outer.source.id).and_modify(|job| {
-            if only_inner.overlaps(job.time) {
+            if only_inner.overlaps(job.time) || job.expired.is_some_and(|it| it.overlaps(only_inner)) {
                 job.ceded.push((pair.prefix(), only_inner));
             }
         });

@@ -103,7 +103,8 @@ pub(super) fn each_pair<'a>(
         text = rest;
         if is_apart && starts_well(key) && !rest.starts_with(b"=") {
             let (opener, start) = (before.last().copied(), whole.len() - rest.len());
-            let line = whole.get(start..parted_until).and_then(|it| Some(&it[..find_near(b'\r', it)?]));
+            let line =
+                whole.get(start..parted_until).map(|it| &it[..find_near(b'\r', it).unwrap_or(it.len())]);
             let (value, length) = match edition.since_third() {
                 true => whole_value(line.unwrap_or(rest), opener, |at| brackets.are_open(whole, start + at)),
                 false => {
