@@ -13,7 +13,7 @@ use crate::Error;
 use crate::copier::{Copier, Counter};
 use crate::filling::Filling;
 use crate::listing::{is_folder, list_replaced, log_folders, loose_objects};
-use crate::manifest::{Backup, Manifest};
+use crate::manifest::{Backup, Manifest, Segments};
 use crate::records::{LastBackup, Restored, encode};
 use crate::restoring::{MARKER, marker};
 
@@ -61,7 +61,11 @@ impl Restore {
             false => None,
         };
         let begun = existing.as_ref().map(|it| Restored::of(it).ok_or_else(has_a_catalog)).transpose()?;
-        let backups = Manifest::load(&source).await?.map(|manifest| manifest.backups).unwrap_or_default();
+        let Manifest { backups, segments, unfinished, .. } =
+            Manifest::load(&source).await?.unwrap_or_else(Manifest::empty);
+        // The setting is that of the last backup to have begun.
+        let took_all =
+            backups.last().map(|it| it.number).filter(|_| segments == Segments::All && unfinished.is_none());
         let mut others = BTreeMap::from_iter(backups.iter().map(|it| (it.number, it.taken_at)));
         let backup = choose(&url, backups, number.or(begun.as_ref().map(|it| it.number)))?;
         others.remove(&backup.number);
@@ -78,10 +82,11 @@ impl Restore {
         let (will_come, counter) = (&ledger.named_objects() & &held, Counter::default());
         objects.retain(|it| will_come.contains(&it.location));
         let blobs = ledger.snapshot().vital_blobs().into_iter().map(|id| id.key(ObjectKind::Blob));
-        let copies = backup.segments_with_copies.iter().filter_map(|id| ledger.snapshot().segment(*id));
-        let copies = copies.flat_map(|it| &it.meta.objects).map(|id| id.key(ObjectKind::Segment));
+        let was_taken = |id| took_all == Some(backup.number) || backup.segments_with_copies.contains(&id);
+        let taken = ledger.snapshot().segments().filter(|it| was_taken(it.meta.id));
+        let taken = taken.flat_map(|it| &it.meta.objects).map(|id| id.key(ObjectKind::Segment));
         let mut missing = backup.missing.clone();
-        missing.extend(blobs.chain(copies).filter(|key| !held.contains(&key.as_str().into())));
+        missing.extend(blobs.chain(taken).filter(|key| !held.contains(&key.as_str().into())));
         let filling = Filling {
             copier: Copier::new(source, index.clone(), counter.clone()),
             index: index.clone(),

@@ -3,6 +3,7 @@
 mod client;
 mod commands;
 mod json_lines;
+mod memory_limit;
 mod output;
 
 use std::io::ErrorKind;

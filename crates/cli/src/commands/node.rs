@@ -98,14 +98,6 @@ pub fn all_cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
 
-/// Or its container's.
-fn machine_memory() -> u64 {
-    let info = rustix::system::sysinfo();
-    let container = std::fs::read_to_string("/sys/fs/cgroup/memory.max").ok();
-    let container = container.and_then(|limit| limit.trim().parse().ok());
-    (info.totalram * u64::from(info.mem_unit)).min(container.unwrap_or(u64::MAX))
-}
-
 pub fn run(args: Args, bootstrap_token: Option<String>) -> Result<()> {
     start_logging();
     // Each worker and each store connection takes a descriptor, and the usual soft limit is 1,024.
@@ -115,7 +107,7 @@ pub fn run(args: Args, bootstrap_token: Option<String>) -> Result<()> {
     let (tuning, cores) = (args.tuning, args.cores.map_or_else(all_cores, NonZeroUsize::get));
     let mut search = spoor_search::Config::default();
     search.worker_idle_for = tuning.worker_idle.unwrap_or(search.worker_idle_for);
-    let usual_memory = (cores as u64 * SEARCH_MEMORY_PER_CORE).min(machine_memory() / 4);
+    let usual_memory = (cores as u64 * SEARCH_MEMORY_PER_CORE).min(crate::memory_limit::memory_limit() / 4);
     search.memory_bytes = args.search_memory.unwrap_or(usual_memory) as usize;
     search.scan_limit_bytes = args.scan_limit.unwrap_or(search.scan_limit_bytes);
     let mut upkeep = spoor_upkeep::Config::default();

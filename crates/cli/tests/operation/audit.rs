@@ -137,7 +137,10 @@ async fn without_the_audit_log_only_a_revocation_goes_ahead() {
     );
     assert_eq!(statuses, (503, 503, 200));
     assert_eq!(status(&leaver, "GET /api/v1/whoami", Value::Null).await, 401);
+    assert!(!cluster.client(0).is_ready().await);
     site.set_faults(Faults::default()).await;
+    let is_ready = || async { Ok(cluster.client(0).is_ready().await.then_some(())) };
+    wait_for("readiness, with no other request", PATIENCE, is_ready).await.unwrap();
     assert!(!cluster.run(&["token", "list", "--token", &admin]).await.unwrap().contains("unrecorded"));
     let late = || async {
         let found = audited(&cluster, &admin, "action=token.revoke OR action=failed").await;

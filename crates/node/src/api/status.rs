@@ -129,6 +129,9 @@ pub(super) async fn ready(State(node): Shared) -> Reply<&'static str> {
     if node.draining.is_cancelled() {
         return Err(ApiError::unavailable("the node is stopping"));
     }
+    if node.audit.is_stuck() {
+        return Err(ApiError::unavailable("the audit log cannot be written"));
+    }
     answers_soon(&node)
         .await
         .then_some(())

@@ -136,6 +136,11 @@ impl Audit {
         let _ = timeout(SHORT_PATIENCE, self.source.put_in_place()).await;
     }
 
+    /// Whether searches and changes are being refused for want of their records. It ends by itself once one is stored.
+    pub fn is_stuck(&self) -> bool {
+        self.uploads.is_stuck()
+    }
+
     /// Returns once every record so far is stored.
     pub async fn flush(&self) {
         self.uploads.finish().await;

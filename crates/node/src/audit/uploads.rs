@@ -112,13 +112,16 @@ impl Uploads {
     pub fn hopeless(&self) -> impl Future<Output = ()> + use<> {
         let lane = self.short.clone();
         let fails_again = async move {
-            let stuck_for = lane.stuck_since.lock().map_or(Duration::ZERO, |since| since.elapsed());
-            sleep(PATIENCE.saturating_sub(stuck_for)).await;
+            sleep(PATIENCE.saturating_sub(lane.stuck_for())).await;
             if !lane.fails_again().await {
                 std::future::pending().await
             }
         };
         timeout(PATIENCE, fails_again).map(drop)
+    }
+
+    pub fn is_stuck(&self) -> bool {
+        self.short.stuck_for() >= PATIENCE
     }
 
     pub async fn finish(&self) {
@@ -132,6 +135,10 @@ impl Uploads {
 }
 
 impl Lane {
+    fn stuck_for(&self) -> Duration {
+        self.stuck_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
     async fn upload_next(self: Arc<Self>) {
         let _turn = self.turns.acquire().await;
         let (lines, _) = self.open.lock().take().expect("each file has one task");
