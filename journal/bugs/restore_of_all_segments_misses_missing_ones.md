@@ -6,9 +6,9 @@
 
 **Cause.** It looked only for segments with copies.
 
-**Fix.** For the newest backup it goes by the manifest's setting. The fault stands for older ones, and after a backup that was cut short:
-each backup must record its own setting.
+**Fix.** Each backup records whether it took all. A first try went by the manifest's setting, which tells only of the newest backup.
+That is still done for backups of format 4, which recorded nothing else.
 
-**Test.** None yet but the tester's script.
+**Test.** `a_restore_names_every_lost_segment_that_its_own_backup_took`.
 
-**Cost.** None.
+**Cost.** One field for each backup. Those of format 4, but for the newest, name only missing segments with copies.

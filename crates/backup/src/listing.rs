@@ -23,6 +23,8 @@ pub(crate) fn audit_folder_and_key(entry: &FileEntry) -> (Path, Path) {
 
 /// Where a backup keeps the index's [loose objects](loose_objects).
 pub(crate) const LOOSE: &str = "other";
+/// The one loose object that an index never deletes.
+pub(crate) const AUTHORITY: &str = "cluster/authority.json";
 pub(crate) const CATALOG: &str = "catalog";
 const PAGE_OBJECTS: usize = 1_000;
 const FOLDERS_AT_ONCE: usize = 64;

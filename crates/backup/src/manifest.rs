@@ -82,6 +82,9 @@ pub(crate) struct Backup {
     /// Those include the segments of files that are copied only in part. In format 4 they did not.
     #[serde(default)]
     pub has_partial_copies: bool,
+    /// It was made with [`Segments::All`].
+    #[serde(default)]
+    pub took_all_segments: bool,
     #[serde(default)]
     pub scrubbed: Scrubbed,
     /// By their keys in the index.
@@ -137,7 +140,13 @@ impl Manifest {
         if format > FORMAT {
             return Err(Error::Refused(format!("a later release wrote this backup, in format {format}")));
         }
-        Ok(Some(Self { version: Some(version), ..serde_json::from_slice(&bytes).map_err(damaged)? }))
+        let mut manifest =
+            Self { version: Some(version), ..serde_json::from_slice(&bytes).map_err(damaged)? };
+        // Format 4 kept only the setting of the last backup to have begun.
+        if let Some(last) = manifest.backups.last_mut().filter(|_| manifest.unfinished.is_none()) {
+            last.took_all_segments = manifest.segments == Segments::All;
+        }
+        Ok(Some(manifest))
     }
 
     /// Refused if anyone else has saved it since it was loaded.

@@ -13,7 +13,7 @@ use crate::Error;
 use crate::copier::{Copier, Counter};
 use crate::filling::Filling;
 use crate::listing::{is_folder, list_replaced, log_folders, loose_objects};
-use crate::manifest::{Backup, Manifest, Segments};
+use crate::manifest::{Backup, Manifest};
 use crate::records::{LastBackup, Restored, encode};
 use crate::restoring::{MARKER, marker};
 
@@ -61,11 +61,7 @@ impl Restore {
             false => None,
         };
         let begun = existing.as_ref().map(|it| Restored::of(it).ok_or_else(has_a_catalog)).transpose()?;
-        let Manifest { backups, segments, unfinished, .. } =
-            Manifest::load(&source).await?.unwrap_or_else(Manifest::empty);
-        // The setting is that of the last backup to have begun.
-        let took_all =
-            backups.last().map(|it| it.number).filter(|_| segments == Segments::All && unfinished.is_none());
+        let backups = Manifest::load(&source).await?.map(|manifest| manifest.backups).unwrap_or_default();
         let mut others = BTreeMap::from_iter(backups.iter().map(|it| (it.number, it.taken_at)));
         let backup = choose(&url, backups, number.or(begun.as_ref().map(|it| it.number)))?;
         others.remove(&backup.number);
@@ -82,7 +78,7 @@ impl Restore {
         let (will_come, counter) = (&ledger.named_objects() & &held, Counter::default());
         objects.retain(|it| will_come.contains(&it.location));
         let blobs = ledger.snapshot().vital_blobs().into_iter().map(|id| id.key(ObjectKind::Blob));
-        let was_taken = |id| took_all == Some(backup.number) || backup.segments_with_copies.contains(&id);
+        let was_taken = |id| backup.took_all_segments || backup.segments_with_copies.contains(&id);
         let taken = ledger.snapshot().segments().filter(|it| was_taken(it.meta.id));
         let taken = taken.flat_map(|it| &it.meta.objects).map(|id| id.key(ObjectKind::Segment));
         let mut missing = backup.missing.clone();
@@ -100,7 +96,7 @@ impl Restore {
             return Ok(Self::Begun(filling.into(), snapshot));
         }
 
-        let mut revival = Revival::plan(ledger, index, &will_come).await?;
+        let mut revival = Revival::plan(ledger, index, &will_come, &missing).await?;
         // That the backup is a trial's says nothing of what it is restored for.
         revival.remove_register(Snapshot::TRIAL);
         let Backup { number, taken_at, .. } = backup;
@@ -150,7 +146,7 @@ impl Plan {
 
     pub fn gaps(&self) -> Vec<Gap> {
         let mut times = BTreeMap::<SourceId, TimeRange>::new();
-        for meta in self.snapshot().segments().filter(|it| it.is_lost()).map(|it| &it.meta) {
+        for meta in self.snapshot().segments().filter(|it| it.damaged.is_some()).map(|it| &it.meta) {
             for source in &meta.sources {
                 times.entry(*source).and_modify(|it| *it = it.hull(meta.time)).or_insert(meta.time);
             }

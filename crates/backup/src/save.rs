@@ -23,7 +23,8 @@ use crate::changes::Changes;
 use crate::checker::{Checker, Checks, Item};
 use crate::copier::{Copied, Copier, Counter};
 use crate::listing::{
-    AUDIT, CATALOG, LOOSE, fingerprint, is_as_long, is_empty, list_replaced, log_folders, loose_objects,
+    AUDIT, AUTHORITY, CATALOG, LOOSE, fingerprint, is_as_long, is_empty, list_replaced, log_folders,
+    loose_objects,
 };
 use crate::lost_copies::lost_copies;
 use crate::manifest::{Alerts, Backup, LooseObject, Manifest, Segments};
@@ -237,19 +238,26 @@ impl Session {
         missing.extend(self.alerts.missing.iter().cloned());
         check_count(&missing)?;
         let (since, known) = last.as_ref().and_then(|it| Some((&it.catalog, it.last_expired?))).unzip();
-        Ok(Backup {
+        let mut backup = Backup {
             last_expired: known.max(Some(ledger.last_batch_expired_since(since).await?)),
             number: last.as_ref().map_or(1, |last| last.number + 1),
             taken_at,
             missing,
             has_partial_copies: true,
+            took_all_segments: self.manifest.segments == Segments::All,
             scrubbed,
             alerts_through: self.alerts.through,
             audit_folder: self.copy_audit(last.as_ref(), &changes).await?,
             loose_objects: self.copy_loose_objects(last.as_ref(), ledger.snapshot()).await?,
             segments_with_copies: changes.segments_with_copies,
             catalog,
-        })
+        };
+        if last.is_some_and(|it| it.loose_objects.contains_key(AUTHORITY) || it.missing.contains(AUTHORITY))
+            && !backup.loose_objects.contains_key(AUTHORITY)
+        {
+            backup.missing.insert(AUTHORITY.into());
+        }
+        Ok(backup)
     }
 
     /// Only what the last backup lacked is read otherwise. Kept backups share these objects, so none is replaced unless

@@ -10,11 +10,11 @@ use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use spoor_backup::{
-    Error, Filling, LastBackup, Options, Plan, Report, Restore, Restoring, Segments, Session,
+    Error, Filling, LastBackup, Options, Plan, Purpose, Report, Restore, Restoring, Segments, Session,
 };
 use spoor_catalog::{
-    Amend, Catalog, Command, Config, ExpiredBatch, FileFacts, FileOutcome, Member, PublishedFile,
-    RegisterChange, RegisterUpdate, Share, Succession,
+    Amend, Catalog, Command, Config, ExpiredBatch, FIFTH, FileFacts, FileOutcome, Member, PublishedFile,
+    RegisterChange, RegisterUpdate, Revival, Share, Succession,
 };
 use spoor_model::{
     AlertBatchMeta, BlockInfo, Environment, FileId, FileRef, FileVersion, ObjectId, ObjectKind, Reading,
@@ -783,4 +783,88 @@ async fn a_bit_that_flips_on_its_way_out_of_a_backup_does_not_stay() {
         assert!(faulty.has_flipped(), "{keys}");
         assert_has_all_kinds_of_object(bucket.clone(), keys).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_a_restore_names_as_missing_can_be_put_back() {
+    let (index, backup, bucket) = (Index::new(restless()).await, Bucket::new(), Bucket::new());
+    let id = index.publish(0..1, true).await;
+    let key = id.key(ObjectKind::Segment);
+    index.back_up(&backup).await;
+    assert_eq!(backup.plan(&bucket).await.gaps(), []);
+    backup.delete(&key).await;
+    let plan = backup.plan(&bucket).await;
+    assert_eq!(plan.gaps().len(), 1);
+    let filling = plan.begin(&Environment::system()).await.unwrap();
+    assert_eq!(filling.finish().await.unwrap(), [key.clone()].into());
+
+    bucket.put(&key).await;
+    let restored = Index::start(bucket.clone(), bucket.store(), restless()).await;
+    assert!(restored.catalog.latest().segment(id).unwrap().damaged.is_some());
+    restored.commit(Command::FenceUploads { born_before: u64::MAX }).await;
+    assert_eq!(restored.catalog.ledger().orphans(ObjectKind::Segment, &[id]).await.unwrap(), []);
+    restored.commit(Command::MarkSound { segment: id }).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_names_every_lost_segment_that_its_own_backup_took() {
+    for settings in [[Segments::All, Segments::Copies], [Segments::Copies, Segments::All]] {
+        let (index, backup) = (Index::new(restless()).await, Bucket::new());
+        let keys = index.publish_blocks("in place", &[false]).await;
+        for segments in settings.map(Some) {
+            index.try_back_up(&backup, Options { segments, keep: None }).await.unwrap();
+        }
+        for key in &keys {
+            backup.delete(key).await;
+        }
+        for (segments, number) in settings.into_iter().zip(1..) {
+            let restore = backup.restore_to(&Bucket::new(), Some(number)).await.unwrap();
+            let Restore::New(plan) = restore else { panic!("it has begun") };
+            let named = plan.begin(&Environment::system()).await.unwrap().finish().await.unwrap();
+            assert_eq!(named, if segments == Segments::All { keys.clone() } else { BTreeSet::new() });
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_know_no_trials_refuse_one_but_open_any_other_restore_of_their_backup() {
+    let (index, backup) =
+        (Index::new(Config { latest_format: FIFTH - 1, ..restless() }).await, Bucket::new());
+    index.publish(0..1, true).await;
+    index.back_up(&backup).await;
+    for (purpose, opens) in
+        [(Purpose::Trial, false), (Purpose::TakeOver { index_url: "s3://new".into() }, true)]
+    {
+        let bucket = Bucket::new();
+        let mut plan = backup.plan(&bucket).await;
+        plan.set_purpose(purpose);
+        plan.begin(&Environment::system()).await.unwrap().finish().await.unwrap();
+        assert_eq!(Revival::existing(bucket.direct.clone(), FIFTH - 1).await.is_ok(), opens);
+        assert_eq!(Index::start(bucket.clone(), bucket.store(), restless()).await.files().await, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backups_name_a_deleted_authority_and_keep_the_last_one_that_has_it() {
+    const AUTHORITY: &str = "cluster/authority.json";
+    let (index, backup) = (Index::new(restless()).await, Bucket::new());
+    for key in [AUTHORITY, "a note"] {
+        index.bucket.put(key).await;
+    }
+    index.back_up(&backup).await;
+    for key in [AUTHORITY, "a note"] {
+        index.bucket.delete(key).await;
+    }
+    for _ in 0..3 {
+        assert_eq!(index.back_up(&backup).await.missing, [AUTHORITY.into()].into());
+    }
+    let bucket = Bucket::new();
+    let Restore::New(plan) = backup.restore_to(&bucket, Some(1)).await.unwrap() else {
+        panic!("it has begun")
+    };
+    plan.begin(&Environment::system()).await.unwrap().finish().await.unwrap();
+    assert_eq!(bucket.get(AUTHORITY).await, AUTHORITY.as_bytes());
+
+    index.bucket.put(AUTHORITY).await;
+    assert!(index.back_up(&backup).await.missing.is_empty());
 }

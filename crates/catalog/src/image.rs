@@ -9,14 +9,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use spoor_model::{Environment, ObjectKind, Seq};
+use spoor_model::{Environment, ObjectId, ObjectKind, Seq};
 use spoor_store::{Path, Store};
 
 use crate::log::{Bucket, Head, Layout, Leadership, Name, RunRef, StoredHead, Swap};
 use crate::replica::Replica;
 use crate::runs::RunWriter;
 use crate::state::rows::{self, Row};
-use crate::{AlertPosition, CatalogError, Config, FileEntry, Ledger, RecordedBatch, Snapshot, codec};
+use crate::{AlertPosition, CatalogError, Config, FIFTH, FileEntry, Ledger, RecordedBatch, Snapshot, codec};
 
 /// Marks a folder as a backup, as the head marks an index.
 pub const BACKUP_MANIFEST: &str = "spoor-backup.json";
@@ -156,18 +156,25 @@ impl Revival {
     }
 
     /// Writes nothing. A segment is lost, and a router dropped, unless the index still has its objects or they `will_come`.
+    /// One whose keys are reported as `missing` is only damaged, since the operator may put them back.
     pub async fn plan(
         ledger: Ledger,
         index: Store,
         will_come: &BTreeSet<Path>,
+        missing: &BTreeSet<String>,
     ) -> Result<Self, CatalogError> {
         let (index, mut snapshot) = (bucket(index), Snapshot::clone(ledger.snapshot()));
         for kind in [ObjectKind::Segment, ObjectKind::Blob] {
             let (stored, named) = (index.stored(kind).await?, ledger.snapshot().live_objects(kind));
             // What was written after the image may hold the only copy of some lines.
             stored.difference(&named).map(|id| id.born).max().inspect(|born| snapshot.spare_orphans(*born));
-            snapshot
-                .give_up_unless(kind, |id| stored.contains(id) || will_come.contains(&id.key(kind).into()));
+            let will_have = |id: &ObjectId| stored.contains(id) || will_come.contains(&id.key(kind).into());
+            if kind == ObjectKind::Segment {
+                snapshot.give_up_unless(kind, |id| will_have(id) || missing.contains(&id.key(kind)));
+                snapshot.mark_damaged_unless(will_have, "it was missing in the backup");
+            } else {
+                snapshot.give_up_unless(kind, will_have);
+            }
         }
         snapshot.forget_retired();
         Ok(Self { ledger, index, snapshot })
@@ -200,9 +207,11 @@ impl Revival {
             writer.push((key.clone(), value.clone())).await?;
         }
         let runs = Vec::from_iter(writer.finish().await?);
+        // Earlier nodes know no trials, and would send its alerts.
+        let format = if self.snapshot.is_trial() { old.format.max(FIFTH) } else { old.format };
         let checkpoint = Some(index.put_checkpoint(name(), self.snapshot.into()).await?);
-        let Head { identity, write, nonce, terms, .. } = Head::first(environment, old.format);
-        let mut head = Head { identity, write, nonce, terms, ..old.clone() };
+        let Head { identity, write, nonce, terms, .. } = Head::first(environment, format);
+        let mut head = Head { identity, write, nonce, terms, format, ..old.clone() };
         (head.tail_after, head.tail) = (head.seq, Vec::new());
         head.leadership = Leadership { epoch, holder: None };
         head.layout = Layout { checkpoint, chunks: Vec::new(), runs };

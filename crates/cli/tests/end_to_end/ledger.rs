@@ -166,6 +166,21 @@ async fn a_dismissed_file_stays_so_when_delivered_again_unless_its_bytes_differ(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a dismissed local file fails again when it is replaced with the same bytes"]
+async fn known_issue_a_dismissed_local_file_fails_again_when_delivered_again() {
+    let user = User::new().await;
+    let deliver = async || {
+        user.land("a.gz", [&b"\x1f\x8b\x08\0\0\0\0\0\0\x03"[..], &[0xff; 200]].concat()).await;
+        user.land("b.7z", [&b"7z\xbc\xaf\x27\x1c"[..], &Vec::from_iter(0..=255)].concat()).await;
+    };
+    deliver().await;
+    assert_eq!(user.ok(&["source", "dismiss", "logs"]).await, "2 dismissed\n");
+    assert_eq!(user.gaps(&["evil"]).await.len(), 0);
+    deliver().await;
+    assert_eq!(user.gaps(&["evil"]).await.len(), 0, "the dismissal was forgotten");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_gap_of_a_failed_or_cut_file_ends_26_hours_after_it_landed() {
     let (user, now) = (User::new().await, SystemClock.now());
     let mut gzip = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::none());
