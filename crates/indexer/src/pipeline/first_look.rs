@@ -10,11 +10,12 @@ use spoor_model::{FileVersion, Timestamp};
 
 use super::folder::Stat;
 use super::local::open;
-use super::marks::{Marker, head, starts_with};
+use super::marks::{HEAD_BYTES, Marker, head, starts_with};
 use crate::glimpse::{Glimpse, SEEN_BYTES};
 
 /// Of a compressed file that has changed, so much text is inflated to see what is new at its end.
 const CHANGED_BYTES_MAX: u64 = 16 << 20;
+const HOLE_BYTES: usize = 512;
 
 /// What the ledger has under a file's key.
 #[derive(Clone, Serialize, Deserialize)]
@@ -76,12 +77,43 @@ fn glimpse_of(mut file: &File, size: u64, head: &[u8], known: Option<&Known>) ->
     };
     let indexed = known.and_then(|it| it.text).filter(|(start, _)| starts_with(head, *start));
     let unread = |end: u64| (indexed.map(|(_, bytes)| bytes).filter(|it| *it < end).unwrap_or(0), end);
-    if head.is_empty() {
+    // Behind a hole may lie a log that was emptied in place, or the middle of a compressed download.
+    let is_text = |it: Vec<u8>| it.contains(&b'\n') && !it.iter().any(|byte| (1..b'\t').contains(byte));
+    if head.is_empty() || (head[0] == 0 && !is_text(stored(size.saturating_sub(HEAD_BYTES), HEAD_BYTES)?)) {
         return Ok(None);
     } else if stored(0, head.len() as u64)? == head {
         return Glimpse::of(unread(size), stored);
     }
-    file.rewind()?;
     let most = if known.is_some() { CHANGED_BYTES_MAX } else { SEEN_BYTES };
-    Ok(Glimpse::of_stored(&mut file, most, unread))
+    // Zeros inflate to lines that nobody wrote.
+    let start = stored(0, most.min(size))?;
+    let hole = start
+        .chunks(HOLE_BYTES)
+        .position(|it| it == [0; HOLE_BYTES])
+        .map(|at| start[..at * HOLE_BYTES].iter().rposition(|it| *it != 0).map_or(0, |last| last as u64 + 1));
+    file.rewind()?;
+    let mut glimpse = Glimpse::of_stored(&mut file.take(hole.unwrap_or(size)), most, unread);
+    glimpse.iter_mut().for_each(|it| it.is_partial |= hole.is_some());
+    Ok(glimpse)
+}
+
+#[test]
+fn a_compressed_download_with_a_hole_shows_only_lines_that_the_whole_file_has() {
+    use std::io::Write;
+    let text = String::from_iter(
+        (0..3_000u64).map(|it| format!("line {:x}\n", it.wrapping_mul(0x9e37_79b9_7f4a_7c15))),
+    );
+    let mut gzip = flate2::write::GzEncoder::new(Vec::new(), Default::default());
+    gzip.write_all(text.as_bytes()).unwrap();
+    let whole = gzip.finish().unwrap();
+    for hole in [0..16_384, 8_192..16_384] {
+        let (mut bytes, mut file) = (whole.clone(), tempfile::tempfile().unwrap());
+        bytes[hole.clone()].fill(0);
+        file.write_all(&bytes).unwrap();
+        let glimpse = glimpse_of(&file, bytes.len() as u64, &head(&mut &bytes[..]), None).unwrap();
+        let is_found = glimpse.map(|it| {
+            it.is_in(crate::glimpse::Finder::of(vec![it.clone()]).shares_of(&mut text.as_bytes()).values())
+        });
+        assert_eq!(is_found, (hole.start > 0).then_some(true), "{hole:?}");
+    }
 }

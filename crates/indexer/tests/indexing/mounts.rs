@@ -192,14 +192,14 @@ async fn with_a_line_hidden_by(later: &str) -> TwoViews {
 #[ignore = "known issue: a file is a gap, and is not read, while another node has a later one of its name"]
 async fn known_issue_a_file_that_another_node_s_namesake_hides_is_read() {
     let views = TwoViews::with(&[]).await;
-    let draft = views.here.with_file_name("next");
-    fs::create_dir(&draft).unwrap();
-    fs::write(draft.join("app.log"), "a line\n").unwrap();
-    land(&views.there.join("inner/app.log"), "another host's line\n");
-    until_noted(&views.cluster, "another host's line\n").await;
-    fs::rename(draft, views.here.join("inner")).unwrap();
-    std::thread::sleep(std::time::Duration::from_millis(20));
-    land(&views.there.join("inner/app.log"), "another host's line\nand its next\n");
+    let indexer = &views.cluster.node().indexer;
+    let none = spoor_model::SourceSettings { exclude: vec!["*.log".into()], ..Default::default() };
+    indexer.update_source("logs", none).await.unwrap();
+    land(&views.here.join("app.log"), "a line\n");
+    // Files are dated by a coarser clock.
+    tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    land(&views.there.join("app.log"), "another host's line\n");
+    indexer.update_source("logs", Default::default()).await.unwrap();
     eventually(async || !views.cluster.ledger().await.is_empty()).await;
     assert_eq!(Vec::from_iter(views.cluster.ledger().await.into_values()), [Ok(1)]);
 }
