@@ -75,6 +75,12 @@ async fn add_node(cluster: &mut Cluster, threads: usize, endpoint: &str) {
     cluster.add_node(configure).await;
 }
 
+async fn add_source_and_die_before_listing(cluster: &Cluster, settings: SourceSettings) {
+    cluster.node().indexer.abort();
+    cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
+    cluster.kill(0);
+}
+
 /// Of two objects in parts with old dates, one was there when the source was added, and the other lands before the
 /// first listing.
 async fn objects_that_page(uploads: Answer, live_from: Option<Timestamp>) -> Vec<String> {
@@ -82,8 +88,7 @@ async fn objects_that_page(uploads: Answer, live_from: Option<Timestamp>) -> Vec
     add_node(&mut cluster, 0, &serve(&["old"], IN_PARTS, uploads).await).await;
     cluster.add_rule("evil").await;
     let settings = SourceSettings { live_from, ..Default::default() };
-    cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
-    cluster.kill(0);
+    add_source_and_die_before_listing(&cluster, settings).await;
     add_node(&mut cluster, 1, &serve(&["old", "slow one"], IN_PARTS, uploads).await).await;
     cluster.settle().await;
     let alerts = cluster.alerts().await;
@@ -131,8 +136,7 @@ async fn an_old_object_and_a_slow_request_that_ends_before_the_first_listing_pag
         add_node(&mut cluster, 0, &serve(there_at_first, IN_ONE_REQUEST, no_uploads).await).await;
         cluster.add_rule("evil").await;
         let settings = SourceSettings { live_from, ..Default::default() };
-        cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap();
-        cluster.kill(0);
+        add_source_and_die_before_listing(&cluster, settings).await;
         add_node(&mut cluster, 1, &serve(&["a"], IN_ONE_REQUEST, no_uploads).await).await;
         cluster.settle().await;
         Vec::from_iter(cluster.alerts().await.into_iter().map(|(.., is_historical)| is_historical))
