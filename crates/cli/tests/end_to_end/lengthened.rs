@@ -133,3 +133,37 @@ async fn of_excluded_files_that_were_copied_only_the_texts_that_were_indexed_com
     assert_finds(&user, 7, "included again").await;
     user.alerts("old", 15).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_was_indexed_again_while_it_was_away_gets_its_expired_lines_back() {
+    let check = async |is_lifted_first: bool, is_copied: bool| {
+        let (user, text) = (User::new().await, lines("old", (40..45).rev()) + &lines("young", (1..6).rev()));
+        user.add_rules("id: old\nquery: old").await;
+        user.land("app.log", &text).await;
+        let alerted = user.alerts("old", 5).await;
+        user.ok(&["source", "set", "logs", "--retention=30d", "--yes"]).await;
+        eventually("the expiry", async || user.search(&["old OR young"]).await.len() == 5).await;
+        // A new reading leaves out expired blocks, as a merge would in time.
+        let reindex = ["source", "reindex", "logs"];
+        user.ok(&reindex).await;
+        assert_finds(&user, 5, "expired").await;
+        fs::rename(user.path("logs/app.log"), user.path("away")).unwrap();
+        assert_finds(&user, 5, "away").await;
+        user.ok(&reindex).await;
+        assert_finds(&user, 5, "indexed again").await;
+        let lift = ["source", "set", "logs", "--retention="];
+        if is_lifted_first {
+            user.ok(&lift).await;
+            user.cluster.wait_until_indexed().await.unwrap();
+        }
+        match is_copied {
+            true => user.land("app.log", &text).await,
+            false => fs::rename(user.path("away"), user.path("logs/app.log")).unwrap(),
+        }
+        user.cluster.wait_until_indexed().await.unwrap();
+        user.ok(&lift).await;
+        assert_finds(&user, 10, &format!("back: {is_lifted_first}, {is_copied}")).await;
+        assert_eq!(user.alerts("old", 5).await, alerted);
+    };
+    tokio::join!(check(false, false), check(true, false), check(false, true), check(true, true));
+}

@@ -141,3 +141,24 @@ async fn a_source_that_cannot_be_listed_shows_the_error_and_a_growing_lag() {
     cluster.settle().await;
     assert_eq!(indexer.status().await.sources[0].listing_error, None);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wait_marks_an_object_that_was_deleted_between_its_read_and_its_commit() {
+    let (is_open, arrivals) = (tokio::sync::watch::Sender::new(false), tokio::sync::watch::Sender::new(0));
+    let mut cluster = Cluster::of(0).await;
+    cluster.add_node(|config| crate::passing_failures::gate(config, (is_open.clone(), arrivals.clone()))).await;
+    let source = cluster.add_source().await.id;
+    cluster.put("a", "one\n").await;
+    eventually(async || *arrivals.borrow() > 0).await;
+    cluster.bucket.delete(&"logs/a".into()).await.unwrap();
+    let commit_after_a_listing = async {
+        for key in ["b", "c"] {
+            cluster.put(key, key).await;
+            let pending = async || cluster.node().indexer.pending_files().await.unwrap();
+            eventually(async || pending().await.iter().any(|it| it.key == key)).await;
+        }
+        is_open.send_replace(true);
+    };
+    tokio::join!(cluster.settle(), commit_after_a_listing);
+    assert_eq!(cluster.node().catalog.latest().source(source).unwrap().totals.files_gone, 1);
+}

@@ -166,7 +166,7 @@ async fn dismissing_a_lost_copy_spares_the_sound_ones_of_its_name() {
 }
 
 /// Commits of files wait while the first is false. The second counts those that have come.
-fn gate(config: &mut Config, (is_open, arrivals): (watch::Sender<bool>, watch::Sender<u32>)) {
+pub fn gate(config: &mut Config, (is_open, arrivals): (watch::Sender<bool>, watch::Sender<u32>)) {
     config.publish = Arc::new(move |catalog: Catalog, command| {
         let mut is_open = is_open.subscribe();
         arrivals.send_modify(|it| *it += 1);

@@ -281,3 +281,12 @@ async fn objects_that_were_renamed_unseen_are_not_read_under_both_keys_on_minio(
     }
     site.user.alerts("all", 21).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a version between two uploads of the same bytes is not read"]
+async fn known_issue_version_between_two_equal_uploads_is_read() {
+    let mut site = site_with_a_rule().await;
+    site.write("a.gz", 10..20).await;
+    site.during_an_outage(&[("a.gz", 0..10), ("a.gz", 10..20)]).await;
+    site.assert_finds(0..20, 10).await;
+}
