@@ -13,6 +13,7 @@ after a retention was undone, and under `--overwrites replace`. Another host's e
 |---|---|
 | In a moved table, a part took its row back before the compacted file was read under its new name: 16 rows for 15 | It waits 30 s, and what it takes from is spent in turn |
 | A log that was restored from its backup passed for another host's: 41 lines for 40 | Under the taker's own name it is one more version |
+| Under `replace`, a log was copied and trimmed. The copy was spent, so it hid the lines that were replaced. A tester (a model) found that loss | Undone: a replaced text is not spent. The doubling stands: `known_issue_a_copy_of_a_replaced_version_doubles_the_lines_that_stay` |
 | In seed 6100818, also before this fix, a next log that repeated two late lines made a whole generation spent | An ordinary copy becomes spent only on the evidence of an edit |
 
 **Test.** `indexer/tests/histories/spent.rs`, and `seeds_that_once_failed`. The undone retention was tried only on the real programs.

@@ -176,3 +176,28 @@ async fn files_whose_lines_have_expired_do_not_alert_again_when_they_are_moved_j
         assert_eq!(scene.spoor.alerts().await.len(), 15, "{is_bucket} {form}");
     }
 }
+
+/// The log is read before its archive.
+async fn archived_and_trimmed_where_versions_are_replaced() -> Scene {
+    let mut scene = Scene::directory().await;
+    scene.set(|it| it.overwrites = Overwrites::Replace).await;
+    scene.put("app.log", sparse(0..40, 1)).await;
+    scene.rest().await;
+    scene.put("app.log.1.gz", gzip(&sparse(0..40, 1))).await;
+    scene.put("app.log", sparse(20..40, 1)).await;
+    scene.rest().await;
+    scene
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_shows_the_lines_that_were_replaced_in_its_log() {
+    let scene = archived_and_trimmed_where_versions_are_replaced().await;
+    let shown = scene.spoor.answers(&scene.logs).await.lines;
+    assert!(sparse(0..40, 1).lines().all(|line| shown.iter().any(|it| it == line)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: where versions are replaced, a copy of a log doubles the lines that an edit keeps"]
+async fn known_issue_a_copy_of_a_replaced_version_doubles_the_lines_that_stay() {
+    archived_and_trimmed_where_versions_are_replaced().await.assert_once(&sparse(0..40, 1)).await;
+}

@@ -948,8 +948,12 @@ impl Comparison<'_> {
             if is_taken {
                 let start = start.filter(|it| !it.is_whole).map(|_| lines.whole.1);
                 let old = earlier.old_version.clone();
-                // Its backup may be out of sight, or not yet read.
-                if pair.is_local && pair.relation.is_same_key && is_edit(&shared, entry.stated()) {
+                // Its backup may be out of sight, or not yet read. If the other lines are replaced, only that can show them.
+                if pair.is_local
+                    && pair.overwrites != Overwrites::Replace
+                    && pair.relation.is_same_key
+                    && is_edit(&shared, entry.stated())
+                {
                     self.spend(at, false);
                 }
                 self.give(at, Gift::Lines { rows: saved.rows, old, numbers, start });
