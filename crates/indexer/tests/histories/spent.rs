@@ -201,3 +201,17 @@ async fn an_archive_shows_the_lines_that_were_replaced_in_its_log() {
 async fn known_issue_a_copy_of_a_replaced_version_doubles_the_lines_that_stay() {
     archived_and_trimmed_where_versions_are_replaced().await.assert_once(&sparse(0..40, 1)).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: where versions are replaced, undoing an edit from its backup doubles lines"]
+async fn known_issue_an_undone_edit_doubles_where_versions_are_replaced() {
+    let mut scene = just_edited(Overwrites::Replace).await;
+    scene.rest().await;
+    scene.rename("app.log.bak", "app.log");
+    scene.rest().await;
+    scene.write_at("app.log", sparse(0..40, 1).len(), sparse(40..50, 1)).await;
+    scene.rest().await;
+    scene.rename("app.log", "app.log.bak");
+    scene.put("app.log", sparse(0..10, 1) + &sparse(11..50, 1)).await;
+    scene.assert_once(&sparse(0..50, 1)).await;
+}
