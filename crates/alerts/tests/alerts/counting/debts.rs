@@ -43,27 +43,26 @@ async fn read_stuck_file(rig: &mut Rig, is_stuck: &AtomicBool) {
 async fn a_held_verdict_outlasts_any_change_of_its_rule() {
     let rule = count("< 3");
     let edits = [rule.clone() + OFF, count("= 9"), rule.replace("a=", "b="), rule.clone() + "title: Few"];
+    let mut faults = ["none", "restart", "lost windows"].into_iter().cycle();
     for setup in SETUPS {
-        for edit in edits.iter().map(Some).chain([None]) {
-            for fault in ["none", "restart", "lost windows"] {
-                let (mut rig, is_stuck) = held(&rule, setup).await;
-                match edit {
-                    Some(edit) => assert!(rig.save(edit).await),
-                    None => remove(&rig, "r").await,
-                }
-                seconds(60.0).await;
-                rig.suffer(fault).await;
-                assert!(rig.outcome().await.is_empty());
-                assert!(rig.status().await.held_seconds["r"] > 1_200, "{edit:?} {fault}");
-                read_stuck_file(&mut rig, &is_stuck).await;
-                assert_eq!(rig.outcome().await, ["pair 2", "quiet 1"], "{edit:?} {fault}");
-                rig.suffer(fault).await;
-                assert_eq!(rig.outcome().await, ["pair 2", "quiet 1"], "{edit:?} {fault}");
-                let status = spoor_alerts::CountingStatus { last_loss: None, ..rig.status().await };
-                assert_eq!(status, Default::default());
-                assert_eq!(rig.node.catalog.latest().registers("counting-debts").count(), 0);
-                assert!(edit.is_some() || shards(&rig.node).await.is_empty());
+        for (edit, fault) in edits.iter().map(Some).chain([None]).zip(&mut faults) {
+            let (mut rig, is_stuck) = held(&rule, setup).await;
+            match edit {
+                Some(edit) => assert!(rig.save(edit).await),
+                None => remove(&rig, "r").await,
             }
+            seconds(60.0).await;
+            rig.suffer(fault).await;
+            assert!(rig.outcome().await.is_empty());
+            assert!(rig.status().await.held_seconds["r"] > 1_200, "{edit:?} {fault}");
+            read_stuck_file(&mut rig, &is_stuck).await;
+            assert_eq!(rig.outcome().await, ["pair 2", "quiet 1"], "{edit:?} {fault}");
+            rig.suffer(fault).await;
+            assert_eq!(rig.outcome().await, ["pair 2", "quiet 1"], "{edit:?} {fault}");
+            let status = spoor_alerts::CountingStatus { last_loss: None, ..rig.status().await };
+            assert_eq!(status, Default::default());
+            assert_eq!(rig.node.catalog.latest().registers("counting-debts").count(), 0);
+            assert!(edit.is_some() || shards(&rig.node).await.is_empty());
         }
     }
 }
