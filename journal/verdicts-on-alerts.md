@@ -5,7 +5,7 @@ Tests are in `crates/alerts/tests/alerts`.
 | Known bug | Verdict | Shown by |
 |---|---|---|
 | K15: a line of the future withholds a new reader's verdicts | [Was fixed](bugs/chained_low_count_rule_is_never_judged.md) | `a_line_that_is_indexed_just_after_a_save_gets_its_verdict` |
-| K17: a stuck file holds verdicts | No fix is possible. Two histories are equal until it is read, and call for opposite verdicts. The hold is shown. A held verdict is lost if its rule is removed or redefined meanwhile | `no_verdict_is_right_before_a_stuck_file_is_read_and_no_wait_outlasts_a_late_one` |
+| K17: a stuck file holds verdicts | No fix is possible. Two histories are equal until it is read, and call for opposite verdicts. The hold is shown. A held verdict [outlasts its rule](verdicts-that-wait.md) | `no_verdict_is_right_before_a_stuck_file_is_read_and_no_wait_outlasts_a_late_one` |
 | K18: readings mute and add to each other | [Was fixed](bugs/readings_mix_in_a_rebuild.md) | The two tests named there |
 | K20: a late match withdraws no alert | No fix is possible. A whole window looks like one whose file has yet to land, however long the wait. Spoor alerts. A message that withdraws an alert would be a feature | The test of K17 |
 | K34, K48: slow uploads and uploads in parts, when a source is added | [The indexer's](bugs/slow_upload_is_historical.md), and not examined here | |

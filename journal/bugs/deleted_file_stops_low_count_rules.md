@@ -10,4 +10,4 @@
 
 **Test.** `a_file_that_was_deleted_unread_withholds_no_verdict`.
 
-**Cost.** A denied file can give a false low count again.
+**Cost.** None is left: [a later fix](denied_file_gives_false_low_count.md) waits for denied files without this fault.

@@ -6,11 +6,11 @@
 
 **Cause.** A denied file fails within seconds, which takes it out of the indexing lag. Verdicts went by the lag alone.
 
-**Still open.** One fix was tried and undone. The catalog counted each source's new files that were denied, with the latest time that they could hold, and windows up to then were withheld until none was left.
-That lost true alerts, [after a deleted file](deleted_file_stops_low_count_rules.md) and [after a passing denial](passing_denial_withholds_verdicts_for_good.md), which is worse than a false one.
+**Fix.** A window [waits for the denied files and folders that could hold its lines](../verdicts-that-wait.md), and the status names their source. A listing marks a denied file that has been deleted, which ends its part.
 
-Going by the source's gap was rejected: one picture in the bucket would silence the rule. So was reading the failed files from the ledger, of which an archive has millions.
+A first fix kept only a count and a latest time, and was undone. It lost true alerts [after a deleted file](deleted_file_stops_low_count_rules.md) and [after a passing denial](passing_denial_withholds_verdicts_for_good.md).
+This one at first dated a denial's end by the stopwatch alone, on which a restart makes a save and a later commit simultaneous. It now compares their commits too.
 
-The next try needs the time of each denied file, and must let go of one that is deleted. It must leave out archived files from before the source was added, and folders such as `lost+found`, which stay unreadable.
+**Test.** `crates/alerts/tests/alerts/counting/denied.rs`.
 
-**Test.** The three `known_issue_` tests in `counting/denied.rs`.
+**Cost.** What stays denied withholds those verdicts until it is dismissed. While format 4 is in force, so does a denied file that was deleted.

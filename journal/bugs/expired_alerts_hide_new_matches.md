@@ -14,7 +14,7 @@
 | Hashes in the file's entry | A growing log rewrites its entry at each commit, and a storm would make it megabytes |
 | Hashes in ledger rows | At 100 million counted matches a day, over 1 GB a day of ledger |
 
-If a new reading no longer meets each traced match as it was, the rule still raises nothing new there, since a hash cannot show that one record was cut out of another. **It stands** for alerts that are damaged or expired under format 4, of which nothing is left, and for a rest of a log that alerted in over 64 commits.
+If a new reading no longer meets each traced match as it was, the rule still raises nothing new there, since a hash cannot show that one record was cut out of another. [Damaged and unlisted alerts](lost_alerts_hide_new_matches.md) were taken up later.
 
 **Test.** `an_expired_match_is_told_from_a_new_one_of_its_rule` in `alerts/tests/alerts/expiry.rs`; `known_issue_untraced_alerts_hide_new_matches_of_their_rule`.
 

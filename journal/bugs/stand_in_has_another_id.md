@@ -6,10 +6,13 @@
 
 **Cause.** The IDs were only in that object.
 
-**Fix.** The catalog keeps the IDs of a batch of up to 1,024 alerts. A message of stand-ins has a `webhook-id` and `dedup_key` of its own, so the real one is not folded into it.
+**Fix.** The catalog keeps the IDs of a batch of up to 1,024 alerts. A million would be 16 MB in one commit, ahead of all files, so a storm's get an object in another folder, `traces/`.
+A message of stand-ins has a `webhook-id` and `dedup_key` of its own, so the real one is not folded into it.
 
-**What stands.** Larger batches. A million IDs are 16 MB in one commit, ahead of all files. A second object would be lost with the first when a folder is deleted. Judging the file again needs the rule's text of that time, which is not kept.
+The first build put a stray byte before them. Only the real program showed it, since no test had a store with a clock. `damage.rs` now has one.
 
-**Test.** `the_stand_in_of_a_lost_alert_has_its_id` and `known_issue_stand_ins_of_a_storm_have_other_ids` in `crates/indexer/tests/indexing/alert_ids.rs`.
+Nothing can be done if both objects are lost, or a release of format 4 wrote only the one.
 
-**Cost.** 16 bytes of the ledger for each alert, until it expires. A receiver that drops every repeated ID must fetch the evidence by ID if the object comes back.
+**Test.** `the_stand_in_of_a_lost_alert_has_its_id` and `so_have_the_stand_ins_of_a_storm` in `crates/indexer/tests/indexing/alert_ids.rs`.
+
+**Cost.** 16 bytes for each alert: in the ledger until it expires, or for a storm in one more object, for good. A receiver that drops every repeated ID must fetch the evidence by ID if the object comes back.

@@ -46,8 +46,8 @@ impl SectionRef {
             version: NO_VERSION,
         };
         let batch = batch_at(&backend.catalog.ledger(), self.place.batch).await?;
-        let ids = batch.as_ref().map(Appendix::of).transpose()?.unwrap_or_default().ids;
-        let ids = ids.into_iter().nth(self.place.section as usize).unwrap_or_default();
+        let appendix = batch.as_ref().map(Appendix::of).transpose()?.unwrap_or_default();
+        let ids = appendix.remains(&backend, self.place.section).await?.map(|it| it.ids).unwrap_or_default();
         let entry = |index| Entry {
             id: ids.get(index as usize).copied().unwrap_or_else(|| self.stand_in_id(index)),
             file: String::new(),

@@ -79,6 +79,21 @@ pub(crate) struct Backend {
 pub type StoreClock = Arc<dyn Fn() -> Option<Timestamp> + Send + Sync>;
 
 impl Backend {
+    /// For an object that the catalog does not name, and nothing deletes.
+    pub async fn write_for_good(&self, key: &str, bytes: Vec<u8>) -> Result<()> {
+        let outcome = put_immutable(self.store(), &object_path(key), bytes.into()).await;
+        outcome.map_err(|error| AlertsError::Unavailable(format!("cannot write {key}: {error}")))
+    }
+
+    /// Of such an object.
+    pub async fn read_frame<T: DeserializeOwned>(&self, key: &str, range: Range<u64>) -> Result<T> {
+        match Reader::from(self.store().clone()).range(&object_path(key), range, None).await {
+            Ok(frame) => unpack(&frame),
+            Err(ReadError::Missing) => Err(AlertsError::Damaged(format!("{key} is missing"))),
+            Err(error) => Err(AlertsError::Unavailable(format!("cannot read {key}: {error}"))),
+        }
+    }
+
     pub fn shared_time(&self) -> Timestamp {
         (self.store_clock)().unwrap_or_else(|| self.environment.now())
     }

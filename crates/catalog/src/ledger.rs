@@ -14,6 +14,7 @@ use crate::log::{Bucket, RunRef};
 use crate::replica::{Replica, View};
 use crate::runs::filter;
 use crate::runs::scan::{self, Blocks};
+use crate::state::alert_lists;
 use crate::state::alerted::{Alerted, AlertedLately};
 use crate::state::census::CensusPart;
 use crate::state::rows::{self, Key, Table};
@@ -74,6 +75,34 @@ impl Ledger {
     /// False once the batch has expired, and its object is left to the collector.
     pub async fn keeps_alerts(&self, object: ObjectId) -> Result<bool, CatalogError> {
         Ok(self.get(&Table::AlertObjects.object_key(object)).await?.is_some())
+    }
+
+    /// None if it has expired, or format 4 recorded it.
+    pub async fn alert_batch_of(&self, object: ObjectId) -> Result<Option<RecordedBatch>, CatalogError> {
+        match self.get(&Table::AlertObjects.object_key(object)).await?.filter(|it| !it.is_empty()) {
+            Some(position) => self
+                .get(&rows::alert_batch_key(codec::decode(&position)?))
+                .await?
+                .map(|it| codec::decode(&it))
+                .transpose(),
+            None => Ok(None),
+        }
+    }
+
+    /// Those that [`FileEntry::alerts`] stand for.
+    pub async fn all_alert_batches_of(
+        &self,
+        mut named: BTreeSet<ObjectId>,
+    ) -> Result<BTreeSet<ObjectId>, CatalogError> {
+        let mut opened = BTreeSet::new();
+        while let Some(list) = named.first().copied().filter(alert_lists::is_list) {
+            named.remove(&list);
+            if opened.insert(list) {
+                let row = self.get(&Table::AlertLists.object_key(list)).await?;
+                named.extend(codec::decode::<Vec<ObjectId>>(&row.unwrap_or_default())?);
+            }
+        }
+        Ok(named)
     }
 
     /// As [`Command::NoteAlertTraces`](crate::Command::NoteAlertTraces) has left it.

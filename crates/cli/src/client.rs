@@ -15,6 +15,8 @@ use crate::json_lines::Lines;
 use crate::output::note;
 
 const OVERLOAD_PATIENCE: Duration = Duration::from_secs(120);
+const PROBE_PAUSE: Duration = Duration::from_secs(5);
+const PROBE_PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -75,7 +77,7 @@ pub struct Client {
     token: Option<String>,
 }
 
-pub struct Call(RequestBuilder);
+pub struct Call(RequestBuilder, Client);
 
 impl Client {
     pub fn get(&self, path: &[&str]) -> Call {
@@ -83,11 +85,11 @@ impl Client {
     }
 
     pub fn post(&self, path: &[&str], body: &impl serde::Serialize) -> Call {
-        Call(self.call(Method::POST, path).0.json(body))
+        Call(self.call(Method::POST, path).0.json(body), self.clone())
     }
 
     pub fn patch(&self, path: &[&str], body: &Value) -> Call {
-        Call(self.call(Method::PATCH, path).0.json(body))
+        Call(self.call(Method::PATCH, path).0.json(body), self.clone())
     }
 
     pub fn delete(&self, path: &[&str]) -> Call {
@@ -98,6 +100,26 @@ impl Client {
         Ok(self.get(&["whoami"]).0.send().await?.status() == reqwest::StatusCode::UNAUTHORIZED)
     }
 
+    /// For a step that may rightly take any time. It fails if the node stands still, whose kernel keeps the connection open.
+    async fn while_alive<T>(&self, step: impl Future<Output = T>) -> Result<T> {
+        let silence = async {
+            let mut url = self.server.clone();
+            url.path_segments_mut().expect("checked when connecting").pop_if_empty().push("healthz");
+            // One miss may be this program's own pause.
+            let mut misses = 0;
+            while misses < 2 {
+                tokio::time::sleep(PROBE_PAUSE).await;
+                let answer = tokio::time::timeout(PROBE_PATIENCE, self.http.get(url.clone()).send()).await;
+                misses = if answer.is_ok() { 0 } else { misses + 1 };
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = step => Ok(outcome),
+            () = silence => bail!("the node has stopped answering"),
+        }
+    }
+
     fn call(&self, method: Method, path: &[&str]) -> Call {
         let mut url = self.server.clone();
         url.path_segments_mut()
@@ -106,27 +128,33 @@ impl Client {
             .extend(["api", "v1"])
             .extend(path);
         let request = self.http.request(method, url);
-        Call(match &self.token {
+        let request = match &self.token {
             Some(token) => request.bearer_auth(token),
             None => request,
-        })
+        };
+        Call(request, self.clone())
     }
 }
 
 impl Call {
     pub fn param(self, name: &str, value: Option<impl serde::Serialize>) -> Self {
-        Self(self.0.query(&[(name, value)]))
+        Self(self.0.query(&[(name, value)]), self.1)
     }
 
     pub async fn json(self) -> Result<Value> {
-        Ok(self.send().await?.json().await?)
+        let (client, response) = (self.1.clone(), self.send().await?);
+        Ok(client.while_alive(response.json()).await??)
     }
 
     pub async fn lines(self) -> Result<Lines> {
-        let response = Self(self.0.header(END_MARK, "1")).send().await?;
+        let response = Self(self.0.header(END_MARK, "1"), self.1.clone()).send().await?;
         // A node of an earlier release sends none.
         let awaits_mark = response.headers().contains_key(END_MARK);
-        let body = response.bytes_stream().map_err(std::io::Error::other);
+        let body = futures::stream::try_unfold((self.1, response), |(client, mut response)| async move {
+            let chunk = client.while_alive(response.chunk()).await??;
+            anyhow::Ok(chunk.map(|it| (it, (client, response))))
+        });
+        let body = body.map_err(std::io::Error::other);
         Ok(Lines { body: Box::new(StreamReader::new(Box::pin(body))), line: Vec::new(), awaits_mark })
     }
 
@@ -158,7 +186,7 @@ impl Call {
     }
 
     async fn send(self) -> Result<reqwest::Response> {
-        let response = self.send_patiently().await.map_err(|error| {
+        let response = self.1.clone().while_alive(self.send_patiently()).await?.map_err(|error| {
             let server = error.url().map(|url| url.origin().ascii_serialization()).unwrap_or_default();
             let error = anyhow::Error::from(error);
             anyhow!("no answer from {server}: {}. Is a node running there? See --server", error.root_cause())
@@ -205,4 +233,17 @@ async fn a_list_that_ends_cleanly_without_its_mark_was_cut_short() {
         let client = Connection { server, token: None, ca_file: None }.client().unwrap();
         assert_eq!(client.get(&["alerts"]).list().await.ok().map(|list| list.len()), items, "{body:?}");
     }
+}
+
+#[tokio::test]
+async fn a_feed_from_a_node_that_stands_still_fails() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let server = node_url(&listener.local_addr().unwrap().to_string()).unwrap();
+    // With no limit on connecting, which simulated time could outrun.
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let client = Client { http, server, token: None };
+    tokio::time::pause();
+    let feed = client.get(&["alerts"]).list();
+    let outcome = tokio::time::timeout(Duration::from_secs(60), feed).await.unwrap();
+    assert!(outcome.unwrap_err().to_string().contains("stopped answering"));
 }

@@ -427,7 +427,20 @@ fn check_new(text: &str, document: &Node, saved: Option<&Rule>) -> Result<(), St
         return check_keys(document, NATIVE_KEYS);
     }
     ["detection", "filter"].iter().filter_map(|it| document.get(it)).try_for_each(sigma::check_regexes)?;
-    document.get("filter").map_or(Ok(()), |_| check_keys(document, FILTER_KEYS))
+    document.get("filter").map_or(Ok(()), |_| check_keys(document, FILTER_KEYS).and(check_bounds(document)))
+}
+
+/// A blank, as a template leaves it, counts as no value, and so would let a filter excuse more than was meant.
+fn check_bounds(filter: &Node) -> Result<(), String> {
+    let Node::Map(entries) = filter else { return Ok(()) };
+    let own = entries.iter().filter(|(key, _)| ["logsource", "expires", "enabled"].contains(&key.as_str()));
+    let kinds = filter.entries("logsource")?.iter().filter(|(key, _)| key != "definition");
+    let is_blank =
+        |it: &Node| matches!(it, Node::Null) || it.as_text().is_some_and(|it| it.trim().is_empty());
+    match own.chain(kinds).find(|(_, value)| is_blank(value)) {
+        Some((key, _)) => Err(format!("a filter's `{key}` is empty; give it a value, or leave it out")),
+        None => Ok(()),
+    }
 }
 
 fn check_keys(document: &Node, own: &str) -> Result<(), String> {

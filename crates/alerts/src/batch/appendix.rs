@@ -1,23 +1,40 @@
 //! What the catalog keeps of a batch after its summary, since that outlasts the batch's object and that object's date.
 //! Nodes of format 4 neither write nor read it.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use spoor_catalog::RecordedBatch;
-use spoor_model::{AlertId, Timestamp};
+use spoor_model::{AlertId, ObjectId, Timestamp};
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::trace::{Traces, read_frame, write_frames};
 use super::{Batch, Section, SummaryEntry};
 use crate::error::Result;
-use crate::stored::{Trailing, decode, unpack};
+use crate::stored::{Backend, Trailing, compute, decode, encode, pack, unpack};
 
-/// A storm's IDs would hold up every commit behind them.
-const IDS_MAX: u64 = 1_024;
+/// A storm's remains would hold up every commit behind them, so they get an object.
+const MATCHES_IN_CATALOG_MAX: u64 = 1_024;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Appendix {
     /// By the store's clock.
     pub written_at: Option<Timestamp>,
-    /// By section, those of its alerts.
-    pub ids: Vec<Vec<AlertId>>,
+    /// By section.
+    remains: Vec<Option<Kept>>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Kept {
+    Here(Vec<u8>),
+    AmongTraces(ObjectId, Range<u64>),
+}
+
+/// What is known of a section once it is lost.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Remains {
+    pub ids: Vec<AlertId>,
+    pub(super) traces: Traces,
 }
 
 impl Appendix {
@@ -28,21 +45,51 @@ impl Appendix {
         let (_, Trailing(appendix)): (Vec<SummaryEntry>, _) = decode(&batch.meta.summary)?;
         Ok(appendix)
     }
+
+    /// None if it raised no alerts, or they are lost too.
+    pub async fn remains(&self, backend: &Backend, section: u32) -> Result<Option<Remains>> {
+        match self.remains.get(section as usize).and_then(Option::as_ref) {
+            None => Ok(None),
+            Some(Kept::Here(bytes)) => decode(bytes).map(Some),
+            Some(Kept::AmongTraces(object, range)) => read_frame(backend, *object, range.clone()).await,
+        }
+    }
 }
 
 impl Batch {
+    /// By section. Matches that are only counted are too many to have any.
+    fn remains(&self, store: fn(&Remains) -> Vec<u8>) -> Result<Vec<Option<Vec<u8>>>> {
+        let mut frames = self.bytes.clone();
+        let of = |listed: SummaryEntry| {
+            let frame = frames.split_to(listed.bytes as usize);
+            let section: Option<Section> = listed.label.alerts.then(|| unpack(&frame)).transpose()?;
+            Ok(section.map(|section| {
+                let (ids, mut traces) = (section.entries.iter().map(|it| it.id).collect(), Traces::default());
+                traces.add(section);
+                store(&Remains { ids, traces })
+            }))
+        };
+        decode::<Vec<SummaryEntry>>(&self.meta.summary)?.into_iter().map(of).collect()
+    }
+
     /// Call it last.
-    pub fn with_appendix(mut self, store_time: Option<Timestamp>) -> Result<Self> {
-        let (mut frames, mut ids) = (self.bytes.clone(), Vec::new());
-        if (1..=IDS_MAX).contains(&self.meta.alerts) {
-            for listed in decode::<Vec<SummaryEntry>>(&self.meta.summary)? {
-                let frame = frames.split_to(listed.bytes as usize);
-                let entries =
-                    if listed.label.alerts { unpack::<Section>(&frame)?.entries } else { Vec::new() };
-                ids.push(entries.iter().map(|entry| entry.id).collect());
-            }
-        }
-        let appendix = Appendix { written_at: store_time, ids };
+    pub(crate) async fn with_appendix(mut self, backend: &Backend) -> Result<Self> {
+        let remains = if self.meta.alerts <= MATCHES_IN_CATALOG_MAX {
+            self.remains(encode)?.into_iter().map(|it| it.map(Kept::Here)).collect()
+        } else {
+            let batch = self.clone();
+            let frames = compute(move || batch.remains(pack)).await??;
+            let bytes = Vec::from_iter(frames.iter().flatten().flatten().copied());
+            // Nothing deletes it, so a job that is done again must not leave another.
+            let (object, mut end) = (ObjectId { born: 0, random: xxh3_64(&bytes) }, 0);
+            write_frames(backend, object, bytes).await?;
+            let mut place = |frame: Vec<u8>| {
+                end += frame.len() as u64;
+                Kept::AmongTraces(object, end - frame.len() as u64..end)
+            };
+            frames.into_iter().map(|it| it.map(&mut place)).collect()
+        };
+        let appendix = Appendix { written_at: (backend.store_clock)(), remains };
         self.meta.summary =
             postcard::to_extend(&appendix, self.meta.summary).expect("plain data always encodes");
         Ok(self)

@@ -7,6 +7,7 @@ mod appendix;
 mod numbering;
 mod recorded;
 mod reframed;
+mod salvage;
 mod trace;
 mod writer;
 
@@ -23,8 +24,9 @@ use spoor_rules::{RecordedTally, RecordedWindow, Window};
 pub(crate) use self::appendix::Appendix;
 pub use self::numbering::Numbering;
 pub use self::recorded::{Claim, FormerNames, Lineage, Recorded};
+pub(crate) use self::salvage::leave_traces;
 pub use self::trace::MatchedText;
-pub(crate) use self::trace::{leave_traces, unless_damaged};
+pub(crate) use self::trace::unless_damaged;
 pub use self::writer::{Batch, BatchWriter, MatchedLine};
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, decode, unpack};

@@ -97,7 +97,7 @@ impl Numbering {
             batch = compute(move || batch.with_ids(&changes)).await??;
         }
         self.numbered.extend(is_numbered.then(|| (batch.meta.clone(), alerts)));
-        Ok(batch)
+        batch.with_appendix(&self.backend).await
     }
 
     fn first_free(&mut self, first: AlertId) -> AlertId {
@@ -129,8 +129,8 @@ impl Numbering {
             let bytes = self.backend.read(ObjectKind::Alerts, old.object, None).await?;
             let meta = AlertBatchMeta { object: self.backend.new_object(), ..old };
             let unnumbered = dated.iter().map(|alert| (alert.place, alert.id)).collect();
-            let batch = self.number_from(Batch { meta, bytes, files: Vec::new(), dated }, unnumbered).await?;
-            let Batch { meta, bytes, .. } = batch.with_appendix((self.backend.store_clock)())?;
+            let Batch { meta, bytes, .. } =
+                self.number_from(Batch { meta, bytes, files: Vec::new(), dated }, unnumbered).await?;
             self.backend.upload(ObjectKind::Alerts, meta.object, bytes).await?;
             replaced.insert(old.object, meta);
         }

@@ -9,6 +9,7 @@ use spoor_model::{ObjectId, ObjectKind, Timestamp};
 use spoor_rules::Tally;
 
 use super::reframed::MatchedTexts;
+use super::salvage::Salvage;
 use super::trace::{MatchedText, Trace, Traces, each_section, unless_damaged};
 use super::{Entry, READ_AHEAD, RuleKey, Section};
 use crate::error::Result;
@@ -78,13 +79,20 @@ pub struct Recorded {
     texts: HashMap<String, MatchedTexts>,
     /// Likewise, those that have expired.
     traced: HashMap<RuleKey, Vec<MatchedText>>,
-    /// Some of the matches are damaged, or have expired without a trace.
+    /// Some of the matches are damaged or have expired, and have left no trace, not even of their rules.
     pub is_incomplete: bool,
+    /// The rules of those of which that much is known.
+    untraced: BTreeSet<RuleKey>,
 }
 
 impl Recorded {
     pub fn is_empty(&self) -> bool {
         self.matches.is_empty()
+    }
+
+    /// Whether the rule may have had matches recorded that are not known.
+    pub fn may_lack(&self, rule: &str) -> bool {
+        self.is_incomplete || self.untraced.contains(&RuleKey::of(rule))
     }
 
     pub fn count(&self, matched: MatchedText) -> u32 {
@@ -164,11 +172,12 @@ impl Recorded {
         lineages: &[Lineage],
         former_names: FormerNames,
     ) -> Result<Vec<Self>> {
+        let (ledger, backend) = (&backend.catalog.ledger(), &backend.with_one_wait());
         let mut readers = BTreeMap::<ObjectId, Vec<usize>>::new();
         for (at, lineage) in lineages.iter().enumerate() {
-            lineage.batches.iter().for_each(|batch| readers.entry(*batch).or_default().push(at));
+            let batches = ledger.all_alert_batches_of(lineage.batches.clone()).await?;
+            batches.into_iter().for_each(|batch| readers.entry(batch).or_default().push(at));
         }
-        let (ledger, backend) = (&backend.catalog.ledger(), &backend.with_one_wait());
         let read = |(object, readers): (ObjectId, Vec<usize>)| async move {
             let read = async {
                 let bytes = match ledger.keeps_alerts(object).await? {
@@ -181,11 +190,11 @@ impl Recorded {
                 };
                 Result::Ok(unless_damaged(bytes)?.map(Kept::Whole))
             };
-            (read.await, readers)
+            (object, read.await, readers)
         };
         let mut objects = stream::iter(readers).map(read).buffer_unordered(READ_AHEAD);
         let mut all: Vec<Self> = lineages.iter().map(|_| Self::default()).collect();
-        while let Some((object, readers)) = objects.next().await {
+        while let Some((object, kept, readers)) = objects.next().await {
             let mut by_name = HashMap::<String, Vec<_>>::default();
             for &at in &readers {
                 let names =
@@ -204,19 +213,22 @@ impl Recorded {
                     }
                 }
             };
-            let is_whole = match object? {
-                Some(Kept::Whole(object)) => each_section(&object, add)?,
-                Some(Kept::Traces(Traces(traces))) => {
-                    for ((source, file, rule), traces) in &traces {
-                        for at in concerned(source, file) {
-                            all[at].add_expired(*rule, traces, &lineages[at]);
-                        }
-                    }
-                    true
-                }
-                None => false,
+            let salvage = match kept? {
+                Some(Kept::Whole(bytes)) => match each_section(&bytes, add)? {
+                    true => Some(Salvage::default()),
+                    false => Salvage::of(backend, ledger, object, &bytes).await?,
+                },
+                Some(Kept::Traces(traces)) => Some(Salvage { traces, ..Salvage::default() }),
+                None => Salvage::of(backend, ledger, object, &[]).await?,
             };
-            if !is_whole {
+            if let Some(Salvage { traces, untraced }) = salvage {
+                for ((source, file, rule), traces) in &traces.0 {
+                    for at in concerned(source, file) {
+                        all[at].add_expired(*rule, traces, &lineages[at]);
+                    }
+                }
+                readers.iter().for_each(|&at| all[at].untraced.extend(&untraced));
+            } else {
                 readers.iter().for_each(|&at| all[at].is_incomplete = true);
             }
             // A long history must not keep the node's other tasks from this thread.

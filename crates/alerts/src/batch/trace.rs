@@ -3,20 +3,17 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{Command, Ledger};
-use spoor_model::{ObjectId, ObjectKind, SourceId};
+use spoor_catalog::Ledger;
+use spoor_model::{ObjectId, SourceId};
 use spoor_rules::alert_id;
-use spoor_store::{ReadError, Reader, object_path, put_immutable};
 
 use super::{Entry, RuleKey, Section};
 use crate::error::{AlertsError, Result};
-use crate::stored::{Backend, compute, decode, encode, pack, unpack};
+use crate::stored::{Backend, decode, unpack};
 
 const FRAME_START: [u8; 4] = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
-/// Batches share an object, since each backup lists them all.
-const OBJECT_BYTES: usize = 32 << 20;
 
 /// A rule and a text that it matched, wherever that stood.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -50,7 +47,7 @@ impl Trace {
 }
 
 /// Of one batch, by source, file and rule.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Traces(pub BTreeMap<(String, String, RuleKey), Vec<Trace>>);
 
 fn key_of(object: ObjectId) -> String {
@@ -58,65 +55,43 @@ fn key_of(object: ObjectId) -> String {
 }
 
 impl Traces {
-    fn of(batch: &[u8]) -> Result<Self> {
-        let mut all = BTreeMap::<_, Vec<_>>::new();
-        let is_whole = each_section(batch, |Section { rule, source, entries }| {
-            for of_file in entries.chunk_by(|a, b| a.file == b.file) {
-                let key = (source.clone(), of_file[0].file.clone(), RuleKey::of(&rule.id));
-                all.entry(key).or_default().extend(of_file.iter().map(|it| Trace::of(&rule.id, it)));
-            }
-        })?;
-        is_whole.then_some(Self(all)).ok_or_else(|| AlertsError::Damaged("a batch is corrupt".into()))
+    pub fn of(batch: &[u8]) -> Result<Self> {
+        let mut all = Self::default();
+        let is_whole = each_section(batch, |section| all.add(section))?;
+        is_whole.then_some(all).ok_or_else(|| AlertsError::Damaged("a batch is corrupt".into()))
+    }
+
+    pub fn add(&mut self, Section { rule, source, entries }: Section) {
+        for of_file in entries.chunk_by(|a, b| a.file == b.file) {
+            let key = (source.clone(), of_file[0].file.clone(), RuleKey::of(&rule.id));
+            self.0.entry(key).or_default().extend(of_file.iter().map(|it| Trace::of(&rule.id, it)));
+        }
+    }
+
+    pub fn join(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(key, traces)| self.0.entry(key).or_default().extend(traces));
     }
 
     /// `None` if the batch has left none.
     pub async fn read(backend: &Backend, ledger: &Ledger, batch: ObjectId) -> Result<Option<Self>> {
         let Some(place) = ledger.alert_traces(batch).await? else { return Ok(None) };
-        let (object, range): (ObjectId, Range<u64>) = decode(&place)?;
-        let (index, path) = (Reader::from(backend.store().clone()), object_path(&key_of(object)));
-        let read = || async {
-            match index.range(&path, range.clone(), None).await {
-                Ok(frame) => unpack(&frame),
-                Err(ReadError::Missing) => Err(AlertsError::Damaged(format!("{path} is missing"))),
-                Err(error) => Err(AlertsError::Unavailable(format!("cannot read {path}: {error}"))),
-            }
-        };
-        unless_damaged(backend.patiently(read).await)
+        let (object, range) = decode(&place)?;
+        read_frame(backend, object, range).await
     }
 }
 
-/// Stores the traces of the first so many batches, and gives the command that names them. `None` stands for one that needs none,
-/// and a damaged one leaves none.
-pub(crate) async fn leave_traces(
+/// `None` if it is damaged.
+pub(super) async fn read_frame<T: DeserializeOwned>(
     backend: &Backend,
-    batches: Vec<Option<ObjectId>>,
-) -> Result<(usize, Command)> {
-    let (backend, object) = (&backend.with_one_wait(), backend.new_object());
-    let read = |batch: Option<ObjectId>| async move {
-        let Some(batch) = batch else { return Ok(None) };
-        let read = || async {
-            let bytes = backend.read_once(ObjectKind::Alerts, batch, None).await?;
-            compute(move || Traces::of(&bytes).map(|it| pack(&it))).await?
-        };
-        Result::Ok(unless_damaged(backend.patiently(read).await)?.map(|frame| (batch, frame)))
-    };
-    let (mut frames, mut places, mut done) = (Vec::new(), Vec::new(), 0);
-    let mut traces = stream::iter(batches).map(read).buffered(super::READ_AHEAD).boxed();
-    while frames.len() < OBJECT_BYTES
-        && let Some(found) = traces.try_next().await?
-    {
-        if let Some((batch, frame)) = found {
-            places.push((batch, encode(&(object, frames.len() as u64..(frames.len() + frame.len()) as u64))));
-            frames.extend(frame);
-        }
-        done += 1;
-    }
-    if !frames.is_empty() {
-        let path = object_path(&key_of(object));
-        let outcome = put_immutable(backend.store(), &path, frames.into()).await;
-        outcome.map_err(|error| AlertsError::Unavailable(format!("cannot write {path}: {error}")))?;
-    }
-    Ok((done, Command::NoteAlertTraces(places)))
+    object: ObjectId,
+    range: Range<u64>,
+) -> Result<Option<T>> {
+    let key = key_of(object);
+    unless_damaged(backend.patiently(|| backend.read_frame(&key, range.clone())).await)
+}
+
+pub(super) async fn write_frames(backend: &Backend, object: ObjectId, frames: Vec<u8>) -> Result<()> {
+    backend.write_for_good(&key_of(object), frames).await
 }
 
 /// Whether all of them were sound.

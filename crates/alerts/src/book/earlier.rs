@@ -1,18 +1,24 @@
 //! The texts that rules had before they were edited or removed, which their alerts link to.
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use spoor_model::ObjectId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Every node holds them with the rules. It is room for about 8,000 of Sigma's.
-const MOST_BYTES: usize = 16 << 20;
+use crate::error::Result;
+use crate::stored::{Backend, compute, pack};
+
+/// Every node holds so much with the rules. It is room for about 2,000 of Sigma's.
+const MOST_BYTES: usize = 4 << 20;
 
 /// Oldest first.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct EarlierTexts {
-    texts: VecDeque<Arc<Text>>,
+    texts: Vec<Arc<Text>>,
     bytes: usize,
+    volumes: Vec<Arc<Volume>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -22,33 +28,52 @@ struct Text {
     text: String,
 }
 
-impl Text {
-    fn bytes(&self) -> usize {
-        const OVERHEAD: usize = 100;
-        OVERHEAD + self.id.len() + self.text.len()
-    }
+/// An object with older texts.
+#[derive(Serialize, Deserialize)]
+struct Volume {
+    object: ObjectId,
+    bytes: u64,
+    hashes: BTreeSet<u32>,
+}
+
+fn key_of(volume: ObjectId) -> String {
+    format!("rule-texts/{volume}")
+}
+
+fn hash(id: &str, version: u32) -> u32 {
+    xxh3_64_with_seed(id.as_bytes(), version.into()) as u32
 }
 
 impl EarlierTexts {
     pub fn keep(&mut self, id: &str, version: u32, text: String) {
-        let text = Text { id: id.to_owned(), version, text };
-        self.bytes += text.bytes();
-        self.texts.push_back(text.into());
-        while self.bytes > MOST_BYTES
-            && let Some(oldest) = self.texts.pop_front()
-        {
-            self.bytes -= oldest.bytes();
+        const OVERHEAD: usize = 100;
+        self.bytes += OVERHEAD + id.len() + text.len();
+        self.texts.push(Text { id: id.to_owned(), version, text }.into());
+    }
+
+    /// Call it before they are saved.
+    pub async fn make_room(&mut self, backend: &Backend) -> Result<()> {
+        if self.bytes > MOST_BYTES {
+            let (texts, object) = (std::mem::take(&mut self.texts), backend.new_object());
+            let hashes = texts.iter().map(|it| hash(&it.id, it.version)).collect();
+            let packed = compute(move || pack(&texts)).await?;
+            self.volumes.push(Volume { object, bytes: packed.len() as u64, hashes }.into());
+            self.bytes = 0;
+            backend.write_for_good(&key_of(object), packed).await?;
         }
+        Ok(())
     }
 
-    pub fn get(&self, id: &str, version: u32) -> Option<&str> {
-        self.texts.iter().rfind(|it| it.id == id && it.version == version).map(|it| &*it.text)
+    pub async fn get(&self, backend: &Backend, id: &str, version: u32) -> Result<Option<String>> {
+        let find = |texts: &[Arc<Text>]| {
+            texts.iter().rfind(|it| it.id == id && it.version == version).map(|it| it.text.clone())
+        };
+        let mut found = find(&self.texts);
+        for volume in self.volumes.iter().rev() {
+            if found.is_none() && volume.hashes.contains(&hash(id, version)) {
+                found = find(&backend.read_frame::<Vec<_>>(&key_of(volume.object), 0..volume.bytes).await?);
+            }
+        }
+        Ok(found)
     }
-}
-
-#[test]
-fn the_oldest_texts_make_room() {
-    let mut earlier = EarlierTexts::default();
-    (1..=3).for_each(|version| earlier.keep("r", version, "x".repeat(MOST_BYTES / 3)));
-    assert_eq!([1, 2, 3].map(|version| earlier.get("r", version).is_some()), [false, true, true]);
 }

@@ -31,7 +31,7 @@ pub(super) struct Edition {
     before_calls: BTreeSet<String>,
     /// Oldest first.
     pub saves: Vec<Save>,
-    earlier_texts: EarlierTexts,
+    pub earlier_texts: EarlierTexts,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,11 +117,6 @@ impl Edition {
         {
             self.earlier_texts.keep(id, page.version, text);
         }
-    }
-
-    pub fn text_of_version(&self, id: &str, version: u32) -> Option<&str> {
-        let present = self.pages.get(id).filter(|page| page.version == version);
-        present.and_then(|page| page.text.as_deref()).or_else(|| self.earlier_texts.get(id, version))
     }
 
     fn compiled(self) -> Self {

@@ -35,7 +35,7 @@ impl Edition {
     ) -> Self {
         let lives = self.set.lives_after(&before.set, point);
         self.set = self.set.with_lives(&lives);
-        self.saves.retain(|save| save.place() > counted);
+        self.saves.drain(..counted.among(&self.saves));
         if self.saves.is_empty()
             && ending.is_none()
             && (point.batch <= counted.batch || before.set.counting_ids().next().is_none())
@@ -66,8 +66,8 @@ impl Edition {
 
     /// That of a shard which has come so far. `version` is this edition's.
     pub fn period_after(&self, version: Seq, place: SavePlace) -> Period {
-        let (passed, ahead) = self.saves.split_at(self.saves.partition_point(|save| save.place() <= place));
-        let start = passed.last().map(Save::place).unwrap_or_default();
+        let (passed, ahead) = self.saves.split_at(place.among(&self.saves));
+        let start = passed.iter().map(Save::place).reduce(SavePlace::latest).unwrap_or_default();
         let Some(next) = ahead.first() else {
             return Period { rules: self.set.clone(), version, start, ..Period::default() };
         };

@@ -219,11 +219,6 @@ impl RuleBook {
         Ok(edition.pages.iter().filter(|(_, page)| page.saved_at >= time).map(|(id, _)| id.clone()).collect())
     }
 
-    /// For [`crate::Batch::with_appendix`].
-    pub fn store_time(&self) -> Option<spoor_model::Timestamp> {
-        (self.0.backend.store_clock)()
-    }
-
     /// For the batches of one commit.
     pub fn numbering(&self) -> Numbering {
         Numbering::new(self.0.backend.clone())
@@ -281,7 +276,8 @@ impl RuleBook {
                 }
             };
             let (next, answer) = compute(guarded_change).await??;
-            let Some(next) = next else { return Ok(answer) };
+            let Some(mut next) = next else { return Ok(answer) };
+            next.earlier_texts.make_room(backend).await?;
             let has_ending = backend.has_fifth_format() && before.set.has_windows_that_wait();
             // The lag comes first, so that a file which it no longer shows is before the save.
             let waited_for = snapshot.sources().filter(|_| has_ending).map(|it| it.source.id);
@@ -367,7 +363,11 @@ impl RuleBook {
     /// That of any version, also of a removed rule. None if it is not kept.
     pub async fn text_of_version(&self, id: &str, version: u32) -> Result<Option<String>> {
         let (_, edition) = self.edition(&*self.0.backend.catalog.confirmed().await?).await?;
-        Ok(edition.text_of_version(id, version).map(String::from))
+        match edition.pages.get(id).filter(|page| page.version == version).and_then(|page| page.text.clone())
+        {
+            None => edition.earlier_texts.get(&self.0.backend, id, version).await,
+            present => Ok(present),
+        }
     }
 
     /// The IDs of the saved rules that cannot run, as when this release reads them more strictly.

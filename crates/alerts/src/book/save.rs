@@ -22,10 +22,30 @@ pub(super) struct Save {
 }
 
 /// Where a save comes among the batches, and among the saves that follow the same batch.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct SavePlace {
     pub batch: AlertPosition,
     pub version: Seq,
+}
+
+impl SavePlace {
+    /// A later batch is not enough. One that was recorded while the save was under way may have been read before it was known.
+    pub fn has_passed(self, save: Self) -> bool {
+        self.batch >= save.batch && self.version >= save.version
+    }
+
+    pub fn earliest(self, other: Self) -> Self {
+        Self { batch: self.batch.min(other.batch), version: self.version.min(other.version) }
+    }
+
+    pub fn latest(self, other: Self) -> Self {
+        Self { batch: self.batch.max(other.batch), version: self.version.max(other.version) }
+    }
+
+    /// How many of them it has passed.
+    pub(super) fn among(self, saves: &[Save]) -> usize {
+        saves.iter().take_while(|save| self.has_passed(save.place())).count()
+    }
 }
 
 impl Save {

@@ -160,7 +160,7 @@ impl Assignment {
             read(snapshot, &shard.duty())
                 .ok()
                 .flatten()
-                .is_some_and(|it: Progress| it.place() >= self.period.start)
+                .is_some_and(|it: Progress| it.place().has_passed(self.period.start))
         };
         losers.all(has_passed).then_some(pruned)
     }

@@ -76,7 +76,7 @@ impl Cursors {
 /// Every shard has passed the saves up to there.
 pub(crate) fn slowest(snapshot: &Snapshot) -> SavePlace {
     let shards = Cursors::of(snapshot).into_iter().flat_map(|it| it.shards);
-    shards.map(|(_, progress)| progress.place()).min().unwrap_or_default()
+    shards.map(|(_, progress)| progress.place()).reduce(SavePlace::earliest).unwrap_or_default()
 }
 
 pub(crate) async fn status(ledger: &Ledger, now: Timestamp) -> Result<CountingStatus> {

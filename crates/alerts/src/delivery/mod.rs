@@ -19,11 +19,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, OptionFuture};
-use spoor_catalog::Ledger;
+use spoor_catalog::{Ledger, RegisterChange, RegisterUpdate};
 use spoor_model::Seq;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use self::job::{Failed, Headway, Job, Report};
@@ -54,6 +54,26 @@ pub(crate) async fn run(
     stop: &CancellationToken,
 ) -> Result<()> {
     let Some(()) = stop.run_until_cancelled(backend.catalog.end_of_trial()).await else { return Ok(()) };
+    deliver(backend, rules, name, config, stop).await?;
+    // A node that cannot call the leader never hears that the duty has moved, and would send all that its successor does.
+    let probe =
+        || RegisterUpdate { name: cursor_register(name), expected: None, change: RegisterChange::Keep };
+    let until_answered = async {
+        while backend.transact(vec![probe()], Vec::new()).await.is_err() {
+            sleep(config.save_interval).await;
+        }
+    };
+    stop.run_until_cancelled(until_answered).await;
+    Ok(())
+}
+
+async fn deliver(
+    backend: &Backend,
+    rules: &RuleBook,
+    name: &str,
+    config: &Config,
+    stop: &CancellationToken,
+) -> Result<()> {
     let mut changes = backend.catalog.changes();
     let Some(stored) = Stored::find(&*backend.catalog.confirmed().await?, name)? else { return Ok(()) };
     let (report_headway, mut headway) = unbounded_channel();
@@ -121,6 +141,8 @@ struct Deliverer<'a> {
     version: Seq,
     cursor: Cursor,
     cursor_version: Seq,
+    /// Of the cursor, when the catalog last changed.
+    seen_version: Seq,
     is_unsaved: bool,
     schedule: Schedule,
     /// The first failure since the receiver last took a message or asked for a pause.
@@ -157,6 +179,7 @@ impl<'a> Deliverer<'a> {
             version,
             cursor,
             cursor_version,
+            seen_version: cursor_version,
             is_unsaved: false,
             schedule,
             failing_since: None,
@@ -172,7 +195,10 @@ impl<'a> Deliverer<'a> {
         let registers =
             snapshot.register(&settings_register(name)).zip(snapshot.register(&cursor_register(name)));
         let Some((settings, cursor)) = registers else { return Ok(false) };
-        if !is_saving && cursor.version > self.cursor_version {
+        // A save that is under way accounts for one new version.
+        let seen = std::mem::replace(&mut self.seen_version, cursor.version);
+        let may_be_own = is_saving && (seen <= self.cursor_version || seen == cursor.version);
+        if cursor.version > self.cursor_version && !may_be_own {
             return Ok(false);
         }
         if settings.version > self.version {

@@ -110,3 +110,18 @@ async fn the_saved_rules_share_one_limit_however_many_requests_brought_them() {
     let smaller = node.add_rules([word_rule("r0")]).await.remove(0).outcome;
     assert!(matches!(smaller, SaveOutcome::Updated { .. }));
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_amount_of_edits_pushes_out_a_rule_s_earlier_text() {
+    let cluster = Cluster::new(1);
+    let node = cluster.start("a").await;
+    let text =
+        |rule, version| format!("id: r{rule}\nquery: v{version}\ndescription: {}\n", "x".repeat(100_000));
+    for version in 1..=10 {
+        node.add_rules((0..20).map(|rule| text(rule, version))).await;
+    }
+    let other = cluster.start("b").await;
+    for version in 1..=10 {
+        assert!(other.alerts.rules().text_of_version("r7", version).await.unwrap() == Some(text(7, version)));
+    }
+}

@@ -137,3 +137,17 @@ async fn rules_that_are_lost_are_reported_and_replaced_only_on_request() {
         assert_eq!((node.all_ids().await.len(), node.alerts.lost_rules()), (1, None));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stand_in_has_its_alert_s_id_also_if_the_store_s_clock_dated_it() {
+    let mut cluster = Cluster::new(1);
+    cluster.config.store_clock =
+        std::sync::Arc::new(|| Some(spoor_model::Timestamp::from_seconds(1_780_000_000)));
+    let node = cluster.start("a").await;
+    node.add_rules(["id: evil\nquery: evil".to_owned()]).await;
+    node.land("a.log", "evil\n").await;
+    let ids = node.all_ids().await;
+    let batch = futures::StreamExt::next(&mut node.catalog.ledger().alert_batches(0)).await.unwrap().unwrap();
+    cluster.damage(&batch.meta.object.key(spoor_model::ObjectKind::Alerts), |_| None).await;
+    assert_eq!(node.all_ids().await, ids);
+}

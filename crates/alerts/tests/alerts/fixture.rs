@@ -325,7 +325,7 @@ impl Node {
         book.note_recognised(source.id, &detector.recognised()).await.unwrap();
         let mut alerts = Vec::new();
         if let Some(batch) = writer.finish(ObjectId::new(&self.environment, snapshot.seq())) {
-            let batch = batch.with_appendix(book.store_time()).unwrap();
+            let batch = book.numbering().number(batch).await.unwrap();
             let (store, path): (Store, _) =
                 (Arc::new(self.store.clone()), batch.meta.object.key(ObjectKind::Alerts));
             put_immutable(&store, &object_path(&path), batch.bytes).await.unwrap();

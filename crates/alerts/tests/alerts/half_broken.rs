@@ -109,3 +109,27 @@ async fn another_node_delivers_for_one_that_the_receiver_does_not_hear_or_turns_
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_cannot_call_stops_delivering_once_another_has_taken_over() {
+    let cluster = Cluster::new(1);
+    let nodes = [cluster.start("a").await, cluster.start("b").await, cluster.start("c").await];
+    seconds(5.0).await;
+    let mut names = (0..).map(|number| format!("hook{number}"));
+    let hook = names.find(|name| nodes[2].catalog.owns(&format!("destinations/{name}"))).unwrap();
+    nodes[0].add_rules(["id: evil\nquery: evil".to_owned()]).await;
+    nodes[0].add_destination(&hook, DestinationKind::Webhook).await;
+    seconds(5.0).await;
+    cluster.network.mute("c");
+    for file in 0..40 {
+        if file == 30 {
+            cluster.network.heal();
+        }
+        nodes[0].land(&format!("{file}.log"), "evil\n").await;
+        seconds(7.0).await;
+    }
+    seconds(60.0).await;
+    let sent = cluster.receiver.ids(&hook);
+    assert_eq!(std::collections::BTreeSet::from_iter(&sent).len(), 40);
+    assert!(sent.len() <= 46, "{}", sent.len());
+}

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use futures::StreamExt;
 use spoor_alerts::{AlertFilter, AlertsError, DestinationKind, ListedAlert};
 use spoor_model::ObjectKind;
 use spoor_store::testing::Faults;
@@ -110,8 +111,10 @@ async fn an_unreadable_alert_is_not_called_unknown_and_its_stand_in_leads_to_it_
     let cluster = Cluster::new(5);
     let node = cluster.start("a").await;
     node.add_rules([word_rule("evil")]).await;
-    // Too many for the catalog to keep their IDs.
+    // Too many for the catalog to keep their IDs, and the object that does is lost.
     node.land("a.log", &lines("evil", 1_025)).await;
+    let ids = cluster.bucket.list(Some(&"traces".into())).next().await.unwrap().unwrap();
+    cluster.damage(ids.location.as_ref(), |_| None).await;
     let (real, batch) = (node.list(AlertFilter::default()).await, batch_of(&node, "a.log").await);
     let meanwhile = async {
         seconds(1.0).await;

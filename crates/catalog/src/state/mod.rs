@@ -1,5 +1,6 @@
 //! The state machine. Nothing here does I/O or reads a clock.
 
+pub(crate) mod alert_lists;
 pub(crate) mod alerted;
 pub(crate) mod census;
 mod change;

@@ -32,7 +32,7 @@ pub enum Table {
     TroubledFiles = 2,
     /// Position, to a [`RecordedBatch`].
     AlertBatches = 3,
-    /// Object, to nothing. Tells the collector which alert objects are named.
+    /// Object, to its position, or before format 5 to nothing. Tells the collector which alert objects are named.
     AlertObjects = 4,
     /// Retired segment, to the segment that it was merged into, if any.
     Forwards = 5,
@@ -57,6 +57,8 @@ pub enum Table {
     Alerted = 25,
     /// Source and last key, to a [`CensusPart`](crate::CensusPart). None is ever deleted.
     Census = 31,
+    /// A [list](super::alert_lists), to the alert batches that it stands for.
+    AlertLists = 37,
 }
 
 const FILE_PREFIX_BYTES: usize = 5;

@@ -9,8 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// No file's name holds it, and it sorts an entry that was displaced right after its key's.
 pub(crate) const DISPLACED: char = '\0';
-/// A rest never grows, and the version that took from it lists all the batches. If each rest of a sliding export did too,
-/// their size would grow with the square of its age.
+/// Format 4 has no [lists](super::alert_lists), and leaves a rest only its last so many.
 pub(crate) const ALERT_BATCHES_OF_A_REST: usize = 64;
 
 /// The start of a text, after decompression.

@@ -634,6 +634,39 @@ async fn a_wait_after_a_restore_lasts_until_copied_logs_are_rebuilt() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_new_undated_line_after_a_restore_gets_no_id_that_was_sent_before() {
+    let mut site = Site::new(true).await;
+    let (logs, rule) = (site.path("logs"), site.path("rule.yml"));
+    std::fs::create_dir(&logs).unwrap();
+    std::fs::write(&rule, "id: root\nquery: root").unwrap();
+    site.run(&format!("rule add {rule}")).await;
+    site.run(&format!("source add app {logs}")).await;
+    let id_of = async |site: &Site, day: usize| {
+        for age in (0..day).rev() {
+            let name =
+                |age| if age == 0 { format!("{logs}/app.log") } else { format!("{logs}/app.log.{age}") };
+            std::fs::rename(name(age), name(age + 1)).unwrap();
+        }
+        let text = format!("root login accepted\njob {} done\n", "abcdef"[day..=day].repeat(5));
+        std::fs::write(format!("{logs}/app.log"), text).unwrap();
+        site.run("status --wait").await;
+        serde_json::from_str::<Value>(&site.run("alerts --limit 1 -ojsonl").await).unwrap()["id"].to_string()
+    };
+    let mut ids = BTreeSet::new();
+    for day in 0..6 {
+        assert!(ids.insert(id_of(&site, day).await), "{day}");
+        if day == 0 {
+            site.run("backup s3://backup-bucket/spoor").await;
+        } else if day == 3 {
+            site.lose_the_index().await;
+            site.run("restore s3://backup-bucket/spoor --index s3://index-bucket/restored").await;
+            site.start("s3://index-bucket/restored").await;
+            site.run("status --wait").await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_copied_backup_revives_no_revoked_token() {
     let mut site = Site::new(true).await;
     let token = site.run("token create leaver").await;

@@ -28,7 +28,7 @@ use super::from_old_version::use_old_versions;
 use super::identity::{self, Context, Verdict as Identity};
 use super::input::FileInput;
 use super::kin::{self, Kin};
-use super::log_name::log_name_for_ids;
+use super::log_name::{log_name_for_ids, origin_after_restore};
 use super::lost_rows::LostRows;
 use super::old_logs::OldLogs;
 use super::origin::Origin;
@@ -762,6 +762,8 @@ async fn recall(node: &Node, ledger: &Ledger, mut files: Vec<&mut Admitted>) -> 
         past.recorded = recorded;
         let first_key = past.origin.as_ref().map_or(&file.item.file.key, |(key, _)| key);
         past.log = log_name_for_ids(&node.catalog, &file.item.source, first_key);
+        let generation = past.origin.as_ref().map_or(past.generation, |(_, generation)| *generation);
+        past.undated_origin = origin_after_restore(ledger.snapshot(), first_key, generation);
         past.recorded.is_incomplete |= file.plan.sources().any(FileEntry::may_have_unlisted_alerts);
         Arc::make_mut(&mut file.item).past = Arc::new(past);
     }
@@ -840,8 +842,7 @@ async fn upload(node: &Node, mut products: mpsc::Receiver<Product>) -> Result<Up
     let numbered = stream::try_unfold((&mut products, &mut numbering), |(products, numbering)| async move {
         let product = match products.recv().await {
             Some(Product::Alerts(batch)) => {
-                let batch =
-                    numbering.number(batch).await.and_then(|it| it.with_appendix(node.rules.store_time()));
+                let batch = numbering.number(batch).await;
                 Some(Product::Alerts(batch.map_err(|error| error.to_string())?))
             }
             other => other,

@@ -1,7 +1,7 @@
 //! The name of a file's log, as it goes into its alerts' IDs.
 
 use spoor_backup::needs_old_ids;
-use spoor_catalog::{Catalog, FIFTH};
+use spoor_catalog::{Catalog, FIFTH, Snapshot};
 use spoor_model::Source;
 use spoor_model::rotation::log_name;
 
@@ -10,4 +10,14 @@ use spoor_model::rotation::log_name;
 pub(super) fn log_name_for_ids(catalog: &Catalog, source: &Source, first_key: &str) -> Option<String> {
     (catalog.format() >= FIFTH && !needs_old_ids(&catalog.latest()))
         .then(|| format!("{}/{}", source.url.trim_end_matches('/'), log_name(first_key)))
+}
+
+/// A restore sets generations back, so those that follow may have been used by other files with the same lines.
+pub(super) fn origin_after_restore(
+    snapshot: &Snapshot,
+    first_key: &str,
+    generation: u32,
+) -> Option<(String, u32)> {
+    let (restore, _) = snapshot.forks().pop().filter(|_| generation > 0)?;
+    Some((first_key.to_owned(), generation.wrapping_add(restore) | 1 << 31))
 }

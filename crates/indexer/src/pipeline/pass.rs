@@ -184,7 +184,7 @@ impl Pass {
                 alerts.push(
                     matched,
                     MatchedLine {
-                        origin: past.origin.as_ref(),
+                        origin: past.undated_origin.as_ref().filter(|_| !is_dated).or(past.origin.as_ref()),
                         log: past.log.as_deref().filter(|_| is_dated && TimeRange::ALL.contains(time)),
                         source,
                         file,

@@ -51,6 +51,8 @@ pub(super) struct Past {
     pub generation: u32,
     /// As in [`spoor_catalog::Stream`].
     pub origin: Option<(String, u32)>,
+    /// Takes its place in the IDs of lines that state no time.
+    pub undated_origin: Option<(String, u32)>,
     /// As in [`spoor_alerts::MatchedLine`].
     pub log: Option<String>,
 }
@@ -118,7 +120,7 @@ impl Past {
             return Some(matched);
         }
         let rule = &matched.rule.id;
-        let may_have_expired = self.recorded.is_incomplete
+        let may_have_expired = self.recorded.may_lack(rule)
             && self.matched.as_ref().is_none_or(|rules| rules.contains(&rule_hash(rule)));
         if may_have_expired {
             return None;

@@ -162,8 +162,7 @@ async fn the_stand_in_of_a_lost_alert_has_its_id() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: the catalog does not keep the IDs of a batch of over 1,024 alerts"]
-async fn known_issue_stand_ins_of_a_storm_have_other_ids() {
+async fn so_have_the_stand_ins_of_a_storm() {
     assert_stand_ins_keep_ids(2_000).await;
 }
 
@@ -195,4 +194,28 @@ async fn ids_stay_those_of_format_4_until_a_later_backup_is_made() {
         spoor_rules::alert_id("evil", source, "a.log", record, text(&[1]).trim().as_bytes()).to_string(),
     );
     assert_eq!(distinct_ids(&cluster).await, ids);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a restored index that first sees a log under such a name takes it for another log"]
+async fn known_issue_a_log_that_olddir_or_log4j_has_rotated_unseen_has_other_ids() {
+    let first = ids_after(&[("app.log", &[10, 11])]).await;
+    for name in ["old/app.log.1", "app-1.log"] {
+        assert_eq!(ids_after(&[(name, &[10, 11])]).await, first, "{name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a backup of format 4 cannot tell that its original went on to the newer IDs"]
+async fn known_issue_a_restore_from_before_the_first_backup_of_format_5_gives_other_ids() {
+    let mut ids = Vec::new();
+    for left in [&["backup/last", "backup/new-ids"][..], &["backup/last"]] {
+        let cluster = prepared(Cluster::of(1).await).await;
+        let registers = left.iter().map(|name| RegisterUpdate::set(*name, None, "{}")).collect();
+        cluster.node().catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await.unwrap();
+        cluster.put("a.log", text(&[1])).await;
+        cluster.settle().await;
+        ids.push(distinct_ids(&cluster).await);
+    }
+    assert_eq!(ids[0], ids[1]);
 }

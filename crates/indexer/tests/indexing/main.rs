@@ -39,6 +39,7 @@ mod sources;
 mod split_copies;
 mod splitting;
 mod streams;
+mod untraced;
 mod upgrades;
 mod vanishing;
 mod versions;

@@ -14,7 +14,7 @@ use crate::cluster::{Cluster, LOGS};
 use crate::copies::of_old_release;
 use crate::streams::{Site, alerts, dated, set_to, totals};
 
-async fn with_copies(cluster: &Cluster) -> spoor_model::SourceId {
+pub async fn with_copies(cluster: &Cluster) -> spoor_model::SourceId {
     let settings = set_to(Overwrites::Keep, CopyPolicy::Always);
     cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap().id
 }

@@ -35,7 +35,7 @@ impl Counter<'_> {
         for copy in all.filter(|rule| self.backend.has_fifth_format() && self.state.windows.is_new_copy(rule))
         {
             for shard in self.shards_with_original(snapshot, copy) {
-                if upgrade::progress(snapshot, shard)?.place() < self.assignment.period.start {
+                if !upgrade::progress(snapshot, shard)?.place().has_passed(self.assignment.period.start) {
                     return Ok(true);
                 }
             }

@@ -19,7 +19,9 @@ impl Counter<'_> {
     /// That of the period, once all its batches have been taken.
     pub(super) fn ending(&self) -> Option<&Ending> {
         let (period, progress) = (&self.assignment.period, &self.state.progress);
-        period.end.filter(|end| end.batch <= progress.counted_through && progress.place() < *end)?;
+        period
+            .end
+            .filter(|end| end.batch <= progress.counted_through && !progress.place().has_passed(*end))?;
         period.endings.first().filter(|_| progress.replay_through.is_none())
     }
 

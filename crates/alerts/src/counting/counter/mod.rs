@@ -255,7 +255,7 @@ impl<'a> Counter<'a> {
     /// Whether the next batch is counted under later rules.
     pub fn has_reached_a_save(&self) -> bool {
         self.assignment.versions != [None; 2]
-            && self.assignment.period.end.is_some_and(|end| end <= self.state.progress.place())
+            && self.assignment.period.end.is_some_and(|end| self.state.progress.place().has_passed(end))
     }
 
     pub fn has_pages_to_recut(&self) -> bool {
@@ -299,7 +299,7 @@ impl<'a> Counter<'a> {
 
     /// The earlier rules are kept until it is not.
     fn is_stored_before_a_save(&self) -> bool {
-        self.saved.place() < self.assignment.period.start
+        !self.saved.place().has_passed(self.assignment.period.start)
     }
 
     pub fn has_read_all(&self, ledger: &Ledger) -> bool {
@@ -402,7 +402,7 @@ impl<'a> Counter<'a> {
             .attend(&self.duty, lines::write_alerts(backend, read_ahead, ledger, verdicts, &mut batch))
             .await?;
         if let Some(batch) = batch.finish(backend.new_object()) {
-            commit.record(batch.with_appendix((backend.store_clock)())?);
+            commit.record(backend.catalog.attend(&self.duty, batch.with_appendix(backend)).await?);
         }
         // Were a rule to come back with batches unread, both its old shards and the root would count those.
         if let Some(pruned) = self.assignment.pruned(ledger.snapshot()).filter(|_| is_complete) {

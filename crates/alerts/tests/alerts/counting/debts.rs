@@ -152,3 +152,21 @@ async fn a_removed_rule_s_verdict_waits_for_a_search_that_works_and_says_so() {
     fails.store(false, Relaxed);
     assert_eq!(rig.outcome().await, ["pair 2", "quiet 1"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_held_verdict_outlasts_a_slow_save_during_which_a_match_is_counted() {
+    let (mut rig, is_stuck) = held(&count("< 3"), |_| {}).await;
+    let other = rig.cluster.start("b").await;
+    other.catalog.leave().await;
+    seconds(30.0).await;
+    rig.cluster.network.set_lag("b", std::time::Duration::from_secs(1));
+    let land = async {
+        for file in 0..20 {
+            rig.node.land(&format!("loud{file}.json"), &a("loud", 900..903)).await;
+            seconds(0.2).await;
+        }
+    };
+    tokio::join!(other.alerts.rules().remove(["r".to_owned()]), land).0.unwrap();
+    read_stuck_file(&mut rig, &is_stuck).await;
+    assert_eq!(rig.outcome().await, ["pair 2", "quiet 1"]);
+}

@@ -462,3 +462,32 @@ async fn a_save_just_after_a_restart_drops_no_due_verdict() {
     rig.start().await;
     assert_eq!(rig.outcome().await, ["quiet 1"]);
 }
+
+#[ignore = "known issue: the first file to meet a threshold decides which window alerts, and so its ID"]
+#[tokio::test(start_paused = true)]
+async fn known_issue_a_burst_over_its_threshold_has_another_id_in_another_order() {
+    let mut ids = Vec::new();
+    for order in [[1, 2], [2, 1]] {
+        let rig = Rig::new(&count(">= 3")).await;
+        for host in order {
+            rig.node.land(&format!("{host}.json"), &a("bob", [host, host + 2, host + 4])).await;
+            seconds(10.0).await;
+        }
+        ids.push(rig.node.all_ids().await);
+    }
+    assert_eq!(ids[0], ids[1]);
+}
+
+#[ignore = "known issue: while format 4 is in force, a save notes nothing of the windows that were due"]
+#[tokio::test(start_paused = true)]
+async fn known_issue_under_format_four_a_due_verdict_is_dropped_with_its_rule() {
+    let mut cluster = Cluster::new(1);
+    cluster.catalog_config.latest_format = 4;
+    let mut rig = Rig::on(cluster, &count("< 3")).await;
+    rig.stop().await;
+    rig.land(&a("bob", [0])).await;
+    seconds(600.0).await;
+    remove(&rig, "r").await;
+    rig.start().await;
+    assert_eq!(rig.outcome().await, ["bob 1"]);
+}

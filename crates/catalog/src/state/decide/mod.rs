@@ -427,7 +427,8 @@ impl<'a> Draft<'a> {
             self.admit(meta.object)?;
             let batch = RecordedBatch { position, seq: self.seq, recorded_at: self.now, meta: meta.clone() };
             self.write(rows::alert_batch_key(position), Some(codec::encode(&batch)));
-            self.write(Table::AlertObjects.object_key(meta.object), Some(Bytes::new()));
+            let value = if self.format >= crate::FIFTH { codec::encode(&position) } else { Bytes::new() };
+            self.write(Table::AlertObjects.object_key(meta.object), Some(value));
             self.changes.push(Change::CountAlertBatch { alerts: meta.alerts });
         }
         Ok(())

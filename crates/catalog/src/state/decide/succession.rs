@@ -7,6 +7,8 @@ use spoor_model::{FileId, FileRef, Overwrites, SegmentId, SourceId, Tag, TimeRan
 use super::files::{Replacement, memory};
 use super::{DROPS_A_LINE, Draft, Stop, require};
 use crate::FIFTH;
+use crate::state::alert_lists;
+use crate::state::rows::Row;
 use crate::state::succession::{ALERT_BATCHES_OF_A_REST, Original, Rest, Share, Take, displaced_key};
 use crate::state::{FileEntry, FileFacts, FileOutcome, PublishedFile, Refusal, SourceState};
 
@@ -17,6 +19,8 @@ pub(super) struct Entries<'a> {
     rows: BTreeMap<(SourceId, String), Replacement>,
     /// Those whose lines are to be hidden, as they were.
     pub hidden: Vec<FileEntry>,
+    /// The rows of those that new rests name. None before format 5.
+    pub alert_lists: Option<Vec<Row>>,
     /// The commit's segments that may hold lines of a source's file.
     segments_of: &'a dyn Fn(SourceId, &FileFacts) -> Vec<SegmentId>,
 }
@@ -68,7 +72,13 @@ impl Entries<'_> {
             }
             Share::Whole | Share::Lines { rest: None, .. } => None,
             Share::Lines { rest: Some(rest), .. } => {
-                let rest = rest_of(&old, rest);
+                let mut rest = rest_of(&old, rest);
+                match self.alert_lists.as_mut().filter(|_| !old.may_have_unlisted_alerts()) {
+                    Some(rows) => rows.extend(alert_lists::fold(&mut rest.alerts)),
+                    None => {
+                        drop(rest.alerts.drain(..old.alerts.len().saturating_sub(ALERT_BATCHES_OF_A_REST)))
+                    }
+                }
                 Some(gone(FileEntry { segments: (self.segments_of)(old.file.source, &rest.facts), ..rest }))
             }
             Share::Unknown { checksums, given } => Some(gone(gap_of(&old, checksums, given, new))),
@@ -135,7 +145,6 @@ fn rest_of(old: &FileEntry, rest: &Rest) -> FileEntry {
     let mut entry = old.clone();
     entry.file.id = id;
     entry.outcome = FileOutcome::Indexed { records, log_bytes, time, warning: None };
-    entry.alerts.drain(..old.alerts.len().saturating_sub(ALERT_BATCHES_OF_A_REST));
     let facts = &mut entry.facts;
     (facts.copied, facts.digest, facts.guessed_times) = (true, None, guessed_times);
     facts.copy_is_apart = true;
@@ -227,7 +236,8 @@ impl Draft<'_> {
         let found = self.entries(others.iter().map(|(source, key)| (*source, key.as_str())))?;
         let own = files.iter().map(|new| (new.file.source, new.file.key.clone())).zip(own);
         let rows = others.into_iter().zip(found).chain(own).map(|(key, entry)| (key, (entry.clone(), entry)));
-        let mut entries = Entries { rows: rows.collect(), hidden: Vec::new(), segments_of };
+        let alert_lists = (self.format >= FIFTH).then(Vec::new);
+        let mut entries = Entries { alert_lists, rows: rows.collect(), hidden: Vec::new(), segments_of };
 
         let mut overtaken = self.leave_clues(files)?;
         overtaken.extend(self.with_unseen_namesakes(files)?);

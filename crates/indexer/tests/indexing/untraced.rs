@@ -1,0 +1,92 @@
+//! Indexing again tells a rule's new matches from its old ones, whatever has become of those.
+
+use futures::{StreamExt, TryStreamExt};
+use spoor_alerts::RuleFile;
+use spoor_model::{SourceId, TimeRange, Timestamp};
+
+use crate::cluster::Cluster;
+use crate::rereading::with_copies;
+
+const WIDER: &str = "id: evil\nquery: evil OR worse";
+
+fn line(second: i64, text: &str) -> String {
+    format!("{} {text}\n", Timestamp::from_seconds(1_772_359_200 + second))
+}
+
+async fn save(cluster: &Cluster, text: &str) {
+    let file = RuleFile { name: String::new(), text: text.into() };
+    cluster.node().alerts.rules().add(vec![file]).await.unwrap();
+}
+
+async fn lose_alerts(cluster: &Cluster) {
+    let batches = cluster.index.list(Some(&"alerts".into())).map_ok(|it| it.location).boxed();
+    cluster.index.delete_stream(batches).try_collect::<Vec<_>>().await.unwrap();
+}
+
+async fn alerts_after_reindex(cluster: &Cluster, source: SourceId) -> u64 {
+    cluster.node().indexer.reindex(source, TimeRange::ALL).await.unwrap();
+    let mut changes = cluster.node().catalog.changes();
+    drop(changes.wait_for(|it| it.source(source).unwrap().reindexing.is_done()).await);
+    cluster.node().catalog.latest().alert_count()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_alerts_hide_no_new_match_of_their_rule() {
+    let cluster = Cluster::of(1).await;
+    cluster.add_rule("evil").await;
+    let source = cluster.add_source().await.id;
+    for (key, alerts) in [("few.log", 1), ("storm.log", 2_000)] {
+        cluster.put(key, format!("evil {key}\n").repeat(alerts) + "worse\n").await;
+        cluster.settle().await;
+    }
+    lose_alerts(&cluster).await;
+    save(&cluster, WIDER).await;
+    assert_eq!(alerts_after_reindex(&cluster, source).await, 2_003);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_do_those_of_many_commits_in_lines_that_were_trimmed_off() {
+    let cluster = Cluster::of(1).await;
+    cluster.add_rule("evil").await;
+    let source = with_copies(&cluster).await;
+    let of = |second| line(second, if second == 0 { "worse" } else { "evil" });
+    for seconds in (2..=67).map(|end| 0..end).chain(std::iter::once(60..68)) {
+        cluster.put("app.log", String::from_iter(seconds.map(of))).await;
+        cluster.settle().await;
+    }
+    save(&cluster, WIDER).await;
+    for _ in 0..2 {
+        assert_eq!(alerts_after_reindex(&cluster, source).await, 68);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: both parts of a trimmed log take one recorded match for their own"]
+async fn known_issue_equal_lines_that_a_trim_divided_share_one_match() {
+    let cluster = Cluster::of(1).await;
+    let source = with_copies(&cluster).await;
+    let of = |second| if second % 10 == 2 { line(2, "evil") } else { line(second, "fine") };
+    for seconds in [0..10, 0..20, 8..21] {
+        cluster.put("app.log", String::from_iter(seconds.map(of))).await;
+        cluster.settle().await;
+        save(&cluster, WIDER).await;
+    }
+    assert_eq!(cluster.node().catalog.latest().alert_count(), 1);
+    assert_eq!(alerts_after_reindex(&cluster, source).await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: matches that are only counted leave no trace if their object is lost"]
+async fn known_issue_lost_counted_matches_hide_new_matches_of_their_rule() {
+    let cluster = Cluster::of(1).await;
+    cluster.add_rule("evil").await;
+    let reader = "id: c\ncorrelation: {type: event_count, rules: [evil], timespan: 1m, condition: {gte: 9}}";
+    save(&cluster, reader).await;
+    let source = cluster.add_source().await.id;
+    cluster.put("a.log", "evil\nworse\n").await;
+    cluster.settle().await;
+    cluster.node().alerts.rules().remove(["c".to_owned()]).await.unwrap();
+    lose_alerts(&cluster).await;
+    save(&cluster, WIDER).await;
+    assert_eq!(alerts_after_reindex(&cluster, source).await, 1);
+}
