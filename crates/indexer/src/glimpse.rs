@@ -66,14 +66,23 @@ impl Glimpse {
         let (windows, bytes) =
             if to - first > SEEN_BYTES { (WINDOWS, WINDOW_BYTES) } else { (1, to - first) };
         let (mut hashes, mut open, mut has_text) = (Vec::new(), None, false);
+        let mut long = Vec::new();
         for window in 0..windows {
             let at = first + (to - first - bytes) * window / (WINDOWS - 1);
             let (text, mut cutter) = (read(at, bytes)?, Cutter { is_headless: at > 0, ..Cutter::default() });
-            cutter.add(&text, |line, is_whole| hashes.extend(hash_of(line).filter(|_| is_whole)));
+            cutter.add(&text, |line, is_whole| {
+                let hash = hash_of(line).filter(|_| is_whole);
+                hashes.extend(hash);
+                long.extend(hash.filter(|_| line.len() == LINE_BYTES));
+            });
             has_text |= text.iter().any(|it| !is_framing(it));
             if window + 1 == windows || text.ends_with(&[0]) {
                 open = cutter.open().or(open);
             }
+        }
+        // Long lines that start alike cannot be told from one another.
+        if long.windows(2).any(|it| it[0] == it[1]) {
+            return Ok(None);
         }
         let (lines, kept) = (hashes.len(), hashes.len().min(SAMPLES));
         let samples = (0..kept).map(|at| hashes[at * (lines - 1) / (kept - 1).max(1)]).collect();
@@ -328,6 +337,24 @@ mod tests {
     #[ignore = "known issue: of over 16 unread lines, one that is swapped for another between two samples leaves no gap"]
     fn known_issue_a_line_between_two_samples_is_missed() {
         assert!(!is_in(&lines(0..100), 0, &[&lines(0..100).replace("line 3\n", "another\n")]));
+    }
+
+    #[test]
+    fn long_lines_that_start_alike_give_no_glimpse() {
+        let text = format!("{0}1\n{0}2\n", "x".repeat(LINE_BYTES));
+        assert_eq!(Glimpse::of((0, text.len() as u64), |_, _| Ok(text.clone().into())).unwrap(), None);
+    }
+
+    #[test]
+    #[ignore = "known issue: a skipped version of an export whose framing changes is a false gap"]
+    fn known_issue_the_framing_of_an_export_is_no_line() {
+        assert!(is_in(r#"{"all":[{"n":1}],"next":null}"#, 0, &[r#"{"all":[{"n":1},{"n":2}],"next":null}"#]));
+    }
+
+    #[test]
+    #[ignore = "known issue: a deleted waiting log leaves no gap if another has all its sampled lines"]
+    fn known_issue_a_log_with_most_lines_of_another_is_not_its_heir() {
+        assert!(!is_in(&lines(0..200), 0, &[&(lines(0..50) + &lines(51..210))]));
     }
 
     #[test]

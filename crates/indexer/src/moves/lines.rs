@@ -49,7 +49,7 @@ fn may_have_lines(entry: &FileEntry, Sought { task, glimpse, .. }: &Sought) -> b
     // It may be a trimmed form of an earlier text, or a copy. Only lines that state their times show that.
     let came_before = (name == &*task.key || follows(&task.key, name))
         && is_dated
-        && glimpse.as_ref().is_some_and(|it| !it.is_partial || name != &*task.key);
+        && glimpse.as_ref().is_some_and(|it| !it.is_partial);
     !is_its_start && (is_later || has_followed || came_before)
 }
 
