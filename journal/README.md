@@ -126,6 +126,10 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [ci-time](ci-time.md) | All tests in one pool |
 | [unreleased-work](unreleased-work.md) | Features and speed work that are in history and not in the tree |
 | [passing-failures](passing-failures.md) | Telling a failure that passes from a loss |
+| [fate-of-waiting-files](fate-of-waiting-files.md) | Whether a file that went unread is lost |
+| [spent-files](spent-files.md) | Backups and compacted tables that stay copies |
+| [census](census.md) | Which files a large source had when it was added |
+| [dates-in-prose](dates-in-prose.md) | Dates that a line only mentions |
 | [cost-of-format-5](cost-of-format-5.md) | What the fixes cost indexing and hunts |
 | [prints](prints.md), [stable-alert-ids](stable-alert-ids.md) | A hash for each record; IDs that outlast a restore |
 | [dating-matches](dating-matches.md), [recorded-findings](recorded-findings.md) | When a window's wait begins; what a rule's readers are given |

@@ -38,3 +38,7 @@
 | P64 | Stronger: a stopping node answers until its balancer has noticed | [stopping-and-outages](stopping-and-outages.md) |
 | P77 | Stronger: only the step from 0.3.0 or earlier stops every node | [upgrades](upgrades.md) |
 | P94 | Stronger: a FIFO queue's message is deleted once its files are noted in the catalog, not once they are queued in memory | [waiting-files](waiting-files.md) |
+| P10, P29 | Wider gaps: the list now has the 26 hours | As above |
+| P40 | The list now says that a late match withdraws no verdict | A recorded alert may not change (P35) |
+| P111 | Stronger: also files beyond the queue. Narrower: a reader's notification is only a hint | Otherwise a reader's token could plant gaps |
+| P34 | Stronger: every version that its bucket keeps is read | Its alerts were missed |

@@ -579,3 +579,63 @@ Run once each by a model that had written none of the product, on 32 shared core
 | J2 | Recorder, mended | After all nodes were down, the bound lay 27 s before the recorder's, so lost files' gaps reached into its probe. No older line was shown. It now lets such a gap begin within the manual's step of an hour. `tamper` cannot reach the recorder: tried on four made-up replies, and not in a run |
 | J3 | Judge, mended | Context was asked as every node lost the store, and rightly named the stall. An unrelated gap in the same answer made the judge demand the line. Judged again, it goes. `tamper --stalled`: 3 of 3 caught |
 | J4 | Plan, left as it is | "The run tested something" wants half of all requests answered, but all nodes lack the logs or the store for over 500 of 580 s |
+
+## Runs of the promise check at b146223f
+
+Run by a model that had written none of the product, on 8 cores of its own, two to four runs at a time. No limit, timing or workload was changed.
+**That was too many: the cores were nearly full for most of the hour, so the time limits are not settled.** One run of `check.py` takes four cores or more.
+Only `hangs` was run twice, to look for the cause of its misses. Verdicts are as first given. J5 and J6 were mended before `storm`, `outage`, `kills` and `void` ran.
+
+| Plan | Seed | Checks | Violations and causes |
+|---|--:|--:|---|
+| store | 42101 | 352,070 | 2 K, 34 J5 |
+| storm, with wrong clocks | 42102 | 222,425 | None |
+| refusals | 42103 | 115,914 | 3 J6 |
+| hangs | 42104 | 291,301 | 79 T, 1 J5 |
+| hangs, with less beside it | 42104 | 357,045 | 60 T, 1,071 W and J6 (classed by samples) |
+| stops | 42105 | 329,783 | 32 T, 3 J6 |
+| peers | 42106 | 368,856 | 5 S5, 3 K, 35 T |
+| outage | 42108 | 195,619 | 573 D, 3 U, 1 J4 |
+| void | 42109 | 150,589 | None |
+| kills | 42110 | 118,902 | None |
+| cases, with wrong clocks | | 10 | None |
+| aging | 42112 | 7 | 3 J7 |
+| newer: kills | 42201 | 550,326 | None |
+| newer: damage | 42202 | 460,682 | None |
+| newer: rolling | 42203 | 343,330 | None |
+| newer: peers, with wrong clocks | 42204 | 548,299 | None |
+| newer: refusals | 42205 | 251,510 | None |
+| newer: a gateway answers 404 for stored alerts | 42206 | 346,083 | None. It sent no stand-in |
+| newer: evidence (the store says that stored alerts are missing) | 42206 | 170,226 | 5 J8. Its restore was not judged |
+| extra: storm, with wrong clocks | 42301 | 122,523 | None |
+| extra: rolling upgrade from 51c1bb43, one node going back | 42302 | 55,292 | None |
+| extra: peers, with wrong clocks | 42303 | 256,554 | None |
+| extra: sleep | 42304 | 792,967 | None |
+
+Not run: `check.py` with `all` (its four parts were) or `sleep`, and large merges. No alert changed its ID in the six restores that were judged.
+`extra.py` is new. Under a light load it checks digests, changed secrets, late destinations, followers, `count < 3`, new sources and rules, and 3,000 rules. It has no tamper check.
+
+| | Whose | Cause and evidence |
+|---|---|---|
+| S5 | System, old | `wait_misses_deletion_of_file_in_flight`. An object that is deleted between its read and its commit is unmarked after `status --wait`. A script repeats it |
+| K | System, known | A sliding export's unread version doubles a line. The uploads of the two in `store` fit that; those of `peers` are classed by their check |
+| W | Probably the system; not repeated | A file whose lines were all past the retention was overwritten 3 s after it landed. It became a lasting gap over all time up to 26 hours after that, against P10. A guess: it expired just before the commit, and `gap_of` in the catalog's `succession.rs` took the times of an expired entry. A dozen directed tries did not show it |
+| T | Not settled | Answers and indexing took over 25 s, and one failover 8.5 s against 8. With less beside it, `hangs` had 5 slow answers in place of 25, and its lag no longer grew for minutes. But as many files were late: 37 s while a follower's reads of logs hung, from a lag of 21 s before, with 7 of 8 cores busy. It needs a run that is wholly alone |
+| D | System and recorder | As the outage ended, the recorder's `DELETE` of the source `again` got 400, not 404, with "there is no source named", though the source was removed. The recorder stopped that work, and the judge took the source for present. The 422 missing alerts and 150 refusals are classed by samples, all of that source. Why it was 400 is not traced |
+| U | Not traced | Three final answers of `bad` name "the end of 1 more" file, though the last upload of each was whole. It may be a kind of J6 |
+| J4 | Plan, as before | It wants half of all requests answered during an outage |
+| J5 | Judge, mended | A file with no copy that is overwritten while a longer retention reads it again is a true gap, but `/files` shows only its pending successor. Judged again, `store` loses just those 34, and `hangs` its one. Two of the four changes of `tamper --unlisted` were tried on the final mend, and caught; all four were on its first form |
+| J6 | Judge, mended | A cut file that is overwritten with no copy keeps a cut file's gap, as P10 allows. Judged again, `refusals` passes. `tamper --cut`: 2 of 2 caught |
+| J7 | Plan, not mended | It moves all clocks by three days and expects alerts to expire in ten minutes. The manual now believes such a step after three hours. So nothing here shows that alerts expire (P48) |
+| J8 | New plan | Backups rightly ended with 3 while alerts were hidden. The restore of one had stand-ins, on which the judge stopped. Before it, a stand-in was sent and every real alert followed. The judge now allows that exit code then, and the plan needs `--restore 0`; not run since |
+
+### Stand-ins and tampering
+
+All three receivers now tell a stand-in from its alert, and count it as no delivery. None may be sent or listed without cause. Someone else must check these mends.
+
+`newer_tamper.py` caught 50 of 50. The general `tamper` did not finish in the time: it caught all 21 changes that were tried: the first 16, two about stand-ins, and three about the store and the lag. `--losses`, `--expired` and `--stalled` were not run.
+
+### Rows that no run exercised
+
+By reading the plans: P15, P16, P33, P62, P66, P69 to P71, P74, P75, P78, P79, P81 to P90, P93 to P97, P100 to P102, P105, P110, P112, P113, P116, P117, P119 to P121, P124, P127 to P130, P139 and P144.
+Only in part: P14, P41, P42 (not lost rules), P48 (not expiry), P80 (timed only), P98, P115 and P118.
