@@ -399,3 +399,17 @@ async fn a_gone_file_that_keeps_its_reading_meets_a_newer_rule_by_that_reading_o
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: dates in prose are taken to expire a gone file's lines, so a mistaken setting stays"]
+async fn known_issue_mistaken_line_end_is_final_for_a_copy_of_prose() {
+    let lines = (1..4).map(|day| format!("ann set the limit to 2020-01-0{} 00:00:00\n", 5 - day));
+    let cluster = with_a_deleted_file(String::from_iter(lines)).await;
+    let source = cluster.node().indexer.update_source("logs", crate::retention::keeping(7)).await.unwrap().id;
+    let from = spoor_model::Environment::system().now().minus(Duration::from_hours(8 * 24));
+    cluster.node().catalog.commit(Command::Retain { source, from }).await.unwrap();
+    for (end, records) in [(Some(spoor_model::LineEnd::Nul), 1), (None, 3)] {
+        let after = reindex_with(&cluster, |it| (it.retention_days, it.read.line_end) = (Some(7), end)).await;
+        assert_eq!(after.records, records);
+    }
+}
