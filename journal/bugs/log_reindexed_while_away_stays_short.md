@@ -6,8 +6,8 @@
 
 **Cause.** It was read from a copy that lacked its expired lines, so its entry's times covered only the rest. The file that came back passed for unchanged.
 
-**Fix.** None yet. This is planned: An entry with fewer bytes than its text may be an excerpt. It is read from its file when that comes back, also under another tag, and any order to index earlier times again covers it.
+**Fix.** An entry with fewer bytes than its text may be an excerpt. It is read from its file when that comes back, also under another tag, and any order to index earlier times again covers it.
 
-**Test.** `known_issue_a_log_that_was_indexed_again_while_it_was_away_gets_its_expired_lines_back` in `cli/tests/end_to_end/lengthened.rs`.
+**Test.** `a_log_that_was_indexed_again_while_it_was_away_gets_its_expired_lines_back` in `cli/tests/end_to_end/lengthened.rs`.
 
 **Cost.** One more reading of such a file.

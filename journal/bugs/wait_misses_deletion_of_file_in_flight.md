@@ -6,8 +6,8 @@
 
 **Cause.** Its history shows it pending at its deletion, and indexed during the wait. The wait's listing found no entry to mark, and the commit came afterwards. The first guess was a failed HEAD in confirming the deletion, but no store fault was under way.
 
-**Fix.** None yet. This is planned: If the listing of a wait lacks a file that was found before the wait began, the source is listed once more after that file is done.
+**Fix.** If the listing of a wait lacks a file that was found before the wait began, the source is listed once more after that file is done.
 
-**Test.** `known_issue_a_wait_marks_an_object_that_was_deleted_between_its_read_and_its_commit` in `indexer/tests/indexing/discovery.rs`.
+**Test.** `a_wait_marks_an_object_that_was_deleted_between_its_read_and_its_commit` in `indexer/tests/indexing/discovery.rs`.
 
 **Cost.** Such a wait makes two full listings.

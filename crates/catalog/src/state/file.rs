@@ -193,8 +193,16 @@ impl FileEntry {
             // Each later version dates such lines anew.
             Some(text) if text.stated.is_empty() => TimeRange { to: Timestamp::MAX, ..self.time() },
             Some(text) => self.time().hull(text.stated),
+            None if self.may_be_excerpt() => TimeRange { from: Timestamp::MIN, ..self.time() },
             None => self.time(),
         }
+    }
+
+    /// Whether it has less than its file's text, as when it was read from a copy whose older lines had expired.
+    pub fn may_be_excerpt(&self) -> bool {
+        let whole = self.facts.stream.as_ref().filter(|it| !it.is_rest).map_or(0, |it| it.mark.bytes);
+        self.facts.copied
+            && matches!(self.outcome, FileOutcome::Indexed { records: 1.., log_bytes, .. } if log_bytes < whole)
     }
 
     /// Whether a longer retention could not bring back its lines. It then counts as cut short, which every release takes

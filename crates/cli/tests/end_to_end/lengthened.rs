@@ -135,8 +135,7 @@ async fn of_excluded_files_that_were_copied_only_the_texts_that_were_indexed_com
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a log that was indexed again while away stays without its expired lines"]
-async fn known_issue_a_log_that_was_indexed_again_while_it_was_away_gets_its_expired_lines_back() {
+async fn a_log_that_was_indexed_again_while_it_was_away_gets_its_expired_lines_back() {
     let check = async |is_lifted_first: bool, is_copied: bool| {
         let (user, text) = (User::new().await, lines("old", (40..45).rev()) + &lines("young", (1..6).rev()));
         user.add_rules("id: old\nquery: old").await;

@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use self::overflow_work::{OverflowEvent, OverflowWork};
+use super::in_flight::InFlight;
 use super::overflow::Overflow;
 use super::pace::{Arrivals, BucketSources, Kind, POLL};
 use super::pending::{Lost, Pending, Serial};
@@ -80,6 +81,8 @@ struct Waiter {
     keys: Option<Vec<Arc<str>>>,
     /// To be redone once those are no longer waiting.
     put_off: Vec<Task>,
+    /// `None` unless it may need a second listing.
+    in_flight: Option<InFlight>,
 }
 
 struct Discoverer {
@@ -490,7 +493,15 @@ impl Discoverer {
                 if let Some((_, ranges)) = &mut self.listing {
                     ranges.relist(now);
                 }
-                self.waiters.push(Waiter { reply, since: now, keys: None, put_off: Vec::new() });
+                let mut in_flight = InFlight::default();
+                in_flight.add(self.pending.waiting().map(|it| it.task));
+                self.waiters.push(Waiter {
+                    reply,
+                    since: now,
+                    keys: None,
+                    in_flight: Some(in_flight),
+                    put_off: Vec::new(),
+                });
                 self.report_due = true;
             }
             Order::Note(mut tasks) => {
@@ -517,7 +528,7 @@ impl Discoverer {
                         put_off.push(task);
                     }
                 }
-                self.waiters.push(Waiter { reply, since: now, keys: Some(keys), put_off });
+                self.waiters.push(Waiter { reply, since: now, keys: Some(keys), put_off, in_flight: None });
                 self.report_due = true;
             }
         }
@@ -608,6 +619,7 @@ impl Discoverer {
                 self.on_inspected(keys, missing, asker, now)
             }
             Event::Inherited(tasks, version) => {
+                self.waiters.iter_mut().flat_map(|it| &mut it.in_flight).for_each(|it| it.add(&tasks));
                 (self.note, self.note_work) = (Note::taken_over(Some(version), now), NoteWork::None);
                 self.inherit(tasks, now);
             }
@@ -652,6 +664,14 @@ impl Discoverer {
 
     fn on_scanned(&mut self, scan: &Scan, scanned: Scanned, now: Instant) {
         let Missing { tasks, as_of } = &scanned.missing;
+        let keys = (&*scan.after, scanned.rest_after.as_deref().or(scan.through.as_deref()));
+        for Waiter { in_flight, since, .. } in self.waiters.iter_mut().filter(|it| it.keys.is_none()) {
+            match in_flight {
+                Some(files) if scan.due < *since => files.add(tasks),
+                Some(files) => files.listed(keys, &scanned.fingerprints, tasks),
+                None => {}
+            }
+        }
         let mut landed = false;
         for task in tasks.iter().filter(|task| scan.only_new_files && self.pending.lacks(task, *as_of)) {
             self.arrivals.found(&task.key, now);
@@ -726,6 +746,7 @@ impl Discoverer {
                     since: now,
                     keys: Some(keys.into_iter().map(Into::into).collect()),
                     put_off: Vec::new(),
+                    in_flight: None,
                 });
             }
         }
@@ -892,6 +913,11 @@ impl Discoverer {
             }
             if let Some(keys) = &mut waiter.keys {
                 while keys.pop_if(|key| !self.pending.waits_since(key, waiter.since)).is_some() {}
+            }
+            let is_done = waiter.keys.as_ref().is_some_and(Vec::is_empty);
+            if is_done && waiter.in_flight.take().is_some_and(|it| it.may_have_gone()) {
+                self.listing.iter_mut().for_each(|(_, ranges)| ranges.relist(now));
+                (waiter.keys, waiter.since) = (None, now);
             }
             match (&waiter.keys, &self.failing) {
                 (Some(keys), _) if keys.is_empty() && !waiter.put_off.is_empty() => {

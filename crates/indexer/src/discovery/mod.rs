@@ -10,6 +10,7 @@ mod drafts;
 mod given_up;
 mod heirs;
 mod history_end;
+mod in_flight;
 mod lister;
 mod mapped;
 mod migration;

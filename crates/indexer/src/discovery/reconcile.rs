@@ -34,7 +34,7 @@ use super::page::{ListedFile, Page, uploaded_by};
 use super::ranges::{Ranges, Scan};
 use super::remote::{Order, duty, order};
 use super::removal::can_have_been_removed;
-use super::review::Review;
+use super::review::{Review, must_be_read_on_return};
 use super::saved_ranges;
 use super::series::{Outlook, Series};
 use super::stalls::Stalls;
@@ -761,6 +761,7 @@ impl Reconciler {
             let rechecks = entry_now.filter(is_due).map(|entry| entry.file.id);
             let need = match rechecks {
                 Some(_) => Need::Indexing,
+                None if entry_now.is_some_and(must_be_read_on_return) => Need::IndexingIfReadable,
                 None => need(entry.as_ref(), &file.version, reading),
             };
             // Its store's clock may have been behind.
@@ -787,7 +788,9 @@ impl Reconciler {
             let waits_from = if was_left_out { store_time } else { waits_from };
             let reason = match entry_now {
                 // Its rows name the version that they are read from.
-                Some(entry) if uploaded_again.is_some() => Reason::rebuild(entry),
+                Some(entry) if uploaded_again.is_some() || must_be_read_on_return(entry) => {
+                    Reason::rebuild(entry)
+                }
                 _ if was_left_out => Reason::Historical,
                 Some(entry) if entry.facts.kept.is_some() => Reason::reindex(entry),
                 Some(entry) if failed_before(entry, reading.version) => Reason::Historical,

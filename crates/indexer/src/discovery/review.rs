@@ -19,6 +19,11 @@ pub(super) struct Review {
     pub listed_after: Seq,
 }
 
+/// Its file may have lines that it lacks, and that a longer retention has asked for meanwhile.
+pub(super) fn must_be_read_on_return(entry: &FileEntry) -> bool {
+    entry.facts.gone && entry.facts.kept.is_none() && entry.may_be_excerpt()
+}
+
 impl Review {
     /// Whether its date alone shows that it holds nothing within retention, so that it need not be read.
     pub fn is_too_old(self, file: &ListedFile) -> bool {
@@ -51,6 +56,8 @@ impl Review {
                 Some(Amend::Gone(false))
             }
             FileOutcome::Failed { .. } => gone.then_some(Amend::Forget),
+            // Reading it takes the mark off.
+            _ if !gone && must_be_read_on_return(entry) => None,
             // It stays, so that answers can name what they lack.
             FileOutcome::Indexed { .. } => (gone != entry.facts.gone).then_some(Amend::Gone(gone)),
         }

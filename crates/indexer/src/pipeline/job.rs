@@ -333,7 +333,8 @@ impl Job {
     /// The same bytes under another ETag are no change. A file of the same size is read twice if they differ.
     async fn pass_over_repeats(&mut self, among: impl Fn(&Admitted) -> bool) -> Result<(), Outcome> {
         let known = |Admitted { replaces, item, .. }: &Admitted| {
-            let entry = replaces.as_ref().filter(|entry| entry.is_listed())?;
+            let entry =
+                replaces.as_ref().filter(|it| it.is_listed() && !(it.facts.gone && it.may_be_excerpt()))?;
             let (old, new) = (&entry.file.version, &item.file.version);
             entry
                 .facts

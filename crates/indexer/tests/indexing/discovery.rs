@@ -143,8 +143,7 @@ async fn a_source_that_cannot_be_listed_shows_the_error_and_a_growing_lag() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a wait misses the deletion of a file that is being indexed"]
-async fn known_issue_a_wait_marks_an_object_that_was_deleted_between_its_read_and_its_commit() {
+async fn a_wait_marks_an_object_that_was_deleted_between_its_read_and_its_commit() {
     let (is_open, arrivals) = (tokio::sync::watch::Sender::new(false), tokio::sync::watch::Sender::new(0));
     let mut cluster = Cluster::of(0).await;
     cluster
