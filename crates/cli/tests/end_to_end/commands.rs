@@ -172,7 +172,10 @@ async fn a_sweep_reports_each_indicator_and_what_it_could_not_read() {
     )
     .await;
     let list = user.write("list.txt", "10.1.2[.]3\nevil.com\nhxxp://x.example/a,b\nabsent.example\n");
-    let table = user.ok(&["sweep", &list, "--output=csv"]).await;
+    let ran = user.run(&["sweep", &list, "--output=csv"]).await;
+    // The comma may also end a cell, and a further line holds what comes before it.
+    assert!(ran.code == 3 && ran.err.contains("but 2 lines hold it"), "{}", ran.err);
+    let table = ran.out;
     let expected = [
         "indicator,count,first_seen,last_seen,sources",
         "10.1.2[.]3,2,2026-03-01T10:00:01Z,2026-03-02T00:00:00Z,logs",
