@@ -15,3 +15,4 @@ Twelve episodes on two nodes, seeds 1 to 3, with lies of 3 to 12 s and two logs 
 | Format 5 | All passed |
 
 A short lie could end before the next poll found the writes. So lies now last 7 to 14 s, and four logs are rewritten.
+That did not make it keener: 51c1bb43 again failed one seed of three, the second, in the same way. So CI's seed 1 alone would not have caught it.
