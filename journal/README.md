@@ -128,6 +128,9 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [passing-failures](passing-failures.md) | Telling a failure that passes from a loss |
 | [fate-of-waiting-files](fate-of-waiting-files.md) | Whether a file that went unread is lost |
 | [spent-files](spent-files.md) | Backups and compacted tables that stay copies |
+| [verdicts-that-wait](verdicts-that-wait.md) | Verdicts that outlast a denied file or a change of their rule |
+| [chores-under-lies](chores-under-lies.md) | Checking overwrites, rebuilds and retention while the store lies |
+| [second-reading-of-look-alikes](second-reading-of-look-alikes.md) | Which changed tests are as strict, and which look-alikes are shown |
 | [census](census.md) | Which files a large source had when it was added |
 | [dates-in-prose](dates-in-prose.md) | Dates that a line only mentions |
 | [cost-of-format-5](cost-of-format-5.md) | What the fixes cost indexing and hunts |

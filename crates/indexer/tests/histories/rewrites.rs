@@ -324,3 +324,9 @@ async fn a_compacted_file_that_is_read_before_its_parts_shows_their_rows_once() 
         scene.assert_once(&parquet(0..15).1).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: rows double if the pieces of a split file land over 30 s apart"]
+async fn known_issue_a_slow_split_of_a_parquet_file_doubles_its_rows() {
+    compact(&[0..15, 0..8, 8..15]).await;
+}

@@ -96,7 +96,7 @@ impl Indicator {
 
     /// Whether it is an entry, and a URL that goes on from the other, which every line with it thus holds too.
     pub fn extends(&self, other: &Self) -> bool {
-        matches!((&self.target, &other.target), (Target::Url(url), Target::Url(start)) if self.doubt.is_none() && url.extends(start))
+        self.doubt.is_none() && matches!(&self.target, Target::Url(url) if url.extends(&other.target))
     }
 
     /// The search that finds the same lines.

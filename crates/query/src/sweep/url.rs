@@ -122,7 +122,8 @@ impl Url {
         )
     }
 
-    pub(super) fn extends(&self, start: &Self) -> bool {
+    pub(super) fn extends(&self, start: &Target) -> bool {
+        let Target::Url(start) = start else { return self.hosts.contains(start) };
         let goes_on = |long: Option<String>, short: Option<String>| {
             let long = long.unwrap_or_default();
             short.is_none_or(|it| long.strip_prefix(&it).is_some_and(|rest| !rest.starts_with(is_word_char)))

@@ -336,3 +336,9 @@ fn the_shortest_brotli_after_text_may_hide_lines_and_noise_does_not() {
         assert!(!hides(&[text.as_bytes(), &noise, text.repeat(12).as_bytes()]), "{seed}");
     }
 }
+
+#[test]
+#[ignore = "known issue: an early LF joins the lines of a log that ends them with CR"]
+fn known_issue_early_line_feed_joins_lines() {
+    assert_eq!(read("user=ann\ruser=bob\nuser=eve\r").records.len(), 3);
+}

@@ -147,14 +147,17 @@ async fn no_query_reads_past_its_scan_limit_and_one_that_just_fits_is_complete()
 
 #[tokio::test(start_paused = true)]
 async fn the_start_of_a_url_is_reported_only_if_further_lines_hold_it() {
-    for (logged, expected) in [("http://evil.com/a,b", (1, 0)), ("http://evil.com/a", (0, 1))] {
+    for (listed, logged, expected) in
+        [("a,b", "a,b", (1, 0)), ("a,b", "a", (0, 1)), ("a*", "a_1", (1, 0)), ("a*", "a1", (0, 1))]
+    {
         let mut rig = Rig::new(1).await;
         rig.publish(vec![vec![vec![crate::logs::Entry {
-            user: logged.into(),
+            user: format!("http://evil.com/{logged}"),
             ..file(0, 1, 0..1).remove(0)
         }]]])
         .await;
-        let asked = SweepRequest { indicators: vec!["http://evil.com/a,b".into()], ..Default::default() };
+        let asked =
+            SweepRequest { indicators: vec![format!("http://evil.com/{listed}")], ..Default::default() };
         let events = Answer::of(rig.nodes[0].searcher.sweep(asked).await.unwrap()).await.events;
         let hits = events.iter().filter(|it| matches!(it, Event::Indicator(report) if report.count > 0));
         let reported = events.iter().filter(|it| matches!(it, Event::Rejected(_)));

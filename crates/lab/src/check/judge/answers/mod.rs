@@ -181,7 +181,9 @@ impl<'a> Answer<'a> {
     fn has_lasting_cause(&self, gap: &Uncovered) -> bool {
         let mut files = self.world.files.iter().filter(|file| file.source == gap.source);
         files.any(|file| {
-            file.deleted.is_some() || file.last().content.damaged || file.may_be_lost_unread(f64::INFINITY)
+            file.deleted.is_some()
+                || file.last().content.damaged
+                || file.may_be_lost_unread(f64::INFINITY) && gap.reason.contains("could not be indexed")
         })
     }
 
