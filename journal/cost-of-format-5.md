@@ -97,3 +97,55 @@ list above was not measured either, including which change causes each cost.
 
 The [hash for each record](prints.md) probably explains most of the index's growth: that is 9.8 bytes a record here,
 and was 9.4 when the hash was added.
+
+## At 71061b1a
+
+Commit `51c1bb43` (before) against `71061b1a` (after), on 32 cores (AMD EPYC, virtual), with a new seed:
+
+```sh
+cargo build --release --locked -p spoor -p spoor-lab
+target/release/spoor-lab bench --size 4GB --seed 58213 --only traffic
+```
+
+The method is as above: three runs of each commit, in turn, with its own `spoor-lab` and no warm-up. This seed gives
+500 files of uneven sizes and 11,111,268 records. The figures include the costs above. Every answer was checked, and
+none was wrong.
+
+By the medians:
+
+- The index is 61% larger: 4.44% to 7.14% of the raw size, in every run. That is 9.7 more bytes a record, against 9.8
+  at `f6bd72cc`, whose seed gave fewer records. The bytes written to it rise by 57%.
+- Indexing does 13% less per CPU second: 64.6 to 56.2 MB. The wait until all is searchable rises from 2.30 to 2.74 s.
+  The ranges of both overlap.
+- Peak memory while indexing rises by 8%: 1367 to 1474 MB. Every run after is above every run before.
+- Hunts a second and p50 show no clear change. 128 analysts with repeats get 3% fewer hunts per CPU second (339 to
+  329), and p99 with repeats falls for 32 and 128 analysts. Only these three hunt figures have ranges that do not overlap.
+
+| Figure | Before 1 | Before 2 | Before 3 | After 1 | After 2 | After 3 | Median before | Median after |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Indexing, MB per CPU second | 69.3 | 64.6 | 62.3 | 54.8 | 56.2 | 63.1 | 64.6 | 56.2 |
+| First `source add` to all searchable, s | 2.27 | 2.30 | 2.48 | 2.76 | 2.74 | 2.36 | 2.30 | 2.74 |
+| First `source add` to merged, s | 7.88 | 8.14 | 8.32 | 8.60 | 8.32 | 8.44 | 8.14 | 8.44 |
+| Index, % of raw size | 4.44 | 4.44 | 4.44 | 7.14 | 7.14 | 7.14 | 4.44 | 7.14 |
+| Written to the index, % of raw size | 9.50 | 9.51 | 9.50 | 14.9 | 14.9 | 14.9 | 9.50 | 14.9 |
+| Peak memory while indexing, MB | 1324 | 1372 | 1367 | 1474 | 1430 | 1497 | 1367 | 1474 |
+| Segments | 3 | 2 | 3 | 3 | 2 | 2 | 3 | 2 |
+| 4 analysts, hunts/s | 28.7 | 28.7 | 28.4 | 28.6 | 28.7 | 28.8 | 28.7 | 28.7 |
+| 4 analysts, hunts per CPU second | 127 | 135 | 123 | 127 | 127 | 137 | 127 | 127 |
+| 4 analysts, p50 / p99 ms | 159 / 197 | 159 / 191 | 159 / 195 | 159 / 196 | 158 / 189 | 158 / 193 | 159 / 195 | 158 / 193 |
+| 32 analysts, hunts/s | 216 | 221 | 212 | 215 | 217 | 216 | 216 | 216 |
+| 32 analysts, hunts per CPU second | 222 | 219 | 199 | 218 | 215 | 205 | 219 | 215 |
+| 32 analysts, p50 / p99 ms | 131 / 263 | 128 / 267 | 132 / 268 | 126 / 252 | 130 / 244 | 131 / 241 | 131 / 267 | 130 / 244 |
+| 128 analysts, hunts/s | 809 | 807 | 793 | 785 | 812 | 818 | 807 | 812 |
+| 128 analysts, hunts per CPU second | 346 | 339 | 335 | 329 | 310 | 333 | 339 | 329 |
+| 128 analysts, p50 / p99 ms | 140 / 303 | 139 / 312 | 144 / 311 | 145 / 290 | 135 / 300 | 137 / 278 | 140 / 311 | 137 / 290 |
+| 128, no repeats, hunts/s | 809 | 797 | 778 | 806 | 751 | 822 | 797 | 806 |
+| 128, no repeats, hunts per CPU second | 144 | 144 | 139 | 142 | 130 | 145 | 144 | 142 |
+| 128, no repeats, p50 / p99 ms | 146 / 281 | 152 / 286 | 154 / 295 | 147 / 291 | 154 / 296 | 144 / 294 | 152 / 286 | 147 / 294 |
+| Virtual CPUs' wait for the host, s | 0.20 | 0.63 | 2.44 | 1.04 | 0.92 | 0.07 | 0.63 | 0.92 |
+
+Both commits indexed more slowly when the virtual CPUs waited longer for the host. Round by round, indexing per CPU
+second changes by -21%, -13% and +1%; between the quietest run of each commit, by -9%. Three runs give only rough sizes.
+
+The wait for an alert was not measured: `spoor-lab bench` has no part that times it in either commit. Nor was the rest
+of the first list above, and `f6bd72cc` was not run with this seed.

@@ -89,7 +89,7 @@ impl Cluster {
     pub async fn start(setup: Setup, count: usize) -> anyhow::Result<Cluster> {
         let nodes = futures::future::try_join_all((0..count).map(|_| Node::start(&setup))).await?;
         let cluster = Cluster { setup, nodes };
-        cluster.wait_until_joined().await?;
+        cluster.wait_until_joined().await.inspect_err(|_| cluster.print_logs())?;
         Ok(cluster)
     }
 

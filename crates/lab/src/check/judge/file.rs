@@ -37,8 +37,17 @@ impl File {
     }
 
     pub fn may_have_failed(&self, moment: Seconds) -> bool {
+        self.was_damaged(moment) || self.may_be_lost_unread(moment)
+    }
+
+    /// An overwrite costs no line that was saved, though a second upload of it may have gone unread.
+    pub fn may_lack_lines(&self, moment: Seconds) -> bool {
+        let is_kept = self.deleted.is_none() && self.last().known_saved.is_finite();
+        self.was_damaged(moment) || !is_kept && self.may_be_lost_unread(moment)
+    }
+
+    fn was_damaged(&self, moment: Seconds) -> bool {
         self.versions.iter().any(|version| version.content.damaged && version.uploads[0].start < moment)
-            || self.may_be_lost_unread(moment)
     }
 
     pub fn first_holding(&self, record: u32, digest: u32) -> Option<usize> {

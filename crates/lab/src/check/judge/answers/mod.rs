@@ -197,7 +197,7 @@ impl<'a> Answer<'a> {
         let is_for_failed_files = gap.reason.contains("could not be indexed");
         gap.source == file.source
             && (gap.from..gap.to).contains(&timestamp(time_ms))
-            && (!is_for_failed_files || file.may_have_failed(self.pages[self.pages.len() - 1].end))
+            && (!is_for_failed_files || file.may_lack_lines(self.pages[self.pages.len() - 1].end))
     }
 
     fn blamed_file(&self, gap: &Uncovered) -> Option<&File> {
