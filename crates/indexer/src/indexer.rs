@@ -154,8 +154,8 @@ impl Indexer {
         // What is unnoted now was found after this call began, so the answer is right without it.
         for (_, health) in overview.sources.iter_mut().filter(|(source, _)| noted.contains(source)) {
             let later = std::mem::take(&mut health.unnoted);
-            health.files_pending -= later.files;
-            health.bytes_pending -= later.bytes;
+            health.files_pending = health.files_pending.saturating_sub(later.files);
+            health.bytes_pending = health.bytes_pending.saturating_sub(later.bytes);
         }
         Some((overview, asked))
     }
