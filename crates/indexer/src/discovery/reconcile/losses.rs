@@ -261,7 +261,9 @@ impl Reconciler {
             || (!self.is_local() && entry.as_ref().is_some_and(|it| has_overwritten(it, &task)));
         // No node of format 4 would end the gap of an object that has only grown.
         let is_given_up = self.source.settings.overwrites == Overwrites::Replace
-            || (!self.is_local() && self.node.catalog.format() < FIFTH);
+            || (!self.is_local() && self.node.catalog.format() < FIFTH)
+            // Nor can any tell that Parquet has only grown, since its bytes have no lines.
+            || (!self.is_local() && key.ends_with(".parquet"));
         if present.as_ref().is_some_and(|it| it.same_content(version)) || (is_overwritten && is_given_up) {
             return Ok(Fate::AccountedFor);
         }
