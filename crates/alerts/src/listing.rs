@@ -72,7 +72,7 @@ pub struct ListedAlert {
     pub file: String,
     pub record: u64,
     pub time: Timestamp,
-    /// Of a plain match. Releases before 0.4.0 did not record it.
+    /// Of a plain match. Releases before format 4 did not record it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub time_guessed: bool,
     pub recorded_at: Timestamp,

@@ -22,7 +22,7 @@ pub struct Reading {
 impl Reading {
     /// Rises with each release that finds in a file what the last one did not.
     pub const VERSION: u16 = 4;
-    /// That of 0.4.0, which every node keeps to while one of that release may be among them.
+    /// That of format 4, which every node keeps to while one that knows no later format may be among them.
     pub const OF_FORMAT_4: u16 = 3;
 }
 

@@ -11,7 +11,7 @@ pub(crate) enum Edition {
     Second,
     /// That of 0.3.0.
     Third,
-    /// That of 0.4.0.
+    /// That of format 4.
     Fourth,
     #[default]
     Fifth,

@@ -19,7 +19,7 @@ const SECOND_PART_FORMAT: u8 = 4;
 /// Formats 5 and 6 were never released, and would be misread as these.
 const THIRD_FORMAT: u8 = 7;
 const THIRD_PART_FORMAT: u8 = 8;
-/// Only 0.4.0 and later write it, for what stays of an old copy.
+/// Only format 4 and later write it, for what stays of an old copy.
 const FIRST_PART_FORMAT: u8 = 11;
 const FOURTH_FORMAT: u8 = 9;
 const FOURTH_PART_FORMAT: u8 = 10;

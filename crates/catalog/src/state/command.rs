@@ -193,7 +193,7 @@ pub enum Amend {
     Forget,
     /// Likewise with its lines, which its owner has dismissed, unless its file has come back.
     ForgetIfGone,
-    /// Writes the rows by which a later file finds it, which releases before 0.4.0 did not.
+    /// Writes the rows by which a later file finds it, which releases before format 4 did not.
     Adopt,
     /// Sets [`FileFacts::excused`].
     Excuse(bool),

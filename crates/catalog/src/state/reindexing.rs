@@ -12,7 +12,7 @@ use super::file::ZONES_AHEAD;
 /// The default is that of format 1.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reindexing {
-    /// The reading for which the whole source has been ordered. One from before 0.4.0 counts as an order for that release's.
+    /// The reading for which the whole source has been ordered. One from before format 4 counts as an order for that release's.
     reading: u16,
     /// Oldest first. They stay until a count finds no file due.
     orders: Vec<(Seq, TimeRange)>,
@@ -26,15 +26,15 @@ pub struct Reindexing {
     pub(super) erased: Option<Seq>,
     /// When an order was last carried out after such a dismissal, and the times of all such orders.
     purge: Option<(Seq, TimeRange)>,
-    /// While files from before 0.4.0 are due, the latest time that their lines could turn out to have.
+    /// While files from before format 4 are due, the latest time that their lines could turn out to have.
     awaited_until: Option<Timestamp>,
-    /// Likewise for files of 0.4.0, which may outlast the upgrade if they cannot be read again.
+    /// Likewise for files of format 4, which may outlast the upgrade if they cannot be read again.
     #[serde(skip_serializing_if = "Option::is_none")]
     misread_until: Option<Timestamp>,
     /// A user's order, which is still open, has taken the place of the upgrade's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_upgrade_overtaken: bool,
-    /// Lines had expired by the times of 0.4.0, and their files have yet to be read again.
+    /// Lines had expired by the times of format 4, and their files have yet to be read again.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_redating: bool,
 }

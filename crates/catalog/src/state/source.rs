@@ -36,7 +36,7 @@ pub struct SourceState {
     /// It had all the files of a source within it until this commit, and may still show some that it has given up.
     pub dividing_since: Option<Seq>,
     pub no_logs: NoLogs,
-    /// Its ledger has the rows that releases before 0.4.0 did not write.
+    /// Its ledger has the rows that releases before format 4 did not write.
     pub is_migrated: bool,
 }
 

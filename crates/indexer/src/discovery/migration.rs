@@ -1,4 +1,4 @@
-//! Brings a source's ledger from a release before 0.4.0 up to today's, once, before its files are looked for.
+//! Brings a source's ledger from a release before format 4 up to today's, once, before its files are looked for.
 //!
 //! Entries are read in either form, so this only writes the rows by which a later file finds them: the clue of each local
 //! file's inode, and the index of gone texts by time. It also lists the files with undecoded text. No log file is read, and a

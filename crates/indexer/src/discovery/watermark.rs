@@ -30,7 +30,7 @@ pub(super) fn advance(snapshot: &Snapshot, source: &Source, time: Timestamp) -> 
     set(snapshot, source, Some(time)).filter(|_| is_due)
 }
 
-/// For a source from before 0.4.0, which kept none. The source's start is no stand-in: it may be years ago, and
+/// For a source from before format 4, which kept none. The source's start is no stand-in: it may be years ago, and
 /// before 0.3.0 a node's clock gave it.
 pub(crate) fn mark_unknown(snapshot: &Snapshot, source: &Source) -> Option<Command> {
     let lacks_one = !source.is_internal() && snapshot.register(&register_name(source.id)).is_none();

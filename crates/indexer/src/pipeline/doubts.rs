@@ -10,7 +10,7 @@ pub(super) const ENDS_IN_RECORD: &str = "it ends inside a record";
 #[derive(Clone, Copy, Default)]
 pub(super) struct Doubts {
     pub guessed_times: u64,
-    /// Those of them that are dates in prose, which 0.4.0 took as sure.
+    /// Those of them that are dates in prose, which format 4 took as sure.
     pub in_prose: u64,
     pub without_fields: u64,
     past_limits: u64,

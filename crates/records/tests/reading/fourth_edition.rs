@@ -1,11 +1,11 @@
-//! What 0.4.0 misread is read rightly now, and as before while a node of that release may have to read the blocks.
+//! What format 4 misread is read rightly now, and as before while a node of that format may have to read the blocks.
 
 use spoor_model::{ReadSettings, Timestamp};
 use spoor_records::PreviewRecord;
 
 use crate::harness::{FILE_TIME, Reading, one, read, time, values};
 
-/// The harness reopens each block too, so this also shows that a block of 0.4.0 keeps its reading.
+/// The harness reopens each block too, so this also shows that a block of format 4 keeps its reading.
 fn as_before(file: &str) -> PreviewRecord {
     let outcome = Reading { version: 3, ..Reading::default() }.run(file.as_bytes()).unwrap();
     assert!(outcome.blocks.iter().all(|(info, _)| info.resume[0] == 9));

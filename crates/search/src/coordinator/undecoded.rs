@@ -35,7 +35,7 @@ pub async fn gaps(
         if state.source.is_internal() {
             harmless = harmless.max(Undecoded::Values);
         }
-        // 0.4.0 lost a word of ASCII after a character of Shift JIS, and took deflate for stray bytes.
+        // Format 4 lost a word of ASCII after a character of Shift JIS, and took deflate for stray bytes.
         let has_old = times_in_doubt(state).is_some();
         let at_worst = if has_old && harmless < Undecoded::Lines && !state.source.is_internal() {
             Undecoded::Nothing

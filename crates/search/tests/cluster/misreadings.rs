@@ -1,4 +1,4 @@
-//! While files keep the reading of 0.4.0, an answer is partial just where today's would give another.
+//! While files keep the reading of format 4, an answer is partial just where today's would give another.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;

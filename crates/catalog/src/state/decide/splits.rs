@@ -7,7 +7,7 @@ use spoor_model::{Reading, Source};
 use super::{Draft, Stop};
 use crate::state::{Overlap, SourceState};
 
-/// As 0.4.0 left such a pair, with no note of it. The kinds that were there from the start are older than the rest's source.
+/// As format 4 left such a pair, with no note of it. The kinds that were there from the start are older than the rest's source.
 fn was_split(parent: &Source, kind: &Source) -> bool {
     let globs = &kind.settings.include;
     parent.url == kind.url
@@ -27,7 +27,7 @@ impl Draft<'_> {
         if self.reading > Reading::OF_FORMAT_4 {
             new.dividing_since = Some(self.seq);
         } else {
-            // 0.4.0 could not read it. The split is noted once no such node is left.
+            // Format 4 could not read it. The split is noted once no such node is left.
             Arc::make_mut(&mut new.source).settings.split_from = None;
         }
         new.reindexing.coverage = parent.reindexing.coverage.clone();

@@ -58,7 +58,7 @@ impl Producers {
         let deletes_files = args.damage_index == 0;
         // 0.2.0 reads nothing of a damaged file.
         let damages_files = deletes_files && !args.beside && !args.has_upgrade();
-        // Nor does any release before 0.4.0 read Parquet.
+        // Nor does any release before format 4 read Parquet.
         let parquet_percent = if args.has_upgrade() { 0 } else { args.parquet_percent };
         Producers {
             damages_files,
