@@ -287,19 +287,3 @@ async fn a_text_that_expires_just_before_its_overwrite_is_committed_leaves_no_ga
     rig.cluster.settle().await;
     assert!(!rig.has_gap());
 }
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a wait does not look again for an object that was deleted before its commit"]
-async fn known_issue_a_wait_misses_the_deletion_of_a_file_in_flight() {
-    let (is_open, arrivals) = (watch::Sender::new(false), watch::Sender::new(0));
-    let rig = Rig::new(CopyPolicy::Always, |it| gate(it, (is_open.clone(), arrivals.clone()))).await;
-    rig.cluster.settle().await;
-    rig.land(0..5).await;
-    arrivals.subscribe().wait_for(|it| *it > 0).await.unwrap();
-    let after_the_listing = async {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        is_open.send_replace(true);
-    };
-    tokio::join!(rig.delete(), after_the_listing);
-    assert_eq!(rig.catalog().latest().source(rig.source.id).unwrap().totals.files_gone, 1);
-}
