@@ -39,6 +39,9 @@ pub(crate) struct Task {
     /// The text of `start`, until it has been compared with the version that waited before it.
     #[serde(skip)]
     pub head: Box<[u8]>,
+    /// Likewise the hashes of its unread lines, if all were seen.
+    #[serde(skip)]
+    pub lines: Option<Box<[u64]>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,6 +120,7 @@ impl Task {
             found_by: Seq::MAX,
             glimpse: None,
             head: Box::default(),
+            lines: None,
         }
     }
 

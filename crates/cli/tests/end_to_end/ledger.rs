@@ -166,8 +166,7 @@ async fn a_dismissed_file_stays_so_when_delivered_again_unless_its_bytes_differ(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a dismissed local file fails again when it is replaced with the same bytes"]
-async fn known_issue_a_dismissed_local_file_fails_again_when_delivered_again() {
+async fn a_dismissed_local_file_stays_dismissed_when_delivered_again() {
     let user = User::new().await;
     let deliver = async || {
         user.land("a.gz", [&b"\x1f\x8b\x08\0\0\0\0\0\0\x03"[..], &[0xff; 200]].concat()).await;

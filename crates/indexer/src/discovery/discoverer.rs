@@ -356,9 +356,13 @@ impl Discoverer {
         }
     }
 
+    fn noted_through(&self) -> Serial {
+        if self.source.is_internal() { Serial::MAX } else { self.note.through }
+    }
+
     /// The waiting files that would leave no trace if this node died.
     fn unnoted(&self) -> impl Iterator<Item = (Serial, &Task)> {
-        let through = if self.source.is_internal() { Serial::MAX } else { self.note.through };
+        let through = self.noted_through();
         self.pending.waiting().filter(move |file| file.serial > through).map(|file| (file.serial, file.task))
     }
 
@@ -870,7 +874,7 @@ impl Discoverer {
             },
             is_counted: everything.is_some() && !self.has_unwritten_overflow(),
             files_pending,
-            unnoted: self.unnoted().fold(Found::default(), |sum, (_, task)| sum.plus(1, task.version.size)),
+            unnoted: self.pending.counted_after(self.noted_through()),
             files_skipped: summary.map_or(0, |it| it.skipped),
             skipped_names: self.listing.as_ref().map_or_else(Vec::new, |(_, ranges)| ranges.drafts()),
             bytes_pending,

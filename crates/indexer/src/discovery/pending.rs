@@ -14,7 +14,7 @@ use super::page::content_hash;
 use super::ranges::Room;
 use crate::age::Age;
 use crate::pipeline::{earlier_keys, starts_with};
-use crate::protocol::{LATE_AFTER, Offer};
+use crate::protocol::{Found, LATE_AFTER, Offer};
 use crate::task::{Outcome, Reason, Task};
 
 /// Longer than a listing takes from reading the ledger to being applied.
@@ -85,7 +85,9 @@ fn stands_for(later: &Task, task: &Task) -> bool {
     let is_reborn = task.born.zip(later.born).is_some_and(|(a, b)| a != b);
     let begins_alike = task.start.is_none_or(|it| later.start == Some(it) || starts_with(&later.head, it));
     let has_grown = task.version.etag.has_grown_to(&later.version.etag) && !is_reborn && begins_alike;
-    has_grown || task.version.same_content(&later.version)
+    let looks = task.glimpse.as_ref().zip(later.glimpse.as_ref()).zip(later.lines.as_ref());
+    let was_cut = || looks.is_some_and(|((before, now), lines)| before.is_cut_from(now, lines));
+    (has_grown && !was_cut()) || task.version.same_content(&later.version)
 }
 
 type VersionKey = (Arc<str>, u64);
@@ -122,6 +124,11 @@ impl Entry {
 
     fn has_new_lines(&self) -> bool {
         !self.committed && self.task.reason.redoes().is_none()
+    }
+
+    /// Whether its lines are lost if it goes.
+    fn is_waiting(&self) -> bool {
+        self.has_new_lines() && !self.has_heir
     }
 }
 
@@ -230,7 +237,7 @@ impl Pending {
 
     /// For a version whose key has another already.
     pub fn add_ousted(&mut self, task: Task, age: Duration, now: Instant) {
-        let entry = self.new_entry(Task { head: Box::default(), ..task }, age, now, now);
+        let entry = self.new_entry(Task { head: Box::default(), lines: None, ..task }, age, now, now);
         self.oust(entry, now);
     }
 
@@ -267,7 +274,7 @@ impl Pending {
     }
 
     fn oust(&mut self, entry: Entry, now: Instant) {
-        if entry.has_new_lines() && !entry.has_heir && entry.task.version.size > 0 {
+        if entry.is_waiting() && entry.task.version.size > 0 {
             self.ousted.entry(version_key(&entry.task)).or_insert(Vanished::of(entry, now));
         }
     }
@@ -336,7 +343,7 @@ impl Pending {
             entry.twin = self.heirs.add(&entry.task);
             entry.twin.iter().for_each(|twin| self.note_heir_of(twin));
         }
-        entry.task.head = Box::default();
+        (entry.task.head, entry.task.lines) = Default::default();
         self.fresh += u64::from(entry.task.reason == Reason::Fresh);
         self.redone += u64::from(entry.task.reason.redoes().is_some());
         self.unoffered.insert(key.clone());
@@ -399,7 +406,8 @@ impl Pending {
             self.add(task, age, now);
         } else if let Some(own) = self.entries.get_mut(&key).filter(|it| it.task.same_work(&task)) {
             own.task.glimpse = own.task.glimpse.take().or(task.glimpse);
-        } else if !stands_for(&self.entries[&key].task, &task) {
+        } else if task.glimpse.is_some() || !stands_for(&self.entries[&key].task, &task) {
+            // The lines of the version that waits here are no longer at hand, so its file must be searched.
             self.add_ousted(task, age, now);
         }
         if let Some(entry) = self.entries.get_mut(&key) {
@@ -456,8 +464,20 @@ impl Pending {
 
     pub fn waiting(&self) -> impl Iterator<Item = Waiting<'_>> {
         let entries = self.entries.values().chain(self.all_vanished());
-        let own = entries.filter(|entry| entry.has_new_lines() && !entry.has_heir);
+        let own = entries.filter(|entry| entry.is_waiting());
         own.map(|it| Waiting { task: &it.task, serial: it.serial, age: it.age })
+    }
+
+    /// A version that has gone counts only if no other waits under its name.
+    fn counted(&self) -> impl Iterator<Item = &Entry> {
+        let gone = self.all_vanished().filter(|it| !self.has(&it.task.key));
+        self.entries.values().filter(|it| it.task.reason.redoes().is_none()).chain(gone)
+    }
+
+    /// The part of the totals that was found after `serial`.
+    pub fn counted_after(&self, serial: Serial) -> Found {
+        let later = self.counted().filter(|it| it.is_waiting() && it.serial > serial);
+        later.fold(Found::default(), |sum, it| sum.plus(1, it.task.version.size))
     }
 
     pub fn last_serial(&self) -> Serial {
@@ -571,7 +591,7 @@ impl Pending {
         }
         let Some(entry) = is_stale.then(|| self.remove(key)).flatten() else { return false };
         let was_unindexed = !entry.committed;
-        if entry.has_new_lines() && !entry.has_heir {
+        if entry.is_waiting() {
             self.heirs.add(&entry.task);
             self.vanished.insert(key.into(), Vanished::of(entry, now));
         }
@@ -622,19 +642,13 @@ impl Pending {
 
     pub fn totals(&self, now: Instant) -> Totals {
         let left = self.departed.iter().map(|it| it.age).chain(self.all_vanished().map(|it| it.age));
-        let mut oldest = left.map(|age| age.at(now)).max();
-        let gone = || self.all_vanished().filter(|it| !self.has(&it.task.key));
-        let mut bytes = gone().map(|it| it.task.version.size).sum();
-        let mut troubled = false;
-        for entry in self.entries.values() {
-            if entry.task.reason.redoes().is_none() {
-                bytes += entry.task.version.size;
-                oldest = oldest.max(Some(entry.age.at(now)));
-            }
-            troubled |= entry.troubled;
+        let (mut files, mut bytes, mut oldest) = (0, 0, left.map(|age| age.at(now)).max());
+        for entry in self.counted() {
+            (files, bytes) = (files + 1, bytes + entry.task.version.size);
+            oldest = oldest.max(Some(entry.age.at(now)));
         }
-        let trouble = self.last_trouble.clone().filter(|_| troubled);
-        Totals { files: (self.entries.len() + gone().count()) as u64 - self.redone, bytes, oldest, trouble }
+        let trouble = self.last_trouble.clone().filter(|_| self.entries.values().any(|it| it.troubled));
+        Totals { files, bytes, oldest, trouble }
     }
 }
 
@@ -670,6 +684,17 @@ mod tests {
         assert!(pending.drop_if_stale("a", now));
         let waiting = Vec::from_iter(pending.waiting().map(|it| it.task.version.size));
         assert_eq!((waiting, pending.totals(now).files, pending.totals(now).bytes), (vec![7], 1, 7));
+    }
+
+    #[test]
+    fn no_more_files_are_unnoted_than_pending_when_a_name_has_had_several() {
+        let (mut pending, now) = (Pending::default(), Instant::now());
+        pending.add(example(1, "a", 3, Reason::Fresh), Duration::ZERO, now);
+        pending.inherit(example(1, "a", 7, Reason::Doubtful), SECOND, now);
+        let Totals { files, bytes, .. } = pending.totals(now);
+        assert_eq!((pending.waiting().count(), files, bytes), (2, 1, 3));
+        assert_eq!(pending.counted_after(0), Found::default().plus(1, 3));
+        assert_eq!(pending.counted_after(1), Found::default());
     }
 
     #[test]

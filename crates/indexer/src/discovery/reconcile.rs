@@ -821,6 +821,7 @@ impl Reconciler {
                 found_by: snapshot.seq(),
                 glimpse: None,
                 head: Box::default(),
+                lines: None,
             });
         }
         unreadable.sort_by_cached_key(|_| self.node.environment.random());

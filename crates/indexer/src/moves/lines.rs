@@ -148,7 +148,9 @@ async fn shares_of(
     if !entry.facts.copied || entry.records() == 0 {
         return (!has_file || !entry.is_listed()).then(Found::new);
     }
-    let rows = HeldBlocks::of(node, ledger, vec![entry]).await.ok()?.take_undamaged(entry)?;
+    let mut rows = HeldBlocks::of(node, ledger, vec![entry]).await.ok()?.take_undamaged(entry)?;
+    // A run of lines may go on in the next block.
+    rows.sort_by_key(|row| row.info.first_record);
     let (index, mut search) = (Reader::from(node.config.index.clone()), finder.search());
     for row in rows.iter().filter(|row| row.info.raw.is_empty()) {
         if !search.has_all() {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use spoor_catalog::{Command, FileEntry, FileFacts, FileOutcome, Ledger, PublishedFile, Stream};
 use spoor_model::rotation::{follows, uncompressed};
 use spoor_model::{FileId, FileRef, FileVersion, Source};
-use spoor_records::text_of;
+use spoor_records::{starts_as_parquet, text_of};
 use spoor_store::{EtagCheck, ReadError, Reader, object_path};
 use tokio::task::spawn_blocking;
 
@@ -17,6 +17,9 @@ use crate::node::{Node, Place};
 use crate::notification::UNTOLD_ETAG;
 
 const BYTES_PER_READ: u64 = 16 << 20;
+const SIGNATURE_BYTES: u64 = 8;
+/// About what the code tables of one block of gzip or zstd can take.
+const TABLE_BYTES: u64 = 256;
 
 pub(crate) struct Lost {
     pub file: FileRef,
@@ -43,6 +46,13 @@ impl<'a> Heir<'a> {
     fn is_compressed(&self) -> bool {
         let FileRef { key, version, .. } = &self.file;
         self.text.map_or(uncompressed(key) != key, |it| it.mark.bytes != version.size)
+    }
+
+    /// Whether its size allows that it has all of `lost`. Another line changes the tables of the last compressed block, which
+    /// can save more than the line takes.
+    fn has_room_for(&self, lost: &FileVersion) -> bool {
+        let saved = if self.is_compressed() { TABLE_BYTES.min(lost.size / 8) } else { 0 };
+        self.file.version.size + saved >= lost.size
     }
 
     /// Whether it has some lines of an earlier text, without starting with that. Then the two have all that lay between them.
@@ -126,12 +136,14 @@ pub(super) async fn has_bytes_of(
     if let Some(glimpse) = glimpse.as_ref().filter(|_| has_its_place)
         && let Some(is_found) = has_lines_of(&reader, &heir.file, glimpse.clone()).await?
     {
-        return Ok(is_found && (!glimpse.is_partial || version.size >= lost.size || is_packed_since));
+        let may_have_rest = !glimpse.is_partial || heir.has_room_for(lost) || is_packed_since;
+        return Ok(is_found && (may_have_rest || is_parquet(&reader, &heir.file).await?));
     }
-    if may_have_grown && is_packed_since {
+    let is_unseen = was_overwritten && has_its_name && glimpse.is_none();
+    if (may_have_grown && is_packed_since) || (is_unseen && is_parquet(&reader, &heir.file).await?) {
         return Ok(true);
     } else if version.size < lost.size {
-        return Ok(false);
+        return Ok(may_have_grown && heir.has_room_for(lost));
     } else if lost.etag.text().starts_with(UNTOLD_ETAG) {
         // Its name is all that is known.
         return Ok(has_its_name);
@@ -143,6 +155,12 @@ pub(super) async fn has_bytes_of(
         Some(false) => Ok(may_have_grown
             && (heir.is_compressed() || starts_with(&reader, &heir.file, version).await? == Some(false))),
     }
+}
+
+/// Its writer chooses encodings and codecs anew for each version, so one with more rows may be much shorter.
+async fn is_parquet(reader: &Reader, object: &FileRef) -> Result<bool, ReadError> {
+    Ok(object.version.size > SIGNATURE_BYTES
+        && read(reader, object, 0..SIGNATURE_BYTES).await?.is_some_and(|it| starts_as_parquet(&it)))
 }
 
 /// Only its start is searched. `None` if it has gone.

@@ -11,10 +11,8 @@ use spoor_model::{FileVersion, Timestamp};
 use super::folder::Stat;
 use super::local::open;
 use super::marks::{HEAD_BYTES, Marker, head, starts_with};
-use crate::glimpse::{Glimpse, SEEN_BYTES};
+use crate::glimpse::{Glimpse, SEEN_BYTES_MAX, Seen};
 
-/// Of a compressed file that has changed, so much text is inflated to see what is new at its end.
-const CHANGED_BYTES_MAX: u64 = 16 << 20;
 const HOLE_BYTES: usize = 512;
 
 /// What the ledger has under a file's key.
@@ -39,11 +37,20 @@ pub(crate) struct FirstLook {
     pub head: Vec<u8>,
     pub born: Option<Timestamp>,
     pub glimpse: Option<Glimpse>,
+    /// The hashes of all its unread lines, which are too many to send.
+    #[serde(skip)]
+    pub lines: Option<Box<[u64]>>,
 }
 
 impl FirstLook {
-    /// `None` if it cannot be opened.
-    pub fn at(root: &Path, key: &str, version: &FileVersion, known: Option<&Known>) -> Option<Self> {
+    /// Looks at `most` so much of its text. `None` if it cannot be opened.
+    pub fn at(
+        root: &Path,
+        key: &str,
+        version: &FileVersion,
+        known: Option<&Known>,
+        most: u64,
+    ) -> Option<Self> {
         let mut file = match open(&root.join(key)) {
             Ok(file) => file,
             Err(error) => return (error.kind() == ErrorKind::NotFound).then(Self::default),
@@ -58,8 +65,8 @@ impl FirstLook {
         };
         let may_be_torn =
             known.is_some_and(|it| it.version.is_overwritten_in_place(&now) && !is_extended(it));
-        let glimpse = glimpse_of(&file, now.size, &head, known).ok().flatten();
-        Some(Self { head, born, glimpse: glimpse.map(|it| it.torn_if(may_be_torn)) })
+        let (glimpse, lines) = glimpse_of(&file, now.size, &head, known, most).ok().flatten().unzip();
+        Some(Self { head, born, glimpse: glimpse.map(|it| it.torn_if(may_be_torn)), lines: lines.flatten() })
     }
 
     pub fn start(&self) -> Mark {
@@ -69,7 +76,13 @@ impl FirstLook {
     }
 }
 
-fn glimpse_of(mut file: &File, size: u64, head: &[u8], known: Option<&Known>) -> io::Result<Option<Glimpse>> {
+fn glimpse_of(
+    mut file: &File,
+    size: u64,
+    head: &[u8],
+    known: Option<&Known>,
+    most: u64,
+) -> io::Result<Option<Seen>> {
     let stored = move |at, length| {
         let (mut file, mut bytes) = (file, Vec::with_capacity(length as usize));
         file.seek(SeekFrom::Start(at))?;
@@ -82,9 +95,10 @@ fn glimpse_of(mut file: &File, size: u64, head: &[u8], known: Option<&Known>) ->
     if head.is_empty() || (head[0] == 0 && !is_text(stored(size.saturating_sub(HEAD_BYTES), HEAD_BYTES)?)) {
         return Ok(None);
     } else if stored(0, head.len() as u64)? == head {
-        return Glimpse::of(unread(size), stored);
+        return Glimpse::of(unread(size), most, stored);
     }
-    let most = if known.is_some() { CHANGED_BYTES_MAX } else { SEEN_BYTES };
+    // What is new of a compressed file that has changed is at its end.
+    let most = if known.is_some() { SEEN_BYTES_MAX } else { most };
     // Zeros inflate to lines that nobody wrote.
     let start = stored(0, most.min(size))?;
     let hole = start
@@ -94,7 +108,7 @@ fn glimpse_of(mut file: &File, size: u64, head: &[u8], known: Option<&Known>) ->
     file.rewind()?;
     let mut glimpse = Glimpse::of_stored(&mut file.take(hole.unwrap_or(size)), most, unread);
     glimpse.iter_mut().for_each(|it| it.is_partial |= hole.is_some());
-    Ok(glimpse)
+    Ok(glimpse.map(|it| (it, None)))
 }
 
 #[test]
@@ -110,8 +124,9 @@ fn a_compressed_download_with_a_hole_shows_only_lines_that_the_whole_file_has() 
         let (mut bytes, mut file) = (whole.clone(), tempfile::tempfile().unwrap());
         bytes[hole.clone()].fill(0);
         file.write_all(&bytes).unwrap();
-        let glimpse = glimpse_of(&file, bytes.len() as u64, &head(&mut &bytes[..]), None).unwrap();
-        let is_found = glimpse.map(|it| {
+        let glimpse =
+            glimpse_of(&file, bytes.len() as u64, &head(&mut &bytes[..]), None, SEEN_BYTES_MAX).unwrap();
+        let is_found = glimpse.map(|(it, _)| {
             it.is_in(crate::glimpse::Finder::of(vec![it.clone()]).shares_of(&mut text.as_bytes()).values())
         });
         assert_eq!(is_found, (hole.start > 0).then_some(true), "{hole:?}");

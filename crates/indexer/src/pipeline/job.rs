@@ -186,7 +186,14 @@ impl Job {
         self.try_suspects(ledger.snapshot()).await?;
         let originals = self.compare(&ledger).await?;
         // A log without times may say the same in its next generation, which only the comparison tells.
-        self.pass_over_repeats(|file| file.folder.is_some() && file.plan.only_continues_own()).await?;
+        // One that failed has no text to compare, and its dismissal holds for the same bytes.
+        let is_dismissed =
+            |it: &FileEntry| it.facts.dismissed && matches!(it.outcome, FileOutcome::Failed { .. });
+        self.pass_over_repeats(|file| {
+            file.folder.is_some()
+                && (file.plan.only_continues_own() || file.replaces.as_ref().is_some_and(is_dismissed))
+        })
+        .await?;
         for (admitted, change) in
             unchanged::take(&self.node, &ledger, (&self.tools, &rules), &mut self.to_read).await?
         {

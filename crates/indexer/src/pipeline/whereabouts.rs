@@ -280,7 +280,7 @@ mod tests {
         let (root, mut task) = (folder.path(), example(1, "app.log.1", 0, Reason::Fresh));
         fs::write(root.join("app.log.1"), text).unwrap();
         task.version = Stat::of(&fs::metadata(root.join("app.log.1")).unwrap()).unwrap().version;
-        let look = FirstLook::at(root, &task.key, &task.version, None).unwrap();
+        let look = FirstLook::at(root, &task.key, &task.version, None, 1 << 20).unwrap();
         (task.start, task.born, task.glimpse) = (Some(look.start()), look.born, look.glimpse.map(Box::new));
         let packed = fs::File::create(root.join("app.log.2.gz")).unwrap();
         let mut gzip = flate2::write::GzEncoder::new(packed, Default::default());

@@ -22,9 +22,8 @@ async fn until_pending(cluster: &Cluster, files: u64) {
     eventually(async || cluster.node().indexer.status().await.files_pending() == files).await;
 }
 
-/// One in which a version that is overwritten unread is no loss, unlike one that is deleted.
-async fn add_replacing_source(cluster: &Cluster) -> SourceId {
-    let settings = SourceSettings { overwrites: Overwrites::Replace, ..Default::default() };
+async fn add_source_with(cluster: &Cluster, overwrites: Overwrites) -> SourceId {
+    let settings = SourceSettings { overwrites, ..Default::default() };
     cluster.node().indexer.add_source("logs", LOGS, settings).await.unwrap().id
 }
 
@@ -250,10 +249,31 @@ async fn a_waiting_copy_is_no_gap_if_its_compressed_form_has_its_lines_and_an_ea
     assert_eq!(failed_once_indexed(&mut cluster).await, ["lost.log.1"]);
 }
 
+/// The names of the files that were deleted unread, and of those that were overwritten.
+async fn losses_once_indexed(cluster: &mut Cluster) -> [Vec<String>; 2] {
+    let failed = failed_once_indexed(cluster).await;
+    let ledger = cluster.node().catalog.confirmed_ledger().await.unwrap();
+    let source = ledger.snapshot().source_named("logs").unwrap().source.id;
+    let all: Vec<_> = futures::TryStreamExt::try_collect(ledger.troubled_files(source)).await.unwrap();
+    let losses = [false, true].map(|is_overwritten| {
+        let lost = all.iter().filter(|it| it.went_unread() && it.was_overwritten_unread() == is_overwritten);
+        Vec::from_iter(lost.map(|it| it.name().to_owned()))
+    });
+    assert_eq!(losses.concat().len(), failed.len());
+    losses
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_waiting_version_is_not_lost_if_another_node_has_indexed_a_later_one() {
+    let deleted = vec!["earlier", "same-second-shorter"];
+    assert_eq!(losses_beside_indexed_versions(Overwrites::Replace).await, [deleted.clone(), vec![]]);
+    // By default its lines are wanted, and a shorter version cannot have them all.
+    assert_eq!(losses_beside_indexed_versions(Overwrites::default()).await, [deleted, vec!["later"]]);
+}
+
+async fn losses_beside_indexed_versions(overwrites: Overwrites) -> [Vec<String>; 2] {
     let mut cluster = with_idle_discoverer(|_| {}).await;
-    let source = add_replacing_source(&cluster).await;
+    let source = add_source_with(&cluster, overwrites).await;
     // How much later and longer the indexed version is.
     let indexed =
         [("earlier", -1, 1), ("later", 1, -1), ("same-second-longer", 0, 1), ("same-second-shorter", 0, -1)];
@@ -279,13 +299,16 @@ async fn a_waiting_version_is_not_lost_if_another_node_has_indexed_a_later_one()
         let publish = Command::Publish { files: vec![file], segments: Vec::new(), alerts: Vec::new() };
         cluster.node().catalog.commit(publish).await.unwrap();
     }
-    assert_eq!(failed_once_indexed(&mut cluster).await, ["earlier", "same-second-shorter"]);
+    losses_once_indexed(&mut cluster).await
 }
 
 /// Another node commits a shorter upload of the same second as the version that waits, and the key is deleted.
-async fn failed_after_another_upload(is_read_after_the_find: bool) -> Vec<String> {
+async fn losses_after_another_upload(
+    overwrites: Overwrites,
+    is_read_after_the_find: bool,
+) -> [Vec<String>; 2] {
     let mut cluster = with_idle_discoverer(|_| {}).await;
-    let source = add_replacing_source(&cluster).await;
+    let source = add_source_with(&cluster, overwrites).await;
     let before = cluster.node().catalog.latest().seq();
     cluster.put("a.log", "the first upload\n").await;
     until_pending(&cluster, 1).await;
@@ -308,14 +331,16 @@ async fn failed_after_another_upload(is_read_after_the_find: bool) -> Vec<String
     };
     let publish = Command::Publish { files: vec![file], segments: Vec::new(), alerts: Vec::new() };
     cluster.node().catalog.commit(publish).await.unwrap();
-    failed_once_indexed(&mut cluster).await
+    losses_once_indexed(&mut cluster).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn of_two_uploads_in_one_second_the_one_that_was_read_after_the_other_was_found_is_the_later() {
-    assert_eq!(failed_after_another_upload(true).await, [""; 0]);
-    // The waiting one may have grown from it.
-    assert_eq!(failed_after_another_upload(false).await, ["a.log"]);
+    for (overwrites, overwritten) in [(Overwrites::Replace, vec![]), (Overwrites::default(), vec!["a.log"])] {
+        assert_eq!(losses_after_another_upload(overwrites, true).await, [vec![], overwritten]);
+        // The waiting one may have grown from it.
+        assert_eq!(losses_after_another_upload(overwrites, false).await, [vec!["a.log"], vec![]]);
+    }
 }
 
 /// Two discoverers may offer one file, and the second offer may outlast the file's entry.

@@ -31,6 +31,7 @@ pub(crate) use content::{Content, Location, Origin};
 pub use fill::FILL_BYTES_MIN;
 pub use layers::{text_in, text_of};
 pub(crate) use reopener::{Reopener, Stored};
+pub use sniff::starts_as_parquet;
 pub(crate) use sniff::{is_binary, signatures};
 
 /// How a block's bytes follow from its range of the log file and its sidecar. Decoding starts `skip` decoded

@@ -68,6 +68,10 @@ pub(crate) fn signatures() -> impl Iterator<Item = &'static [u8]> {
     ])
 }
 
+pub fn starts_as_parquet(head: &[u8]) -> bool {
+    matches!(sniff(head), Sniffed::Parquet)
+}
+
 pub(super) fn sniff(head: &[u8]) -> Sniffed {
     let is_at = |offset: usize, magic: &[u8]| head.get(offset..).is_some_and(|rest| rest.starts_with(magic));
     match head {

@@ -12,7 +12,7 @@ use tokio::task::spawn_blocking;
 
 use super::{Reconciler, text};
 use crate::discovery::page::ListedFile;
-use crate::glimpse::{Glimpse, SEEN_BYTES};
+use crate::glimpse::{Glimpse, SEEN_BYTES_MAX, SEEN_BYTES_MIN};
 use crate::pipeline::{FirstLook, Known};
 use crate::task::{Reason, Task};
 use crate::views::serve_view;
@@ -22,12 +22,16 @@ const LOOKS: &str = "views.first_looks";
 const OLD_FILES_PER_PAGE: usize = 1_000;
 /// Enough for a block of zstd.
 const OBJECT_BYTES: u64 = 256 << 10;
+const OBJECT_TEXT_BYTES: u64 = 4 << 20;
+/// The files that are found together share this, since the listing waits for it.
+const TEXT_BYTES_PER_PAGE: u64 = 64 << 20;
 
 type Files = Vec<(String, FileVersion, Option<Known>)>;
 
 async fn look_at(root: String, files: Files) -> Result<Vec<Option<FirstLook>>, String> {
+    let most = (TEXT_BYTES_PER_PAGE / files.len().max(1) as u64).clamp(SEEN_BYTES_MIN, SEEN_BYTES_MAX);
     let look = move |(key, version, known): (String, _, Option<_>)| {
-        FirstLook::at(Path::new(&root), &key, &version, known.as_ref())
+        FirstLook::at(Path::new(&root), &key, &version, known.as_ref(), most)
     };
     spawn_blocking(|| files.into_iter().map(look).collect()).await.map_err(text)
 }
@@ -38,7 +42,7 @@ pub fn offer(services: &Services) {
 
 fn note(task: &mut Task, look: FirstLook) {
     (task.start, task.born) = (Some(look.start()), look.born);
-    (task.glimpse, task.head) = (look.glimpse.map(Box::new), look.head.into());
+    (task.glimpse, task.head, task.lines) = (look.glimpse.map(Box::new), look.head.into(), look.lines);
 }
 
 impl Reconciler {
@@ -50,7 +54,7 @@ impl Reconciler {
                 Ok(start) => start,
                 Err(error) => return (!matches!(error, ReadError::Unavailable(_))).then_some(task),
             };
-            let decode = move || Glimpse::of_stored(&mut &start[..], SEEN_BYTES, |end| (0, end));
+            let decode = move || Glimpse::of_stored(&mut &start[..], OBJECT_TEXT_BYTES, |end| (0, end));
             task.glimpse = spawn_blocking(decode).await.ok().flatten().map(Box::new);
             task.glimpse.iter_mut().for_each(|it| it.is_partial |= *size > OBJECT_BYTES);
             Some(task)

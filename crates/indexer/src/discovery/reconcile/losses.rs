@@ -59,7 +59,10 @@ fn accounts_for(entry: &FileEntry, task: &Task) -> bool {
         && file.version.size == version.size
         && !facts.unfinished;
     match version.etag.has_grown_to(&file.version.etag) {
-        true => file.version.modified >= version.modified && (begins_alike || is_past_telling),
+        // It may have been cut back before it grew. With a copy, a search can tell that even if the file has gone.
+        true => {
+            file.version.modified >= version.modified && (is_past_telling || (begins_alike && !facts.copied))
+        }
         false => {
             was_touched && (task.start.is_none() || (begins_alike && (is_past_telling || !facts.copied)))
         }
@@ -261,9 +264,7 @@ impl Reconciler {
             || (!self.is_local() && entry.as_ref().is_some_and(|it| has_overwritten(it, &task)));
         // No node of format 4 would end the gap of an object that has only grown.
         let is_given_up = self.source.settings.overwrites == Overwrites::Replace
-            || (!self.is_local() && self.node.catalog.format() < FIFTH)
-            // Nor can any tell that Parquet has only grown, since its bytes have no lines.
-            || (!self.is_local() && key.ends_with(".parquet"));
+            || (!self.is_local() && self.node.catalog.format() < FIFTH);
         if present.as_ref().is_some_and(|it| it.same_content(version)) || (is_overwritten && is_given_up) {
             return Ok(Fate::AccountedFor);
         }

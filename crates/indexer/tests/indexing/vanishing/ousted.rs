@@ -119,8 +119,8 @@ fn append(path: &Path, bytes: &[u8]) {
     fs::File::options().create(true).append(true).open(path).unwrap().write_all(bytes).unwrap();
 }
 
-/// Rotates a log twice while nothing is read. Gives how many of its six lines are indexed then, and whether there is a gap.
-async fn after_a_stall(rotate: impl Fn(&Path, &str)) -> (u64, bool) {
+/// Rotates a log twice while nothing is read. Gives how many of its six lines are indexed then, and how many gaps there are.
+async fn after_a_stall(rotate: impl Fn(&Path, &str)) -> (u64, usize) {
     let (mut cluster, folder) = idle_folder().await;
     for n in 1..=3 {
         let text = format!("generation {n}\n").repeat(n);
@@ -130,23 +130,24 @@ async fn after_a_stall(rotate: impl Fn(&Path, &str)) -> (u64, bool) {
         }
     }
     let (_, gaps) = once_indexed(&mut cluster).await;
-    (cluster.ledger().await.into_values().flatten().sum(), gaps > 0)
+    (cluster.ledger().await.into_values().flatten().sum(), gaps)
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_waiting_log_that_is_renamed_away_is_a_gap_whatever_the_names() {
     for name in ["app-1.log", "app.log.old", "previous"] {
         let rotate = |root: &Path, _: &str| fs::rename(root.join("app.log"), root.join(name)).unwrap();
-        assert_eq!(after_a_stall(rotate).await, (5, true), "{name}");
+        assert_eq!(after_a_stall(rotate).await, (5, 1), "{name}");
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_waiting_log_whose_copy_is_overwritten_is_a_gap() {
     let copy = |root: &Path, text: &str| fs::write(root.join("app.log.1"), text).unwrap();
-    assert_eq!(after_a_stall(copy).await, (5, true));
+    // The copy is a gap of its own if a listing has found it.
+    assert!(matches!(after_a_stall(copy).await, (5, 1 | 2)));
     let pack = |root: &Path, text: &str| fs::write(root.join("app.log.1.gz"), gzip(text)).unwrap();
-    assert_eq!(after_a_stall(pack).await, (5, true));
+    assert!(matches!(after_a_stall(pack).await, (5, 1 | 2)));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -156,7 +157,7 @@ async fn a_waiting_log_that_is_appended_to_an_archive_is_no_gap() {
             append(&root.join(name), &if name.ends_with("gz") { gzip(text) } else { text.into() });
             fs::remove_file(root.join("app.log")).unwrap();
         };
-        assert_eq!(after_a_stall(rotate).await, (6, false), "{name}");
+        assert_eq!(after_a_stall(rotate).await, (6, 0), "{name}");
     }
 }
 
@@ -170,6 +171,43 @@ async fn a_gap_ends_once_all_its_lines_are_read_in_any_file() {
         crate::finding::land(&folder.path().join("recovered.gz"), gzip(found));
         cluster.settle().await;
         assert_eq!(failed_files(&cluster).await.len(), gaps, "{found}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deleted_log_is_a_gap_if_the_one_beside_it_lacks_one_of_its_lines() {
+    let syslog = String::from_iter((0..20_000).map(|it| format!("line {it}\n")));
+    for (messages, gaps) in [(syslog.replace("line 1234\n", ""), 1), (syslog.clone(), 0)] {
+        let (mut cluster, folder) = idle_folder().await;
+        land(&cluster, folder.path(), "syslog", &syslog).await;
+        land(&cluster, folder.path(), "messages", &(messages + "one more\nand another\n")).await;
+        fs::remove_file(folder.path().join("syslog")).unwrap();
+        assert_eq!(once_indexed(&mut cluster).await, (1, gaps));
+    }
+}
+
+/// Puts `end` in the place of a waiting log's last line.
+async fn gaps_after_a_new_end(end: &str, restarts: bool) -> usize {
+    let start = String::from_iter((0..1_000).map(|it| format!("line {it}\n")));
+    let (mut cluster, folder) = idle_folder().await;
+    land(&cluster, folder.path(), "app.log", &format!("{start}cut off\n")).await;
+    if restarts {
+        cluster.kill(0);
+    }
+    // In one write, so that no listing finds it shorter.
+    let log = fs::File::options().write(true).open(folder.path().join("app.log")).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&log, end.as_bytes(), start.len() as u64).unwrap();
+    if !restarts {
+        until_noted(&cluster, format!("{start}{end}")).await;
+    }
+    once_indexed(&mut cluster).await.1
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn waiting_lines_that_are_cut_off_a_log_which_grows_again_are_a_gap() {
+    for restarts in [false, true] {
+        assert_eq!(gaps_after_a_new_end("other lines, and longer\n", restarts).await, 1, "{restarts}");
+        assert_eq!(gaps_after_a_new_end("cut off\nor not\n", restarts).await, 0, "{restarts}");
     }
 }
 
