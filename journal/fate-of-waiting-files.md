@@ -12,7 +12,8 @@ Deleted, rotated, overwritten and hidden versions all go that one way (`indexer/
 | A hash of all of it | 50 bytes | The discoverer would read every byte, and only a text that starts alike could be compared |
 | A hash of each line | 20 bytes a line | Exact, but the note goes to every node, and is written before a file is counted |
 | Keeping the file open | 0 | It would save the lines, but not through a restart or a truncation, and a queue holds 400,000 |
-| **Hashes of 16 lines, from the first unread one to the last, and how many were seen** | About 400 bytes | Built |
+| Hashes of 16 lines, from the first unread one to the last, and how many were seen | About 400 bytes | Built third. `messages` [passed for the heir](bugs/deleted_waiting_file_passes_for_found.md) of `syslog` |
+| **Hashes of 12 lines at each end, and sums of those of about 48 runs between** | Up to about 1.5 KB | Built |
 
 Only those marked as built were run. The *glimpse* has every line of a live log's usual few. Lines are cut without knowing the format, and each object of a JSON list is one.
 The count tells 100 equal lines from 110. An earlier text counts only if it states times, or yesterday's heartbeats would vouch for today's.
@@ -33,12 +34,12 @@ Where none of those can tell, a successor that is no shorter passes for grown: [
 
 ## Cost
 
-- Up to 64 KiB are read of each new version of a local file, not 4. Of a compressed one that has changed, up to 16 MiB are inflated.
+- Up to 16 MiB are read of each new version of a local file, and about 64 MiB for a page of a listing.
 - A replaced version costs a read of its successor. A loss costs reads of its namesakes, 64 MiB of other files and 256 MiB of indexed ones.
 - While a gap stands, each later text of its source is read once more, in at most a tenth of one node's time.
 - A file that is rewritten with other lines faster than it is read, such as a status page, now leaves gaps. `--overwrites replace` or `--exclude` says that those are wanted.
 
 ## Left
 
-Of over 16 unread lines, a loss that lies between two samples goes unnoticed if the text has gained as many others.
-A file that was being overwritten in place is allowed one line, not its first or last, that is found nowhere, since that may have been half new and half old.
+Of a text that is too long to be seen whole, a loss between two windows goes unnoticed. A run is found only in one piece, so a long log that is split or sorted is a false gap.
+A file that was being overwritten in place is allowed one run, not its first or last, that is found nowhere, since that may have been half new and half old.

@@ -37,4 +37,4 @@ The changes from b146223f to 71061b1a, and the mends of the promise check, were 
 
 ## Since
 
-The three deleted inputs are tests again. The lab's judge allows an overwritten file only a gap for failed files, which excuses none of its lines if its last version was saved. The other verdicts stand.
+The three deleted inputs are tests again. The lab's judge allows an overwritten file only a gap for failed files, which excuses none of its lines if its last version was saved. The test of log4j demands exactly one gap again, and the two races run under the default setting too. The other verdicts stand.

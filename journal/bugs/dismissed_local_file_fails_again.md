@@ -4,11 +4,10 @@
 
 **How it showed.** Failed local files were dismissed and then replaced with the same bytes. Answers were partial again. No line is lost.
 
-**Cause.** Not confirmed. A dismissal passes only to a version that is known to have the same content, and a local file that is replaced
-seems not to be known so. In a bucket it holds.
+**Cause.** A local file's digest was compared with its entry's only if it continued that entry's text. A failed file has none.
 
-**Fix.** None was tried, for lack of time. Dismiss the file again.
+**Fix.** It is compared too if the entry is a dismissed failure.
 
-**Test.** `known_issue_a_dismissed_local_file_fails_again_when_delivered_again`.
+**Test.** `a_dismissed_local_file_stays_dismissed_when_delivered_again`.
 
 **Cost.** None.

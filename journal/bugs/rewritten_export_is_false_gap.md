@@ -6,8 +6,8 @@
 
 **Cause.** The first and last lines are always sampled, and here they are no records.
 
-**Fix.** None has been tried. Sampling with the source's own reader would tell records from framing.
+**Fix.** What follows a list is no longer part of its last record, which mends a key that stays the same. **A count or a banner that changes stands.** Leaving out the text around a list would lose the user of `{"user":"ann","items":[{…}]}` silently. Sampling with the source's own reader would tell records from framing, and has not been tried.
 
-**Test.** `known_issue_the_framing_of_an_export_is_no_line`.
+**Test.** `a_key_after_a_list_is_no_part_of_its_last_record` and `known_issue_the_framing_of_an_export_is_no_line`.
 
 **Cost.** None.

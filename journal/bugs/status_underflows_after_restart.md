@@ -6,8 +6,8 @@
 
 **Cause.** A source's unnoted files were subtracted from its pending ones, and were more. The first guess, that another test had killed the node, was wrong; its log had the panic.
 
-**Fix.** The difference stops at zero. Why the two counts disagree is not traced.
+**Fix.** At first the difference only stopped at zero. The counts disagreed where a name had two waiting versions, as when a new discoverer inherits the one before a rotation: pending counted one, and unnoted both. They now go over the same files.
 
-**Test.** That test, by chance only.
+**Test.** `no_more_files_are_unnoted_than_pending_when_a_name_has_had_several`.
 
 **Cost.** None.
