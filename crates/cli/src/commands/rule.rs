@@ -83,7 +83,11 @@ pub async fn run(command: Command, client: Client) -> Result<ExitCode> {
                 request["id"] = rule.into();
             }
             return show_answer(
-                client.post(&["backtests"], &request).lines().await?,
+                client
+                    .post(&["backtests"], &request)
+                    .param("relative_from", scope.is_relative().then_some(true))
+                    .lines()
+                    .await?,
                 &format!("* | {}", pipeline.unwrap_or_default().trim().trim_start_matches('|')),
                 shown.output,
                 shown.stats,

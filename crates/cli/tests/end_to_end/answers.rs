@@ -27,6 +27,18 @@ async fn later_pages_start_where_the_first_did() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn later_pages_of_a_backtest_start_where_the_first_did() {
+    let user = user().await;
+    user.add_rules("id: r\nquery: wipe").await;
+    let first = summary(&user, &["rule", "backtest", "r", "--from=2026-03-01T10:00:00Z", "--limit=2"]).await;
+    let cursor = first["cursor"].as_str().unwrap();
+    assert_eq!(
+        summary(&user, &["rule", "backtest", "r", "--since=1s", "--cursor", cursor]).await["lines"],
+        2
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_later_page_keeps_to_a_narrower_start() {
     let user = user().await;
     let first = summary(&user, &["search", "wipe", "--limit=2"]).await;

@@ -16,8 +16,8 @@ use spoor_query::Expr;
 use spoor_rules::{CountingBacktest, Rule, RuleKind, RuleSet, SearchedRow};
 use spoor_search::{Cost, Event, Reservation, SearchError, SearchRequest, Status, Summary, Uncovered};
 
-use super::body::Queued;
-use super::search::{answer, lag_of, on_behalf_of};
+use super::body::{Params, Queued};
+use super::search::{Paging, answer, lag_of, on_behalf_of};
 use super::{Reply, Shared};
 use crate::access::Caller;
 use crate::error::ApiError;
@@ -52,6 +52,7 @@ pub(super) struct Backtest {
 pub(super) async fn backtest(
     State(node): Shared,
     caller: Caller,
+    Params(paging): Params<Paging>,
     Queued(mut test, upload): Queued<Backtest>,
 ) -> Reply {
     node.catalog.expand_sources(&caller, &mut test.sources).await?;
@@ -83,6 +84,7 @@ pub(super) async fn backtest(
     let Plan { names, doubts, hints, searches, memory } = plan?;
     let request = SearchRequest {
         from: test.from,
+        is_from_relative: paging.relative_from,
         to: test.to,
         sources: Some(names.clone()),
         max_scan_bytes: test.max_scan_bytes,

@@ -22,7 +22,7 @@ use crate::state::Node;
 #[derive(serde::Deserialize)]
 pub(super) struct Paging {
     #[serde(default)]
-    relative_from: bool,
+    pub(super) relative_from: bool,
 }
 
 pub(super) async fn search(
