@@ -149,3 +149,25 @@ second changes by -21%, -13% and +1%; between the quietest run of each commit, b
 
 The wait for an alert was not measured: `spoor-lab bench` has no part that times it in either commit. Nor was the rest
 of the first list above, and `f6bd72cc` was not run with this seed.
+
+## At fdc7c352, under a quarter of the peak
+
+Three nodes of four cores, on an otherwise idle machine of 32. Each commit indexed its own year, and ran three times, in turn, with runs 701 to 703:
+
+```sh
+spoor-lab peak year --size 16GB --seed 70109 --rules SIGMA --seconds 45 --run N --node-cores 12-23 --store-cores 24-31
+```
+
+17 files and 260 MB landed a second. No answer was wrong, and none of each run's 1,228 to 1,309 alerts was missing.
+
+| Figure | `51c1bb43` | `fdc7c352` |
+|---|--:|--:|
+| Landing to webhook, p50, s | 2.11, 1.98, 2.13 | 2.37, 2.33, 2.48 |
+| The same, p99 | 7.38, 6.12, 4.36 | 8.15, 5.78, 5.97 |
+| Greatest lag, s | 7.91, 6.16, 5.95 | 11.8, 6.56, 6.48 |
+| A hunt for a domain with 20 lines, p50, ms | 450, 409, 459 | 415, 398, 441 |
+| A sweep, p50, s | 7.49, 7.18, 6.83 | 8.64, 7.45, 8.23 |
+| Written to the store, MB/s | 69.9, 69.2, 69.4 | 85.6, 85.5, 87.7 |
+| HEAD requests a second | 28.8, 29.3, 30.0 | 45.6, 48.0, 48.8 |
+
+An alert comes about 0.3 s later in every round, and a sweep takes 10% longer by the medians. Which fix costs what was not measured.
