@@ -42,3 +42,7 @@
 | P40 | The list now says that a late match withdraws no verdict | A recorded alert may not change (P35) |
 | P111 | Stronger: also files beyond the queue. Narrower: a reader's notification is only a hint | Otherwise a reader's token could plant gaps |
 | P34 | Stronger: every version that its bucket keeps is read | Its alerts were missed |
+| P94 | Narrower: a FIFO queue's message is also deleted once its source has failed for 25 s. Listings find its files, but one that is deleted before that leaves no gap | [It stopped the queue's other sources](bugs/denied_source_blocks_queue.md) |
+| P41 | The list now has the limit that rules.md had: after a late match, a backtest may differ | As for P40 |
+| P35, P42 | Stronger: a stand-in has its alert's ID | [It had another](bugs/stand_in_has_another_id.md) |
+| P123 | Narrower in backup.md, though not in the list: some alerts get other IDs after a restore | [Not all were mended](bugs/restore_still_changes_some_ids.md) |
