@@ -38,3 +38,21 @@ The changes from b146223f to 71061b1a, and the mends of the promise check, were 
 ## Since
 
 The three deleted inputs are tests again. The lab's judge allows an overwritten file only a gap for failed files, which excuses none of its lines if its last version was saved. The test of log4j demands exactly one gap again, and the two races run under the default setting too. The other verdicts stand.
+
+## The mends, read again
+
+Another model, which wrote none of them, read a9f384cc's judge and the simulation's `world.rs` against 51c1bb43.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `may_lack_lines` | Stricter than before it, and as strict on lines as 51c1bb43 | It excuses only a file that was never seen saved, whose lines were never owed. That rests on the load: a file of `kept` never grows, so it has one version |
+| `has_lasting_cause` | Looser than 51c1bb43, as the manual demands | Only the gap for failed files may last. The checker now records the landings in `kept`, so that gap must end 26 hours after the source's last, or a day later for an upload in parts |
+| `may_be_lost_unread`, `without_overwritten_unread` | Still looser, by a gap and one failed row | Only for a saved file that was uploaded again and then overwritten. No client can tell whether the second upload was read. The gap is plainly false if both uploads had one ETag, but the history has no ETags |
+| `world.rs`: `has_own_logs` | As strict | Only the new chores set it, and they have their own judge |
+| `world.rs`: `checks_uploads` | As strict | Real nodes have that setting. No check changed |
+| `world.rs`: stand-ins | As strict | A stand-in now has its alert's ID, and would otherwise pass for its delivery |
+
+Four cases in `judge/tests.rs` now hold the first three rows, from `an_overwrite_excuses_a_gap_only_for_an_unread_upload_and_never_a_saved_line` on.
+The simulation's `History::lost_under` is unchanged, and still loose on the count of failed files.
+
+With the landings recorded, 19 of 20 runs of `the_promises_hold_under_faults` at 3192c837 passed. The other showed [a bug in another source](bugs/equal_uploads_deleted_unread_fail_twice.md).

@@ -45,7 +45,7 @@ pub enum Event {
     Deleted {
         file: String,
     },
-    /// A file that is damaged, or may be deleted unread, had landed by this date of the store's.
+    /// A file that is damaged, or may be deleted or overwritten unread, had landed by this date of the store's.
     DamageLanded {
         source: String,
         at: Timestamp,

@@ -254,6 +254,60 @@ fn a_lost_upload_does_not_take_the_row_of_a_damaged_file_of_its_name() {
     }
 }
 
+const NEXT: Content = Content { batch: 9_000, start_ms: 1_000_000, ..GROWN };
+const FAILED: &str = "1 file could not be indexed";
+
+fn kept_upload(start: Seconds, content: Content) -> Entry {
+    at(start, Event::Uploaded { source: KEPT.into(), file: "lost".into(), content })
+}
+
+/// In the source that keeps old lines, "lost" lands at 2 and is overwritten at 12. An answer has a gap in its place.
+fn gap_after_overwrite(start: Seconds, to_ms: i64, reason: &str, more: Vec<Entry>) -> Vec<Promise> {
+    let asked = answer(start, lines_of(if start < 20.0 { SHORT } else { GROWN }), |summary| {
+        partial(0, to_ms, reason)(summary);
+        summary.uncovered[0].source = KEPT.into();
+    });
+    broken([kept_upload(2.0, SHORT), kept_upload(12.0, NEXT), asked].into_iter().chain(more))
+}
+
+#[test]
+fn an_overwrite_excuses_a_gap_only_for_an_unread_upload_and_never_a_saved_line() {
+    let with = |start, more| gap_after_overwrite(start, 1_000_000, FAILED, more);
+    let row = FileRow { file: "lost".into(), state: "indexed".into(), records: SHORT.records };
+    let saved = || at(5.0, Event::Files { node: 0, rows: vec![row.clone()] });
+    assert_eq!(with(15.0, vec![]), []);
+    assert_eq!(with(11.0, vec![]), [Promise::WellFormed]);
+    assert_eq!(with(15.0, vec![saved()]), [Promise::WellFormed, Promise::SavedIsVisible]);
+    assert_eq!(with(15.0, vec![saved(), kept_upload(7.0, SHORT)]), [Promise::SavedIsVisible]);
+}
+
+#[test]
+fn an_unread_overwrite_lets_only_the_gap_for_failed_files_last() {
+    let lasts = |reason| !gap_after_overwrite(45.0, 1_000_000, reason, vec![]).contains(&Promise::Converges);
+    assert!(lasts(FAILED));
+    assert!(!lasts("the store is unavailable"));
+}
+
+#[test]
+fn the_gap_for_failed_files_ends_26_hours_after_they_landed() {
+    let with = |minutes: i64| {
+        let landed = at(2.0, Event::DamageLanded { source: KEPT.into(), at: timestamp(0) });
+        gap_after_overwrite(15.0, minutes * 60_000, FAILED, vec![landed])
+    };
+    assert_eq!(with(26 * 60), []);
+    assert_eq!(with(26 * 60 + 1), [Promise::WellFormed]);
+}
+
+#[test]
+fn an_unread_overwrite_has_one_failed_row_beside_that_of_the_present_file() {
+    let (failed, next) = (("failed", 0), ("indexed", NEXT.records));
+    let with = |rows: &[(&str, u32)]| listed_at_last(KEPT, &[SHORT, NEXT], false, rows);
+    assert_eq!([with(&[next]), with(&[failed, next])], [[], []]);
+    assert_eq!(with(&[failed]), [Promise::Converges]);
+    assert_eq!(with(&[failed, failed, next]), [Promise::NeverTwice]);
+    assert_eq!(with(&[("indexed", SHORT.records), failed, next]), [Promise::WellFormed, Promise::NeverTwice]);
+}
+
 #[test]
 fn lines_of_equal_time_come_from_the_last_added_source_first() {
     let content = Content { records: 1, ..SHORT };
