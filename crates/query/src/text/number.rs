@@ -46,6 +46,11 @@ impl Number {
             .then(|| Self::scaled(if negative { -mantissa } else { mantissa }, exponent as i16))
     }
 
+    /// Whether [`Self::parse`] keeps every digit of this number, which has no exponent.
+    pub fn is_exact(text: &str) -> bool {
+        text.bytes().filter(u8::is_ascii_digit).skip_while(|&it| it == b'0').count() <= MAX_DIGITS as usize
+    }
+
     fn scaled(mut mantissa: i128, mut exponent: i16) -> Self {
         if mantissa == 0 {
             return Self::default();

@@ -168,7 +168,7 @@ impl Modifiers {
                 let hex = text.strip_prefix("0x").and_then(|digits| u64::from_str_radix(digits, 16).ok());
                 match (number(), hex) {
                     // A hash such as 1234e5 is text to its author.
-                    (Ok(number), _) if !text.contains(['e', 'E']) => equal(number),
+                    (Ok(number), _) if !text.contains(['e', 'E']) && Number::is_exact(text) => equal(number),
                     (_, Some(number)) => Expr::any([self.text(field, text)?, equal(number.into())]),
                     _ => self.text(field, text)?,
                 }
@@ -196,7 +196,13 @@ impl Modifiers {
         check_bytes(spellings.len() * field.map_or(0, |field| field.as_str().len()))?;
         Ok(Expr::any(spellings.into_iter().map(|parts| {
             let pattern = Pattern::new(start, parts, end).with_case(self.cased);
-            Expr::leaf(field.cloned(), Test::Pattern(pattern))
+            let leaf = |pattern| Expr::leaf(field.cloned(), Test::Pattern(pattern));
+            // A null passes `f=null`, but not `f=*null*`. To Sigma it is no text.
+            if (start, end) == (Edge::Value, Edge::Value) && text.eq_ignore_ascii_case("null") {
+                let within = Pattern { start: Edge::Open, end: Edge::Open, ..pattern.clone() };
+                return Expr::all([leaf(pattern), leaf(within)]);
+            }
+            leaf(pattern)
         })))
     }
 

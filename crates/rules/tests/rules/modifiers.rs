@@ -117,6 +117,31 @@ fn null_empty_and_missing_differ() {
 }
 
 #[test]
+fn quoted_null_is_text() {
+    let [null, text, capitals] = [r#"{"f":null}"#, r#"{"f":"null"}"#, r#"{"f":"NULL"}"#];
+    let others = [null, r#"{"f":[null,"a"]}"#, r#"{"f":"nullable"}"#, r#"{"f":{"g":"null"}}"#, r#"{"g":1}"#];
+    records("f: 'null'", &[text, capitals, r#"{"f":[null,"null"]}"#], &others);
+    records("f|cased: [b, 'NULL']", &[capitals], &[null, text]);
+    check("s: {f|exists: true}, t: {f: 'null'}, condition: s and not t", &[null], &[text]);
+}
+
+#[test]
+#[ignore = "known issue: no single test of a query tells the text `null` from a null"]
+fn known_issue_quoted_null_matches_a_null_beside_text_that_holds_the_word() {
+    records("f: 'null'", &[], &[r#"{"f":[null,"/dev/null"]}"#]);
+}
+
+#[test]
+fn a_number_too_long_to_be_exact_is_text() {
+    for start in ["1234567890".repeat(4), format!("1{}", "0".repeat(39))] {
+        for digits in 37..=40 {
+            let [own, other] = [0, 1].map(|last| format!("{}{last}", &start[..digits]));
+            texts(&format!("f: {own}"), &[&own], &[&other]);
+        }
+    }
+}
+
+#[test]
 fn fields_reach_into_arrays_and_objects() {
     records("f: b", &[r#"{"f":["a","b"]}"#], &[r#"{"f":["ab"]}"#]);
     records(
