@@ -6,7 +6,7 @@ use super::builder::Builder;
 use super::doubts::DoubtKind;
 use super::entry::is_verbatim;
 use super::remarks::{content, tidy};
-use super::table::{DELIMITERS, bare_cell, is_comment};
+use super::table::{DELIMITERS, bare_cell};
 use crate::text::is_word_char;
 
 /// The column under which a row is named if it gave nothing.
@@ -77,7 +77,7 @@ fn doubt_numbered_cells(line: &str, delimiter: char, builder: &mut Builder) {
     for (number, cell) in (1..).zip(&cells).filter(|_| cells.len() > 1) {
         let cell = bare_cell(cell.trim_end_matches(DELIMITERS.map(char::from)));
         // A label, as in `C2: evil.example`, is no cell.
-        if builder.columns.is_chosen(&format!("{number}")) && !is_comment(&cell) && !cell.ends_with(':') {
+        if builder.columns.is_chosen(&format!("{number}")) && !cell.ends_with(':') {
             builder.doubt(&cell, DoubtKind::Wrapped);
         }
     }

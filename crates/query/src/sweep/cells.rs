@@ -77,8 +77,9 @@ impl Builder {
     pub fn add_cell(&mut self, column: &str, role: Role, cell: &str) -> Added {
         // The `ip` under `type` is a label, as it is in `ip: 10.1.2.3`.
         let is_label = role != Role::Listed && heads_kinds(column) && kind_named(cell).is_some();
+        let is_chosen = role == Role::Listed && self.columns.are_chosen();
         let is_blank = cell.trim_matches(['-', ':']).is_empty()
-            || cell.len() < 8 && is_among(BLANKS, &cell.to_ascii_lowercase());
+            || !is_chosen && cell.len() < 8 && is_among(BLANKS, &cell.to_ascii_lowercase());
         if is_label || is_blank {
             self.outcomes += 1;
             return Ok(());

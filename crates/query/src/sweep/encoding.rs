@@ -57,6 +57,8 @@ fn appended_bytes(text: &[u8]) -> Option<usize> {
 /// With one kind of line end, also at the end, and without the marks of joined files or the codes of `grep --color`.
 pub(super) fn plain_lines(text: &str) -> String {
     static NOISE: LazyLock<Regex> = LazyLock::new(|| regex(r"(?mR)\x1b\[[0-9;:]*[mK]|^\u{feff}"));
-    static LINE_END: LazyLock<Regex> = LazyLock::new(|| regex(r"\r+\n|\r"));
-    LINE_END.replace_all(&NOISE.replace_all(text, ""), "\n").into_owned() + "\n"
+    static LINE_END: LazyLock<Regex> = LazyLock::new(|| regex(r"\r*\n|\r"));
+    // Such as the Ctrl-Z of `copy` or a page's form feed. A tab parts cells, and a NUL shows that this is no text.
+    let is_mark = |c: char| c.is_control() && !matches!(c, '\t' | '\0');
+    LINE_END.split(&NOISE.replace_all(text, "")).flat_map(|line| [line.trim_matches(is_mark), "\n"]).collect()
 }

@@ -76,6 +76,8 @@ struct Reader<'a> {
     standing: Option<Standing>,
     /// The lines since the last gap began with one that is no row of the table.
     is_past_rows: bool,
+    /// A header of one chosen title has come, under which each line is a chosen cell.
+    has_lone_title: bool,
 }
 
 impl<'a> Reader<'a> {
@@ -98,6 +100,7 @@ impl<'a> Reader<'a> {
             previous: "",
             standing: None,
             is_past_rows: false,
+            has_lone_title: false,
         }
     }
 
@@ -128,6 +131,13 @@ impl<'a> Reader<'a> {
             return Ok((Part::Layout, length));
         }
         let previous = std::mem::replace(&mut self.previous, if is_comment(line) { "" } else { line });
+        // It may be the only cell of a row, such as `//server/share`.
+        if is_comment(line)
+            && self.table.is_none()
+            && (self.has_lone_title || self.builder.columns.is_chosen("1"))
+        {
+            self.builder.doubt(line, DoubtKind::Cited);
+        }
         // Among rows, `hostname,web7` is another row.
         let expects_header = previous.is_empty() || self.table.is_none() && !self.builder.has_unmistakable;
         let columns = &self.builder.columns;
@@ -205,6 +215,7 @@ impl<'a> Reader<'a> {
 
     fn begin_table(&mut self, table: Table) {
         table.add_header(&mut self.builder);
+        self.has_lone_title |= table.width() == 1 && table.is_chosen(0, &self.builder.columns);
         (self.standing, self.is_past_rows) = (None, false);
         // Under one title, commas part nothing.
         self.separator = self.separator.filter(|_| table.width() > 1);

@@ -81,7 +81,7 @@ pub enum Target {
 impl Indicator {
     /// Fails with the reason.
     pub fn parse(text: &str) -> Result<Self, String> {
-        let text = text.trim();
+        let text = text.trim_matches(|c: char| c.is_whitespace() || c.is_control());
         Ok(Self { target: entry::target(&composed(text))?, text: text.to_owned(), doubt: None })
     }
 

@@ -219,7 +219,7 @@ impl Table {
         (at + usize::from(!self.has_frame)).to_string()
     }
 
-    fn is_chosen(&self, at: usize, columns: &Columns) -> bool {
+    pub fn is_chosen(&self, at: usize, columns: &Columns) -> bool {
         self.titles.get(at).is_some_and(|it| columns.is_chosen(&it.text))
             || columns.is_chosen(&self.number(at))
     }
@@ -275,7 +275,7 @@ impl Table {
     fn entries_in(&self, line: &str, columns: &Columns) -> Vec<String> {
         let mut cells = self.split(line);
         let entries = self.places(cells.len(), columns).into_iter().map(|at| std::mem::take(&mut cells[at]));
-        entries.filter(|it| !it.is_empty() && !is_comment(it)).collect()
+        entries.filter(|it| !it.is_empty() && (columns.are_chosen() || !is_comment(it))).collect()
     }
 
     /// Where a row of this width may have its entries.

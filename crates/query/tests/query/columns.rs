@@ -301,3 +301,57 @@ fn an_entry_that_ends_like_the_chosen_column_is_no_header() {
         assert_eq!(entries(&read(list, &[column]).unwrap()), expected, "{list}");
     }
 }
+
+fn is_seen(list: &str, columns: &[&str], value: &str) -> bool {
+    let mut list = read(&list.replace('@', value), columns).unwrap();
+    list.indicators.append(&mut list.doubtful);
+    crate::published::finds(&list, &json!({ "seen": value }).to_string())
+}
+
+#[test]
+fn a_chosen_cell_that_reads_as_a_comment_is_searched_for() {
+    for value in ["//fileserver9/loot", "#opsroom", "# DECRYPT MY FILES #", ";reboot"] {
+        for (list, column) in [
+            ("share\nabcd\n@\nefgh", "share"),
+            ("share\n@\nabcd", "share"),
+            ("abcd\n@\nefgh", "1"),
+            ("share,n\nabcd,1\n@,2", "share"),
+            ("share,n\nabcd,1\n@", "share"),
+            ("n,share\n1,abcd\n# 2,@", "share"),
+            ("abcd,1\n@,2\nefgh,3", "1"),
+            ("@,2\nabcd,1\nefgh,3", "1"),
+        ] {
+            assert!(is_seen(list, &[column], value), "{value} in {list:?}");
+        }
+        assert!(!is_seen("abcd\n@", &[], value) && !is_seen("@\nshare\nabcd", &["share"], value), "{value}");
+    }
+}
+
+#[test]
+fn a_chosen_cell_that_reads_as_no_value_is_an_entry() {
+    for value in ["unknown", "None", "null", "n/a"] {
+        for list in ["n,ioc\n1,KEY\n2,@\n3,-\n4,", r#"[{"ioc": "KEY"}, {"ioc": "@"}, {"ioc": null}]"#] {
+            let list = list.replace('@', value);
+            assert_eq!(entries(&read(&list, &["ioc"]).unwrap()), [KEY, value]);
+            assert_eq!(entries(&read(&list, &[]).unwrap()), [KEY]);
+        }
+    }
+}
+
+#[test]
+fn a_control_character_hides_no_entry() {
+    for mark in ["\x1a", "\x04", "\x07", "\x0b", "\x0c", "\x1e", "\x7f", "\u{85}", "\u{9d}"] {
+        for value in [KEY, "invoice_2026.exe", r"C:\Temp\zork", "http://bad.example.org/a/b.php?x=1&y=2"] {
+            for list in ["abcd\r\n@^", "abcd\n^@\n^", "ioc,ip\n@^,", "ip,ioc\n,\"@\"^"] {
+                let list = read(&list.replace('^', mark).replace('@', value), &[]).unwrap();
+                assert!(entries(&list).contains(&value) && list.rejected.is_empty(), "{list:?}");
+            }
+            for list in ["abcd^@", "@^abcd", "10.1.2.3^@"] {
+                // After an address and white space, it is a remark.
+                let list = list.replace('^', mark).replace('@', value);
+                let is_named = mark.trim().is_empty() && read(&list, &[]).unwrap().unsearched.is_some();
+                assert!(is_named || is_seen(&list, &[], value), "{list:?}");
+            }
+        }
+    }
+}
