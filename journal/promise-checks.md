@@ -639,3 +639,33 @@ All three receivers now tell a stand-in from its alert, and count it as no deliv
 
 By reading the plans: P15, P16, P33, P62, P66, P69 to P71, P74, P75, P78, P79, P81 to P90, P93 to P97, P100 to P102, P105, P110, P112, P113, P116, P117, P119 to P121, P124, P127 to P130, P139 and P144.
 Only in part: P14, P41, P42 (not lost rules), P48 (not expiry), P80 (timed only), P98, P115 and P118.
+
+## With files that are replaced unread
+
+Run once each by a model that had written none of the product, three at a time on 32 shared cores, at a load of about 25 to 70. No limit, timing or workload was changed.
+Verdicts are as first given, by a judge that lacked the mends below. The mends J5 and J6, those for stand-ins, and `extra.py` had been lost.
+
+| Plan | Seed | Checks | Violations and causes |
+|---|--:|--:|---|
+| store, `--directories --wide 12000` | 53101 | 351,354 | 3 K, 2,675 J9 |
+| refusals | 53103 | 114,989 | 40 J9 |
+| storm, with routers, directories and wrong clocks | 53305 | 276,054 | 1 K, 3,662 J9 |
+| void | 53312 | 140,295 | 407 J9 |
+| kills, with directories and wrong clocks | 53314 | 119,300 | 921 J9 |
+| newer: kills | 53201 | 516,262 | None |
+| newer: damage | 53307 | 522,845 | None |
+
+| | Whose | Cause and evidence |
+|---|---|---|
+| K | System, known | A sliding export's unread version doubles a line. In `store` that version lasted 0.2 s, and its neighbours share only one instant. The one in `storm` is classed by its check |
+| J9 | Judge, classed by samples | A file that is replaced before it is read is now a failed file and a gap. Five files were traced upload by upload. **The rest are classed by their checks and samples alone, so a false gap may hide among them** |
+
+The judge is mended for J9, and again tells a stand-in from its alert. Someone else must check both mends.
+Only `refusals` was judged again to its end: `PASS: 113703 checks`.
+
+Tampering was caught in all 9 changes that finished: six for J9, one for stand-ins, and two for stand-ins in the extension. Two more for stand-ins were cut off, and the older changes were not run again.
+
+Not traced: in `refusals`, one listing of a key of `aged` had its old version as both pending and indexed, and no row for its present one. The next, 0.4 s later, was right. The judge does not object to that.
+
+Not mended: J5, J6 and J7. The last needs other timing, since a step of three days counts only after three hours.
+Not run: `hangs`, `peers`, `stops`, `outage`, `sleep`, large merges, `cases`, `aging`, and the extension's other plans.
