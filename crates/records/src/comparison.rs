@@ -6,6 +6,7 @@ use spoor_model::BlockInfo;
 
 use crate::bookkeeping::Bookkeeping;
 use crate::edition::Edition;
+use crate::ports::has_port;
 use crate::resume::Resume;
 use crate::{Block, BlockReader, OwnedBlock, Parser, Record, section_sums};
 
@@ -76,7 +77,7 @@ fn are_alike(new: &Record<'_>, old: &Record<'_>) -> bool {
         let readings = table.readings.iter().map(|it| (it.node, it.is_of_key, it.text));
         ((whole, shape, view.text), fields, readings)
     });
-    is.0 == was.0 && is.1.eq(was.1) && is.2.eq(was.2) && !has_name_at_two_levels(new)
+    is.0 == was.0 && is.1.eq(was.1) && is.2.eq(was.2) && !has_name_at_two_levels(new) && !has_port(new.text())
 }
 
 /// Which of such fields a name finds has changed too, though the fields have not.

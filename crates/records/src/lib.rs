@@ -42,6 +42,7 @@ mod numbering;
 mod own_text;
 mod part;
 mod path;
+mod ports;
 mod preamble;
 mod preview;
 mod read;
@@ -68,6 +69,7 @@ pub use fields::Value;
 pub use nodes::Kind;
 pub use numbering::Numbering;
 pub use path::FieldPath;
+pub use ports::port_length;
 pub use preamble::{is_of_rows, line_end_of, preamble_of};
 pub use preview::{Preview, PreviewRecord, preview};
 pub use read::{

@@ -126,10 +126,11 @@ async fn a_cursor_that_begins_with_a_hyphen_reaches_the_node() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a port after a dot is taken for one more label of a name"]
-async fn known_issue_port_after_a_dot_hides_a_domain() {
+async fn a_port_after_a_dot_hides_no_domain() {
     let user = User::new().await;
+    user.add_rules("id: evil\nquery: domain(evil.com)\n").await;
     user.land("dump.log", "2026-03-01T10:00:00Z IP 10.0.0.1.5123 > evil.com.443: Flags [S]\n").await;
     assert_eq!(user.search(&["domain(evil.com)"]).await.len(), 1);
     assert_eq!(user.json(&["sweep", &user.write("list", "evil.com\n")]).await[0]["count"], 1);
+    assert_eq!(user.alerts("evil", 1).await.len(), 1);
 }

@@ -171,7 +171,7 @@ fn backslashes(text: &[u8]) -> Vec<u8> {
         let plain_separators = regex!(r"\\(x5[cC]|u005[cC]|134)").replace_all(word, br"\\");
         let has_drive = regex!(r"(^|[(\[{:/*?])[A-Za-z]:\\[^\\]").is_match(&plain_separators);
         let is_share = regex!(r"^\\\\[\w.-]{2,}\\[A-Za-z]").is_match(word);
-        let is_account = regex!(r#"^[A-Z][A-Z0-9_.-]+\\[nrtbf][a-z._][^\\/:]*$"#).is_match(word)
+        let is_account = regex!(r#"^[A-Z][A-Z0-9_.-]+\\[bf][a-z._][^\\/:]*$"#).is_match(word)
             && !regex!(
                 r"^(TRACE|DEBUG|INFO|NOTICE|WARN(ING)?|ERROR|FATAL|SEVERE|CRIT(ICAL)?|OK|GET|POST|PUT|HEAD|DELETE"
                 r"|FAIL(ED|URE)?|SUCCESS|DONE|ALLOW|DENY|ACCEPT|DROP|REJECT|TRUE|FALSE|NULL|NONE|UTC|GMT|[AP]M|TCP|UDP"

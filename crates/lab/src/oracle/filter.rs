@@ -146,9 +146,18 @@ fn has_pattern(text: &str, parts: &[String], whole: bool) -> bool {
 fn has_domain(text: &str, domain: &str) -> bool {
     occurrences(text, domain).any(|(before, after)| {
         let continues_left = !starts_word(text, before) || before.ends_with(['-', '_']);
-        let continues_right = !ends_word(text, after)
-            || after.strip_prefix(['.', '-', '_']).is_some_and(|rest| rest.starts_with(joins));
-        !continues_left && !continues_right
+        let continues = |after: &str| {
+            !ends_word(text, after)
+                || after.strip_prefix(['.', '-', '_']).is_some_and(|rest| rest.starts_with(joins))
+        };
+        let may_have_port = domain
+            .trim_end_matches(|c: char| c.is_ascii_digit() || "-_".contains(c))
+            .ends_with(|c: char| c != '.');
+        let port = after
+            .strip_prefix('.')
+            .filter(|it| may_have_port && it.starts_with(|c: char| c.is_ascii_digit()));
+        !continues_left
+            && !continues(port.map_or(after, |it| it.trim_start_matches(|c: char| c.is_ascii_digit())))
     })
 }
 

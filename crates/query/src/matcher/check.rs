@@ -6,7 +6,7 @@ use std::sync::Arc;
 use memchr::memmem::Finder;
 use regex::bytes::{Regex, RegexBuilder};
 use spoor_model::Timestamp;
-use spoor_records::{Record, WallClock};
+use spoor_records::{Record, WallClock, port_length};
 
 use super::InvalidRegex;
 use super::glob::Glob;
@@ -187,7 +187,7 @@ impl Check {
                 find_macs(text, |found, _| is_there |= found == *mac);
                 is_there
             }
-            Self::Domain(name) => has_domain(subject.folded(), name),
+            Self::Domain(name) => has_domain(subject.folded(), name, record),
             Self::Compare(comparison, number) => {
                 Number::parse(text.trim_ascii()).is_some_and(|value| comparison.holds(value.cmp(number)))
             }
@@ -222,10 +222,10 @@ fn with_stray_bytes_as_characters(text: &[u8]) -> Option<String> {
     Some(mended)
 }
 
-fn has_domain(text: &[u8], name: &Finder<'_>) -> bool {
+fn has_domain(text: &[u8], name: &Finder<'_>, record: &Record<'_>) -> bool {
     let mut from = 0;
     while let Some(start) = text.get(from..).and_then(|rest| name.find(rest)).map(|at| from + at) {
-        if is_domain_at(text, start, start + name.needle().len()) {
+        if is_domain_at(text, start, start + name.needle().len(), record) {
             return true;
         }
         from = start + 1;
@@ -234,8 +234,9 @@ fn has_domain(text: &[u8], name: &Finder<'_>) -> bool {
 }
 
 /// Whether the text from `start` to `end` is whole labels, and the last ones of their name.
-pub(crate) fn is_domain_at(text: &[u8], start: usize, end: usize) -> bool {
+pub(crate) fn is_domain_at(text: &[u8], start: usize, end: usize, record: &Record<'_>) -> bool {
     let label_began_earlier = !may_start_word(text, start) || matches!(text[..start], [.., b'-' | b'_']);
+    let end = end + port_length(text, end).filter(|_| record.knows_ports_after_dots()).unwrap_or(0);
     let name_goes_on = !may_end_word(text, end)
         || (matches!(text[end..], [b'.' | b'-' | b'_', ..]) && word_at(text, end + 1));
     !label_began_earlier && !name_goes_on

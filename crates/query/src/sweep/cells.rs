@@ -10,6 +10,7 @@ use super::remarks::{tidy, without_folder};
 use super::shorthand::abbreviated_addresses;
 use super::spot::{holds_any, spot};
 use super::stix::{stix, stix_within};
+use super::table::DELIMITERS;
 use super::titles::{Role, heads_kinds, is_field_name};
 use super::{Indicator, remarks};
 
@@ -140,16 +141,17 @@ impl Builder {
 
     /// One entry, which may be a phrase, unless it holds indicators.
     pub fn add_item(&mut self, item: &str) -> Added {
+        let is_whole = item.starts_with("Mozilla/") || stix(item).is_some() || is_verbatim(item);
         // MISP joins a file's path and its hash with a bar.
         let is_one = item.contains('\\') && !item.rsplit_once('|').is_some_and(|(_, last)| has_shape(last))
-            || item.starts_with("Mozilla/")
-            || stix(item).is_some()
-            || is_verbatim(item);
+            || is_whole;
         // And a key of the registry with its value, which logs have apart.
         if let Some((key, _)) =
             item.split_once('|').filter(|(key, _)| key.starts_with("HK") && key.contains('\\'))
         {
             self.add_among(key, vec![key])?;
+        } else if is_one && !is_whole {
+            self.add_parts(item)?;
         }
         // Logs have the folder that `%TEMP%` stands for.
         if is_one && item.starts_with('%') && is_file_name(without_folder(item)) {
@@ -178,6 +180,31 @@ impl Builder {
         self.account_for(text, &entries);
         self.add_among(text, entries)?;
         self.add_abbreviated_addresses(text, false)
+    }
+
+    /// Text with a backslash may be one path or command, or several entries. A path is one if a delimiter parts it
+    /// from an indicator. Any other part is a doubt.
+    fn add_parts(&mut self, item: &str) -> Added {
+        let delimiters = DELIMITERS.map(char::from);
+        let is_filler = |c: char| c.is_whitespace() || delimiters.contains(&c) || "-–—=>:()[]\"'".contains(c);
+        let is_indicator = |part: &&str| !part.contains('\\') && has_shape(part);
+        let delimited = Vec::from_iter(item.split(delimiters).map(str::trim).filter(is_indicator));
+        for part in between(item, delimited) {
+            let part = part.trim_matches(|c: char| c == ' ' || delimiters.contains(&c));
+            if part != item && part.contains('\\') {
+                self.add_item(part)?;
+                continue;
+            }
+            let mut spaced = remarks::with_shape(part, None);
+            spaced.retain(|it| is_indicator(it) && !is_archive(it));
+            let beside = between(part, spaced).filter(|it| *it != item).map(|it| it.trim_matches(is_filler));
+            for piece in beside.chain(part.split(delimiters).filter(|it| *it != item)) {
+                if piece.trim().len() >= SHORTEST_BARE_FILE_NAME {
+                    self.doubt(piece, DoubtKind::Wrapped);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Adds `entries`, which are parts of `text`, and then whatever they leave over.

@@ -123,12 +123,12 @@ impl Finder {
         let text = record.text();
         buffers.found.clear();
         if !self.paths.is_empty() && self.anchors.may_be_in(text) {
-            self.find_texts(text, buffers);
+            self.find_texts(text, record, buffers);
         }
         // The text holds every piece and seldom needs a parse, but a phrase in it may span two.
         if !buffers.found.is_empty() {
             buffers.found.clear();
-            record.pieces().for_each(|piece| self.find_texts(piece, buffers));
+            record.pieces().for_each(|piece| self.find_texts(piece, record, buffers));
         }
         self.find_networks(record, &mut buffers.found);
         if !self.macs.is_empty() {
@@ -155,7 +155,7 @@ impl Finder {
         });
     }
 
-    fn find_texts(&self, text: &[u8], Buffers { folded, tokens, found }: &mut Buffers) {
+    fn find_texts(&self, text: &[u8], record: &Record<'_>, Buffers { folded, tokens, found }: &mut Buffers) {
         folded.clear();
         fold_into(text, folded);
         tokens.read(folded);
@@ -167,7 +167,8 @@ impl Finder {
             let (mut path, mut following) = (extend(0, &folded[first.clone()]), rest.clone());
             while let Some(&last) = self.paths.get(&path) {
                 found.extend(
-                    self.chain(last).filter(|&indicator| self.stands_at(indicator, folded, first.start)),
+                    self.chain(last)
+                        .filter(|&indicator| self.stands_at(indicator, folded, first.start, record)),
                 );
                 let Some(next) = following.next() else { break };
                 path = extend(path, &folded[next]);
@@ -180,14 +181,14 @@ impl Finder {
         std::iter::successors(some(last), move |&indicator| some(self.entries[indicator as usize].previous))
     }
 
-    fn stands_at(&self, indicator: u32, text: &[u8], first_token: usize) -> bool {
+    fn stands_at(&self, indicator: u32, text: &[u8], first_token: usize, record: &Record<'_>) -> bool {
         let entry = &self.entries[indicator as usize];
         let own = &self.texts[entry.text.start as usize..entry.text.end as usize];
         first_token.checked_sub(entry.lead as usize).is_some_and(|start| {
             let end = start + own.len();
             text[start..].starts_with(own)
                 && match entry.is_domain {
-                    true => is_domain_at(text, start, end),
+                    true => is_domain_at(text, start, end, record),
                     false => {
                         let (opens_start, opens_end) = folder_ends(own, own);
                         (opens_start || Edge::Word.allows_start(text, start))

@@ -350,7 +350,25 @@ fn an_address_that_starts_like_a_fields_name_is_shown_as_a_query_that_finds_it()
 }
 
 #[test]
-#[ignore = "known issue: an escape between capitals and small letters is taken for an account's backslash"]
-fn known_issue_escape_after_capitals_hides_a_name() {
-    check_everywhere("domain(evil.com)", &[r"NOERROR\tevil.com"], &[]);
+fn an_escape_after_capitals_is_read_both_ways() {
+    let texts = [r"NOERROR\tevil.com", r"NXDOMAIN\nevil.com", r"WEB-01\revil.com", r"AAAA\twww.evil.com."];
+    check_everywhere("domain(evil.com)", &texts, &[r"CORP\devil.com", r"C:\tevil.com"]);
+    check_everywhere("tom", &[r"CORP\tom", r"CORP\ttom"], &[]);
+    check_everywhere(r#""CORP\tom""#, &[r"CORP\tom"], &[]);
+}
+
+#[test]
+fn a_last_label_of_digits_is_a_port() {
+    check_everywhere(
+        "domain(evil.com)",
+        &["evil.com.443", "> www.evil.com.443: Flags", "to evil.com.53.", "evil.com.80—x", "evil%2Ecom.443"],
+        &[
+            "evil.com.443.example",
+            "evil.com.1e100.net",
+            "evil.com.4-a.net",
+            "evil.com.4é",
+            "not-evil.com.443",
+        ],
+    );
+    check_everywhere("domain(web-01)", &["web-01.22"], &["web-01.2.example"]);
 }

@@ -175,7 +175,7 @@ fn passes(test: &Test, text: &[u8]) -> bool {
         }
         Test::Domain(name) => {
             let edges = format!(
-                r"(^|字|[^\pL\pN_-]){}($|字|[^\pL\pN._-]|[._-]($|字|[^\pL\pN]))",
+                r"(^|字|[^\pL\pN_-]){}(\.[0-9]+)?($|字|[^\pL\pN._-]|[._-]($|字|[^\pL\pN]))",
                 regex::escape(name)
             );
             compiled(&edges).is_match(fold(str::from_utf8(text).unwrap()).as_bytes())

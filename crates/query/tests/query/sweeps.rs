@@ -354,10 +354,24 @@ fn few_of_the_hosts_that_were_seen_stay_compiled() {
 }
 
 #[test]
-#[ignore = "known issue: text beside an address in one cell is searched for only together with it"]
-fn known_issue_a_path_after_an_address_in_one_cell_is_missed() {
-    let list = "indicator,type\n46.0.0.9; C:\\Temp\\zork,mixed";
-    let read = IndicatorList::read(list.as_bytes()).unwrap();
-    let is_named = read.unsearched.iter().chain(&read.rejected).any(|it| it.text.contains("zork"));
-    assert!(is_named || finds(list, r"ran C:\Temp\zork") != [false; 2]);
+fn a_path_that_shares_its_cell_is_searched_for_alone() {
+    let finds_in = |cell: &str, line: &str| finds(&format!("indicator,type\n\"{cell}\",mixed"), line);
+    for path in [r"C:\Temp\zork", r"C:\Users\Smith, Ann\my zork", r"\\.\pipe\zork"] {
+        let line = format!("ran {path}");
+        for cell in
+            ["46.0.0.9; PATH", "PATH,46.0.0.9", "evil[.]com | PATH", "46.0.0.9;PATH; http://evil.com/a"]
+        {
+            let cell = cell.replace("PATH", path);
+            assert!(finds_in(&cell, &line)[0], "{cell}");
+            assert!(!finds_in(&cell, r"ran C:\Temp\a for C:\Users\Smith")[0], "{cell}");
+        }
+        // These may be one command.
+        for cell in ["46.0.0.9 PATH", "PATH (46.0.0.9)", "46.0.0.9 -> PATH"] {
+            assert_eq!(finds_in(&cell.replace("PATH", path), &line), [false, true], "{cell} {path}");
+        }
+    }
+    for line in [r"ran C:\Temp\zork", r"ran D:\grue", "login of svc_backup"] {
+        assert_eq!(finds_in(r"C:\Temp\zork; D:\grue, svc_backup", line), [false, true], "{line}");
+    }
+    assert_eq!(finds_in(r"text:46.0.0.9; C:\Temp\zork", r"ran C:\Temp\zork"), [false; 2]);
 }

@@ -156,7 +156,12 @@ impl Run {
     /// It has a drive's letter, or a backslash that is no escape.
     fn is_path(&self, text: &[u8]) -> bool {
         let (since_third, run) = (self.edition.since_third(), &text[self.start..self.end]);
-        if since_third && (is_account(run) || is_share(run)) {
+        // `CORP\tom` has the form of `NOERROR\tevil.com`, so it is read both ways.
+        let may_be_break = || {
+            self.edition.since_fifth()
+                && run.array_windows().any(|it| matches!(it, [b'\\', b'n' | b'r' | b't']))
+        };
+        if since_third && (is_account(run) && !may_be_break() || is_share(run)) {
             return true;
         }
         let mut from = self.start;

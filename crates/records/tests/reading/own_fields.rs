@@ -168,11 +168,16 @@ fn a_value_is_also_what_was_written() {
 
 #[test]
 fn an_account_or_a_share_is_not_unescaped() {
-    for value in [r"CORP\\nadmin", r"\\\\nas\\tools"] {
+    for value in [r"CORP\\badmin", r"\\\\nas\\tools"] {
         let line = format!(r#"{{"a":"{value}"}}"#);
         assert!(!Parser::default().parse_line(line.as_bytes()).has_readings(), "{value}");
     }
     assert!(says(r#"{"a":"ERROR\\nadmin"}"#, "a", "ERROR\nadmin"));
+    // This may be an account too, so its value stays as it is written.
+    for line in [r#"{"a":"CORP\\nadmin"}"#, r#"a="CORP\nadmin" b=1"#, r"CEF:0|a|b|1|7|c|5|a=CORP\nadmin"] {
+        assert_fields(line, &[("a", &[r"CORP\nadmin"])]);
+        assert!(says(line, "a", "CORP\nadmin"), "{line}");
+    }
 }
 
 #[test]

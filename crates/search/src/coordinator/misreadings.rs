@@ -10,7 +10,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt};
 use spoor_catalog::{FileOutcome, Ledger, SourceState};
 use spoor_model::{SourceId, TimeRange, Timestamp};
-use spoor_query::{Edge, Expr, Indicator, Input, Leaf, Test};
+use spoor_query::{Edge, Expr, Indicator, Input, Leaf, Pattern, Test};
 
 use super::question::Selection;
 use super::undecoded::{MOST_FILES_READ, times_in_doubt};
@@ -140,7 +140,10 @@ fn asked<'a>(
         || from > Timestamp::MIN
         || to < Timestamp::MAX && question.cursor.is_none();
     for filter in &filters {
-        filter.for_each_leaf(&mut |leaf| may_differ |= leaf.field.is_some() || !is_of_text(&leaf.test));
+        filter.for_each_leaf(&mut |leaf| {
+            may_differ |=
+                leaf.field.is_some() || !is_of_text(&leaf.test) || matches!(leaf.test, Test::Domain(_))
+        });
     }
     let sources = old.map(|id| (*id, (selection.sources[id].filter, selection.sources[id].time))).collect();
     may_differ.then_some(Asked { filters, sources, reads_fields })
@@ -163,6 +166,10 @@ fn by_words(filter: &Expr) -> Expr {
             if (it.start, it.end) == (Edge::Value, Edge::Value) =>
         {
             Expr::anywhere(test.clone())
+        }
+        // An earlier index says that the name in `evil.com.443` goes on.
+        Expr::Leaf(Leaf { test: Test::Domain(name), .. }) => {
+            Expr::anywhere(Test::Pattern(Pattern::word(name)))
         }
         Expr::Leaf(leaf) if is_of_text(&leaf.test) => filter.clone(),
         Expr::Leaf(_) | Expr::Not(_) => Expr::TRUE,

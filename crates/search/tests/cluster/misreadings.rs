@@ -190,6 +190,13 @@ async fn words_that_an_old_reading_joined_are_a_gap() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_name_whose_port_an_old_reading_took_for_a_label_is_a_gap() {
+    let rig = upgraded(&[b"2026-02-01T10:00:00Z IP good.com > evil.com.443: Flags\n"]).await;
+    assert_eq!(reasons(&rig, request("domain(evil.com)")).await, [Uncovered::MISREAD]);
+    assert_eq!(reasons(&rig, request("domain(good.com)")).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn what_is_made_of_misread_times_is_partial_though_it_has_no_range() {
     let rig = upgraded(&LOGS).await;
     for stage in
@@ -258,6 +265,13 @@ async fn lines_that_may_have_expired_by_a_misread_time_are_a_gap_until_their_tur
     assert_eq!(reasons(&rig, request("mallory")).await.len(), 1);
     rig.commit(Command::EndRedating { source: rig.source("old") }).await;
     assert_eq!(reasons(&rig, request("mallory")).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: an index of format 4 lacks the word after such an escape until its file's turn"]
+async fn known_issue_a_word_that_an_old_reading_took_for_an_account_is_no_gap() {
+    let rig = upgraded(&[br"2026-02-01T10:00:00Z NOERROR\tevil.com"]).await;
+    assert_eq!(reasons(&rig, request("domain(evil.com)")).await, [Uncovered::MISREAD]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -151,6 +151,8 @@ pub struct Chain {
     ends_in_number: bool,
     /// A label follows it.
     goes_on: bool,
+    /// That label starts with a digit, as the port of `evil.com.443` does.
+    may_have_port: bool,
     /// The most tokens that its joints allow.
     most: u8,
 }
@@ -173,6 +175,7 @@ impl Chain {
             last_joint,
             ends_in_number,
             goes_on,
+            may_have_port: (after == b'.') & text[end as usize + 1].is_ascii_digit(),
             most,
         }
         .with(text, links[last as usize - 1])
@@ -208,6 +211,12 @@ impl Chain {
         self.last_joint == Joint::Slash
     }
 
+    /// As it was indexed before `Record::knows_ports_after_dots`.
+    #[cfg(test)]
+    pub fn without_port(self) -> Self {
+        Self { may_have_port: false, ..self }
+    }
+
     /// Its term, and whether it has one. Addresses, times, decimals and the groups of UUIDs do not, as they are new in
     /// every line. `555-0100` and `db-01` do.
     #[inline(always)]
@@ -219,8 +228,10 @@ impl Chain {
         let before = Joint::of(byte_before(text, first));
         let follows_name =
             text.get((first.start as usize).wrapping_sub(2)).is_some_and(|&byte| is_word(byte));
-        let (as_path, as_name) =
-            ((before == Joint::Slash) & !follows_name, !self.goes_on & (before != Joint::Dash));
+        let (as_path, as_name) = (
+            (before == Joint::Slash) & !follows_name,
+            (!self.goes_on | self.may_have_port) & (before != Joint::Dash),
+        );
         let is_alone = std::hint::select_unpredictable(self.is_path(), as_path, as_name);
         (term(Kind::Chain, self.hash) & !STANDS_ALONE | u64::from(is_alone), is_telling)
     }

@@ -10,7 +10,7 @@ use spoor_query::text::find_macs;
 use spoor_records::vector::levels;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::chains::chains_to_last;
+use super::chains::{Chain, chains_to_last};
 use super::chunks::Chunker;
 use super::emit::Emitter;
 use super::fragments::{BESIDE_DIGIT, add_bridges, add_grams};
@@ -35,6 +35,10 @@ struct Terms {
 type Section = Vec<Vec<u8>>;
 
 fn by_the_rules(sections: &[Section]) -> Terms {
+    with_chains(sections, |chain| chain)
+}
+
+fn with_chains(sections: &[Section], read: fn(Chain) -> Chain) -> Terms {
     let mut terms = Terms::default();
     for (record, section) in
         sections.iter().zip(0..).flat_map(|(all, at)| all.iter().map(move |one| (one, at)))
@@ -68,7 +72,7 @@ fn by_the_rules(sections: &[Section]) -> Terms {
             terms.anywhere.extend(grams.iter().map(|gram| u64::from(gram | kind)));
             if let Some(link) = token.link() {
                 links.push(link);
-                for chain in chains_to_last(&text, &links) {
+                for chain in chains_to_last(&text, &links).map(read) {
                     let (term, is_telling) = chain.term(&text, &links);
                     terms.anywhere.extend(is_telling.then_some(term));
                     terms.anywhere.extend(chain.list_term(&text, &links).map(|(term, _)| term));
@@ -183,13 +187,14 @@ fn past_its_allowance_encoded_data_gives_samples_in_place_of_grams() {
     assert_eq!(thinned.identifiers, all.identifiers);
 }
 
-/// Stored segments hold these, so a rule that changes any needs a new generation.
+/// Stored segments hold these, so a rule that changes any needs a new generation, or a matcher that asks the block's edition.
 #[test]
 fn the_terms_are_those_of_format_3() {
     let mut random = StdRng::seed_from_u64(3);
     let mut bytes = Vec::new();
     for _ in 0..200 {
-        let Terms { mut anywhere, short_ids, identifiers } = by_the_rules(&random_sections(&mut random, 10));
+        let Terms { mut anywhere, short_ids, identifiers } =
+            with_chains(&random_sections(&mut random, 10), Chain::without_port);
         anywhere.extend(identifiers.iter().map(|(term, _)| term));
         anywhere.extend(short_ids.into_iter().map(u64::from));
         bytes.extend(anywhere.iter().flat_map(|term| term.to_le_bytes()));

@@ -117,3 +117,12 @@ async fn a_path_of_common_words_is_told_from_its_near_misses() {
     let offered = bucket.candidates(&meta, &query(r#"*"\Temp\evil"*"#), &Scope::ALL).await;
     assert_eq!(Vec::from_iter(offered.iter().map(|block| block.info.first_record)), [41]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_name_before_a_port_is_told_from_longer_names() {
+    let text = "to evil.com.au\nto not-evil.com.443\nto www.evil.com.443: Flags\n";
+    let mut bucket = Bucket::new(1);
+    let meta = bucket.index(&[LogFile::new(&mut Texts::new(1).0, 0, text.into(), 1)]).await;
+    let offered = bucket.candidates(&meta, &query("domain(evil.com)"), &Scope::ALL).await;
+    assert_eq!(Vec::from_iter(offered.iter().map(|block| block.info.first_record)), [3]);
+}
