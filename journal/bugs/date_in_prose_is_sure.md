@@ -17,7 +17,7 @@ Our first guess, that the index prunes by blocks' times alone, was wrong: `ADDRE
 Two words, a date and a message stay sure, since they are `HOST APP DATE msg`.
 
 **Stands.** A later first cell was made to win, and that was undone: a tester of the fixes (a model) showed that one ID then misdated all the lines after it, so a day had 381 lines of 20,000.
-A mention in a JSON message is still sure. See `known_issue_date_in_prose_beats_the_first_cell` and `known_issue_date_in_a_messages_prose_is_no_guess`.
+See `known_issue_date_in_prose_beats_the_first_cell`.
 
 **Regression.** Two overlapping sources of 0.2.0 both gave such a line between their bounds. The outer one now cedes those times too. Only a script has shown that.
 

@@ -6,9 +6,8 @@
 
 **Cause.** It has the form of `CORP\tom.smith`, which is an account.
 
-**Fix.** None. One more word in the list of those that are no domain would mend only this input. Reading all such text both ways would, but then `admin` meets
-`CORP\nadmin`, and the reading of every Windows log with such an account changes. That was not tried.
+**Fix.** The fifth edition reads `\t`, `\n` and `\r` there both ways. A field's value stays as written. This undoes a part of [an earlier fix](decoding_invents_words.md).
 
-**Test.** `known_issue_escape_after_capitals_hides_a_name` in `query/tests/query/decoding.rs`.
+**Test.** `an_escape_after_capitals_is_read_both_ways`. An older index lacks the word until its file's turn, and nothing was tried for that: `known_issue_a_word_that_an_old_reading_took_for_an_account_is_no_gap`.
 
-**Cost.** None yet.
+**Cost.** `admin` meets `CORP\nadmin`. Lines with such accounts have one more reading, and the upgrade indexes their files again. Not measured.

@@ -6,8 +6,8 @@
 
 **Cause.** By reading only: `dates_past_retention` goes by the earliest time, and does not know of lines that expire with their file.
 
-**Fix.** None was tried, for lack of time. It needs the earliest time of the other lines.
+**Fix.** While the file's time is within the retention, it goes by the earliest time of the other lines.
 
-**Test.** `known_issue_mistaken_line_end_is_final_for_a_copy_of_prose` in `indexer/tests/indexing/rereading.rs`.
+**Test.** `a_mistaken_line_end_can_be_undone_for_a_copy_of_prose` in `indexer/tests/indexing/rereading.rs`.
 
-**Cost.** None yet.
+**Cost.** Two comparisons a record.

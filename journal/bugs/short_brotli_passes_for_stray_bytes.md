@@ -12,3 +12,5 @@
 
 **Cost.** One more library, and up to 26 tries for each line with control bytes, in blocks that are garbled: 0.65 ms a line in a debug build. So after 2,000 tries in a block only the starts of lines are tried, up to 40,000.
 None of 3,000 files with a line of random bytes was blamed.
+
+**Stands.** A later stream inside a line is thus missed: `known_issue_brotli_inside_a_line_is_missed_after_many_garbled_lines`. No fix was tried.

@@ -116,11 +116,11 @@ fn would_expire(
 pub(super) fn dates_past_retention(
     snapshot: &Snapshot,
     old: &FileEntry,
-    FileResult { time, .. }: &FileResult,
+    FileResult { time, findings, .. }: &FileResult,
 ) -> bool {
     let bound = snapshot.source(old.file.source).map_or(Timestamp::MIN, |it| it.retained_from);
-    !time.is_empty()
-        && (time.from < bound.min(old.time().from) || (time.to <= bound && bound < old.time().to))
+    let earliest = if old.file.version.modified >= bound { findings.expiring.from } else { time.from };
+    !time.is_empty() && (earliest < bound.min(old.time().from) || (time.to <= bound && bound < old.time().to))
 }
 
 async fn needs_its_copy(

@@ -26,6 +26,8 @@ pub(super) struct Findings {
     pub doubts: Doubts,
     /// Of the records that state their own time.
     pub stated: TimeRange,
+    /// Of those that expire by their own time, and not with their file.
+    pub expiring: TimeRange,
     pub asides: u64,
     pub bytes_left_out: u64,
     pub sum: RecordSum,
@@ -44,6 +46,7 @@ impl Default for Findings {
         Self {
             doubts: Doubts::default(),
             stated: TimeRange::EMPTY,
+            expiring: TimeRange::EMPTY,
             asides: 0,
             bytes_left_out: 0,
             sum: RecordSum::default(),
@@ -65,6 +68,7 @@ impl Findings {
     pub fn add(&mut self, more: Self) {
         self.doubts.add(more.doubts);
         self.stated = self.stated.hull(more.stated);
+        self.expiring = self.expiring.hull(more.expiring);
         self.asides += more.asides;
         self.bytes_left_out += more.bytes_left_out;
         self.sum = self.sum.plus(more.sum);
@@ -137,7 +141,11 @@ impl Pass {
             let record = parser.parse(block, raw);
             let time = record.time();
             findings.doubts.note(&record);
-            lasting.extend(record.expires_with_its_file().then_some(times.len() as u32));
+            if record.expires_with_its_file() {
+                lasting.push(times.len() as u32);
+            } else {
+                findings.expiring = findings.expiring.hull(TimeRange::at(time));
+            }
             if record.is_aside() {
                 findings.asides += 1;
             } else if past.notes_cut {

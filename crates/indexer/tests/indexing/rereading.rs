@@ -401,8 +401,7 @@ async fn a_gone_file_that_keeps_its_reading_meets_a_newer_rule_by_that_reading_o
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: dates in prose are taken to expire a gone file's lines, so a mistaken setting stays"]
-async fn known_issue_mistaken_line_end_is_final_for_a_copy_of_prose() {
+async fn a_mistaken_line_end_can_be_undone_for_a_copy_of_prose() {
     let lines = (1..4).map(|day| format!("ann set the limit to 2020-01-0{} 00:00:00\n", 5 - day));
     let cluster = with_a_deleted_file(String::from_iter(lines)).await;
     let source = cluster.node().indexer.update_source("logs", crate::retention::keeping(7)).await.unwrap().id;

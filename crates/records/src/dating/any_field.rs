@@ -148,15 +148,17 @@ fn may_be_time(value: &[u8]) -> bool {
 }
 
 /// The time of the line that a record carries.
-pub(super) fn in_message(view: View<'_>, rules: &TimeRules) -> Option<Written> {
+pub(super) fn in_message(view: View<'_>, rules: &TimeRules) -> Option<Located> {
+    let own = |written| Located { written, standing: Standing::Own };
     let stated =
         view.table.lines.iter().find_map(|line| line.time).filter(|_| view.table.edition.since_fourth());
     if stated.is_some() {
-        return stated;
+        return stated.map(own);
     }
     view.table.declared.paths().chain(MESSAGES.iter().map(|name| name.as_bytes())).find_map(|name| {
         let message = view.find(name).first_value().filter(|it| it.kind == Kind::String)?.bytes;
         // JSON in it has become fields, which have been judged.
-        (!message.starts_with(b"{")).then(|| Some(in_text(message, rules)?.1))?
+        let (start, written) = (!message.starts_with(b"{")).then(|| in_text(message, rules))??;
+        Some(crate::time::prose::weigh(message, start, own(written), rules))
     })
 }

@@ -168,7 +168,7 @@ pub(super) fn locate(view: View<'_>, raw: &[u8], context: &Context) -> Option<Lo
         }
         None => any_field::find(view, rules),
     };
-    let in_message = || any_field::in_message(view, rules).map(own);
+    let in_message = || any_field::in_message(view, rules);
     match view.table.format {
         _ if view.table.json_nodes.is_some() => match in_fields() {
             Some(found @ Located { standing: Standing::EarlierMoment, .. }) => in_message().or(Some(found)),

@@ -293,9 +293,37 @@ fn known_issue_date_in_prose_beats_the_first_cell() {
 }
 
 #[test]
-#[ignore = "known issue: a date in the prose of a JSON message is sure"]
-fn known_issue_date_in_a_messages_prose_is_no_guess() {
-    assert!(one(r#"{"msg":"ann set the limit to 2020-01-01 00:00:00"}"#).time_is_guessed);
+fn a_date_in_a_message_is_as_sure_as_in_the_bare_line() {
+    for (line, is_guessed) in [
+        ("ann set the limit to DATE", true),
+        ("ann set limit 7 to [DATE] for bob", true),
+        ("DATE ann set the limit", false),
+        ("[DATE] ann set the limit", false),
+        ("INFO [main] DATE ann set the limit", false),
+        ("alpha sshd DATE refused ann", false),
+    ] {
+        let line = line.replace("DATE", "2020-01-01 00:00:00");
+        let wrapped = format!(r#"{{"msg":"{line}"}}"#);
+        let written = time("2020-01-01T00:00:00Z");
+        assert_eq!([&line, &wrapped].map(|it| dated(&one(it))), [(written, is_guessed); 2], "{line}");
+        assert_eq!(dated(&as_before(&wrapped)), (written, false), "{line}");
+    }
+}
+
+#[test]
+#[ignore = "known issue: after many garbled lines, Brotli is tried only where a line starts"]
+fn known_issue_brotli_inside_a_line_is_missed_after_many_garbled_lines() {
+    use std::io::Read;
+
+    let text = "2026-03-01 10:00:00 ann logged in\n".repeat(200);
+    let lines = String::from_iter((0..30u64).map(|it| format!("user{} logged in\n", it.pow(3))));
+    let mut stream = Vec::new();
+    brotli::CompressorReader::new(lines.as_bytes(), 4096, 5, 22).read_to_end(&mut stream).unwrap();
+    let garbled = b"2026-03-01 10:00:00 bad request \x16\x03\x01\xfc\x03 from a client\n".repeat(1000);
+    let hides = |rest: &[u8]| {
+        read([text.as_bytes(), &garbled, text.trim_end().as_bytes(), rest].concat()).summary.may_hide_lines
+    };
+    assert_eq!([hides(&stream), hides(b"")], [true, false]);
 }
 
 #[test]
