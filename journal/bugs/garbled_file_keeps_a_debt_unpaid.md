@@ -4,8 +4,10 @@
 
 **Showed.** With undecoded text of the window's time in the source, a removed rule's held verdicts never came. After an edit they came, but `not_judged` went on counting them.
 
-**Cause.** Likely that a [debt](../verdicts-that-wait.md) needs a whole search, and `node/src/older_lines.rs` takes the gap of undecoded text for one that will pass.
+**Cause.** A [debt](../verdicts-that-wait.md) needs a whole search, and `node/src/older_lines.rs` took the gap of undecoded text for one that will pass. A new rule's search for older lines waited likewise.
 
-**Still open.** No fix was tried, and it has no test. Such gaps should be passed over, as those of failed files are, since no rule was shown that text. Dismissing the file should end the wait.
+**Fix.** Such gaps are passed over, as those of failed files are, since no rule is shown that text.
 
-**Cost.** None, since nothing was changed.
+**Test.** `a_verdict_that_needs_a_search_does_not_wait_for_undecoded_text`. It plays the new rule, whose search is the one that debts use.
+
+**Cost.** A test of two minutes.

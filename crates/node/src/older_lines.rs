@@ -42,11 +42,12 @@ async fn start(
         ..SearchRequest::default()
     };
     let events = node.searcher.search(request).await.map_err(|error| error.to_string())?;
-    // No verdict waits for a file that has failed or awaits a new reading, or for lines that have expired.
+    // No verdict waits for a file that has failed or awaits a new reading, for undecoded text, or for expired lines.
     let failed_files = source.gap().map(|(_, reason)| reason);
     let is_awaited = move |it: &Uncovered| {
         ![Uncovered::EXPIRED, Uncovered::MISREAD, Uncovered::MAYBE_MISREAD, Uncovered::MISDATED]
             .contains(&&*it.reason)
+            && !it.is_undecoded()
             && Some(&it.reason) != failed_files.as_ref()
     };
     let cut_short = stream::iter([Event::Error { error: "the search was cut short".to_owned() }]);

@@ -146,10 +146,21 @@ async fn the_public_rules_load_and_their_backtests_equal_their_alerts_on_real_lo
     futures::stream::iter(&live).for_each_concurrent(4, check).await;
 }
 
-/// It takes two minutes, for which such a window waits.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_ceiling_counts_the_lines_that_were_indexed_before_it() {
+    judge_a_window_with_older_lines(User::new().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_verdict_that_needs_a_search_does_not_wait_for_undecoded_text() {
     let user = User::new().await;
+    user.land("deep.log", format!("2020-01-01T09:00:00.2Z go=evil%{}2Eexample\n", "25".repeat(8))).await;
+    assert_eq!(user.run(&["search", "beat"]).await.code, 3);
+    judge_a_window_with_older_lines(user).await;
+}
+
+/// It takes two minutes, for which such a window waits.
+async fn judge_a_window_with_older_lines(user: User) {
     let beat = |host: &str, second: u32| format!("2020-01-01T09:00:00.{second}Z beat host={host}\n");
     user.land("a.log", beat("busy", 1) + &beat("busy", 3) + &beat("quiet", 3)).await;
     user.add_rules("id: few\nwindow: 1s\nquery: beat | count by host | where count < 3").await;

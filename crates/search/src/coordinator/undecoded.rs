@@ -9,11 +9,21 @@ use spoor_query::{Expr, Input};
 
 use super::Question;
 use super::question::Selection;
+use crate::Uncovered;
 use crate::job::{Fields, Goal};
 
 /// Of one source. With more, its whole range is named.
 pub const MOST_FILES_READ: usize = 10_000;
 const AWAITED: &str = "some files await a new reading after an upgrade, which may find more";
+const SOMEWHERE: &str = "some text could not be decoded; mend its files, or dismiss them";
+
+impl Uncovered {
+    /// Whether every indexed line was searched all the same, and only another reading of the files could find more.
+    pub fn is_undecoded(&self) -> bool {
+        let kinds = [Undecoded::BeyondAscii, Undecoded::Values, Undecoded::Lines, Undecoded::Unknown];
+        kinds.map(reason).iter().chain(&[AWAITED, SOMEWHERE]).any(|it| *it == self.reason)
+    }
+}
 
 /// The ledger may be later than the selection's snapshot.
 pub async fn gaps(
@@ -67,11 +77,7 @@ pub async fn gaps(
         }
         // There are too many, the ledger cannot be read, or one has changed since the snapshot.
         if unseen > 0 {
-            gaps.push((
-                id,
-                TimeRange::ALL,
-                "some text could not be decoded; mend its files, or dismiss them",
-            ));
+            gaps.push((id, TimeRange::ALL, SOMEWHERE));
         }
     }
     gaps

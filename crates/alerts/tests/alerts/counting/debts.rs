@@ -170,3 +170,15 @@ async fn a_held_verdict_outlasts_a_slow_save_during_which_a_match_is_counted() {
     read_stuck_file(&mut rig, &is_stuck).await;
     assert_eq!(rig.outcome().await, ["pair 2", "quiet 1"]);
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: a debt and a rule that has lost its counts do not mute each other"]
+async fn known_issue_a_held_window_pages_twice_after_an_edit_of_its_query() {
+    let rule = count("< 3");
+    for edit in [rule.replace("a=true", "a=true user=*"), rule.replace("a=true", "a=true OR b=true")] {
+        let (mut rig, is_stuck) = held(&rule, |_| {}).await;
+        assert!(rig.save(&edit).await);
+        read_stuck_file(&mut rig, &is_stuck).await;
+        assert_eq!(rig.outcome().await, ["pair 2", "quiet 1"], "{edit}");
+    }
+}
