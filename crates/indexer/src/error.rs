@@ -1,12 +1,15 @@
 //! Why a request to the indexer failed.
 
-use spoor_catalog::{CatalogError, CommitError};
+use spoor_catalog::{CatalogError, CommitError, Refusal};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The request is at fault, and repeating it will not help.
     #[error("{0}")]
     Invalid(String),
+    /// Its source is not there, or has been removed meanwhile.
+    #[error("{0}")]
+    NotFound(String),
     #[error("{0}")]
     Unavailable(String),
 }
@@ -18,6 +21,10 @@ impl Error {
 
     pub(crate) fn unavailable(cause: impl ToString) -> Self {
         Self::Unavailable(cause.to_string())
+    }
+
+    pub(crate) fn no_source(name: &str) -> Self {
+        Self::NotFound(format!("there is no source named `{name}`"))
     }
 
     pub(crate) fn cannot_list(url: &str, cause: &str) -> Self {
@@ -34,6 +41,7 @@ impl From<CatalogError> for Error {
 impl From<CommitError> for Error {
     fn from(error: CommitError) -> Self {
         match error {
+            CommitError::Refused(refusal @ Refusal::UnknownSource(_)) => Self::NotFound(refusal.to_string()),
             CommitError::Refused(refusal) => Self::invalid(refusal),
             CommitError::Unknown(_) => Self::unavailable(error),
         }

@@ -103,7 +103,7 @@ impl Indexer {
         if let Err(refusal) =
             check_is_apart(node, Place::of(&added), &added.settings, meanwhile.collect()).await
         {
-            self.remove_source(name).await?;
+            self.remove(&added).await?;
             return Err(refusal);
         }
         Ok(added)
@@ -174,12 +174,18 @@ impl Indexer {
     }
 
     pub async fn remove_source(&self, name: &str) -> Result<(), Error> {
-        let catalog = &self.node.catalog;
+        let snapshot = self.node.catalog.confirmed().await?;
+        self.remove(&named(&snapshot, name)?).await
+    }
+
+    /// Only this very source. A request that an outage has held up must not remove a later one of its name.
+    pub async fn remove(&self, source: &Source) -> Result<(), Error> {
+        let (catalog, name) = (&self.node.catalog, &*source.name);
         let snapshot = catalog.confirmed().await?;
-        let source = named(&snapshot, name)?;
+        snapshot.source(source.id).ok_or_else(|| Error::no_source(name))?;
         // The first round may be long, and files are indexed meanwhile.
-        let through = bequest::leave(&self.node, &source, 0).await?;
-        bequest::leave(&self.node, &source, through).await?;
+        let through = bequest::leave(&self.node, source, 0).await?;
+        bequest::leave(&self.node, source, through).await?;
         catalog.commit(Command::RemoveSource { id: source.id }).await?;
         let latest = catalog.latest();
         let delete = |snapshot: &Snapshot, name: String| {
@@ -213,8 +219,6 @@ fn sources(snapshot: &Snapshot) -> impl Iterator<Item = &Source> {
 }
 
 fn named(snapshot: &Snapshot, name: &str) -> Result<Source, Error> {
-    let state = snapshot
-        .source_named(name)
-        .ok_or_else(|| Error::Invalid(format!("there is no source named `{name}`")))?;
+    let state = snapshot.source_named(name).ok_or_else(|| Error::no_source(name))?;
     Ok(Source::clone(&state.source))
 }

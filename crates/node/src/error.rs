@@ -91,6 +91,7 @@ impl From<spoor_indexer::Error> for ApiError {
     fn from(error: spoor_indexer::Error) -> Self {
         match error {
             spoor_indexer::Error::Invalid(_) => Self::invalid(error),
+            spoor_indexer::Error::NotFound(_) => Self::new(StatusCode::NOT_FOUND, error),
             spoor_indexer::Error::Unavailable(_) => Self::unavailable(error),
         }
     }

@@ -239,3 +239,17 @@ async fn a_scan_shows_its_cost_keeps_to_its_limit_and_can_be_cancelled() {
     user.ok(&["query", "cancel", listed[0]["id"].as_str().unwrap()]).await;
     assert!(unread.text().await.unwrap().ends_with("the query was cancelled\"}\n"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_removals_of_one_source_that_overlap_one_works_and_the_others_find_none() {
+    let user = user_with_log().await;
+    let client = user.cluster.client(0);
+    let removals = (0..8).map(|_| client.delete("sources/logs?confirm=true"));
+    let status = |reply: anyhow::Result<()>| {
+        reply
+            .map_or_else(|it| it.downcast::<spoor_lab::harness::Refused>().unwrap().status.as_u16(), |()| 200)
+    };
+    let mut statuses = Vec::from_iter(futures::future::join_all(removals).await.into_iter().map(status));
+    statuses.sort_unstable();
+    assert_eq!(statuses, [200, 404, 404, 404, 404, 404, 404, 404]);
+}

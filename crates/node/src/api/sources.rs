@@ -150,7 +150,7 @@ pub(super) async fn remove(
     };
     vet(&node, &caller, "source.remove", json!({ "name": name }), checks).await?;
     let change = Change::record(&node, &caller, "source.remove", json!({ "name": name })).await?;
-    change.make(node.indexer.remove_source(&name), |()| json!({})).await?;
+    change.make(node.indexer.remove(&source), |()| json!({})).await?;
     Ok(Json(json!({ "removed": name })))
 }
 
