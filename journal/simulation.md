@@ -77,3 +77,10 @@ Four faults can be planted from the command line, and the tests require each to 
 50: an unconfirmed snapshot 22, no pin 29, a store that ignores conditions 50, alerting again on a grown file 50.
 The test first asked for one failing seed of six. A change of timing dealt six that all missed the unconfirmed snapshot, although 38 of
 100 showed it, so it now asks for five of thirty.
+
+## At b432506b
+
+Seeds 12000000 to 12004999 and 12100000 to 12100999 ran once each. Six failed, all because a search lost a snapshot that it had pinned: 12002816, 12002942, 12004373, 12004532, 12100869 and 12100920. The search fails, and gives no wrong answer.
+
+The cause is not proved, and no fix was tried. `examine` in `search/src/coordinator/session.rs` reports a collected snapshot for any segment that is missing or damaged and no longer live, even if it was never collected.
+Two earlier seeds failed about 20 s after the store had falsely denied objects or dropped writes. So the pins may be sound.

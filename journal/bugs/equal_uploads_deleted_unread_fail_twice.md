@@ -4,8 +4,8 @@
 
 **How it showed.** "A file is listed twice", on all nodes. An object landed at 45 s, was listed as pending at 47 s, and was uploaded again with the same bytes at 48 s. The leader was killed at 50 s, and the object was deleted at 55 s. It then had two failed rows.
 
-**Cause.** Not traced in the code. Likely each upload had its own ETag, and was noted and lost by itself. The history has no ETags.
+**Cause.** The judge. In all three histories that were kept, the second upload was in parts, and so had another ETag. Spoor never read either, and cannot know that they were equal. Each is rightly a failed file.
 
-**Fix.** None was tried by its finder.
+**Fix.** The history says which uploads were in parts. The judge allows one failed row for each ETag that no client saw saved, and no more.
 
-**Test.** That test, by chance only.
+**Test.** `equal_uploads_have_one_failed_row_for_each_etag`.

@@ -41,6 +41,9 @@ pub enum Event {
         source: String,
         file: String,
         content: Content,
+        /// The same bytes then have another ETag.
+        #[serde(default)]
+        in_parts: bool,
     },
     Deleted {
         file: String,

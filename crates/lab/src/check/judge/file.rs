@@ -1,5 +1,6 @@
 //! One log file, and all that the history says of it.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crate::check::history::Seconds;
@@ -36,6 +37,13 @@ impl File {
             && (last.known_saved.is_infinite() || last.uploads.len() > 1)
     }
 
+    /// How many of its ETags no client has seen saved. Unread, nothing shows that two of them had the same lines.
+    pub fn unsaved_etags(&self) -> usize {
+        let saved = self.versions.iter().rposition(|it| it.known_saved.is_finite());
+        let since: usize = self.versions[saved.unwrap_or(0)..].iter().map(|it| it.in_parts.len()).sum();
+        since - usize::from(saved.is_some())
+    }
+
     pub fn may_have_failed(&self, moment: Seconds) -> bool {
         self.was_damaged(moment) || self.may_be_lost_unread(moment)
     }
@@ -68,6 +76,8 @@ pub struct Version {
     pub lines: Vec<(Line, u32)>,
     /// The same bytes may be uploaded many times.
     pub uploads: Vec<Range<Seconds>>,
+    /// Whole, in parts or both. Each way gives its own ETag.
+    pub in_parts: BTreeSet<bool>,
     /// When a client first heard, by any call, that this version was indexed. Infinite if never.
     pub known_saved: Seconds,
 }

@@ -146,6 +146,7 @@ fn check_bookkeeping(world: &World, entry: &Entry, verdict: &mut Verdict) {
                 accuse(Promise::WellFormed, node, format!("{row:?} fits no version of {file:?}"));
             }
             if is_final {
+                let rows = &with_one_row_per_loss(world, rows, entry.end);
                 let rows = &without_overwritten_unread(world, rows, entry.end);
                 // The earlier files of a name are listed too, and each has another number of records.
                 let is_earlier = |row: &&FileRow| {
@@ -182,6 +183,19 @@ fn without_overwritten_unread(world: &World, rows: &[FileRow], listed: Seconds) 
         if let Some(at) = failed.nth(usize::from(is_damaged)) {
             rows.remove(at);
         }
+    }
+    rows
+}
+
+/// Each ETag that went unread has a failed row of its own. The first stands for them all.
+fn with_one_row_per_loss(world: &World, rows: &[FileRow], listed: Seconds) -> Vec<FileRow> {
+    let mut rows = rows.to_vec();
+    for lost in world.files.iter().filter(|it| it.may_be_lost_unread(listed)) {
+        let unread = FileRow { file: lost.name.clone(), state: "failed".into(), records: 0 };
+        let mut seen = 0..;
+        rows.retain(|row| {
+            *row != unread || !seen.next().is_some_and(|it| (1..lost.unsaved_etags()).contains(&it))
+        });
     }
     rows
 }

@@ -27,7 +27,7 @@ fn at(start: Seconds, event: Event) -> Entry {
 }
 
 fn upload(content: Content) -> Event {
-    Event::Uploaded { source: "s".into(), file: "f".into(), content }
+    Event::Uploaded { in_parts: false, source: "s".into(), file: "f".into(), content }
 }
 
 fn listed(content: Content) -> Event {
@@ -95,7 +95,8 @@ fn either_state_is_right_until_the_newer_is_known_to_be_saved() {
 fn a_rewritten_file_keeps_its_saved_lines_and_marks_them_unless_its_source_replaces() {
     let rewritten = Content { batch: 9_000, start_ms: 1_000_000, ..GROWN };
     let with = |source: &str, shown: &[Content], marked: std::ops::Range<usize>| {
-        let upload = |content| Event::Uploaded { source: source.into(), file: "f".into(), content };
+        let upload =
+            |content| Event::Uploaded { in_parts: false, source: source.into(), file: "f".into(), content };
         let lines =
             shown.iter().flat_map(|it| lines_of(*it)).map(|it| SeenLine { source: source.into(), ..it });
         let mut asked = answer(35.0, lines.collect(), |_| {});
@@ -182,7 +183,7 @@ fn a_failed_file_is_no_excuse_in_a_source_that_had_none() {
 fn a_damaged_file_excuses_no_other() {
     let content = Content { batch: 8, damaged: true, ..SHORT };
     let with = |lines| {
-        let damaged = Event::Uploaded { source: "s".into(), file: "cut".into(), content };
+        let damaged = Event::Uploaded { in_parts: false, source: "s".into(), file: "cut".into(), content };
         broken([at(2.0, damaged), answer(15.0, lines, partial(0, 1_000_000, "1 file could not be indexed"))])
     };
     assert_eq!(with(lines_of(SHORT)), []);
@@ -191,7 +192,12 @@ fn a_damaged_file_excuses_no_other() {
 
 #[test]
 fn a_file_that_was_deleted_unread_is_failed_and_excuses_no_other() {
-    let lands = |file: &str| Event::Uploaded { source: VANISHING.into(), file: file.into(), content: SHORT };
+    let lands = |file: &str| Event::Uploaded {
+        in_parts: false,
+        source: VANISHING.into(),
+        file: file.into(),
+        content: SHORT,
+    };
     let row = |file: &str, state: &str, records| Event::Files {
         node: 0,
         rows: vec![FileRow { file: file.into(), state: state.into(), records }],
@@ -219,11 +225,29 @@ fn listed_at_last(source: &str, uploads: &[Content], is_deleted: bool, rows: &[(
     let rows = rows.iter().map(|&(state, records)| row("lost", state, records));
     let rows = rows.chain([row("f", "indexed", GROWN.records)]).collect();
     let uploads = uploads.iter().zip([2.0, 6.0]).map(|(&content, start)| {
-        at(start, Event::Uploaded { source: source.into(), file: "lost".into(), content })
+        at(start, Event::Uploaded { in_parts: false, source: source.into(), file: "lost".into(), content })
     });
     // In the source that keeps old lines, the first file of the name is deleted, and the next one lives on.
     let deleted = at(if source == KEPT { 4.0 } else { 12.0 }, Event::Deleted { file: "lost".into() });
     broken(uploads.chain(is_deleted.then_some(deleted)).chain([at(45.0, Event::Files { node: 0, rows })]))
+}
+
+#[test]
+fn equal_uploads_have_one_failed_row_for_each_etag() {
+    let with = |in_parts, failed| {
+        let upload = |start, in_parts| {
+            at(
+                start,
+                Event::Uploaded { source: VANISHING.into(), file: "lost".into(), content: SHORT, in_parts },
+            )
+        };
+        let mut rows = vec![FileRow { file: "lost".into(), state: "failed".into(), records: 0 }; failed];
+        rows.push(FileRow { file: "f".into(), state: "indexed".into(), records: GROWN.records });
+        let deleted = at(12.0, Event::Deleted { file: "lost".into() });
+        broken([upload(2.0, false), upload(6.0, in_parts), deleted, at(45.0, Event::Files { node: 0, rows })])
+    };
+    assert_eq!([with(true, 1), with(true, 2)], [[], []]);
+    assert_eq!([with(false, 2), with(true, 3)], [[Promise::NeverTwice], [Promise::NeverTwice]]);
 }
 
 #[test]
@@ -258,7 +282,7 @@ const NEXT: Content = Content { batch: 9_000, start_ms: 1_000_000, ..GROWN };
 const FAILED: &str = "1 file could not be indexed";
 
 fn kept_upload(start: Seconds, content: Content) -> Entry {
-    at(start, Event::Uploaded { source: KEPT.into(), file: "lost".into(), content })
+    at(start, Event::Uploaded { in_parts: false, source: KEPT.into(), file: "lost".into(), content })
 }
 
 /// In the source that keeps old lines, "lost" lands at 2 and is overwritten at 12. An answer has a gap in its place.
@@ -313,7 +337,12 @@ fn lines_of_equal_time_come_from_the_last_added_source_first() {
     let content = Content { records: 1, ..SHORT };
     let with = |order: [usize; 2]| {
         let [first, second] = order.map(|source| SOURCES[source].to_string());
-        let upload = |name: &String| Event::Uploaded { source: name.clone(), file: name.clone(), content };
+        let upload = |name: &String| Event::Uploaded {
+            in_parts: false,
+            source: name.clone(),
+            file: name.clone(),
+            content,
+        };
         let line = |name: &String| SeenLine {
             source: name.clone(),
             file: name.clone(),
@@ -557,7 +586,7 @@ fn retention_takes_only_old_lines_and_takes_them_for_good() {
             entry
         });
         let before = [
-            at(2.0, Event::Uploaded { source: source.clone(), file: file.clone(), content }),
+            at(2.0, Event::Uploaded { in_parts: false, source: source.clone(), file: file.clone(), content }),
             at(3.0, Event::Files { node: 0, rows: vec![row] }),
             at(12.0, Event::RetentionSet { bound_ms: 20_000..60_000 }),
         ];

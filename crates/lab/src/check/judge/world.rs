@@ -40,7 +40,9 @@ impl World {
                     world.upgrade = upgrading.then_some(0.0..f64::INFINITY);
                     (world.retired_grace, world.beside, world.destroyed) = (retired_grace, beside, destroyed)
                 }
-                Event::Uploaded { source, file, content } => world.add_upload(source, file, content, entry),
+                Event::Uploaded { source, file, content, in_parts } => {
+                    world.add_upload(source, file, content, *in_parts, entry)
+                }
                 Event::Deleted { file } => world.files[world.by_name[file][0]].deleted = Some(entry.start),
                 Event::IndexDamaged { .. } => world.index_damaged = world.index_damaged.or(Some(entry.start)),
                 Event::Reindexing => world.reindexing = world.reindexing.or(Some(entry.start)),
@@ -106,7 +108,7 @@ impl World {
         self.by_term.get(&term.meaning()).into_iter().flatten().map(|&number| &self.files[number])
     }
 
-    fn add_upload(&mut self, source: &str, name: &str, content: &Content, entry: &Entry) {
+    fn add_upload(&mut self, source: &str, name: &str, content: &Content, in_parts: bool, entry: &Entry) {
         let numbers = self.by_name.entry(name.into()).or_default();
         let is_overwritten =
             |number: usize| source == KEPT && self.files[number].last().content.batch != content.batch;
@@ -121,11 +123,15 @@ impl World {
         };
         let (versions, upload) = (&mut self.files[number].versions, entry.start..entry.end);
         match versions.last_mut().filter(|last| last.content == *content) {
-            Some(same) => same.uploads.push(upload),
+            Some(same) => {
+                same.uploads.push(upload);
+                same.in_parts.insert(in_parts);
+            }
             None => versions.push(Version {
                 content: *content,
                 lines: content.lines().map(|line| (line, digest(&line.text(content.format)))).collect(),
                 uploads: vec![upload],
+                in_parts: [in_parts].into(),
                 known_saved: f64::INFINITY,
             }),
         }

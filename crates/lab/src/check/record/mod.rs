@@ -271,7 +271,8 @@ impl Session {
             self.recorder
                 .record(start, Event::DamageLanded { source: source.into(), at: logs::timestamp(dated) });
         }
-        self.recorder.record(start, Event::Uploaded { source: source.into(), file: name.clone(), content });
+        self.recorder
+            .record(start, Event::Uploaded { source: source.into(), file: name.clone(), content, in_parts });
         self.producers.lock().resting.insert(name, file);
 
         // As on S3, a notification may be lost or repeated.
