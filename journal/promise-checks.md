@@ -669,3 +669,15 @@ Not traced: in `refusals`, one listing of a key of `aged` had its old version as
 
 Not mended: J5, J6 and J7. The last needs other timing, since a step of three days counts only after three hours.
 Not run: `hangs`, `peers`, `stops`, `outage`, `sleep`, large merges, `cases`, `aging`, and the extension's other plans.
+
+## Runs at a0c19e11, the programs of 0.4.0
+
+Five ran side by side, beside other tests. The other ten plans were not run. Nobody but its author has checked the judge's latest mends.
+
+| Plan | Seed | Checks | Violations |
+|---|--:|--:|---|
+| newer: rolling | 77109 | 431,901 | None |
+| newer: refusals | 77110 | 438,145 | None |
+| void | 77112 | 138,303 | 1: a version that was not read doubles a line. Known; classed by its check |
+| refusals | 77113 | 111,597 | None |
+| kills | 77114 | 104,347 | 1, likewise |
