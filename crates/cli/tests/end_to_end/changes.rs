@@ -44,6 +44,8 @@ async fn hunts_are_complete_while_a_log_is_appended_to() {
         let ran = user.run(&["search", "needle"]).await;
         assert_eq!((ran.code, &*ran.out), (0, "needle\n"), "{}", ran.err);
     }
+    // Lines that are overwritten unread would rightly be a gap.
+    user.cluster.wait_until_indexed().await.unwrap();
     // Longer still, but the old bytes are gone, and only the index has them.
     fs::write(user.path("logs/syslog"), "thread\n".repeat(99)).unwrap();
     let ran = user.run(&["search", "needle"]).await;
