@@ -15,3 +15,7 @@ final file, it is read once more.
 **Tests.** `a_stalled_draft_that_was_read_gives_way_to_its_retry` and `a_hidden_draft_of_a_compressed_or_rotated_log_is_not_read_and_nor_is_a_program` in `indexer/tests/indexing/finding.rs`.
 
 **Cost.** If discovery restarts just as a hidden log is compressed and removed, answers that need it are partial for up to 30 s.
+
+**A later find.** rsync's `.app.log.6E9cA1` from before `source add`, with more than `app.log`, doubled the lines that they share. Discovery knew that form of name, but the comparison did not,
+so the two were unrelated files that say the same. It is now a draft there too, if the ending has the six characters of `mkstemp`. Any ending would have made a draft of `.app.log.1`.
+`a_dead_transfer_that_has_more_than_its_file_shows_each_line_once` in `hidden.rs` showed it.

@@ -89,5 +89,29 @@ async fn what_a_dead_transfer_left_is_read_only_if_it_has_more_than_its_file() {
         ("c/.web.log.6E9cA1", b"web\nmore\n"),
         ("c/web.log", b"web\n"),
     ];
-    assert_eq!(indexed(&files).await, ["a/app.log", "b/db.log", "c/.web.log.6E9cA1", "c/web.log"]);
+    let cluster = as_if_drafts_had_lasted().await;
+    let _folder = add_folder_with(&cluster, &files).await;
+    cluster.settle().await;
+    let records = [("a/app.log", 2), ("b/db.log", 1), ("c/.web.log.6E9cA1", 2), ("c/web.log", 0)];
+    assert_eq!(cluster.ledger().await, records.map(|(key, count)| (key.to_owned(), Ok(count))).into());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_transfer_that_has_more_than_its_file_shows_each_line_once() {
+    let dated = b"2026-03-01T10:00:00Z one\n2026-03-01T10:00:01Z two\n2026-03-01T10:00:02Z three\n";
+    for (draft, final_bytes) in [(&dated[..], 50), (&dated[..], 25), (b"one\ntwo\nthree\n", 8)] {
+        let cluster = as_if_drafts_had_lasted().await;
+        let files = [(".app.log.6E9cA1", draft), ("app.log", &draft[..final_bytes])];
+        let folder = add_folder_with(&cluster, &files).await;
+        let shows = async |lines: u64| {
+            cluster.settle().await;
+            let all = cluster.ledger().await;
+            assert_eq!(all.values().flatten().sum::<u64>(), lines, "{all:?}");
+        };
+        shows(3).await;
+        // The next transfer ends well.
+        write(&folder.path().join(".next"), &[draft, b"four\n"].concat());
+        fs::rename(folder.path().join(".next"), folder.path().join("app.log")).unwrap();
+        shows(4).await;
+    }
 }

@@ -60,7 +60,14 @@ fn is_draft_of(draft: &str, key: &str) -> bool {
     let shown = name.trim_start_matches('.');
     let is_beside =
         folder.strip_prefix(final_folder).is_some_and(|below| below.split_terminator('/').all(is_draft));
-    draft != key && is_beside && without_draft_suffix(shown).unwrap_or(shown) == final_name
+    let made_for = [Some(without_draft_suffix(shown).unwrap_or(shown)), without_unique_ending(name)];
+    draft != key && is_beside && made_for.contains(&Some(final_name))
+}
+
+/// `app.log` for `.app.log.6E9cA1`, whose ending is that of `mkstemp`, as with rsync.
+fn without_unique_ending(name: &str) -> Option<&str> {
+    let (stem, ending) = name.strip_prefix('.')?.rsplit_once('.')?;
+    (ending.len() == 6 && ending.bytes().all(|it| it.is_ascii_alphanumeric())).then_some(stem)
 }
 
 /// One of two texts starts with the other.
