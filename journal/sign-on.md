@@ -61,3 +61,12 @@ We first took `openidconnect`, which adds 47 crates, for its two flows and its r
 reads an issuer as a URL, so Google's short one failed before any rule saw it. `jsonwebtoken` adds 3, and uses the cryptography that TLS does.
 
 The provider's description and keys are fetched for every step: two requests more, a few hundred times a day, and no cache to go stale.
+
+## A group that is added again
+
+A session keeps only its groups' names, so `group remove` and a later `group add` of that name gave a leaver's session its rights back.
+
+| Option | Verdict |
+|---|---|
+| Rewrite or delete the sessions in the commit that removes the group | A commit of hundreds of registers, which any sign-on can refuse. A rewritten session would also look ended to its running requests |
+| **A group says since which commit it has given rights, and gives none to a session from before** | Built. It also covers a group that a restore or a removed source has revoked |

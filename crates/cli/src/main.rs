@@ -123,7 +123,9 @@ fn main() -> ExitCode {
     }
 }
 
-fn run(Cli { connection, command }: Cli) -> Result<ExitCode> {
+fn run(Cli { mut connection, command }: Cli) -> Result<ExitCode> {
+    // `SPOOR_TOKEN=` is how scripts unset it.
+    connection.token.take_if(|it| it.trim().is_empty());
     let client = || connection.client();
     match command {
         Command::Worker { restoring } => as_child(|| spoor_search::worker_main(restoring.try_into().ok()))?,

@@ -11,7 +11,7 @@ use spoor_backup::{Checks, Filling, Plan};
 use spoor_catalog::Snapshot;
 use spoor_model::Environment;
 
-use crate::access::groups::{self, Group};
+use crate::access::groups;
 use crate::access::{revoked_in, sessions, valid_hashes, valid_in};
 use crate::audit::store_alone;
 
@@ -64,8 +64,10 @@ pub fn groups_to_restore(plan: &Plan) -> Vec<Value> {
 
 /// They give no rights on any node of the new index, until they are added again.
 pub fn revoke_groups_before_restore(plan: &mut Plan, names: &[String]) {
-    for grant in Vec::from_iter(groups::valid_in(plan.snapshot()).filter(|it| names.contains(&it.name))) {
-        let group = Group { grant, revoked_at: Some(Environment::system().now()) };
+    for mut group in
+        Vec::from_iter(groups::all_in(plan.snapshot()).filter(|it| names.contains(&it.grant.name)))
+    {
+        group.revoked_at.get_or_insert(Environment::system().now());
         plan.set_register(&group.register(), group.encode().into());
     }
 }

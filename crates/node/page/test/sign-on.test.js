@@ -147,6 +147,9 @@ test("an ID token with a wrong issuer, audience, signature, expiry or nonce is r
     [{ claims: { aud: "another-client" } }, /refused.*audience/i],
     [{ claims: { aud: ["spoor", "another-client"], azp: "another-client" } }, /refused.*audience/i],
     [{ claims: { exp: Math.floor(Date.now() / 1000) - 60 } }, /refused.*expired/i],
+    [{ claims: { nbf: Math.floor(Date.now() / 1000) + 3600 } }, /refused.*not valid yet/i],
+    [{ claims: { iss: [provider.issuer, "another"] } }, /refused.*issuer/i],
+    [{ claims: { sub: "" } }, /refused.*no `?sub/i],
     [{ claims: { nonce: "another" } }, /refused.*another sign-on/],
     [{ key: newKey() }, /refused.*signature/i],
     [{ unsigned: true }, /refused.*signature/i],
@@ -155,8 +158,10 @@ test("an ID token with a wrong issuer, audience, signature, expiry or nonce is r
     await tryToSignOn("ada");
     await isRefused(reason);
   }
-  // Signing again is not what spoils them. Google may leave the scheme out of its name.
-  provider.spoiling = { claims: { iss: new URL(provider.issuer).host } };
+  // Signing again is not what spoils them. Google may leave the scheme out of its name, and a clock may be ahead.
+  provider.spoiling = {
+    claims: { iss: new URL(provider.issuer).host, nbf: Math.floor(Date.now() / 1000) + 30 },
+  };
   await signOn("ada");
 });
 
@@ -188,7 +193,8 @@ test("a session outlives the provider and its node, and costs the provider no re
 });
 
 test("a new source, a changed group and a revocation hold on another node at once", async () => {
-  const [session, other] = [await signOn("cleo"), await startNode()];
+  let session = await signOn("cleo");
+  const other = await startNode();
   addSource("aws-elb", log);
   const explained = await ask(session, "explain", { query: "needle", sources: ["aws-elb"] }, other.server);
   assert.equal(explained.status, 200);
@@ -201,6 +207,8 @@ test("a new source, a changed group and a revocation hold on another node at onc
   spoor("group", "remove", "cloud");
   assert.equal(await hunted(session, other.server), 401);
   spoor("group", "add", "cloud", "--source", "payroll");
+  assert.equal(await hunted(session, other.server), 401);
+  session = await signOn("cleo");
   assert.deepEqual(await hunted(session, other.server), ["payroll"]);
   await page.goto("about:blank");
   spoor("session", "revoke", "cleo@example.com");
@@ -335,7 +343,7 @@ test("after a sign-out, someone else can sign on, and Back shows nothing of the 
 
 test("spoor login needs only the page's registration, and keeps a session that spoor logout ends", async () => {
   provider.restart();
-  const env = { XDG_STATE_HOME: join(folder, "state"), SPOOR_SERVER: node.server };
+  const env = { XDG_STATE_HOME: join(folder, "state"), SPOOR_SERVER: node.server, SPOOR_TOKEN: "" };
   const run = (/** @type {string[]} */ ...args) =>
     String(execFileSync(PROGRAM, args, { env, stdio: "pipe" }));
   const login = spawn(PROGRAM, ["login"], { env });

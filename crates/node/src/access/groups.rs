@@ -20,6 +20,8 @@ pub(crate) struct Group {
     /// Its name is as the provider spells it.
     pub grant: Grant,
     pub revoked_at: Option<Timestamp>,
+    /// It has given rights without a break since this commit, and gives none to a session from before.
+    pub since: Seq,
 }
 
 impl Group {
@@ -44,18 +46,20 @@ pub(crate) fn valid_in(snapshot: &Snapshot) -> impl Iterator<Item = Grant> {
     all_in(snapshot).filter(|it| it.revoked_at.is_none()).map(|it| it.grant)
 }
 
-/// Its rights, if it gives any, with what holds for as long as it is unchanged.
-pub(super) fn find(snapshot: &Snapshot, name: &str) -> Option<(Grant, Proviso)> {
+/// The group, if it gives rights, with what holds for as long as it is unchanged.
+pub(super) fn find(snapshot: &Snapshot, name: &str) -> Option<(Group, Proviso)> {
     let register = format!("{PREFIX}{name}");
     let stored = snapshot.register(&register)?;
-    let Group { grant, revoked_at } = serde_json::from_slice(&stored.value).ok()?;
-    revoked_at.is_none().then_some((grant, Proviso { register, version: stored.version }))
+    let group: Group = serde_json::from_slice(&stored.value).ok()?;
+    group.revoked_at.is_none().then_some((group, Proviso { register, version: stored.version }))
 }
 
 /// It takes the place of any group of its name.
 pub(crate) async fn save(catalog: &Catalog, grant: Grant) -> Result<(), ApiError> {
-    let (snapshot, group) = (catalog.confirmed().await?, Group { grant, revoked_at: None });
+    let snapshot = catalog.confirmed().await?;
     require_sixth_format(catalog, "a group")?;
+    let since = find(&snapshot, &grant.name).map_or(snapshot.seq(), |(it, _)| it.since);
+    let group = Group { grant, revoked_at: None, since };
     commit(catalog, group.update(snapshot.register(&group.register()).map(|it| it.version))).await
 }
 

@@ -12,7 +12,9 @@ use crate::config::SignOn;
 pub(super) fn verify(token: &str, keys: &[Value], settings: &SignOn, nonce: &str) -> Result<Claims> {
     let header = jsonwebtoken::decode_header(token).ok().context("it has no signature of a known kind")?;
     let mut rules = Validation::new(header.alg);
-    rules.leeway = 0;
+    // The provider's clock may be ahead, so a token may begin a little later. It gets no more time at its end.
+    rules.validate_nbf = true;
+    rules.reject_tokens_expiring_in_less_than = rules.leeway;
     rules.set_required_spec_claims(&["iss", "sub", "aud", "exp"]);
     rules.set_audience(&[&settings.client_id]);
     // Google may leave out the scheme.
@@ -29,9 +31,12 @@ pub(super) fn verify(token: &str, keys: &[Value], settings: &SignOn, nonce: &str
             Err(ErrorKind::InvalidIssuer) => bail!("it is of another issuer"),
             Err(ErrorKind::InvalidAudience) => bail!("it is for another audience"),
             Err(ErrorKind::ExpiredSignature) => bail!("it has expired"),
+            Err(ErrorKind::ImmatureSignature) => bail!("it is not valid yet; check this node's clock"),
             Err(ErrorKind::MissingRequiredClaim(claim)) => bail!("it has no `{claim}`"),
             Err(_) => continue,
         };
+        ensure!(claims["iss"].is_string(), "it names a list of issuers");
+        ensure!(claims["sub"] != "", "it has no `sub`");
         let is_shared = claims["aud"].as_array().is_some_and(|all| all.len() > 1);
         let is_ours = claims.get("azp").map_or(!is_shared, |party| *party == *settings.client_id);
         ensure!(is_ours, "it was given to another of its audiences");

@@ -57,10 +57,9 @@ impl Person {
     }
 
     pub fn is_called(&self, name: &str) -> bool {
-        let mut names = self.other_names.iter().chain([&self.name]);
-        self.subject == name
-            || self.unique_name() == name
-            || names.any(|it| it.to_lowercase() == name.to_lowercase())
+        let unique = self.unique_name();
+        let mut names = self.other_names.iter().chain([&self.name, &self.subject, &unique]);
+        names.any(|it| it.to_lowercase() == name.to_lowercase())
     }
 }
 

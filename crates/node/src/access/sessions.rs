@@ -46,7 +46,15 @@ fn all_in(snapshot: &Snapshot) -> impl Iterator<Item = (&str, Session)> {
 }
 
 fn live_in(snapshot: &Snapshot, now: Timestamp) -> impl Iterator<Item = (&str, Session)> {
-    all_in(snapshot).filter(move |(_, it)| now < it.expires_at)
+    all_in(snapshot)
+        .filter(move |(register, it)| now < it.expires_at && !groups_of(snapshot, register, it).0.is_empty())
+}
+
+/// Those that have given rights ever since the session began, and what holds while they are unchanged.
+fn groups_of(snapshot: &Snapshot, register: &str, session: &Session) -> (Vec<Grant>, Vec<Proviso>) {
+    let began = snapshot.register(register).map(|it| it.version);
+    let found = session.groups.iter().filter_map(|name| groups::find(snapshot, name));
+    found.filter(|(group, _)| Some(group.since) < began).map(|(group, holds)| (group.grant, holds)).unzip()
 }
 
 pub(crate) async fn list(catalog: &Catalog, now: Timestamp) -> Result<Vec<Session>, ApiError> {
@@ -56,9 +64,9 @@ pub(crate) async fn list(catalog: &Catalog, now: Timestamp) -> Result<Vec<Sessio
 pub(super) fn grant_of(snapshot: &Snapshot, hash: &str) -> Option<(Grant, Standing)> {
     let register = format!("{PREFIX}{hash}");
     let stored = snapshot.register(&register)?;
-    let Session { person, groups, expires_at, .. } = serde_json::from_slice(&stored.value).ok()?;
-    let (groups, mut provisos): (Vec<_>, Vec<_>) =
-        groups.iter().filter_map(|name| groups::find(snapshot, name)).unzip();
+    let session: Session = serde_json::from_slice(&stored.value).ok()?;
+    let (groups, mut provisos) = groups_of(snapshot, &register, &session);
+    let Session { person, expires_at, .. } = session;
     let grant = groups::combined(&person.unique_name(), &groups)?;
     let own = Proviso { register, version: stored.version };
     provisos.push(own.clone());
@@ -93,10 +101,11 @@ pub(super) async fn begin(
 /// The registers of all sessions that are over, and of the person's oldest if there is no room for another.
 fn displaced_by(new: &Session, snapshot: &Snapshot) -> Vec<String> {
     let is_own = |it: &Person| (&it.issuer, &it.subject) == (&new.person.issuer, &new.person.subject);
-    let mut own = Vec::from_iter(live_in(snapshot, new.created_at).filter(|(_, it)| is_own(&it.person)));
+    let is_over = |it: &Session| it.expires_at <= new.created_at;
+    let mut own = Vec::from_iter(all_in(snapshot).filter(|(_, it)| is_own(&it.person) && !is_over(it)));
     own.sort_by_key(|(_, it)| Reverse(it.created_at));
     let surplus = own.into_iter().skip(OF_A_PERSON_MAX - 1).map(|(name, _)| name);
-    let over = all_in(snapshot).filter(|(_, it)| it.expires_at <= new.created_at);
+    let over = all_in(snapshot).filter(|(_, it)| is_over(it));
     over.map(|(name, _)| name).chain(surplus).map(str::to_owned).collect()
 }
 

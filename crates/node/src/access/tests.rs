@@ -146,3 +146,36 @@ async fn a_person_s_further_sessions_end_their_own_oldest() {
         assert_eq!(is_let_in(&node, secret).await, stands);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_group_that_is_added_again_revives_no_session() {
+    let node = start(1, latest_format()).await.0.remove(0);
+    let listed = async || sessions::list(&node.catalog, Environment::system().now()).await.unwrap().len();
+    groups::save(&node.catalog, staff("web")).await.unwrap();
+    for is_removed in [true, false] {
+        let secret = node.tokens.begin_session(session_of("ada")).await.unwrap();
+        groups::save(&node.catalog, staff("old")).await.unwrap();
+        assert!(is_let_in(&node, &secret).await && listed().await == 1);
+        match is_removed {
+            true => groups::remove(&node.catalog, "staff").await.unwrap(),
+            false => node.tokens.withdraw_name("old", Environment::system().now()).await.unwrap(),
+        }
+        assert_eq!(listed().await, 0);
+        groups::save(&node.catalog, staff("pci")).await.unwrap();
+        assert!(!is_let_in(&node, &secret).await && listed().await == 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_person_is_revoked_by_any_name_in_any_case() {
+    let node = start(1, latest_format()).await.0.remove(0);
+    groups::save(&node.catalog, staff("web")).await.unwrap();
+    let session = || {
+        let session = session_of("Ada");
+        Session { person: Person { subject: "00uX".into(), ..session.person }, ..session }
+    };
+    for name in ["aDA".to_owned(), "00Ux".to_owned(), session().person.unique_name().to_uppercase()] {
+        node.tokens.begin_session(session()).await.unwrap();
+        assert_eq!(sessions::end_all_of(&node.catalog, &name).await.unwrap(), 1, "{name}");
+    }
+}

@@ -16,7 +16,7 @@ const NAME_BYTES_MAX: usize = 256;
 
 pub(super) async fn list(State(node): Shared, caller: Caller) -> Reply {
     let snapshot = node.catalog.whole(&caller)?.confirmed().await?;
-    let listed = |Group { grant, revoked_at }| json!({ "name": grant.name, "role": grant.role, "sources": grant.sources, "revoked_at": revoked_at });
+    let listed = |Group { grant, revoked_at, .. }| json!({ "name": grant.name, "role": grant.role, "sources": grant.sources, "revoked_at": revoked_at });
     Ok(body::list(groups::all_in(&snapshot).map(listed).collect()))
 }
 
