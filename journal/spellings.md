@@ -40,6 +40,34 @@ One hash in 280 starts with twelve decimal digits, has no prefix, and takes two 
 
 Marks and ports are taken off the log's text, and not put on the query, so that a list of 100,000 hashes stays its size.
 
+## Bytes with spaces cannot be found by widening
+
+`certutil` and hex dumps write `d4 1d 8c …`. Such a text has no term but those of its bytes that are two letters, which one byte in seven is. To see what
+the spelling would add to every hunt, 20 random hashes of each size were searched for with spaces, in 300 MB of the generator's logs (378 blocks).
+
+| Absent hash | Joined: logs read | With spaces: mean | median | Scans, of 20 | Mean, at 11 PB |
+|---|--:|--:|--:|--:|--:|
+| MD5 | 0 | 18% | 5% | 3 | 2,000 TB |
+| SHA-1 | 0 | 7.6% | 3.5% | 1 | 840 TB |
+| SHA-256 | 0 | 2.6% | 3.0% | 0 | 290 TB |
+
+The allowance is 10 GB, so it is not added, and the manual says how to type it. Rules could afford it, but would then disagree with a hunt and a backtest.
+The other direction is one more probe for a query that is dear already, so a hash that is typed with spaces finds every form.
+
+What would make it free is a term: the first and last six bytes of a run of 16 or more, as for colons. It would reach only logs that are indexed afterwards.
+
+## Labels vary one by one
+
+A browser decides for each label whether to show punycode. The first version spelt a whole name one way or the other, and only the first part of a pattern.
+Now each label is a choice, across all parts. One label has two spellings as before, two have 4 for 2, and four have 16. Past four the first labels vary
+together, since a list of long names must not take exponential memory. Each spelling is one more first lookup, and four absent mixed names read no log.
+
+Decoding the log's side would need no bound. But the index would be asked for each label alone, and not for the chain, so `domain(пример.рф)` would read each
+block that has both words.
+
+`f="10.1.2.3"` and Sigma's plain values take `::ffff:` off the log's text as they do a port. The key is the same, so it costs nothing. The typed text stays literal:
+it does not find `::ffff:a01:203`.
+
 ## Negation
 
 A search now gets `or_as_written`, as a rule does. Wrapped around the whole filter, that would have made a scan of `EventID=1102 NOT x`, since

@@ -5,8 +5,8 @@
 
 use std::cell::Cell;
 
-use crate::text::names::{Names, other_spellings};
-use crate::text::{is_hash, joined_hash, parse_address};
+use crate::text::names::{Names, other_spellings, other_spellings_of_all};
+use crate::text::{is_hash, parse_address, typed_hash};
 use crate::{Edge, Part, Pattern, Test};
 
 /// Whether a matcher takes other spellings.
@@ -34,7 +34,7 @@ impl Spellings {
 /// A spelling that is taken off the log's text, since a long list would be several times as long with each put on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Variation {
-    /// The address, which is the whole value, may have brackets and a port.
+    /// The address, which is the whole value, may have brackets, a port and the `::ffff:` that makes IPv6 of it.
     Port,
     /// The hash, which has this many digits, may have marks between its bytes.
     Marks(usize),
@@ -46,18 +46,18 @@ impl Test {
         match self {
             Self::Domain(name) => other_spellings(name, Names::Whole).into_iter().map(Self::Domain).collect(),
             Self::Pattern(pattern) if !pattern.case_sensitive => {
-                let with = |(at, text): (usize, String)| {
-                    let mut pattern = pattern.clone();
-                    pattern.parts[at] = Part::Literal(text);
-                    Self::Pattern(pattern)
+                let texts = pattern.parts.iter().filter_map(|part| match part {
+                    Part::Literal(text) => Some(text.as_str()),
+                    _ => None,
+                });
+                let with = |mut texts: std::vec::IntoIter<String>| {
+                    let respelt = |part: &Part| match part {
+                        Part::Literal(_) => Part::Literal(texts.next().unwrap_or_default()),
+                        other => other.clone(),
+                    };
+                    Self::Pattern(Pattern { parts: pattern.parts.iter().map(respelt).collect(), ..*pattern })
                 };
-                let others = |(at, part): (usize, &Part)| match part {
-                    Part::Literal(text) => Vec::from_iter(respelt_text(text).into_iter().map(|it| (at, it))),
-                    _ => Vec::new(),
-                };
-                // Only the first part that has any, or their number would multiply.
-                let first = pattern.parts.iter().enumerate().map(others).find(|it| !it.is_empty());
-                first.into_iter().flatten().map(with).collect()
+                respelt_texts(&Vec::from_iter(texts)).into_iter().map(|it| with(it.into_iter())).collect()
             }
             _ => Vec::new(),
         }
@@ -81,5 +81,13 @@ impl Test {
 
 /// As [`Test::respelt`], for text with no wildcard.
 pub(crate) fn respelt_text(text: &str) -> Vec<String> {
-    joined_hash(text).map_or_else(|| other_spellings(text, Names::Dotted), |digits| vec![digits])
+    respelt_texts(&[text]).into_iter().flatten().collect()
+}
+
+/// For the texts between a pattern's wildcards. Each spelling has as many.
+fn respelt_texts(texts: &[&str]) -> Vec<Vec<String>> {
+    if texts.iter().any(|text| typed_hash(text).is_some()) {
+        return vec![texts.iter().map(|&text| typed_hash(text).unwrap_or_else(|| text.to_owned())).collect()];
+    }
+    other_spellings_of_all(texts, Names::Dotted)
 }

@@ -3,6 +3,7 @@
 //! `SPOOR_TEST_SEEDS=N` tries N sets of indicators instead of one.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -44,9 +45,13 @@ fn addresses(random: &mut SmallRng) -> Vec<Indicator> {
     let ways = |address: &str, ways: &[&str]| Vec::from_iter(ways.iter().map(|it| it.replace('A', address)));
     vec![
         Indicator {
-            values: ways(&old, &["A:50211", "A:8", "[A]", "[A]:443", "A.443", "A#53"]),
-            texts: ways(&old, &["A:http", "A:443:80", "A:123456", "[A", "to A:443", "A:"]),
-            others: ways(&old, &["A0:443", "1A:443"]),
+            values: [
+                ways(&old, &["A:50211", "A:8", "[A]", "[A]:443", "A.443", "A#53"]),
+                ways(&old, &["::ffff:A", "0:0:0:0:0:FFFF:A", "[::ffff:A]:443", "::ffff:A:443"]),
+            ]
+            .concat(),
+            texts: ways(&old, &["A:http", "A:443:80", "A:123456", "[A", "to A:443", "A:", "64:ff9b::A"]),
+            others: ways(&old, &["A0:443", "1A:443", "::ffff:A0"]),
             typed: vec![old],
             ..Default::default()
         },
@@ -96,6 +101,22 @@ fn names(random: &mut SmallRng) -> Vec<Indicator> {
         }
     };
     pairs.into_iter().zip([true, false, true, true]).map(of_pair).collect()
+}
+
+fn partly_in_punycode(_: &mut SmallRng) -> Vec<Indicator> {
+    let labels =
+        [["bänk", "xn--bnk-qla"], ["οδος", "xn--pxavbm"], ["пример", "xn--e1afmkfd"], ["рф", "xn--p1ai"]];
+    let of = |(user, labels): (&str, &[[&str; 2]])| {
+        let spelt = |scripts: usize| {
+            let labels = labels.iter().enumerate().map(|(at, label)| label[scripts >> at & 1]);
+            format!("{user}{}", Vec::from_iter(labels).join("."))
+        };
+        let mut values = Vec::from_iter((0..1 << labels.len()).map(spelt));
+        let others = vec![format!("{}s", values[2])];
+        let typed = vec![values.pop().unwrap(), values.remove(1), values.remove(0)];
+        Indicator { typed, values, others, is_domain: user.is_empty(), ..Default::default() }
+    };
+    [("", &labels[..]), ("kim@", &labels[..2])].map(of).into()
 }
 
 fn inner_names(random: &mut SmallRng) -> Vec<Indicator> {
@@ -201,13 +222,20 @@ async fn check_lines(indicators: &[Indicator], lines: &[Vec<Line>]) {
                 line.written.as_ref().is_some_and(|it| it.to_lowercase() != typed.to_lowercase())
             };
             let kept = BTreeSet::from_iter(lines.iter().flatten().filter(is_kept).map(|it| &it.raw));
+            // Without quotes an address is no text, and IPv6's form of it is the address itself.
+            let address = |text: &str| text.parse().ok().map(|it: IpAddr| it.to_canonical());
+            let is_other_address = |line: &&Line| {
+                address(typed).is_none() || line.written.as_deref().and_then(address) != address(typed)
+            };
+            let others = lines.iter().flatten().filter(is_kept).filter(is_other_address);
             queries.extend([
                 // No index narrows `f=*`.
                 (format!("{term} OR absent=*"), those(|it| it.holds)),
                 (term, those(|it| it.holds)),
                 (format!("f={typed}"), those(|it| it.is_whole)),
                 (format!("f=\"{typed}\""), those(|it| it.is_whole)),
-                (format!("f!={typed}"), kept.clone()),
+                (format!("f!={typed}"), others.map(|it| &it.raw).collect()),
+                (format!("f!=\"{typed}\""), kept.clone()),
                 (format!("f={typed} NOT f={typed}"), BTreeSet::new()),
             ]);
             let selection = json!({ "f": typed });
@@ -215,7 +243,7 @@ async fn check_lines(indicators: &[Indicator], lines: &[Vec<Line>]) {
                 (json!({ "s": selection, "condition": "s" }), those(|it| it.is_whole)),
                 (json!({ "s": { "act": "seen" }, "t": selection, "condition": "s and not t" }), kept),
             ]);
-            if let Ok(address) = typed.parse::<std::net::IpAddr>() {
+            if let Ok(address) = typed.parse::<IpAddr>() {
                 let network =
                     json!({ "f|cidr": format!("{typed}/{}", if address.is_ipv4() { 32 } else { 128 }) });
                 detections.push((json!({ "s": network, "condition": "s" }), those(|it| it.is_whole)));
@@ -274,6 +302,27 @@ async fn a_hash_is_found_with_or_without_marks_between_its_bytes() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_name_is_found_in_its_own_script_and_in_punycode() {
     check(names).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_name_is_found_with_any_of_its_labels_in_punycode() {
+    check(partly_in_punycode).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn labels_on_both_sides_of_a_wildcard_and_a_hash_typed_with_spaces_are_respelt() {
+    let user = User::new().await;
+    let names = ["bänk.a.рф", "xn--bnk-qla.a.рф", "bänk.a.xn--p1ai", "xn--bnk-qla.a.xn--p1ai"];
+    let spaced = "d4 1d 8c d9 8f 00 b2 04 e9 80 09 98 ec f8 42 7e";
+    let hashes = [" ", "", ":", "-"].map(|mark| spaced.replace(' ', mark));
+    for (at, value) in names.into_iter().chain(hashes.iter().map(String::as_str)).enumerate() {
+        user.land(&format!("line{at}x.json"), json!({ "f": value }).to_string() + "\n").await;
+    }
+    let queries = ["f=bänk.*.рф".to_owned(), format!("\"{spaced}\""), format!("f=\"{spaced}\"")];
+    let mut hits = scan(&user.path("logs"), &queries);
+    assert!(hits.iter().all(|hits| hits.len() == 4), "{hits:?}");
+    hits.iter_mut().flatten().for_each(|hit| hit.file.insert_str(0, "logs/"));
+    assert_answers(&user.cluster, &queries, &hits).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

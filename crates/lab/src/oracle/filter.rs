@@ -129,12 +129,14 @@ impl Test {
                 let mut literals = parts.iter().filter(|it| !it.is_empty());
                 let only = literals.next().filter(|_| literals.next().is_none());
                 if let Some(digits) = only.filter(|it| it.len() >= 32).and_then(|it| spelling::hash(it)) {
-                    let join = |text: &str| spelling::with_hash_joined(text, &digits);
-                    has_pattern(&join(text.folded()), &respelt(&join), *whole)
+                    let typed = respelt(&|part| spelling::hash(part).unwrap_or_default());
+                    has_pattern(&spelling::with_hash_joined(text.folded(), &digits), &typed, *whole)
                 } else if parts.iter().any(|it| it.contains('.') && may_be_punycode(it)) {
                     has_pattern(&in_own_script(), &respelt(&spelling::without_punycode), *whole)
                 } else {
-                    *whole && spelling::host(&text.exact).is_some_and(|host| *parts == [fold(host)])
+                    let host = spelling::host(&text.exact);
+                    let mapped = spelling::mapped(host.unwrap_or(&text.exact));
+                    *whole && host.into_iter().chain(mapped).any(|host| *parts == [fold(host)])
                 }
             }
             _ => false,

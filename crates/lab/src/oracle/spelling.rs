@@ -24,8 +24,10 @@ pub fn without_punycode(text: &str) -> String {
 
 /// The digits of folded text that is one hash, with or without marks.
 pub fn hash(text: &str) -> Option<String> {
-    let is_hash = regex!(r"^[0-9a-f]{2}(([0-9a-f]{2}){15,}|(:[0-9a-f]{2}){15,}|(-[0-9a-f]{2}){15,})$");
-    is_hash.is_match(text).then(|| text.replace([':', '-'], ""))
+    let is_hash = regex!(
+        r"^[0-9a-f]{2}(([0-9a-f]{2}){15,}|(:[0-9a-f]{2}){15,}|(-[0-9a-f]{2}){15,}|( [0-9a-f]{2}){15,})$"
+    );
+    is_hash.is_match(text).then(|| text.replace([':', '-', ' '], ""))
 }
 
 /// Folded text without the marks in each spelling of this hash.
@@ -41,4 +43,10 @@ pub fn host(text: &str) -> Option<&str> {
     let found = regex!(r"^(?:\[(.+)\](?:[:.#][0-9]{1,5})?|(.+)[:.#][0-9]{1,5})$").captures(text)?;
     let host = found.get(1).or(found.get(2))?.as_str();
     address::find_all(text).contains(&address::parse(host)?).then_some(host)
+}
+
+/// The dotted end of an IPv4 address that is spelt as IPv6.
+pub fn mapped(text: &str) -> Option<&str> {
+    let (_, dotted) = text.rsplit_once(':')?;
+    (address::parse(dotted)? == address::parse(text)?).then_some(dotted)
 }

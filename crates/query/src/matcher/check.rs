@@ -13,8 +13,8 @@ use super::InvalidRegex;
 use super::glob::Glob;
 use super::sets::{LiteralSet, NetworkSet, SharedLists};
 use crate::text::{
-    Mac, Number, any_address, find_macs, find_parted_hashes, fold_into, host_of_endpoint, may_end_word,
-    may_start_word, parse_address, time_of_milliseconds, word_at,
+    Mac, Number, any_address, dotted_end_of_mapped, find_macs, find_parted_hashes, fold_into,
+    host_of_endpoint, may_end_word, may_start_word, parse_address, time_of_milliseconds, word_at,
 };
 use crate::{Comparison, Edge, Pattern, Spellings, Test, TimeUnit, Variation};
 
@@ -272,7 +272,9 @@ fn passes_varying(
     subject.passes_any(checks, record)
         || subject.spellings.one_passes(|| match variation {
             Variation::Port => {
-                host_of_endpoint(text, record).is_some_and(|it| subject.other_passes_any(it, checks, record))
+                let host = host_of_endpoint(text, record);
+                let mut bare = host.into_iter().chain(dotted_end_of_mapped(host.unwrap_or(text)));
+                bare.any(|it| subject.other_passes_any(it, checks, record))
             }
             Variation::Marks(length) => {
                 let (mut joined, mut done) = (Vec::new(), 0);

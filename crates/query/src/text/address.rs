@@ -119,6 +119,12 @@ pub(crate) fn host_of_endpoint<'a>(text: &'a [u8], record: &Record<'_>) -> Optio
     any_address(text, |found| found.address == address && found.counts_in(record)).then_some(host)
 }
 
+/// The `10.1.2.3` of a text that is just `::ffff:10.1.2.3`, which is how a socket of both families names an IPv4 peer.
+pub(crate) fn dotted_end_of_mapped(text: &[u8]) -> Option<&[u8]> {
+    let end = &text[memchr::memrchr(b':', text)? + 1..];
+    (parse_address(end)? == parse_address(text)?).then_some(end)
+}
+
 fn without_zone(text: &[u8]) -> &[u8] {
     let in_zone = |byte: &&u8| byte.is_ascii_alphanumeric() || !byte.is_ascii() || b"._-~{}".contains(byte);
     let zone = text.iter().rev().take_while(in_zone).count();

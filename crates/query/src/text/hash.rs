@@ -31,6 +31,13 @@ pub(crate) fn joined_hash(text: &str) -> Option<String> {
     whole
 }
 
+/// As [`joined_hash`], and spaces count as marks. They do not in a log: the index has no term for bytes that they part, so
+/// every hunt for a hash would be a scan (journal/spellings.md).
+pub(crate) fn typed_hash(text: &str) -> Option<String> {
+    let has_spaces = text.get(2..3) == Some(" ") && !text.contains(':');
+    if has_spaces { joined_hash(&text.replace(' ', ":")) } else { joined_hash(text) }
+}
+
 /// Reports the digits and the place of each hash with marks in a text of the record.
 pub fn find_parted_hashes(text: &[u8], record: &Record<'_>, report: impl FnMut(&[u8], Range<usize>)) {
     // The first indexes have no terms for them, and an answer must not depend on which blocks are read.

@@ -11,13 +11,13 @@ mod number;
 
 pub use address::Address;
 pub use address::{Found, any_address, find_addresses, find_addresses_and_strays, parse_address};
-pub(crate) use address::{find_addresses_before_ports, host_of_endpoint};
+pub(crate) use address::{dotted_end_of_mapped, find_addresses_before_ports, host_of_endpoint};
 pub use chars::{
     char_at, char_before, fold, fold_char, fold_into, is_joining, is_unspaced, is_word_char, may_end_word,
     may_start_word, next_beyond_ascii, word_at, word_before,
 };
 pub use hash::{find_parted_hashes, is_hash};
-pub(crate) use hash::{joined_hash, parted_hashes};
+pub(crate) use hash::{joined_hash, parted_hashes, typed_hash};
 pub use mac::{Mac, find_macs, find_macs_from};
 pub use network::{Network, to_ip};
 pub use number::{Number, nearest_double};
