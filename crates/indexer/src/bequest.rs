@@ -8,7 +8,7 @@ use spoor_catalog::{
     Command, CommitError, FileEntry, FileFacts, FileOutcome, Ledger, Overlap, PublishedFile, Refusal, Stream,
     Succession,
 };
-use spoor_model::{FileId, FileRef, Reading, Seq, Source};
+use spoor_model::{FileRef, Reading, Seq, Source};
 
 use crate::Error;
 use crate::exclusions::divisions;
@@ -81,7 +81,7 @@ async fn memory(
     }
     let Some(stream) = entry.facts.stream.clone().filter(|it| !it.is_rest) else { return Ok(None) };
     let file = FileRef {
-        id: FileId(node.environment.random()),
+        id: entry.file.id.again(node.environment.random()),
         source: heir,
         key,
         version: entry.file.version.clone(),

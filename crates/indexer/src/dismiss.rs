@@ -13,7 +13,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use spoor_catalog::{
     Amend, Command, FileEntry, FileFacts, FileOutcome, Lead, Ledger, PublishedFile, Succession, Undecoded,
 };
-use spoor_model::{FileId, FileRef, FileVersion, Source};
+use spoor_model::{FileRef, FileVersion, Source};
 use spoor_store::Abilities;
 use tokio::time::timeout;
 
@@ -220,7 +220,7 @@ impl Indexer {
                 let failure =
                     Failure::Unreadable("its part of the index was lost, and it cannot be read".into());
                 files.push(PublishedFile {
-                    file: FileRef { id: FileId(self.node.environment.random()), ..file.clone() },
+                    file: FileRef { id: file.id.again(self.node.environment.random()), ..file.clone() },
                     replaces: now.map(|it| it.file.id),
                     outcome: failure.into_outcome(&source.settings.read),
                     facts: FileFacts { dismissed: true, ..FileFacts::default() },

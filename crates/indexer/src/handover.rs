@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use spoor_catalog::{
     Clue, Command, CommitError, FileEntry, FileOutcome, Ledger, PublishedFile, Refusal, Share, Succession,
 };
-use spoor_model::{FileId, FileRef, Source, SourceId};
+use spoor_model::{FileRef, Source, SourceId};
 use spoor_segment::extract_files;
 use spoor_store::Reader;
 
@@ -122,7 +122,8 @@ async fn as_moved(
     heir: SourceId,
     entry: FileEntry,
 ) -> Result<Option<PublishedFile>, Error> {
-    let mut file = FileRef { id: FileId(node.environment.random()), source: heir, ..entry.file.clone() };
+    let mut file =
+        FileRef { id: entry.file.id.again(node.environment.random()), source: heir, ..entry.file.clone() };
     let (mut facts, mut held) = (entry.facts.clone(), ledger.file(heir, &file.key).await?);
     if let Some(own) = held.as_ref().filter(|it| it.outcome != FileOutcome::Forgotten) {
         let has_saved_lines = entry.records() > 0 || entry.is_gap();

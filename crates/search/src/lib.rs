@@ -35,7 +35,7 @@ pub use api::{
 };
 pub use config::{Config, OwnReads};
 pub use context::value_bytes;
-pub use coordinator::Events;
+pub use coordinator::{Events, check_rights};
 pub use metrics::{Metrics, QueryTotals};
 pub use protocol::Lane;
 pub use reading::Turn;

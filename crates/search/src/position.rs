@@ -51,7 +51,7 @@ impl Position {
     }
 }
 
-/// The date comes first, since a file that is indexed again gets another ID.
+/// Among versions of one date, the ID's rank decides. A file that is indexed again keeps both.
 pub fn version_of(file: &FileRef) -> (Timestamp, FileId) {
     (file.version.modified, file.id)
 }

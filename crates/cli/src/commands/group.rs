@@ -3,7 +3,7 @@
 use anyhow::Result;
 
 use super::ListArgs;
-use super::token::Rights;
+use super::token::{Rights, note_warnings};
 use crate::client::Client;
 use crate::output::{note, print_list};
 
@@ -25,7 +25,9 @@ pub enum Command {
 pub async fn run(command: Command, client: Client) -> Result<()> {
     match command {
         Command::Add { name, rights } => {
-            if client.post(&["groups"], &rights.of(&name)).json().await?["enforced"] == false {
+            let added = client.post(&["groups"], &rights.of(&name)).json().await?;
+            note_warnings(&added);
+            if added["enforced"] == false {
                 note(
                     "This node lets anyone do anything until a token exists: `spoor token create NAME --role admin`.",
                 );

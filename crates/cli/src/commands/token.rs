@@ -37,10 +37,16 @@ impl Rights {
     }
 }
 
+pub fn note_warnings(reply: &Value) {
+    reply["warnings"].as_array().into_iter().flatten().for_each(|it| note(&format!("warning: {}", cell(it))));
+}
+
 pub async fn run(command: Command, client: Client) -> Result<()> {
     match command {
         Command::Create { name, rights } => {
-            say(&cell(&client.post(&["tokens"], &rights.of(&name)).json().await?["token"]))?;
+            let created = client.post(&["tokens"], &rights.of(&name)).json().await?;
+            say(&cell(&created["token"]))?;
+            note_warnings(&created);
             note("Keep it now: it is not shown again.");
         }
         Command::List(list) => print_list(list.output, &[], &client.get(&["tokens"]).list().await?)?,

@@ -153,3 +153,28 @@ async fn identical_lines_and_their_alerts_each_have_their_own_context() {
     shown.sort();
     assert_eq!(shown, logs[..2]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn versions_of_one_date_come_latest_first_across_pages_and_after_indexing_again() {
+    let (user, date) = (user_with_copies().await, std::time::SystemTime::now());
+    let line = |version: usize| format!("2026-03-01T10:00:00Z twin {}", "v".repeat(version));
+    for version in 1..=6 {
+        let draft = user.write("draft", line(version) + "\n");
+        fs::File::options().write(true).open(&draft).unwrap().set_modified(date).unwrap();
+        fs::rename(draft, user.path("logs/twin.log")).unwrap();
+        user.cluster.wait_until_indexed().await.unwrap();
+    }
+    let latest_first = Vec::from_iter((1..=6).rev().map(line));
+    assert_eq!(user.ok(&["search", "twin"]).await, latest_first.join("\n") + "\n");
+
+    user.ok(&["source", "reindex", "logs"]).await;
+    user.cluster.wait_until_indexed().await.unwrap();
+    let mut asked = json!({ "query": "twin", "limit": 1 });
+    for expected in latest_first {
+        let page = user.cluster.client(0).post("search", &asked).await.unwrap();
+        let events = serde_json::Deserializer::from_slice(&page).into_iter::<Value>().map(Result::unwrap);
+        let events = Vec::from_iter(events.filter(|event| event["type"] != "progress"));
+        assert_eq!(events[0]["raw"], expected);
+        asked["cursor"] = events[1]["cursor"].clone();
+    }
+}

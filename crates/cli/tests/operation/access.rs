@@ -441,3 +441,41 @@ async fn the_list_of_queries_names_a_node_that_has_fallen_silent() {
     wait_for("one is silent", Duration::from_secs(120), || has(1, 1)).await.unwrap();
     assert!(get("queries").await.contains("error"));
 }
+
+#[tokio::test]
+async fn rights_that_fit_no_source_give_no_all_clear() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    let server = cluster.client(0).url();
+    let (_, of_no_source) = request(server, None, "POST /api/v1/search", json!({ "query": "a" })).await;
+    assert!(of_no_source.contains("There is no source yet"), "{of_no_source}");
+
+    let rules = "id: any\nquery: 10.1.2.3\n---\nid: many\nwindow: 1h\nquery: '* | count | where count > 9'";
+    add_rules(&cluster, rules).await;
+    add_log(&cluster, "payroll", "2026-03-01T00:00:00Z 10.1.2.3\n").await;
+    let admin = create_token(&cluster, &["ada", "--role", "admin"]).await;
+    for holder in [["token", "create"], ["group", "add"]] {
+        let rights = ["half", "--source=pay*", "--source=wbe*", "--token", &admin];
+        let said = cluster.try_run(&[&holder[..], &rights].concat()).await.unwrap().stderr;
+        let said = String::from_utf8_lossy(&said);
+        assert!(said.contains("`wbe*` fits no source") && !said.contains("pay*"), "{said}");
+    }
+    let mistyped = create_token(&cluster, &["desk", "--source=wbe*", "--token", &admin]).await;
+    let auditor = create_token(&cluster, &["auditor", "--source=_audit", "--token", &admin]).await;
+    let calls = [
+        ("POST /api/v1/search", json!({ "query": "10.1.2.3" })),
+        ("POST /api/v1/search", json!({ "query": "10.1.2.3 | count" })),
+        ("POST /api/v1/sweep", json!({ "indicators": ["10.1.2.3"] })),
+        ("POST /api/v1/explain", json!({ "query": "10.1.2.3" })),
+        ("POST /api/v1/backtests", json!({ "id": "any" })),
+        ("POST /api/v1/backtests", json!({ "id": "many" })),
+    ];
+    for (token, right) in [(&mistyped, "`wbe*`"), (&auditor, "`_audit`")] {
+        for (call, body) in &calls {
+            let (status, said) = request(server, Some(token), call, body.clone()).await;
+            assert!(status == 404 && said.contains(right) && !said.contains("payroll"), "{call}: {said}");
+        }
+    }
+    let unmet = json!({ "query": "10.1.2.3", "sources": ["payroll", "wbe*"] });
+    assert_eq!(request(server, Some(&admin), "POST /api/v1/search", unmet).await.0, 404);
+}

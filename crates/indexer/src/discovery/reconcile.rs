@@ -704,13 +704,11 @@ impl Reconciler {
         outcome: FileOutcome,
         entry: Option<FileEntry>,
     ) -> PublishedFile {
+        let mut file =
+            FileRef { id: FileId(self.node.environment.random()), source: self.source.id, key, version };
+        file.rank_after(entry.as_ref().map(|it| &it.file));
         PublishedFile {
-            file: FileRef {
-                id: FileId(self.node.environment.random()),
-                source: self.source.id,
-                key,
-                version,
-            },
+            file,
             replaces: entry.map(|entry| entry.file.id),
             outcome,
             facts: FileFacts {

@@ -259,6 +259,11 @@ pub(super) async fn admit(
         for pair in outers().filter(|_| task.reason == Reason::Fresh) {
             wait_for_outer(node, ledger, pair, &task.version, replaces.as_ref(), &mut item).await?;
         }
+        let (file, earlier) = (Arc::make_mut(&mut item.file), replaces.as_ref().map(|it| &it.file));
+        match earlier {
+            Some(same) if item.is_redone => file.id = same.id.again(id.0),
+            _ => file.rank_after(earlier),
+        }
         let origin = match origin {
             Origin::Bucket(logs) if task.is_of_deleted_object() => Origin::Skipped(logs),
             other => other,

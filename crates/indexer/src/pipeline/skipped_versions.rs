@@ -109,10 +109,12 @@ pub(super) async fn go_back(
 
 fn give_turn(file: &mut Admitted, version: &FileVersion, was_deleted: bool) {
     file.turn = Turn::HasCome { was_deleted };
-    let own = &mut Arc::make_mut(&mut Arc::make_mut(&mut file.item).file).version;
-    match own.same_content(version) {
-        true => own.id.clone_from(&version.id),
-        false => own.clone_from(version),
+    let own = Arc::make_mut(&mut Arc::make_mut(&mut file.item).file);
+    if own.version.same_content(version) {
+        own.version.id.clone_from(&version.id);
+    } else {
+        own.version.clone_from(version);
+        own.rank_after(file.replaces.as_ref().map(|it| &it.file));
     }
 }
 

@@ -177,6 +177,9 @@ impl Plan {
                 read.map(|state| Source::clone(&state.source)).collect()
             }
         };
+        if sources.is_empty() {
+            spoor_search::check_rights(snapshot, caller.sources.as_ref())?;
+        }
         // A counting rule's backtest keeps the whole set, of which only the saved rules are in memory anyway.
         let is_kept_draft = |rule: &&Rule| {
             let is_saved = |it: &Rule| std::ptr::eq(it.text(), rule.text());

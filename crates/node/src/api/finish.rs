@@ -14,6 +14,9 @@ use crate::guesses;
 use crate::hints::hinted;
 use crate::state::Node;
 
+const NO_SOURCE: &str =
+    "There is no source yet, so nothing was searched. Add one with `spoor source add NAME URL`.";
+
 /// What an answer is to.
 pub(super) enum Asked {
     /// A query as the caller wrote it, which may thus get hints.
@@ -46,7 +49,9 @@ impl<'a> Finisher<'a> {
     pub fn finish(self, asked: Asked, events: Events) -> Response {
         let Self { node, caller, named, known, lag } = self;
         // Confirming the snapshot may have brought sources of which the node had not heard.
-        let lag = searched(node, caller, named.as_deref()).difference(&known).fold(lag, |lag, source| {
+        let sources = searched(node, caller, named.as_deref());
+        let has_no_source = named.is_none() && sources.is_empty();
+        let lag = sources.difference(&known).fold(lag, |lag, source| {
             let age = node.catalog.added_within(*source).map(|age| age.as_secs_f64());
             lag.max(Lag { seconds: age, late_seconds: age })
         });
@@ -59,6 +64,7 @@ impl<'a> Finisher<'a> {
         body::lines(events.map(move |mut event| {
             if let Event::Summary(summary) = &mut event {
                 (summary.lag_seconds, summary.late_lag_seconds) = (lag.seconds, lag.late_seconds);
+                summary.warnings.extend(has_no_source.then(|| NO_SOURCE.to_owned()));
             }
             Ok(event)
         }))

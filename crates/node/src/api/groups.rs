@@ -31,10 +31,10 @@ pub(super) async fn add(
     if name.len() > NAME_BYTES_MAX || name.contains(char::is_control) || name.trim_matches('.').is_empty() {
         return Err(ApiError::invalid(format!("a group's name is one line of up to {NAME_BYTES_MAX} bytes")));
     }
-    check_rights(&node, &caller, "group", &group).await?;
+    let warnings = check_rights(&node, &caller, "group", &group).await?;
     let change = Change::record(&node, &caller, "group.add", json!(group)).await?;
     change.make(groups::save(catalog, group.clone()), |()| json!({})).await?;
-    Ok(Json(json!({ "name": name, "enforced": node.tokens.required() })))
+    Ok(Json(json!({ "name": name, "enforced": node.tokens.required(), "warnings": warnings })))
 }
 
 pub(super) async fn remove(

@@ -9,11 +9,18 @@ use super::change::Change;
 use super::{Reply, Shared, check_name};
 use crate::access::{AUDIT_SOURCE, Caller, Grant, Role, SOURCE_PATTERNS_MAX};
 use crate::error::ApiError;
+use crate::names::covers;
 use crate::state::Node;
 
 /// `holder` is "token" or "group". A pattern may fit no source yet, but a plain name that is none is a mistake.
-pub(super) async fn check_rights(node: &Node, caller: &Caller, holder: &str, grant: &Grant) -> Reply<()> {
-    let Some(sources) = &grant.sources else { return Ok(()) };
+/// Gives a warning for each such pattern.
+pub(super) async fn check_rights(
+    node: &Node,
+    caller: &Caller,
+    holder: &str,
+    grant: &Grant,
+) -> Reply<Vec<String>> {
+    let Some(sources) = &grant.sources else { return Ok(Vec::new()) };
     let refuse = |message: String| Err(ApiError::invalid(message));
     if sources.is_empty() {
         return refuse(format!(
@@ -34,7 +41,11 @@ pub(super) async fn check_rights(node: &Node, caller: &Caller, holder: &str, gra
     if grant.role == Role::Admin {
         return refuse("an admin can create any token, so it cannot be limited to some sources".to_owned());
     }
-    Ok(())
+    let fits_none = |pattern: &&String| !snapshot.sources().any(|state| covers(pattern, &state.source.name));
+    let warning = |pattern| {
+        format!("`{pattern}` fits no source today, so the {holder} gains nothing by it until one is added.")
+    };
+    Ok(patterns.into_iter().filter(fits_none).map(warning).collect())
 }
 
 pub(super) async fn whoami(caller: Caller) -> Json<Value> {
@@ -58,10 +69,10 @@ pub(super) async fn create(
 ) -> Reply<Json<Value>> {
     caller.require(Role::Admin)?;
     check_name("token", &grant.name)?;
-    check_rights(&node, &caller, "token", &grant).await?;
+    let warnings = check_rights(&node, &caller, "token", &grant).await?;
     let change = Change::record(&node, &caller, "token.create", json!(grant)).await?;
     let secret = change.make(node.tokens.create(grant.clone()), |_| json!({})).await?;
-    Ok(Json(json!({ "name": grant.name, "token": secret })))
+    Ok(Json(json!({ "name": grant.name, "token": secret, "warnings": warnings })))
 }
 
 pub(super) async fn revoke(

@@ -22,6 +22,6 @@ pub use answer::answer;
 pub use cover::Cover;
 pub use gather::Gather;
 pub use outlet::{Events, Outlet};
-pub use question::{Question, source_named};
+pub use question::{Question, check_rights, source_named};
 pub use recall::Recall;
 pub use routes::KnownRouters;

@@ -1,6 +1,6 @@
 //! A request once it has been read and checked, and what it selects of a snapshot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -211,7 +211,12 @@ impl Question {
         }
         if let Some(limit) = request.max_scan_bytes {
             let whole = of(indicators.clone(), true);
-            if whole.cost(&whole.select(local.catalog.latest())?, 1).log_bytes <= limit {
+            // Only a confirmed snapshot may refuse it.
+            if whole
+                .select(local.catalog.latest())
+                .ok()
+                .is_none_or(|it| whole.cost(&it, 1).log_bytes <= limit)
+            {
                 return Ok(whole);
             }
         }
@@ -305,6 +310,9 @@ impl Question {
                     .collect::<Result<_, _>>()?
             }
         };
+        if states.is_empty() {
+            check_rights(&snapshot, self.scope.default_sources.as_ref())?;
+        }
         let [named, files] = Origins::by_source_and_by_file(&self.origins);
         states.retain(|state| named.include(&state.source.name, ""));
         if states.is_empty() && !named.are_all() {
@@ -377,6 +385,27 @@ impl Question {
 
 pub fn source_named<'a>(snapshot: &'a Snapshot, name: &str) -> Result<&'a SourceState, SearchError> {
     snapshot.source_named(name).ok_or_else(|| no_source(name))
+}
+
+/// Refuses a caller whose rights fit no source, since an empty answer would pass for "not in the logs". The refusal is
+/// the same whatever other sources there are.
+pub fn check_rights(snapshot: &Snapshot, rights: Option<&BTreeSet<String>>) -> Result<(), SearchError> {
+    let Some(rights) = rights else { return Ok(()) };
+    let names = snapshot.sources().map(|state| &state.source.name);
+    let (apart, usual): (Vec<_>, Vec<_>) =
+        names.filter(|name| rights_cover(rights, name)).partition(|name| name.starts_with('_'));
+    if !usual.is_empty() {
+        return Ok(());
+    }
+    let listed = Vec::from_iter(rights.iter().map(|it| format!("`{it}`"))).join(", ");
+    Err(SearchError::NotFound(match apart.first() {
+        Some(name) => format!(
+            "of your rights ({listed}) only `{name}` fits a source, and that is searched only when it is named"
+        ),
+        None => format!(
+            "your rights ({listed}) fit no source, so nothing would be searched; ask an administrator to check them"
+        ),
+    }))
 }
 
 fn no_source(name: &str) -> SearchError {

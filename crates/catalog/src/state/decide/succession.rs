@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use spoor_model::{FileId, FileRef, Overwrites, SegmentId, SourceId, Tag, TimeRange};
+use spoor_model::{FileRef, Overwrites, SegmentId, SourceId, Tag, TimeRange};
 
 use super::files::{Replacement, memory};
 use super::{DROPS_A_LINE, Draft, Stop, require};
@@ -180,7 +180,7 @@ fn vacated(old: &FileEntry, taker: &FileRef) -> FileEntry {
     let is_there = old.is_listed() && !old.facts.gone && old.file.source == taker.source;
     FileEntry {
         // Whatever is under way for the old entry, such as its next version, must be refused.
-        file: FileRef { id: FileId(!old.file.id.0), ..old.file.clone() },
+        file: FileRef { id: old.file.id.again(!old.file.id.0), ..old.file.clone() },
         outcome: match is_there {
             true => FileOutcome::Indexed { records: 0, log_bytes: 0, time: TimeRange::EMPTY, warning: None },
             false => FileOutcome::Forgotten,

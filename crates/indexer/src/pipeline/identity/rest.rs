@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use spoor_catalog::{FileEntry, Mark, Rest, Share, Take};
-use spoor_model::{BlockInfo, FileId, FileRef, ObjectKind, SegmentMeta, Source, TimeRange, Timestamp};
+use spoor_model::{BlockInfo, FileRef, ObjectKind, SegmentMeta, Source, TimeRange, Timestamp};
 use spoor_records::{Block, Parser};
 use spoor_segment::{Builder, Candidate, build_segment};
 use spoor_store::{OldVersion, ReadError, object_path, put_immutable};
@@ -54,7 +54,7 @@ impl Sieve {
         given: &[u64],
         given_start: Option<Mark>,
     ) -> Self {
-        let id = FileId(node.environment.random());
+        let id = old.file.id.again(node.environment.random());
         Self {
             file: Arc::new(FileRef { id, key: old.name().into(), ..old.file.clone() }),
             source: source.clone(),
