@@ -50,6 +50,7 @@ another writer's, and the table of evidence is closed.
   the old reading too, and records only what that does not match.
 - Equal lines that a trim divided still share one match. A recorded number may be of any earlier numbering, so taking a wrong number for doubt
   would record nearly every match of a rolling log twice. The exact cure is to store, at the trim, how many equal lines the other part took.
+  That was a wrong guess: [they are now counted when a part is indexed again](bugs/lost_alerts_hide_new_matches.md#equal-lines-that-a-trim-divided).
 
 ## Each part was read again for every later one
 

@@ -15,8 +15,24 @@ Giving each rest the whole list would grow with the square of an export's age. R
 |---|---|
 | Lost matches that were only counted. Only their own rules are passed over | Their traces would be over 1 GB of ledger a day, or a second object for each batch |
 | What format 4 expired, lost or cut | No trace exists, nor the rule's text of that time |
-| Equal lines that a trim divided, of which a newer rule met only some | Each part is indexed again by itself, and takes the same match for its own |
 
 **Test.** `crates/indexer/tests/indexing/untraced.rs`, and `known_issue_untraced_alerts_hide_new_matches_of_their_rule`.
 
 **Cost.** An estimated 12 bytes for each alert, and its file's name for each rule, beside the ID. Each trim writes a ledger row for every 31 batches of its log, and a rest that is indexed again reads them all.
+
+## Equal lines that a trim divided
+
+Both parts of a divided log list the batches from before the division. If a newer rule had met only some of the equal lines, each part took the same match for its own, and indexing again found too few.
+
+| Option | Verdict |
+|---|---|
+| Take a match with another number for doubt, and record it again | A trim moves every number, so nearly every match of a rolling log would be recorded twice |
+| Store at the trim how many equal lines the other part took | We had thought this the only exact cure. It helps no row that exists, grows with every repeated line of an undated log, and misses an equal line that the log gains after the trim |
+| **Count the other parts' equal lines when a part is indexed again** | Built, in `pipeline/identity/parts.rs`. Nothing new is stored, so it holds in format 5 too |
+
+The parts are put in a fixed order, and each leaves those before it one match for each equal line. A part takes its newest matches first, since the fewest others list them.
+So parts that are indexed again at once, on different nodes, agree without waiting for each other. A part that cannot be read counts as having one of each line of its times, which can record a match twice but loses none.
+
+Parts are looked for under the names that the log has had, and their rotated forms. Two parts that have *both* moved to unrelated names do not find each other, since only a reading of the whole ledger would show them.
+
+**Cost.** Only a file that has matches and was divided or renamed pays: one range of the ledger for each name, and the blocks of other parts at its matched times. For undated lines that is every part.

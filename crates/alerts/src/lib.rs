@@ -37,7 +37,8 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 pub use self::stored::StoreClock;
 pub use crate::batch::{
-    Batch, BatchWriter, Claim, FormerNames, Lineage, MatchedLine, MatchedText, Numbering, Recorded,
+    Batch, BatchWriter, Ceded, Claim, FormerNames, Lineage, MatchedLine, MatchedText, Numbering, Part,
+    Recorded,
 };
 pub use crate::book::{IndexingLag, ListedRule, RuleBook, RuleFile, SaveOutcome, SavedRule, Saving};
 pub use crate::checksums::{batch_is_corrupt, blob_is_corrupt};

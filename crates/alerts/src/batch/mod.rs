@@ -24,7 +24,7 @@ use spoor_rules::{RecordedTally, RecordedWindow, Window};
 
 pub(crate) use self::appendix::Appendix;
 pub use self::numbering::Numbering;
-pub use self::recorded::{Claim, FormerNames, Lineage, Recorded};
+pub use self::recorded::{Ceded, Claim, FormerNames, Lineage, Part, Recorded};
 pub(crate) use self::revision::{ERASED, add_appendix, erase_lines};
 pub(crate) use self::salvage::leave_traces;
 pub use self::trace::MatchedText;

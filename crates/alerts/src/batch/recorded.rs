@@ -43,10 +43,10 @@ impl Lineage {
 }
 
 /// What a line that is judged again takes for done, by its text alone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Claim(MatchedText, Done);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Done {
     Recorded,
     /// For this counting rule, in this shape.
@@ -55,8 +55,26 @@ enum Done {
     Reframed(RuleKey),
 }
 
-/// The number that each line had when it matched. Equal lines may have had the same one, in two versions.
-type Lines = Vec<u64>;
+/// Where a match was recorded, with the number that its line had then. The newest sorts last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    batch: ObjectId,
+    number: u64,
+}
+
+type Lines = Vec<Place>;
+
+/// Another part of a divided log.
+pub struct Part {
+    /// All that it lists.
+    pub batches: BTreeSet<ObjectId>,
+    /// How many of its lines make each claim.
+    pub claims: Vec<(Claim, usize)>,
+}
+
+/// The matches that stand for lines of other parts, sorted.
+#[derive(Default)]
+pub struct Ceded(HashMap<Claim, Lines>);
 
 /// A line that one rule or more have matched.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -112,8 +130,8 @@ impl Recorded {
     /// Likewise, whole or when it was half written.
     pub fn as_counted(&self, rule: &str, text: &str, tally: &Tally) -> Option<Claim> {
         let (whole, counter) = (MatchedText::of(rule, text), RuleKey::of(tally.rule()));
-        let numbers = self.matches.get(&whole).into_iter().flatten();
-        let lengths = numbers.filter_map(|number| self.counted_lengths.get(number)).flatten();
+        let places = self.matches.get(&whole).into_iter().flatten();
+        let lengths = places.filter_map(|it| self.counted_lengths.get(&it.number)).flatten();
         let beginnings = lengths.filter(|it| **it < text.len()).filter_map(|&length| text.get(..length));
         let mut texts = [whole].into_iter().chain(beginnings.map(|it| MatchedText::of(rule, it)));
         let is_counted = texts.any(|it| self.counted_as(it, counter, tally.shape()).next().is_some());
@@ -133,7 +151,7 @@ impl Recorded {
     /// Of all of a file's claims, each with its line's number, those that no match is left for. They come sorted.
     ///
     /// A match stands for one line: that with its number, or else the last, since a rule meets a log's later lines first.
-    pub fn unfounded(&self, mut claims: Vec<(Claim, u64)>) -> Vec<(Claim, u64)> {
+    pub fn unfounded(&self, mut claims: Vec<(Claim, u64)>, ceded: &Ceded) -> Vec<(Claim, u64)> {
         claims.sort_unstable();
         let is_met = |text: &MatchedText| {
             claims.binary_search_by_key(&Claim(*text, Done::Recorded), |(claim, _)| *claim).is_ok()
@@ -141,22 +159,46 @@ impl Recorded {
         let all_met = self.traced.iter().filter(|(_, texts)| texts.iter().all(is_met));
         let (all_met, mut unfounded) = (HashSet::from_iter(all_met.map(|(rule, _)| *rule)), Vec::new());
         for equal in claims.chunk_by(|a, b| a.0 == b.0) {
-            let Claim(text, done) = equal[0].0;
-            let recorded = self.matches.get(&text).into_iter().flatten();
-            let lines = match done {
-                Done::Recorded => Vec::from_iter(recorded),
-                Done::Counted(counter, shape) => {
-                    let begun = recorded.filter(|number| self.was_counted_in_part(text, **number));
-                    self.counted_as(text, counter, shape).flatten().chain(begun).collect()
-                }
-                Done::Reframed(rule) if all_met.contains(&rule) => Vec::new(),
-                Done::Reframed(_) => continue,
-            };
-            let numbers = HashSet::from_iter(lines.iter().map(|number| **number));
+            let claim = equal[0].0;
+            if matches!(claim.1, Done::Reframed(rule) if !all_met.contains(&rule)) {
+                continue;
+            }
+            let (mut lines, ceded) = (self.lines_of(claim), ceded.0.get(&claim));
+            lines.retain(|place| ceded.is_none_or(|it| it.binary_search(place).is_err()));
+            let numbers = HashSet::from_iter(lines.iter().map(|it| it.number));
             let moved = equal.iter().filter(|(_, number)| !numbers.contains(number));
             unfounded.extend(moved.take(equal.len().saturating_sub(lines.len())));
         }
         unfounded
+    }
+
+    fn lines_of(&self, Claim(text, done): Claim) -> Lines {
+        let recorded = self.matches.get(&text).into_iter().flatten();
+        match done {
+            Done::Recorded => recorded.copied().collect(),
+            Done::Counted(counter, shape) => {
+                let begun = recorded.filter(|it| self.was_counted_in_part(text, it.number));
+                self.counted_as(text, counter, shape).flatten().chain(begun).copied().collect()
+            }
+            Done::Reframed(_) => Vec::new(),
+        }
+    }
+
+    /// Gives each part in turn a match for each of its lines, while it lists any. This must have the batches of them all.
+    ///
+    /// A part takes its newest first, since the fewest others list those. So what it records now changes no other's share.
+    pub fn share_out(&self, parts: &[Part]) -> Ceded {
+        let (mut free, mut ceded) = (HashMap::<Claim, Lines>::default(), Ceded::default());
+        for Part { batches, claims } in parts {
+            for &(claim, lines) in claims {
+                let free = free.entry(claim).or_insert_with(|| self.lines_of(claim));
+                free.sort_unstable_by(|a, b| b.cmp(a));
+                let listed = free.extract_if(.., |place| batches.contains(&place.batch));
+                ceded.0.entry(claim).or_default().extend(listed.take(lines));
+            }
+        }
+        ceded.0.values_mut().for_each(|lines| lines.sort_unstable());
+        ceded
     }
 
     fn was_counted_in_part(&self, text: MatchedText, number: u64) -> bool {
@@ -213,7 +255,7 @@ impl Recorded {
             let add = |Section { rule, source, entries }| {
                 for of_file in entries.chunk_by(|a, b| a.file == b.file) {
                     for at in concerned(&source, &of_file[0].file) {
-                        of_file.iter().for_each(|entry| all[at].add(&rule.id, entry, &lineages[at]));
+                        of_file.iter().for_each(|entry| all[at].add(object, &rule.id, entry, &lineages[at]));
                     }
                 }
             };
@@ -228,7 +270,7 @@ impl Recorded {
             if let Some(Salvage { traces, untraced }) = salvage {
                 for ((source, file, rule), traces) in &traces.0 {
                     for at in concerned(source, file) {
-                        all[at].add_expired(*rule, traces, &lineages[at]);
+                        all[at].add_expired(object, *rule, traces, &lineages[at]);
                     }
                 }
                 readers.iter().for_each(|&at| all[at].untraced.extend(&untraced));
@@ -241,33 +283,35 @@ impl Recorded {
         Ok(all)
     }
 
-    fn add(&mut self, rule: &str, entry: &Entry, lineage: &Lineage) {
+    fn add(&mut self, batch: ObjectId, rule: &str, entry: &Entry, lineage: &Lineage) {
         let Entry { raw: text, record, time, .. } = entry;
         if lineage.lists_lines {
             self.lines.insert(RecordedLine { record: *record, time: *time, text: text.clone() });
         }
-        self.add_trace(&Trace::of(rule, entry), lineage);
+        self.add_trace(batch, &Trace::of(rule, entry), lineage);
         if lineage.is_reframed {
             self.texts.entry(rule.to_owned()).or_default().add(text);
         }
     }
 
-    fn add_expired(&mut self, rule: RuleKey, traces: &[Trace], lineage: &Lineage) {
-        traces.iter().for_each(|trace| self.add_trace(trace, lineage));
+    fn add_expired(&mut self, batch: ObjectId, rule: RuleKey, traces: &[Trace], lineage: &Lineage) {
+        traces.iter().for_each(|trace| self.add_trace(batch, trace, lineage));
         if lineage.is_reframed {
             self.traced.entry(rule).or_default().extend(traces.iter().map(|it| it.text));
         }
     }
 
-    fn add_trace(&mut self, &Trace { text, record, length, ref tallies }: &Trace, lineage: &Lineage) {
-        self.matches.entry(text).or_default().push(record);
+    fn add_trace(&mut self, batch: ObjectId, trace: &Trace, lineage: &Lineage) {
+        let &Trace { text, record, length, ref tallies } = trace;
+        let place = Place { batch, number: record };
+        self.matches.entry(text).or_default().push(place);
         if lineage.recounts {
             self.lengths.insert(text, length);
             if !tallies.is_empty() {
                 self.counted_lengths.entry(record).or_default().insert(length);
             }
             for &(counter, shape) in tallies {
-                self.counted.entry((text, counter, shape)).or_default().push(record);
+                self.counted.entry((text, counter, shape)).or_default().push(place);
             }
         }
     }
@@ -283,10 +327,13 @@ enum Kept {
 fn equal_lines_that_were_counted_under_one_number_are_two() {
     let (text, counter) = (MatchedText::of("rule", "fail"), RuleKey::of("counter"));
     let (mut recorded, lineage) = (Recorded::default(), Lineage { recounts: true, ..Lineage::default() });
-    for _ in 0..2 {
-        recorded
-            .add_trace(&Trace { text, record: 11, length: 4, tallies: vec![(counter, Some(1))] }, &lineage);
+    for born in 1..3 {
+        let trace = Trace { text, record: 11, length: 4, tallies: vec![(counter, Some(1))] };
+        recorded.add_trace(ObjectId { born, random: 0 }, &trace, &lineage);
     }
     let claim = Claim(text, Done::Counted(counter, 1));
-    assert_eq!(recorded.unfounded(vec![(claim, 9), (claim, 10), (claim, 11)]), [(claim, 9)]);
+    assert_eq!(
+        recorded.unfounded(vec![(claim, 9), (claim, 10), (claim, 11)], &Ceded::default()),
+        [(claim, 9)]
+    );
 }

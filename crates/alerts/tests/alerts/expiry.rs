@@ -94,9 +94,13 @@ async fn an_expired_match_is_told_from_a_new_one_of_its_rule() {
     assert!(!recorded.is_incomplete && recorded.as_recorded("evil", "evil new").is_none());
     let old = recorded.as_recorded("evil", "evil old").unwrap();
     let new = recorded.as_reframed("evil", "evil new").unwrap();
-    assert_eq!(recorded.unfounded(vec![(old, 1), (old, 2), (old, 3)]), [(old, 3)]);
-    assert_eq!(recorded.unfounded(vec![(old, 1), (old, 2), (new, 3)]), [(new, 3)]);
-    assert_eq!(recorded.unfounded(vec![(new, 1)]), [], "it may be the old match, cut otherwise");
+    assert_eq!(recorded.unfounded(vec![(old, 1), (old, 2), (old, 3)], &Default::default()), [(old, 3)]);
+    assert_eq!(recorded.unfounded(vec![(old, 1), (old, 2), (new, 3)], &Default::default()), [(new, 3)]);
+    assert_eq!(
+        recorded.unfounded(vec![(new, 1)], &Default::default()),
+        [],
+        "it may be the old match, cut otherwise"
+    );
 }
 
 #[tokio::test(start_paused = true)]

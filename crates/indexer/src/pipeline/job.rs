@@ -500,13 +500,15 @@ impl Job {
             return Ok(());
         }
         let mut misjudged = Vec::new();
+        let (node, tools, ledger) = (&*self.node, &self.tools, &self.node.catalog.ledger());
+        let context = Context { node, ledger, tools, divisions: Vec::new(), lost_rows: None };
         for (admitted, result) in self.to_read.iter_mut().zip(&results.files) {
-            if !results.spoiled && note_misjudgement(&self.tools, admitted, result).await {
+            if !results.spoiled && note_misjudgement(&context, admitted, result).await? {
                 misjudged.push(admitted);
             }
         }
         if !misjudged.is_empty() {
-            return recall(&self.node, &self.node.catalog.ledger(), misjudged).await;
+            return recall(node, ledger, misjudged).await;
         }
         let of_file =
             |(file, result): (&Admitted, &FileResult)| (file.item.source.id, result.findings.unzoned);
@@ -824,11 +826,11 @@ fn has_gone_on_unseen(file: &Admitted, result: &FileResult) -> bool {
 
 /// True if reading the file has shown that it must be read in another way.
 async fn note_misjudgement(
-    tools: &Tools,
+    context: &Context<'_>,
     admitted: &mut Admitted,
     FileResult { read, mark, findings, .. }: &FileResult,
-) -> bool {
-    let (Ok(summary), past) = (read, admitted.item.past.clone()) else { return false };
+) -> Result<bool, Outcome> {
+    let (Ok(summary), past) = (read, admitted.item.past.clone()) else { return Ok(false) };
     // A line that was saved when half written must stay, though its writer has still not finished it.
     if admitted.item.is_open
         && summary.is_unfinished
@@ -836,19 +838,21 @@ async fn note_misjudgement(
         && past.old_bytes < u64::MAX
     {
         Arc::make_mut(&mut admitted.item).is_open = false;
-        return true;
+        return Ok(true);
     }
     if admitted.unfounded.is_empty() {
-        admitted.unfounded = past.recorded.unfounded(findings.claims.clone());
+        let Admitted { plan, item, .. } = &*admitted;
+        let ceded = identity::ceded_to_other_parts(context, plan, item.reading, &findings.claimants);
+        admitted.unfounded = past.recorded.unfounded(findings.claims.clone(), &ceded.await.map_err(trouble)?);
         if !admitted.unfounded.is_empty() {
-            return true;
+            return Ok(true);
         }
     }
     let is_recut = admitted.item.runs_rules && past.cut.is_some_and(|cut| !findings.was_cut_as(cut));
     if is_recut {
-        admitted.old_cuts = Some(recut::old_cuts(tools, admitted).await);
+        admitted.old_cuts = Some(recut::old_cuts(context.tools, admitted).await);
     }
-    is_recut
+    Ok(is_recut)
 }
 
 /// Whether the fault is the file's to bear, or else what to tell the dispatcher.

@@ -36,6 +36,8 @@ pub(super) struct Findings {
     pub matched: BTreeSet<u32>,
     /// Each with its line's number.
     pub claims: Vec<(Claim, u64)>,
+    /// The print of a line that makes each.
+    pub claimants: HashMap<Claim, Print>,
     /// Sums of a hash of each record's place and format: of all, and of those that had been judged.
     pub cut: u64,
     old_cut: u64,
@@ -55,6 +57,7 @@ impl Default for Findings {
             sum: RecordSum::default(),
             matched: BTreeSet::new(),
             claims: Vec::new(),
+            claimants: HashMap::new(),
             cut: 0,
             old_cut: 0,
             begun_cut: 0,
@@ -79,6 +82,7 @@ impl Findings {
         self.begun_cut = self.begun_cut.wrapping_add(more.begun_cut);
         self.matched.extend(more.matched);
         self.claims.extend(more.claims);
+        self.claimants.extend(more.claimants);
         (self.cut, self.old_cut) = (self.cut.wrapping_add(more.cut), self.old_cut.wrapping_add(more.old_cut));
     }
 }
@@ -200,7 +204,11 @@ impl Pass {
                     return;
                 }
                 findings.matched.insert(rule_hash(rule));
-                let Some(mut matched) = past.sift(matched, &line, &mut findings.claims) else { return };
+                let note = |claim| {
+                    findings.claims.push((claim, raw.number));
+                    findings.claimants.entry(claim).or_insert_with(|| Print::of(&record, raw.bytes, file));
+                };
+                let Some(mut matched) = past.sift(matched, &line, note) else { return };
                 for (_, counted) in earlier.iter().filter(|(earlier, _)| earlier == rule) {
                     matched.alerts = false;
                     // The writer may have paused inside the value that the line is counted under.

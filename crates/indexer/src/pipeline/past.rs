@@ -117,12 +117,12 @@ impl Past {
     }
 
     /// Leaves of a match what has not been recorded. Only the whole file shows whether it has more equal lines than were, so
-    /// it adds to `claims` what it has taken for granted.
+    /// it gives `note` what it has taken for granted.
     pub fn sift<'a>(
         &self,
         matched: Match<'a>,
         line: &Line<'_>,
-        claims: &mut Vec<(Claim, u64)>,
+        mut note: impl FnMut(Claim),
     ) -> Option<Match<'a>> {
         if !line.is_old && !self.may_be_expired(line) {
             return Some(matched);
@@ -140,7 +140,9 @@ impl Past {
         }
         let text = String::from_utf8_lossy(line.text);
         let mut holds = |claim: Claim| {
-            claims.extend(is_reviewed.then_some((claim, line.number)));
+            if is_reviewed {
+                note(claim);
+            }
             self.unfounded.binary_search(&(claim, line.number)).is_err()
         };
         if let Some(claim) = self.recorded.as_recorded(rule, &text) {

@@ -1,6 +1,8 @@
 //! Indexing again tells a rule's new matches from its old ones, whatever has become of those.
 
 use futures::{StreamExt, TryStreamExt};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use spoor_alerts::RuleFile;
 use spoor_model::{SourceId, TimeRange, Timestamp};
 
@@ -62,8 +64,7 @@ async fn nor_do_those_of_many_commits_in_lines_that_were_trimmed_off() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: both parts of a trimmed log take one recorded match for their own"]
-async fn known_issue_equal_lines_that_a_trim_divided_share_one_match() {
+async fn equal_lines_that_a_trim_divided_have_a_match_each() {
     let cluster = Cluster::of(1).await;
     let source = with_copies(&cluster).await;
     let of = |second| if second % 10 == 2 { line(2, "evil") } else { line(second, "fine") };
@@ -73,7 +74,43 @@ async fn known_issue_equal_lines_that_a_trim_divided_share_one_match() {
         save(&cluster, WIDER).await;
     }
     assert_eq!(cluster.node().catalog.latest().alert_count(), 1);
-    assert_eq!(alerts_after_reindex(&cluster, source).await, 2);
+    for _ in 0..2 {
+        assert_eq!(alerts_after_reindex(&cluster, source).await, 2);
+    }
+}
+
+/// Its rule meets only some lines, since it comes and goes. What is trimmed off stays in a rest, or goes to an archive.
+#[tokio::test(flavor = "multi_thread")]
+async fn so_have_those_of_a_log_that_slides_under_a_rule_that_comes_and_goes() {
+    futures::future::join_all((0..6).map(slide)).await;
+}
+
+async fn slide(seed: u64) {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let cluster = Cluster::of(1).await;
+    let source = with_copies(&cluster).await;
+    let repeated = if seed.is_multiple_of(2) { line(2, "evil") } else { "evil\n".to_owned() };
+    let of = |second| if second % 3 == 2 { repeated.clone() } else { line(second, "fine") };
+    let (mut start, mut end) = (0, 12);
+    for version in 0..6 {
+        let query = if version > 0 && random.random() { "evil" } else { "worse" };
+        save(&cluster, &format!("id: evil\nquery: {query}")).await;
+        let trimmed = start..start + version.min(1) * 6 * random.random_range(0..2);
+        (start, end) = (trimmed.end, end + 6);
+        // Else the lines that it gains would be taken for the equal ones that it loses.
+        for start in [trimmed.start, start] {
+            cluster.put("app.log", String::from_iter((start..end).map(of))).await;
+            cluster.settle().await;
+        }
+        if seed >= 3 && !trimmed.is_empty() {
+            cluster.put(&format!("app.log.{version}"), String::from_iter(trimmed.map(of))).await;
+            cluster.settle().await;
+        }
+    }
+    save(&cluster, WIDER).await;
+    for _ in 0..2 {
+        assert_eq!(alerts_after_reindex(&cluster, source).await, end as u64 / 3, "seed {seed}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
