@@ -192,6 +192,22 @@ impl Glimpse {
         self.sixth.iter().flat_map(|it| it.pieces.iter().copied()).chain(open)
     }
 
+    pub fn lines(&self) -> u64 {
+        self.lines
+    }
+
+    /// The same as [`Self::is_in`], with the runs that straddle some of those texts: `joined` is of them as one.
+    pub fn is_in_joined<'a>(&self, shares: impl Iterator<Item = &'a Share> + Clone, joined: &Share) -> bool {
+        let mut straddling = joined.runs.clone();
+        for run in shares.clone().flat_map(|it| &it.runs) {
+            straddling.iter().position(|it| it == run).map(|at| straddling.swap_remove(at));
+        }
+        // A text that has no whole run has no share to count its lines.
+        let lines = joined.lines.saturating_sub(shares.clone().map(|it| it.lines).sum());
+        let straddling = Share { runs: straddling, pieces: BTreeSet::new(), lines };
+        self.is_in(shares.map(|it| it as &Share).chain([&straddling]))
+    }
+
     /// Whether those texts have all its lines between them.
     pub fn is_in<'a>(&self, shares: impl Iterator<Item = &'a Share> + Clone) -> bool {
         let found = Vec::from_iter(shares.clone().flat_map(|it| &it.runs).copied());

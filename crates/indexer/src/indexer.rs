@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use spoor_alerts::RuleBook;
-use spoor_catalog::{Catalog, FileEntry, FileOutcome};
+use spoor_catalog::{Catalog, FileEntry, FileOutcome, SIXTH};
 use spoor_model::{Environment, Source, SourceId, SourceSettings, TimeRange};
 use spoor_net::{Services, Transport};
 use spoor_store::Location;
@@ -21,6 +21,7 @@ use crate::discovery::{self, Order, Sender};
 use crate::node::{Node, Place};
 use crate::pipeline::Worker;
 use crate::placement::{check_is_folder, check_settings, overlap_notes};
+use crate::protocol::glimpsed::{Glimpsed, ListGlimpsed};
 use crate::protocol::{ListPending, Overview, ShowOverview};
 use crate::status::largest_lag;
 use crate::task::Task;
@@ -183,13 +184,18 @@ impl Indexer {
     pub async fn pending_files(&self) -> Result<Vec<PendingFile>, Error> {
         let (mut files, mut after) = (Vec::new(), None);
         loop {
-            let page = self.node.insist(&ListPending { after }, PATIENCE).await;
+            let (list, format) = (ListPending { after }, self.node.catalog.format());
+            let page = match format >= SIXTH {
+                true => self.node.insist(&ListGlimpsed(list), PATIENCE).await.map(Glimpsed::unpack),
+                false => self.node.insist(&list, PATIENCE).await,
+            };
             let page = page.ok_or_else(|| Error::unavailable("the leader does not answer"))?;
             let Some(last) = page.last() else { return Ok(files) };
             after = Some((last.source, last.key.to_string()));
             let page = self.not_failed_since(page).await?;
-            let note =
-                |tasks: &[Task]| discovery::order(&self.node, tasks[0].source, Order::Note(tasks.to_vec()));
+            let note = |tasks: &[Task]| {
+                discovery::order(&self.node, tasks[0].source, Order::note(tasks.to_vec(), format))
+            };
             let orders = Vec::from_iter(page.chunk_by(|a, b| a.source == b.source).map(note));
             timeout(PATIENCE, try_join_all(orders))
                 .await

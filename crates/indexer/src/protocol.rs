@@ -1,5 +1,6 @@
 //! What discoverers, indexers and status pages say to the dispatcher.
 
+pub(crate) mod glimpsed;
 pub(crate) mod polling;
 
 use std::time::Duration;

@@ -33,7 +33,7 @@ pub(crate) struct Task {
     pub born: Option<spoor_model::Timestamp>,
     /// Every later commit came after this version was found.
     pub found_by: Seq,
-    /// Of a local file's lines when it was found. Only its discoverer and the note of waiting files have this.
+    /// Of a local file's lines when it was found. A message has it only if it is [glimpsed](crate::protocol::glimpsed).
     #[serde(skip)]
     pub glimpse: Option<Box<Glimpse>>,
 }

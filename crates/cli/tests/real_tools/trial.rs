@@ -129,10 +129,7 @@ pub async fn assert_each_line_is_shown_once_and_alerts_once(styles: &[impl Style
     cluster.wait_until_indexed().await.unwrap();
 
     let mut faults = Vec::new();
-    for (style, site, lines) in &parts {
-        if !style.url(site).starts_with("s3://") {
-            dismiss_what_a_new_discoverer_cannot_prove(&cluster, style.name()).await;
-        }
+    for (style, _, lines) in &parts {
         faults.extend(
             faults_of(&cluster, style.name(), &lines.written)
                 .await
@@ -140,21 +137,6 @@ pub async fn assert_each_line_is_shown_once_and_alerts_once(styles: &[impl Style
         );
     }
     assert!(faults.is_empty(), "{}", faults.join("\n"));
-}
-
-/// A known issue: a local file that is replaced as its discoverer changes can stay failed, though other files have all its lines.
-/// It excuses no line or alert, since each that was written is demanded afterwards. More than one for each change is a fault.
-async fn dismiss_what_a_new_discoverer_cannot_prove(cluster: &Cluster, source: &str) {
-    let changes =
-        ROUNDS.iter().filter(|it| matches!(it, Trouble::KillOne | Trouble::Pause | Trouble::KillAll));
-    let mut failed = cluster.client(0).get("files?state=failed").await.unwrap();
-    failed.retain(|file| file["source"] == source);
-    let went_unread =
-        failed.iter().all(|file| file["error"].as_str().unwrap().ends_with("before it was read"));
-    if went_unread && (1..=changes.count()).contains(&failed.len()) {
-        eprintln!("dismissing {failed:?}");
-        cluster.run(&["source", "dismiss", source]).await.unwrap();
-    }
 }
 
 async fn cause(trouble: Trouble, cluster: &mut Cluster) {

@@ -156,7 +156,7 @@ pub(super) struct Pending {
     ousted: BTreeMap<VersionKey, Vanished>,
     heirs: Heirs,
     finished_heirs: Heirs,
-    /// Local versions whose fate the note of their lines has decided. An offer has no such note, and may outlast that.
+    /// Local versions whose fate the note of their lines has decided. An offer may outlast that, and has no such note in format 5.
     settled: HashSet<VersionKey>,
     unoffered: BTreeSet<Arc<str>>,
     fresh: u64,
@@ -287,7 +287,10 @@ impl Pending {
 
     fn oust(&mut self, entry: Entry, now: Instant) {
         if entry.is_waiting() && entry.task.version.size > 0 {
-            self.ousted.entry(version_key(&entry.task)).or_insert(Vanished::of(entry, now));
+            let glimpse = entry.task.glimpse.clone();
+            let known = self.ousted.entry(version_key(&entry.task)).or_insert(Vanished::of(entry, now));
+            // It may have come first as an offer without the note of its lines.
+            known.entry.task.glimpse = known.entry.task.glimpse.take().or(glimpse);
         }
     }
 
@@ -490,9 +493,12 @@ impl Pending {
         let waiting =
             self.entries.get(&task.key).into_iter().chain(self.vanished.get(&task.key).map(|it| &it.entry));
         let mut known = waiting.map(|it| &it.task).chain(self.finished.get(&task.key).map(|(done, _)| done));
-        known.any(|it| stands_for(it, task))
-            || self.ousted.contains_key(&version_key(task))
-            || self.settled.contains(&version_key(task))
+        known.any(|it| stands_for(it, task)) || self.has_left(task)
+    }
+
+    /// Whether this version is known to have left its name, and is or was looked for.
+    fn has_left(&self, task: &Task) -> bool {
+        self.ousted.contains_key(&version_key(task)) || self.settled.contains(&version_key(task))
     }
 
     pub fn waiting(&self) -> impl Iterator<Item = Waiting<'_>> {
@@ -570,8 +576,7 @@ impl Pending {
     pub fn hear(&mut self, task: Task, outcome: Outcome, now: Instant) -> bool {
         // An earlier discoverer may have offered it. Only its start can tell whether a local file was moved.
         let is_traceable = task.start.is_some() || task.version.etag.inode().is_none();
-        let is_news =
-            task.reason.redoes().is_none() && is_traceable && !self.settled.contains(&version_key(&task));
+        let is_news = task.reason.redoes().is_none() && is_traceable && !self.has_left(&task);
         if outcome == Outcome::Stale && is_news && !self.entries.contains_key(&task.key) {
             self.add(task.clone(), Duration::ZERO, now);
         }
@@ -736,6 +741,22 @@ mod tests {
         pending.take_lost(Some(now + SECOND)).iter().for_each(|it| pending.recorded(it));
         pending.hear(offer.clone(), Outcome::Stale, now + SECOND);
         assert!(pending.waiting().next().is_none() && pending.knows_version(&offer));
+    }
+
+    #[test]
+    fn a_replaced_version_keeps_the_note_of_its_lines_whether_a_bare_offer_comes_before_or_after() {
+        for is_offer_first in [true, false] {
+            let (mut pending, now) = (Pending::default(), Instant::now());
+            let (offer, next) = (example(1, "a", 1, Reason::Fresh), example(1, "a", 2, Reason::Fresh));
+            if is_offer_first {
+                pending.hear(offer.clone(), Outcome::Stale, now);
+            }
+            pending.add(next.clone(), SECOND, now);
+            pending.inherit(Task { glimpse: Some(Box::default()), ..offer.clone() }, SECOND, now);
+            pending.hear(next, Outcome::Done, now);
+            pending.hear(offer, Outcome::Stale, now);
+            assert!(pending.waiting().map(|it| it.task.glimpse.is_some()).eq([true]), "{is_offer_first}");
+        }
     }
 
     #[test]

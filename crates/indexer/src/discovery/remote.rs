@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use spoor_catalog::SIXTH;
 use spoor_model::{Access, FileVersion, SourceId};
 use spoor_store::{Abilities, Location, ReadError, object_path};
 use tokio::time::sleep;
@@ -33,8 +34,17 @@ pub(crate) enum Order {
     Redo(Vec<Task>),
     /// These have been announced, and did exist. Answer once any that may have gone unread are noted. Since format 5.
     Created(Vec<(String, FileVersion)>),
-    /// As `Note`, for files that waited in another source, with what was noted of their lines. Since format 6.
+    /// As `Note`, with what was noted of their lines. Since format 6.
     Take(Vec<(Task, Option<Box<Glimpse>>)>),
+}
+
+impl Order {
+    pub fn note(tasks: Vec<Task>, format: u16) -> Self {
+        match format >= SIXTH {
+            true => Self::Take(tasks.into_iter().map(|it| (it.clone(), it.glimpse)).collect()),
+            false => Self::Note(tasks),
+        }
+    }
 }
 
 pub(super) type Answer = Result<(), String>;

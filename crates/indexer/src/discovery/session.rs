@@ -5,8 +5,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use spoor_catalog::SIXTH;
 use spoor_model::{Source, SourceId};
 use spoor_net::call_stream;
 use spoor_store::directory_e_tag;
@@ -18,6 +19,7 @@ use super::sqs::QueueHealth;
 use super::stalls::Stalls;
 use crate::node::{Node, RETRY_PAUSE};
 use crate::pipeline::begins_with;
+use crate::protocol::glimpsed::{Glimpsed, WATCH_GLIMPSED};
 use crate::protocol::{Health, News, Offer, Report, Shares, WATCH, Watch};
 use crate::task::{Outcome, Reason, Task};
 
@@ -72,7 +74,13 @@ async fn converse(
     stalls: &Stalls,
     events: &mpsc::UnboundedSender<SessionEvent>,
 ) -> Option<()> {
-    let mut news = call_stream::<_, News>(&*node.transport, leader, WATCH, &watch);
+    let format = node.catalog.format();
+    let mut news = match format >= SIXTH {
+        true => {
+            call_stream(&*node.transport, leader, WATCH_GLIMPSED, &watch).map_ok(Glimpsed::unpack).boxed()
+        }
+        false => call_stream::<_, News>(&*node.transport, leader, WATCH, &watch).boxed(),
+    };
     timeout(PATIENCE, news.next()).await.ok()??.ok()?;
     events.send(SessionEvent::Opened).ok()?;
     let listen = async {
@@ -84,18 +92,22 @@ async fn converse(
     };
     let report = async {
         let mut answered = Instant::now();
-        loop {
+        while node.catalog.format() == format {
             let (ready, report) = oneshot::channel();
             events.send(SessionEvent::ReadyToReport(ready)).ok()?;
             let (offers, health, made) = report.await.ok()?;
             judge_duty(node, watch.source, &health, &queue.lock(), stalls);
             let pause = BETWEEN_REPORTS_PER_FILE.mul_f64(health.files_pending as f64);
             let report = Report { watch, offers, health, made_after: made - answered };
-            let shares = node.ask_dispatcher(&report, PATIENCE).await?;
+            let shares = match format >= SIXTH {
+                true => node.ask_dispatcher(&Glimpsed::pack(report), PATIENCE).await?,
+                false => node.ask_dispatcher(&report, PATIENCE).await?,
+            };
             answered = Instant::now();
             events.send(SessionEvent::Reported(shares)).ok()?;
             sleep(pause.clamp(BETWEEN_REPORTS, BETWEEN_REPORTS_MAX)).await;
         }
+        None
     };
     tokio::select! {
         ended = listen => ended,

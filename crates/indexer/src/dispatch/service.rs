@@ -5,7 +5,7 @@ use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream;
+use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use spoor_catalog::{Member, Snapshot};
 use spoor_model::{Environment, SourceId};
@@ -18,6 +18,7 @@ use super::overdue::Deadlines;
 use super::stale_files::StaleFiles;
 use super::throughput::Throughput;
 use crate::node::Node;
+use crate::protocol::glimpsed::{Glimpsed, ListGlimpsed, WATCH_GLIMPSED};
 use crate::protocol::polling::{Polling, busy_poll};
 use crate::protocol::{Lane, Lease, LeaseId, *};
 use crate::task::{Outcome, Task};
@@ -125,6 +126,8 @@ fn register(shared: &Shared, services: &Services) {
     answer(shared, services, Dispatcher::finish);
     answer(shared, services, Dispatcher::overview);
     answer(shared, services, Dispatcher::pending);
+    answer(shared, services, |it, report: Glimpsed<Report>, now| it.report(report.unpack(), now));
+    answer(shared, services, |it, ListGlimpsed(list), now| it.pending(list, now).map(Glimpsed::pack));
 
     let dispatcher = shared.clone();
     let lease = move |want: Want| {
@@ -133,20 +136,25 @@ fn register(shared: &Shared, services: &Services) {
     };
     services.register(Want::SERVICE, serve(lease));
 
-    let dispatcher = shared.clone();
-    let watch = move |watch: Watch| {
-        let (news, mut receiver) = mpsc::unbounded_channel();
-        if let Some(dispatcher) = &mut *dispatcher.lock() {
-            let _ = news.send(News::new());
-            if let Some(stale) = dispatcher.stale_files.news_of(watch.source) {
-                let _ = news.send(stale);
-            }
-            let discoverer = Discoverer { session: watch.session, answered: Instant::now(), news };
-            dispatcher.discoverers.insert(watch.source, discoverer);
+    let (bare, glimpsed) = (shared.clone(), shared.clone());
+    services.register(WATCH, serve_stream(move |watch| open_session(&bare, watch)));
+    services.register(
+        WATCH_GLIMPSED,
+        serve_stream(move |watch| open_session(&glimpsed, watch).map(Glimpsed::pack)),
+    );
+}
+
+fn open_session(shared: &Shared, watch: Watch) -> impl Stream<Item = News> + use<> {
+    let (news, mut receiver) = mpsc::unbounded_channel();
+    if let Some(dispatcher) = &mut *shared.lock() {
+        let _ = news.send(News::new());
+        if let Some(stale) = dispatcher.stale_files.news_of(watch.source) {
+            let _ = news.send(stale);
         }
-        stream::poll_fn(move |context| receiver.poll_recv(context))
-    };
-    services.register(WATCH, serve_stream(watch));
+        let discoverer = Discoverer { session: watch.session, answered: Instant::now(), news };
+        dispatcher.discoverers.insert(watch.source, discoverer);
+    }
+    stream::poll_fn(move |context| receiver.poll_recv(context))
 }
 
 impl Dispatcher {

@@ -1,15 +1,17 @@
 //! Looks for the lines of local files that went unread in the texts that their source has indexed.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::ops::Bound::Unbounded;
+use std::future::ready;
+use std::ops::Bound::{Included, Unbounded};
 use std::path::Path;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use spoor_catalog::{FileEntry, FileOutcome, Ledger};
+use spoor_catalog::{FileEntry, FileOutcome, Ledger, displaced_key};
 use spoor_model::rotation::{follows, log_name, split, uncompressed};
-use spoor_model::{FileId, FileVersion, Source};
+use spoor_model::{BlockInfo, FileId, FileVersion, Source};
 use spoor_net::Services;
+use spoor_records::is_asides;
 use spoor_store::Reader;
 use tokio::task::spawn_blocking;
 
@@ -17,6 +19,7 @@ use crate::Error;
 use crate::glimpse::{Finder, Glimpse, Share, text_number};
 use crate::node::Node;
 use crate::pipeline::{HeldBlocks, Sought, lines_of, shares_of_version};
+use crate::task::Task;
 use crate::views::serve_view;
 
 const SHARES: &str = "views.shares.6";
@@ -66,9 +69,11 @@ pub(crate) async fn search(
     let finder = Arc::new(Finder::of(open.iter().filter_map(|it| it.glimpse.clone()).collect()));
     // A large one may need the texts before and after it.
     let mut bytes_left = BYTES_PER_SEARCH + 2 * open.iter().map(|it| it.task.version.size).sum::<u64>();
+    let mut newly_searched = HashSet::new();
     for entry in likeliest(ledger, source, &open, searched).await? {
         if let Some(found) = shares_of(node, ledger, source, &entry, &finder).await {
             searched.insert(entry.file.id);
+            newly_searched.insert(entry.file.id);
             for (at, share) in found {
                 if may_have_lines(&entry, open[at]) {
                     open[at].shares.entry(text_number(&entry.file.version)).or_insert(share);
@@ -80,7 +85,47 @@ pub(crate) async fn search(
             break;
         }
     }
+    for sought in open.into_iter().filter(|it| !it.is_found() && !it.shares.is_empty()) {
+        let texts = texts_around(ledger, sought).await?;
+        let is_rest = |it: &FileEntry| it.facts.stream.as_ref().is_some_and(|it| it.is_rest);
+        if texts.iter().any(is_rest) && texts.iter().any(|it| newly_searched.contains(&it.file.id)) {
+            sought.has_heir = is_in_joined(node, ledger, sought, &texts).await;
+        }
+    }
     Ok(())
+}
+
+/// The copied texts that have had its name, oldest first, as far on each side of it as its lines could reach.
+async fn texts_around(ledger: &Ledger, sought: &Sought) -> Result<Vec<FileEntry>, Error> {
+    let Task { source, key, version, .. } = &sought.task;
+    let last = displaced_key(key, u64::MAX);
+    let entries = ledger.entries(*source, (Included(&**key), Included(&*last)));
+    let is_wanted = |it: &FileEntry| it.facts.copied && it.records() > 0 && may_have_lines(it, sought);
+    let mut texts: Vec<_> = entries.try_filter(|it| ready(is_wanted(it))).try_collect().await?;
+    texts.sort_by_key(|it| it.file.version.modified);
+    let (before, after) =
+        texts.split_at(texts.partition_point(|it| it.file.version.modified < version.modified));
+    let lines = sought.glimpse.as_ref().map_or(0, Glimpse::lines);
+    let reach = |side: &mut dyn Iterator<Item = &FileEntry>| {
+        let so_far = side.scan(0, |sum, it| Some(std::mem::replace(sum, *sum + it.records())));
+        so_far.take_while(|sum| *sum < lines).take(TEXTS_PER_SEARCH).count()
+    };
+    Ok(texts[before.len() - reach(&mut before.iter().rev())..before.len() + reach(&mut after.iter())]
+        .to_vec())
+}
+
+/// Each version of a sliding export takes lines from the one before, and cuts it wherever that falls in a run. Read as one
+/// text, their records are neighbours again. The newest may come last or first.
+async fn is_in_joined(node: &Node, ledger: &Ledger, sought: &Sought, texts: &[FileEntry]) -> bool {
+    let Some(glimpse) = &sought.glimpse else { return false };
+    let finder = Finder::of(vec![glimpse.clone()]);
+    for texts in [Vec::from_iter(texts), Vec::from_iter(texts.iter().rev())] {
+        let joined = shares_of_copies(node, ledger, texts, |row| !is_asides(row), &finder).await;
+        if joined.iter().flatten().any(|(_, joined)| glimpse.is_in_joined(sought.shares.values(), joined)) {
+            return true;
+        }
+    }
+    false
 }
 
 /// Those that share a name or a start with any come first, and then those that were written nearest to one.
@@ -138,14 +183,28 @@ async fn shares_of(
     if !entry.facts.copied || entry.records() == 0 {
         return (!has_file || !entry.is_listed()).then(Found::new);
     }
-    let mut rows = HeldBlocks::of(node, ledger, vec![entry]).await.ok()?.take_undamaged(entry)?;
-    // A run of lines may go on in the next block.
-    rows.sort_by_key(|row| row.info.first_record);
+    shares_of_copies(node, ledger, vec![entry], |_| true, finder).await
+}
+
+/// Of the index's copies of those texts, one after another. `None` if any cannot be read now.
+async fn shares_of_copies(
+    node: &Node,
+    ledger: &Ledger,
+    texts: Vec<&FileEntry>,
+    is_wanted: fn(&BlockInfo) -> bool,
+    finder: &Finder,
+) -> Option<Found> {
+    let mut held = HeldBlocks::of(node, ledger, texts.clone()).await.ok()?;
     let (index, mut search) = (Reader::from(node.config.index.clone()), finder.search());
-    for row in rows.iter().filter(|row| row.info.raw.is_empty()) {
-        if !search.has_all() {
-            search.add(&lines_of(&index, row).await.ok()??);
-            search.add(b"\n");
+    for entry in texts {
+        let mut rows = held.take_undamaged(entry)?;
+        // A run of lines may go on in the next block.
+        rows.sort_by_key(|row| row.info.first_record);
+        for row in rows.iter().filter(|row| row.info.raw.is_empty() && is_wanted(&row.info)) {
+            if !search.has_all() {
+                search.add(&lines_of(&index, row).await.ok()??);
+                search.add(b"\n");
+            }
         }
     }
     Some(search.end())

@@ -43,7 +43,7 @@ pub(crate) struct Sought {
 
 impl Sought {
     pub fn of(task: Task) -> Self {
-        // An earlier discoverer's offer has only its start, which is all of a short file.
+        // In format 5, an earlier discoverer's offer has only its start, which is all of a short file.
         let is_whole =
             |it: &Mark| it.bytes == task.version.size && (1..super::marks::HEAD_BYTES).contains(&it.bytes);
         let of_start = || task.start.filter(is_whole).map(Glimpse::of_bytes);
@@ -337,7 +337,7 @@ mod tests {
         assert!(all[0].is_found());
     }
 
-    /// An earlier discoverer's offer comes back without its note.
+    /// In format 5, an earlier discoverer's offer comes back without its note.
     #[test]
     fn a_short_file_whose_lines_were_not_noted_is_proved_by_its_start_and_by_nothing_less() {
         let (line, long) = ("2026-03-01T10:00:00Z one line\n", "2026-03-01T10:00:00Z one line\n".repeat(200));

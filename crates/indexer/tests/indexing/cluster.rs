@@ -28,6 +28,7 @@ pub struct Node {
     pub catalog: Catalog,
     pub alerts: Alerts,
     pub indexer: Indexer,
+    pub services: Services,
     /// This node's way to the logs.
     pub logs: FaultyStore,
 }
@@ -96,7 +97,7 @@ impl Cluster {
             environment,
             config,
         );
-        self.nodes.push(Node { address, catalog, alerts, indexer, logs });
+        self.nodes.push(Node { address, catalog, alerts, indexer, services, logs });
         number
     }
 

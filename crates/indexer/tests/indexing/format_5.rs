@@ -23,6 +23,19 @@ pub(crate) async fn replace_node(cluster: &mut Cluster) {
     cluster.add_node(|_| {}).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn files_are_indexed_without_the_calls_that_a_leader_of_the_last_release_lacks() {
+    let cluster = in_format_5().await;
+    for call in ["dispatch.watch.6", "dispatch.report.6", "dispatch.pending.6"] {
+        cluster.node().services.register(call, Arc::new(|_| Box::pin(futures::stream::empty())));
+    }
+    cluster.add_source().await;
+    cluster.put("a", "a line\n").await;
+    cluster.node().indexer.pending_files().await.unwrap();
+    cluster.settle().await;
+    assert_eq!(cluster.files_indexed().await, 1);
+}
+
 async fn entry(cluster: &Cluster, source: SourceId, key: &str) -> FileEntry {
     cluster.node().catalog.confirmed_ledger().await.unwrap().file(source, key).await.unwrap().unwrap()
 }

@@ -62,13 +62,13 @@ impl TwoViews {
         let indexer = Indexer::start(catalog, alerts.rules().clone(), transport, &inner, environment, config);
         // Should it come to lead.
         for name in [
-            "dispatch.watch",
-            "dispatch.report",
+            "dispatch.watch.6",
+            "dispatch.report.6",
             "dispatch.lease",
             "dispatch.heartbeat",
             "dispatch.finish",
             "dispatch.overview",
-            "dispatch.pending",
+            "dispatch.pending.6",
         ] {
             let inner = inner.clone();
             outer.register(name, Arc::new(move |request| inner.dispatch(name, request)));

@@ -8,8 +8,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use spoor_catalog::{
-    Command, FileEntry, FileFailure, FileOutcome, KnownBy, Ledger, PublishedFile, SIXTH, Succession,
-    displaced_key,
+    Command, FileEntry, FileFailure, FileOutcome, KnownBy, Ledger, PublishedFile, Succession, displaced_key,
 };
 use spoor_model::{FileId, FileRef, Overwrites, Source, SourceId, Tag};
 use spoor_net::Services;
@@ -160,11 +159,7 @@ impl Reconciler {
                 Ok::<_, String>(Vec::from_iter((!is_read).then_some(task)))
             };
             let tasks = stream::iter(tasks).map(if_unread).buffered(REQUESTS_AT_ONCE).try_concat().await?;
-            let handover = match self.node.catalog.format() >= SIXTH {
-                true => Order::Take(tasks.iter().map(|it| (it.clone(), it.glimpse.clone())).collect()),
-                false => Order::Note(tasks),
-            };
-            order(&self.node, taker, handover).await.map_err(text)?;
+            order(&self.node, taker, Order::note(tasks, self.node.catalog.format())).await.map_err(text)?;
         }
         Ok(())
     }

@@ -6,9 +6,11 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
+use futures::future::join_all;
+use spoor_model::{SourceSettings, Timestamp};
 use tempfile::TempDir;
 
-use super::ousted::{idle_folder, once_indexed, until_noted};
+use super::ousted::{idle_folder, is_noted, once_indexed, until_noted};
 use crate::cluster::{Cluster, eventually, gzip};
 use crate::finding::{add_folder, failed_files, land, with_idle_discoverer};
 
@@ -149,4 +151,79 @@ async fn a_log_that_was_never_opened_is_ended_only_by_the_same_file() {
     once_indexed(&mut cluster).await;
     eventually(async || !failed_files(&cluster).await.is_empty()).await;
     assert_eq!(failed_files(&cluster).await, ["lost.log"]);
+}
+
+/// Dated lines, each a second after the last, as an export of that kind has them.
+fn export(kind: &str, seconds: Range<i64>) -> String {
+    let time = |it| Timestamp::from_seconds(1_772_359_200 + it);
+    let rows = |row: fn(Timestamp) -> String| Vec::from_iter(seconds.clone().map(|it| row(time(it))));
+    match kind {
+        "plain" => rows(|time| format!("{time} a line\n")).concat(),
+        "newest first" => rows(|time| format!("{time} a line\n")).into_iter().rev().collect(),
+        "csv" => "time,user,port\n".to_owned() + &rows(|time| format!("{time},ann,80\n")).concat(),
+        _ => format!("[{}]", rows(|time| format!(r#"{{"time":"{time}","user":"ann"}}"#)).join(",")),
+    }
+}
+
+/// The saved versions have taken lines from each other by the time that the unread one is looked for, so none has all of the
+/// run in which they were cut.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_export_is_found_across_the_cuts_between_its_saved_versions() {
+    let gaps = async |kind, is_altered: bool| {
+        let (mut cluster, folder) = idle_folder().await;
+        let path = folder.path().join("export");
+        cluster.add_node(|_| {}).await;
+        for saved in [0..2_400, 800..3_200, 810..3_210] {
+            land(&path, export(kind, saved));
+            cluster.settle().await;
+        }
+        super::until_noted(&cluster, false).await;
+        (0..2).for_each(|node| cluster.kill(node));
+        let mut unread = export(kind, 400..2_801);
+        if is_altered {
+            unread = unread.replace("10:13:25", "10:13:24");
+        }
+        land(&path, &unread);
+        let idle = cluster.add_node(|config| config.threads = 0).await;
+        until_noted(&cluster, &unread).await;
+        cluster.kill(idle);
+        land(&path, export(kind, 820..3_220));
+        once_indexed(&mut cluster).await.1
+    };
+    let kinds = ["plain", "newest first", "csv", "json"];
+    assert_eq!(join_all(kinds.map(|kind| gaps(kind, false))).await, [0; 4]);
+    assert_eq!(join_all(kinds.map(|kind| gaps(kind, true))).await, [1; 4]);
+}
+
+/// The first discoverer has settled the version, so only the leader's queue still knows of it. The next hears of it when a
+/// client asks for the pending files, or else when its lease ends.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_offer_that_outlasts_its_discoverer_is_proved_by_its_lines_and_by_nothing_less() {
+    let is_a_gap = async |(is_asked_for, loses_a_line): (bool, bool)| {
+        let ((mut cluster, folder), text) = (idle_folder().await, lines(0..1_000));
+        let (log, packed) = (folder.path().join("app.log"), folder.path().join("app.log.1.gz"));
+        let indexer = &cluster.node().indexer;
+        land(&log, &text);
+        eventually(async || indexer.pending_files().await.unwrap().len() == 1).await;
+        land(&packed, gzip(&text));
+        fs::write(&log, "").unwrap();
+        eventually(async || !is_noted(&cluster, &text)).await;
+        fs::remove_file(&log).unwrap();
+        // Any new setting starts a new discoverer.
+        let settings = SourceSettings { exclude: vec!["*.bak".into()], ..Default::default() };
+        indexer.update_source("logs", settings).await.unwrap();
+        super::until_pending(&cluster, 1).await;
+        if loses_a_line {
+            land(&packed, gzip(&text.replace("line 00700", "lost 00700")));
+        }
+        if is_asked_for {
+            indexer.pending_files().await.unwrap();
+        }
+        once_indexed(&mut cluster).await;
+        // That wait may have begun before the offer came back.
+        cluster.settle().await;
+        failed_files(&cluster).await.iter().any(|it| it.starts_with("app.log") && !it.contains(".gz"))
+    };
+    let cases = [(false, false), (true, false), (false, true), (true, true)];
+    assert_eq!(join_all(cases.map(is_a_gap)).await, [false, false, true, true]);
 }

@@ -32,13 +32,13 @@ async fn land(cluster: &Cluster, folder: &Path, name: &str, text: &str) {
     until_noted(cluster, text).await;
 }
 
+pub fn is_noted(cluster: &Cluster, text: impl AsRef<[u8]>) -> bool {
+    let (size, snapshot) = (format!("\"size\":{},", text.as_ref().len()), cluster.node().catalog.latest());
+    snapshot.registers("waiting/").any(|(_, it)| String::from_utf8_lossy(&it.value).contains(&size))
+}
+
 pub async fn until_noted(cluster: &Cluster, text: impl AsRef<[u8]>) {
-    let text = text.as_ref();
-    let is_noted = |note: &[u8]| String::from_utf8_lossy(note).contains(&format!("\"size\":{},", text.len()));
-    eventually(async || {
-        cluster.node().catalog.latest().registers("waiting/").any(|(_, it)| is_noted(&it.value))
-    })
-    .await;
+    eventually(async || is_noted(cluster, &text)).await;
 }
 
 /// How many files are indexed with lines, and how many failed.
