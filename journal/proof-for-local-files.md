@@ -66,18 +66,30 @@ Teaching each of them about digests was the other option. Instead the lines are 
 | Offer the other file at once | It changes the order in which files are read, on which identity depends |
 | **Note it without offering it** | Built. After the next listing it is there or indexed, or else is looked for like any lost version |
 
-## A false gap that stands
+## A false gap with two causes
 
-The promise check left 12 rotated logs failed under kills and pauses, with every line shown. `logs_that_rsync_mirrors` failed once in a full run at a load of 300, in none of 8 runs on
-8 cores, and in 1 of 20 runs on 6 cores: a log of 19,260 bytes, whose compressed copy was beside it. By reading, an earlier discoverer's offer comes back through the leader without its note,
-which is not sent, and nothing can then prove it. That was not shown by a trace.
+The promise check left 12 rotated logs failed under kills and pauses, with every line shown. `logs_that_rsync_mirrors` failed in 3 of 30 runs under load, always on the sliding export that the nodes find as they start.
+We took both for one bug, since the duty moves at that moment, and for a while the trial dismissed such files. **That guess was wrong for the trial.** A trace of each gap, with the runs that were not found, told the two apart.
+
+**A run straddled a cut.** With the trace, the trial failed in 4 of 30 runs at a load of about 100. Each time the version had its note, and two texts had 61 of its 62 runs. The next version had been indexed before the search,
+and had taken its lines from the last saved one. What was left of that ended in the middle of the 19th run. A moving duty only made the search late.
 
 | Option | Verdict |
 |---|---|
-| Take the offer's start for the whole text, if it is all of it | Done. It is exact, and covers only files under 4 KiB |
-| Accept any file with the same start that is no shorter, as 0.4.0 did | Not done: it is the guess that this design removes |
-| Send the note's mark of all unread bytes with the offer, under a new name for the call | Not built yet. It is 24 bytes a file, and would be exact for any size |
+| Search before the next version is indexed | It delays alerts, and a restart undoes the order |
+| Note the hash of every line | Exact, but 8 bytes a line in the catalog |
+| Keep the sums of the lines beside each run that is found | It joins two texts. An export that slides by less than a run leaves several short rests within one |
+| **Read the records of a name's saved texts as one text** | Built. It is tried only when the version is still unproved and one of those is a rest, with the newest last and then first. Headers are no records, so they do not come between |
 
-With that mend, the plan `kills` still left one such file, and the rsync trial failed in a second full run and in 3 of 30 runs on 16 cores. All three were the sliding export that the nodes find as they
-start, when the duty moves. So **the trial was loosened, and the system is not mended**: it dismisses up to three unread local files of a source, and then demands every line and alert exactly once, as before.
-That had no second reader. Take it out with the fix.
+**An offer came back without its note.** The leader's queue outlasts a discoverer. It hands an old offer to the next one when the lease ends as stale, or when a client asks for the pending files, which the promise check does all the time.
+If the first discoverer had settled that version, or had died before it was noted, nothing could prove it. If the catalog's note did have it, the bare offer could still come first and take its place.
+
+| Option | Verdict |
+|---|---|
+| Take the offer's start for the whole text, if it is all of it | It is exact, and covers only files under 4 KiB. It stays for format 5 |
+| Accept any file with the same start that is no shorter, as 0.4.0 did | It is the guess that this design removes |
+| Offer a file only once it is noted, and ignore offers that come back | Each alert would wait for one more commit, and a log that grows faster than that would never be offered |
+| Send the mark of all unread bytes | 24 bytes, but it proves only a copy that has them in the same place, and no sliding export |
+| **Send the whole note, under new names for three calls** | Built, for format 6. By calculation it is up to 750 bytes for a local file, which the leader holds while that is queued. Objects are offered without one |
+
+A late note now also fills in a bare offer. Each cause has a test in `local_proofs.rs` that failed before, and that still leaves a gap when one line differs.
