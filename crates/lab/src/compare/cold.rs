@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use futures::FutureExt;
 use spoor_loggen::IndicatorKind;
 
@@ -16,15 +16,37 @@ use crate::report::{Figure, load_average, percentile};
 
 const IDLE: Duration = Duration::from_secs(3);
 
+/// One contender's hunts of one kind.
+struct Series<'a> {
+    contender: &'a dyn Contender,
+    hits: u64,
+    order: Order,
+    starts: Vec<Cost>,
+    cold: Vec<Cost>,
+    /// The hunts that followed, each for another address.
+    next: Vec<Cost>,
+}
+
+/// The contenders take turns, so that a busy spell of the machine does not fall on one alone.
 pub async fn run(
     comparison: &mut Comparison,
     contenders: &[Box<dyn Contender>],
     repeats: usize,
 ) -> anyhow::Result<()> {
-    let mut rows = Vec::new();
+    let mut all: Vec<_> =
+        contenders.iter().flat_map(|contender| Series::all_of(contender.as_ref())).collect();
+    for round in 0..repeats {
+        for series in &mut all {
+            series.measure(comparison, round).await.context(series.contender.name().to_string())?;
+        }
+    }
+    for Series { contender, hits, order, cold, next, .. } in &all {
+        let name = format!("{}_{hits}{}", contender.name(), order.suffix());
+        comparison.report.row("cold_hunts", &name, &figures(cold, next)?);
+    }
     for contender in contenders.iter().map(Box::as_ref) {
-        let name = contender.name();
-        let starts = hunts(comparison, contender, repeats).await.context(name.to_string())?;
+        let own = all.extract_if(.., |series| series.contender.name() == contender.name());
+        let starts: Vec<_> = own.flat_map(|series| series.starts).collect();
         let idle = idle(comparison, contender).await?;
         let idle_seconds = (idle.wait + AFTERMATH).as_secs_f64();
         let figures = [
@@ -35,36 +57,35 @@ pub async fn run(
             ("idle_cpu_ms_per_second", idle.cpu_ms() / idle_seconds),
             ("idle_requests_per_second", idle.requests() / idle_seconds),
         ];
-        rows.push((name, figures));
-    }
-    for (name, figures) in rows {
-        comparison.report.row("starts", name, &figures);
+        comparison.report.row("starts", contender.name(), &figures);
     }
     Ok(())
 }
 
-/// Reports each kind of hunt, and gives the cost of each start.
-async fn hunts(
-    comparison: &mut Comparison,
-    contender: &dyn Contender,
-    repeats: usize,
-) -> anyhow::Result<Vec<Cost>> {
-    let mut starts = Vec::new();
-    let found = contender.orders().iter().map(|&order| (20, order));
-    for (hits, order) in found.chain([(1_000, Order::NewestFirst), (0, Order::NewestFirst)]) {
-        let addresses: Vec<usize> = comparison.logs.truth.select(IndicatorKind::Ipv4, hits).collect();
-        ensure!(addresses.len() >= 2, "the corpus has too few addresses with {hits} hits");
-        let (mut cold, mut next) = (Vec::new(), Vec::new());
-        for pair in addresses.chunks_exact(2).cycle().take(repeats) {
-            let (searcher, start) = comparison.start(contender, Caches::Usual).await?;
-            starts.push(start);
-            cold.push(hunt(comparison, searcher.as_ref(), pair[0], order).await?);
-            next.push(hunt(comparison, searcher.as_ref(), pair[1], order).await?);
-        }
-        let name = format!("{}_{hits}{}", contender.name(), order.suffix());
-        comparison.report.row("cold_hunts", &name, &figures(&cold, &next)?);
+impl<'a> Series<'a> {
+    fn all_of(contender: &'a dyn Contender) -> impl Iterator<Item = Self> {
+        let found = contender.orders().iter().map(|&order| (20, order));
+        let kinds = found.chain([(1_000, Order::NewestFirst), (0, Order::NewestFirst)]);
+        kinds.map(move |(hits, order)| Self {
+            contender,
+            hits,
+            order,
+            starts: vec![],
+            cold: vec![],
+            next: vec![],
+        })
     }
-    Ok(starts)
+
+    async fn measure(&mut self, comparison: &Comparison, round: usize) -> anyhow::Result<()> {
+        let addresses: Vec<usize> = comparison.logs.truth.select(IndicatorKind::Ipv4, self.hits).collect();
+        let too_few = || format!("the corpus has too few addresses with {} hits", self.hits);
+        let pair = addresses.chunks_exact(2).cycle().nth(round).with_context(too_few)?;
+        let (searcher, start) = comparison.start(self.contender, Caches::Usual).await?;
+        self.starts.push(start);
+        self.cold.push(hunt(comparison, searcher.as_ref(), pair[0], self.order).await?);
+        self.next.push(hunt(comparison, searcher.as_ref(), pair[1], self.order).await?);
+        Ok(())
+    }
 }
 
 /// Fails unless the answer is right.
@@ -86,7 +107,6 @@ async fn idle(comparison: &Comparison, contender: &dyn Contender) -> anyhow::Res
     Ok(comparison.cost_of(searcher.as_ref(), tokio::time::sleep(IDLE).map(Ok)).await?.1)
 }
 
-/// `next` are the hunts that followed, each for another address.
 fn figures(cold: &[Cost], next: &[Cost]) -> anyhow::Result<Vec<Figure>> {
     let worst = |figure: fn(&Cost) -> f64| cold.iter().map(figure).fold(0.0, f64::max);
     Ok(vec![

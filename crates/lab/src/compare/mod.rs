@@ -55,7 +55,7 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
     /// What to measure after indexing
-    #[arg(long, value_delimiter = ',', default_value = "hunts,traffic,scan")]
+    #[arg(long, value_delimiter = ',', default_value = "hunts,traffic,first-time-traffic,scan")]
     only: Vec<Part>,
     /// Runs of each cold hunt
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(1..))]
@@ -74,6 +74,7 @@ enum Part {
     Index,
     Hunts,
     Traffic,
+    FirstTimeTraffic,
     Scan,
 }
 
@@ -97,9 +98,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         match part {
             Part::Index => {}
             Part::Hunts => cold::run(&mut comparison, &contenders, args.repeats.into()).await?,
-            Part::Traffic => {
+            Part::Traffic | Part::FirstTimeTraffic => {
+                let mix =
+                    if matches!(part, Part::Traffic) { traffic::WITH_REPEATS } else { traffic::FIRST_TIME };
                 let length = Duration::from_secs(args.traffic_seconds);
-                traffic::run(&mut comparison, &contenders, args.cores.into(), length).await?
+                traffic::run(&mut comparison, &contenders, mix, args.cores.into(), length).await?
             }
             Part::Scan => {
                 for contender in &contenders {

@@ -104,6 +104,8 @@ impl Quickwit {
     async fn serve(&self, caches: Caches) -> anyhow::Result<Node> {
         let (settings, port) = self.configure(&self.workspace.directory.join("searcher"), caches)?;
         let mut command = self.workspace.command();
+        // Its default, a third of the cores, leaves a quarter of their time idle under small hunts.
+        command.env("QW_TOKIO_RUNTIME_NUM_THREADS", std::thread::available_parallelism()?.to_string());
         command.env("RUST_LOG", "warn").args(["run", "--config"]).arg(settings);
         command.args(["--service", "searcher", "--service", "metastore", "--service", "control_plane"]);
         Service::start(&self.workspace, &mut command, port, "health/readyz").await.map(Node)

@@ -12,27 +12,32 @@ use super::requests::{self, Request};
 use crate::harness::Cores;
 use crate::report::{Figure, load_average};
 
-/// Each table, and the chance that one of its requests repeats an earlier one.
-const MIXES: [(&str, f64); 2] = [("traffic", 0.75), ("first_time_traffic", 0.0)];
+pub struct Mix {
+    table: &'static str,
+    /// That a request repeats an earlier one.
+    repeat_chance: f64,
+}
+
+pub const WITH_REPEATS: Mix = Mix { table: "traffic", repeat_chance: 0.75 };
+pub const FIRST_TIME: Mix = Mix { table: "first_time_traffic", repeat_chance: 0.0 };
 
 pub async fn run(
     comparison: &mut Comparison,
     contenders: &[Box<dyn Contender>],
+    Mix { table, repeat_chance }: Mix,
     cores: usize,
     length: Duration,
 ) -> anyhow::Result<()> {
-    for (table, repeat_chance) in MIXES {
-        let sequence = requests::sequence(&comparison.logs.truth, repeat_chance);
-        for contender in contenders {
-            for &caches in contender.caches() {
-                let name = format!("{}{}", contender.name(), caches.suffix());
-                let contender = contender.as_ref();
-                let mut traffic =
-                    Traffic { comparison, contender, caches, cores, sequence: &sequence, session: None };
-                match traffic.best(length).await.context(name.clone())? {
-                    Ok(best) => comparison.report.row(table, &name, &best.figures(cores)?),
-                    Err(failure) => println!("  {name} has no figure: {failure:?}"),
-                }
+    let sequence = requests::sequence(&comparison.logs.truth, repeat_chance);
+    for contender in contenders {
+        for &caches in contender.caches() {
+            let name = format!("{}{}", contender.name(), caches.suffix());
+            let contender = contender.as_ref();
+            let mut traffic =
+                Traffic { comparison, contender, caches, cores, sequence: &sequence, session: None };
+            match traffic.best(length).await.context(name.clone())? {
+                Ok(best) => comparison.report.row(table, &name, &best.figures(cores)?),
+                Err(failure) => println!("  {name} has no figure: {failure:?}"),
             }
         }
     }

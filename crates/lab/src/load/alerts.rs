@@ -1,6 +1,6 @@
 //! A webhook, and the time from each file's landing to the arrival of its alerts.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Run;
 use super::balancer::Balancer;
-use super::folders::{CANARY, Landed, STORM, folders, source_name};
+use super::folders::{CANARY, Landed, STORM, source_name};
 use crate::report::{Report, percentile};
 
 /// After the last file has landed, alerts that take longer than this count as missing.
@@ -39,6 +39,8 @@ pub struct Receiver {
 
 #[derive(Serialize)]
 pub struct Alerts {
+    /// Canaries included.
+    files: usize,
     files_per_second: f64,
     mb_per_second: f64,
     /// For each alert but the storm's: when its file landed, and how much later it arrived.
@@ -75,7 +77,8 @@ impl Receiver {
         bytes: u64,
         storm_lines: usize,
     ) -> anyhow::Result<Alerts> {
-        let landing_seconds = run.started.elapsed().as_secs_f64();
+        let landing_seconds =
+            landed.values().max().map_or(run.length, |last| *last - run.started).as_secs_f64();
         let deadline = Instant::now() + PATIENCE;
         run.nodes.call(|node| async move { node.get("status?wait=true").await }).await?;
         let recorded = self.recorded(run, landed).await?;
@@ -99,6 +102,7 @@ impl Receiver {
         let storm_landed = landed.iter().find(|((source, _), _)| *source == source_name(STORM));
         let storm = inbox.storm.values().max().zip(storm_landed);
         Ok(Alerts {
+            files: landed.len(),
             files_per_second: (landed.len() - canaries) as f64 / landing_seconds,
             mb_per_second: bytes as f64 / 1e6 / landing_seconds,
             seconds: seconds.collect(),
@@ -109,15 +113,26 @@ impl Receiver {
 
     /// The ID, the rule and the landing time of each alert of these files, but for the storm.
     async fn recorded(&self, run: &Run, landed: &Landed) -> anyhow::Result<Vec<(String, String, Instant)>> {
-        let list = async |folder| {
-            let call = &format!("alerts?source={}&since={}", source_name(folder), self.since);
+        let mut sources = BTreeSet::from_iter(landed.keys().map(|(source, _)| source));
+        // One list is far quicker than one for each of thousands of sources, unless it holds a storm.
+        let filters = match sources.remove(&source_name(STORM)) {
+            true => sources.iter().map(|source| format!("&source={source}")).collect(),
+            false => vec![String::new()],
+        };
+        let list = async |filter| {
+            let call = &format!("alerts?since={}{filter}", self.since);
             run.nodes.call(|node| async move { node.get(call).await }).await
         };
         let ours = |alert: Value| {
             let text = |name: &str| alert[name].as_str().map(String::from);
             Some((text("id")?, text("rule")?, *landed.get(&(text("source")?, text("file")?))?))
         };
-        Ok(try_join_all(folders().map(list)).await?.into_iter().flatten().filter_map(ours).collect())
+        Ok(try_join_all(filters.into_iter().map(list))
+            .await?
+            .into_iter()
+            .flatten()
+            .filter_map(ours)
+            .collect())
     }
 }
 
@@ -134,6 +149,7 @@ impl Alerts {
     pub fn report(&self, report: &mut Report, apart: &[Range<f64>]) {
         let delays: Vec<f64> = self.seconds.iter().map(|(_, delay)| *delay).collect();
         let mut figures = vec![
+            ("files", self.files as f64),
             ("files_per_second", self.files_per_second),
             ("mb_per_second", self.mb_per_second),
             ("alerts", delays.len() as f64),

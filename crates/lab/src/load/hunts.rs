@@ -31,6 +31,8 @@ pub struct Args {
 #[derive(Serialize)]
 pub struct Hunt {
     stage: usize,
+    /// Its position in the corpus, by which the hunts of several processes can be told apart.
+    indicator: usize,
     kind: IndicatorKind,
     hits: u64,
     first_time: bool,
@@ -54,7 +56,7 @@ pub async fn run(
             let search = |node: Client| async move { node.search_with(request).await };
             let outcome = Outcome::of(&run, due, search, |answer| key.check_hunt(indicator, answer)).await;
             let planted = &key.indicators()[indicator];
-            Hunt { stage, kind: planted.kind, hits: planted.hits, first_time, in_burst, outcome }
+            Hunt { stage, indicator, kind: planted.kind, hits: planted.hits, first_time, in_burst, outcome }
         })
     });
     Ok(futures::future::try_join_all(hunts).await?)

@@ -1,10 +1,12 @@
 //! New files that land at a steady rate: generated logs, one-line canaries, and perhaps a storm.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
 use object_store::ObjectStoreExt;
 use serde_json::json;
@@ -16,7 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use super::Run;
 use super::alerts::{Alerts, Receiver};
 use super::balancer::Balancer;
-use super::folders::{CANARY, Landed, STORM, folders, source_name};
+use super::folders::{CANARY, Landed, STORM, folder_for, folders, source_name};
 use crate::harness::wait_for;
 use crate::size::parse_size;
 
@@ -31,6 +33,12 @@ pub struct Args {
     /// Their mean size, uncompressed
     #[arg(long, default_value = "15MB", value_parser = parse_size, value_name = "SIZE")]
     file_size: u64,
+    /// Spread them over this many accounts, each with a source for each of the eleven kinds of log
+    #[arg(long, default_value_t = 1, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    accounts: u32,
+    /// Post an S3 event to a node for each file, as a topic would
+    #[arg(long)]
+    notify: bool,
     /// Halfway, land a file with this many lines that all match one rule
     #[arg(long, default_value_t = 0, value_name = "N")]
     storm_lines: usize,
@@ -39,6 +47,7 @@ pub struct Args {
     webhook: String,
 }
 
+const SOURCES_ADDED_AT_ONCE: usize = 64;
 const CANARIES_PER_SECOND: f64 = 4.0;
 /// Cheap to write, and within a fifth of the usual level's size.
 const COMPRESSION: Compression = Compression::Gzip { level: 3 };
@@ -58,7 +67,13 @@ impl Landing {
         run: u64,
     ) -> anyhow::Result<Option<Landing>> {
         let Some(url) = &args.land else { return Ok(None) };
-        try_join_all(folders().chain([STORM]).map(|folder| add_source(nodes, url, folder))).await?;
+        ensure!(url.starts_with("s3://") || !args.notify, "--notify needs a bucket to land in");
+        let known = source_names(nodes).await?;
+        let folders = folders(args.accounts).chain([STORM.to_owned()]);
+        let missing = stream::iter(folders.filter(|folder| !known.contains(&source_name(folder)))).map(Ok);
+        missing
+            .try_for_each_concurrent(SOURCES_ADDED_AT_ONCE, |folder| add_source(nodes, url, folder))
+            .await?;
         let rule = |id| {
             let text =
                 format!("id: {id}\ntitle: {id}\nlevel: high\nsources: [{}]\nquery: {id}\n", source_name(id));
@@ -104,7 +119,8 @@ impl Landing {
             };
             let (written, bytes) = tokio::task::spawn_blocking(write).await??;
             drop(core);
-            self.upload(written.source.name(), written.key, bytes).await
+            let folder = folder_for(written.source, &written.key, self.args.accounts);
+            self.upload(run, &folder, written.key, bytes).await
         };
         Ok((try_join_all((0..files).map(land)).await?.into_iter().collect(), corpus.spec().bytes))
     }
@@ -119,33 +135,56 @@ impl Landing {
         sleep_until(run.started + due).await;
         let now = Timestamp::now();
         let key = format!("{}-{}-{}.log", now.strftime("%Y/%m/%d/%H%M%S"), run.number, due.as_millis());
-        self.upload(word, key, format!("{now} {word}\n").repeat(lines).into()).await
+        self.upload(run, word, key, format!("{now} {word}\n").repeat(lines).into()).await
     }
 
     async fn upload(
         &self,
+        run: &Run,
         folder: &str,
         key: String,
         bytes: Vec<u8>,
     ) -> anyhow::Result<((String, String), Instant)> {
         let path = spoor_store::object_path(&format!("{folder}/{key}"));
-        self.store.put(&path, bytes.into()).await.with_context(|| format!("landing {path}"))?;
-        Ok(((source_name(folder), key), Instant::now()))
+        let put = self.store.put(&path, bytes.into()).await.with_context(|| format!("landing {path}"))?;
+        let landed = Instant::now();
+        if self.args.notify {
+            self.notify(run, path.as_ref(), put.e_tag).await?;
+        }
+        Ok(((source_name(folder), key), landed))
+    }
+
+    /// Like a topic, it tries until a node has taken the event.
+    async fn notify(&self, run: &Run, path: &str, etag: Option<String>) -> anyhow::Result<()> {
+        let url = format!("{}/{path}", self.args.land.as_deref().unwrap_or_default());
+        let (bucket, key) = url.trim_start_matches("s3://").split_once('/').context("no bucket is named")?;
+        let event = &json!({ "Records": [{
+            "eventName": "ObjectCreated:Put",
+            "eventTime": Timestamp::now(),
+            "s3": { "bucket": { "name": bucket }, "object": { "key": key, "eTag": etag } },
+        }] });
+        let post = || async {
+            Ok(run.nodes.call(|node| async move { node.post("notifications", event).await }).await.ok())
+        };
+        wait_for("a node to take an event", run.nodes.patience, post).await.map(drop)
     }
 }
 
+async fn source_names(nodes: &Balancer) -> anyhow::Result<HashSet<String>> {
+    let sources = nodes.call(|node| async move { node.get("sources").await }).await?;
+    Ok(sources.iter().filter_map(|source| source["name"].as_str().map(String::from)).collect())
+}
+
 /// Another process of the same run may be adding it too.
-async fn add_source(nodes: &Balancer, url: &str, folder: &str) -> anyhow::Result<()> {
+async fn add_source(nodes: &Balancer, url: &str, folder: String) -> anyhow::Result<()> {
     if !url.starts_with("s3://") {
         std::fs::create_dir_all(format!("{url}/{folder}"))?;
     }
-    let source = &json!({ "name": source_name(folder), "url": format!("{url}/{folder}") });
+    let name = source_name(&folder);
+    let source = &json!({ "name": name, "url": format!("{url}/{folder}") });
     let Err(error) = nodes.call(|node| async move { node.post("sources", source).await }).await else {
         return Ok(());
     };
-    let listed = || async {
-        let sources = nodes.call(|node| async move { node.get("sources").await }).await?;
-        Ok(sources.iter().any(|other| other["name"] == source["name"]).then_some(()))
-    };
+    let listed = || async { Ok(source_names(nodes).await?.contains(&name).then_some(())) };
     wait_for("another process to add it", Duration::from_secs(5), listed).await.or(Err(error))
 }

@@ -64,6 +64,9 @@ pub(crate) struct Work {
     /// How often a search that is refused with status 429 is sent again, after pauses that double
     #[arg(long, default_value_t = 3, value_name = "N", value_parser = clap::value_parser!(u8).range(..16))]
     retries: u8,
+    /// Seconds between readings of the cluster's status
+    #[arg(long, default_value_t = 2, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
+    status_every: u64,
     /// Stand-in stores whose requests are reported
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     stores: Vec<String>,
@@ -147,7 +150,9 @@ impl Load {
             hunts::run(&run, &key, &work.hunts, arrivals),
             heavy::run(&run, &key, &work.heavy),
             futures::future::OptionFuture::from(landing.map(|landing| landing.run(&run))),
-            async { (watch::timeline(&run).await, stores.stats().await) },
+            async {
+                (watch::timeline(&run, Duration::from_secs(work.status_every)).await, stores.stats().await)
+            },
         );
         let (alerts, store_load) = (alerts.transpose(), store_after.map(|after| after.since(&store_before)));
         Ok(Results { work, began, length, hunted: hunted?, heavy: heavy?, alerts, timeline, store_load })

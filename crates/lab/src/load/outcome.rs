@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Context;
+use parking_lot::Mutex;
 use reqwest::StatusCode;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -31,6 +32,8 @@ pub struct Outcome {
     pub due_seconds: f64,
     /// From when it was due, so that the driver's own delays and any retries count.
     pub wait_seconds: f64,
+    /// When it was last sent. What comes before is lost to refusals, or to a node that the balancer gave up.
+    pub sent_after_seconds: f64,
     /// When each refusal came, also from when it was due.
     pub refused_after_seconds: Vec<f64>,
     pub verdict: Verdict,
@@ -47,7 +50,11 @@ impl Outcome {
         check: impl FnOnce(&Answer) -> anyhow::Result<()>,
     ) -> Outcome {
         sleep_until(due).await;
-        let mut refused_after_seconds = Vec::new();
+        let (mut refused_after_seconds, sent) = (Vec::new(), Mutex::new(due));
+        let search = |node| {
+            *sent.lock() = Instant::now();
+            search(node)
+        };
         let attempts = async {
             for attempt in 0..run.retries {
                 let answer = run.nodes.call(&search).await;
@@ -78,6 +85,7 @@ impl Outcome {
         Outcome {
             due_seconds: (due - run.started).as_secs_f64(),
             wait_seconds,
+            sent_after_seconds: (sent.into_inner() - due).as_secs_f64(),
             refused_after_seconds,
             verdict,
             trouble,

@@ -10,8 +10,6 @@ use super::Run;
 use crate::report::Report;
 use crate::store::{Kind, Stats};
 
-const INTERVAL: Duration = Duration::from_secs(2);
-
 #[derive(Serialize)]
 pub struct Sample {
     seconds: f64,
@@ -24,8 +22,8 @@ pub struct Sample {
 }
 
 /// Returns when the run's time is up.
-pub async fn timeline(run: &Run) -> Vec<Sample> {
-    let (mut samples, mut ticks) = (Vec::new(), interval(INTERVAL));
+pub async fn timeline(run: &Run, every: Duration) -> Vec<Sample> {
+    let (mut samples, mut ticks) = (Vec::new(), interval(every));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let sampling = async {
         loop {

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use tokio::time::{Instant, sleep_until};
 
 use super::link::Link;
-use super::stage::Stage;
+use super::stage::{Stage, ZONES};
 use crate::harness::Signal;
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -20,16 +20,21 @@ pub enum Fault {
     SlowLink,
     /// The leader loses the store, its peers and its clients, and nobody is told
     CutLeader,
+    /// The leader has the slow link
+    SlowLeader,
+    /// Every third node is stopped, the leader among them
+    Zone,
 }
 
 impl Fault {
     fn node(self) -> usize {
-        usize::from(self != Fault::CutLeader)
+        usize::from(!matches!(self, Fault::CutLeader | Fault::SlowLeader | Fault::Zone))
     }
 
     /// What must be in place before the nodes start.
     pub fn link(self) -> Option<Link> {
-        matches!(self, Fault::SlowLink | Fault::CutLeader).then(|| Link::of_node(self.node()))
+        matches!(self, Fault::SlowLink | Fault::SlowLeader | Fault::CutLeader)
+            .then(|| Link::of_node(self.node()))
     }
 
     pub async fn inflict(self, stage: &Stage, span: Range<Instant>) -> anyhow::Result<()> {
@@ -37,14 +42,17 @@ impl Fault {
         let node = &stage.cluster.nodes[self.node()];
         let leader = node.client.leader().await?.context("no node leads")?;
         let leads = stage.servers()[self.node()] == format!("http://{leader}");
-        ensure!(leads == (self == Fault::CutLeader), "the leader changed, so there was no fault");
+        ensure!(leads == (self.node() == 0), "the leader changed, so there was no fault");
         for (moment, is_on) in [(span.start, true), (span.end, false)] {
             sleep_until(moment).await;
+            let signal = if is_on { Signal::SIGSTOP } else { Signal::SIGCONT };
+            let zone = stage.cluster.nodes.iter().step_by(ZONES);
             match (self, &stage.link) {
-                (Fault::SlowLink, Some(link)) => link.set_slow(is_on),
+                (Fault::SlowLink | Fault::SlowLeader, Some(link)) => link.set_slow(is_on),
                 (_, Some(link)) => link.set_cut(is_on),
                 (Fault::Kill, _) => node.process.signal_family(Signal::SIGKILL),
-                _ => node.process.signal_family(if is_on { Signal::SIGSTOP } else { Signal::SIGCONT }),
+                (Fault::Zone, _) => zone.for_each(|node| node.process.signal_family(signal)),
+                _ => node.process.signal_family(signal),
             }
         }
         Ok(())

@@ -9,7 +9,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use spoor_loggen::Corpus;
 
-use super::stage::Stage;
+use super::stage::{SMALL_AT_ONCE, Stage};
 use super::year::Year;
 use crate::harness::SearchStats;
 use crate::load::{AnswerKey, kind_name};
@@ -18,8 +18,6 @@ use crate::store::Kind;
 
 /// Hunts for more lines than this run one at a time.
 const MOST_LINES_OF_SMALL: u64 = 20;
-/// They mostly wait for the store, so a few at once do not slow each other.
-const SMALL_AT_ONCE: usize = 6;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -31,6 +29,9 @@ pub struct Args {
     #[arg(long, default_value = "0:30,1:30,20:30,1000:4,10000:2", value_name = "HITS:COUNT,...")]
     #[arg(value_delimiter = ',', value_parser = crate::load::parse_class)]
     hunts: Vec<(u64, u32)>,
+    /// Also hunt so many of each everyday kind, such as mail addresses, URLs and networks
+    #[arg(long, value_name = "N")]
+    everyday: Option<u64>,
 }
 
 pub async fn run(args: &super::Args, year: &Year, stage: &Stage) -> anyhow::Result<()> {
@@ -57,6 +58,9 @@ pub async fn run(args: &super::Args, year: &Year, stage: &Stage) -> anyhow::Resu
                 &measure(stage, &key, &indicators, hits).await?,
             );
         }
+    }
+    if let Some(count) = args.idle_hunts.everyday {
+        super::everyday::run(count, args.run, year, stage, &mut report).await?;
     }
     let started = Instant::now();
     let ((), rest) = stage.cost_of(tokio::time::sleep(Duration::from_secs(1))).await?;

@@ -3,7 +3,7 @@
 //! It is made of proxies, which cost CPU for every byte. So they stand only where that node's traffic passes, and
 //! only in runs that need them.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -29,7 +29,8 @@ struct Wire {
     cut: watch::Sender<bool>,
     sending: Arc<Throttle>,
     receiving: Arc<Throttle>,
-    process: OnceLock<Pid>,
+    /// Locked while the node starts, since it makes lasting connections before its ID is known here.
+    process: tokio::sync::Mutex<Option<Pid>>,
 }
 
 impl Wire {
@@ -53,7 +54,7 @@ impl Link {
             cut: watch::Sender::new(false),
             sending: Throttle::new(SLOW_BITS_PER_SECOND, SLOW_DELAY).into(),
             receiving: Throttle::new(SLOW_BITS_PER_SECOND, Duration::ZERO).into(),
-            process: OnceLock::new(),
+            process: Default::default(),
         });
         Link { node, wire, entrances: Vec::new(), to_store: None }
     }
@@ -78,7 +79,7 @@ impl Link {
             Proxy::start(move |from, to| {
                 let wire = wire.clone();
                 let route = tokio::task::spawn_blocking(move || {
-                    let troubled = Vec::from_iter(wire.process.get().copied());
+                    let troubled = Vec::from_iter(*wire.process.blocking_lock());
                     proxy::caller(from, to, &[troubled]).map_or_else(Route::default, |_| wire.outgoing())
                 });
                 route.map(Result::unwrap_or_default).boxed()
@@ -86,9 +87,10 @@ impl Link {
             .await?
         };
         setup.node_args.push(format!("--advertise={}", entrance.address));
+        let process = if is_troubled { Some(self.wire.process.lock().await) } else { None };
         let node = Node::start(&setup).await?;
-        if is_troubled {
-            self.wire.process.get_or_init(|| node.process.id());
+        if let Some(mut process) = process {
+            *process = Some(node.process.id());
         }
         entrance.lead_to(node.client.url())?;
         self.entrances.push(entrance);

@@ -2,8 +2,9 @@
 //!
 //! A year of logs and its index are made once and kept (`year`, `indexing`). Each run starts a store and nodes
 //! on a copy (`stage`), and then either puts them under `load`, perhaps with one `fault`, or
-//! times hunts singly (`idle`).
+//! times hunts singly (`idle`, `everyday`).
 
+mod everyday;
 mod fault;
 mod idle;
 mod indexing;
@@ -50,7 +51,7 @@ pub struct Args {
     /// Rules for the landing files, such as a checkout of Sigma's
     #[arg(long, value_name = "DIR")]
     rules: Option<String>,
-    /// Befalls one node a quarter of the way through the hunts
+    /// Begins a quarter of the way through the hunts
     #[arg(long, conflicts_with_all = ["idle", "hold"])]
     fault: Option<Fault>,
     /// How long it lasts; a killed node stays dead

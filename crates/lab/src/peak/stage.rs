@@ -17,6 +17,10 @@ use super::year::Year;
 use crate::harness::{self, Cluster, Cores, Node, Process, STORE_AUTHORITY, Setup, wait_for};
 use crate::store::{Admin, Faults, Latency, Stats};
 
+/// Nodes are dealt out to them in turn.
+pub const ZONES: usize = 3;
+/// Small hunts mostly wait for the store, so a few at once do not slow each other.
+pub const SMALL_AT_ONCE: usize = 6;
 const CORES_PER_NODE: usize = 4;
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -111,12 +115,16 @@ impl Stage {
 
     /// One after the other, so that the first leads.
     async fn start_nodes(&mut self, args: &super::Args) -> anyhow::Result<()> {
+        let help = Command::new(&self.cluster.setup.spoor).args(["node", "--help"]).output()?;
+        let knows_zones = String::from_utf8_lossy(&help.stdout).contains("--zone");
         for nth in 0..args.nodes.into() {
+            let mut setup = self.cluster.setup.clone();
+            setup.node_args.extend(knows_zones.then(|| format!("--zone=zone{}", nth % ZONES)));
             let dealt = args.stage.node_cores.as_ref().map(|cores| cores.group(nth, CORES_PER_NODE));
             let start = async {
                 match &mut self.link {
-                    Some(link) => link.start_node(nth, &self.cluster.setup, &self.store_endpoint).await,
-                    None => Node::start(&self.cluster.setup).await,
+                    Some(link) => link.start_node(nth, &setup, &self.store_endpoint).await,
+                    None => Node::start(&setup).await,
                 }
             };
             let node = dealt.unwrap_or(Cores::usable()?).confine(start).await?;
