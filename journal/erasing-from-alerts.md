@@ -13,11 +13,23 @@ A file's entry names its batches, but those also hold the lines that later versi
 | Erase at the dismissal | A dismissal by name is also how a gap is accepted, and the alert may be the only evidence of a wiped log |
 | Note the entry at its dismissal, and search for its matches once it has been indexed again | Chosen |
 
-A search that fails as a whole is made again. A narrower gap protects no line, since a source may have one for good.
 A counting rule's alert copies its line into a later batch, which no file names. So if an erased line was counted, the source's later alerts are read too.
 
 At first a match was a suspect if its file shared any former name with the dismissed one. All generations of a log do, and a search finds no line of a
 deleted object, so dismissing one of twenty erased the alerts of all. Now the name must be one under which the entry has alerted.
+
+Then any gap but a failure of the whole search protected no line, since a source may have one for good. That took the last evidence of a kept line
+whose later file could not be read. "No search finds it" was taken for "it has gone", and four kinds of input told the two apart.
+
+| The kept line | Now |
+|---|---|
+| Lies in a block that cannot be read | The search is halved until one line is left. The index offers the block only for its own words, so other lines are erased |
+| Lies in a file whose lines are lost | It waits if that file lists the line's batch, as each does that took lines from the same text. A file that merely failed holds up nothing |
+| Has moved to a source within its own | That source is searched too |
+| Has expired | It keeps its text |
+
+Reading the dismissed text's own lines would be exact where the index has a copy. But the commonest erasure in a bucket dismisses a gap, which has no text, so this rule
+would be needed beside it.
 
 ## How a batch changes
 

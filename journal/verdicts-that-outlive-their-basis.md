@@ -28,8 +28,16 @@ That works within one shard. If the old rule had a shard of its own, the new one
 since the new life's window opens with the stuck file's lines and waits a span. So the debt's alert names the new life as the one that it mutes, and
 that life's shard reads it from its batch. This costs one read for each section of alerts of an edited rule whose window waits, and only once some rule has had a shard.
 
-If both judge the window at the same moment, neither sees the other's commit, and it still pages twice. Making each commit depend on the
-other shard's register would end that, but a busy shard would then starve the debt.
+That left three ways to page twice: the new rule's window slides, its shard is behind the debt's batch, or both commit at the same moment. Now every edited rule reads
+such alerts, up to its snapshot and before its matches. A commit that pages a rule which another shard owes or counts changes a register of its own, and holds only if the other's is unchanged.
+
+| For the same moment | Why not |
+|---|---|
+| Move the debt to the new life's shard | That may have been divided again by then, and a debt covers one range of groups |
+| Depend on the other shard's cursor | It changes in every round, so a busy shard would starve the debt |
+| One register that both change | The halves of the new life would refuse each other for as long as a file is stuck |
+| A register for each shard, and a refused shard starts again | Built first. While the new life paged in every round, the debt was not paid in 15 s |
+| **The same, and a refused payment reads the new alerts and commits again** | Chosen. It then races for one commit, and not for a search and a round |
 
 ## A duty that seemed to work
 

@@ -1,17 +1,19 @@
 //! Takes the lines of a file that was dismissed by name out of their alerts, once its times have been indexed again.
 //!
 //! The file's batches also hold lines that later versions have kept, and nothing but the index tells which those are.
-//! So a line is erased if it alerted under one of the file's names, at one of its times, and a search no longer finds it.
+//! So a line is erased if it alerted under one of the file's names, at one of its times, and a complete search no
+//! longer finds it. One that may lie in a gap waits for that to end, since its alert may be the only evidence of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{AlertPosition, FileEntry, Ledger, RecordedBatch, RegisterUpdate, SIXTH};
+use spoor_catalog::{AlertPosition, FileEntry, Ledger, RecordedBatch, RegisterUpdate, SIXTH, Snapshot};
 use spoor_model::rotation::former_names;
 use spoor_model::{ObjectId, Seq, SourceId, TimeRange, Timestamp};
 use spoor_rules::BacktestSearch;
+use tokio::time::Instant;
 
 use crate::batch::{ERASED, Entry, Label, batch_at, erase_lines, sections_of, unless_damaged};
 use crate::error::{AlertsError, Result};
@@ -22,6 +24,8 @@ use crate::{LineSearch, Searched};
 const PREFIX: &str = "alert-erasures/";
 const TEXTS_PER_COMMIT: usize = 100;
 const LINES_PER_SEARCH: usize = 500;
+const FIRST_PAUSE: Duration = Duration::from_secs(60);
+const LONGEST_PAUSE: Duration = Duration::from_hours(6);
 /// How far another `timezone` can have moved a line since it alerted.
 const ZONES: Duration = Duration::from_hours(26);
 
@@ -63,36 +67,56 @@ pub(crate) async fn note_dismissal(backend: &Backend, entries: &[&FileEntry]) ->
     Ok(())
 }
 
+/// The erasures that gaps hold up, by their register and the order that began them. Each has its next try, and the
+/// pause before that.
+#[derive(Default)]
+pub(crate) struct Waiting(BTreeMap<(String, Seq), (Instant, Duration)>);
+
 /// Of those whose turn has come. The alerts of a source that was removed before that stay as they are.
-pub(crate) async fn carry_out(backend: &Backend, search: &LineSearch) -> Result<()> {
-    let (snapshot, mut outcome) = (backend.catalog.latest(), Ok(()));
+pub(crate) async fn carry_out(backend: &Backend, search: &LineSearch, waiting: &mut Waiting) {
+    let (snapshot, mut before) = (backend.catalog.latest(), std::mem::take(&mut waiting.0));
     for (name, register) in snapshot.registers(PREFIX) {
-        let dismissed: Dismissed = decode(&register.value)?;
-        if let Some(state) = snapshot.source(dismissed.source) {
-            let is_its_turn =
-                |&(order, time): &(Seq, TimeRange)| order > register.version && time.overlaps(dismissed.time);
-            if !state.reindexing.coverage().reindexed.iter().any(is_its_turn) {
-                continue;
-            }
-            // One that fails must not hold up the others.
-            if let Err(error) = dismissed.erase(&backend.with_one_wait(), search).await {
-                outcome = Err(error);
-                continue;
-            }
+        let Ok(dismissed) = decode::<Dismissed>(&register.value) else { continue };
+        let state = snapshot.source(dismissed.source);
+        let orders = state.iter().flat_map(|it| &it.reindexing.coverage().reindexed);
+        let order = orders.filter(|(_, time)| time.overlaps(dismissed.time)).map(|(order, _)| *order).max();
+        if state.is_some() && order <= Some(register.version) {
+            continue;
         }
-        backend.transact(vec![RegisterUpdate::delete(name, register.version)], Vec::new()).await?;
+        let key = (name.to_owned(), order.unwrap_or_default());
+        let last = before.remove(&key);
+        if let Some(last) = last.filter(|(due, _)| Instant::now() < *due) {
+            waiting.0.insert(key, last);
+            continue;
+        }
+        let finish = async {
+            if state.is_some() {
+                dismissed.erase(&backend.with_one_wait(), search).await?;
+            }
+            backend.transact(vec![RegisterUpdate::delete(name, register.version)], Vec::new()).await
+        };
+        if let Err(error) = finish.await {
+            let pause = last.map_or(FIRST_PAUSE, |(_, pause)| LONGEST_PAUSE.min(2 * pause));
+            tracing::warn!(files = ?dismissed.names, %error, "an erasure of lines from their alerts waits");
+            waiting.0.insert(key, (Instant::now() + pause, pause));
+        }
     }
-    outcome
 }
 
 /// A line that may have to go.
+#[derive(Default)]
 struct Suspect {
     /// A counting rule's alert may show it, in any later batch.
     was_counted: bool,
     batches: BTreeSet<AlertPosition>,
+    objects: BTreeSet<ObjectId>,
+    times: BTreeSet<Timestamp>,
 }
 
+type Suspects = BTreeMap<String, Suspect>;
+
 impl Dismissed {
+    /// Erases what it can, and fails if a gap leaves a line in doubt.
     async fn erase(&self, backend: &Backend, search: &LineSearch) -> Result<()> {
         let ledger = backend.catalog.confirmed_ledger().await?;
         let mut lines = BTreeMap::new();
@@ -101,7 +125,13 @@ impl Dismissed {
                 self.add_suspects(backend, &batch, &mut lines).await?;
             }
         }
-        self.acquit_those_still_there(search, &mut lines).await?;
+        let mut doubt = None;
+        for source in self.heirs(ledger.snapshot()) {
+            doubt = self.spare_those_searched_for(search, source, &mut lines).await?.or(doubt);
+            // Whatever has left the index by the end of the search has left its mark in this one.
+            let ledger = backend.catalog.confirmed_ledger().await?;
+            doubt = self.spare_those_unsearchable(&ledger, source, &mut lines).await?.or(doubt);
+        }
         let mut positions = BTreeSet::from_iter(lines.values().flat_map(|it| &it.batches).copied());
         if let Some(first) =
             lines.values().filter(|it| it.was_counted).filter_map(|it| it.batches.first()).min()
@@ -119,14 +149,21 @@ impl Dismissed {
                 backend.catalog.commit(command).await?;
             }
         }
-        Ok(())
+        doubt.map_or(Ok(()), |gap| Err(AlertsError::Unavailable(format!("a line may lie in a gap: {gap}"))))
+    }
+
+    /// Its source, and those to which that may have handed files.
+    fn heirs(&self, snapshot: &Snapshot) -> Vec<SourceId> {
+        let within = snapshot.nestings().into_iter().filter(|it| it.outer.source.id == self.source);
+        let divided = within.filter(|it| !it.is_repeat()).map(|it| it.inner.source.id);
+        [self.source].into_iter().chain(divided).collect()
     }
 
     async fn add_suspects(
         &self,
         backend: &Backend,
         batch: &RecordedBatch,
-        lines: &mut BTreeMap<String, Suspect>,
+        lines: &mut Suspects,
     ) -> Result<()> {
         for at in sections_of(batch)?.into_iter().filter(|it| it.label.source == self.source) {
             let entries = unless_damaged(at.read(backend).await)?.into_iter().flat_map(|it| it.entries);
@@ -135,8 +172,9 @@ impl Dismissed {
                     && self.names.contains(&file)
                     && (self.time.contains(time) || !self.states_its_times)
                 {
-                    let line =
-                        lines.entry(raw).or_insert(Suspect { was_counted: false, batches: BTreeSet::new() });
+                    let line = lines.entry(raw).or_default();
+                    line.objects.insert(batch.meta.object);
+                    line.times.insert(time);
                     line.was_counted |= !tallies.is_empty();
                     line.batches.insert(batch.position);
                 }
@@ -145,28 +183,65 @@ impl Dismissed {
         Ok(())
     }
 
-    /// Only a search that failed as a whole is made again, since a source may have a gap for good.
-    async fn acquit_those_still_there(
+    /// Spares those that are found, or may lie in a gap. Gives the reason of such a gap.
+    async fn spare_those_searched_for(
         &self,
         search: &LineSearch,
-        lines: &mut BTreeMap<String, Suspect>,
-    ) -> Result<()> {
-        for texts in Vec::from_iter(lines.keys().cloned()).chunks(LINES_PER_SEARCH) {
-            let mut rows = search(
-                BacktestSearch::for_lines(self.source, texts.iter().map(String::as_str)),
-                self.times_to_search(),
-            );
+        source: SourceId,
+        lines: &mut Suspects,
+    ) -> Result<Option<String>> {
+        let (all, mut doubt) = (Vec::from_iter(lines.keys().cloned()), None);
+        let mut parts = Vec::from_iter(all.chunks(LINES_PER_SEARCH).map(<[_]>::to_vec));
+        while let Some(mut texts) = parts.pop() {
+            let query = BacktestSearch::for_lines(source, texts.iter().map(String::as_str));
+            let (mut rows, mut gap) = (search(query, self.times_to_search()), None);
             while let Some(found) = rows.next().await {
                 match found {
                     Searched::Row(row) => drop(lines.remove(&row.raw)),
                     Searched::Gap(time, reason) if time.covers(self.times_to_search()) => {
                         return Err(AlertsError::Unavailable(reason));
                     }
-                    Searched::Gap(..) => {}
+                    Searched::Gap(_, reason) => gap = Some(reason),
                 }
             }
+            let was_alone = texts.len() == 1;
+            texts.retain(|it| lines.contains_key(it));
+            match &texts[..] {
+                _ if gap.is_none() => {}
+                [] => {}
+                [text] if was_alone => (_, doubt) = (lines.remove(text), gap),
+                // An unreadable block is a gap only to a search for words that it has.
+                _ => parts.extend(texts.chunks(texts.len().div_ceil(2)).map(<[_]>::to_vec)),
+            }
         }
-        Ok(())
+        Ok(doubt)
+    }
+
+    /// Spares those that have expired, and those that a file may have taken whose lines are lost. Names such a file.
+    async fn spare_those_unsearchable(
+        &self,
+        ledger: &Ledger,
+        source: SourceId,
+        lines: &mut Suspects,
+    ) -> Result<Option<String>> {
+        if let Some(state) = ledger.snapshot().source(source).filter(|_| source == self.source) {
+            let bound = state.searchable_from().max(state.once_retained_from.unwrap_or(Timestamp::MIN));
+            lines.retain(|_, line| !self.states_its_times || line.times.iter().all(|time| bound <= *time));
+        }
+        let (mut files, mut doubt) = (ledger.troubled_files(source), None);
+        while let Some(file) = files.try_next().await? {
+            if !file.is_unread() || file.alerts.is_empty() || file.records() > 0 {
+                continue;
+            }
+            // An entry lists the batches of all the entries that it has taken lines from.
+            let batches = ledger.all_alert_batches_of(file.alerts.iter().copied().collect()).await?;
+            let (before, may_have) = (lines.len(), file.time().overlaps(self.times_to_search()));
+            lines.retain(|_, line| !may_have || line.objects.is_disjoint(&batches));
+            if lines.len() < before {
+                doubt = Some(format!("`{}` has lost its lines", file.name()));
+            }
+        }
+        Ok(doubt)
     }
 
     fn times_to_search(&self) -> TimeRange {

@@ -8,7 +8,7 @@ use spoor_catalog::{AlertPosition, Command, RegisterUpdate, SIXTH};
 use crate::LineSearch;
 use crate::batch::{READ_AHEAD, add_appendix, unless_damaged};
 use crate::erasure;
-use crate::error::Result;
+use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, decode, encode};
 
 /// Its register has the position up to which the batches of format 4 have had their turn.
@@ -20,6 +20,7 @@ const BATCHES_PER_COMMIT: usize = 32;
 
 pub(crate) async fn run(backend: &Backend, search: &LineSearch) {
     let (mut has_all_appendices, mut changes) = (false, backend.catalog.changes());
+    let mut waiting = erasure::Waiting::default();
     changes.mark_changed();
     loop {
         // An old batch that is lost before it has its appendix takes its IDs with it.
@@ -35,7 +36,8 @@ pub(crate) async fn run(backend: &Backend, search: &LineSearch) {
             while !has_all_appendices {
                 has_all_appendices = add_appendices(backend).await?;
             }
-            erasure::carry_out(backend, search).await
+            erasure::carry_out(backend, search, &mut waiting).await;
+            Ok::<_, AlertsError>(())
         };
         if let Err(error) = round.await {
             tracing::warn!(%error, "cannot revise the recorded alerts yet");

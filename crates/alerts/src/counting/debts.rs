@@ -197,10 +197,11 @@ impl Attempt {
 }
 
 impl Payment {
-    /// Leaves out what the rules with its IDs, or their other debts, have found since the save.
-    pub async fn drop_repeats(&mut self, backend: &Backend, ledger: &Ledger) -> Result<()> {
+    /// Leaves out what the rules with its IDs, or their other debts, have found since the save or the last call, and says
+    /// whether there was any.
+    pub async fn drop_repeats(&mut self, backend: &Backend, ledger: &Ledger) -> Result<bool> {
         if self.verdicts.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
         let own = BTreeSet::from_iter(self.rules.counting_ids().map(RuleKey::of));
         let (mut by_group, mut repeats) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
@@ -225,6 +226,7 @@ impl Payment {
         }
         let mut numbers = 0..;
         self.verdicts.retain(|_| numbers.next().is_some_and(|at| !repeats.contains(&at)));
-        Ok(())
+        self.after = ledger.snapshot().alert_position();
+        Ok(!repeats.is_empty())
     }
 }

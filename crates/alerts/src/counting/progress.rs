@@ -21,6 +21,8 @@ pub(super) const RECOVERY_REGISTER: &str = "counting-recovery";
 pub(super) const PAGES_REGISTER: &str = "counting-pages";
 /// Its value lists the [debts](super::debts), and its blobs are theirs. Since format 5.
 pub(super) const DEBTS_REGISTER: &str = "counting-debts";
+/// It is empty, and changes when the shard [pages a rule that another may page](super::counter). Since format 6.
+pub(super) const PAGED_REGISTER: &str = "counting-paged";
 /// Why the last round failed. The next to succeed deletes it.
 pub(super) const ERROR_REGISTER: &str = "counting-error";
 pub(super) const LOSS_REGISTER: &str = "counting-loss";

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spoor_catalog::Snapshot;
+use spoor_catalog::{AlertPosition, Snapshot};
 use spoor_model::Seq;
 use spoor_rules::{Family, RuleSet, ShardedRule};
 
@@ -123,6 +123,8 @@ pub(super) struct Assignment {
     pruned: Option<Partitions>,
     /// The rules whose matches only other shards count.
     pub passed_over: BTreeSet<RuleKey>,
+    /// The alerts of other shards' debts have been read up to this batch, which may be far past the cursor.
+    pub recalled_through: AlertPosition,
 }
 
 impl Assignment {
@@ -147,6 +149,7 @@ impl Assignment {
             pruned: partitions.pruned(saved).filter(|_| shard == Shard::ROOT),
             rules,
             is_followed: false,
+            recalled_through: 0,
             families,
             partitions,
             period,

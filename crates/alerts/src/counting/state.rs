@@ -8,10 +8,10 @@ use spoor_catalog::{RegisterChange, RegisterUpdate, Snapshot};
 use spoor_model::{AlertBatchMeta, ObjectId, ObjectKind, Seq};
 use spoor_rules::{Correlator, Recovery, RuleSet};
 
-use super::debts::{self, StoredDebt};
+use super::debts::{self, Payment, StoredDebt};
 use super::log::WindowLog;
-use super::progress::{DEBTS_REGISTER, PAGES_REGISTER, Progress, RECOVERY_REGISTER};
-use super::shard::Shard;
+use super::progress::{DEBTS_REGISTER, PAGED_REGISTER, PAGES_REGISTER, Progress, RECOVERY_REGISTER};
+use super::shard::{Shard, duties};
 use super::threads::compute;
 use crate::Batch;
 use crate::error::Result;
@@ -23,11 +23,13 @@ pub(super) struct Commit<'a> {
     updates: Vec<RegisterUpdate>,
     uploads: Vec<(ObjectKind, ObjectId, Bytes)>,
     alerts: Vec<AlertBatchMeta>,
+    /// It is made again at once if rivals have paged meanwhile, but none of these windows. Or a storm would starve it.
+    pub payment: Option<Payment>,
 }
 
 impl<'a> Commit<'a> {
     pub fn after(snapshot: &'a Snapshot) -> Self {
-        Self { snapshot, updates: Vec::new(), uploads: Vec::new(), alerts: Vec::new() }
+        Self { snapshot, updates: Vec::new(), uploads: Vec::new(), alerts: Vec::new(), payment: None }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -40,7 +42,9 @@ impl<'a> Commit<'a> {
     }
 
     pub fn keep(&mut self, name: &str) {
-        self.change(name, RegisterChange::Keep);
+        if self.updates.iter().all(|it| it.name != name) {
+            self.change(name, RegisterChange::Keep);
+        }
     }
 
     pub fn set(&mut self, name: &str, value: Vec<u8>, blobs: Vec<ObjectId>) {
@@ -66,10 +70,32 @@ impl<'a> Commit<'a> {
     }
 
     /// The registers' new version. None if another node committed first.
-    pub async fn make(self, backend: &Backend) -> Result<Option<Seq>> {
+    pub async fn make(mut self, backend: &Backend) -> Result<Option<Seq>> {
         try_join_all(self.uploads.into_iter().map(|(kind, id, bytes)| backend.upload(kind, id, bytes)))
             .await?;
-        backend.transact(self.updates, self.alerts).await
+        let Some(mut payment) = self.payment else {
+            return backend.transact(self.updates, self.alerts).await;
+        };
+        loop {
+            if let Some(version) = backend.transact(self.updates.clone(), self.alerts.clone()).await? {
+                return Ok(Some(version));
+            }
+            let ledger = backend.catalog.confirmed_ledger().await?;
+            let version = |name: &str| ledger.snapshot().register(name).map(|it| it.version);
+            let changed =
+                Vec::from_iter(self.updates.iter_mut().filter(|it| it.expected != version(&it.name)));
+            let is_a_rival_s = |it: &&mut RegisterUpdate| {
+                it.name.starts_with(PAGED_REGISTER) && matches!(it.change, RegisterChange::Keep)
+            };
+            if changed.is_empty()
+                || !changed.iter().all(is_a_rival_s)
+                || !duties(ledger.snapshot()).eq(duties(self.snapshot))
+                || payment.drop_repeats(&backend.with_one_wait(), &ledger).await?
+            {
+                return Ok(None);
+            }
+            changed.into_iter().for_each(|update| update.expected = version(&update.name));
+        }
     }
 }
 

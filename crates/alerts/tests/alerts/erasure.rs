@@ -5,11 +5,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::StreamExt;
 use spoor_alerts::{AlertFilter, DestinationKind, Searched};
-use spoor_catalog::{Command, FileEntry};
-use spoor_model::TimeRange;
+use spoor_catalog::{Command, FileEntry, FileFacts, FileFailure, FileOutcome, PublishedFile, Succession};
+use spoor_model::{FileId, FileRef, SourceSettings, TimeRange, Timestamp};
 
 use crate::counting::{RULE, failure};
-use crate::fixture::{Cluster, Node, seconds};
+use crate::fixture::{Cluster, Landing, Node, seconds};
 
 /// Leaves the file with the other text, and ends an order to index it again.
 async fn erase(node: &Node, key: &str, rest: &str) {
@@ -82,4 +82,82 @@ async fn a_namesake_that_shares_its_batch_keeps_its_alerts_though_no_search_find
     let alerts = node.list(AlertFilter::default()).await;
     let erased = Vec::from_iter(alerts.iter().filter(|it| it.raw == "(erased)").map(|it| &it.file));
     assert_eq!((alerts.len(), erased), (3, vec![&"app.log.2".to_owned()]));
+}
+
+/// Two lines alert in `a.json`. The file keeps ann's, and no search finds either.
+async fn with_a_kept_line(cluster: &Cluster) -> (Node, FileEntry) {
+    let node = cluster.start("a").await;
+    node.add_rules(["id: any\nquery: user=*".to_owned()]).await;
+    node.land("a.json", &(failure("hunter2", 1) + &failure("ann", 2))).await;
+    let source = node.catalog.latest().source_named("logs").unwrap().source.id;
+    let entry = node.catalog.confirmed_ledger().await.unwrap().file(source, "a.json").await.unwrap().unwrap();
+    node.land("a.json", "").await;
+    (node, entry)
+}
+
+async fn erased(node: &Node) -> Vec<bool> {
+    node.list(AlertFilter::default()).await.iter().map(|it| it.raw == "(erased)").collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_keeps_its_alert_for_as_long_as_a_search_for_it_is_partial() {
+    let (mut cluster, is_denied) = (Cluster::new(1), Arc::new(AtomicBool::new(true)));
+    let (search, denied) = (cluster.config.search.clone(), is_denied.clone());
+    // As the index does, it offers the unreadable block only to a search for its words.
+    cluster.config.search = Arc::new(move |what, time| {
+        let mut hidden = what.clone();
+        hidden.source.0 += 1;
+        let gap = move |_| Searched::Gap(TimeRange::at(time.from), "denied".into());
+        search(what, time).chain(search(hidden, time).map(gap).take(denied.load(Relaxed).into())).boxed()
+    });
+    let (node, entry) = with_a_kept_line(&cluster).await;
+    node.land_under(Some(Default::default()), "other", ("a.json", 0), &failure("ann", 2), Landing::Live)
+        .await;
+    dismiss(&node, &entry).await;
+    assert_eq!(erased(&node).await, [true, false]);
+    is_denied.store(false, Relaxed);
+    seconds(600.0).await;
+    assert_eq!(erased(&node).await, [true, true], "the erasure goes on by itself");
+    assert_eq!(node.catalog.latest().registers("alert-erasures").count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_it_does_while_a_file_that_may_have_taken_it_has_lost_its_lines() {
+    for has_taken_lines in [true, false] {
+        let cluster = Cluster::new(1);
+        let (node, entry) = with_a_kept_line(&cluster).await;
+        let mut gap = PublishedFile {
+            file: FileRef { id: FileId(7), key: "b.json".into(), ..entry.file.clone() },
+            replaces: None,
+            facts: FileFacts { lost: Some(entry.time()), ..Default::default() },
+            outcome: FileOutcome::Failed(FileFailure::LinesLost),
+            alerts: Vec::new(),
+            log: None,
+        };
+        gap.log = has_taken_lines.then(|| Succession { alerts: entry.alerts.clone(), ..Default::default() });
+        let publish = Command::Publish { files: vec![gap], segments: Vec::new(), alerts: Vec::new() };
+        node.catalog.commit(publish).await.unwrap();
+        dismiss(&node, &entry).await;
+        assert_eq!(erased(&node).await, [!has_taken_lines; 2]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_that_has_moved_to_a_source_within_its_own_keeps_its_alert() {
+    let cluster = Cluster::new(1);
+    let (node, entry) = with_a_kept_line(&cluster).await;
+    let settings = SourceSettings { exclude: vec!["inner/**".into()], ..Default::default() };
+    node.catalog
+        .commit(Command::UpdateSource { id: entry.file.source, replaces: Box::default(), settings })
+        .await
+        .unwrap();
+    let (name, url, added_at) = ("inner".into(), "s3://logs/inner".into(), Timestamp(0));
+    node.catalog
+        .commit(Command::AddSource { name, url, added_at, settings: Default::default() })
+        .await
+        .unwrap();
+    node.land_under(Some(Default::default()), "inner", ("a.json", 0), &failure("ann", 2), Landing::Live)
+        .await;
+    dismiss(&node, &entry).await;
+    assert_eq!(erased(&node).await, [true, false]);
 }

@@ -133,6 +133,10 @@ impl Debt {
         Some(part)
     }
 
+    pub fn owes(&self, rule: &str) -> bool {
+        self.rules.iter().any(|it| it.raises(rule))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.rules.iter().all(|it| it.is_copy)
     }
@@ -238,9 +242,8 @@ impl Correlator {
 impl RuleSet {
     /// The rules whose windows a debt of an earlier life may judge too, and which would alert after it.
     pub fn successors(&self) -> impl Iterator<Item = &str> {
-        let waiting =
-            self.counting_in_order().filter(|(rule, it, _)| !it.is_threshold() && !self.is_copy(rule));
-        waiting.map(|(rule, ..)| &*rule.info().id).filter(|id| self.life(id).is_some_and(|it| it.is_later))
+        let own = self.counting_in_order().filter(|(rule, ..)| !self.is_copy(rule));
+        own.map(|(rule, ..)| &*rule.info().id).filter(|id| self.life(id).is_some_and(|it| it.is_later))
     }
 }
 

@@ -30,6 +30,11 @@ impl ShardedRule {
         !self.is_copy && !self.is_outdated(rules)
     }
 
+    /// Whether some life of that rule raises its alerts here.
+    pub fn raises(&self, rule: &str) -> bool {
+        !self.is_copy && self.id == rule
+    }
+
     /// Whether the rule has gone, or has another shape.
     pub fn is_outdated(&self, rules: &RuleSet) -> bool {
         rules.counting(&self.id).is_none_or(|(shape, _)| shape != self.shape)

@@ -96,6 +96,10 @@ impl Verdict {
         }
     }
 
+    pub fn rule_id(&self) -> &str {
+        &self.rule.id
+    }
+
     /// It is no alert, and is recorded only for a rebuild, which does not need its line.
     pub fn is_silent(&self) -> bool {
         self.passage.as_ref().is_some_and(|it| it.is_silent)

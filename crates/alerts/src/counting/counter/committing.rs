@@ -7,7 +7,7 @@ use spoor_rules::Debt;
 
 use super::Counter;
 use crate::counting::progress::{
-    ERROR_REGISTER, LOSS_REGISTER, PAGES_REGISTER, Progress, RECOVERY_REGISTER, REGISTER,
+    ERROR_REGISTER, LOSS_REGISTER, PAGED_REGISTER, PAGES_REGISTER, Progress, RECOVERY_REGISTER, REGISTER,
 };
 use crate::counting::removed::NOTABLE_LAG;
 use crate::counting::state::Commit;
@@ -76,7 +76,9 @@ impl Counter<'_> {
     /// For a shard whose rules have all gone.
     pub async fn dissolve(&self, snapshot: &Snapshot) -> Result<()> {
         let mut commit = Commit::after(snapshot);
-        for kind in [REGISTER, PAGES_REGISTER, RECOVERY_REGISTER, ERROR_REGISTER, LOSS_REGISTER] {
+        for kind in
+            [REGISTER, PAGED_REGISTER, PAGES_REGISTER, RECOVERY_REGISTER, ERROR_REGISTER, LOSS_REGISTER]
+        {
             commit.delete(&self.state.shard.register(kind));
         }
         commit.make(self.backend).await.map(drop)

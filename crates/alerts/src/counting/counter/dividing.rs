@@ -85,6 +85,7 @@ impl Counter<'_> {
         };
         tracing::info!(from = self.duty, to = shard.duty(), "counting is divided");
         self.trying = None;
+        self.stop_rivals(&mut commit);
         self.update_progress();
         let mut new = ShardState::new(shard, self.state.progress.clone(), windows, debts);
         (new.progress.not_judged, new.progress.held_seconds) = (new.windows.doubted(), Vec::new());

@@ -7,8 +7,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use spoor_catalog::{AlertPosition, Ledger};
 
 use super::Counter;
-use crate::batch::{READ_AHEAD, RuleKey, SectionRef, section_at, sections_of};
-use crate::counting::shard::Shard;
+use crate::batch::{Label, READ_AHEAD, RuleKey, SectionRef, section_at, sections_of};
+use crate::counting::shard::{Assignment, Shard};
 use crate::error::{AlertsError, Result};
 
 /// So many of the sections that could not be read are tried again so often, in turn.
@@ -16,6 +16,7 @@ const RETRIES: (usize, Duration) = (256, Duration::from_secs(60));
 
 pub struct Intake {
     pub sections: Vec<SectionRef>,
+    paid: Vec<SectionRef>,
     /// The status counts matches as the root's backlog until it has passed them, though they be another shard's.
     pub has_matches: bool,
     through: AlertPosition,
@@ -30,9 +31,6 @@ impl Counter<'_> {
         let replayed = Vec::from_iter(
             replay_through.iter().flat_map(|_| self.assignment.rules.counting_ids()).map(RuleKey::of),
         );
-        // A debt stays in its shard, while the rule that replaces its own starts in the root.
-        let successors = self.assignment.partitions.has_had_any().then(|| self.assignment.rules.successors());
-        let successors = BTreeSet::from_iter(successors.into_iter().flatten().map(RuleKey::of));
         let (mut batches, most) = (ledger.alert_batches(through), self.config.counting_round_matches);
         let (mut sections, mut matches, mut has_matches) = (Vec::new(), 0, false);
         let last_unrecorded = self.state.progress.recording.0.as_ref().map(|it| it.after);
@@ -57,8 +55,7 @@ impl Counter<'_> {
                 let label = section.label;
                 has_matches |= label.has_tallies && self.state.shard == Shard::ROOT;
                 let is_own = label.has_tallies && !self.assignment.passed_over.contains(&label.rule);
-                let may_be_paid = label.alerts && successors.contains(&label.rule);
-                let is_recalled = !label.has_tallies && (may_be_paid || replayed.contains(&label.rule));
+                let is_recalled = !label.has_tallies && replayed.contains(&label.rule);
                 // A replay raises nothing, so it must not be the first to count a section.
                 let is_awaited =
                     replay_through.is_some() && self.state.progress.unreadable.contains(&section.place);
@@ -74,7 +71,25 @@ impl Counter<'_> {
         // One that reaches the end has caught up, unless a single batch was far more than a round should take.
         let is_full =
             matches >= most && (through < ledger.snapshot().alert_position() || matches >= 2 * most);
-        Ok(Intake { sections, has_matches, through, is_full })
+        let paid = if replay_through.is_none() { self.paid_elsewhere(ledger).await? } else { Vec::new() };
+        Ok(Intake { sections, paid, has_matches, through, is_full })
+    }
+
+    /// A debt stays in its shard, while the rule that replaces its own starts in the root. These sections may have its
+    /// alerts, which must mute before any further match is judged, however far behind the cursor is.
+    async fn paid_elsewhere(&self, ledger: &Ledger) -> Result<Vec<SectionRef>> {
+        let Assignment { partitions, rules, recalled_through, .. } = &self.assignment;
+        let successors = partitions.has_had_any().then(|| rules.successors());
+        let successors = BTreeSet::from_iter(successors.into_iter().flatten().map(RuleKey::of));
+        let mut batches = ledger.alert_batches(self.state.progress.counted_through.max(*recalled_through));
+        let mut sections = Vec::new();
+        while !successors.is_empty()
+            && let Some(batch) = batches.try_next().await?
+        {
+            let may_be_paid = |it: &Label| it.alerts && !it.has_tallies && successors.contains(&it.rule);
+            sections.extend(sections_of(&batch)?.into_iter().filter(|it| may_be_paid(&it.label)));
+        }
+        Ok(sections)
     }
 
     /// Moves the cursor past them.
@@ -85,7 +100,10 @@ impl Counter<'_> {
         self.state.progress.counted_through = intake.through;
         let is_replay = self.state.progress.replay_through.is_some();
         let recovered = if is_replay { Vec::new() } else { self.take_recovered(ledger).await? };
-        Ok([recovered, intake.sections].concat())
+        if !is_replay {
+            self.assignment.recalled_through = ledger.snapshot().alert_position();
+        }
+        Ok([intake.paid, recovered, intake.sections].concat())
     }
 
     /// The sections that could not be read and now can. Their matches count as late ones do.

@@ -7,6 +7,7 @@ mod dividing;
 mod ending;
 mod intake;
 mod owing;
+mod rivals;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -328,11 +329,13 @@ impl<'a> Counter<'a> {
         let (version, through) = (self.assignment.period.version, self.state.progress.counted_through);
         self.state.windows.recording =
             self.state.progress.recording.0.clone().map(|it| Recording { version, through, ..it });
-        let (mut paid, debts) = self.take_payment(ledger, &horizon).await?;
+        let (payment, debts) = self.take_payment(ledger, &horizon).await?;
+        let mut paid = Vec::from_iter(payment.iter().flat_map(|it| it.verdicts.clone()));
         for verdict in &mut paid {
             let Assignment { rules, period, .. } = &self.assignment;
             self.state.windows.recall_paid([rules, &period.rules], verdict, horizon.at);
         }
+        let paid_verdicts = paid.len();
         let at_ending = self.horizon_at_ending(ledger.snapshot(), &horizon);
         let is_last = at_ending.is_some();
         if is_last {
@@ -398,6 +401,7 @@ impl<'a> Counter<'a> {
             self.state.progress.spared = Default::default();
         }
 
+        let live = rivals::paging(&verdicts[paid_verdicts..]);
         let mut commit = Commit::after(ledger.snapshot());
         backend
             .catalog
@@ -411,6 +415,7 @@ impl<'a> Counter<'a> {
             commit.set(PARTITIONS_REGISTER, encode(pruned), Vec::new());
             commit.keep(crate::book::REGISTER);
         }
+        self.exclude_rivals(ledger.snapshot(), payment, &live, &mut commit)?;
         self.commit(commit).await
     }
 }

@@ -1,7 +1,7 @@
 //! What a shard does about its debts: it incurs one at a save, starts a try when its wait is over, and commits the outcome.
 
 use spoor_catalog::Ledger;
-use spoor_rules::{Horizon, Recording, Verdict};
+use spoor_rules::{Horizon, Recording};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Counter;
@@ -58,13 +58,13 @@ impl Counter<'_> {
         self.trying.as_ref().is_some_and(|(_, task)| task.is_finished())
     }
 
-    /// The verdicts of a try that has ended, and the debts that are left once those are recorded.
+    /// The outcome of a try that has ended, and the debts that are left once that is recorded.
     pub(super) async fn take_payment(
         &mut self,
         ledger: &Ledger,
         horizon: &Horizon,
-    ) -> Result<(Vec<Verdict>, Vec<StoredDebt>)> {
-        let (mut verdicts, mut debts) = (Vec::new(), self.state.debts.clone());
+    ) -> Result<(Option<Payment>, Vec<StoredDebt>)> {
+        let (mut paid, mut debts) = (None, self.state.debts.clone());
         let is_ready = self.has_payment() && self.state.progress.replay_through.is_none();
         if let Some((at, task)) = self.trying.take_if(|_| is_ready) {
             debts.remove(at);
@@ -75,8 +75,8 @@ impl Counter<'_> {
                         let cause = "they may lack matches that will never be read";
                         self.note_loss("has given up windows that waited under earlier rules", &cause);
                     }
-                    debts.extend(payment.rest);
-                    verdicts = payment.verdicts;
+                    debts.extend(payment.rest.take());
+                    paid = Some(payment);
                 }
                 Err(error @ AlertsError::Damaged(_)) => {
                     self.note_loss("has lost windows that waited under earlier rules", &error);
@@ -91,6 +91,6 @@ impl Counter<'_> {
                 .filter(|it| it.debt.due_by.plus(kept_for) < horizon.at)
                 .for_each(|it| it.oldest_batch = None);
         }
-        Ok((verdicts, debts))
+        Ok((paid, debts))
     }
 }

@@ -25,6 +25,10 @@ pub fn stall_switch(config: &mut Config) -> Arc<AtomicBool> {
 
 /// The windows of `quiet`, `pair` and `busy` have a line each, and are long due.
 async fn held(rules: &str, setup: impl FnOnce(&mut Config)) -> (Rig, Arc<AtomicBool>) {
+    held_for(900.0, rules, setup).await
+}
+
+async fn held_for(span: f64, rules: &str, setup: impl FnOnce(&mut Config)) -> (Rig, Arc<AtomicBool>) {
     let mut is_stuck = Arc::default();
     let mut rig = Rig::with(1, rules, |config| {
         setup(config);
@@ -33,7 +37,7 @@ async fn held(rules: &str, setup: impl FnOnce(&mut Config)) -> (Rig, Arc<AtomicB
     .await;
     is_stuck.store(true, Relaxed);
     rig.land(&(a("quiet", [0]) + &a("pair", [0]) + &a("busy", [0]))).await;
-    seconds(900.0).await;
+    seconds(span).await;
     (rig, is_stuck)
 }
 
@@ -178,9 +182,8 @@ async fn a_held_verdict_outlasts_a_slow_save_during_which_a_match_is_counted() {
 async fn a_held_window_pages_once_after_an_edit_of_its_query() {
     let rule = count("< 3");
     for edit in [rule.replace("a=true", "a=true user=*"), rule.replace("a=true", "a=true OR b=true")] {
-        // Either may be the first to judge it. Those of two shards cannot mute each other if they do so at once.
-        let at_once = [SETUPS[0], SETUPS[2], SETUPS[3]].map(|it| (600.0, it));
-        for (wait, setup) in SETUPS.map(|it| (0.0, it)).into_iter().chain(at_once) {
+        // Either may be the first to judge it, or both may at once.
+        for (wait, setup) in [0.0, 600.0].into_iter().flat_map(|wait| SETUPS.map(|it| (wait, it))) {
             let (mut rig, is_stuck) = held(&rule, setup).await;
             assert!(rig.save(&edit).await);
             rig.land(&(a("pair", [1]) + &a("busy", 1..5))).await;
@@ -191,6 +194,50 @@ async fn a_held_window_pages_once_after_an_edit_of_its_query() {
             assert_eq!(rig.outcome().await, ["pair 2", "quiet 1"], "{edit} {wait}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_it_does_whenever_the_hold_ends_and_whichever_shards_have_the_rule_s_lives() {
+    let edited = |condition| count(condition).replace("a=true", "a=true user=*");
+    let again = edited("< 5").replace("user=*", "user=* NOT b=true");
+    let cases =
+        [(vec![edited(">= 2")], &[-50, -15, -10, -7, -4, 0, 4, 50][..]), (vec![edited("< 5"), again], &[0])];
+    for (edits, tenths) in cases.iter().flat_map(|(edits, all)| all.iter().map(move |it| (edits, *it))) {
+        let (mut rig, is_stuck) = held_for(200.0, &count("< 5"), SETUPS[1]).await;
+        for edit in edits {
+            assert!(rig.save(edit).await);
+            rig.land(&(a("pair", [1]) + &a("busy", 1..5))).await;
+            seconds(if edits.len() > 1 { 200.0 } else { 5.0 }).await;
+        }
+        let land = async {
+            seconds(5.0).await;
+            rig.node.land("late.json", &a("quiet", [1, 2])).await;
+        };
+        let release = async {
+            seconds(5.0 + f64::from(tenths) / 10.0).await;
+            is_stuck.store(false, Relaxed);
+        };
+        tokio::join!(land, release);
+        seconds(200.0).await;
+        let outcome = rig.so_far().await;
+        let pages = |user| outcome.iter().filter(|it| it.starts_with(user)).count();
+        assert!(pages("pair") == 1 && pages("quiet") == 1, "{edits:?} {tenths}: {outcome:?}");
+        assert_eq!(rig.node.catalog.latest().registers("counting-debts").count(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_pages_all_the_time_does_not_keep_its_held_verdict_waiting() {
+    let (rig, is_stuck) = held_for(200.0, &count("< 3"), SETUPS[1]).await;
+    assert!(rig.save(&count(">= 1").replace("a=true", "a=true user=*")).await);
+    for file in 0..60 {
+        is_stuck.store(file < 10, Relaxed);
+        rig.node.land(&format!("storm{file}.json"), &a(&format!("u{file}"), [900])).await;
+        seconds(0.2).await;
+    }
+    assert!(rig.so_far().await.contains(&"quiet 1".to_owned()));
+    seconds(60.0).await;
+    assert_eq!(rig.so_far().await.len(), 63);
 }
 
 #[tokio::test(start_paused = true)]
