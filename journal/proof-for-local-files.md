@@ -50,9 +50,6 @@ A renamed file also took the place of its earlier name even if it had gone again
 
 Reading all of every new file would make one node read a whole bulk copy before anything is offered, so a page has an allowance. What lies beyond it is owed as a file, which is the one limit on the unsafe side.
 
-A mapped log that gains lines under an unchanged version, is renamed, and then goes unread, still passes for its entry.
-A lost version whose lines come back under its own name, just between a listing and the search, is not noted again. Noting it would never end for a log that keeps growing.
-
 ## Two more losses, found by reading
 
 **A mapped log gains lines under the ledger's version.** Every check of "was this version read?" said yes, in the note of waiting files, in `fate_of` and in the search that ends gaps.
@@ -65,6 +62,26 @@ Teaching each of them about digests was the other option. Instead the lines are 
 | Keep the lost version until one more listing, and search again | It doubles every search, and the second has the same window |
 | Offer the other file at once | It changes the order in which files are read, on which identity depends |
 | **Note it without offering it** | Built. After the next listing it is there or indexed, or else is looked for like any lost version |
+
+## The same two, under another name and under their own
+
+Both were found by reading, and both tests failed before the change (`vanishing/unlisted.rs`).
+
+**A mapped log gains lines and is renamed.** Its next name has no entry, so it was noted under its true tag, which the old name's entry has too. An entry of the same version now ends a plain file only if
+the note is of that entry's text. Otherwise its lines are looked for like any others. The same holds where a gap is ended.
+
+**Lost lines come back under their own name.** The search took that file for proof and did not note it, since the note of a log that keeps growing would be replaced for ever.
+
+| Option | Why or why not |
+|---|---|
+| Trust a file that has only grown | It is the guess that this design removes |
+| Keep the lost version until the ledger has its lines | One note a second piles up for each log while indexing is behind |
+| Prove that the waiting version has the lost one's bytes | There is none if a worker has read a longer one, and a rewritten export has them elsewhere |
+| **Note it like any other file, unless the ledger's text already reaches past the lost bytes** | Built. The look that notes it tells that. The chain ends when indexing catches up, and until then each search leaves one note a log |
+
+The very same file or object that has come back now waits again, where it was taken as accounted for.
+
+The first test still failed in 3 of 7 runs, with the gap recorded just after the wait had ended. Two discoverers were taking over each other's note, and each time the vanished file counted as new.
 
 ## A false gap with two causes
 

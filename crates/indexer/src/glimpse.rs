@@ -162,6 +162,11 @@ impl Glimpse {
         self.sixth.as_ref()?.bytes
     }
 
+    /// Where its bytes end in its text.
+    pub fn end(&self) -> Option<u64> {
+        Some(self.from + self.bytes()?.bytes)
+    }
+
     /// Whether one that was stored for this version is sure to cover all its unread lines.
     pub fn covers(&self, version: &FileVersion) -> bool {
         let is_short = version.size.saturating_sub(self.from) < FIFTH_WHOLE_BYTES;

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::glimpse::{Glimpse, Shares};
 use crate::node::Node;
-use crate::pipeline::Sought;
+use crate::pipeline::{Sought, is_read_as_version};
 use crate::task::{Reason, Task};
 use crate::{Error, superseded};
 
@@ -201,7 +201,7 @@ async fn has_bytes_of(node: &Node, state: &SourceState, heir: &FileEntry, entry:
         let lost = objects::Lost { file, glimpse, was_overwritten };
         return objects::has_lines_of(node, &state.source, &objects::Heir::of(heir), &lost).await.ok();
     }
-    Some(heir.file.version.same_content(lost))
+    Some(is_read_as_version((entry.name(), lost, Glimpse::of_entry(entry).as_ref()), heir))
 }
 
 async fn forget(node: &Node, entry: &FileEntry) -> Result<(), Error> {

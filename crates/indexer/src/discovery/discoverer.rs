@@ -666,12 +666,7 @@ impl Discoverer {
             Event::Overflow(event) => self.on_overflow(event, now),
             Event::RecordedLost(lost, Successors { twins, holders }) => {
                 lost.iter().for_each(|it| self.pending.recorded(it));
-                for task in holders {
-                    // Only a listing offers it. If the next has not found it, it is looked for in its turn.
-                    if !self.pending.knows_version(&task) && !self.pending.has_heir_of(&task) {
-                        self.pending.add_ousted(task, Duration::ZERO, now);
-                    }
-                }
+                holders.into_iter().for_each(|task| self.pending.add_holder(task, now));
                 twins.iter().for_each(|twin| self.pending.disown_heir(twin));
                 // One may have gone, and been dropped, since it was seen.
                 self.inherit(twins, now);

@@ -211,6 +211,9 @@ impl Pending {
         } else if let Some(same) = self.entries.get(&key).filter(|it| it.task.same_work(&entry.task)) {
             entry.task.glimpse = entry.task.glimpse.or(same.task.glimpse.clone());
         }
+        for (_, earlier) in self.ousted.range_mut(versions_of(&key)) {
+            earlier.has_grown |= has_grown_to(&earlier.entry.task, &entry.task);
+        }
         self.put(entry, age, now);
     }
 
@@ -350,10 +353,11 @@ impl Pending {
         }
         if entry.has_new_lines() {
             self.keep_note_for(&mut entry.task);
-            if let Some(before) =
-                self.vanished.get(&key).filter(|it| !stands_for(&entry.task, &it.entry.task))
-            {
-                self.oust(before.entry.clone(), now);
+            match self.vanished.get(&key).map(|it| &it.entry) {
+                Some(before) if !stands_for(&entry.task, &before.task) => self.oust(before.clone(), now),
+                // Another discoverer's note has brought it back, and whoever waited for it still does.
+                Some(before) if entry.task.same_work(&before.task) => entry.entered = before.entered,
+                _ => {}
             }
             self.forget_vanished(&key);
             entry.twin = self.heirs.add(&entry.task);
@@ -449,6 +453,14 @@ impl Pending {
             entry.age = entry.age.or_older(Age::new(age, now), now);
         }
         is_new
+    }
+
+    /// For a local file that has the lines of a lost one. Only a listing offers it. If the next has not found it, it is looked
+    /// for in its turn.
+    pub fn add_holder(&mut self, task: Task, now: Instant) {
+        if !self.knows_version(&task) && !self.heirs.has(&task) {
+            self.add_ousted(task, Duration::ZERO, now);
+        }
     }
 
     /// Whether a file with its bytes waits, or was done a moment ago.
@@ -717,6 +729,16 @@ mod tests {
         assert_eq!(pending.totals(now + SECOND * 3).oldest, Some(SECOND * 2));
         pending.hear(new, Outcome::Done, now + SECOND * 4);
         assert_eq!((pending.totals(now).files, pending.room(5).fresh), (0, 5));
+    }
+
+    #[test]
+    fn a_vanished_file_holds_its_waiters_though_it_is_inherited_again() {
+        let (mut pending, now, task) =
+            (Pending::default(), Instant::now(), example(1, "a", 7, Reason::Fresh));
+        pending.inherit(task.clone(), SECOND, now);
+        assert!(pending.drop_if_stale("a", now));
+        pending.inherit(task, SECOND, now + SECOND);
+        assert!(pending.waits_since("a", now));
     }
 
     #[test]

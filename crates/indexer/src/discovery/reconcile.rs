@@ -335,7 +335,12 @@ impl Reconciler {
         if files.is_empty() {
             return Ok(Vec::new());
         }
-        let (pairs, mapped) = (self.look_up(&self.ledger().await?, files).await?, self.mapped.clone());
+        self.with_other_digests(self.look_up(&self.ledger().await?, files).await?).await
+    }
+
+    /// Those that have their entries' versions, and other bytes.
+    async fn with_other_digests(&self, pairs: Vec<Pair>) -> Result<Vec<Task>, String> {
+        let mapped = self.mapped.clone();
         let known =
             pairs.iter().filter_map(|(file, entry)| Some((file.key.clone(), Known::of(entry.as_ref()?))));
         let known = known.collect();

@@ -70,5 +70,7 @@ pub use pass::BEFORE_EACH_BLOCK;
 pub(crate) use splice::old_end;
 pub(crate) use spoor_model::rotation::earlier_keys;
 pub use trial::trial_main;
-pub(crate) use whereabouts::{Holder, Sought, begins_with, is_read_as_file, look_for, shares_of_version};
+pub(crate) use whereabouts::{
+    Holder, Sought, begins_with, is_read_as_file, is_read_as_version, look_for, shares_of_version,
+};
 pub(crate) use worker::{LoneJobs, Worker};

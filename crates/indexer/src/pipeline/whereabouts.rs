@@ -134,7 +134,21 @@ pub(crate) fn is_read_as_file(task: &Task, FileEntry { file, facts, outcome, .. 
         && task.start.is_none_or(|it| text.head == Some(it))
 }
 
-/// A file under another key that has lines of a lost version, which is at that position.
+/// Whether a local file that was noted under `key` is the entry's under any name. A mapped log gains lines under one version, so
+/// the note must be of the entry's text too.
+pub(crate) fn is_read_as_version(
+    (key, version, glimpse): (&str, &FileVersion, Option<&Glimpse>),
+    FileEntry { file, facts, .. }: &FileEntry,
+) -> bool {
+    let is_its_text = |(noted, text): (&Glimpse, Mark)| match noted.from {
+        0 => noted.bytes() == Some(text),
+        _ => noted.end() == Some(text.bytes),
+    };
+    let both = glimpse.zip(facts.stream.as_ref().map(|it| it.mark));
+    file.version.same_content(version) && (uncompressed(key) != key || both.is_none_or(is_its_text))
+}
+
+/// A file that has lines of a lost version, which is at that position.
 pub(crate) type Holder = (usize, String, FileVersion);
 
 /// Notes what the files that listings find have of each.
@@ -152,11 +166,14 @@ pub(crate) fn look_for(
             sought.glimpse.clone().zip(folder().open(&sought.task.key).ok())
             && !sought.is_hidden_as(&sought.task.key, &stat)
         {
-            sought.has_heir |= !with_bytes_in(&file, [(0, &glimpse)]).is_empty();
-            if !sought.has_heir {
-                let shares = shares_of(&file, &Finder::of(vec![glimpse])).into_values();
-                sought.shares.extend(shares.map(|it| (text_number(&stat.version), it)));
+            let has_bytes = !with_bytes_in(&file, [(0, &glimpse)]).is_empty();
+            let share =
+                (!has_bytes).then(|| shares_of(&file, &Finder::of(vec![glimpse])).remove(&0)).flatten();
+            if has_bytes || share.is_some() {
+                sought.holders.insert(sought.task.key.to_string(), stat.version.clone());
             }
+            sought.has_heir |= has_bytes;
+            sought.shares.extend(share.map(|it| (text_number(&stat.version), it)));
         }
     }
     let mut open = Vec::from_iter(all.iter_mut().filter(|it| !it.is_found()));
@@ -179,8 +196,7 @@ pub(crate) fn look_for(
             break;
         }
     }
-    let holders = all.iter_mut().enumerate().flat_map(|(at, Sought { task, holders, .. })| {
-        holders.remove(&*task.key);
+    let holders = all.iter_mut().enumerate().flat_map(|(at, Sought { holders, .. })| {
         std::mem::take(holders).into_iter().map(move |(key, version)| (at, key, version))
     });
     holders.collect()

@@ -15,15 +15,16 @@ use spoor_net::Services;
 
 use super::{AMENDMENTS_PER_COMMIT, REQUESTS_AT_ONCE, Reconciler, is_done, text};
 use crate::discovery::lister::Lister;
-use crate::discovery::page::{content_hash, fingerprint};
+use crate::discovery::page::{ListedFile, content_hash, fingerprint};
 use crate::discovery::pending::Lost;
 use crate::discovery::remote::{Order, order};
 use crate::divisions::Takers;
 use crate::exclusions::Exclusions;
+use crate::glimpse::Glimpse;
 use crate::moves::lines;
 use crate::moves::objects::{self, Whereabouts};
-use crate::node::Node;
-use crate::pipeline::{Holder, Known, Sought, is_read_as_file, look_for};
+use crate::node::{Node, Place};
+use crate::pipeline::{Holder, Known, Sought, is_read_as_file, is_read_as_version, look_for, may_be_mapped};
 use crate::task::{Reason, Task};
 use crate::views::serve_view;
 
@@ -32,7 +33,7 @@ const WHEREABOUTS: &str = "views.whereabouts.6";
 /// What its own key shows of a version that has gone.
 enum Fate {
     AccountedFor,
-    /// That file has its lines, and so must be read or be a gap itself.
+    /// That file has its lines, and so must be read or be a gap itself. It may be the same one, which has come back.
     InTwin(Task),
     /// With the gap that it is, unless its lines are found elsewhere.
     Unknown(Task, Box<PublishedFile>),
@@ -68,6 +69,13 @@ fn has_overwritten(entry: &FileEntry, task: &Task) -> bool {
 }
 
 type Findings = (Vec<Sought>, Vec<Holder>);
+
+/// A local file, with the note of the lost lines that it was found to have.
+struct Held {
+    task: Task,
+    /// They lie before this in its text.
+    end: u64,
+}
 
 /// The files that have the lines of lost ones, and so must be read or be gaps themselves.
 #[derive(Default)]
@@ -123,7 +131,7 @@ impl Reconciler {
             }
             if self.is_local() {
                 let (open, holders) = self.not_in_folders(tasks).await?;
-                successors.holders.extend(self.unread_holders(&ledger, holders).await?);
+                self.note_holders(&ledger, holders, &mut successors).await?;
                 tasks = self.not_in_index(open).await?;
             }
             let files =
@@ -164,15 +172,20 @@ impl Reconciler {
         Ok(())
     }
 
-    /// Those whose lines are not all in files that the listings of any node find, and the files that have any. Each of
-    /// these comes with the note of the lines that it was found to have.
-    async fn not_in_folders(&self, tasks: Vec<Task>) -> Result<(Vec<Sought>, Vec<Task>), String> {
-        let (mut holders, mut seen) = (Vec::new(), BTreeSet::new());
+    /// Those whose lines are not all in files that the listings of any node find, and the files that have any.
+    async fn not_in_folders(&self, tasks: Vec<Task>) -> Result<(Vec<Sought>, Vec<Held>), String> {
+        let mut holders = BTreeMap::new();
         let mut note = |all: &[Sought], found: Vec<Holder>| {
-            for (at, key, version) in found.into_iter().filter(|it| seen.insert(fingerprint(&it.1, &it.2))) {
-                let lost = &all[at].task;
+            for (at, key, version) in found {
+                let Sought { task: lost, glimpse, shares, .. } = &all[at];
+                // Its bytes were found in their place, unless its lines had to be looked for.
+                let end = glimpse.as_ref().and_then(Glimpse::end).filter(|_| shares.is_empty());
+                let (end, print) = (end.unwrap_or(u64::MAX), fingerprint(&key, &version));
                 let born = lost.born.filter(|_| lost.version.etag.inode() == version.etag.inode());
-                holders.push(Task { key: key.into(), version, born, rechecks: None, ..lost.clone() });
+                if holders.get(&print).is_none_or(|it: &Held| it.end < end) {
+                    let task = Task { key: key.into(), version, born, rechecks: None, ..lost.clone() };
+                    holders.insert(print, Held { task, end });
+                }
             }
         };
         let mut all = Vec::from_iter(tasks.into_iter().map(Sought::of));
@@ -202,31 +215,49 @@ impl Reconciler {
             }
             all.retain(|it| !it.is_found());
         }
-        Ok((all, holders))
+        Ok((all, holders.into_values().collect()))
     }
 
-    /// Notes them as a listing would. One that has gone already is owed for the lines that it was found to have.
-    async fn unread_holders(&self, ledger: &Ledger, holders: Vec<Task>) -> Result<Vec<Task>, String> {
-        let with_entry = |task: Task| async move {
-            let entry = self.stalls.watch(ledger.file(self.source.id, &task.key)).await.map_err(text)?;
-            Ok::<_, String>((task, entry))
+    /// Notes them as a listing would, unless the ledger has the lines that they were found to have. One that has been replaced
+    /// already is owed for those lines.
+    async fn note_holders(
+        &self,
+        ledger: &Ledger,
+        holders: Vec<Held>,
+        successors: &mut Successors,
+    ) -> Result<(), String> {
+        let with_entry = |held: Held| async move {
+            let entry = self.stalls.watch(ledger.file(self.source.id, &held.task.key)).await.map_err(text)?;
+            Ok::<_, String>((held, entry))
         };
         let pairs: Vec<_> =
             stream::iter(holders).map(with_entry).buffered(REQUESTS_AT_ONCE).try_collect().await?;
-        let (mut unread, mut known) = (Vec::new(), HashMap::new());
-        for (task, entry) in pairs {
+        let (mut unread, mut known, mut mapped) = (Vec::new(), HashMap::new(), Vec::new());
+        let now = self.node.time_at(Place::of(&self.source)).from;
+        for (Held { task, end }, entry) in pairs {
             if !entry.as_ref().is_some_and(|it| is_done(&task, it)) {
                 known.extend(entry.map(|it| (task.key.to_string(), Known::of(&it))));
-                unread.push(Task { reason: Reason::Fresh, ..task });
+                unread.push(Held { task: Task { reason: Reason::Fresh, ..task }, end });
+            } else if may_be_mapped(&task.key, &task.version, now) {
+                let (key, version) = (task.key.to_string(), task.version);
+                mapped.push((ListedFile { key, landed_by: now, version, obstacle: None }, entry));
             }
         }
-        let looks = self.look_at(unread.clone(), known).await;
-        let was_there = |it: &Task| it.start.is_none_or(|it| it.bytes > 0);
-        Ok(looks
-            .into_iter()
-            .zip(unread)
-            .map(|(look, task)| if was_there(&look) { look } else { task })
-            .collect())
+        successors.twins.extend(self.with_other_digests(mapped).await?);
+        let looks = self.look_at(unread.iter().map(|it| it.task.clone()).collect(), known).await;
+        for (look, Held { task, end }) in looks.into_iter().zip(unread) {
+            let is_kept = |now: &ListedFile| {
+                now.version.same_content(&task.version) || task.version.etag.has_grown_to(&now.version.etag)
+            };
+            let was_there = look.start.is_none_or(|it| it.bytes > 0);
+            if !was_there || !self.current_version(task.key.to_string()).await?.as_ref().is_some_and(is_kept)
+            {
+                successors.holders.push(task);
+            } else if look.glimpse.as_ref().is_none_or(|it| it.from < end) {
+                successors.holders.push(look);
+            }
+        }
+        Ok(())
     }
 
     async fn not_in_index(&self, mut all: Vec<Sought>) -> Result<Vec<Task>, String> {
@@ -254,13 +285,16 @@ impl Reconciler {
             && let Some(entry) = self.stalls.watch(entries.try_next()).await.map_err(text)?
         {
             let was_read = matches!(entry.outcome, FileOutcome::Indexed { .. } | FileOutcome::Expired);
-            if (was_read && !entry.facts.unfinished) || (self.is_local() && entry.went_unread()) {
-                unread.remove(&content_hash(&entry.file.version));
+            let (is_whole, version) = (was_read && !entry.facts.unfinished, &entry.file.version);
+            let same_file = by_inode.get(&version.etag.inode()).map_or(&[][..], Vec::as_slice);
+            let mut same_version = same_file.iter().filter(|it| it.version.same_content(version));
+            let is_read =
+                |it: &&Task| is_read_as_version((&it.key, &it.version, it.glimpse.as_deref()), &entry);
+            if (is_whole && same_version.all(is_read)) || (self.is_local() && entry.went_unread()) {
+                unread.remove(&content_hash(version));
             }
-            for task in by_inode.get(&entry.file.version.etag.inode()).into_iter().flatten() {
-                if is_read_as_file(task, &entry) {
-                    unread.remove(&content_hash(&task.version));
-                }
+            for task in same_file.iter().filter(|it| is_read_as_file(it, &entry)) {
+                unread.remove(&content_hash(&task.version));
             }
         }
         tasks.retain(|task| {
@@ -294,7 +328,9 @@ impl Reconciler {
             || present.is_some()
             || (!self.is_local() && entry.as_ref().is_some_and(|it| has_overwritten(it, &task)));
         let is_given_up = self.source.settings.overwrites == Overwrites::Replace;
-        if present.as_ref().is_some_and(|it| it.same_content(version)) || (is_overwritten && is_given_up) {
+        if present.as_ref().is_some_and(|it| it.same_content(version)) {
+            return Ok(Fate::InTwin(Task { reason: Reason::Doubtful, ..task }));
+        } else if is_overwritten && is_given_up {
             return Ok(Fate::AccountedFor);
         }
         if let Some(key) = twin
