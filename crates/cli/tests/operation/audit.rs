@@ -161,13 +161,16 @@ async fn alerts_that_are_listed_while_searches_fill_the_queue_are_recorded() {
     site.set_faults(Faults { error_rate: 1.0, only: Some("site/index/audit/".into()), ..Faults::default() })
         .await;
     let status = async |call, body| request(cluster.client(0).url(), Some(&admin), call, body).await.0;
-    for _ in 0..300 {
+    let mut waiting = futures::stream::FuturesUnordered::new();
+    loop {
         let search = json!({ "query": "x".repeat(250_000), "sources": ["none"] });
-        assert_eq!(
-            request(cluster.client(0).url(), Some(&reader), "POST /api/v1/search", search).await.0,
-            404
-        );
+        waiting.push(request(cluster.client(0).url(), Some(&reader), "POST /api/v1/search", search));
+        let next = futures::StreamExt::next(&mut waiting);
+        if let Ok(Some((429, _))) = tokio::time::timeout(std::time::Duration::from_millis(20), next).await {
+            break;
+        }
     }
+    assert_eq!(status("POST /api/v1/search", json!({ "query": "x" })).await, 429);
     assert_eq!(status("GET /api/v1/alerts?limit=7", Value::Null).await, 200);
     site.set_faults(Faults::default()).await;
     let search = json!({ "query": "x".repeat(1_000), "sources": ["web"] });
@@ -285,6 +288,27 @@ async fn a_search_does_not_run_while_its_record_waits() {
     let answered = || async { Ok(cluster.client(0).search("ann | count by user").await.ok()) };
     assert_eq!(wait_for("the audit log to recover", PATIENCE, answered).await.unwrap().rows.len(), 1);
     assert!(log_reads().await > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refusal_for_its_sources_waits_for_its_record_too() {
+    let site = Site::new().await;
+    let cluster = site.start().await;
+    cluster.add_source("web", "s3://site/web").await.unwrap();
+    let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
+    let reader = create_token(&cluster, &["ann", "--token", &admin]).await;
+    site.set_faults(Faults { error_rate: 1.0, only: Some("site/index/audit/".into()), ..Faults::default() })
+        .await;
+    let calls = [
+        ("POST /api/v1/search", json!({ "query": "a", "sources": ["_audit"] })),
+        ("POST /api/v1/search", json!({ "query": "a", "sources": ["pay*"] })),
+        ("POST /api/v1/sweep", json!({ "indicators": ["10.1.2.3"], "sources": ["_audit"] })),
+        ("POST /api/v1/context", json!({ "source": "_audit", "file": "a", "record": 1 })),
+    ];
+    let asked = calls.map(|(call, body)| request(cluster.client(0).url(), Some(&reader), call, body));
+    for (status, body) in futures::future::join_all(asked).await {
+        assert_eq!(status, 503, "{body}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,7 +2,6 @@
 
 use axum::Json;
 use axum::extract::State;
-use futures::TryFutureExt;
 use serde_json::json;
 use spoor_search::{ContextRequest, Explanation, SearchRequest};
 
@@ -35,13 +34,11 @@ pub(super) async fn search(
         "limit": request.limit,
         "is_later_page": request.cursor.is_some(),
     });
-    let entry = node.audit.begin(&caller, "search", details);
+    node.audit.begin(&caller, "search", details).stored().await?;
     node.catalog.expand_sources(&caller, &mut request.sources).await?;
     let finisher = Finisher::new(&node, &caller, request.sources.as_deref());
     let request = on_behalf_of(&caller, request)?;
-    let events = entry
-        .before(node.searcher.search(request.clone()).map_err(ApiError::in_query(&request.query)))
-        .await?;
+    let events = node.searcher.search(request.clone()).await.map_err(ApiError::in_query(&request.query))?;
     Ok(finisher.finish(Asked::Query(request.into()), events))
 }
 
@@ -81,6 +78,7 @@ pub(super) async fn context(
             "after": request.after,
         }),
     );
+    entry.stored().await?;
     caller.check_sources([&request.source])?;
     request.version = version;
     if let Some(id) = alert {
@@ -89,7 +87,7 @@ pub(super) async fn context(
     let finisher = Finisher::new(&node, &caller, Some(std::slice::from_ref(&request.source)));
     let request =
         ContextRequest { principal: caller.name.clone(), default_sources: caller.sources.clone(), ..request };
-    let events = entry.before(node.searcher.context(request)).await?;
+    let events = node.searcher.context(request).await?;
     Ok(finisher.finish(Asked::Neighbours, events))
 }
 

@@ -36,13 +36,13 @@ pub(super) async fn sweep(
         "to": request.to,
         "sources": request.sources,
     });
-    let entry = node.audit.begin(&caller, "sweep", details);
+    node.audit.begin(&caller, "sweep", details).stored().await?;
     node.catalog.expand_sources(&caller, &mut request.sources).await?;
     caller.check_sources(request.sources.iter().flatten())?;
     let finisher = Finisher::new(&node, &caller, request.sources.as_deref());
     let request =
         SweepRequest { principal: caller.name.clone(), default_sources: caller.sources.clone(), ..request };
-    let events = entry.before(node.searcher.sweep(request)).await?;
+    let events = node.searcher.sweep(request).await?;
     Ok(finisher.finish(Asked::Matches, events))
 }
 

@@ -173,15 +173,6 @@ impl Audit {
 }
 
 impl Entry {
-    /// Begins a read once its record is stored. One that ran meanwhile would look as if its client had stopped reading.
-    pub async fn before<T, E: Into<ApiError>>(
-        self,
-        read: impl Future<Output = Result<T, E>>,
-    ) -> Result<T, ApiError> {
-        self.stored().await?;
-        read.await.map_err(E::into)
-    }
-
     pub async fn stored(&self) -> Result<(), ApiError> {
         // A node that knows that it has lost the store says so at once, so that its client can ask another.
         let store_is_lost = async {
