@@ -57,3 +57,8 @@ another writer's, and the table of evidence is closed.
 A hunt of a first row opens up to 64 blocks that have its time and words. With many writers and no rare word, those are the same blocks for each file, and 2,000 small files took 27 s of CPU for 1.4.
 The first rows of a batch are now hunted together: a block is opened once, and only the hashes of the hunted rows in it are kept. For 60 files that cut the reads of the index from 1,064 to 222.
 Each file still probes the index by itself.
+
+## A backfill that was recorded after it had ended
+
+A source from before format 6 has no record of its backfill, so its discoverer commits one while old files wait. Under load that commit once landed after
+`status --wait` had returned, and the next answer was partial for nothing. A wait that finds no record now writes an ended one, which has the late commit refused.

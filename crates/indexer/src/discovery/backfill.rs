@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use spoor_catalog::{Backfill, Command, CommitError, SIXTH, Snapshot};
+use spoor_catalog::{Backfill, Command, CommitError, Refusal, SIXTH, Snapshot};
 use spoor_model::{Seq, Source, SourceSettings, Timestamp};
 use tokio::time::sleep;
 
@@ -68,11 +68,14 @@ fn takes_more(old: &SourceSettings, new: &SourceSettings) -> bool {
 /// For a source that has old files waiting. One that was added before format 6 has no record of that.
 pub(super) fn begin_if_unrecorded(node: &Node, source: &Source) -> Option<Command> {
     let snapshot = node.catalog.latest();
-    let is_unrecorded = !source.is_internal() && snapshot.backfill(&source.name).is_none()
-        // Once that has moved, such files are only tried again, or come back, under gaps of their own.
-        && watermark::of(&snapshot, source).is_none_or(|it| it <= source.added_at);
+    // Once that has moved, such files are only tried again, or come back, under gaps of their own.
+    let is_behind = watermark::of(&snapshot, source).is_none_or(|it| it <= source.added_at);
     set(node, &snapshot, &source.name, Backfill::of_files_landed_by(source.added_at))
-        .filter(|_| is_unrecorded)
+        .filter(|_| is_unrecorded(&snapshot, source) && is_behind)
+}
+
+fn is_unrecorded(snapshot: &Snapshot, source: &Source) -> bool {
+    !source.is_internal() && snapshot.source(source.id).is_some() && snapshot.backfill(&source.name).is_none()
 }
 
 fn under_way(snapshot: &Snapshot, source: &Source) -> Option<(Backfill, Seq)> {
@@ -84,9 +87,19 @@ pub(crate) async fn settle(node: &Node, source: &Source) -> Result<(), Error> {
     loop {
         let before = under_way(&node.catalog.latest(), source);
         order(node, source.id, Order::Settle).await?;
-        let Some(now @ (backfill, version)) = under_way(&node.catalog.latest(), source) else {
-            return Ok(());
-        };
+        let snapshot = node.catalog.latest();
+        // Without a record, the discoverer's commit of one may still be on its way. This has it refused.
+        if is_unrecorded(&snapshot, source)
+            && let Some(none) = set(node, &snapshot, &source.name, Backfill::NONE)
+        {
+            match node.catalog.commit(none).await {
+                Ok(_) => return Ok(()),
+                Err(CommitError::Refused(Refusal::RegisterChanged(_))) => node.catalog.confirmed().await?,
+                Err(error) => return Err(error.into()),
+            };
+            continue;
+        }
+        let Some(now @ (backfill, version)) = under_way(&snapshot, source) else { return Ok(()) };
         if before == Some(now) {
             let end = Backfill { has_ended: true, ..backfill }.set(&source.name, Some(version));
             return match node.catalog.commit(end).await {

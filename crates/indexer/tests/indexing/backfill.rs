@@ -143,3 +143,16 @@ async fn a_backfill_that_an_earlier_release_began_becomes_a_gap() {
     assert_lasts(&cluster, &source).await;
     assert_ends(&cluster, &source, 1).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backfill_that_is_recorded_too_late_does_not_follow_a_wait() {
+    let cluster = Cluster::of(1).await;
+    let (source, catalog) = (cluster.add_source().await, &cluster.node().catalog);
+    let (_, version) = catalog.latest().backfill("logs").unwrap();
+    let registers = vec![RegisterUpdate::delete(Backfill::register_name("logs"), version)];
+    catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await.unwrap();
+    cluster.settle().await;
+    // What a discoverer had sent while the files were still waiting.
+    assert!(catalog.commit(Backfill::of_files_landed_by(source.added_at).set("logs", None)).await.is_err());
+    assert!(gap(&cluster, &source).await.is_empty());
+}
