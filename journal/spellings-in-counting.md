@@ -35,9 +35,40 @@ Muting goes both ways, by different means:
 
 Both need the spellings of a name in one shard, so from format 6 on groups are divided by the hash of their plain spelling.
 
+## Windows that wait
+
+At first these got no joint group, so `ann`, `Ann`, `ann` evaded `count = 3`, a range or an average. The obstacle was the order. A joint window opens at
+the first line of any spelling, so it falls due first, and would have paged in the place of today's alert.
+
+| Option | Why not |
+|---|---|
+| Let whichever is due first page | `ANN`, and 40 s later three of `Ann`, would lose the alert that 0.4.0 raises, and its ID |
+| Hold a joint finding while a spelling's window is open | A joint group does not know its spellings, and a stored match has no room to say |
+| Let the joint window fall due as if its last match had opened it | Chosen. Every spelling's window that opens in it is due by then |
+
+A spelling's window also waits two minutes for its own last match, which may lie past the joint window's end. So the joint window waits for the
+matches of the next span too. An alert that only the joint group gives is thus up to one span later than if all had been spelt alike.
+
+Among the other spellings any match may open a window. So the copies of judged matches are all marked as having opened one, or an upgrade would judge
+old windows again wherever they were now cut differently.
+
+## Groups that format 5 had halved
+
+Their spellings lie in different shards, each with its own cursor, stopwatch and list of pages.
+
+| Option | Why not |
+|---|---|
+| Leave each spelling where it is, and count the joint group in one shard | The two kinds could not mute each other |
+| Hand the groups over | Both halves keep all the pages of their parent, and each knows only of its own pieces whether they still stand |
+| Let each shard rebuild by itself | A group that moves to a shard with a later cursor is never judged on the batches between, and one that moves to an earlier one is judged twice |
+| Bring all to one cursor, and have one commit send them all back | Chosen. The meeting point is the furthest stored cursor, so nothing new is stored |
+
+The price is one rebuild of that rule, during which its alerts are late. No shard waits for one that fails or rebuilds, and none regroups while one has a debt.
+
+An undivided rule had a gap of its own: it looked for other spellings only in memory, so `Ann` in a page was not added to a new `ann`. The upgrade now
+reads each rule's pages once.
+
 ## What is left
 
-- A rule that format 5 had already halved keeps its spellings apart. To move them would mean reading all its matches again, which are kept for
-  ever by default, and it is by definition a rule with very many.
-- A window that waits to close gets no joint group. For `count < 3` that would add nothing. For a range or an average it would, but the two kinds of
-  window fall due at different times, so the joint one could page first and take the place of today's alert.
+- The joint group counts only the default reading of a line that has several.
+- In a window that waits, a line that lands after the joint verdict cannot give its spelling an alert of its own, since that burst has paged.

@@ -206,7 +206,7 @@ impl Payment {
         let own = BTreeSet::from_iter(self.rules.counting_ids().map(RuleKey::of));
         let (mut by_group, mut repeats) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
         for (at, verdict) in self.verdicts.iter().enumerate() {
-            by_group.entry(&verdict.window.group).or_default().push(at);
+            by_group.entry(verdict.window.plain_values()).or_default().push(at);
         }
         let mut batches = ledger.alert_batches(self.after);
         while let Some(batch) = batches.try_next().await? {
@@ -216,7 +216,7 @@ impl Payment {
                 }
                 let Some(section) = unless_damaged(place.read(backend).await)? else { continue };
                 for found in section.entries.into_iter().filter_map(|it| it.counted.into_window()) {
-                    let of_group = by_group.get(&found.window.group).into_iter().flatten().copied();
+                    let of_group = by_group.get(&found.window.plain_values()).into_iter().flatten().copied();
                     let is_historical = place.label.historical;
                     repeats.extend(of_group.filter(|&at| {
                         self.verdicts[at].repeats(&self.rules, (&section.rule.id, &found), is_historical)

@@ -45,7 +45,7 @@ use crate::stopwatch::{Stopwatch, TICK};
 use crate::stored::{Backend, encode};
 use crate::{Config, Failure, RuleBook};
 
-/// How often a verdict that is held back looks at the lag again, and a copy at its original.
+/// How often a verdict that is held back looks at the lag again, a copy at its original, and a shard at those that it is to meet.
 const HOLD_CHECKED_EVERY: Duration = Duration::from_secs(1);
 
 /// What the shards of one node have in common.
@@ -120,13 +120,21 @@ async fn count(
         if may_close {
             counter.try_a_debt(&ledger, &horizon);
         }
-        if counter.has_pages_to_recut() {
+        if counter.join_spellings_in_place(ledger.snapshot()).await? || counter.has_pages_to_recut() {
             if counter.round(&ledger, Vec::new(), horizon).await? {
                 continue;
             }
             return Ok(());
         }
-        let intake = counter.uncounted(&ledger).await?;
+        let meeting_point = counter.meeting_point(ledger.snapshot())?;
+        if meeting_point.is_some_and(|it| counter.is_at(it)) {
+            if catalog.attend(duty, counter.regroup(&ledger)).await? {
+                return Ok(());
+            }
+            tokio::time::sleep(HOLD_CHECKED_EVERY).await;
+            continue;
+        }
+        let intake = counter.uncounted(&ledger, meeting_point).await?;
         if let Some(division) = counter.division(&ledger, &intake.sections) {
             if counter.divide(&ledger, division).await? {
                 continue;
@@ -140,7 +148,7 @@ async fn count(
             }
             continue;
         }
-        let has_news = has_news || intake.has_matches;
+        let has_news = has_news || intake.has_matches || meeting_point.is_some();
         let sections = counter.take(&ledger, intake).await?;
         let (has_matches, is_all_read) = (!sections.is_empty(), counter.has_read_all(&ledger));
         if has_matches || has_news || agenda.is_due || counter.has_unsaved() {

@@ -52,7 +52,7 @@ pub(super) struct Progress {
     pub recording: Trailing<Option<Recording>>,
     /// By rule, those whose denied files its verdicts wait for.
     pub denied_sources: Trailing<BTreeMap<String, BTreeSet<SourceId>>>,
-    /// From format 6 on, unless its groups were divided before that. See [`spoor_rules::Correlator::join_spellings`].
+    /// From format 6 on, once it has regrouped. See [`spoor_rules::Correlator::join_spellings`].
     #[serde(skip_serializing_if = "Trailing::is_default")]
     pub joins_spellings: Trailing<bool>,
 }

@@ -104,6 +104,7 @@ impl Basis {
     /// Of two shards of one rule.
     pub fn join(mut self, other: Self) -> Self {
         self.judged_before = self.judged_before.min(other.judged_before);
+        self.copied_at = self.copied_at.into_iter().chain(other.copied_at).min();
         other.expired.times.into_iter().for_each(|time| add_time(&mut self.expired.times, time));
         let groups = &mut self.expired.groups;
         groups.resize(groups.len().max(other.expired.groups.len()), 0);

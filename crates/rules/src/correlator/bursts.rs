@@ -43,8 +43,6 @@ pub struct Spellings {
     /// Those of the joint groups. None while the rule has no such groups.
     pub bursts: Option<Bursts>,
     pub has_unstored_bursts: bool,
-    /// The groups that it was loaded with have been looked at, which an earlier release may have counted.
-    pub(super) has_seen_stored_keys: bool,
     /// It has to wait while a large group is scanned, when no match may move.
     pub wants_joining: bool,
     /// The pages whose pieces are yet to be copied to their joint groups.

@@ -16,6 +16,13 @@ impl ShardedRule {
     }
 }
 
+impl RuleSet {
+    /// The same of any of its rules.
+    pub fn has_waiting_windows(&self) -> bool {
+        self.counting_in_order().any(|(_, rule, _)| !rule.is_threshold())
+    }
+}
+
 impl Correlator {
     fn basis_of(&self, rule: &ShardedRule) -> Option<&Basis> {
         self.rules.get(&rule.id).map(|state| &state.basis).filter(|basis| basis.shape == rule.shape)

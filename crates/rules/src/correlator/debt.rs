@@ -248,7 +248,7 @@ impl RuleSet {
 }
 
 impl Verdict {
-    /// Whether that finding of its group, which its windows know nothing of, would have muted it.
+    /// Whether that finding of its plain values, which its windows know nothing of, would have muted it.
     pub fn repeats(
         &self,
         rules: &RuleSet,
@@ -258,6 +258,7 @@ impl Verdict {
         let span = rules.counting(&self.rule.id).map(|(_, it)| it.span).unwrap_or_default();
         let muted = |time: TimeRange| time.hull(through(time.from, time.from.plus(span)));
         self.rule.id == rule
+            && self.window.shares_lines_with(&found.window)
             && self
                 .passage
                 .as_ref()

@@ -15,7 +15,7 @@ use super::pages::{Pages, Presence};
 use super::ranges::{joined, overlaps, through, widened};
 use super::replaced::Sources;
 use super::sliding::Slider;
-use super::waiting::{Closer, Fetched};
+use super::waiting::{Closer, Fetched, awaited_times};
 use crate::counting::{Counting, Measure};
 use crate::life::Refiltered;
 use crate::link::Output;
@@ -267,6 +267,7 @@ impl Judge<'_> {
 
     pub fn closer<'b>(
         &'b mut self,
+        key: &[String],
         missing: &'b [TimeRange],
         now: Timestamp,
         most: usize,
@@ -282,6 +283,7 @@ impl Judge<'_> {
         let can_catch_up = self.basis.can_catch_up();
         let closer = Closer {
             rule,
+            is_joint: rule.is_joint(key),
             missing,
             left_unread,
             unread,
@@ -303,9 +305,9 @@ impl Judge<'_> {
     fn close(&mut self, key: &[String], group: &mut Group, most: usize) -> Vec<Finding> {
         let (missing, now, largest_group) = (self.missing(key), self.now, self.session.largest_group);
         let (reach, mut too_large) = (self.session.lines().reach_of_findings(), None);
-        let has_searched = self.older.has_searched();
+        let (rule, has_searched) = (self.session.rule, self.older.has_searched());
         let (sources, all_held) = (self.session.sources, size_of_val(&group.events[..]));
-        let (mut closer, pages, not_yet_due) = self.closer(&missing, now, most);
+        let (mut closer, pages, not_yet_due) = self.closer(key, &missing, now, most);
         let found = closer.alerts(group, |window, time| {
             if let Some(due) = not_yet_due.due(key, time, now) {
                 return Fetched::NotBefore(due);
@@ -314,6 +316,7 @@ impl Judge<'_> {
             let (wanted, held) = if window.iter().any(|it| sources.may_have_moved(it)) {
                 (TimeRange::ALL, all_held)
             } else {
+                let time = awaited_times(time, rule, rule.is_joint(key));
                 (if may_have_twins { widened(time, reach) } else { time }, size_of_val(window))
             };
             let presence = pages.seek(key, &[wanted], largest_group.saturating_sub(held));

@@ -70,7 +70,7 @@ impl Correlator {
         let Some((shape, counting)) = rules.counting_of(&rule, shape).and(rules.counting(&rule)) else {
             return;
         };
-        let may_join = counting.is_threshold() && !self.scope.keeps_spellings_apart;
+        let may_join = !self.scope.keeps_spellings_apart;
         if counting.is_joint(&group) && !may_join {
             return;
         }

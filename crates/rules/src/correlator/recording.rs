@@ -71,6 +71,16 @@ impl Correlator {
 }
 
 impl Recording {
+    /// Of two shards of one partition.
+    pub fn join(mut self, other: Self) -> Self {
+        self.after = self.after.max(other.after);
+        self.copies.extend(other.copies);
+        for (id, first) in other.unjudged_from {
+            self.unjudged_from.entry(id).and_modify(|it| *it = first.min(*it)).or_insert(first);
+        }
+        self
+    }
+
     /// Whether the findings of this round's batches are recorded.
     pub(super) fn covers_round(&self) -> bool {
         self.after < self.through

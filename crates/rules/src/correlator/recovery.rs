@@ -53,6 +53,18 @@ impl Recovery {
 }
 
 impl Correlator {
+    /// What rebuilds any of the groups that these shards of one partition have.
+    pub fn recovery_of_all(shards: &[Self], rules: &RuleSet) -> Recovery {
+        let join = |mut all: Recovery, own: Recovery| {
+            for (id, basis) in own.rules {
+                let joined = all.rules.remove(&id).into_iter().fold(basis, Basis::join);
+                all.rules.insert(id, joined);
+            }
+            all
+        };
+        shards.iter().map(|it| it.recovery(rules)).reduce(join).unwrap_or_default()
+    }
+
     pub fn recovery(&self, rules: &RuleSet) -> Recovery {
         // A threshold is judged on whatever it has, so most need nothing.
         let is_needed = |(id, state): &(&String, &RuleState)| {
@@ -145,7 +157,6 @@ impl Correlator {
         }
         let own = last.and_earlier().filter(|it| readings.as_ref().is_none_or(|some| some.has(*it)));
         let keys = match counting.is_joint(&key) {
-            true if !counting.is_threshold() => return,
             true => Vec::from_iter(state.joint_key_for(counting, &key)),
             false => Vec::from_iter(own.map(|it| it.key(counting.values_in(&key)))),
         };

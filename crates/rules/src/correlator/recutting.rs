@@ -24,9 +24,6 @@ impl RuleState {
     }
 
     pub fn recut(&mut self, rule: &Counting) {
-        if !rule.is_threshold() {
-            self.part_spellings(rule);
-        }
         self.groups.extract(|_, group| {
             group.recut(rule);
             false

@@ -67,7 +67,7 @@ impl HashRange {
 pub struct Scope {
     range: HashRange,
     fields: BTreeMap<String, Vec<usize>>,
-    /// As format 5 did. Groups that it has divided stay so, since their spellings are in different shards.
+    /// As format 5 did, which may have put them in different shards.
     pub keeps_spellings_apart: bool,
 }
 
@@ -165,7 +165,7 @@ impl Correlator {
         self.scope.fields = rules.iter().map(|it| (it.id.clone(), it.fields.clone())).collect();
     }
 
-    /// Nor is this. It must not change once the groups are divided.
+    /// Nor is this. Once the groups are divided, it changes only with a rebuild.
     pub fn join_spellings(&mut self, joins: bool) {
         self.scope.keeps_spellings_apart = !joins;
     }

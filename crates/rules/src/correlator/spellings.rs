@@ -1,29 +1,51 @@
-//! Keeps a threshold from being evaded by spelling one name in several ways.
+//! Keeps a rule from being evaded by spelling one name in several ways.
 //!
 //! Two spellings may also be two things, so each keeps its own group. A *joint* group has the matches of them all, and
-//! nothing that judges a group knows of that. Whichever of the two kinds alerts first mutes the other, and within a round
-//! a spelling's own comes first. A rule has no joint groups until it meets a value that is not in its plain spelling.
+//! is judged like any other. Whichever of the two kinds alerts first mutes the other. A spelling's own comes first within
+//! a round, and its window that waits falls due first. A rule has no joint groups until it meets a value that is not in its
+//! plain spelling.
 
 use spoor_model::ObjectId;
 
-use super::bursts::{Bursts, Spellings};
-use super::event::Event;
+use super::Correlator;
+use super::bursts::Bursts;
+use super::event::{Event, Progress};
 use super::group::{Group, Stretch};
 use super::state::{Findings, RuleState};
+use crate::RuleSet;
 use crate::counting::Counting;
 
 /// Under the default reading, if it has several.
 fn joint_copy(rule: &Counting, key: &[String], group: &Group) -> Option<(Vec<String>, Group)> {
-    (key.len() == rule.group_by.len()).then(|| (rule.joint_key(key), group.clone()))
+    let mut copy = (key.len() == rule.group_by.len()).then(|| group.clone())?;
+    // Among the other spellings any match may open a window, and one that has closed is not to be judged again.
+    for event in copy.events.iter_mut().filter(|it| !rule.is_threshold() && it.progress == Progress::Judged) {
+        event.progress = Progress::Opened;
+    }
+    Some((rule.joint_key(key), copy))
+}
+
+impl Correlator {
+    /// For windows that have kept their spellings apart. A round must follow before they are stored or divided.
+    pub fn look_for_spellings(&mut self, rules: &RuleSet) {
+        for (id, state) in &mut self.rules {
+            let Some((_, rule)) = rules.counting(id) else { continue };
+            state.spellings.wants_joining |= state.groups.iter().any(|(key, _)| rule.needs_joining(key));
+            state.take_back_all_pages(state.basis.last_reading);
+        }
+    }
 }
 
 impl RuleState {
+    /// For a group that is given a match, or comes back from a page.
+    pub fn note_spelling(&mut self, rule: &Counting, key: &[String]) {
+        self.spellings.wants_joining |= self.spellings.bursts.is_none() && rule.needs_joining(key);
+    }
+
     /// Call it before the group with this key is given a match. Gives the joint group that is to have it too.
     pub fn joint_key_for(&mut self, rule: &Counting, key: &[String]) -> Option<Vec<String>> {
         if self.spellings.bursts.is_none() {
-            let has_seen_stored_keys = std::mem::replace(&mut self.spellings.has_seen_stored_keys, true);
-            self.spellings.wants_joining |= rule.needs_joining(key)
-                || (!has_seen_stored_keys && self.groups.iter().any(|(key, _)| rule.needs_joining(key)));
+            self.note_spelling(rule, key);
             self.go_on_joining(rule);
         }
         (self.spellings.bursts.is_some() || rule.is_joint(key)).then(|| rule.joint_key(key))
@@ -58,16 +80,7 @@ impl RuleState {
     pub fn fit_spellings(&self, rule: &Counting, page: ObjectId, pieces: &mut Vec<(Vec<String>, Group)>) {
         if self.spellings.unjoined.contains(&page) {
             pieces.extend(Vec::from_iter(pieces.iter().filter_map(|(key, it)| joint_copy(rule, key, it))));
-        } else if !rule.is_threshold() {
-            pieces.retain(|(key, _)| !rule.is_joint(key));
         }
-    }
-
-    /// For a rule that is a threshold no longer.
-    pub fn part_spellings(&mut self, rule: &Counting) {
-        let has_unstored_bursts = self.spellings.bursts.is_some() || self.spellings.has_unstored_bursts;
-        self.spellings = Spellings { has_unstored_bursts, ..Spellings::default() };
-        self.groups.extract(|key, _| rule.is_joint(key));
     }
 
     /// Whether a spelling's own group has found what its joint group did before.

@@ -32,9 +32,9 @@ pub struct Appendix {
     /// Of the rules that are stored with it.
     searches: BTreeMap<String, Course>,
     source_settings: BTreeMap<SourceId, u64>,
-    /// From format 6 on, of the rules that have joint groups or have lost them.
+    /// From format 6 on, of the rules that have joint groups.
     #[serde(skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "unless_missing")]
-    joint_bursts: BTreeMap<String, Option<Bursts>>,
+    joint_bursts: BTreeMap<String, Bursts>,
 }
 
 fn unless_missing<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(input: D) -> Result<T, D::Error> {
@@ -75,8 +75,8 @@ impl Correlator {
 
     /// That of the whole.
     pub fn appendix(&self) -> Appendix {
-        let joined = self.rules.iter().filter(|(_, state)| state.spellings.bursts.is_some());
-        let joint_bursts = joined.map(|(id, state)| (id.clone(), state.spellings.bursts.clone())).collect();
+        let bursts = |(id, state): (&String, &RuleState)| Some((id.clone(), state.spellings.bursts.clone()?));
+        let joint_bursts = self.rules.iter().filter_map(bursts).collect();
         Appendix { joint_bursts, ..self.appendix_of(self.rules.keys(), true) }
     }
 
@@ -90,7 +90,7 @@ impl Correlator {
 
     pub fn apply_appendix(&mut self, Appendix { searches, source_settings, joint_bursts }: Appendix) {
         for (id, bursts) in joint_bursts {
-            self.rules.entry(id).and_modify(|state| state.spellings.bursts = bursts);
+            self.rules.entry(id).and_modify(|state| state.spellings.bursts = Some(bursts));
         }
         for (id, course) in searches {
             self.rules.entry(id).and_modify(|state| state.older.course = course);
@@ -121,7 +121,7 @@ impl Correlator {
             let (notes, groups, pages) =
                 (state.notes(), state.groups.take_changes(), state.pages.take_changes());
             if std::mem::take(&mut state.spellings.has_unstored_bursts) {
-                joint_bursts.insert(id.clone(), state.spellings.bursts.clone());
+                joint_bursts.insert(id.clone(), state.spellings.bursts.clone().unwrap_or_default());
             }
             let hash = state.hash_of_notes();
             if std::mem::replace(&mut state.stored_notes, hash) != hash

@@ -161,6 +161,9 @@ impl Correlator {
             if piece.is_empty() {
                 continue;
             }
+            if !self.scope.keeps_spellings_apart {
+                state.note_spelling(rule, &key);
+            }
             if piece.changed {
                 piece.release();
             }

@@ -10,7 +10,7 @@ use super::event::{Kind, LinePlace, Origin};
 use super::group::Finding;
 use super::ranges::through;
 use super::recording::Passage;
-use crate::counting::{Counting, EMPTY_VALUE, READING, SomeReadings};
+use crate::counting::{ANY_SPELLING, Counting, EMPTY_VALUE, READING, SomeReadings, plain_spelling};
 use crate::id::window_id;
 use crate::{Rule, RuleSet};
 
@@ -39,6 +39,22 @@ pub struct Window {
 }
 
 impl Window {
+    /// The same for any two whose groups may mute each other.
+    pub fn plain_values(&self) -> Vec<String> {
+        self.group
+            .iter()
+            .filter(|(field, _)| field != READING)
+            .map(|(_, value)| plain_spelling(value))
+            .collect()
+    }
+
+    /// Of two with the same [plain values](Self::plain_values).
+    pub(super) fn shares_lines_with(&self, other: &Self) -> bool {
+        let is_joint =
+            |it: &Self| it.group.last().is_some_and(|(field, it)| field == READING && it == ANY_SPELLING);
+        self.group == other.group || is_joint(self) || is_joint(other)
+    }
+
     /// As it is stored, it tells an empty field from a missing one. Both are shown as empty.
     pub fn shown(mut self) -> Self {
         self.group.iter_mut().filter(|(_, value)| value == EMPTY_VALUE).for_each(|(_, value)| value.clear());

@@ -23,13 +23,11 @@ pub fn delay_of(rule: &Counting) -> Duration {
     if rule.is_threshold() && !rule.can_be_undone() { Duration::ZERO } else { rule.span + GRACE }
 }
 
-/// The windows of matches that are in time order.
-fn windows(mut events: &mut [Event], span: Duration) -> impl Iterator<Item = &mut [Event]> {
-    std::iter::from_fn(move || {
-        let last = events.first()?.time.plus(span);
-        let length = events.partition_point(|event| event.time <= last);
-        events.split_off_mut(..length)
-    })
+/// Takes the first window from matches that are in time order.
+fn next_window<'a>(events: &mut &'a mut [Event], span: Duration) -> Option<&'a mut [Event]> {
+    let last = events.first()?.time.plus(span);
+    let length = events.partition_point(|event| event.time <= last);
+    events.split_off_mut(..length)
 }
 
 impl Group {
@@ -49,22 +47,40 @@ impl Group {
     }
 }
 
-/// The first and the last arrival of a window's matches, by the stopwatch.
+/// The times of the matches that bear on when a window is due. A joint one waits for the spellings' own that open in it.
+pub fn awaited_times(window: TimeRange, rule: &Counting, is_joint: bool) -> TimeRange {
+    TimeRange { to: if is_joint { window.to.plus(rule.span) } else { window.to }, ..window }
+}
+
+/// By the stopwatch.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Arrivals(Option<(Timestamp, Timestamp)>);
+pub struct Arrivals {
+    /// The first and the last of the window's matches.
+    own: Option<(Timestamp, Timestamp)>,
+    /// The last of those after it that it awaits.
+    later: Option<Timestamp>,
+}
 
 impl Arrivals {
     pub fn with(self, event: &Event) -> Self {
         if event.origin.is_searched() || event.origin == Origin::Marker {
             return self;
         }
-        let (first, last) = self.0.unwrap_or((event.arrived, event.arrived));
-        Self(Some((first.min(event.arrived), last.max(event.arrived))))
+        let (first, last) = self.own.unwrap_or((event.arrived, event.arrived));
+        Self { own: Some((first.min(event.arrived), last.max(event.arrived))), ..self }
     }
 
-    pub fn due(self, rule: &Counting, delay: Duration) -> Timestamp {
-        // A match happened before it arrived, so a span later its window is over, whatever any clock says.
-        self.0.map_or(Timestamp::MIN, |(first, last)| first.plus(rule.span).max(last).plus(GRACE + delay))
+    pub fn with_later(self, event: &Event) -> Self {
+        Self { later: self.later.max(Self::default().with(event).own.map(|(arrived, _)| arrived)), ..self }
+    }
+
+    pub fn due(self, rule: &Counting, delay: Duration, is_joint: bool) -> Timestamp {
+        self.own.map_or(Timestamp::MIN, |(first, last)| {
+            // Any match of a joint window may have opened a spelling's own.
+            let opened = if is_joint { last } else { first };
+            // A match happened before it arrived, so a span later its window is over, whatever any clock says.
+            opened.plus(rule.span).max(last).max(self.later.unwrap_or(last)).plus(GRACE + delay)
+        })
     }
 }
 
@@ -84,6 +100,8 @@ pub enum Turn {
 
 pub struct Closer<'a> {
     pub rule: &'a Counting,
+    /// The group has all the spellings of its values.
+    pub is_joint: bool,
     /// The times at which matches may be missing that could undo a verdict.
     pub missing: &'a [TimeRange],
     pub left_unread: &'a [LeftUnread],
@@ -121,7 +139,8 @@ impl Closer<'_> {
         let Group { events, alerted, due: next_due, changed, .. } = group;
         (*next_due, *changed) = (None, false);
         let (mut marked, mut awaits_search) = (TimeRange::EMPTY, false);
-        for window in windows(events, rule.span) {
+        let mut later = &mut events[..];
+        while let Some(window) = next_window(&mut later, rule.span) {
             let time = through(window[0].time, window[0].time.plus(rule.span));
             if Event::have_had_their_turn(window) {
                 continue;
@@ -129,7 +148,11 @@ impl Closer<'_> {
             for event in window.iter_mut().filter(|it| it.progress != Progress::Replayed) {
                 event.progress = Progress::Fresh;
             }
-            let due = window.iter().fold(Arrivals::default(), Arrivals::with).due(rule, self.delay);
+            let awaited = awaited_times(time, rule, self.is_joint);
+            let arrivals = window.iter().fold(Arrivals::default(), Arrivals::with);
+            let arrivals =
+                later.iter().take_while(|it| awaited.contains(it.time)).fold(arrivals, Arrivals::with_later);
+            let due = arrivals.due(rule, self.delay, self.is_joint);
             // What the search finds may move this window, and one search had better serve them all.
             if awaits_search && due <= self.now {
                 self.ask_for_older_lines(time);
@@ -176,6 +199,12 @@ impl Closer<'_> {
         found
     }
 
+    /// A joint group's window has no match that another lacks, so it is not counted.
+    fn give_up(&mut self) -> Turn {
+        *self.doubted += u64::from(!self.is_joint);
+        Turn::Had(Progress::Opened, None)
+    }
+
     fn ask_for_older_lines(&mut self, window: TimeRange) -> Knowledge {
         self.older.ask(TimeRange { from: window.from.minus(self.reach), ..window })
     }
@@ -194,16 +223,14 @@ impl Closer<'_> {
         }
         let time = through(window[0].time, window[0].time.plus(self.rule.span));
         if overlaps(self.missing, time) {
-            *self.doubted += 1;
-            return Turn::Had(Progress::Opened, None);
+            return self.give_up();
         }
         let finding = self.verdict(window, alerted, measure).filter(|_| self.is_enabled);
         let may_alert = finding.is_some()
             || (self.is_enabled
                 && (self.rule.can_be_made_up() || own().any(|it| self.lines.is_of_other_filters(it))));
         if may_alert && self.left_unread.iter().any(|it| it.was_awaited_by(window)) {
-            *self.doubted += 1;
-            return Turn::Had(Progress::Opened, None);
+            return self.give_up();
         }
         let is_denied = Some(time.from) < self.older.course.denied_until;
         let knowledge = match window.iter().any(|it| it.kind == Kind::Live) {
@@ -248,7 +275,11 @@ impl Closer<'_> {
             sources: all_sources(window.iter().map(|event| event.sources())),
             times_guessed: window.iter().any(|event| event.is_time_guessed),
             // Its readers wait from when it fell due, however much later it is judged.
-            at: window.iter().copied().fold(Arrivals::default(), Arrivals::with).due(rule, self.delay),
+            at: window.iter().copied().fold(Arrivals::default(), Arrivals::with).due(
+                rule,
+                self.delay,
+                self.is_joint,
+            ),
             is_replayed: false,
             was_passed_on: false,
             is_repeat: false,

@@ -75,7 +75,12 @@ impl Counter<'_> {
     }
 
     /// Another shard's windows, without their matches.
-    async fn original(&self, snapshot: &Snapshot, shard: Shard, waits: bool) -> Result<Correlator> {
+    pub(super) async fn original(
+        &self,
+        snapshot: &Snapshot,
+        shard: Shard,
+        waits: bool,
+    ) -> Result<Correlator> {
         if waits && let Some(register) = snapshot.register(&shard.duty()) {
             let stored = upgrade::progress(snapshot, shard)?;
             match WindowLog::read(&self.backend.with_one_wait(), &register.blobs, stored.stored_bytes).await {

@@ -24,8 +24,8 @@ pub struct Intake {
 }
 
 impl Counter<'_> {
-    /// Whole batches only, since the cursor cannot point inside one.
-    pub async fn uncounted(&mut self, ledger: &Ledger) -> Result<Intake> {
+    /// Whole batches only, since the cursor cannot point inside one. None past `last`.
+    pub async fn uncounted(&mut self, ledger: &Ledger, last: Option<AlertPosition>) -> Result<Intake> {
         let (replay_through, mut through) =
             (self.state.progress.replay_through, self.state.progress.counted_through);
         let replayed = Vec::from_iter(
@@ -38,6 +38,7 @@ impl Counter<'_> {
         // The alerts of the last round lie past the matches that it counted, so a replay's last round reads to the end.
         while (matches < most || replay_through == Some(through))
             && let Some(batch) = batches.try_next().await?
+            && last.is_none_or(|last| batch.position <= last)
         {
             let counts = replay_through.is_none_or(|last| batch.position <= last);
             let of_batch = sections_of(&batch)?;

@@ -7,12 +7,13 @@ mod dividing;
 mod ending;
 mod intake;
 mod owing;
+mod regrouping;
 mod rivals;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use spoor_catalog::{Ledger, SIXTH, Snapshot};
+use spoor_catalog::{Ledger, Snapshot};
 use spoor_model::{Seq, Timestamp};
 use spoor_rules::{Correlator, GRACE, Horizon, Recording, Recovery, SourceLag};
 use tokio::time::Instant;
@@ -233,8 +234,6 @@ impl<'a> Counter<'a> {
         self.state.windows.follow_sources(&Vec::from_iter(snapshot.sources().map(|it| &*it.source)));
         let after = self.state.progress.furthest();
         self.state.progress.recording.0.get_or_insert(Recording { after, ..Recording::default() });
-        self.state.progress.joins_spellings.0 |=
-            self.backend.catalog.format() >= SIXTH && self.range().bits == 0;
         if self.has_reached_a_save() {
             self.assignment.versions = Default::default();
         }

@@ -27,6 +27,7 @@ struct Row {
     file: usize,
     record: usize,
     live: bool,
+    in_capitals: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -167,19 +168,25 @@ struct Raised {
     first: i64,
     last: i64,
     live: bool,
+    /// None for the joint group.
+    in_capitals: Option<bool>,
 }
 
 fn raised(alert: &ListedAlert) -> Raised {
     let window = alert.window.as_ref().unwrap();
-    let user = USERS.iter().position(|user| *user == window.group[0].1).unwrap();
-    assert!(alert.raw.contains(USERS[user]), "{alert:?}");
+    let name = &window.group[0].1;
+    let user = USERS.iter().position(|user| user.eq_ignore_ascii_case(name)).unwrap();
+    let in_capitals = (window.group.len() == 1).then(|| name != USERS[user]);
+    let shown = if in_capitals.is_some() { alert.raw.clone() } else { alert.raw.to_lowercase() };
+    assert!(shown.contains(name), "{alert:?}");
     let (first, last) = (window.time.from.seconds() - EPOCH, window.time.to.seconds() - EPOCH);
-    Raised { user, first, last, live: !alert.historical }
+    Raised { user, first, last, live: !alert.historical, in_capitals }
 }
 
 fn is_true(alert: &Raised, landed: &[Row], windows: Windows, holds: Holds) -> bool {
     let last = if windows == Windows::Wait { alert.first + SPAN } else { alert.last };
-    let window = between(&seen(landed, alert.user, windows), alert.first, last);
+    let mut window = between(&seen(landed, alert.user, windows), alert.first, last);
+    window.retain(|row| alert.in_capitals.is_none_or(|it| it == row.in_capitals));
     alert.last <= alert.first + SPAN
         && !window.is_empty()
         && holds(&window)
@@ -256,6 +263,13 @@ fn repeats(random: &mut StdRng, windows: Windows) -> Vec<Vec<Row>> {
     files
 }
 
+/// A third have their name in capitals.
+fn spellings(random: &mut StdRng, windows: Windows) -> Vec<Vec<Row>> {
+    let mut files = files(random, windows);
+    files.iter_mut().flatten().for_each(|row| row.in_capitals = random.random_ratio(1, 3));
+    files
+}
+
 /// Nearly half are refunds, and many are large.
 fn refunds(random: &mut StdRng, windows: Windows) -> Vec<Vec<Row>> {
     let mut files = files(random, windows);
@@ -319,7 +333,8 @@ async fn try_rule(
             if twist == Twist::SourceIsAddedAgain {
                 fields += &format!(r#","file":{}"#, row.file);
             }
-            line(row.time, USERS[row.user], &fields)
+            let name = if row.in_capitals { &USERS[row.user].to_uppercase() } else { USERS[row.user] };
+            line(row.time, name, &fields)
         };
         landings.push(tokio::time::Instant::now());
         rig.land_as(&String::from_iter(file.iter().map(text)), !file[0].live).await;
@@ -383,7 +398,8 @@ async fn try_rule(
             let mutes = |earlier: &&Raised| {
                 let is_within = earlier.first <= alert.first && alert.last <= earlier.first + SPAN;
                 let overlaps = (earlier.first - alert.first).abs() <= SPAN;
-                (is_within || (overlaps && !may_overlap)) && earlier.live >= alert.live
+                let are_apart = earlier.in_capitals.zip(alert.in_capitals).is_some_and(|(a, b)| a != b);
+                (is_within || (overlaps && !may_overlap)) && earlier.live >= alert.live && !are_apart
             };
             assert!(!own[..at].iter().any(mutes), "seed {seed}, {rule}: twice at {}: {own:?}", alert.first);
         }
@@ -436,6 +452,15 @@ fn the_same_holds_for_values_that_are_mostly_repeats() {
 fn the_same_holds_for_sums_with_many_refunds() {
     try_each(seeds(), |seed| {
         try_rule(seed, seed % 3 == 0, Twist::None, RULES[2 + seed as usize % 2], refunds)
+    });
+}
+
+#[test]
+fn the_same_holds_for_windows_that_wait_if_names_have_two_spellings() {
+    let rules = Vec::from_iter(RULES.into_iter().filter(|(_, windows, _)| *windows == Windows::Wait));
+    let twist = |seed| [Twist::None, Twist::Divided, Twist::None, Twist::GroupsDoNotFit][seed as usize % 4];
+    try_each(seeds_or(0..88), |seed| {
+        try_rule(seed, seed % 4 >= 2, twist(seed), rules[seed as usize % rules.len()], spellings)
     });
 }
 

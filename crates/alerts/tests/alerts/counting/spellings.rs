@@ -1,13 +1,17 @@
-//! A threshold counts the spellings of one name together, and each by itself, and pages a burst once.
+//! A rule counts the spellings of one name together, and each by itself, and pages a burst once.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rand::prelude::*;
 use spoor_catalog::{FIFTH, SIXTH};
 
 use super::cases::{NONE, a, b, correlation, count, native, pays};
+use super::debts::stall_switch;
 use super::edits::SETUPS;
 use super::rig::{EPOCH, Rig, line};
+use super::shards::{divide_eagerly, shards};
 use crate::fixture::{Cluster, seconds};
 
 const FAULTS: [&str; 4] = ["none", "restart", "lost windows", "lost page"];
@@ -72,8 +76,7 @@ async fn a_burst_pages_once_whichever_group_is_met_first_and_whatever_happens_be
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known issue: a window that does not slide has the matches of only one spelling"]
-async fn known_issue_spellings_can_evade_a_window_that_does_not_slide() {
+async fn a_window_that_does_not_slide_has_the_matches_of_every_spelling() {
     let mut outcomes = Vec::new();
     for name in ["ann", "Ann"] {
         let cases = [
@@ -90,6 +93,110 @@ async fn known_issue_spellings_can_evade_a_window_that_does_not_slide() {
         }
     }
     assert_eq!(outcomes, [["ann 3"]; 4]);
+}
+
+fn range() -> String {
+    correlation("type: event_count, rules: [a], condition: {gte: 3, lte: 9}")
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_has_an_average() {
+    let mut rig = Rig::new(&native("stats avg(v) as m by user | where m = 50")).await;
+    rig.land(&(pays("ann", 0, "20") + &pays("ANN", 1, "80"))).await;
+    assert_eq!(rig.outcome().await, ["ann 50"]);
+}
+
+/// The joint window opens first, and the last line of Ann's own lands over a span after its first.
+#[tokio::test(start_paused = true)]
+async fn a_spellings_own_window_alerts_before_the_joint_one_that_opened_earlier() {
+    for (setup, fault) in SETUPS.into_iter().flat_map(|setup| FAULTS.map(|fault| (setup, fault))) {
+        let mut rig = Rig::with(1, &range(), setup).await;
+        rig.land(&each(&["ann", "ANN", "bob", "Bob"], 0)).await;
+        seconds(30.0).await;
+        rig.land(&each(&["Ann", "Ann", "BOB"], 40)).await;
+        rig.suffer(fault).await;
+        seconds(70.0).await;
+        rig.land(&a("Ann", [100])).await;
+        assert_eq!(rig.outcome().await, ["Ann 3", "bob 3"], "{fault}");
+        rig.suffer(fault).await;
+        rig.land(&each(&["bob", "bob"], 10)).await;
+        assert_eq!(rig.outcome().await, ["Ann 3", "bob 3"], "{fault}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_held_verdict_of_one_spelling_does_not_repeat_the_joint_alert_of_the_edited_rule() {
+    let mut is_stuck = Arc::default();
+    let mut rig = Rig::with(1, &count("= 2"), |config| is_stuck = stall_switch(config)).await;
+    is_stuck.store(true, Relaxed);
+    rig.land(&each(&["ann", "ann", "Ann"], 0)).await;
+    seconds(900.0).await;
+    assert!(rig.save(&count(">= 4")).await);
+    rig.land(&a("ANN", [5])).await;
+    is_stuck.store(false, Relaxed);
+    assert_eq!(rig.outcome().await, ["ann 4"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upgrade_joins_the_windows_that_are_open_and_judges_no_closed_one() {
+    for setup in SETUPS {
+        let mut rig = under_format(FIFTH, &range(), setup).await;
+        rig.land(&each(&["Ann", "Ann", "Ann", "bob", "Bob", "BOB"], 0)).await;
+        assert_eq!(rig.outcome().await, ["Ann 3"]);
+        rig.land(&each(&["Cat", "cat", "CAT", "Dan", "Dan"], 0)).await;
+        rig.upgrade().await;
+        rig.land(&each(&["ann", "dan"], 20)).await;
+        assert_eq!(rig.outcome().await, ["Ann 3", "cat 3", "dan 3"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upgrade_finds_a_spelling_that_lies_only_in_a_page() {
+    let mut rig = under_format(FIFTH, &count(">= 3"), SETUPS[2]).await;
+    rig.land(&each(&["Ann", "Ann"], 0)).await;
+    rig.upgrade().await;
+    rig.land(&a("ann", [5])).await;
+    assert_eq!(rig.outcome().await, ["ann 3"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn groups_that_format_5_had_halved_are_joined_with_their_counts_and_their_mutes() {
+    let all = |name: &str, second| String::from_iter((0..20).map(|at| a(&format!("{name}{at}"), [second])));
+    let inner = count(">= 3").replace("id: r", "---\nid: inner");
+    let reader = correlation("type: event_count, rules: [inner], condition: {gte: 1}") + &inner;
+    for (rules, value) in [(count(">= 3"), 3), (range(), 3), (reader, 1)] {
+        for (fault, is_behind) in FAULTS.into_iter().flat_map(|fault| [(fault, false), (fault, true)]) {
+            let mut rig = under_format(FIFTH, &rules, divide_eagerly).await;
+            for second in 1..6 {
+                rig.land(&all("busy", second * 1_000)).await;
+            }
+            rig.land(&(all("Paged", 0).repeat(3) + &all("Missed", 0) + &all("missed", 1).repeat(2))).await;
+            let (before, ids) = (rig.outcome().await, rig.node.all_ids().await);
+            assert!(before.len() == 20 && shards(&rig.node).await.len() > 1, "{before:?}");
+            rig.land(&(all("Open", 0) + &all("OPEN", 1))).await;
+            if is_behind {
+                rig.stop().await;
+                rig.land(&all("New", 0)).await;
+            }
+            rig.upgrade().await;
+            rig.suffer(fault).await;
+            rig.land(
+                &(all("open", 2)
+                    + &all("paged", 2)
+                    + &all("PAGED", 2).repeat(2)
+                    + &all("new", 1)
+                    + &all("NEW", 2)),
+            )
+            .await;
+            let names = if is_behind { &["open", "new"][..] } else { &["open"] };
+            let joint = names.iter().flat_map(|name| (0..20).map(move |at| format!("{name}{at} {value}")));
+            let mut owed = Vec::from_iter(joint.chain(before));
+            owed.sort();
+            assert_eq!(rig.outcome().await, owed, "{fault} {is_behind} {rules}");
+            let now = rig.node.all_ids().await;
+            assert!(ids.iter().all(|id| now.contains(id)));
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -141,7 +248,7 @@ async fn a_rule_that_reads_a_threshold_is_told_of_a_burst_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_threshold_that_becomes_a_ceiling_judges_each_spelling_alone() {
+async fn a_threshold_that_becomes_a_ceiling_keeps_its_joint_counts_and_mutes() {
     for setup in SETUPS {
         let mut rig = Rig::with(1, &count(">= 3"), setup).await;
         rig.land(&each(&["ann", "Ann"], 0)).await;
@@ -162,7 +269,8 @@ async fn a_threshold_that_becomes_a_ceiling_judges_each_spelling_alone() {
 /// Each user's bursts are far apart, so each must page if and only if it has enough lines.
 #[tokio::test(start_paused = true)]
 async fn bursts_in_any_spelling_and_any_order_page_if_they_are_large_enough() {
-    for seed in 0..12 {
+    let range = correlation("type: event_count, rules: [a], condition: {gte: 5, lte: 8}");
+    for (seed, rules) in (0..12).flat_map(|seed| [(seed, count(">= 5")), (seed, range.clone())]) {
         let (random, mut lines, mut owed) = (&mut StdRng::seed_from_u64(seed), Vec::new(), BTreeSet::new());
         for (user, burst) in (0..12).flat_map(|user| (0..3).map(move |burst| (user, burst))) {
             let size = random.random_range(1..9);
@@ -173,7 +281,7 @@ async fn bursts_in_any_spelling_and_any_order_page_if_they_are_large_enough() {
             }
         }
         lines.shuffle(random);
-        let mut rig = Rig::with(seed, &count(">= 5"), SETUPS[seed as usize % 4]).await;
+        let mut rig = Rig::with(seed, &rules, SETUPS[seed as usize % 4]).await;
         for file in lines.chunks(12) {
             rig.land(&file.concat()).await;
             rig.suffer(FAULTS.choose(random).unwrap()).await;

@@ -13,7 +13,7 @@ use crate::correlator::group::{Group, Stretches, VIEWS, view_number};
 use crate::correlator::judge::Judge;
 use crate::correlator::pieces::{time_of, units};
 use crate::correlator::ranges::through;
-use crate::correlator::waiting::{Arrivals, Turn};
+use crate::correlator::waiting::{Arrivals, Turn, awaited_times};
 use crate::counting::Counting;
 
 #[derive(Clone, Debug)]
@@ -82,7 +82,12 @@ impl LargeWindow {
     }
 
     pub fn take(&mut self, rule: &Counting, alerted: &Stretches, event: &Event) {
+        let is_later = !self.time(rule).contains(event.time);
         let Step::Measure(measuring) = &mut self.step else { return };
+        if is_later {
+            measuring.arrivals = measuring.arrivals.with_later(event);
+            return;
+        }
         measuring.witnesses.add(rule, alerted, event);
         measuring.arrivals = measuring.arrivals.with(event);
         let views = measuring.gauges.iter_mut().zip(VIEWS).filter(|(_, view)| alerted.shows(event, *view));
@@ -128,7 +133,7 @@ impl LargeWindow {
                 let (witnesses, arrivals) = Default::default();
                 let gauges = VIEWS.map(|_| Gauge::new(self.most_kept));
                 self.step = Step::Measure(Box::new(Measuring { witnesses, gauges, arrivals }));
-                Some(Need::Matches(self.time(rule)))
+                Some(Need::Matches(awaited_times(self.time(rule), rule, rule.is_joint(group.key))))
             }
             Step::Measure(measuring) => self.after_measuring(judge, group, measuring),
             Step::Mark { next, .. } => {
@@ -147,7 +152,7 @@ impl LargeWindow {
         let (rule, now, time) = (judge.session.rule, judge.now, self.time(judge.session.rule));
         let Measuring { witnesses, gauges, arrivals } = &mut *measuring;
         group.resident.changed = true;
-        let due = arrivals.due(rule, judge.session.delay);
+        let due = arrivals.due(rule, judge.session.delay, rule.is_joint(group.key));
         if now < due {
             judge.not_yet_due.0.push((group.key.to_vec(), time.hull(self.asked), due));
             return None;
@@ -161,7 +166,7 @@ impl LargeWindow {
         }
         kept.sort_by_key(Event::order);
         let (missing, measure) = (judge.missing(group.key), |view| gauges[view_number(view)].met(rule));
-        let (mut closer, ..) = judge.closer(&missing, now, usize::MAX);
+        let (mut closer, ..) = judge.closer(group.key, &missing, now, usize::MAX);
         let Turn::Had(progress, finding) = closer.conclude(&Vec::from_iter(&kept), group.alerted, measure)
         else {
             return None;
