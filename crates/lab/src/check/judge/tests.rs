@@ -9,7 +9,7 @@ use crate::check::logs::{
     Content, EXPIRING, Format, KEPT, REWRITTEN, SOURCES, Term, VANISHING, digest, tag_name, timestamp,
 };
 use crate::check::wide::Spelling;
-use crate::gap::Uncovered;
+use crate::gap::{Code, Uncovered};
 
 const SHORT: Content = Content {
     batch: 7,
@@ -189,6 +189,23 @@ fn a_damaged_file_excuses_no_other() {
     };
     assert_eq!(with(lines_of(SHORT)), []);
     assert_eq!(with(vec![]), [Promise::SavedIsVisible]);
+}
+
+#[test]
+fn a_backfill_excuses_no_saved_line_and_does_not_last_beside_a_damaged_file() {
+    let content = Content { batch: 8, damaged: true, ..SHORT };
+    let with = |start, lines, code| {
+        let damaged = Event::Uploaded { in_parts: false, source: "s".into(), file: "cut".into(), content };
+        let gap = |summary: &mut Summary| {
+            partial(0, 1_000_000, FAILED)(summary);
+            summary.uncovered[0].code = code;
+        };
+        broken([at(2.0, damaged), answer(start, lines, gap)])
+    };
+    assert_eq!(with(15.0, lines_of(SHORT), Code::Backfill), []);
+    assert_eq!(with(15.0, vec![], Code::Backfill), [Promise::SavedIsVisible]);
+    assert_eq!(with(45.0, lines_of(GROWN), Code::FilesFailed), []);
+    assert_eq!(with(45.0, lines_of(GROWN), Code::Backfill), [Promise::Converges]);
 }
 
 #[test]

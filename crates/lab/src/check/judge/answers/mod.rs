@@ -132,7 +132,7 @@ impl<'a> Answer<'a> {
                 }
             } else if gap.code == Code::IndexDamaged || (blames_index && within_grace) {
                 self.accuse(Promise::NothingDeletedEarly, format!("{gap:?} at {:.3}", page.end));
-            } else if is_final && !self.has_lasting_cause(gap) {
+            } else if is_final && (gap.code == Code::Backfill || !self.has_lasting_cause(gap)) {
                 self.accuse(Promise::Converges, format!("still partial: {gap:?}"));
             } else if gap.code.blames_a_log_file() && !self.names_a_touched_file(gap, page) {
                 self.accuse(Promise::WellFormed, format!("it blames a file that nobody touched: {gap:?}"));
