@@ -685,7 +685,7 @@ Five ran side by side, beside other tests. The other ten plans were not run. Nob
 ## With proof for unread versions, at 2699f816
 
 The last four plans before this had all failed, mostly by the judge's own mistakes. A model that had written none of the product mended the judge and ran it.
-**Nobody else has read these changes yet.** Every label below is that model's.
+[Another has since read these changes](#the-leads-traced-and-the-judge-read-again-at-35ee8df3). Every label below is that model's.
 
 ### What changed in the judge
 
@@ -736,3 +736,54 @@ No saved line or alert was lost.
 
 Long bursts of them fell within a `status --wait` and ended as one returned, after up to 109 s. That wait searches for moved lines afresh, on a snapshot that it did not pin, and opens a segment once for each text.
 After the short grace the merged segments were deleted. Each miss was taken for damage, and its report was refused. f24abcd3 pins the snapshot, and came after these runs.
+
+## The leads traced, and the judge read again, at 35ee8df3
+
+By a model that had written neither the product nor the judge. Each plan ran once, on 32 cores that others loaded.
+
+| Plan | Seed | Load, mean / top | Checks | Violations |
+|---|--:|--:|--:|---|
+| hangs, with sign-on | 120101 | 89 / 131 | 422,625 | 68 D, 196 A, 1 G, 12 T |
+| peers, with routers and directories | 120102 | 89 / 131 | 560,053 | 2 F, 1 S, 24 T |
+| store, with directories and sign-on | 120103 | 126 / 207 | 406,370 | 132 A, 66 O, 2 F, 1 T |
+
+No saved line or alert was lost. F and O are as in the last section, and classed by their samples. In the first two runs the proxies shared their
+part of the processor with the others' builds, so T says little. They now have sessions of their own, as the nodes do.
+
+| | Whose | Cause and evidence |
+|---|---|---|
+| D | System | All 68 lay in the one fault in which a follower's reads of the index hung. A step of delivery counted as failed after 20 s, and the duty was declined after 20 s of failures. The manual said 40 s, but discovery already declined after 20 |
+| L | System | A leader that finds no way to a member for 30 s left the member list and went on leading, so every status named no leader. It did so in 20 statuses of `peers`, under a fault for which the judge does not ask. The earlier 13, under a follower's fault, fit that path but were not repeated |
+| U | System and recorder | `/files` for one source was refused if the discoverer of any source with a waiting file could not be called: 218 of 1,853 listings in `peers`. The judge allows a gap only with its row. No such violation came again, so that the earlier gaps were true is inferred |
+| X | Probably as U | It did not come again |
+| W | System, by reading | When a failure ends, its gap keeps its old end until a later commit narrows it, about a second later. It did not come again, and the judge still objects to it |
+| A | System, new | A search that was refused for its sources got its 404 before its audit record was stored. Every other answer came after its own |
+| G | System, new | An object that was fetched whole and then grew, before the fetch was committed, stayed a failed file. P130 allows that only if it was never fetched |
+| S | System, new | `status --wait` took 110 to 143 s on an idle cluster with 235 to 386 failed files, at each call. It compared each with its namesakes afresh, one request at a time. That used up the 120 s that the recorder allows for indexing and a replay together |
+
+S made `peers` unable to end, so its store's latency was taken away during the last wait. The lag's jump in a rotated source came four times in `peers`,
+each while indexing was over 20 s behind. It errs on the high side, and was not traced.
+
+### The three looser changes
+
+None was the least that the promises allow. In each case the recorder had left out something that tells the two cases apart.
+
+| It allowed | The record now has | So the judge |
+|---|---|---|
+| A failed row for any outgrown object that is not known to have been read | Every whole read of a log file, from the proxies | Refuses a lasting one if a node with no fault fetched that upload, and the key's last upload grew from it. That found G |
+| Any cut upload with no lines to be unread, once it was overwritten | The cause of each row | Takes it for read unless the cause says otherwise, and refuses that cause for a file that is still there |
+| A cut upload to stay a gap whenever its mended version was not seen | The same rows | Wants `/files` to list it as cut after its overwrite. No change of `tamper` tries this |
+
+### Other changes
+
+| Change | Effect | Why |
+|---|---|---|
+| A sliding export's line may show twice if two versions share only the older one's last instant, both were fetched, and none between them is known to have been read | **Looser** for skipped versions, stricter for neighbours | The known issues state that as a look-alike, so K was no violation. Two neighbours no longer excuse a line if either was never fetched |
+| The recorder lists `state=failed` and `state=cut` when a count of failures changes, or a listing is refused | Mend | Those need no other node, and no waiting version hides a row. That was U and J5 |
+| Answers are held to the times of their audit records; sign-on | Stricter | P76, and P135 to P138 |
+
+Tampering was caught in all 38 changes that were tried: the 20 new ones, and the older ones about unread, cut and overwritten files. One new one was
+missed at first, because it changed a request that was sent while its source was being added again. The other changes were not run again.
+
+05c9497b, in the lab's check, its drills and the simulation, only makes them stricter. It had no test, and the check still let a backfill's gap last
+in a source with a deleted or damaged file. It now has one, which failed on that.

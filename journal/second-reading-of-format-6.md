@@ -31,3 +31,18 @@ upload in a source that replaces, and the trials of real tools run under the sui
 | Revised batches, erasures, removed sources, debts, joint groups, replays, missing zones, `Order::Take`, the new part of a glimpse, the sixth edition, groups and sessions | Gated | Each has a check of the format or of the edition where it is written. |
 | A backfill's register, a restore's access, gap codes, unknown marks and the renamed looks | Not all gated, and harmless | 0.4.0 never reads the register, passes over the JSON keys, and only fails to answer a call that it does not know. |
 | Snappy is read under format 5 too | Not checked | It has no gate, on the ground that its blocks are plain copies. |
+
+## From 35ee8df3 on
+
+Read by a model that had written none of these changes: every hunk of a test that lost a line. The old forms were not run.
+
+| File | Verdict | The change |
+|---|---|---|
+| alerts, `debts.rs` | Stricter | Two shards that judge at once are no longer left out |
+| cli, `real_tools/trial.rs` | Stricter | No failed file is dismissed any more |
+| indexer, `untraced.rs` | Stricter | The known issue is an ordinary test, and indexes again twice |
+| cli, `audit.rs` | The right behaviour changed | A refusal for its sources now waits for its record (P76), so the searches that fill the queue run side by side. The test now shows that it is full |
+| indexer, `hidden.rs` | The right behaviour changed | It wanted lines under both names, which was the doubling. It now wants exact counts (P2) |
+| page, `sign-on.test.js` | The right behaviour changed | A group that is added again revives no session (P137). Three more spoilt tokens |
+| cli, `spellings.rs` | As strict | The old lines have their old expectations. Only the new `::ffff:` lines differ with quotes and without |
+| alerts, `expiry.rs`; indexer, `cluster.rs`, `mounts.rs`, `ousted.rs`, `unlisted.rs` | Adapted | |
