@@ -66,8 +66,7 @@ async fn main() -> Result<()> {
     let (millions, groups): (u64, u64) = (millions.parse()?, groups.parse()?);
     let (store, services): (Store, _) = (Arc::new(InMemory::new()), Services::default());
     let (network, environment) = (Network::default(), Environment::system());
-    let (transport, me) =
-        (network.join("a", services.clone()), Member { address: "a".into(), cores: cores.parse()? });
+    let (transport, me) = (network.join("a", services.clone()), Member::new("a", cores.parse()?));
     let catalog =
         Catalog::start(store.clone(), transport, &services, me, environment.clone(), Default::default())
             .await?;

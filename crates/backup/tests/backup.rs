@@ -193,7 +193,7 @@ fn file(source: SourceId, key: String, copied: bool) -> PublishedFile {
 
 impl Index {
     async fn start(bucket: Bucket, store: Store, config: Config) -> Self {
-        let (services, me) = (Services::default(), Member { address: "node".into(), cores: 1 });
+        let (services, me) = (Services::default(), Member::new("node", 1));
         let transport = Network::default().join("node", services.clone());
         let catalog = Catalog::start(store, transport, &services, me, environment(), config).await;
         Self { bucket, catalog: catalog.unwrap() }

@@ -235,6 +235,17 @@ impl Catalog {
         self.node.ways.borrow().get(member).is_some_and(|way| way.is_lost())
     }
 
+    /// To be called several times a second. While its link stays far slower than those of the others, a node gives up
+    /// its duties and the lead.
+    pub fn observe_link(&self, looks_slow: bool) {
+        self.node.observe_link(looks_slow);
+    }
+
+    /// Whether this node should leave its work to others for that reason.
+    pub fn has_slow_link(&self) -> bool {
+        self.node.has_slow_link()
+    }
+
     /// In a large cluster, the node that this one should ask for what the leader tells everyone.
     pub fn relay(&self) -> Option<NodeAddress> {
         self.node.relay()

@@ -8,6 +8,8 @@ pub struct Config {
     pub listen: String,
     /// How other nodes reach this one. By default the listening address, or the host's name if that is a wildcard.
     pub advertise: Option<String>,
+    /// Nodes of one zone may fail together.
+    pub zone: Option<String>,
     /// How much of the machine this node takes for indexing, merging and workers.
     pub cores: usize,
     /// An administrator's token that needs no catalog entry.

@@ -81,7 +81,7 @@ impl RunningNode {
         let port = Port::new(&authority, client_tls, services.clone())?;
         let server = Server::start(listener, port, config.allow_plain_http)?;
 
-        let member = Member { address: me.clone(), cores: config.cores as u32 };
+        let member = Member { zone: config.zone, ..Member::new(&me, config.cores as u32) };
         let catalog = Catalog::start(
             store.clone(),
             transport.clone(),

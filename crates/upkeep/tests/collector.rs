@@ -35,7 +35,7 @@ async fn start_on(store: Store, config: Config) -> (Catalog, Store, Arc<SkewedCl
     let clock = Arc::new(SkewedClock { started: Instant::now(), ahead_seconds: 0.into() });
     let (services, environment) = (Services::default(), Environment::seeded(1, clock.clone()));
     let transport = Network::default().join("node", services.clone());
-    let me = Member { address: "node".into(), cores: 2 };
+    let me = Member::new("node", 2);
     let catalog = Catalog::start(
         store.clone(),
         transport.clone(),

@@ -58,7 +58,7 @@ impl Cluster {
     }
 
     async fn join(&self, address: &str) -> Node {
-        let (services, me) = (Services::default(), Member { address: address.into(), cores: 2 });
+        let (services, me) = (Services::default(), Member::new(address, 2));
         let transport = self.network.join(address, services.clone());
         let (bucket, environment) = (self.bucket.clone(), self.environment.clone());
         let before_step =

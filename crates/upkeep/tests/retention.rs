@@ -34,7 +34,7 @@ impl Clock for Stepping {
 async fn a_clock_that_jumps_for_a_moment_gives_up_nothing_and_one_that_stays_is_followed() {
     let clock = Arc::new(Stepping { started: Instant::now(), seconds_ahead: 0.into() });
     let (environment, store) = (Environment::seeded(1, clock.clone()), Arc::new(InMemory::new()));
-    let (services, me) = (Services::default(), Member { address: "a".into(), cores: 1 });
+    let (services, me) = (Services::default(), Member::new("a", 1));
     let transport = Network::default().join("a", services.clone());
     let catalog = Catalog::start(
         store.clone(),
@@ -74,7 +74,7 @@ async fn a_clock_that_jumps_for_a_moment_gives_up_nothing_and_one_that_stays_is_
 async fn a_bound_that_an_earlier_release_left_ahead_of_its_setting_is_lengthened() {
     let clock = Arc::new(Stepping { started: Instant::now(), seconds_ahead: 0.into() });
     let (environment, store) = (Environment::seeded(1, clock.clone()), Arc::new(InMemory::new()));
-    let (services, me) = (Services::default(), Member { address: "a".into(), cores: 1 });
+    let (services, me) = (Services::default(), Member::new("a", 1));
     let transport = Network::default().join("a", services.clone());
     let catalog = Catalog::start(
         store.clone(),
@@ -107,7 +107,7 @@ async fn a_bound_that_wrong_clocks_set_moves_back_once_both_are_right() {
     let clock = Arc::new(Stepping { started: Instant::now(), seconds_ahead: (365 * DAY).into() });
     let (environment, store) = (Environment::seeded(1, clock.clone()), Arc::new(InMemory::new()));
     let store = Arc::new(FaultyStore::new(store, 1, Default::default()).dated_by(clock.clone()));
-    let (services, me) = (Services::default(), Member { address: "a".into(), cores: 1 });
+    let (services, me) = (Services::default(), Member::new("a", 1));
     let transport = Network::default().join("a", services.clone());
     let catalog = Catalog::start(
         store.clone(),
@@ -134,7 +134,7 @@ async fn a_bound_that_wrong_clocks_set_moves_back_once_both_are_right() {
 async fn neither_a_first_retention_nor_a_new_source_believes_a_wrong_clock() {
     let clock = Arc::new(Stepping { started: Instant::now(), seconds_ahead: 0.into() });
     let (environment, store) = (Environment::seeded(1, clock.clone()), Arc::new(InMemory::new()));
-    let (services, me) = (Services::default(), Member { address: "a".into(), cores: 1 });
+    let (services, me) = (Services::default(), Member::new("a", 1));
     let transport = Network::default().join("a", services.clone());
     let catalog = Catalog::start(
         store.clone(),

@@ -51,6 +51,7 @@ spec:
             - sh
             - -c
             - |
+              [ -z "$ZONE" ] || export SPOOR_ZONE="$ZONE"
               case $POD_IP in *:*) POD_IP="[$POD_IP]" SPOOR_LISTEN="[::]:7878" ;; esac
               exec spoor node --advertise "$POD_IP:${SPOOR_LISTEN##*:}" --cores {{ .Values.cores }}
           envFrom:
@@ -61,6 +62,8 @@ spec:
             - {name: SPOOR_ALLOW_PLAIN_HTTP, value: {{ .Values.allowPlainHttp | quote }}}
             - name: POD_IP
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
+            - name: ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             {{- if .Values.caConfigMap }}
             # Either variable replaces the system's authorities, so the second brings them back.
             - {name: SSL_CERT_FILE, value: /ca/ca.crt}

@@ -137,10 +137,8 @@ impl Cluster {
         let (seed, services) = (self.seeds.fetch_add(1, Relaxed), Services::default());
         let store = FaultyStore::new(self.bucket.clone(), seed, self.faults);
         let transport = self.network.join(address, services.clone());
-        let (me, environment) = (
-            Member { address: address.into(), cores: self.cores },
-            Environment::seeded(seed, self.clock.clone()),
-        );
+        let (me, environment) =
+            (Member::new(address, self.cores), Environment::seeded(seed, self.clock.clone()));
         let catalog = Catalog::start(
             Arc::new(store.clone()),
             transport,

@@ -1,6 +1,7 @@
 //! When a node takes over. Losing touch with the leader only makes it watch the head in the bucket:
 //! a leader that still writes there is replaced only by a node that more of the cluster can reach.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -94,11 +95,11 @@ pub async fn run(node: Arc<Node>) {
             () = node.epoch_ends(epoch) => None,
             view = opening(&node, epoch, std::mem::take(&mut starting)) => Some(view),
         };
-        let Some((view, reason)) = opening.filter(|(view, _)| view.head.leadership.epoch == epoch) else {
+        let Some(opening) = opening.filter(|opening| opening.view.head.leadership.epoch == epoch) else {
             continue;
         };
         // A node that is stopping has its reads cancelled under it, which is no trouble to report.
-        if let Err(error) = take_over(&node, &view, reason).await
+        if let Err(error) = take_over(&node, opening).await
             && !node.stop.is_cancelled()
         {
             tracing::warn!(%error, "cannot lead the catalog");
@@ -107,8 +108,20 @@ pub async fn run(node: Arc<Node>) {
     }
 }
 
-/// The view whose head a node should replace, and why, for the log.
-type Opening = (Arc<View>, &'static str);
+struct Opening {
+    /// Whose head a node should replace.
+    view: Arc<View>,
+    /// For the log.
+    reason: &'static str,
+    /// The members that fell silent with the leader.
+    also_lost: BTreeSet<NodeAddress>,
+}
+
+impl Opening {
+    fn new(view: Arc<View>, reason: &'static str) -> Self {
+        Self { view, reason, also_lost: BTreeSet::new() }
+    }
+}
 
 const VACANT: &str = "there was no leader";
 const OUTNUMBERED: &str = "more nodes have lost the leader than follow it";
@@ -118,14 +131,14 @@ async fn opening(node: &Arc<Node>, epoch: u64, starting: bool) -> Opening {
     let view = node.replica.view();
     match &view.head.leadership.holder {
         // The head was read a moment ago.
-        None if starting => return (view, VACANT),
+        None if starting => return Opening::new(view, VACANT),
         None => sleep(wave_delay(node, None)).await,
         Some(holder) if starting && is_gone(node, holder, epoch).await => {
-            return (view, "the leader's process is gone");
+            return Opening::new(view, "the leader's process is gone");
         }
         Some(holder) => return wait_for_failure(node, epoch, holder).await,
     }
-    (node.replica.confirm().await.unwrap_or(view), VACANT)
+    Opening::new(node.replica.confirm().await.unwrap_or(view), VACANT)
 }
 
 /// Spares a lone node, started again, the wait for its former self.
@@ -163,15 +176,45 @@ async fn wait_for_failure(node: &Arc<Node>, epoch: u64, holder: &LeaderInfo) -> 
         while leader_health(node, epoch) == LeaderHealth::Good {
             sleep(POLL_FIRST_WAVES).await;
         }
+        let (began, mut silent) = (Instant::now(), others_in_leaders_zone(node, holder));
         let opening = tokio::select! {
             biased;
+            never = strike_off_as_they_answer(node, epoch, &mut silent) => never,
             opening = watch_head(node, epoch, holder) => opening,
-            view = rally(node, epoch) => Some((view, OUTNUMBERED)),
+            view = rally(node, epoch) => Some(Opening::new(view, OUTNUMBERED)),
         };
-        if let Some(opening) = opening {
-            return opening;
+        match opening {
+            Some(opening) if began.elapsed() < CANVASS_LIMIT => return opening,
+            Some(opening) => return Opening { also_lost: silent, ..opening },
+            None => {}
         }
     }
+}
+
+/// The likely successors call these while they watch the head. If the whole zone is lost, its duties then move with the
+/// lead, and not seconds later.
+fn others_in_leaders_zone(node: &Node, holder: &LeaderInfo) -> BTreeSet<NodeAddress> {
+    let members = node.members();
+    let zone = members.iter().find(|member| member.address == holder.address).and_then(|it| it.zone.clone());
+    if zone.is_none() || zone == node.me.zone || wave(place(node, Some(holder))) > 1 {
+        return BTreeSet::new();
+    }
+    let others = members.iter().filter(|member| member.zone == zone && member.address != holder.address);
+    others.map(|member| member.address.clone()).collect()
+}
+
+async fn strike_off_as_they_answer<T>(node: &Arc<Node>, epoch: u64, silent: &mut BTreeSet<NodeAddress>) -> T {
+    let until_answered = async |address: NodeAddress| {
+        while node.ask(&address, Canvass { epoch }).await.is_err() {
+            sleep(CANVASS_LIMIT).await;
+        }
+        address
+    };
+    let mut answers = FuturesUnordered::from_iter(silent.clone().into_iter().map(until_answered));
+    while let Some(address) = answers.next().await {
+        silent.remove(&address);
+    }
+    std::future::pending().await
 }
 
 /// `None` if the leader turns out to be well.
@@ -197,7 +240,7 @@ async fn watch_head(node: &Arc<Node>, epoch: u64, holder: &LeaderInfo) -> Option
             if patience == PATIENCE_WITH_STORE_TROUBLE {
                 let_leader_write_first(node).await;
             }
-            return Some((view, "the leader stopped writing to the store"));
+            return Some(Opening::new(view, "the leader stopped writing to the store"));
         }
         let support = view.head.leadership.holder.as_ref().map_or(0, |holder| holder.support as usize);
         if support * 2 >= node.members().len() {
@@ -205,7 +248,7 @@ async fn watch_head(node: &Arc<Node>, epoch: u64, holder: &LeaderInfo) -> Option
         } else if Instant::now() >= *canvass_at.get_or_insert(Instant::now() + delay) {
             let defers = std::mem::take(&mut may_defer) && is_preceded(node, epoch, holder, place).await;
             if !defers && outnumbers(node, epoch, support).await {
-                return Some((node.replica.confirm().await.ok()?, OUTNUMBERED));
+                return Some(Opening::new(node.replica.confirm().await.ok()?, OUTNUMBERED));
             }
             canvass_at = Some(Instant::now() + CANVASS_PAUSE * (place + 1));
         }
@@ -278,10 +321,14 @@ async fn is_backed(node: &Arc<Node>, epoch: u64, asked: Vec<&NodeAddress>, suppo
     timeout(limit, count).await.unwrap_or(false)
 }
 
-async fn take_over(node: &Arc<Node>, view: &View, reason: &str) -> Result<(), CatalogError> {
+async fn take_over(
+    node: &Arc<Node>,
+    Opening { view, reason, also_lost }: Opening,
+) -> Result<(), CatalogError> {
     let ousted = view.head.leadership.holder.as_ref().map(|holder| &holder.address);
     let mut inherited = node.members().to_vec();
     inherited.retain(|member| Some(&member.address) != ousted || member.address == node.me.address);
+    inherited.retain(|member| !also_lost.contains(&member.address));
     let holder = LeaderInfo {
         address: node.me.address.clone(),
         incarnation: node.incarnation,

@@ -13,9 +13,10 @@ use spoor_net::NodeAddress;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::members::{Member, is_large};
-use super::node::{Contact, HEARTBEAT_INTERVAL, Node, Question};
-use super::roster::{MemberChanges, Report};
-use crate::{Declined, Release};
+use super::node::{Contact, Node, Question};
+use super::roster::{HEARTBEAT_INTERVAL, MemberChanges, Report};
+use super::zones::Zones;
+use crate::{Declined, Release, SIXTH};
 
 pub const LOOP: &str = "heartbeats";
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -30,7 +31,14 @@ pub struct Heartbeat {
     epoch: u64,
     /// Of this epoch's roster.
     roster_version: Option<u64>,
+    /// It goes, or came, as a [`ZonedHeartbeat`].
+    #[serde(skip)]
+    is_zoned: bool,
 }
+
+/// With the zones of its reports. Since format 6.
+#[derive(Serialize, Deserialize)]
+pub struct ZonedHeartbeat(Heartbeat, Zones);
 
 #[derive(Serialize, Deserialize)]
 pub struct Reply {
@@ -38,6 +46,23 @@ pub struct Reply {
     seq: Seq,
     write: u64,
     store_trouble: bool,
+    #[serde(skip)]
+    is_zoned: bool,
+}
+
+impl Question for ZonedHeartbeat {
+    const SERVICE: &'static str = "catalog.heartbeat.6";
+    type Answer = (Reply, Zones);
+
+    async fn answer(self, node: Arc<Node>) -> Option<Self::Answer> {
+        let Self(mut heartbeat, zones) = self;
+        for Report { member, .. } in &mut heartbeat.reports {
+            *member = zones.member(member.address.clone(), member.cores);
+        }
+        let mut reply = Heartbeat { is_zoned: true, ..heartbeat }.answer(node).await?;
+        let zones = std::mem::take(&mut reply.news.zones);
+        Some((reply, zones))
+    }
 }
 
 impl Question for Heartbeat {
@@ -53,7 +78,8 @@ impl Question for Heartbeat {
         self.reports.into_iter().for_each(|report| roster.hear(report, Instant::now()));
         let news = roster.news_since(self.roster_version);
         let head = &node.replica.view().head;
-        Some(Reply { news, seq: head.seq, write: head.write, store_trouble: leader.has_store_trouble() })
+        let (store_trouble, is_zoned) = (leader.has_store_trouble(), self.is_zoned);
+        Some(Reply { news, seq: head.seq, write: head.write, store_trouble, is_zoned })
     }
 }
 
@@ -63,6 +89,9 @@ impl Heartbeat {
         // The head still names a leader that has given up, and its answer would pass for first-hand.
         let is_named = node.leadership().holder.is_some_and(|holder| holder.address == node.me.address);
         let contact = node.fresh_contact(self.epoch).filter(|contact| contact.direct && !is_named)?;
+        if self.is_zoned && !contact.is_zoned {
+            return None;
+        }
         node.to_pass_on.lock().extend(self.reports);
         let news = match self.roster_version {
             Some(known) if known >= contact.roster_version => MemberChanges::none(known),
@@ -73,7 +102,30 @@ impl Heartbeat {
             seq: contact.leader_seq,
             write: contact.leader_write,
             store_trouble: contact.store_trouble,
+            is_zoned: self.is_zoned,
         })
+    }
+
+    /// To that relay, or else to the leader.
+    async fn send(self, node: &Arc<Node>, relay: Option<&NodeAddress>, limit: Duration) -> Option<Reply> {
+        async fn ask<Q: Question>(
+            node: &Arc<Node>,
+            relay: Option<&NodeAddress>,
+            question: Q,
+            limit: Duration,
+        ) -> Option<Q::Answer> {
+            match relay {
+                Some(relay) => timeout(limit, node.ask(relay, question)).await.ok()?.ok()?,
+                None => node.ask_leader(question, limit).await,
+            }
+        }
+        if !self.is_zoned {
+            return ask(node, relay, self, limit).await;
+        }
+        let zones = Zones::of(self.reports.iter().map(|report| &report.member));
+        let (mut reply, zones) = ask(node, relay, ZonedHeartbeat(self, zones), limit).await?;
+        (reply.news.zones, reply.is_zoned) = (zones, true);
+        Some(reply)
     }
 }
 
@@ -129,14 +181,16 @@ impl Node {
     /// Tells the leader at once that this node is leaving, and the oldest snapshot that it may still use.
     pub async fn report_leaving(self: &Arc<Self>, floor: Seq) {
         self.begin_leaving();
-        self.ask_leader(self.heartbeat(floor), HEARTBEAT_INTERVAL).await;
+        self.heartbeat(floor).send(self, None, HEARTBEAT_INTERVAL).await;
         self.beat_now.notify_one();
     }
 
     fn heartbeat(&self, floor: Seq) -> Heartbeat {
         let mut reports = std::mem::take(&mut *self.to_pass_on.lock());
+        let is_zoned = self.replica.view().head.format >= SIXTH;
+        let zone = self.me.zone.clone().filter(|_| is_zoned);
         reports.push(Report {
-            member: Member { cores: self.cores_for_work(), ..self.me.clone() },
+            member: Member { zone, ..Member::new(&self.me.address, self.cores_for_work()) },
             listed: !self.is_leaving() && self.inability().is_none(),
             declined: self.own_declines(),
             floor: self.pins.oldest().map_or(floor, |pinned| pinned.min(floor)),
@@ -145,8 +199,9 @@ impl Node {
             release: Release::knowing(self.config.latest_format),
         });
         let epoch = self.leadership().epoch;
-        let contact = self.contact.borrow().filter(|contact| contact.epoch == epoch);
-        Heartbeat { reports, epoch, roster_version: contact.map(|contact| contact.roster_version) }
+        // When the format rises, it asks for the whole list again. It may have heard of a change without the zone.
+        let contact = self.contact.borrow().filter(|it| it.epoch == epoch && it.is_zoned == is_zoned);
+        Heartbeat { reports, epoch, roster_version: contact.map(|contact| contact.roster_version), is_zoned }
     }
 
     /// A leader that is busy with a scan is slow for everyone, and a large cluster does not miss its cores.
@@ -154,7 +209,7 @@ impl Node {
         if self.leader().is_some() && is_large(&self.members()) { 0 } else { self.me.cores }
     }
 
-    fn hear(&self, Reply { mut news, seq, write, store_trouble }: Reply, epoch: u64, direct: bool) {
+    fn hear(&self, Reply { mut news, seq, write, store_trouble, is_zoned }: Reply, epoch: u64, direct: bool) {
         let (roster_version, known) = (news.version, self.members());
         let declined = news.declined.take().filter(|declined| **declined != **self.declined.lock());
         let duties_moved = declined.map(|declined| *self.declined.lock() = declined.into()).is_some();
@@ -173,6 +228,7 @@ impl Node {
             at,
             direct,
             roster_version,
+            is_zoned,
             leader_seq: seq,
             leader_write: write,
             store_trouble,
@@ -195,11 +251,10 @@ pub async fn run(node: Arc<Node>) {
         let (epoch, mut pause) = (heartbeat.epoch, HEARTBEAT_INTERVAL);
         if Instant::now() < relay_until
             && let Some(relay) = node.relay()
-            && let Ok(Ok(Some(reply))) =
-                timeout(HEARTBEAT_INTERVAL, node.ask(&relay, heartbeat.clone())).await
+            && let Some(reply) = heartbeat.clone().send(&node, Some(&relay), HEARTBEAT_INTERVAL).await
         {
             node.hear(reply, epoch, false);
-        } else if let Some(reply) = node.ask_leader(heartbeat, TIME_LIMIT).await {
+        } else if let Some(reply) = heartbeat.send(&node, None, TIME_LIMIT).await {
             node.hear(reply, epoch, true);
             relay_until = Instant::now() + DIRECT_BEAT_INTERVAL;
         } else {
@@ -226,7 +281,7 @@ pub async fn stand_in(node: Arc<Node>) {
                 own.declined.push(Declined::every_duty(&node.me.address, "its heartbeats fail"));
             }
             let epoch = heartbeat.epoch;
-            if let Some(reply) = node.ask_leader(heartbeat, TIME_LIMIT).await {
+            if let Some(reply) = heartbeat.send(&node, None, TIME_LIMIT).await {
                 node.hear(reply, epoch, true);
             }
         }

@@ -1,5 +1,7 @@
 //! What every node works out alike from the member list.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use spoor_net::NodeAddress;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -14,6 +16,16 @@ pub struct Member {
     pub address: NodeAddress,
     /// For indexing, merging and searching. The leader of a large cluster is listed with none.
     pub cores: u32,
+    /// Nodes of one zone may fail together. It is sent [apart](super::zones), and not before format 6.
+    #[serde(skip)]
+    pub zone: Option<String>,
+}
+
+impl Member {
+    /// In no zone.
+    pub fn new(address: impl Into<NodeAddress>, cores: u32) -> Self {
+        Self { address: address.into(), cores, zone: None }
+    }
 }
 
 pub fn is_large(members: &[Member]) -> bool {
@@ -21,9 +33,9 @@ pub fn is_large(members: &[Member]) -> bool {
 }
 
 /// Rendezvous hashing: the choice changes only when the chosen leaves, or to a node that has just joined.
-fn choose<'a>(among: impl Iterator<Item = &'a NodeAddress>, key: &str) -> Option<&'a NodeAddress> {
+fn choose<'a>(among: impl Iterator<Item = &'a Member>, key: &str) -> Option<&'a Member> {
     let seed = xxh3_64(key.as_bytes());
-    among.max_by_key(|address| xxh3_64_with_seed(address.as_bytes(), seed))
+    among.max_by_key(|member| xxh3_64_with_seed(member.address.as_bytes(), seed))
 }
 
 /// What a node says of a duty, worst first.
@@ -35,30 +47,44 @@ pub enum Fitness {
 }
 
 /// The first of the duty's candidates that is sound, or else the last of the fittest. So what fails on all, and is no
-/// node's fault, stays with the last.
+/// node's fault, stays with the last. They are of different zones, since what fails on one node may fail in all its zone.
 pub fn owner<'a>(
     members: &'a [Member],
     duty: &str,
     fitness: impl Fn(&NodeAddress) -> Fitness,
 ) -> Option<&'a NodeAddress> {
-    let working = members.iter().filter(|member| member.cores > 0).map(|member| &member.address);
-    let mut passed_over = Vec::new();
-    while passed_over.len() < CANDIDATES
-        && let Some(next) = choose(working.clone().filter(|address| !passed_over.contains(address)), duty)
-    {
-        if fitness(next) == Fitness::Sound {
-            return Some(next);
+    let mut passed_over: Vec<&Member> = Vec::new();
+    while passed_over.len() < CANDIDATES {
+        let left = members.iter().filter(|member| member.cores > 0 && !passed_over.contains(member));
+        let elsewhere = left.clone().filter(|member| passed_over.iter().all(|it| it.zone != member.zone));
+        let Some(next) = choose(elsewhere, duty).or_else(|| choose(left, duty)) else { break };
+        if fitness(&next.address) == Fitness::Sound {
+            return Some(&next.address);
         }
         passed_over.push(next);
     }
-    passed_over.into_iter().max_by_key(|node| fitness(node))
+    passed_over.into_iter().map(|member| &member.address).max_by_key(|node| fitness(node))
+}
+
+/// The line of succession, whose first nodes are the relays. Zones take turns in it, the leader's last, so a lost zone
+/// takes neither the successor nor most of the relays.
+fn line<'a>(members: &'a [Member], leader: Option<&NodeAddress>) -> Vec<&'a Member> {
+    let (leading, others): (Vec<_>, Vec<_>) = members.iter().partition(|it| Some(&it.address) == leader);
+    let mut turns = BTreeMap::<_, u32>::new();
+    let mut places = Vec::from_iter(others.into_iter().map(|member: &Member| {
+        let turn = turns.entry(&member.zone).or_default();
+        *turn += 1;
+        (*turn, leading.iter().any(|leader| leader.zone == member.zone), member)
+    }));
+    places.sort();
+    places.into_iter().map(|(.., member)| member).collect()
 }
 
 pub fn followers<'a>(
     members: &'a [Member],
     leader: Option<&NodeAddress>,
 ) -> impl Iterator<Item = &'a NodeAddress> {
-    members.iter().map(|member| &member.address).filter(move |address| Some(*address) != leader)
+    Vec::from_iter(line(members, leader).into_iter().map(|member| &member.address)).into_iter()
 }
 
 /// A node's place in the line of succession, from 0. One that is not listed comes last.
@@ -72,9 +98,10 @@ pub fn relay_of<'a>(
     leader: &NodeAddress,
     me: &NodeAddress,
 ) -> Option<&'a NodeAddress> {
-    let relays = || followers(members, Some(leader)).take(RELAYS);
-    let is_relayed = me != leader && relays().filter(|relay| *relay != me).count() == RELAYS;
-    choose(relays(), me).filter(|_| is_relayed)
+    let line = line(members, Some(leader));
+    let relays = line.get(..RELAYS)?;
+    let is_relayed = me != leader && relays.iter().all(|relay| relay.address != *me);
+    choose(relays.iter().copied(), me).filter(|_| is_relayed).map(|relay| &relay.address)
 }
 
 #[cfg(test)]
@@ -84,7 +111,7 @@ mod tests {
     use super::*;
 
     fn cluster(size: usize) -> Vec<Member> {
-        (0..size).map(|number| Member { address: format!("node{number:04}"), cores: 1 }).collect()
+        (0..size).map(|number| Member::new(format!("node{number:04}"), 1)).collect()
     }
 
     #[test]
@@ -99,6 +126,30 @@ mod tests {
         }
         assert_eq!(children[leader], RELAYS);
         assert!(children.values().all(|count| *count < RELAYS * 3 / 2), "{children:?}");
+    }
+
+    /// Each has a range of addresses, as subnets do.
+    fn three_zones(size: usize) -> Vec<Member> {
+        let zoned = |(number, member)| Member { zone: Some(format!("zone{}", number * 3 / size)), ..member };
+        cluster(size).into_iter().enumerate().map(zoned).collect()
+    }
+
+    #[test]
+    fn a_lost_zone_takes_a_third_of_the_relays_and_never_both_leader_and_successor() {
+        let members = three_zones(300);
+        for leader in &members {
+            let line = line(&members, Some(&leader.address));
+            assert_ne!(line[0].zone, leader.zone);
+            assert_eq!(line[..RELAYS].iter().filter(|relay| relay.zone == leader.zone).count(), RELAYS / 3);
+        }
+    }
+
+    #[test]
+    fn a_duty_that_fails_in_two_zones_ends_up_in_the_third() {
+        let members = three_zones(36);
+        let is_in_third = |node: &NodeAddress| *node >= members[24].address;
+        let fitness = |node: &NodeAddress| if is_in_third(node) { Fitness::Sound } else { Fitness::Failing };
+        assert!((0..100).all(|duty| owner(&members, &duty.to_string(), fitness).is_some_and(is_in_third)));
     }
 
     #[test]

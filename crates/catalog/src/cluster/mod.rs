@@ -17,10 +17,12 @@ pub mod old_formats;
 mod original;
 mod pins;
 mod roster;
+mod slow_link;
 mod store_watch;
 mod submit;
 mod uploads;
 mod ways;
+mod zones;
 
 use std::sync::Arc;
 
@@ -37,6 +39,7 @@ pub use roster::Roster;
 pub fn join(node: &Arc<Node>, services: &Services) {
     node.offer::<admission::Knock>(services);
     node.offer::<heartbeat::Heartbeat>(services);
+    node.offer::<heartbeat::ZonedHeartbeat>(services);
     node.offer::<heartbeat::OldestPin>(services);
     node.offer::<heartbeat::SilentNodes>(services);
     node.offer::<heartbeat::Releases>(services);

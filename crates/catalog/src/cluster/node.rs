@@ -21,18 +21,19 @@ use super::failures::{Declined, Failures};
 use super::leader::Leader;
 use super::members::relay_of;
 use super::pins::Pins;
-use super::roster::Report;
+use super::roster::{HEARTBEAT_INTERVAL, Report};
+use super::slow_link::Link;
 use super::ways::Way;
 use crate::Config;
 use crate::log::Leadership;
 use crate::replica::Replica;
 
-pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
-
 pub const HEARTBEAT_OVERDUE: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(250));
 
 /// Far longer than an election takes.
 const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(10);
+
+const SLOW_LINK: &str = "its link is far slower than those of the others";
 
 /// A call that one node makes of another. A node that cannot answer says `None`.
 pub trait Question: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -50,6 +51,8 @@ pub struct Contact {
     /// False if a relay answered for the leader.
     pub direct: bool,
     pub roster_version: u64,
+    /// Whether the members came with their zones.
+    pub is_zoned: bool,
     pub leader_seq: Seq,
     pub leader_write: u64,
     pub store_trouble: bool,
@@ -84,6 +87,7 @@ pub struct Node {
     pub failures: Mutex<Failures>,
     /// Of all members. It changes before `members` wakes its readers.
     pub declined: Mutex<Arc<[Declined]>>,
+    link: Mutex<Link>,
     has_peers: AtomicBool,
     leaving: AtomicBool,
 }
@@ -119,6 +123,7 @@ impl Node {
             reached_store: true.into(),
             failures: Mutex::default(),
             declined: Mutex::new([].into()),
+            link: Mutex::default(),
             has_peers: false.into(),
             leaving: false.into(),
         })
@@ -149,6 +154,7 @@ impl Node {
                 "other nodes cannot call it at the address that it advertises",
             ),
             (self.ways.borrow().values().any(Way::is_lost_by_own_fault), "it cannot call other nodes"),
+            (self.has_slow_link(), SLOW_LINK),
         ];
         self.store_inability().or(causes.into_iter().find_map(|(holds, cause)| holds.then_some(cause)))
     }
@@ -160,6 +166,31 @@ impl Node {
             (self.cannot_write.load(Relaxed), "it cannot write to the index"),
         ];
         causes.into_iter().find_map(|(holds, cause)| holds.then_some(cause))
+    }
+
+    pub fn observe_link(&self, looks_slow: bool) {
+        let looks_slow = looks_slow && (self.has_slow_link() || self.may_be_spared());
+        if self.link.lock().observe(looks_slow, Instant::now()) {
+            self.beat_now.notify_one();
+        }
+        if let Some(leader) = self.leader().filter(|leader| !leader.resign.is_cancelled())
+            && self.has_slow_link()
+            && leader.roster.lock().has_successor_for(&self.me.address, Instant::now())
+        {
+            tracing::warn!("this node's link is slow, so it hands on the leadership");
+            leader.resign();
+        }
+    }
+
+    /// An overloaded node looks slow too, and each that steps back adds to the load of the others. So only a third may.
+    fn may_be_spared(&self) -> bool {
+        let slow = self.declined.lock().iter().filter(|it| it.cause == SLOW_LINK).count();
+        slow * 2 < self.members().len()
+    }
+
+    /// A slow node is better than none.
+    pub fn has_slow_link(&self) -> bool {
+        self.link.lock().is_slow() && self.members().iter().any(|member| member.address != self.me.address)
     }
 
     pub(super) fn offer<Q: Question>(self: &Arc<Self>, services: &Services) {

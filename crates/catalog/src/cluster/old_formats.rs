@@ -78,7 +78,7 @@ mod tests {
                 bucket.latest_format = config.latest_format;
                 let replica = Replica::open_or_create(bucket, 1 << 20, &environment).await.unwrap();
                 let transport = site.1.join(&address, services.clone());
-                let node = Node::new(replica, transport, Member { address, cores: 1 }, environment, config);
+                let node = Node::new(replica, transport, Member::new(address, 1), environment, config);
                 super::super::join(&node, &services);
                 nodes.push(node);
                 sleep(PATIENCE).await;
@@ -90,7 +90,7 @@ mod tests {
         }
 
         async fn start(&self, address: &str) -> Result<Catalog, CatalogError> {
-            let (services, me) = (Services::default(), Member { address: address.into(), cores: 1 });
+            let (services, me) = (Services::default(), Member::new(address, 1));
             let transport = self.1.join(address, services.clone());
             Catalog::start(self.0.clone(), transport, &services, me, Environment::system(), Config::default())
                 .await

@@ -8,9 +8,11 @@ use spoor_model::Seq;
 use spoor_net::NodeAddress;
 use tokio::time::Instant;
 
+use super::zones::Zones;
 use super::{Declined, Member};
 use crate::Release;
 
+pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// A node that has been silent this long no longer counts as following the leader.
 const SUPPORT_LAPSE: Duration = Duration::from_millis(1_500);
 const MEMBERSHIP_LAPSE: Duration = Duration::from_secs(3);
@@ -21,7 +23,7 @@ const CHANGES_KEPT: usize = 1_024;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub member: Member,
-    /// False if the node is draining, or cannot reach the store.
+    /// False if the node is draining, or unable to work as others do.
     pub listed: bool,
     pub declined: Vec<Declined>,
     /// The node uses no snapshot before this.
@@ -43,16 +45,20 @@ pub struct MemberChanges {
     changes: Vec<Change>,
     /// All that members decline, unless it is as the asker knows.
     pub declined: Option<Vec<Declined>>,
+    /// Of those that changed.
+    #[serde(skip)]
+    pub zones: Zones,
 }
 
 impl MemberChanges {
     pub fn none(version: u64) -> Self {
-        Self { version, from_nothing: false, changes: Vec::new(), declined: None }
+        Self { version, from_nothing: false, changes: Vec::new(), declined: None, zones: Zones::default() }
     }
 
     pub fn whole(version: u64, members: &[Member], declined: &[Declined]) -> Self {
         let changes = members.iter().map(|member| (member.address.clone(), Some(member.cores)));
-        Self { version, from_nothing: true, changes: changes.collect(), declined: Some(declined.to_vec()) }
+        let (declined, zones) = (Some(declined.to_vec()), Zones::of(members));
+        Self { version, from_nothing: true, changes: changes.collect(), declined, zones }
     }
 
     /// `None` if the list stays as it is.
@@ -61,17 +67,19 @@ impl MemberChanges {
             return None;
         }
         let kept = members.iter().filter(|_| !self.from_nothing);
-        let mut list: BTreeMap<_, _> =
-            kept.map(|member| (member.address.clone(), Some(member.cores))).collect();
-        list.extend(self.changes);
-        Some(
-            list.into_iter().filter_map(|(address, cores)| Some(Member { address, cores: cores? })).collect(),
-        )
+        let mut list = BTreeMap::from_iter(kept.map(|member| (member.address.clone(), member.clone())));
+        for (address, cores) in self.changes {
+            match cores {
+                Some(cores) => list.insert(address.clone(), self.zones.member(address, cores)),
+                None => list.remove(&address),
+            };
+        }
+        Some(list.into_values().collect())
     }
 }
 
 struct Presence {
-    listed_cores: Option<u32>,
+    listed_as: Option<Member>,
     /// Its silence would be news. One that was only inherited may be the last leader, which left in good order.
     is_expected: bool,
     floor: Seq,
@@ -97,8 +105,8 @@ pub struct Roster {
 impl Roster {
     /// `inherited` stay listed until they have had time to report, so that duties stay where they are.
     pub fn new(inherited: Vec<Member>, first_leader: bool, pin_lease: Duration, now: Instant) -> Self {
-        let presence = |cores| Presence {
-            listed_cores: Some(cores),
+        let presence = |member| Presence {
+            listed_as: Some(member),
             is_expected: false,
             floor: 0,
             heard: now,
@@ -106,7 +114,7 @@ impl Roster {
             release: None,
         };
         Self {
-            nodes: inherited.into_iter().map(|member| (member.address, presence(member.cores))).collect(),
+            nodes: inherited.into_iter().map(|member| (member.address.clone(), presence(member))).collect(),
             silent: BTreeMap::new(),
             declined: BTreeMap::new(),
             version: 0,
@@ -130,9 +138,9 @@ impl Roster {
             return;
         }
         self.silent.remove(&member.address);
-        let listed_cores = listed.then_some(member.cores);
+        let (listed_as, listed_cores) = (listed.then(|| member.clone()), listed.then_some(member.cores));
         let presence = Presence {
-            listed_cores,
+            listed_as: listed_as.clone(),
             is_expected: listed || declined.iter().any(Declined::is_of_every_duty),
             floor,
             heard: now,
@@ -144,11 +152,11 @@ impl Roster {
         if !declined.is_empty() {
             self.declined.insert(member.address.clone(), declined);
         }
-        if before.and_then(|before| before.listed_cores) != listed_cores {
+        if before.and_then(|before| before.listed_as) != listed_as {
             let news = if listed {
                 "a node joined"
             } else {
-                "a node is draining or cannot reach the store, and gives up its duties"
+                "a node is draining, has a slow link or cannot reach the store, and gives up its duties"
             };
             tracing::info!(node = member.address, "{news}");
             self.record((member.address, listed_cores));
@@ -163,22 +171,24 @@ impl Roster {
             if std::mem::take(&mut node.is_expected) {
                 self.silent.insert(address.clone(), node.heard);
             }
-            left.extend(node.listed_cores.take().map(|_| address.clone()));
+            left.extend(node.listed_as.take().map(|_| address.clone()));
         }
         for address in left {
             tracing::info!(node = address, "a node has fallen silent, and loses its duties");
             self.record((address, None));
         }
         self.silent.retain(|_, heard| now - *heard <= SILENCE_REPORTED);
-        self.nodes.retain(|_, node| node.listed_cores.is_some() || now - node.heard <= self.pin_lease);
+        self.nodes.retain(|_, node| node.listed_as.is_some() || now - node.heard <= self.pin_lease);
         let gone = self.declined.extract_if(.., |address, _| !self.nodes.contains_key(address));
         for (address, _) in gone.collect::<Vec<_>>() {
             self.record((address, None));
         }
     }
 
-    pub fn note_silent(&mut self, address: NodeAddress, since: Instant) {
-        self.silent.insert(address, since);
+    /// If there are any, the last leader did not resign. Then no node that stays silent has left in good order.
+    pub fn note_lost_in_failover(&mut self, lost: Vec<NodeAddress>, now: Instant) {
+        self.nodes.values_mut().for_each(|node| node.is_expected |= !lost.is_empty());
+        self.silent.extend(lost.into_iter().map(|address| (address, now)));
     }
 
     pub fn silent(&self, now: Instant) -> Vec<(NodeAddress, Duration)> {
@@ -196,16 +206,34 @@ impl Roster {
     pub fn news_since(&self, known: Option<u64>) -> MemberChanges {
         let missed = known.and_then(|known| self.version.checked_sub(known));
         let first_missed = missed.and_then(|missed| self.changes.len().checked_sub(missed as usize));
-        let changes = match first_missed {
+        let changes: Vec<Change> = match first_missed {
             Some(first) => self.changes.range(first..).cloned().collect(),
-            None => self.nodes.iter().map(|(address, node)| (address.clone(), node.listed_cores)).collect(),
+            None => self
+                .nodes
+                .iter()
+                .map(|(address, node)| (address.clone(), node.listed_as.as_ref().map(|it| it.cores)))
+                .collect(),
         };
         let declined = (missed != Some(0)).then(|| self.declined.values().flatten().cloned().collect());
-        MemberChanges { version: self.version, from_nothing: first_missed.is_none(), changes, declined }
+        let zones =
+            Zones::of(changes.iter().filter_map(|(address, _)| self.nodes.get(address)?.listed_as.as_ref()));
+        MemberChanges {
+            version: self.version,
+            from_nothing: first_missed.is_none(),
+            changes,
+            declined,
+            zones,
+        }
     }
 
     pub fn support(&self, now: Instant) -> u32 {
         self.nodes.values().filter(|node| now - node.heard <= SUPPORT_LAPSE).count() as u32
+    }
+
+    /// Whether another node has lately said that it is fit for work.
+    pub fn has_successor_for(&self, leader: &NodeAddress, now: Instant) -> bool {
+        let mut others = self.nodes.iter().filter(|(address, _)| *address != leader).map(|(_, node)| node);
+        others.any(|it| it.listed_as.is_some() && it.last_report.is_some() && now - it.heard <= SUPPORT_LAPSE)
     }
 
     pub fn releases(&self) -> BTreeMap<NodeAddress, Release> {
@@ -234,7 +262,7 @@ mod tests {
     const LEASE: Duration = Duration::from_secs(30);
 
     fn report(address: &str, floor: Seq) -> Report {
-        let member = Member { address: address.into(), cores: 2 };
+        let member = Member::new(address, 2);
         Report {
             member,
             listed: true,

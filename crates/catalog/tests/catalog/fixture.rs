@@ -1,5 +1,6 @@
 //! A cluster in one process, and things to commit to it.
 
+use std::collections::BTreeSet;
 use std::ops::Bound::Unbounded;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -30,6 +31,7 @@ pub struct Cluster {
     pub config: Config,
     /// Every call between nodes: from whom, and to whom.
     pub calls: Calls,
+    pub services_called: Arc<Mutex<BTreeSet<String>>>,
     seeds: AtomicU64,
 }
 
@@ -39,11 +41,13 @@ struct Tap {
     transport: Arc<dyn Transport>,
     me: NodeAddress,
     calls: Calls,
+    services_called: Arc<Mutex<BTreeSet<String>>>,
 }
 
 impl Transport for Tap {
     fn open(&self, node: &NodeAddress, service: &str, request: Bytes) -> Frames {
         self.calls.lock().push((self.me.clone(), node.clone()));
+        self.services_called.lock().insert(service.into());
         self.transport.open(node, service, request)
     }
 }
@@ -67,7 +71,14 @@ impl Cluster {
         let network = Network::default();
         network.set_delay(Duration::from_millis(1));
         let (config, calls, seeds) = Default::default();
-        Self { bucket: Arc::new(InMemory::new()), network, config, calls, seeds }
+        Self {
+            bucket: Arc::new(InMemory::new()),
+            network,
+            config,
+            calls,
+            services_called: Arc::default(),
+            seeds,
+        }
     }
 
     /// Chunks, checkpoints, compactions and sweeps all happen within a few commits.
@@ -89,13 +100,20 @@ impl Cluster {
         Self { bucket, network: self.network.clone(), config: self.config.clone(), seeds, ..Self::new() }
     }
 
+    /// An address such as `node@a` gives the node a zone.
     pub async fn try_start(&self, address: &str) -> Result<Node, CatalogError> {
         let seed = self.seeds.fetch_add(1, Relaxed);
         let store = FaultyStore::new(self.bucket.clone(), seed, Faults { error_rate: 0.01, ..Faults::s3() });
         let services = Services::default();
         let transport = self.network.join(address, services.clone());
-        let transport = Arc::new(Tap { transport, me: address.into(), calls: self.calls.clone() });
-        let me = Member { address: address.into(), cores: 2 };
+        let transport = Arc::new(Tap {
+            transport,
+            me: address.into(),
+            calls: self.calls.clone(),
+            services_called: self.services_called.clone(),
+        });
+        let zone = address.split_once('@').map(|(_, zone)| zone.to_owned());
+        let me = Member { zone, ..Member::new(address, 2) };
         let environment = Environment::seeded(seed, Arc::new(SystemClock));
         let starting = Catalog::start(
             Arc::new(store.clone()),

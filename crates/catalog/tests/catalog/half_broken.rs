@@ -410,3 +410,32 @@ async fn a_node_that_calls_a_deaf_or_dead_one_is_not_blamed() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_a_slow_link_gives_up_the_lead_and_its_duties_unless_it_is_the_last() {
+    let cluster = Cluster::new();
+    let nodes = cluster.start_all(3).await;
+    let stay_slow_for = async |tenths| {
+        for _ in 0..tenths {
+            nodes[0].observe_link(true);
+            seconds(0.1).await;
+        }
+    };
+    let duties = || (0..30).filter(|duty| nodes[0].owns(&duty.to_string())).count();
+    assert!(nodes[0].is_leader());
+    stay_slow_for(30).await;
+    assert!(nodes[1].is_leader() && duties() == 0);
+    nodes[1..].iter().for_each(|node| cluster.kill(node));
+    stay_slow_for(120).await;
+    assert!(nodes[0].is_leader() && duties() == 30);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_look_slow_one_after_another_leave_two_thirds_at_work() {
+    let nodes = Cluster::new().start_all(6).await;
+    for tenths in 0..150 {
+        nodes[1..=1 + tenths / 30].iter().for_each(|node| node.observe_link(true));
+        seconds(0.1).await;
+    }
+    assert_eq!(nodes[0].members().len(), 4);
+}

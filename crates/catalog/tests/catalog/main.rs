@@ -12,3 +12,4 @@ mod large;
 mod proviso;
 mod storage;
 mod succession;
+mod zones;

@@ -34,6 +34,9 @@ pub struct Args {
     /// How other nodes reach this one [default: the listening address, or the host's name]
     #[arg(long, env = "SPOOR_ADVERTISE", value_name = "ADDR")]
     advertise: Option<String>,
+    /// This machine's availability zone or rack. Spoor then spreads its roles over zones, and recovers sooner if one is lost
+    #[arg(long, env = "SPOOR_ZONE", value_parser = parse_zone, value_name = "NAME")]
+    zone: Option<String>,
     /// How many cores to keep busy [default: all]
     #[arg(long, value_name = "N")]
     cores: Option<NonZeroUsize>,
@@ -135,6 +138,13 @@ struct Tuning {
     worker_idle: Option<Duration>,
 }
 
+fn parse_zone(name: &str) -> Result<String, &'static str> {
+    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+    (is_plain && (1..=63).contains(&name.len()))
+        .then(|| name.to_owned())
+        .ok_or("write up to 63 letters, digits, dots, hyphens and underscores, like eu-west-1a")
+}
+
 pub fn all_cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
@@ -163,6 +173,7 @@ pub fn run(args: Args, bootstrap_token: Option<String>) -> Result<()> {
         index_url: args.index,
         listen: args.listen,
         advertise: args.advertise,
+        zone: args.zone,
         cores,
         bootstrap_token,
         sign_on: args.sign_on.settings(),

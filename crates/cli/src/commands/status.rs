@@ -93,6 +93,17 @@ fn lag_of(status: &Value) -> String {
     lag(status["lag_seconds"].as_f64(), status["late_lag_seconds"].as_f64())
 }
 
+/// How many nodes each zone has, if any node names one.
+fn zones(status: &Value) -> Option<String> {
+    let mut counts = std::collections::BTreeMap::<_, usize>::new();
+    status["nodes"]
+        .as_array()?
+        .iter()
+        .for_each(|node| *counts.entry(node["zone"].as_str()).or_default() += 1);
+    let parts = counts.iter().map(|(zone, nodes)| format!("{nodes} in {}", zone.unwrap_or("no zone")));
+    counts.keys().any(Option::is_some).then(|| Vec::from_iter(parts).join(", "))
+}
+
 /// How far an upgrade has got, if one is under way.
 fn upgrade(status: &Value) -> Option<String> {
     let mut releases = std::collections::BTreeMap::<_, Vec<_>>::new();
@@ -146,6 +157,9 @@ fn show(status: &Value) -> std::io::Result<()> {
         size(&status["merge_debt"]["index_bytes"]),
         each("nodes").count(),
     ))?;
+    if let Some(zones) = zones(status) {
+        say(&format!("zones  {zones}"))?;
+    }
     if let Some(upgrade) = upgrade(status) {
         say(&upgrade)?;
     }

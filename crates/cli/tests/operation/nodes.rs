@@ -83,3 +83,33 @@ async fn under_the_shipped_unit_a_node_notes_what_it_reads_where_a_restart_finds
     cluster.wait_until_indexed().await.unwrap();
     assert_eq!(std::fs::read_dir(&state).unwrap().count(), 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_shows_the_zones_and_names_each_node_of_one_that_is_lost_with_the_leader() {
+    let scratch = tempfile::tempdir().unwrap();
+    let mut cluster = Cluster { setup: setup(scratch.path()), nodes: Vec::new() };
+    for zone in ["a", "a", "b"] {
+        let mut setup = cluster.setup.clone();
+        setup.node_args.push(format!("--zone=eu-1{zone}"));
+        cluster.nodes.insert(0, Node::start(&setup).await.unwrap());
+        cluster.wait_until_joined().await.unwrap();
+    }
+    assert!(cluster.run(&["status"]).await.unwrap().contains("zones  2 in eu-1a, 1 in eu-1b\n"));
+
+    cluster.nodes[1..]
+        .iter()
+        .for_each(|node| node.process.signal_family(spoor_lab::harness::Signal::SIGKILL));
+    let shows_the_loss = || async {
+        let status = cluster.client(0).status().await?;
+        let count = |name: &str| status[name].as_array().map_or(0, Vec::len);
+        Ok((count("nodes") == 1 && count("silent_nodes") == 2).then_some(status))
+    };
+    assert_eq!(
+        wait_for("the loss to show", PATIENCE, shows_the_loss).await.unwrap()["nodes"][0]["zone"],
+        "eu-1b"
+    );
+
+    let refused =
+        cluster.setup.command().args(["node", "--listen=127.0.0.1:0", "--zone=a b"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("like eu-west-1a"));
+}

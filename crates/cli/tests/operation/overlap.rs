@@ -20,7 +20,7 @@ async fn with_nested_sources(scratch: &Path) -> (Cluster, PathBuf) {
     std::fs::create_dir(&setup.index).unwrap();
     let (store, services) = (spoor_store::open(&setup.index).unwrap(), Services::default());
     let transport: Arc<_> = Network::default().join("old", services.clone());
-    let me = Member { address: "old".into(), cores: 1 };
+    let me = Member::new("old", 1);
     let catalog = Catalog::start(store, transport, &services, me, Environment::system(), Default::default());
     let catalog = catalog.await.unwrap();
     for (name, folder) in [("web", logs.join("web")), ("all", logs.clone()), ("again", logs.clone())] {

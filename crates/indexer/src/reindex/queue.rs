@@ -169,7 +169,7 @@ mod tests {
     }
 
     async fn catalog() -> Catalog {
-        let (services, me) = (Services::default(), Member { address: "a".into(), cores: 1 });
+        let (services, me) = (Services::default(), Member::new("a", 1));
         let (store, transport) = (Arc::new(InMemory::new()), Network::default().join("a", services.clone()));
         Catalog::start(store, transport, &services, me, Environment::system(), Default::default())
             .await

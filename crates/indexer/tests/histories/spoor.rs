@@ -43,7 +43,7 @@ impl Spoor {
             ("node".to_owned(), Services::default(), Environment::system());
         let (transport, index): (_, Store) =
             (Network::default().join(&address, services.clone()), Arc::new(InMemory::new()));
-        let me = Member { address: address.clone(), cores: 1 };
+        let me = Member::new(address.clone(), 1);
         let catalog = Catalog::start(
             index.clone(),
             transport.clone(),

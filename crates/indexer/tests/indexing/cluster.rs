@@ -65,7 +65,7 @@ impl Cluster {
         let (number, services, environment) = (self.nodes.len(), Services::default(), Environment::system());
         let address = format!("node{number}");
         let transport = self.network.join(&address, services.clone());
-        let me = Member { address: address.clone(), cores: 2 };
+        let me = Member::new(address.clone(), 2);
         let catalog = Catalog::start(
             self.index.clone(),
             transport.clone(),

@@ -47,7 +47,7 @@ impl TwoViews {
             outer.register(name, Arc::new(pass_on));
         }
         let (index, transport) = (cluster.index.clone(), cluster.network.join("other", outer.clone()));
-        let (me, environment) = (Member { address: "other".into(), cores: 0 }, Environment::system());
+        let (me, environment) = (Member::new("other", 0), Environment::system());
         let catalog = Catalog::start(
             index.clone(),
             transport.clone(),

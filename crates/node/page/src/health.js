@@ -160,10 +160,10 @@ function destinationRow({ name, kind, delivered, backlog, backlog_seconds, withh
 }
 
 /** @param {any} node */
-function nodeRow({ address, cores, leader, silent_seconds }) {
+function nodeRow({ address, cores, zone, leader, silent_seconds }) {
   if (cores === undefined)
     return [address, "", flagged(`hung or gone for ${duration(silent_seconds)}`, true)];
-  return [address, String(cores), leader ? "leader" : "well"];
+  return [zone ? `${address} in ${zone}` : address, String(cores), leader ? "leader" : "well"];
 }
 
 /** @param {any} status */

@@ -25,7 +25,7 @@ struct Node {
 async fn start(count: u64, latest_format: u16) -> (Vec<Node>, Network) {
     let (bucket, network, mut nodes) = (Arc::new(InMemory::new()) as Store, Network::default(), Vec::new());
     for number in 0..count {
-        let (services, me) = (Services::default(), Member { address: number.to_string(), cores: 1 });
+        let (services, me) = (Services::default(), Member::new(number.to_string(), 1));
         let (store, environment) =
             (FaultyStore::new(bucket.clone(), number, Faults::s3()), Environment::system());
         let (transport, config) =

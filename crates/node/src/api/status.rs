@@ -80,6 +80,8 @@ pub(super) struct Status {
 pub(super) struct NodeStatus {
     address: String,
     cores: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    zone: Option<String>,
     leader: bool,
     /// Left out while there is no leader.
     #[serde(flatten)]
@@ -221,6 +223,7 @@ pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
     let nodes = members.iter().map(|member| NodeStatus {
         address: member.address.clone(),
         cores: member.cores,
+        zone: member.zone.clone(),
         leader: leader.as_ref() == Some(&member.address),
         release: releases.get(&member.address).cloned(),
     });

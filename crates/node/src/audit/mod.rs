@@ -205,7 +205,7 @@ mod tests {
 
     async fn audit_under(faults: Faults) -> (Audit, FaultyStore) {
         let (bucket, environment): (Store, _) = (Arc::new(InMemory::new()), Environment::system());
-        let (services, me) = (Services::default(), Member { address: "a".into(), cores: 1 });
+        let (services, me) = (Services::default(), Member::new("a", 1));
         let transport = Network::default().join("a", services.clone());
         let catalog =
             Catalog::start(bucket.clone(), transport, &services, me, environment.clone(), Default::default());

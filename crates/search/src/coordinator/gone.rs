@@ -149,7 +149,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_mark_outlasts_a_passing_failure_of_the_ledger_and_is_never_guessed() {
         let store = FaultyStore::new(Arc::new(InMemory::new()), 1, Faults::default());
-        let (services, me) = (Services::default(), Member { address: "a".into(), cores: 1 });
+        let (services, me) = (Services::default(), Member::new("a", 1));
         let transport = Network::default().join("a", services.clone());
         // Every row soon leaves memory.
         let config =

@@ -56,7 +56,7 @@ async fn with_new_nodes(logs: &[&[u8]], Setup { folder, retained_from, config }:
         Arc::new(PrefixStore::new(bucket.clone(), "index")),
         Network::default().join("old", services.clone()),
         &services,
-        Member { address: "old".into(), cores: 1 },
+        Member::new("old", 1),
         Environment::seeded(4, Arc::new(Stopped)),
         spoor_catalog::Config { latest_format: FIFTH, ..Default::default() },
     );

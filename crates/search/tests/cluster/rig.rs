@@ -225,8 +225,7 @@ impl Rig {
         let start = async |number: usize| {
             let (address, services) = (format!("node{number:04}"), Services::default());
             let transport = network.join(&address, services.clone());
-            let (index, me) =
-                (PrefixStore::new(bucket.clone(), "index"), Member { address: address.clone(), cores: 2 });
+            let (index, me) = (PrefixStore::new(bucket.clone(), "index"), Member::new(address.clone(), 2));
             let catalog_store = FaultyStore::new(Arc::new(index), number as u64, Faults::s3());
             let catalog = Catalog::start(
                 Arc::new(catalog_store.clone()),

@@ -122,7 +122,7 @@ impl Cluster {
             process.transport(self.network.join(&address, services.clone()), find, environment.clone());
         let mut links = vec![Link::new(self.index.clone(), process.clone(), seed)];
         let index: Store = Arc::new(links[0].clone());
-        let me = Member { address: address.clone(), cores: 4 };
+        let me = Member::new(address.clone(), 4);
         let catalog = Catalog::start(
             index.clone(),
             transport.clone(),

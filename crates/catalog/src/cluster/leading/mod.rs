@@ -25,16 +25,15 @@ pub async fn lead(
 ) -> Result<(), CatalogError> {
     let epoch = won.head.leadership.epoch;
     let (proposals, queue) = mpsc::channel(PROPOSALS_WAITING_MAX);
-    let listed = node.members().iter().find(|it| !inherited.contains(it)).map(|it| it.address.clone());
-    let was_unable = |address: &NodeAddress| {
-        node.declined.lock().iter().any(|it| it.node == *address && it.is_of_every_duty())
+    let members = node.members();
+    let listed = members.iter().filter(|it| !inherited.contains(it)).map(|it| &it.address);
+    let was_unable = |address: &&NodeAddress| {
+        node.declined.lock().iter().any(|it| it.node == **address && it.is_of_every_duty())
     };
-    let ousted = listed.or(ousted.cloned().filter(was_unable));
+    let lost = Vec::from_iter(listed.chain(ousted.filter(was_unable)).cloned());
     let mut roster = Roster::new(inherited, epoch == 1, node.config.pin_lease, Instant::now());
     roster.inherit(&node.declined.lock());
-    if let Some(address) = ousted {
-        roster.note_silent(address, Instant::now());
-    }
+    roster.note_lost_in_failover(lost, Instant::now());
     let leader = Arc::new(Leader {
         epoch,
         roster: Mutex::new(roster),

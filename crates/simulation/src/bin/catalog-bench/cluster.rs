@@ -35,7 +35,7 @@ async fn start(bucket: Store, key: String) -> Result<Catalog> {
     let (dialer, environment) =
         (Dialer::new(&authority, address.clone(), services.clone())?, Environment::system());
     let store = Arc::new(Link::new(bucket, Arc::default(), environment.random()));
-    let me = Member { address, cores: 1 };
+    let me = Member::new(address, 1);
     Ok(Catalog::start(store, Arc::new(dialer), &services, me, environment, Config::default()).await?)
 }
 

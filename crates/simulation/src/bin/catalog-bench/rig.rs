@@ -60,7 +60,7 @@ impl Rig {
         let find = move |address: &String| processes.lock().get(address).cloned();
         let transport =
             process.transport(self.network.join(&address, services.clone()), find, environment.clone());
-        let (store, me) = (Arc::new(link.clone()), Member { address, cores: 1 });
+        let (store, me) = (Arc::new(link.clone()), Member::new(address, 1));
         let catalog =
             Catalog::start(store, transport, &services, me, environment, self.config.clone()).await?;
         Ok(Node { catalog, link, process })

@@ -38,8 +38,7 @@ pub async fn drill(world: &World, environment: Environment) -> Result<()> {
         }
     }
     let (address, services) = (format!("drill{}", environment.random()), Services::default());
-    let (transport, me) =
-        (world.network.join(&address, services.clone()), Member { address: address.clone(), cores: 2 });
+    let (transport, me) = (world.network.join(&address, services.clone()), Member::new(address.clone(), 2));
     let store = Arc::new(Link::new(copy, Arc::default(), environment.random()));
     // The index may have been upgraded.
     let config =

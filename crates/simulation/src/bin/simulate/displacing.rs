@@ -27,7 +27,7 @@ impl Heads {
         let (early, other, services): (_, Store, _) =
             (read(bucket), Arc::new(InMemory::new()), Services::default());
         let transport = Network::default().join("stranger", services.clone());
-        let me = Member { address: "stranger".into(), cores: 2 };
+        let me = Member::new("stranger", 2);
         Catalog::start(other.clone(), transport, &services, me, environment, Default::default())
             .await?
             .abort();

@@ -208,7 +208,7 @@ impl World {
         let (world, network) = (self.clone(), self.network.join(&machine.address, services.clone()));
         let find = move |address: &String| Some(world.machines.lock().get(address)?.process.clone());
         let transport = machine.process.transport(network, find, environment.clone());
-        let me = Member { address: machine.address.clone(), cores: 2 };
+        let me = Member::new(machine.address.clone(), 2);
         let latest_format = machine.latest_format;
         let starting = Catalog::start(
             store.clone(),
