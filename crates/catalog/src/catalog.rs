@@ -164,6 +164,19 @@ impl Catalog {
         self.node.members()
     }
 
+    /// The same, with a leader that is off the list because it can take no other work. It has no cores here.
+    pub fn members_and_leader(&self) -> Vec<Member> {
+        let (mut members, declined) = (self.members().to_vec(), self.declined());
+        let is_unable =
+            |node: &NodeAddress| declined.iter().any(|it| it.node == *node && it.is_of_every_duty());
+        if let Some(leader) = self.leader().filter(is_unable)
+            && let Err(at) = members.binary_search_by(|it| it.address.cmp(&leader))
+        {
+            members.insert(at, Member::new(leader, 0));
+        }
+        members
+    }
+
     /// The format in force, which every node knows: the fifth or a later one. Nothing may be stored or sent in a later one.
     pub fn format(&self) -> u16 {
         self.node.replica.view().head.format

@@ -182,6 +182,14 @@ impl Indexer {
     /// The files that are queued or being indexed. Of a very large backlog, the rest is only counted.
     /// Each is noted first, so it ends up indexed or as a gap whatever happens next.
     pub async fn pending_files(&self) -> Result<Vec<PendingFile>, Error> {
+        self.pending_files_of(|_| true).await
+    }
+
+    /// The same, of the sources with these names, and of any that are too new to have one here. It waits for no other's discoverer.
+    pub async fn pending_files_of(
+        &self,
+        is_wanted: impl Fn(&str) -> bool,
+    ) -> Result<Vec<PendingFile>, Error> {
         let (mut files, mut after) = (Vec::new(), None);
         loop {
             let (list, format) = (ListPending { after }, self.node.catalog.format());
@@ -189,9 +197,11 @@ impl Indexer {
                 true => self.node.insist(&ListGlimpsed(list), PATIENCE).await.map(Glimpsed::unpack),
                 false => self.node.insist(&list, PATIENCE).await,
             };
-            let page = page.ok_or_else(|| Error::unavailable("the leader does not answer"))?;
+            let mut page = page.ok_or_else(|| Error::unavailable("the leader does not answer"))?;
             let Some(last) = page.last() else { return Ok(files) };
             after = Some((last.source, last.key.to_string()));
+            let snapshot = self.node.catalog.latest();
+            page.retain(|task| snapshot.source(task.source).is_none_or(|it| is_wanted(&it.source.name)));
             let page = self.not_failed_since(page).await?;
             let note = |tasks: &[Task]| {
                 discovery::order(&self.node, tasks[0].source, Order::note(tasks.to_vec(), format))

@@ -9,7 +9,7 @@ use std::ops::Bound::Unbounded;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use spoor_catalog::{Amend, Command, CommitError, FileEntry, FileOutcome, Ledger, SourceState};
 use spoor_model::rotation::{follows, log_name, split};
 use spoor_model::{FileId, FileRef, SourceId};
@@ -29,6 +29,9 @@ const LONGEST_PAUSE: Duration = Duration::from_hours(12);
 const LONGEST_BUSY_PAUSE: Duration = Duration::from_secs(10);
 /// A search reads the whole ledger.
 const PAUSE_PER_SEARCH_TIME: u32 = 10;
+/// Each may read two objects.
+const COMPARISONS_AT_ONCE: usize = 16;
+const PAIRS_HELD: usize = 10_000;
 
 /// What earlier searches for the same files have found.
 #[derive(Default)]
@@ -148,15 +151,16 @@ async fn search_whole_files(
         by_size.entry(entry.file.version.size).or_default().push(entry);
         by_name.entry(family(entry)).or_default().push(entry);
     }
-    let mut open = HashSet::new();
-    for entry in lost {
-        match superseded::was_read(ledger, &FileRef { key: entry.name().into(), ..entry.file.clone() })
-            .await?
-        {
-            true => forget(node, entry).await?,
-            false => drop(open.insert(entry.file.id)),
+    let if_open = |entry: FileEntry| async move {
+        let file = FileRef { key: entry.name().into(), ..entry.file.clone() };
+        match superseded::was_read(ledger, &file).await? {
+            true => forget(node, &entry).await.map(|()| None),
+            false => Ok(Some(file.id)),
         }
-    }
+    };
+    let open: Vec<_> =
+        stream::iter(lost.to_vec()).map(if_open).buffered(COMPARISONS_AT_ONCE).try_collect().await?;
+    let mut open = HashSet::from_iter(open.into_iter().flatten());
     for state in Vec::from_iter(ledger.snapshot().sources()) {
         let is_local = Abilities::of(&state.source.url).is_file_system;
         let may_be_here =
@@ -164,7 +168,8 @@ async fn search_whole_files(
         if !lost.iter().any(may_be_here) {
             continue;
         }
-        let mut entries = ledger.entries(state.source.id, (Unbounded, Unbounded));
+        let (mut entries, mut pairs) =
+            (ledger.entries(state.source.id, (Unbounded, Unbounded)), BTreeMap::new());
         while let Some(heir) = entries.try_next().await? {
             if !matches!(heir.outcome, FileOutcome::Indexed { .. } | FileOutcome::Expired) {
                 continue;
@@ -175,21 +180,47 @@ async fn search_whole_files(
                 let is_alike = heir.file.version.size == entry.file.version.size
                     || heir.name() == entry.name()
                     || follows(heir.name(), entry.name());
-                if !is_alike || !open.contains(&pair.0) || unlike.contains(&pair) {
-                    continue;
-                }
-                match has_bytes_of(node, state, &heir, entry).await {
-                    Some(true) => {
-                        forget(node, entry).await?;
-                        open.remove(&pair.0);
-                    }
-                    Some(false) => drop(unlike.insert(pair)),
-                    None => {}
+                if is_alike && open.contains(&pair.0) && !unlike.contains(&pair) {
+                    pairs.insert(pair, (FileEntry::clone(entry), heir.clone()));
                 }
             }
+            if pairs.len() >= PAIRS_HELD {
+                compare(node, state, std::mem::take(&mut pairs), &mut open, unlike).await?;
+            }
         }
+        compare(node, state, pairs, &mut open, unlike).await?;
     }
     Ok(open)
+}
+
+/// Takes lost files with their possible heirs. Those of one file are tried in turn, since the first may end it.
+async fn compare(
+    node: &Node,
+    state: &SourceState,
+    pairs: BTreeMap<(FileId, FileId), (FileEntry, FileEntry)>,
+    open: &mut HashSet<FileId>,
+    unlike: &mut HashSet<(FileId, FileId)>,
+) -> Result<(), Error> {
+    let pairs = Vec::from_iter(pairs.into_values());
+    let try_in_turn = async |pairs: &[(FileEntry, FileEntry)]| {
+        let mut differ = Vec::new();
+        for (entry, heir) in pairs {
+            match has_bytes_of(node, state, heir, entry).await {
+                Some(true) => return forget(node, entry).await.map(|()| (Some(entry.file.id), differ)),
+                Some(false) => differ.push((entry.file.id, heir.file.id)),
+                None => {}
+            }
+        }
+        Ok((None, differ))
+    };
+    let each =
+        Vec::from_iter(pairs.chunk_by(|a, b| a.0.file.id == b.0.file.id).map(|it| try_in_turn(it).boxed()));
+    let mut outcomes = stream::iter(each).buffer_unordered(COMPARISONS_AT_ONCE);
+    while let Some((found, differ)) = outcomes.try_next().await? {
+        found.inspect(|it| _ = open.remove(it));
+        unlike.extend(differ);
+    }
+    Ok(())
 }
 
 /// `None` if that cannot be told now. A local file is otherwise found by its lines.

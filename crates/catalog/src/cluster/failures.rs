@@ -38,7 +38,7 @@ impl Declined {
         }
     }
 
-    pub(super) fn is_of_every_duty(&self) -> bool {
+    pub(crate) fn is_of_every_duty(&self) -> bool {
         self.duty == EVERY_DUTY
     }
 

@@ -379,6 +379,7 @@ async fn a_leader_that_can_call_nobody_gives_up_its_duties_until_it_can() {
     for _ in 0..120 {
         assert_eq!(*nodes[2].members(), [nodes[1].me().clone(), nodes[2].me().clone()]);
         assert_eq!(nodes[2].declined()[0].cause, "it cannot call other nodes");
+        assert_eq!(nodes[2].members_and_leader()[0].address, nodes[0].me().address);
         seconds(1.0).await;
     }
     cluster.network.heal();

@@ -353,11 +353,10 @@ impl Pending {
         }
         if entry.has_new_lines() {
             self.keep_note_for(&mut entry.task);
-            match self.vanished.get(&key).map(|it| &it.entry) {
-                Some(before) if !stands_for(&entry.task, &before.task) => self.oust(before.clone(), now),
-                // Another discoverer's note has brought it back, and whoever waited for it still does.
-                Some(before) if entry.task.same_work(&before.task) => entry.entered = before.entered,
-                _ => {}
+            if let Some(before) =
+                self.vanished.get(&key).filter(|it| !stands_for(&entry.task, &it.entry.task))
+            {
+                self.oust(before.entry.clone(), now);
             }
             self.forget_vanished(&key);
             entry.twin = self.heirs.add(&entry.task);
@@ -442,7 +441,11 @@ impl Pending {
     pub fn inherit(&mut self, task: Task, age: Duration, now: Instant) -> bool {
         let (key, is_new) = (task.key.clone(), !self.has(&task.key));
         if is_new {
+            // Whoever waited for it still does. Not so if a listing brings it back, which may do that for ever.
+            let vanished = self.vanished.get(&key).map(|it| &it.entry).filter(|it| it.task.same_work(&task));
+            let entered = vanished.map_or(now, |it| it.entered);
             self.add(task, age, now);
+            self.entries.entry(key.clone()).and_modify(|it| it.entered = entered);
         } else if let Some(own) = self.entries.get_mut(&key).filter(|it| it.task.same_work(&task)) {
             own.task.glimpse = own.task.glimpse.take().or(task.glimpse);
         } else if !stands_for(&self.entries[&key].task, &task) {
@@ -729,6 +732,18 @@ mod tests {
         assert_eq!(pending.totals(now + SECOND * 3).oldest, Some(SECOND * 2));
         pending.hear(new, Outcome::Done, now + SECOND * 4);
         assert_eq!((pending.totals(now).files, pending.room(5).fresh), (0, 5));
+    }
+
+    /// As an excluded file is that has changed since it expired, for as long as its source's lines are being brought back.
+    #[test]
+    fn a_file_that_is_listed_again_and_again_but_never_there_holds_no_waiter() {
+        let (mut pending, now, task) =
+            (Pending::default(), Instant::now(), example(1, "a", 7, Reason::Fresh));
+        pending.add(task.clone(), SECOND, now);
+        pending.hear(task.clone(), Outcome::Stale, now);
+        assert!(pending.drop_if_stale("a", now));
+        pending.add(task, SECOND, now + SECOND);
+        assert!(!pending.waits_since("a", now));
     }
 
     #[test]

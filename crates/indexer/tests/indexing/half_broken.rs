@@ -337,3 +337,15 @@ async fn a_node_without_the_store_takes_no_file_until_it_has_it_again() {
     tokio::time::resume();
     eventually(async || cluster.nodes[0].catalog.latest().segments().count() == 1).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_pending_files_of_one_source_are_listed_while_the_discoverer_of_another_is_out_of_reach() {
+    let mut cluster = Cluster::of(0).await;
+    cluster.add_node(|config| config.threads = 0).await;
+    cluster.add_source().await;
+    cluster.put("a", "a line\n").await;
+    let (indexer, services) = (&cluster.node().indexer, &cluster.node().services);
+    eventually(async || indexer.pending_files().await.unwrap().len() == 1).await;
+    services.register("discovery.order", Arc::new(|_| Box::pin(futures::stream::pending())));
+    assert!(indexer.pending_files_of(|name| name == "other").await.unwrap().is_empty());
+}

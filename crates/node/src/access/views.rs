@@ -97,8 +97,8 @@ impl Views {
         self.0.format()
     }
 
-    pub fn members(&self) -> Arc<[Member]> {
-        self.0.members()
+    pub fn members_and_leader(&self) -> Vec<Member> {
+        self.0.members_and_leader()
     }
 
     pub fn leader(&self) -> Option<String> {

@@ -57,7 +57,10 @@ pub(super) struct FileParams {
 
 pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Params<FileParams>) -> Reply {
     let with_pending = params.state.is_none_or(|state| state == FileState::Pending);
-    let pending = if with_pending { node.indexer.pending_files().await? } else { Vec::new() };
+    let is_wanted = |name: &str| {
+        params.source.as_ref().map_or(caller.sees_by_default(name), |it| it == name && caller.may_read(name))
+    };
+    let pending = if with_pending { node.indexer.pending_files_of(is_wanted).await? } else { Vec::new() };
     let (snapshot, ledger) = node.catalog.confirmed_ledger(&caller).await?;
     let sources = match &params.source {
         Some(name) => vec![caller.source_named(&snapshot, name)?],

@@ -219,7 +219,7 @@ pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
     let routers = if sees_index { routers_in(&snapshot) } else { Vec::new() };
     let router_bytes = routers.iter().map(|router| router.bytes()).sum();
     let leader = node.catalog.leader();
-    let members = node.catalog.members();
+    let members = node.catalog.members_and_leader();
     let nodes = members.iter().map(|member| NodeStatus {
         address: member.address.clone(),
         cores: member.cores,
