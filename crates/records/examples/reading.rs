@@ -27,7 +27,14 @@ fn read(
     read_file(bytes, file, settings, ReadOptions::default(), sink).map(drop)
 }
 
-fn seconds<T>(items: &[T], mut work: impl FnMut(&T) -> Result<(), ReadError>) -> Result<f64, ReadError> {
+fn seconds<T>(items: &[T], work: impl FnMut(&T) -> Result<(), ReadError>) -> Result<f64, ReadError> {
+    Ok(best_seconds(items, work)?.iter().sum())
+}
+
+fn best_seconds<T>(
+    items: &[T],
+    mut work: impl FnMut(&T) -> Result<(), ReadError>,
+) -> Result<Vec<f64>, ReadError> {
     const ROUNDS: usize = 5;
     let mut best = vec![f64::MAX; items.len()];
     for _ in 0..ROUNDS {
@@ -37,7 +44,7 @@ fn seconds<T>(items: &[T], mut work: impl FnMut(&T) -> Result<(), ReadError>) ->
             *best = best.min(start.elapsed().as_secs_f64());
         }
     }
-    Ok(best.iter().sum())
+    Ok(best)
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -70,20 +77,25 @@ fn main() -> Result<(), Box<dyn Error>> {
     })?;
 
     // A hunt's line is as likely to be in one byte of the logs as in another.
-    let (mut hit_bytes, mut hit_seconds) = (0.0, 0.0);
+    let mut hits = Vec::new();
     for (file, whole, sidecar) in &blocks {
         let sections = (0..Sections::MOST as u8).filter_map(|section| narrow(whole, Sections::only(section)));
-        let mut hits: Vec<_> = sections.collect();
-        if hits.is_empty() {
-            hits.push(whole.clone());
+        let mut sections: Vec<_> = sections.collect();
+        if sections.is_empty() {
+            sections.push(whole.clone());
         }
-        for info in hits {
+        for (at, info) in sections.into_iter().enumerate() {
             let sidecar = if needs_sidecar(&info) { &sidecar[..] } else { &[] };
-            let raw = &file[info.raw.start as usize..info.raw.end as usize];
-            hit_bytes += (raw.len() + sidecar.len()) as f64 * f64::from(info.bytes);
-            hit_seconds +=
-                seconds(&[()], |()| reader.open(&info, raw, sidecar).map(drop))? * f64::from(info.bytes);
+            hits.push((at, &file[info.raw.start as usize..info.raw.end as usize], sidecar, info));
         }
+    }
+    // A block's sections lie far apart in a round, or the processor would learn the branches of the bytes that they share.
+    hits.sort_by_key(|&(at, ..)| at);
+    let times = best_seconds(&hits, |(_, raw, sidecar, info)| reader.open(info, raw, sidecar).map(drop))?;
+    let (mut hit_bytes, mut hit_seconds) = (0.0, 0.0);
+    for ((_, raw, sidecar, info), seconds) in hits.iter().zip(times) {
+        hit_bytes += (raw.len() + sidecar.len()) as f64 * f64::from(info.bytes);
+        hit_seconds += seconds * f64::from(info.bytes);
     }
 
     let count = blocks.len() as f64;

@@ -1,3 +1,5 @@
+//! Why a file or a block could not be read.
+
 use std::io;
 
 #[derive(Debug, thiserror::Error)]

@@ -6,8 +6,6 @@ pub const RECORD_BYTES: usize = 32 << 20;
 pub const NESTING: usize = 256;
 /// As many values as JSON can fit in a record, so that none can be hidden behind others.
 pub const FIELDS: usize = RECORD_BYTES / 2;
-/// The first edition read JSON with more values as text.
-pub(crate) const FIRST_EDITION_FIELDS: usize = 1 << 20;
 /// A file that expands by more than this is refused, once it has passed [`EXPANSION_FREE_BYTES`].
 pub const EXPANSION_RATIO: u64 = 1000;
 pub const EXPANSION_FREE_BYTES: u64 = 256 << 20;
@@ -22,8 +20,6 @@ pub const PARQUET_FOOTER_BYTES: usize = 64 << 20;
 pub const PARQUET_NESTING: usize = 128;
 /// A header names at most this many columns; later ones are numbered.
 pub const COLUMNS: usize = 4096;
-/// The earlier editions took a quote in a CSV row that stays open for longer as a stray character.
-pub(crate) const SECOND_EDITION_ROW_BYTES: usize = 1 << 20;
 /// Text is decoded through this many layers of each encoding.
 pub const DECODED_LAYERS: usize = 8;
 /// Decoding stops once it has made so many times a record's bytes beyond the free ones, or the most.

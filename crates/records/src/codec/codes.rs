@@ -6,6 +6,7 @@ const LITERALS_AND_LENGTHS: usize = 288;
 const DISTANCES: usize = 32;
 /// The order in which a block's header gives the code for its code lengths.
 const HEADER_ORDER: [usize; 19] = [16, 17, 18, 0, 8, 7, 9, 6, 10, 5, 11, 4, 12, 3, 13, 2, 14, 1, 15];
+pub(super) const LITERAL_TABLE: usize = 1 << 11;
 /// No header is longer.
 pub(super) const HEADER_BYTES_MAX: usize = 640;
 
@@ -42,8 +43,10 @@ impl Bits<'_> {
 /// ```text
 /// base value: 16 bits   flags: 2 bits   length of the code: 6 bits   with the extra bits after it: 8 bits
 /// ```
+///
+/// In a table of [pairs](Code::pair_literals) the value is one or two literals, and their number stands for the code's length.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) struct Symbol(u32);
+pub(super) struct Symbol(pub u32);
 
 impl Symbol {
     const LITERAL: u32 = 1 << 15;
@@ -51,6 +54,8 @@ impl Symbol {
     const SPECIAL: u32 = 1 << 14;
     /// The code is too long for the table, or there is none.
     const UNKNOWN: Self = Self(Self::SPECIAL);
+    /// Takes no bits and gives no bytes.
+    pub const NOTHING: Self = Self(0);
 
     const fn number(base: usize, extra_bits: usize) -> Self {
         Self((base << 16 | extra_bits) as u32)
@@ -103,11 +108,45 @@ impl Symbol {
         (self.0 >> 16) as u8
     }
 
+    #[inline(always)]
+    pub fn base(self) -> u32 {
+        self.0 >> 16
+    }
+
+    /// A literal as a table of pairs has it.
+    #[inline(always)]
+    pub fn alone(self) -> Self {
+        Self(self.0 & !0x3f00 | 0x100)
+    }
+
+    /// Both are [alone](Self::alone).
+    #[inline(always)]
+    fn followed_by(self, next: Self) -> Self {
+        Self(self.0 + (next.base() << 24 | 0x100 | next.bits()))
+    }
+
+    /// Of one from a table of pairs.
+    #[inline(always)]
+    pub fn literal_count(self) -> u32 {
+        self.0 >> 8 & 3
+    }
+
+    /// The bits that follow it, given those from its start.
+    #[inline(always)]
+    pub fn after(self, word: u64) -> u64 {
+        word.wrapping_shr(self.0)
+    }
+
     /// Given the bits from its start.
     #[inline(always)]
     pub fn value(self, word: u64) -> usize {
-        let extra = (word & !u64::MAX.wrapping_shl(self.0)).wrapping_shr(self.0 >> 8);
-        (self.0 >> 16) as usize + extra as usize
+        self.short_value(word as u32) as usize
+    }
+
+    /// No symbol takes more than 28 bits.
+    #[inline(always)]
+    pub fn short_value(self, word: u32) -> u32 {
+        self.base() + (word & !u32::MAX.wrapping_shl(self.0)).wrapping_shr(self.0 >> 8)
     }
 }
 
@@ -160,6 +199,36 @@ impl<const TABLE: usize> Code<TABLE> {
         Ok(is_complete)
     }
 
+    /// Fills a table with the literals that any bits begin with: two if both fit, or one, or nothing.
+    #[inline(always)]
+    pub fn pair_literals(&self, pairs: &mut [Symbol; TABLE]) {
+        // The literals with their codes as they are read, and where those of each length end.
+        let (mut literals, mut ends) = ([(0, Symbol::NOTHING); END_OF_BLOCK], [0; CODE_BITS_MAX + 1]);
+        let (mut code, mut sorted, mut count) = (0u32, self.symbols.iter(), 0);
+        pairs[0] = Symbol::NOTHING;
+        for length in 1..=TABLE.ilog2() as usize {
+            pairs.copy_within(..1 << (length - 1), 1 << (length - 1));
+            code <<= 1;
+            for symbol in sorted.by_ref().take(self.counts[length].into()) {
+                if symbol.is_literal() {
+                    let bits = code.reverse_bits() >> (32 - length);
+                    (literals[count], pairs[bits as usize]) = ((bits, symbol.alone()), symbol.alone());
+                    count += 1;
+                }
+                code += 1;
+            }
+            ends[length] = count;
+            let of_length = |length: usize| &literals[ends[length - 1]..ends[length]];
+            for first_length in 1..length {
+                for &(low, first) in of_length(first_length) {
+                    for &(high, second) in of_length(length - first_length) {
+                        pairs[(low | high << first_length) as usize % TABLE] = first.followed_by(second);
+                    }
+                }
+            }
+        }
+    }
+
     /// If the answer is special, ask [`Self::read`].
     #[inline(always)]
     pub fn glance(&self, word: u64) -> Symbol {
@@ -189,7 +258,7 @@ impl<const TABLE: usize> Code<TABLE> {
 
 #[derive(Default)]
 pub(super) struct Codes {
-    pub literals: Code<{ 1 << 11 }>,
+    pub literals: Code<LITERAL_TABLE>,
     pub distances: Code<{ 1 << 9 }>,
     /// A file that was flushed after every line has a block with the fixed codes for each.
     are_fixed: bool,

@@ -5,17 +5,16 @@ use std::ops::Range;
 
 use spoor_model::{CopyPolicy, ReadSettings};
 
-use super::cuts::{choose_entries, section_starts};
+use super::cuts::{Grain, choose_entries, section_starts};
 use super::fill::FillTrimmer;
+use super::gzip::Stream;
 use super::layers::{Encoding, Layer};
 use super::seek::SeekPoint;
-use super::window::{self, Stream};
 use super::zstandard::{FOR_COPIES, FOR_WINDOWS, Packer};
-use super::{Entry, encoding_named};
+use super::{Entry, encoding_named, window};
 use crate::ReadError;
+use crate::edition::Edition;
 
-/// The end of a section's range is only known to within one step of decoding.
-const STEPS_PER_BLOCK: usize = 64;
 const STEP_BYTES_MIN: usize = 256;
 /// A block is copied if more than this would have to be decoded and thrown away to reach it.
 const SKIP_BYTES_MAX: u64 = 2 << 20;
@@ -53,6 +52,7 @@ pub(crate) struct Content<'a> {
     encodings: Vec<Encoding>,
     access: Access,
     block_bytes: usize,
+    grain: Grain,
     buffer: Vec<u8>,
     /// Where `buffer` starts in the text.
     buffer_position: u64,
@@ -70,6 +70,7 @@ impl<'a> Content<'a> {
     pub fn open(
         input: &'a mut dyn Read,
         block_bytes: usize,
+        edition: Edition,
         settings: &ReadSettings,
     ) -> Result<Self, ReadError> {
         let (layer, encodings) = Layer::open(input, encoding_named(settings.encoding.as_deref())?)?;
@@ -85,6 +86,7 @@ impl<'a> Content<'a> {
             encodings,
             access,
             block_bytes,
+            grain: Grain::of(edition),
             buffer: Vec::new(),
             buffer_position: 0,
             live: 0..0,
@@ -178,7 +180,7 @@ impl<'a> Content<'a> {
         if self.buffer.len() == self.live.end {
             self.buffer.resize(self.live.end + (self.live.end / 2).clamp(16 << 10, 1 << 20), 0);
         }
-        let step_bytes = (self.block_bytes / STEPS_PER_BLOCK).max(STEP_BYTES_MIN);
+        let step_bytes = (self.block_bytes / self.grain.steps).max(STEP_BYTES_MIN);
         let end = self.buffer.len().min(self.live.end + most.min(step_bytes));
         let room = &mut self.buffer[self.live.end..end];
         let length = match &mut self.trimmer {
@@ -205,10 +207,11 @@ impl<'a> Content<'a> {
                     first.input_bit / 8..input_end,
                     length,
                     self.block_bytes,
+                    self.grain,
                 )
             });
         let entries: Vec<usize> = self.entries.iter().map(|point| (point.output - start) as usize).collect();
-        let mut cuts = section_starts(&entries, length, self.block_bytes);
+        let mut cuts = section_starts(&entries, length, self.block_bytes, self.grain);
         cuts.push(cut);
         Ok(cuts)
     }
@@ -337,7 +340,7 @@ impl<'a> Content<'a> {
         // A later seek point's window may reach back before `position` too.
         let window_end =
             self.seek_point().filter(|point| point.window > 0).map_or(position, |point| point.output);
-        let keep_from = window_end.saturating_sub(super::window::WINDOW_BYTES as u64);
+        let keep_from = window_end.saturating_sub(window::WINDOW_BYTES as u64);
         let dead = keep_from.saturating_sub(self.buffer_position) as usize;
         if dead > (self.live.end - dead) / 2 {
             self.buffer.copy_within(dead..self.live.end, 0);

@@ -2,11 +2,28 @@
 
 use super::seek::SeekPoint;
 use crate::Sections;
+use crate::edition::{Change, Edition};
 
-/// A further way into a gzip block costs a window of about 2 KB. A block of the usual size gets two or three:
-/// half this many, times the root of its share of bytes left by compression.
-const ENTRY_HALVES: u64 = 13;
-const ENTRIES_MAX: u64 = 4;
+/// How finely a block is cut. journal/line-bytes.md has what each step costs and saves.
+#[derive(Clone, Copy)]
+pub(super) struct Grain {
+    sections: usize,
+    /// A further way into a gzip block costs a window of about 1.3 KB. A block of the usual size gets half this many,
+    /// times the root of its share of bytes left by compression.
+    entry_halves: u64,
+    entries_max: u64,
+    /// The end of a section's range is only known to within one step of decoding.
+    pub steps: usize,
+}
+
+impl Grain {
+    pub fn of(edition: Edition) -> Self {
+        match edition.has(Change::FinerSections) {
+            true => Self { sections: Sections::MOST, entry_halves: 19, entries_max: 5, steps: 128 },
+            false => Self { sections: 8, entry_halves: 13, entries_max: 4, steps: 64 },
+        }
+    }
+}
 
 /// Of the seek points inside a block of `length` bytes, those that best cut its range of the file into even stretches.
 pub(super) fn choose_entries(
@@ -14,10 +31,11 @@ pub(super) fn choose_entries(
     input: std::ops::Range<u64>,
     length: usize,
     block_bytes: usize,
+    grain: Grain,
 ) -> Vec<SeekPoint> {
     let bytes = input.end.saturating_sub(input.start);
-    let halves = ENTRY_HALVES * bytes.saturating_mul(length as u64).isqrt() / block_bytes as u64;
-    let count = halves.div_ceil(2).min(ENTRIES_MAX);
+    let halves = grain.entry_halves * bytes.saturating_mul(length as u64).isqrt() / block_bytes as u64;
+    let count = halves.div_ceil(2).min(grain.entries_max);
     let nearest = |at| {
         let ideal = input.start + bytes * at / count;
         let miss = |point: &SeekPoint| (point.input_bit / 8).abs_diff(ideal);
@@ -29,11 +47,16 @@ pub(super) fn choose_entries(
 }
 
 /// Rising offsets that cut `length` bytes into sections, as even as they can be with one at each of `entries`.
-pub(super) fn section_starts(entries: &[usize], length: usize, block_bytes: usize) -> Vec<usize> {
+pub(super) fn section_starts(
+    entries: &[usize],
+    length: usize,
+    block_bytes: usize,
+    grain: Grain,
+) -> Vec<usize> {
     let bounds: Vec<usize> = [0].into_iter().chain(entries.iter().copied()).chain([length]).collect();
     // Each stretch between entries, with how many sections it has.
     let mut stretches: Vec<_> = bounds.array_windows().map(|&[start, end]| (start..end, 1)).collect();
-    let sections = length.div_ceil(block_bytes.div_ceil(Sections::MOST)).min(Sections::MOST);
+    let sections = length.div_ceil(block_bytes.div_ceil(grain.sections)).min(grain.sections);
     for _ in stretches.len()..sections {
         let coarsest = stretches.iter_mut().max_by_key(|(stretch, count)| stretch.len() / count);
         coarsest.expect("there is one").1 += 1;

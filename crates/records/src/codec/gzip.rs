@@ -1,8 +1,7 @@
 //! Going back into the middle of a gzip file.
 
-use super::codes::{Bits, Codes};
-use super::symbols::{self, INPUT_SLACK_BYTES, OUTPUT_SLACK_BYTES};
-use super::window::Stream;
+use super::codes::Bits;
+use super::symbols::{Inflater, LazyWindow, Output};
 use crate::ReadError;
 
 const TRAILER_BYTES: usize = 8;
@@ -38,44 +37,62 @@ pub(super) fn skip_member_header(mut next: impl FnMut() -> Result<u8, ReadError>
     Ok(())
 }
 
-/// Only kept to be reused.
-#[derive(Default)]
-pub(super) struct Resumer {
-    codes: Box<Codes>,
-    padded: Vec<u8>,
+/// A deflate stream from one of its blocks on.
+#[derive(Clone, Copy)]
+pub(super) struct Stream<'a> {
+    pub input: &'a [u8],
+    /// Where in the first byte it starts.
+    pub bit: u8,
+    /// How much of its output is wanted.
+    pub length: usize,
 }
 
+/// Only kept to be reused.
+#[derive(Default)]
+pub(super) struct Resumer(Inflater);
+
 impl Resumer {
-    /// Decodes the stream after the window that `output` starts with, going on into later members. It needs
-    /// [`OUTPUT_SLACK_BYTES`] more room than that. A stream may stop anywhere after what is wanted of it, so
-    /// only a checksum can tell whether the result is right.
-    pub fn resume(&mut self, stream: Stream<'_>, window_bytes: usize, output: &mut [u8]) {
-        let (mut written, goal) = (window_bytes, window_bytes + stream.length);
-        debug_assert!(output.len() >= goal + OUTPUT_SLACK_BYTES);
-        stream.input.clone_into(&mut self.padded);
-        self.padded.extend([0; INPUT_SLACK_BYTES]);
-        let mut bits = Bits { input: &self.padded, position: usize::from(stream.bit % 8) };
-        while written < goal && decode_block(&mut self.codes, &mut bits, output, &mut written, goal).is_some()
-        {
-        }
+    /// Decodes the stream to `bytes` from `start` on, going on into later members. That needs `OUTPUT_SLACK_BYTES`
+    /// more room. False if it gave too little. A stream may stop anywhere after what is wanted of it, so only a checksum
+    /// can tell whether the result is right.
+    pub fn resume(
+        &mut self,
+        stream: Stream<'_>,
+        window: impl LazyWindow,
+        bytes: &mut [u8],
+        start: usize,
+    ) -> bool {
+        let (mut written, goal) = (start, start + stream.length);
+        let mut output = Output { bytes, written: &mut written, window };
+        let mut bits = Bits { input: stream.input, position: usize::from(stream.bit % 8) };
+        self.0.start_stream();
+        while *output.written < goal && decode_block(&mut self.0, &mut bits, &mut output, goal).is_some() {}
+        *output.written >= goal
     }
 }
 
 /// None if no other block can follow.
 fn decode_block(
-    codes: &mut Codes,
+    inflater: &mut Inflater,
     bits: &mut Bits<'_>,
-    output: &mut [u8],
-    written: &mut usize,
+    output: &mut Output<'_, impl LazyWindow>,
     goal: usize,
 ) -> Option<()> {
-    let header = codes.read_header(bits).ok()?;
+    let header = inflater.read_header(bits).ok()?;
     if let Some(stored) = header.stored_bytes {
-        let length = stored.min(goal - *written);
-        output[*written..][..length].copy_from_slice(bits.input.get(bits.position / 8..)?.get(..length)?);
-        (*written, bits.position) = (*written + length, bits.position + 8 * stored);
+        let text = bits.input.get(bits.position / 8..)?.get(..stored.min(goal - *output.written))?;
+        output.bytes[*output.written..][..text.len()].copy_from_slice(text);
+        *output.written += text.len();
+        bits.position += 8 * stored;
     } else {
-        symbols::inflate(codes, bits, output, written, goal).ok()?.then_some(())?;
+        let mut has_ended = inflater.inflate(bits, output, goal).ok()?;
+        // That leaves the last bytes of the input.
+        while !has_ended {
+            if *output.written >= goal || bits.position >= 8 * bits.input.len() {
+                return None;
+            }
+            has_ended = inflater.inflate_one(bits, output).ok()?;
+        }
     }
     if header.is_last {
         let after = bits.input.get(bits.position.div_ceil(8) + TRAILER_BYTES..)?;

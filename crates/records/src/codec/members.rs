@@ -1,14 +1,14 @@
 //! Streams a gzip file of any number of members. Every deflate block boundary is a seek point.
 //!
-//! zlib can stop at those boundaries too, but is much slower. libdeflate neither streams nor reports them.
+//! zlib can stop at those boundaries too, but is much slower.
 
 use std::io::BufRead;
 
-use super::codes::{Bits, Codes, HEADER_BYTES_MAX, Invalid};
+use super::codes::{Bits, HEADER_BYTES_MAX, Invalid};
 use super::gzip::{cut_short, damaged, skip_member_header};
 use super::input::{Decode, Input, fill};
 use super::seek::{SeekMap, SeekPoint};
-use super::symbols::{self, INPUT_SLACK_BYTES, OUTPUT_SLACK_BYTES};
+use super::symbols::{INPUT_SLACK_BYTES, Inflater, OUTPUT_SLACK_BYTES, Output};
 use super::window::WINDOW_BYTES;
 use crate::ReadError;
 
@@ -32,7 +32,7 @@ pub(super) struct Decoder<'a> {
     source: Source<'a>,
     next: Next,
     is_last_block: bool,
-    codes: Box<Codes>,
+    inflater: Inflater,
     /// The member's latest text. It is decoded up to `decoded`, and given out up to `given`.
     text: Vec<u8>,
     decoded: usize,
@@ -120,13 +120,13 @@ impl Source<'_> {
 impl<'a> Decoder<'a> {
     pub fn new(input: Input<'a>) -> Self {
         let source = Source { input, buffer: Vec::new(), end: None, bytes_before: 0, bit: 0 };
-        let (is_last_block, codes, text, decoded, given, total_bytes, member_bytes, checksum) =
+        let (is_last_block, inflater, text, decoded, given, total_bytes, member_bytes, checksum) =
             Default::default();
         Self {
             source,
             next: Next::Member,
             is_last_block,
-            codes,
+            inflater,
             text,
             decoded,
             given,
@@ -148,15 +148,15 @@ impl<'a> Decoder<'a> {
                 self.end_block(map);
             }
             Next::Block => {
-                let header = self.source.decode(|bits| self.codes.read_header(bits))?;
+                let header = self.source.decode(|bits| self.inflater.read_header(bits))?;
                 self.is_last_block = header.is_last;
                 self.next = header.stored_bytes.map_or(Next::Symbols, |bytes| Next::Stored { bytes });
             }
             Next::Symbols => {
                 let goal = self.make_room(wanted);
                 let before = (self.source.bit, self.decoded);
-                let (codes, text, decoded) = (&self.codes, &mut self.text, &mut self.decoded);
-                match self.source.decode(|bits| symbols::inflate(codes, bits, text, decoded, goal)) {
+                let mut output = Output { bytes: &mut self.text, written: &mut self.decoded, window: () };
+                match self.source.decode(|bits| self.inflater.inflate(bits, &mut output, goal)) {
                     Ok(has_ended) => self.note_decoded(has_ended, map),
                     Err(error) => {
                         (self.source.bit, self.decoded) = before;
@@ -197,13 +197,11 @@ impl<'a> Decoder<'a> {
     #[cold]
     fn salvage(&mut self, goal: usize, map: &mut SeekMap) {
         while self.decoded < goal {
-            let (bit, codes, text, at) = (self.source.bit, &self.codes, &mut self.text, self.decoded);
-            match self.source.decode(|bits| symbols::inflate_one(codes, bits, text, at)) {
-                Ok(length @ 1..) => self.decoded += length,
-                _ => {
-                    self.source.bit = bit;
-                    break;
-                }
+            let before = (self.source.bit, self.decoded);
+            let mut output = Output { bytes: &mut self.text, written: &mut self.decoded, window: () };
+            if !matches!(self.source.decode(|bits| self.inflater.inflate_one(bits, &mut output)), Ok(false)) {
+                (self.source.bit, self.decoded) = before;
+                break;
             }
         }
         self.note_decoded(false, map);
@@ -258,7 +256,7 @@ impl Decode for Decoder<'_> {
 mod tests {
     use std::io::{BufReader, Read};
 
-    use flate2::read::MultiGzDecoder;
+    use flate2::read::{GzEncoder, MultiGzDecoder};
     use flate2::{Compress, Compression, FlushCompress};
     use rand::rngs::StdRng;
     use rand::seq::IndexedRandom;
@@ -318,6 +316,39 @@ mod tests {
                 expected.extend(text);
             }
             assert!(inflate(&mut random, &file).unwrap() == expected);
+        }
+    }
+
+    /// Each is long enough for the lanes, and hard for them in its own way.
+    fn awkward_texts(random: &mut StdRng) -> [Vec<u8>; 5] {
+        let mut letters = |count: usize, letter: fn(u32) -> u32| -> Vec<u8> {
+            (0..count).map(|_| letter(random.random()) as u8).collect()
+        };
+        let codes_of_one_length = letters(30_000, |bits| bits % 64);
+        let long_codes = letters(60_000, |bits| if bits % 64 == 0 { bits >> 24 } else { bits % 4 });
+        let overlaps = letters(4000, |bits| bits).into_iter().flat_map(|it| vec![it; it.into()]).collect();
+        let short_codes = letters(700, |bits| bits).repeat(600);
+        [codes_of_one_length, long_codes, overlaps, short_codes, text(random, 100_000)]
+    }
+
+    #[test]
+    fn long_blocks_are_read_and_their_damage_is_judged_as_zlib_does() {
+        let mut random = StdRng::seed_from_u64(3);
+        for level in [1, 3, 6] {
+            for text in awkward_texts(&mut random) {
+                let mut whole = Vec::new();
+                GzEncoder::new(&text[..], Compression::new(level)).read_to_end(&mut whole).unwrap();
+                assert!((0..4).all(|_| inflate(&mut random, &whole).unwrap() == text));
+                for _ in 0..10 {
+                    let (mut file, mut expected) = (whole.clone(), Vec::new());
+                    let at = random.random_range(1..whole.len());
+                    let cut = inflate(&mut random, &file[..at]).map(drop).unwrap_err();
+                    assert_eq!(cut.to_string(), cut_short().to_string());
+                    file[at] ^= 1 << random.random_range(0..8);
+                    let is_sound = MultiGzDecoder::new(&file[..]).read_to_end(&mut expected).is_ok();
+                    assert!(inflate(&mut random, &file).ok() == is_sound.then_some(expected));
+                }
+            }
         }
     }
 

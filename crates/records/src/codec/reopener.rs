@@ -2,10 +2,9 @@
 
 use std::ops::Range;
 
-use super::gzip::Resumer;
-use super::splice::Splicer;
+use super::gzip::{Resumer, Stream};
 use super::symbols::OUTPUT_SLACK_BYTES;
-use super::window::{self, Stream, WINDOW_BYTES};
+use super::window::{self, WINDOW_BYTES};
 use super::zstandard::Unpacker;
 use super::{Checksum, Entry, checksum};
 use crate::{ReadError, limits};
@@ -36,11 +35,9 @@ impl Stored<'_, '_> {
 
 #[derive(Default)]
 pub(crate) struct Reopener {
-    splicer: Splicer,
     resumer: Resumer,
     unpacker: Unpacker,
     used: Vec<u8>,
-    window: Vec<u8>,
     output: Vec<u8>,
     /// Where in `output` the last block is, if it was inflated.
     inflated: Range<usize>,
@@ -70,53 +67,33 @@ impl Reopener {
         stream: Stream<'_>,
         previous: Range<usize>,
     ) -> Result<Range<usize>, ReadError> {
-        // In a scan the window is at hand, which saves a tenth of the time.
-        let skip = stream.length - stored.length();
+        let (skip, end) = (stream.length - stored.length(), WINDOW_BYTES + stream.length);
+        let block = WINDOW_BYTES + skip..end;
+        let output = room(&mut self.output, previous.end.max(end + OUTPUT_SLACK_BYTES))?;
+        // In a scan the window is at hand, which saves unpacking it.
         if stored.follows && previous.len() >= WINDOW_BYTES + skip {
-            self.window.clear();
-            self.window.extend_from_slice(&self.output[previous.end - skip - WINDOW_BYTES..][..WINDOW_BYTES]);
-            if let Some(block) = self.inflate_quickly(stored, stream)? {
+            output.copy_within(previous.end - skip - WINDOW_BYTES..previous.end - skip, 0);
+            if self.resumer.resume(stream, (), output, WINDOW_BYTES)
+                && stored.is_intact(&output[block.clone()])
+            {
                 return Ok(block);
             }
         }
-        self.restore_window(stored, stream)?;
-        if let Some(block) = self.inflate_quickly(stored, stream)? {
-            return Ok(block);
-        }
-        // The block spans members, or is damaged.
-        let block = self.window.len() + skip..self.window.len() + stream.length;
-        self.output[..self.window.len()].copy_from_slice(&self.window);
-        self.resumer.resume(stream, self.window.len(), &mut self.output);
-        if stored.is_intact(&self.output[block.clone()]) { Ok(block) } else { Err(not_as_indexed()) }
-    }
-
-    fn inflate_quickly(
-        &mut self,
-        stored: &Stored<'_, '_>,
-        stream: Stream<'_>,
-    ) -> Result<Option<Range<usize>>, ReadError> {
-        let end = self.window.len() + stream.length;
-        let output = room(&mut self.output, end + OUTPUT_SLACK_BYTES)?;
-        self.splicer.inflate(&self.window, stream.input, stream.bit, output);
-        let block = end - stored.length()..end;
-        Ok(stored.is_intact(&output[block.clone()]).then_some(block))
-    }
-
-    fn restore_window(&mut self, stored: &Stored<'_, '_>, stream: Stream<'_>) -> Result<(), ReadError> {
-        self.window.resize(WINDOW_BYTES, 0);
-        match stored.entry {
-            Entry::Gzip { used_bytes: 0, .. } => self.window.clear(),
+        let is_whole = match stored.entry {
+            Entry::Gzip { used_bytes: 0, .. } => self.resumer.resume(stream, (), output, WINDOW_BYTES),
             Entry::Gzip { used_start, used_bytes, .. } => {
                 let used = room(&mut self.used, used_start as usize + used_bytes as usize)?;
                 self.unpacker.prefix(stored.sidecar, used)?;
-                window::scatter(&used[used_start as usize..], stream, &mut self.window);
+                let window = window::scattering(&used[used_start as usize..]);
+                self.resumer.resume(stream, window, output, WINDOW_BYTES)
             }
             _ => {
-                let length = self.unpacker.whole(stored.sidecar, &mut self.window)?;
-                self.window.truncate(length);
+                let length = self.unpacker.whole(stored.sidecar, &mut output[..WINDOW_BYTES])?;
+                output.copy_within(..length, WINDOW_BYTES - length);
+                self.resumer.resume(stream, (), output, WINDOW_BYTES)
             }
-        }
-        Ok(())
+        };
+        if is_whole && stored.is_intact(&output[block.clone()]) { Ok(block) } else { Err(not_as_indexed()) }
     }
 
     fn unpack(&mut self, input: &[u8], skip: usize, length: usize) -> Result<&[u8], ReadError> {

@@ -1,61 +1,186 @@
-//! The inner loop of inflating.
+//! The inner loops of inflating: one writes out what the lanes have read, and one reads for itself where they cannot.
+
+use std::ops::Range;
 
 use fearless_simd::{Level, dispatch};
 
-use super::codes::{Bits, Codes, Invalid};
+use super::codes::{Bits, Codes, Header, Invalid};
+use super::lanes::{Lanes, PIECE_BYTES, Steps};
 
 const COPY_BYTES: usize = 32;
-/// How far past its goal [`inflate`] may write: four literals, and the longest match in whole copies.
-pub(super) const OUTPUT_SLACK_BYTES: usize = 4 + 258 + 2 * COPY_BYTES;
+/// How far past its goal [`Inflater::inflate`] may write: literals, and the longest match in whole pieces.
+pub(super) const OUTPUT_SLACK_BYTES: usize = 8 + 3 * PIECE_BYTES;
 /// It stops when fewer bytes of input are left.
 pub(super) const INPUT_SLACK_BYTES: usize = 32;
 
-/// Decodes a block's symbols to `output` from `written` on, until it is `goal` or a little more. What lies before is
-/// the window. True if the block has ended.
-pub(super) fn inflate(
-    codes: &Codes,
-    bits: &mut Bits<'_>,
-    output: &mut [u8],
-    written: &mut usize,
-    goal: usize,
-) -> Result<bool, Invalid> {
-    loop {
-        dispatch!(Level::new(), _ => inflate_usual(codes, bits, output, written, goal));
-        if *written >= goal || bits.input.len() < bits.position / 8 + INPUT_SLACK_BYTES {
-            return Ok(false);
+/// The start of an output, if that is only filled in as matches come to need it.
+pub(super) trait LazyWindow {
+    const BYTES: usize;
+
+    /// The range starts in the window.
+    fn need(&mut self, output: &mut [u8], range: Range<usize>);
+}
+
+/// For an output that holds all that came before.
+impl LazyWindow for () {
+    const BYTES: usize = 0;
+
+    fn need(&mut self, _: &mut [u8], _: Range<usize>) {}
+}
+
+pub(super) struct Output<'a, W> {
+    pub bytes: &'a mut [u8],
+    /// What lies before may be referred to.
+    pub written: &'a mut usize,
+    pub window: W,
+}
+
+#[derive(Default)]
+pub(super) struct Inflater {
+    codes: Box<Codes>,
+    lanes: Lanes,
+}
+
+impl Inflater {
+    pub fn start_stream(&mut self) {
+        self.lanes.start_stream();
+    }
+
+    pub fn read_header(&mut self, bits: &mut Bits<'_>) -> Result<Header, Invalid> {
+        self.lanes.start_block();
+        self.codes.read_header(bits)
+    }
+
+    /// Decodes a block's symbols until the output is `goal` bytes or a little more. True if the block has ended.
+    ///
+    /// It reads ahead, so the next call must go on from the same place in the same stream.
+    pub fn inflate(
+        &mut self,
+        bits: &mut Bits<'_>,
+        output: &mut Output<'_, impl LazyWindow>,
+        goal: usize,
+    ) -> Result<bool, Invalid> {
+        let level = Level::new();
+        let may_go_on = |bits: &Bits<'_>, written: usize| {
+            written < goal && bits.position / 8 + INPUT_SLACK_BYTES <= bits.input.len()
+        };
+        while may_go_on(bits, *output.written) {
+            match self.lanes.ahead(&self.codes, bits) {
+                Ok((steps, range)) => {
+                    let (end, outcome) = dispatch!(level, _ => write_steps(steps, range, output, goal));
+                    self.lanes.pass_steps(end, bits);
+                    outcome?;
+                }
+                Err(own_bits) => {
+                    let start = bits.position;
+                    let input =
+                        &bits.input[..bits.input.len().min((start + own_bits) / 8 + INPUT_SLACK_BYTES)];
+                    let mut own = Bits { input, position: start };
+                    dispatch!(level, _ => inflate_usual(&self.codes, &mut own, output, goal));
+                    bits.position = own.position;
+                    let has_ended = may_go_on(bits, *output.written) && self.inflate_one(bits, output)?;
+                    self.lanes.pass_bits(bits.position - start);
+                    if has_ended {
+                        return Ok(true);
+                    }
+                }
+            }
         }
-        match inflate_one(codes, bits, output, *written)? {
-            0 => return Ok(true),
-            length => *written += length,
+        Ok(false)
+    }
+
+    /// Decodes one literal or match. True if the block ends there instead. Once this has been called from outside,
+    /// [`Self::inflate`] must wait for the next block.
+    pub fn inflate_one(
+        &self,
+        bits: &mut Bits<'_>,
+        Output { bytes, written, window }: &mut Output<'_, impl LazyWindow>,
+    ) -> Result<bool, Invalid> {
+        let symbol = self.codes.literals.read(bits.word()).ok_or("invalid literal or length")?;
+        let length = symbol.value(bits.word());
+        bits.position += symbol.bits() as usize;
+        if symbol.is_literal() {
+            bytes[**written] = symbol.literal();
+            **written += 1;
+        } else if !symbol.is_special() {
+            let far = self.codes.distances.read(bits.word()).ok_or("invalid distance")?;
+            let distance = far.value(bits.word());
+            bits.position += far.bits() as usize;
+            write_match(bytes, window, **written, distance, length)?;
+            **written += length;
         }
+        Ok(symbol.is_special())
     }
 }
 
-/// Decodes one literal or match to `output` at `at`, and gives its length, or zero at the end of the block.
-pub(super) fn inflate_one(
-    codes: &Codes,
-    bits: &mut Bits<'_>,
-    output: &mut [u8],
-    at: usize,
-) -> Result<usize, Invalid> {
-    let symbol = codes.literals.read(bits.word()).ok_or("invalid literal or length")?;
-    let length = symbol.value(bits.word());
-    bits.position += symbol.bits() as usize;
-    if symbol.is_special() {
-        return Ok(0);
-    } else if symbol.is_literal() {
-        output[at] = symbol.literal();
-        return Ok(1);
+/// Gives the first step that it has not tried.
+#[inline(always)]
+fn write_steps<W: LazyWindow>(
+    steps: &Steps,
+    range: Range<usize>,
+    output: &mut Output<'_, W>,
+    goal: usize,
+) -> (usize, Result<(), Invalid>) {
+    // This bound spares the loop a check for each column.
+    let end = range.end.min(steps.sizes.len());
+    let (bytes, mut at, mut step) =
+        (&mut output.bytes[..goal + OUTPUT_SLACK_BYTES], *output.written, range.start);
+    while step < end && at < goal {
+        let (to, reach) = (at + usize::from(steps.lengths[step] as u8), steps.reaches[step] as usize);
+        bytes[at..at + 4].copy_from_slice(&steps.literals[step].to_le_bytes());
+        let from = at.wrapping_sub(reach);
+        if (W::BYTES..goal).contains(&from) {
+            copy::<PIECE_BYTES>(bytes, from, to);
+        } else if let length @ 1.. = steps.lengths[step] as usize >> 8 {
+            let distance = steps.distances[step] as usize;
+            if let Err(invalid) = write_match(bytes, &mut output.window, to, distance, length) {
+                *output.written = to;
+                return (step + 1, Err(invalid));
+            }
+        }
+        (at, step) = (at + steps.sizes[step] as usize, step + 1);
     }
-    let far = codes.distances.read(bits.word()).ok_or("invalid distance")?;
-    let mut period = far.value(bits.word());
-    bits.position += far.bits() as usize;
-    let bytes = &mut output[at.checked_sub(period).ok_or("invalid distance too far back")?..at + length];
+    *output.written = at;
+    (step, Ok(()))
+}
+
+#[inline(always)]
+fn write_match<W: LazyWindow>(
+    bytes: &mut [u8],
+    window: &mut W,
+    to: usize,
+    distance: usize,
+    length: usize,
+) -> Result<(), Invalid> {
+    let from = to.checked_sub(distance).ok_or("invalid distance too far back")?;
+    if from < W::BYTES {
+        window.need(bytes, from..from + length);
+    }
+    if distance < length.min(PIECE_BYTES) {
+        repeat(&mut bytes[from..to + length], distance);
+        return Ok(());
+    }
+    for done in [0, PIECE_BYTES, 2 * PIECE_BYTES] {
+        if done < length {
+            copy::<PIECE_BYTES>(bytes, from + done, to + done);
+        }
+    }
+    Ok(())
+}
+
+/// For a match that overlaps itself.
+#[cold]
+fn repeat(bytes: &mut [u8], mut period: usize) {
     while period < bytes.len() {
         bytes.copy_within(..period.min(bytes.len() - period), period);
         period *= 2;
     }
-    Ok(length)
+}
+
+#[inline(always)]
+fn copy<const BYTES: usize>(bytes: &mut [u8], from: usize, to: usize) {
+    let piece: [u8; BYTES] = bytes[from..from + BYTES].try_into().expect("the length is right");
+    bytes[to..to + BYTES].copy_from_slice(&piece);
 }
 
 /// The next bits of the input, in a register.
@@ -82,15 +207,16 @@ impl Reservoir<'_> {
     }
 }
 
-/// Stops at a symbol that needs [`inflate_one`]: a long code, the end, a match that overlaps itself, or a fault.
-/// With no call in it, the loop keeps all its state in registers.
+/// Stops at a symbol that needs [`Inflater::inflate_one`]: a long code, the end, a fault, or a match that overlaps
+/// itself or starts in a lazy window. With no call in it, the loop keeps all its state in registers.
 #[inline(always)]
-fn inflate_usual(codes: &Codes, bits: &mut Bits<'_>, output: &mut [u8], written: &mut usize, goal: usize) {
+fn inflate_usual<W: LazyWindow>(codes: &Codes, bits: &mut Bits<'_>, output: &mut Output<'_, W>, goal: usize) {
+    let (written, output, goal) = (&mut *output.written, &mut output.bytes[W::BYTES..], goal - W::BYTES);
     let Some(rest) = bits.input.get(bits.position / 8..).filter(|rest| rest.len() >= INPUT_SLACK_BYTES)
     else {
         return;
     };
-    let (mut input, mut at) = (Reservoir { word: 0, held: 0, rest }, *written);
+    let (mut input, mut at) = (Reservoir { word: 0, held: 0, rest }, *written - W::BYTES);
     input.refill();
     input.take(bits.position as u32 % 8);
     // The loop waits mostly for these loads, so each is begun as early as can be: before the refill and the copy.
@@ -129,16 +255,13 @@ fn inflate_usual(codes: &Codes, bits: &mut Bits<'_>, output: &mut [u8], written:
         at += length;
     }
     bits.position = (bits.input.len() - input.rest.len()) * 8 - input.held as usize % 64;
-    *written = at;
+    *written = at + W::BYTES;
 }
 
 /// `bytes` starts at what is to be copied. Up to two copies' worth past the match is overwritten.
 #[inline(always)]
 fn copy_match(bytes: &mut [u8], distance: usize, length: usize) {
-    let mut copy = |from: usize| {
-        let piece: [u8; COPY_BYTES] = *bytes[from..].first_chunk().expect("there is slack");
-        bytes[from + distance..][..COPY_BYTES].copy_from_slice(&piece);
-    };
+    let mut copy = |from: usize| copy::<COPY_BYTES>(bytes, from, from + distance);
     // Logs have many matches of either length, and a wrong guess costs more than a spare copy.
     copy(0);
     copy(COPY_BYTES);

@@ -3,58 +3,73 @@
 //! Their positions are not stored, since the stream itself gives them. They are kept in the order of their
 //! first use, so a reader that has only the beginning of the stream needs only the beginning of them.
 
+use std::cell::RefCell;
 use std::ops::Range;
 
-use super::matches::{Match, each_match};
+use super::gzip::{Resumer, Stream};
+use super::symbols::{LazyWindow, OUTPUT_SLACK_BYTES};
 
 pub(super) const WINDOW_BYTES: usize = 32 << 10;
 
-/// A deflate stream from one of its blocks on.
-#[derive(Clone, Copy)]
-pub(super) struct Stream<'a> {
-    pub input: &'a [u8],
-    /// Where in the first byte it starts.
-    pub bit: u8,
-    /// How much of its output is wanted.
-    pub length: usize,
-}
-
 /// Appends the bytes of `window` that the stream uses. It is shorter than a full one near a member's start.
 pub(super) fn gather(window: &[u8], stream: Stream<'_>, used: &mut Vec<u8>) {
+    thread_local! {
+        // Making them takes as long as using them.
+        static TOOLS: RefCell<(Resumer, Vec<u8>)> = RefCell::default();
+    }
     let absent = WINDOW_BYTES - window.len();
-    each_first_use(stream, |run| {
+    let uses = FirstUses::new(|_: &mut [u8], run: Range<usize>| {
         used.extend_from_slice(&window[run.start.saturating_sub(absent)..run.end.saturating_sub(absent)])
+    });
+    let stream = Stream { length: stream.length.min(WINDOW_BYTES), ..stream };
+    TOOLS.with_borrow_mut(|(resumer, unwanted)| {
+        unwanted.resize(2 * WINDOW_BYTES + OUTPUT_SLACK_BYTES, 0);
+        resumer.resume(stream, uses, unwanted, WINDOW_BYTES);
     });
 }
 
-/// Puts the bytes that [`gather`] gave back in their places. `window` is a full one, and the rest of it does not matter.
-pub(super) fn scatter(mut used: &[u8], stream: Stream<'_>, window: &mut [u8]) {
-    each_first_use(stream, |run| {
+/// Puts the bytes that [`gather`] gave back in their places, as the stream comes to them.
+pub(super) fn scattering(mut used: &[u8]) -> impl LazyWindow {
+    FirstUses::new(move |window: &mut [u8], run: Range<usize>| {
         if let Some(bytes) = used.split_off(..run.len()) {
             window[run].copy_from_slice(bytes);
         }
-    });
+    })
 }
 
-fn each_first_use(Stream { input, bit, length }: Stream<'_>, mut visit: impl FnMut(Range<usize>)) {
-    let mut seen = [0u64; WINDOW_BYTES / 64];
-    each_match(input, bit, length.min(WINDOW_BYTES), |Match { position, distance, length }| {
-        let Some(mut start) = (WINDOW_BYTES + position).checked_sub(distance) else { return };
-        let end = WINDOW_BYTES.min(start + length);
+/// Visits each run of the window's bytes when a match first needs it.
+struct FirstUses<F> {
+    /// A bit for each byte.
+    seen: [u64; WINDOW_BYTES / 64],
+    visit: F,
+}
+
+impl<F> FirstUses<F> {
+    fn new(visit: F) -> Self {
+        Self { seen: [0; _], visit }
+    }
+}
+
+impl<F: FnMut(&mut [u8], Range<usize>)> LazyWindow for FirstUses<F> {
+    const BYTES: usize = WINDOW_BYTES;
+
+    #[inline(always)]
+    fn need(&mut self, output: &mut [u8], Range { mut start, end }: Range<usize>) {
+        let end = WINDOW_BYTES.min(end);
         while start < end {
-            let (word, count) = (&mut seen[start / 64], (64 - start % 64).min(end - start));
+            let (word, count) = (&mut self.seen[start / 64], (64 - start % 64).min(end - start));
             let wanted = u64::MAX >> (64 - count) << (start % 64);
             let mut fresh = wanted & !*word;
             *word |= wanted;
             while fresh != 0 {
                 let first = fresh.trailing_zeros();
                 let from = start / 64 * 64 + first as usize;
-                visit(from..from + (fresh >> first).trailing_ones() as usize);
+                (self.visit)(output, from..from + (fresh >> first).trailing_ones() as usize);
                 fresh &= fresh.wrapping_add(1 << first);
             }
             start += count;
         }
-    });
+    }
 }
 
 #[cfg(test)]
@@ -63,8 +78,6 @@ pub(super) mod tests {
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
 
-    use super::super::gzip::Resumer;
-    use super::super::symbols::OUTPUT_SLACK_BYTES;
     use super::*;
 
     /// Letters of very uneven frequency, for long codes, with copies of every length and distance.
@@ -104,8 +117,7 @@ pub(super) mod tests {
             (kept, whole) = (kept + used.len(), whole + window.len());
             let beginning = Stream { length: random.random_range(1..after.len()), ..stream };
             let mut output = vec![0xee; WINDOW_BYTES + beginning.length + OUTPUT_SLACK_BYTES];
-            scatter(&used, beginning, &mut output[..WINDOW_BYTES]);
-            Resumer::default().resume(beginning, WINDOW_BYTES, &mut output);
+            assert!(Resumer::default().resume(beginning, scattering(&used), &mut output, WINDOW_BYTES));
             assert!(output[WINDOW_BYTES..][..beginning.length] == after[..beginning.length]);
         }
         assert!((whole / 50..whole / 2).contains(&kept), "{kept} of {whole}");
@@ -114,11 +126,13 @@ pub(super) mod tests {
     #[test]
     fn junk_is_walked_to_some_end() {
         let (mut random, mut used) = (StdRng::seed_from_u64(2), Vec::new());
+        let (mut resumer, mut output) = (Resumer::default(), vec![0; 2 * WINDOW_BYTES + OUTPUT_SLACK_BYTES]);
         for _ in 0..5000 {
             let input: Vec<u8> = (0..random.random_range(0..300)).map(|_| random.random()).collect();
             let stream = Stream { input: &input, bit: random.random(), length: usize::MAX };
             gather(&[1; WINDOW_BYTES][random.random_range(0..WINDOW_BYTES)..], stream, &mut used);
-            scatter(&input, stream, &mut [0; WINDOW_BYTES]);
+            let stream = Stream { length: WINDOW_BYTES, ..stream };
+            resumer.resume(stream, scattering(&input), &mut output, WINDOW_BYTES);
         }
         assert!(!used.is_empty());
     }

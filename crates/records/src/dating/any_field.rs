@@ -3,13 +3,14 @@
 use super::other_fields::{complete, in_zone_of_name};
 use super::verdict::{judge, keys};
 use crate::Kind;
-use crate::nodes::Node;
+use crate::edition::Change;
+use crate::table::nodes::Node;
+use crate::table::view::View;
 use crate::time::epoch::{is_recent, spreadsheet_serial, windows_ticks};
 use crate::time::found::{Located, Standing};
 use crate::time::in_id::past_id;
 use crate::time::in_text::in_text;
 use crate::time::{DAY, TimeRules, Written, prose, whole};
-use crate::view::View;
 
 /// A shipper puts the line that it carries in one of these.
 const MESSAGES: [&str; 7] = ["message", "log", "msg", "_raw", "line", "textPayload", "event.original"];
@@ -24,7 +25,8 @@ type Merit = (bool, bool, i32, isize);
 /// Among equals the outermost wins, and then the first.
 pub(super) fn find(view: View<'_>, rules: &TimeRules) -> Option<Located> {
     let (found, node) = best(view, rules, false)?;
-    let is_own = view.table.edition.since_fifth() && matches!(found.standing, Standing::Own);
+    let is_own =
+        view.table.edition.has(Change::LastOfSeveralTimes) && matches!(found.standing, Standing::Own);
     let last = is_own.then(|| last_of_several(view, rules, node)).flatten();
     Some(last.map_or(found, |written| Located::elsewhere(written, Standing::OneOfSeveral)))
 }
@@ -78,7 +80,8 @@ fn best<'a>(view: View<'a>, rules: &TimeRules, must_name_event: bool) -> Option<
     for (index, node) in view.table.nodes.all().iter().enumerate() {
         let value = if node.kind == Kind::Object { continue } else { node.value.of(view.text) };
         if !is_laid_out && !may_be_time(value)
-            || edition.since_fourth() && view.table.lines.iter().any(|line| line.nodes.contains(&index))
+            || edition.has(Change::TimesOfWrappedLines)
+                && view.table.lines.iter().any(|line| line.nodes.contains(&index))
             || must_name_event && (!is_near_top(view, node) || index >= view.table.own_nodes)
         {
             continue;
@@ -109,17 +112,17 @@ fn best<'a>(view: View<'a>, rules: &TimeRules, must_name_event: bool) -> Option<
             // People name their columns freely, and in any language.
             Written::Civil(civil) => civil.has_clock || name.says_only_date || is_table,
         };
-        let may_have_twin = edition.since_third() && name.says_time && !found.has_clock();
+        let may_have_twin = edition.has(Change::ClockBesideDate) && name.says_time && !found.has_clock();
         if !(is_credible || is_laid_out || may_have_twin) {
             continue;
         }
-        let is_own = !(name.is_earlier_moment && edition.since_third());
+        let is_own = !(name.is_earlier_moment && edition.has(Change::FieldThatNamesTheEvent));
         let merit = |has_clock| (has_clock, is_own, name.rank, -(keys(view, node).count() as isize));
         if best.is_some_and(|(most, ..)| merit(true) <= most) {
             continue;
         }
         let found = in_zone_of_name(view, index, found);
-        clocks_sought += usize::from(!found.has_clock() && edition.since_third());
+        clocks_sought += usize::from(!found.has_clock() && edition.has(Change::ClockBesideDate));
         let has_clock = found.has_clock()
             || clocks_sought <= CLOCKS_SOUGHT_MAX && complete(view, index, found).has_clock();
         if (has_clock || is_credible || is_laid_out) && best.is_none_or(|(most, ..)| merit(has_clock) > most)
@@ -153,8 +156,12 @@ fn may_be_time(value: &[u8]) -> bool {
 
 /// The time of the line that a record carries.
 pub(super) fn in_message(view: View<'_>, rules: &TimeRules) -> Option<Located> {
-    let stated =
-        view.table.lines.iter().find_map(|line| line.time).filter(|_| view.table.edition.since_fourth());
+    let stated = view
+        .table
+        .lines
+        .iter()
+        .find_map(|line| line.time)
+        .filter(|_| view.table.edition.has(Change::TimesOfWrappedLines));
     if stated.is_some() {
         return stated.map(Located::in_its_place);
     }

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use spoor_model::Timestamp;
 
+use crate::edition::Change;
 use crate::formats::Context;
 use crate::formats::{Layout, starts_json};
-use crate::nodes::Span;
+use crate::text::Span;
 use crate::time::found::Guess;
 use crate::time::{Civil, DAY, FoundTime, InForce, TimeRules};
 use crate::{Parser, Record};
@@ -63,7 +64,7 @@ impl Stated {
 /// A row of a table or a JSON document is an event of its own.
 #[inline]
 pub(super) fn may_continue(context: &Context, record: &[u8]) -> bool {
-    !context.edition.is_first()
+    context.edition.has(Change::InheritedTimes)
         && match context.layout {
             Layout::Lines { .. } | Layout::Rows(_) => true,
             Layout::Json | Layout::Batch(_) => !starts_json(record),
@@ -95,7 +96,8 @@ struct Lines<'a> {
 
 impl Lines<'_> {
     fn stated(&self, parser: &mut Parser, index: usize) -> Stated {
-        let envelope = self.context.envelopes.of(index).filter(|_| self.context.edition.since_sixth());
+        let envelope =
+            self.context.envelopes.of(index).filter(|_| self.context.edition.has(Change::TimesOfBatches));
         let mut record = parser.begin(self.context, 0, self.spans[index].of(self.bytes), envelope);
         record.leave_undecoded();
         record.stated_time()

@@ -5,6 +5,7 @@ use spoor_model::Timestamp;
 use super::continuation::{self, Stated};
 use super::locate::{in_usual_place, locate};
 use crate::Record;
+use crate::edition::Change;
 use crate::formats::Envelope;
 use crate::time::found::{Dating, FoundTime, Guess, Located, Standing, TimeDoubt};
 use crate::time::{DAY, Written, in_text};
@@ -102,7 +103,7 @@ impl Record<'_> {
             if !may_continue() {
                 return Stated::Own(FoundTime::None);
             }
-            let clock = (rules.edition.since_third() && !rules.knows_entries())
+            let clock = (rules.edition.has(Change::ClockWithoutDate) && !rules.knows_entries())
                 .then(|| in_text::leading_clock(line))
                 .flatten();
             return clock.map_or(Stated::Nothing, Stated::Clock);
@@ -120,11 +121,16 @@ impl Record<'_> {
             }
             found => found,
         };
-        let found = if is_in_its_place || !rules.edition.since_sixth() { found } else { found.elsewhere() };
-        let margin = if rules.edition.since_fifth() { Timestamp::GUESS_MARGIN } else { DAY };
+        let found = if is_in_its_place || rules.edition.lacks(Change::TimesOutOfPlace) {
+            found
+        } else {
+            found.elsewhere()
+        };
+        let margin =
+            if rules.edition.has(Change::NarrowMarginOfGuesses) { Timestamp::GUESS_MARGIN } else { DAY };
         match standing {
             Standing::Labelled | Standing::InProse { is_labelled: true } if may_continue() => {
-                let may_be_entry = rules.edition.since_fourth()
+                let may_be_entry = rules.edition.has(Change::EntriesAmongLabelledTimes)
                     && !rules.knows_entries()
                     && in_text::starts_with_name_of_time(line);
                 Stated::Labelled {

@@ -5,7 +5,7 @@ use spoor_model::{DateOrder, Timestamp};
 use crate::Parser;
 use crate::formats::Context;
 use crate::formats::{learn_line_habits, starts_json};
-use crate::nodes::Span;
+use crate::text::Span;
 use crate::time::civil::value;
 use crate::time::habits::{Habits, ZoneHabit};
 use crate::time::zones::Zone;

@@ -1,19 +1,18 @@
 //! Which part of a record is its time.
 
-use super::any_field;
-use super::other_fields::{complete, in_zone_of_name, with_separate_clock};
-use crate::edition::Edition;
+use super::other_fields::{complete, in_zone_of_name};
+use super::{any_field, older};
+use crate::edition::Change;
 use crate::formats::Context;
 use crate::formats::zone_fields::{first_value, may_have_zone_field, signatures};
+use crate::table::view::View;
 use crate::time::epoch::{epoch, spreadsheet_serial, windows_ticks};
 use crate::time::found::{Dating, FoundTime, Located, Standing};
 use crate::time::in_id::past_id;
 use crate::time::in_text::{
-    in_text, is_beside_level, is_in_trace, is_labelled, is_value, leading, leading_number, of_audit_entry,
-    opens_message, time_at, word_starts,
+    in_text, is_beside_level, is_in_trace, is_labelled, is_value, leading, of_audit_entry, opens_message,
 };
 use crate::time::{DAY, TimeRules, Written, epoch_millis, prose, usual, whole};
-use crate::view::View;
 
 /// Best first. Case does not matter. Sysmon's `UtcTime` comes before `EventTime`, which shippers write in
 /// local time.
@@ -69,7 +68,7 @@ const USUAL_FIELDS: &[&str] = &[
     "device_timestamp",
 ];
 
-/// Those of the usual fields that the first edition did not know.
+/// Those of the usual fields that came with [`Change::TimeInAnyField`].
 const NEWER_FIELDS: [&str; 5] = ["device_timestamp", "occurred_at", "occurredAt", "logged_at", "eventDate"];
 
 /// Those of the usual fields that often date what the event is about. They yield to one that names the event.
@@ -101,16 +100,23 @@ const USUAL_SIGNATURES: [u16; USUAL_FIELDS.len()] = signatures(USUAL_FIELDS);
 pub(super) fn in_usual_place(view: View<'_>, context: &Context) -> Option<Dating> {
     let (rules, table) = (&context.time, view.table);
     let sure = |time, lacks_zone| Dating { time: FoundTime::Sure(time), lacks_zone };
-    (rules.settings.field.is_none() && rules.settings.format.is_none() && !context.layout.is_cloudwatch())
-        .then_some(())?;
-    (!rules.habits.is_audit_log).then_some(())?;
+    if rules.settings.field.is_some() || rules.settings.format.is_some() || context.layout.is_cloudwatch() {
+        return None;
+    }
+    if rules.habits.is_audit_log {
+        return None;
+    }
     if let Some(written) = table.time {
         return Some(sure(rules.place(written).if_sure()?, rules.lacks_zone(written)));
     }
-    (table.json_nodes.is_some() || matches!(table.format, "csv" | "zeek")).then_some(())?;
+    if table.json_nodes.is_none() && !matches!(table.format, "csv" | "zeek") {
+        return None;
+    }
     let (name, index) =
         usual_fields(view).find_map(|name| Some((name, view.find(name.as_bytes()).next()?)))?;
-    (!is_weak(name) && index < table.own_nodes || !table.edition.since_third()).then_some(())?;
+    if !(!is_weak(name) && index < table.own_nodes || table.edition.lacks(Change::FieldThatNamesTheEvent)) {
+        return None;
+    }
     let value = view.value(index).bytes;
     let mut lacks_zone = false;
     let time = match value.get(4)? {
@@ -134,7 +140,9 @@ pub(super) fn in_usual_place(view: View<'_>, context: &Context) -> Option<Dating
 fn usual_fields(view: View<'_>) -> impl Iterator<Item = &'static str> {
     let named = USUAL_SIGNATURES.iter().zip(USUAL_FIELDS);
     let present = named.filter(move |(signature, _)| view.table.nodes.may_have(**signature));
-    present.map(|(_, name)| *name).filter(move |name| !view.table.edition.is_first() || !is_newer(name))
+    present
+        .map(|(_, name)| *name)
+        .filter(move |name| view.table.edition.has(Change::TimeInAnyField) || !is_newer(name))
 }
 
 #[cold]
@@ -158,8 +166,9 @@ pub(super) fn locate(view: View<'_>, raw: &[u8], context: &Context) -> Option<Lo
     if let Some(found) = rules.by_layout(raw).or(view.table.time) {
         return Some(own(found));
     }
-    if edition.is_first() {
-        return as_in_first_edition(view, raw, rules).map(own);
+    if edition.lacks(Change::TimeInAnyField) {
+        return older::locate(view, raw, rules, || in_usual_field(view, rules).map(|found| found.written))
+            .map(own);
     }
     // A date alone yields to a time of day, whatever that is called.
     let in_fields = || match in_usual_field(view, rules) {
@@ -200,7 +209,7 @@ pub(super) fn locate(view: View<'_>, raw: &[u8], context: &Context) -> Option<Lo
 
 /// A time of day in a usual field that agrees with this date, in whatever zone.
 fn on_that_day(view: View<'_>, rules: &TimeRules, date: Written) -> Option<Written> {
-    let midnight = rules.place(date).value().filter(|_| rules.edition.since_fifth())?;
+    let midnight = rules.place(date).value().filter(|_| rules.edition.has(Change::ClockOnTheSameDay))?;
     let day = midnight.minus(DAY / 2)..midnight.plus(DAY * 3 / 2);
     let mut times = usual_fields(view).filter_map(|name| in_field(view, name, rules));
     times.find(|it| it.has_clock() && rules.place(*it).value().is_some_and(|time| day.contains(&time)))
@@ -208,8 +217,13 @@ fn on_that_day(view: View<'_>, rules: &TimeRules, date: Written) -> Option<Writt
 
 /// For a line of text that does not start with its time.
 fn within_text(view: View<'_>, line: &[u8], rules: &TimeRules) -> Option<Located> {
-    let since_third = rules.edition.since_third();
-    let standing = |is_labelled| if is_labelled && since_third { Standing::Labelled } else { Standing::Own };
+    let standing = |is_labelled| {
+        if is_labelled && rules.edition.has(Change::LabelledTimes) {
+            Standing::Labelled
+        } else {
+            Standing::Own
+        }
+    };
     let bare = in_text(line, rules).map(|(index, written)| (&line[..index], written));
     let in_line = |(before, written): (&[u8], _)| {
         let start = before.len();
@@ -218,7 +232,7 @@ fn within_text(view: View<'_>, line: &[u8], rules: &TimeRules) -> Option<Located
         prose::weigh(line, start, written, standing, rules)
     };
     let may_have_own = !is_in_trace(line);
-    if let Some((before, _)) = bare.filter(|_| since_third) {
+    if let Some((before, _)) = bare.filter(|_| rules.edition.has(Change::LabelledTimes)) {
         let is_before_fields = memchr::memchr2(b'=', b'{', before).is_none();
         let start = view.table.plain_line.map_or(0, |line| line.start as usize) + before.len();
         let is_earlier = |name: &&str| {
@@ -244,24 +258,11 @@ fn within_text(view: View<'_>, line: &[u8], rules: &TimeRules) -> Option<Located
     )
 }
 
-fn as_in_first_edition(view: View<'_>, raw: &[u8], rules: &TimeRules) -> Option<Written> {
-    let in_usual_field = || in_usual_field(view, rules).map(|found| found.written);
-    if view.table.json_nodes.is_some() || view.table.format == "zeek" {
-        in_usual_field()
-    } else if view.table.format == "csv" {
-        in_usual_field().or_else(|| in_any_column(view, rules))
-    } else {
-        let at = |index: usize| time_at(&raw[index..], rules, Edition::First);
-        let in_text = || leading_number(raw).or_else(|| word_starts(raw).find_map(at));
-        leading(raw, Edition::First).or_else(in_usual_field).or_else(in_text)
-    }
-}
-
 #[inline]
 fn in_usual_field(view: View<'_>, rules: &TimeRules) -> Option<Located> {
     let mut found = usual_fields(view).filter_map(|name| Some((name, in_field(view, name, rules)?)));
     let (name, first) = found.next()?;
-    if !view.table.edition.since_third() {
+    if view.table.edition.lacks(Change::FieldThatNamesTheEvent) {
         return Some(own(first));
     }
     // JSON within a line is what the line carries, and perhaps what a client sent.
@@ -282,49 +283,17 @@ fn in_usual_field(view: View<'_>, rules: &TimeRules) -> Option<Located> {
 fn in_field(view: View<'_>, name: &str, rules: &TimeRules) -> Option<Written> {
     let index = view.find(name.as_bytes()).next()?;
     let value = view.value(index).bytes;
-    let ticks = || windows_ticks(value).filter(|_| !view.table.edition.is_first());
+    let ticks = || windows_ticks(value).filter(|_| view.table.edition.has(Change::TimeInAnyField));
     let found = rules.by_layout(value).or_else(ticks).or_else(|| whole(value, view.table.edition));
     let found = found.or_else(|| {
         (view.table.format == "csv" && (name == "date" || value.contains(&b'.')))
             .then(|| spreadsheet_serial(value))?
     })?;
     let found = match found {
-        Written::Civil(civil) if !civil.states_zone() && view.table.edition.since_third() => {
+        Written::Civil(civil) if !civil.states_zone() && view.table.edition.has(Change::ZoneInFieldName) => {
             in_zone_of_name(view, index, found)
         }
         _ => found,
     };
     Some(if name == "UtcTime" { found.in_utc() } else { complete(view, index, found) })
-}
-
-/// The first edition took the first column that holds a date.
-fn in_any_column(view: View<'_>, rules: &TimeRules) -> Option<Written> {
-    let mut date_alone = None;
-    for (index, node) in view.table.nodes.all().iter().enumerate() {
-        let value = view.value(index).bytes;
-        let is_named_so = || {
-            let is_word =
-                |word: &[u8]| word.eq_ignore_ascii_case(b"time") || word.eq_ignore_ascii_case(b"date");
-            // Not `uptime` or `time-taken`, whose numbers are durations.
-            let name = view.key(node);
-            let last_word = name.rsplit(|byte| !byte.is_ascii_alphabetic()).next().unwrap_or(name);
-            is_word(last_word)
-                || name.ends_with(b"Time")
-                || name.ends_with(b"Date")
-                || name.ends_with(b"stamp")
-        };
-        match rules.by_layout(value).or_else(|| whole(value, Edition::First)) {
-            Some(found @ Written::Civil(civil)) if civil.has_clock || rules.settings.format.is_some() => {
-                return Some(found);
-            }
-            Some(found @ Written::Civil(_)) => date_alone = date_alone.or(Some(found)),
-            Some(found) if is_named_so() => return Some(found),
-            None if date_alone.is_none() => {
-                // A number with few decimals is more likely a duration.
-                date_alone = spreadsheet_serial(value).filter(|_| value.len() > 9 && is_named_so());
-            }
-            _ => {}
-        }
-    }
-    date_alone.map(|date| with_separate_clock(view, date))
 }

@@ -5,6 +5,7 @@ mod continuation;
 mod event;
 mod habits;
 mod locate;
+mod older;
 mod other_fields;
 mod verdict;
 mod wall_clock;

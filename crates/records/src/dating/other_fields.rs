@@ -2,20 +2,22 @@
 
 use super::verdict::judge;
 use crate::Kind;
+use crate::edition::Change;
 use crate::formats::zone_fields::{ZONE_FIELDS, first_value, in_first_known, may_be_zone, zone_fields};
+use crate::table::view::View;
 use crate::time::names::Name;
 use crate::time::written::{scan_clock, with_zone};
 use crate::time::{Civil, Written, scan_date_and_clock};
-use crate::view::View;
 
 /// Adds the time of day and the zone to the time in this node, where they have fields of their own.
 #[inline]
 pub(super) fn complete(view: View<'_>, index: usize, found: Written) -> Written {
     let edition = view.table.edition;
-    let found = if edition.since_third() { with_clock_beside(view, index, found) } else { found };
+    let found =
+        if edition.has(Change::ClockBesideDate) { with_clock_beside(view, index, found) } else { found };
     let found = with_separate_clock(view, found);
     let Written::Civil(mut civil) = found else { return found };
-    if view.table.edition.is_first() {
+    if view.table.edition.lacks(Change::ZoneFields) {
         return found;
     }
     let nodes = view.table.nodes.all();

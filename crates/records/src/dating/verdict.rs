@@ -2,9 +2,9 @@
 
 use std::cell::RefCell;
 
-use crate::nodes::Node;
+use crate::table::nodes::Node;
+use crate::table::view::View;
 use crate::time::names::Name;
-use crate::view::View;
 
 /// Names further up say little about a field.
 const PARENTS_MAX: usize = 3;

@@ -4,25 +4,25 @@ use memchr::memchr_iter;
 
 use super::allowance;
 use super::wrappers::{self, Own};
-use crate::brackets::{Extent, extent};
-use crate::fields::{Fields, Table, Wrapper};
+use crate::edition::{Change, older_limits};
 use crate::formats::{add_broken_json, add_wrapped_line, has_stray_quotes, parse_inner, starts_json};
 use crate::limits;
-use crate::nodes::{KeyHome, Kind, NO_CHARACTER, Node, Span, signature};
-use crate::wrapping::is_only_a_record;
+use crate::shape::wrapping::is_only_a_record;
+use crate::table::nodes::Kind;
+use crate::table::{Fields, Table, Wrapper, adopt};
+use crate::text::Span;
+use crate::text::brackets::{Extent, extent};
 
-/// The second edition looked for so many objects in one text.
-const SECOND_EDITION_TRIES: usize = 3;
 const SHORTEST_OBJECT: usize = r#"{"":0}"#.len();
 
 /// `copy` is only there to be reused.
 pub(super) fn add_fields(raw: &[u8], is_row: bool, own: Own, table: &mut Table, copy: &mut Vec<u8>) {
     let (mut left, parsed_at) = (allowance(raw), table.inner_json_at);
-    let since_third = table.edition.since_third();
+    let edition = table.edition;
     // A broken document's fields have been told already, each at its path.
-    let has_strays = || table.edition.since_sixth() && has_stray_quotes(raw.trim_ascii_start());
+    let has_strays = || edition.has(Change::StrayQuotesInJson) && has_stray_quotes(raw.trim_ascii_start());
     let is_broken = || {
-        since_third
+        edition.has(Change::AnyNumberOfInnerDocuments)
             && starts_json(raw)
             && table.own_nodes > 0
             && (!is_closed_early(raw, table) || has_strays())
@@ -38,7 +38,7 @@ pub(super) fn add_fields(raw: &[u8], is_row: bool, own: Own, table: &mut Table, 
         let is_parsed = index < table.own_nodes
             && parsed_at.is_some_and(|at| (node.value.start..node.value.end).contains(&at));
         if node.kind == Kind::String && !is_parsed {
-            if since_third && index < table.own_nodes {
+            if edition.has(Change::AllowanceOfEachValue) && index < table.own_nodes {
                 // Whoever writes one value must not be able to hide another's fields.
                 left = left.max(limits::DECODED_OWN_RATIO * (node.value.end - node.value.start) as usize);
             }
@@ -101,38 +101,46 @@ fn parse(
     text: &[u8],
     left: &mut usize,
 ) {
-    let (since_third, mut from, mut broken) = (table.edition.since_third(), 0, None);
-    let since_sixth = table.edition.since_sixth();
+    let (edition, mut from, mut broken) = (table.edition, 0, None);
     let add_broken = |table: &mut Table, outer: usize| {
         let first = table.nodes.count();
         add_broken_json(&text[outer..], &mut Fields::new(table, raw, text, start));
         adopt(raw, table, first, owner, false);
         drop_clients_members(raw, table, first, owner, start + outer);
     };
-    for _ in 0..if since_third { usize::MAX } else { SECOND_EDITION_TRIES } {
+    for _ in 0..if edition.has(Change::AnyNumberOfInnerDocuments) {
+        usize::MAX
+    } else {
+        older_limits::INNER_DOCUMENTS
+    } {
         let Some(brace) = next_object(text, from) else { return };
-        if since_third && *left == 0 {
+        if edition.has(Change::AnyNumberOfInnerDocuments) && *left == 0 {
             table.is_past_limits = true;
             return;
         }
         let list = text[..brace].trim_ascii_end().strip_suffix(b"[").map(<[u8]>::len);
         // The members of an object within a broken one are not the owner's own.
         let is_member = text[..list.unwrap_or(brace)].trim_ascii_end().ends_with(b"\":");
-        if let Some(outer) = broken.filter(|_| since_third && is_member) {
+        if let Some(outer) = broken.filter(|_| edition.has(Change::AnyNumberOfInnerDocuments) && is_member) {
             return add_broken(table, outer);
         }
-        let has_strays = || from == 0 && since_sixth && has_stray_quotes(&text[brace..]);
+        let has_strays =
+            || from == 0 && edition.has(Change::StrayQuotesInJson) && has_stray_quotes(&text[brace..]);
         // Such a quote before a brace makes the start of the object pass for all of it.
         if from == 0 && text.ends_with(b"}") && is_closed_early(&text[brace..], table) && has_strays() {
             return add_broken(table, brace);
         }
-        let mut examined = if since_third { 0 } else { text.len() };
+        let mut examined = if edition.has(Change::AnyNumberOfInnerDocuments) { 0 } else { text.len() };
         let mut add_from = |opener: usize| {
             let length = match extent(&text[opener..], table.edition) {
                 Extent::Closed { length, .. } => Some(length),
                 _ => None,
             };
-            examined += if since_third { length.unwrap_or(text.len() - opener) } else { 0 };
+            examined += if edition.has(Change::AnyNumberOfInnerDocuments) {
+                length.unwrap_or(text.len() - opener)
+            } else {
+                0
+            };
             let length = length?;
             let first = table.nodes.count();
             parse_inner(&text[opener..][..length], &mut Fields::new(table, raw, text, start))?;
@@ -180,31 +188,4 @@ fn drop_clients_members(raw: &[u8], table: &mut Table, first: usize, owner: Opti
         table.doubtful.push(first..kept);
     }
     table.web_line = Some(line);
-}
-
-/// Puts the nodes from `first` on, which were parsed as a document of their own, under their owner.
-pub(crate) fn adopt(raw: &[u8], table: &mut Table, first: usize, owner: Option<usize>, is_list: bool) {
-    let owner = owner.map_or(0, |index| index as u32 + 1);
-    for index in first..table.nodes.count() {
-        let nodes = table.nodes.room().nodes;
-        let parent = nodes[index].parent;
-        if is_list && parent == 0 {
-            (nodes[index].key, nodes[index].key_home) = (Span::default(), KeyHome::Names);
-        }
-        // An element of the list has no name, so its fields stand right under the owner.
-        let is_element =
-            |index: usize| is_list && nodes[index].parent == owner && nodes[index].key == Span::default();
-        let parent = if parent == 0 || is_element(parent as usize - 1) { owner } else { parent };
-        move_under(raw, table, index, parent);
-    }
-}
-
-/// `parent` is as a node has it.
-pub(crate) fn move_under(raw: &[u8], table: &mut Table, index: usize, parent: u32) {
-    let node = Node { parent, ..table.nodes.all()[index] };
-    let key = table.view(raw, &[]).key(&node);
-    let above = (parent as usize).checked_sub(1).map(|parent| table.nodes.signatures()[parent]);
-    let prefix_length = above.map_or(0, |signature| usize::from(signature >> 8) + 1);
-    let signature = signature(prefix_length + key.len(), key.last().copied().unwrap_or(NO_CHARACTER));
-    table.nodes.room().write(index, node, signature);
 }

@@ -2,59 +2,18 @@
 //!
 //! A *reading* is a key, a value or a line with a layer of encoding taken off. Readings follow the written text in
 //! the record's text, so the index, sweeps and rules meet them there without knowing of any encoding.
-//!
-//! To add an encoding, give it a sign in `signs.rs`, a decoder in `layers.rs`, and a line in `hidden.rs`.
 
-mod audit;
-mod backslash;
-pub(crate) mod code_page;
 mod embedded;
-mod hidden;
-mod inner_names;
-mod innermost;
-mod layers;
-mod links;
-mod marks;
-mod mime;
-mod percent;
-mod signs;
 mod wrappers;
 
 use std::mem;
 
-use self::layers::Layers;
-use self::signs::{Encoding, Sign, find_signs, is_in_journald_name};
-use crate::fields::Table;
-use crate::nodes::{KeyHome, Kind, Node, Span};
+use crate::edition::Change;
+use crate::encodings::{Buffers, Encoding, audit_value, find_signs, is_in_journald_name};
+use crate::table::nodes::{KeyHome, Kind, Node};
+use crate::table::{Reading, Table};
+use crate::text::Span;
 use crate::{formats, limits};
-
-pub(crate) use self::backslash::is_path_or_account;
-pub(crate) use self::embedded::{adopt, move_under};
-pub use self::hidden::{Hidden, find_hidden};
-pub use self::layers::composed;
-pub(crate) use self::marks::{COLOUR_ESCAPE, strip_colours};
-pub(crate) use self::signs::has_signs;
-
-/// A decoded text, and whose it is.
-#[derive(Clone, Copy)]
-pub(crate) struct Reading {
-    /// [`Self::LINE`] for the line. A table's readings are in order of this.
-    pub node: u32,
-    pub is_of_key: bool,
-    pub text: Span,
-}
-
-impl Reading {
-    pub const LINE: u32 = u32::MAX;
-}
-
-/// Only kept to be reused.
-#[derive(Default)]
-pub(crate) struct Buffers {
-    signs: Vec<Sign>,
-    layers: Layers,
-    copy: Vec<u8>,
-}
 
 /// For a record that its format has parsed. `columns` if it stands under a header.
 ///
@@ -68,7 +27,7 @@ pub(crate) fn add_readings(
 ) {
     table.own_nodes = table.nodes.count();
     // The index of such a block has no terms for readings, and an answer must not depend on which blocks are read.
-    if table.edition.is_first() {
+    if table.edition.lacks(Change::Decoding) {
         return add_shared(table);
     }
     let may_hold_json = match table.json_nodes {
@@ -150,7 +109,7 @@ fn add_at_signs(raw: &[u8], table: &mut Table) {
             add(index, false, node.value.of(written), Stage::Encoded);
         } else if is_audit
             && may_be_hex(node)
-            && audit::whole_value(node.key.of(written), node.value.of(written), copy).is_some()
+            && audit_value(node.key.of(written), node.value.of(written), copy).is_some()
             || has_byte_arrays && byte_array(node, written, copy).is_some()
         {
             add(index, false, copy, Stage::Decoded);
@@ -187,9 +146,12 @@ fn repeats_key(nodes: &[Node], index: usize) -> bool {
 fn byte_array(&Node { key, kind, value, .. }: &Node, text: &[u8], out: &mut Vec<u8>) -> Option<()> {
     const LONGEST_NAME: usize = 64;
     let (before, rest) = (kind == Kind::Number).then(|| text.split_at(value.start as usize))?;
-    (before.trim_ascii_end().ends_with(b"[") && (1..=LONGEST_NAME).contains(&key.of(text).len()))
-        .then_some(())?;
-    key.of(text).iter().all(is_in_journald_name).then_some(())?;
+    if !before.trim_ascii_end().ends_with(b"[") || !(1..=LONGEST_NAME).contains(&key.of(text).len()) {
+        return None;
+    }
+    if !key.of(text).iter().all(is_in_journald_name) {
+        return None;
+    }
     out.clear();
     for element in rest.split_inclusive(|byte| b",]".contains(byte)) {
         let (&end, number) = element.split_last()?;

@@ -4,10 +4,12 @@
 use std::ops::Range;
 
 use crate::FieldPath;
-use crate::fields::{Table, Wrapper};
+use crate::edition::Change;
 use crate::formats::add_wrapped_line;
-use crate::nodes::{KeyHome, Kind, Node, Span, signature_of};
-use crate::view::View;
+use crate::table::nodes::{KeyHome, Kind, Node, signature_of};
+use crate::table::view::View;
+use crate::table::{Table, Wrapper};
+use crate::text::Span;
 
 /// Such as Docker's inside Filebeat's inside Logstash's.
 const DEPTH_MAX: usize = 3;
@@ -25,11 +27,12 @@ pub(super) fn add_own_lines(
     table: &mut Table,
     copy: &mut Vec<u8>,
 ) -> Own {
-    if table.edition.since_sixth() && table.declared.allows_only(b"detail") {
+    if table.edition.has(Change::BridgedEvents) && table.declared.allows_only(b"detail") {
         table.wrappers.extend(bridged_event(table.view(raw, &[])));
     }
     let is_json = table.json_nodes.is_some() && !table.has_inner_record && table.wrappers.is_empty();
-    if !table.edition.since_third() || table.declared.is_none() || !is_json && columns.is_none() {
+    if table.edition.lacks(Change::WrappedLines) || table.declared.is_none() || !is_json && columns.is_none()
+    {
         return Own(None);
     }
     let view = table.view(raw, columns.unwrap_or_default());
@@ -67,7 +70,7 @@ fn text_at(view: View<'_>, path: &[u8]) -> Option<usize> {
 }
 
 pub(super) fn takes_lines(table: &Table) -> bool {
-    table.lines.is_empty() || table.edition.since_fourth()
+    table.lines.is_empty() || table.edition.has(Change::NestedTextOfAnyFormat)
 }
 
 /// The node as the next wrapper, if it may be that. JSON that is only a part of some text may be a client's, and has none.
@@ -85,7 +88,7 @@ pub(super) fn as_next(raw: &[u8], table: &Table, own: Own, index: usize) -> Opti
     };
     let is_placed = || {
         table.json_nodes.is_some_and(|count| index < count) && node.parent == 0
-            || table.edition.since_third() && node.key_home == KeyHome::Text && is_in_a_record()
+            || table.edition.has(Change::WrappedLines) && node.key_home == KeyHome::Text && is_in_a_record()
     };
     let innermost = view.unwrapped().last().unwrap_or(view);
     let is_inside = || table.wrappers.last().is_none_or(|outer| is_under(table, index, outer.node));
@@ -112,7 +115,7 @@ pub(super) fn finish(table: &mut Table, loose_pairs: Range<usize>) {
     let Some(line) = innermost.rev().max_by_key(|line| line.sure.len()) else { return };
     table.wrappers.push(line.wrapper);
     // Before the JSON was read, pairs were taken from it still escaped. They would hide the line's own.
-    if table.is_json_after_header && table.edition.since_fourth() {
+    if table.is_json_after_header && table.edition.has(Change::NestedTextOfAnyFormat) {
         hide(table, loose_pairs);
     }
 }

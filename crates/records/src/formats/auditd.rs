@@ -2,21 +2,28 @@
 //!
 //! With no auditd, the kernel logs them as `audit: type=NUMBER audit(TIME:SEQUENCE): ...`, and journald as `TYPE ...`.
 
-use super::split::{is_number, split_once};
-use super::{LineFormat, key_value};
-use crate::fields::Fields;
+use super::{LineFormat, Needs, key_value};
+use crate::edition::Change;
+use crate::table::Fields;
+use crate::text::split::{is_number, split_once};
 use crate::time;
 
-pub(super) const FORMAT: LineFormat = LineFormat { name: "auditd", parse };
+pub(super) const FORMAT: LineFormat = LineFormat { name: "auditd", needs: Needs::At(0, b"tn[a"), parse };
 
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
-    let since_fourth = fields.table.edition.since_fourth();
-    let line = if since_fourth { after_kernels_prefix(line) } else { line };
-    (line.starts_with(b"type=") || line.starts_with(b"node=")).then_some(())?;
+    let edition = fields.table.edition;
+    let line = if edition.has(Change::KernelAuditLines) { after_kernels_prefix(line) } else { line };
+    if !line.starts_with(b"type=") && !line.starts_with(b"node=") {
+        return None;
+    }
     let (before, rest) = split_once(line, b'(')?;
     let (stamp, rest) = split_once(rest, b')')?;
     let (seconds, sequence) = split_once(stamp, b':').filter(|(_, sequence)| is_number(sequence))?;
-    let of_kernel = || before.strip_suffix(b" audit").filter(|kind| since_fourth && !kind.contains(&b' '));
+    let of_kernel = || {
+        before
+            .strip_suffix(b" audit")
+            .filter(|kind| edition.has(Change::KernelAuditLines) && !kind.contains(&b' '))
+    };
     key_value::add_pairs(before.strip_suffix(b" msg=audit").or_else(of_kernel)?, fields);
     fields.set_time(time::epoch(seconds));
     fields.add("sequence", sequence);

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::SharedMembers;
-use super::split::{is_number, plain, with_name};
-use crate::fields::Fields;
+use crate::table::Fields;
+use crate::text::split::{is_number, plain, with_name};
 use crate::time;
 
 pub(super) const NAME: &str = "azure-flow";

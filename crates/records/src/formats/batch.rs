@@ -5,11 +5,12 @@ use serde_json::Value;
 
 use super::json;
 use super::named_values::add_all;
-use crate::decode::move_under;
 use crate::edition::Edition;
-use crate::fields::{Fields, Table};
-use crate::nodes::{KeyHome, Kind, Node, Span};
-use crate::view::View;
+use crate::table::move_under;
+use crate::table::nodes::{KeyHome, Kind, Node};
+use crate::table::view::View;
+use crate::table::{Fields, Table};
+use crate::text::Span;
 use crate::{limits, time};
 
 /// The paths and values of a page's own members, which each of its records has too.
@@ -158,7 +159,7 @@ fn name_cells(raw: &[u8], table: &mut Table) {
         (view.descendants(cell).len() == 2).then_some(Node { key: name.value, parent: 0, ..value })
     };
     let Some(cells) = top_level(view).map(named).collect::<Option<Vec<_>>>() else {
-        return crate::decode::adopt(raw, table, 0, None, true);
+        return crate::table::adopt(raw, table, 0, None, true);
     };
     table.nodes.set_count(0);
     add_all(raw, table, cells);

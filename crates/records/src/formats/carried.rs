@@ -1,9 +1,9 @@
 //! A web server's line inside another record, such as syslog's.
 
-use super::split::is_escaped;
 use super::web_client::is_address;
 use super::{key_value, web_access, web_error};
-use crate::fields::{Fields, WebLine};
+use crate::table::{Fields, WebLine};
+use crate::text::split::{find_near, is_escaped};
 
 /// For a message, in which prose may only quote a request. Gives the format.
 pub(super) fn add(line: &[u8], fields: &mut Fields<'_>) -> Option<&'static str> {
@@ -49,7 +49,9 @@ pub(super) fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<WebLine> {
             || fields.attempt(|fields| web_error::parse_undated(line, fields)).is_some();
         if is_error {
             // Any program may start a message with a time and a level.
-            (gave(fields, "pid") || gave(fields, "client_ip")).then_some(())?;
+            if !gave(fields, "pid") && !gave(fields, "client_ip") {
+                return None;
+            }
             // The carrier may have a `level` of its own.
             fields.add_span(b"web_error_level", fields.added_since(first, "level")?);
             fields.table.web_line.iter_mut().for_each(|line| line.nodes.end += 1);
@@ -57,7 +59,9 @@ pub(super) fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<WebLine> {
             // A layout from the settings says how a request starts.
             (fields.table.log_format.is_some() || starts_as_request(line))
                 .then(|| (web_access::FORMAT.parse)(line, fields))??;
-            gave(fields, "status").then_some(())?;
+            if !gave(fields, "status") {
+                return None;
+            }
         }
         let nodes = first..fields.table.nodes.count();
         let clients_text_at = (!is_error).then_some(fields.span(line).end);
@@ -70,6 +74,10 @@ pub(super) fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<WebLine> {
 
 /// After prose, as in `Invalid user ...`, a request is only quoted. One word may be a host, or a tag with no colon.
 fn starts_as_request(line: &[u8]) -> bool {
+    // Its time is in brackets.
+    if find_near(b'[', line).is_none() {
+        return false;
+    }
     let mut words = line.split(|&byte| byte == b' ');
     let Some(first) = words.next() else { return false };
     let is_name = first.iter().all(|byte| byte.is_ascii_alphanumeric() || b".:-_,".contains(byte));

@@ -3,12 +3,13 @@
 use memchr::{memchr, memchr_iter};
 
 use super::escapes::add_unescaped;
-use super::split::is_escaped;
-use super::{LineFormat, syslog};
-use crate::fields::Fields;
+use super::{LineFormat, Needs, syslog};
+use crate::edition::Change;
+use crate::table::Fields;
+use crate::text::split::is_escaped;
 use crate::time;
 
-pub(super) const FORMAT: LineFormat = LineFormat { name: "cef", parse };
+pub(super) const FORMAT: LineFormat = LineFormat { name: "cef", needs: Needs::RareBytes, parse };
 
 const HEADER: [&str; 7] = [
     "cefVersion",
@@ -22,12 +23,16 @@ const HEADER: [&str; 7] = [
 const PREFIX_BYTES_MAX: usize = 256;
 
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
-    fields.may_have_rare_bytes.then_some(())?;
+    if !fields.may_have_rare_bytes {
+        return None;
+    }
     let first_bar = memchr(b'|', &line[..line.len().min(PREFIX_BYTES_MAX)])?;
     let prefix = match &line[..first_bar] {
         [prefix @ .., b'C', b'E', b'F', b':', b'0'..=b'9'] => prefix,
         // rsyslog takes `CEF:` for a program's name, and puts a space after it.
-        [prefix @ .., b'C', b'E', b'F', b':', b' ', b'0'..=b'9'] if fields.table.edition.since_third() => {
+        [prefix @ .., b'C', b'E', b'F', b':', b' ', b'0'..=b'9']
+            if fields.table.edition.has(Change::CefAndLeefAsTags) =>
+        {
             prefix
         }
         _ => return None,

@@ -1,12 +1,13 @@
 //! CloudFront's real-time log, which has no header. This reads the default choice of columns; any other needs `log_format`.
 
-use super::LineFormat;
-use super::split::{plain, with_name};
 use super::web_client::is_address;
-use crate::fields::Fields;
+use super::{LineFormat, Needs};
+use crate::edition::Change;
+use crate::table::Fields;
+use crate::text::split::{plain, with_name};
 use crate::time;
 
-pub(super) const FORMAT: LineFormat = LineFormat { name: "cloudfront", parse };
+pub(super) const FORMAT: LineFormat = LineFormat { name: "cloudfront", needs: Needs::At(14, b"\t"), parse };
 
 /// Those after these differ with the date on which the log was set up, and are named by position.
 const COLUMNS: [&str; 41] = [
@@ -57,7 +58,9 @@ const SERVER: usize = 2;
 const IP_VERSION: usize = 16;
 
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
-    if line.get("1772359620.123".len()) != Some(&b'\t') || !fields.table.edition.since_fourth() {
+    if line.get("1772359620.123".len()) != Some(&b'\t')
+        || fields.table.edition.lacks(Change::CloudFrontRealTime)
+    {
         return None;
     }
     let mut values = plain(line, b'\t');

@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{BatchKind, JSON, SharedMembers, TEXT, batch, json, parse_line};
 use crate::Kind;
-use crate::fields::{Fields, Table};
-use crate::nodes::Node;
+use crate::table::nodes::Node;
+use crate::table::{Fields, Table};
+use crate::text::escapes::unescape;
 
 /// The envelope's keys that say where its events came from, and their names beside an event's own field.
 const NAMES: [[&str; 2]; 3] =
@@ -27,7 +28,7 @@ impl Envelope {
     /// Takes a member as it is written, quotes included.
     pub fn note(&mut self, key: &[u8], value: &[u8]) {
         let position = NAMES.iter().position(|[name, _]| unquoted(key) == Some(name.as_bytes()));
-        if let (Some(position), Some(value)) = (position, unquoted(value).and_then(json::unescape)) {
+        if let (Some(position), Some(value)) = (position, unquoted(value).and_then(unescape)) {
             self.0[position] = value;
         }
     }
@@ -62,7 +63,7 @@ impl Envelope {
         named.filter(|(_, value)| !value.is_empty()).chain(of_page)
     }
 
-    pub(super) fn add_to(&self, raw: &[u8], table: &mut Table) {
+    pub fn add_to(&self, raw: &[u8], table: &mut Table) {
         for ([name, other_name], value) in NAMES.iter().zip(&self.0).filter(|(_, value)| !value.is_empty()) {
             let name = if table.view(raw, &[]).find(name.as_bytes()).is_empty() { name } else { other_name };
             Fields::new(table, raw, raw, 0).add_decoded(name, |out| out.extend_from_slice(value));

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use super::{Envelopes, Layout, LineHabits, LogFormat};
+use super::{Envelopes, Layout};
 use crate::edition::Edition;
-use crate::shape::Shape;
+use crate::shape::{LineHabits, LogFormat, Shape};
 use crate::time::{Inherited, TimeRules};
 
 /// All that parsing needs beside a record's bytes.

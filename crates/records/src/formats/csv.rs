@@ -2,10 +2,10 @@
 
 use super::csv_header::{self, is_blank, renamed, shape};
 use super::header::{CSV, Head, Header, HeaderFormat, HeaderLine};
-use super::split::{Quoting, cells, first_cell, split_once, with_name};
 use super::{key_value, spelt_numbers};
-use crate::edition::Edition;
-use crate::fields::Fields;
+use crate::edition::{Change, Edition};
+use crate::table::Fields;
+use crate::text::split::{Cell, Quoting, cells, first_cell, split_once, with_name};
 
 pub(super) const FORMAT: HeaderFormat = HeaderFormat { name: CSV, detect, classify, parse, has_quotes: true };
 /// A table that may as well be a log under a banner. It is read as both, so that neither loses its fields.
@@ -35,7 +35,7 @@ fn classify(header: &Header, line: &[u8], edition: Edition) -> HeaderLine {
         return HeaderLine::Ignored;
     }
     edition
-        .since_third()
+        .has(Change::RenamedColumns)
         .then(|| renamed(header, line))
         .flatten()
         .map_or(HeaderLine::Record, HeaderLine::Changes)
@@ -47,7 +47,7 @@ impl Header {
     }
 
     pub fn is_blank_row(&self, line: &[u8]) -> bool {
-        self.has_quotes() && is_blank(line, self.delimiter, Edition::Third)
+        self.has_quotes() && is_blank(line, self.delimiter, Edition::OF_STRUCTURE)
     }
 
     /// Whether the row fits the header only if `\"` is taken for a quote. It is also how a quoted path may end.
@@ -108,11 +108,28 @@ fn lines(text: &[u8], line_end: u8) -> impl Iterator<Item = &[u8]> {
     text.split(move |&byte| byte == line_end || byte == b'\n')
 }
 
+impl Cell<'_> {
+    #[inline]
+    pub fn add_to(self, fields: &mut Fields<'_>, name: &[u8]) {
+        let Some(escape) = self.escape else { return fields.add(name, self.bytes) };
+        fields.add_decoded(name, |out| {
+            let mut rest = self.bytes;
+            while let Some(at) = memchr::memchr(escape, rest) {
+                let is_escape = rest.get(at + 1).is_some_and(|&next| next == b'"' || next == escape);
+                out.extend_from_slice(&rest[..at]);
+                out.push(rest[at + usize::from(is_escape)]);
+                rest = &rest[at + 1 + usize::from(is_escape)..];
+            }
+            out.extend_from_slice(rest);
+        });
+    }
+}
+
 pub(super) fn parse(header: &Header, row: &[u8], fields: &mut Fields<'_>) {
     let edition = fields.table.edition;
-    let has_backslashes = edition.since_third() && header.escapes_with_backslashes(row);
+    let has_backslashes = edition.has(Change::CsvDialects) && header.escapes_with_backslashes(row);
     let quoting = if has_backslashes { Quoting::Backslash } else { Quoting::usual(edition) };
-    if edition.since_fourth() && spelt_numbers::may_be_in(header, row) {
+    if edition.has(Change::SpeltNumbers) && spelt_numbers::may_be_in(header, row) {
         for (position, cell) in cells(row, header.delimiter, quoting).enumerate() {
             with_name(&header.columns, position, |name| {
                 if !spelt_numbers::add(header, position, name, cell.bytes, fields) {
@@ -150,8 +167,8 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
-    use crate::fields::Table;
-    use crate::vector::levels;
+    use crate::table::Table;
+    use crate::text::vector::levels;
 
     #[test]
     fn a_row_has_the_fields_of_its_cells_taken_one_by_one() {

@@ -3,10 +3,10 @@
 use std::net::IpAddr;
 
 use super::header::{Head, Header};
-use super::split::{self, Cell, Quoting};
 use super::{is_log_line, key_value, spelt_numbers, starts_json};
-use crate::decode::code_page;
-use crate::edition::Edition;
+use crate::edition::{Change, Edition};
+use crate::encodings::code_page;
+use crate::text::split::{self, Cell, Quoting};
 use crate::{limits, time};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -411,7 +411,7 @@ pub(crate) fn next_table(header: &Header, line: &[u8], below: &[u8], edition: Ed
         && cells.iter().any(|cell| is_time_or_address_in(cell, edition) || is_count(cell))
         && (names.len() != header.columns.len()
             || names.iter().any(is_known)
-            || edition.since_third() && heads_times(&names, &[cells]));
+            || edition.has(Change::RenamedColumns) && heads_times(&names, &[cells]));
     is_header.then(|| Header { format: header.format, ..Header::new(header.delimiter, names.into_iter()) })
 }
 
@@ -421,14 +421,19 @@ pub(super) fn renamed(header: &Header, line: &[u8]) -> Option<Header> {
     let names = || cells(line, header.delimiter).map(|cell| cell.bytes);
     let is_known = |name: &&[u8]| header.columns.iter().any(|column| column.as_bytes() == *name);
     // Blocks are framed again when they are searched, so this must not follow later editions' times.
-    let is_name =
-        |name: &[u8]| !name.first().is_some_and(u8::is_ascii_digit) && may_be_name_in(name, Edition::Third);
-    names().all(is_name).then_some(())?;
+    let is_name = |name: &[u8]| {
+        !name.first().is_some_and(u8::is_ascii_digit) && may_be_name_in(name, Edition::OF_STRUCTURE)
+    };
+    if !names().all(is_name) {
+        return None;
+    }
     let mut known = Vec::from_iter(names().take(limits::COLUMNS).filter(is_known));
     known.sort_unstable();
     known.dedup();
     let width = names().take(limits::COLUMNS).count();
-    (known.len() >= 2 && known.len() * 2 >= header.columns.len().min(width)).then_some(())?;
+    if known.len() < 2 || known.len() * 2 < header.columns.len().min(width) {
+        return None;
+    }
     let stands_for_a_time = |(name, column): (&[u8], &String)| {
         time::is_name_of_time(column.as_bytes()) && (is_known(&name) || time::is_name_of_time(name))
     };

@@ -2,12 +2,10 @@
 
 use memchr::memchr;
 
-use crate::decode;
-use crate::fields::Fields;
-
-pub(crate) fn hex(digits: &[u8]) -> Option<u32> {
-    digits.iter().try_fold(0, |sum, &digit| Some(sum * 16 + char::from(digit).to_digit(16)?))
-}
+use crate::edition::Change;
+use crate::encodings::is_path_or_account;
+use crate::table::Fields;
+use crate::text::escapes::hex;
 
 /// Given what follows a backslash, gives the byte it stands for and how many bytes that took.
 pub(super) type Escape = fn(&[u8]) -> Option<(u8, usize)>;
@@ -25,12 +23,12 @@ pub(super) fn byte_escape(after: &[u8]) -> Option<(u8, usize)> {
 /// as with a Windows path, and stays as it is. Where that cannot be told, the written value is one of its readings.
 #[inline]
 pub(super) fn add_unescaped(fields: &mut Fields<'_>, name: impl AsRef<[u8]>, value: &[u8], escape: Escape) {
-    let since_third = fields.table.edition.since_third();
+    let edition = fields.table.edition;
     if memchr(b'\\', value).is_some()
         && unescape(value, escape, |_| {}).is_some()
-        && !(since_third && decode::is_path_or_account(value))
+        && !(edition.has(Change::PathsKeepBackslashes) && is_path_or_account(value))
     {
-        if since_third && !has_escaped_separator(value) {
+        if edition.has(Change::PathsKeepBackslashes) && !has_escaped_separator(value) {
             fields.keep_written(value);
         }
         fields.add_decoded(name, |out| {

@@ -4,9 +4,10 @@
 //! past those that rules try is also a field in one plain spelling: with `[]` after its first name, and its last as it is.
 
 use crate::FieldPath;
-use crate::decode::move_under;
-use crate::fields::Table;
-use crate::nodes::{KeyHome, Kind, Node, Span};
+use crate::table::Table;
+use crate::table::move_under;
+use crate::table::nodes::{KeyHome, Kind, Node};
+use crate::text::Span;
 
 #[inline]
 pub(super) fn respell_deep_keys(raw: &[u8], table: &mut Table) {

@@ -1,17 +1,7 @@
-//! What a file's first lines show of their layout, where one line alone could be a client's text.
+//! Learns the habits of a file's lines from its first ones, by trying how they would be read.
 
-use serde::{Deserialize, Serialize};
-
-use super::web_client::ClientPlace;
 use super::{cef, leef, panos, web_access};
-
-/// Stored with each block.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct LineHabits {
-    pub(super) client: Option<ClientPlace>,
-    /// Most lines have pairs or more words than a header has before an event, so those are no message's start.
-    pub(super) has_long_prefix: bool,
-}
+use crate::shape::{ClientPlace, LineHabits};
 
 impl LineHabits {
     /// `format_with` says how a line would be read under some habits.

@@ -4,12 +4,13 @@ use fearless_simd::dispatch;
 use serde::{Deserialize, Serialize};
 
 use super::HEADER_FORMATS;
-use super::split::with_name;
 use crate::edition::Edition;
-use crate::fields::Fields;
 use crate::limits;
-use crate::nodes::{KeyHome, Kind, Node, Span, signature_of};
-use crate::vector::find_all;
+use crate::table::Fields;
+use crate::table::nodes::{KeyHome, Kind, Node, signature_of};
+use crate::text::Span;
+use crate::text::split::with_name;
+use crate::text::vector::find_all;
 
 pub(crate) const CSV: &str = "csv";
 

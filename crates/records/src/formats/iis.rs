@@ -1,11 +1,11 @@
 //! IIS access logs that have lost their `#Fields` line, in the two choices of columns that are usual.
 
-use super::LineFormat;
-use super::split::{is_number, plain, with_name};
-use crate::fields::Fields;
+use super::{LineFormat, Needs};
+use crate::table::Fields;
+use crate::text::split::{is_number, plain, with_name};
 use crate::time::{self, Written};
 
-pub(super) const FORMAT: LineFormat = LineFormat { name: "w3c", parse };
+pub(super) const FORMAT: LineFormat = LineFormat { name: "w3c", needs: Needs::At(10, b" "), parse };
 
 const DEFAULT_COLUMNS: &[&str] = &[
     "date",

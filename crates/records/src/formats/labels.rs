@@ -1,9 +1,9 @@
 //! The pairs that a shipper or a relay puts before the line that it carries, such as `site=paris`.
 
-use super::split::split_once;
 use crate::edition::Edition;
+use crate::shape::wrapping::is_origin;
+use crate::text::split::split_once;
 use crate::time;
-use crate::wrapping::is_origin;
 
 /// Parts what stands before the labels at the prefix's end from them.
 pub(super) fn split(prefix: &[u8], takes_any_key: bool) -> (&[u8], &[u8]) {
@@ -14,7 +14,7 @@ pub(super) fn split(prefix: &[u8], takes_any_key: bool) -> (&[u8], &[u8]) {
             let bare = value.strip_prefix(b"\"").map_or(Some(value), |rest| rest.strip_suffix(b"\""));
             // With a time of its own, it is a program's line and no label.
             bare.is_some_and(|it| {
-                !it.is_empty() && !it.contains(&b'"') && time::whole(it, Edition::Third).is_none()
+                !it.is_empty() && !it.contains(&b'"') && time::whole(it, Edition::OF_STRUCTURE).is_none()
             }) && (takes_any_key && is_key || is_origin(key))
         })
     };

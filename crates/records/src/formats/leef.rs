@@ -2,13 +2,14 @@
 
 use memchr::{memchr, memchr_iter, memmem};
 
-use super::escapes::hex;
-use super::split::split_once;
-use super::{LineFormat, syslog};
-use crate::fields::Fields;
+use super::{LineFormat, Needs, syslog};
+use crate::edition::Change;
+use crate::table::Fields;
+use crate::text::escapes::hex;
+use crate::text::split::split_once;
 use crate::time;
 
-pub(super) const FORMAT: LineFormat = LineFormat { name: "leef", parse };
+pub(super) const FORMAT: LineFormat = LineFormat { name: "leef", needs: Needs::RareBytes, parse };
 
 /// As CEF names them.
 const HEADER: [&str; 5] =
@@ -16,14 +17,17 @@ const HEADER: [&str; 5] =
 const PREFIX_BYTES_MAX: usize = 256;
 
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
-    (fields.may_have_rare_bytes && !fields.table.edition.is_first()).then_some(())?;
+    if !fields.may_have_rare_bytes || fields.table.edition.lacks(Change::Leef) {
+        return None;
+    }
     let first_bar = memchr(b'|', &line[..line.len().min(PREFIX_BYTES_MAX)])?;
-    let longest = if fields.table.edition.since_third() { "LEEF: 2.0" } else { "LEEF:2.0" }.len();
+    let longest =
+        if fields.table.edition.has(Change::CefAndLeefAsTags) { "LEEF: 2.0" } else { "LEEF:2.0" }.len();
     let start = memmem::rfind(&line[..first_bar], b"LEEF:").filter(|start| first_bar - start <= longest)?;
     syslog::add_prefix_of_name(&line[..start], fields)?;
 
     let mut rest = &line[start + b"LEEF:".len()..];
-    if fields.table.edition.since_third() {
+    if fields.table.edition.has(Change::CefAndLeefAsTags) {
         rest = rest.trim_ascii_start();
     }
     for name in HEADER {

@@ -4,14 +4,18 @@ use std::sync::LazyLock;
 
 use memchr::memmem::Finder;
 
-use super::LineFormat;
-use super::split::{Request, Words, is_number, request_parts, split_once, with_name};
-use crate::fields::Fields;
+use super::{LineFormat, Needs};
+use crate::edition::Change;
+use crate::table::Fields;
+use crate::text::split::{Request, Words, is_number, request_parts, split_once, with_name};
 use crate::time::{self, Written};
 
-pub(super) const APPLICATION: LineFormat = LineFormat { name: "alb", parse: parse_application };
-pub(super) const NETWORK: LineFormat = LineFormat { name: "nlb", parse: parse_network };
-pub(super) const CLASSIC: LineFormat = LineFormat { name: "elb", parse: parse_classic };
+pub(super) const APPLICATION: LineFormat =
+    LineFormat { name: "alb", needs: Needs::At(0, b"hgw"), parse: parse_application };
+pub(super) const NETWORK: LineFormat =
+    LineFormat { name: "nlb", needs: Needs::At(0, b"t"), parse: parse_network };
+pub(super) const CLASSIC: LineFormat =
+    LineFormat { name: "elb", needs: Needs::At(26, b"Z"), parse: parse_classic };
 
 const APPLICATION_COLUMNS: &[&str] = &[
     "type",
@@ -118,7 +122,8 @@ pub(super) fn may_be_carried(record: &[u8]) -> bool {
 }
 
 fn is_foreseen(fields: &Fields<'_>) -> bool {
-    fields.is_whole_record() || fields.table.edition.since_fourth() && may_be_carried(fields.raw)
+    fields.is_whole_record()
+        || fields.table.edition.has(Change::NestedTextOfAnyFormat) && may_be_carried(fields.raw)
 }
 
 fn parse_application(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {

@@ -1,7 +1,7 @@
 //! What a program's logger writes before each message.
 
-use super::split::{is_number, split_once};
 use crate::edition::Edition;
+use crate::text::split::{is_number, split_once};
 use crate::time;
 
 /// Whether this is only a time, a level, `[tags]` and the logger's name, with none of the message after them.
@@ -24,7 +24,7 @@ pub(super) fn is_header(mut rest: &[u8]) -> bool {
         }
         if !has_time
             && !has_name
-            && let Some((_, length)) = time::scan(rest, Edition::Third)
+            && let Some((_, length)) = time::scan(rest, Edition::OF_STRUCTURE)
         {
             (has_time, rest) = (true, &rest[length..]);
             continue;

@@ -24,21 +24,19 @@ mod key_value;
 mod labels;
 mod leef;
 mod load_balancer;
-mod log_format;
 mod logger;
 mod modsecurity;
 mod named_values;
 mod nested;
+mod older;
 mod panos;
 mod parquet_bytes;
 mod route53;
 mod s3_access;
 mod santa;
 mod spelt_numbers;
-mod split;
 mod sudo;
 mod syslog;
-mod third_edition;
 mod vpc_flow;
 mod w3c;
 mod web_access;
@@ -57,10 +55,12 @@ use memchr::memchr;
 use serde::{Deserialize, Serialize};
 
 use crate::ReadError;
-use crate::decode::{self, COLOUR_ESCAPE};
-use crate::fields::{Fields, Table};
-use crate::nodes::Span;
-use crate::vector::{CHUNK, Chunk};
+use crate::edition::Change;
+use crate::encodings::{COLOUR_ESCAPE, strip_colours};
+use crate::shape::LineHabits;
+use crate::table::{Fields, Table, adopt};
+use crate::text::Span;
+use crate::text::vector::{CHUNK, Chunk, below, ones};
 use header::HeaderFormat;
 
 pub(crate) use azure_flow::{FlowLevel, FlowNesting};
@@ -69,18 +69,11 @@ pub(crate) use batch::{BatchKind, is_key};
 pub(crate) use cloudwatch::{Envelope, Envelopes};
 pub(crate) use context::Context;
 pub(crate) use csv_header::{has_log_after_feed, looks_like_table, next_table, unnamed_table};
-pub(crate) use escapes::hex;
-pub(crate) use habits::LineHabits;
 pub(crate) use header::{CSV, Head, Header, HeaderLine};
 pub(crate) use json::broken::add_fields as add_broken_json;
-pub(crate) use json::{
-    Strings, decode_escape, has_stray_quotes, parse_inner, starts_record as starts_json,
-    unescape as unescape_json,
-};
-pub(crate) use log_format::LogFormat;
+pub(crate) use json::{has_stray_quotes, parse_inner, starts_record as starts_json};
 pub(crate) use modsecurity::Boundary;
 pub(crate) use named_values::name_values;
-pub(crate) use nested::Nesting;
 pub(crate) use syslog::octet_count;
 pub(crate) use windows_xml::starts_event as starts_xml_event;
 pub(crate) use wrapped::add_wrapped_line;
@@ -88,7 +81,54 @@ pub(crate) use wrapped::add_wrapped_line;
 /// `parse` gives None for a line of another format. It should find that out quickly.
 struct LineFormat {
     name: &'static str,
+    needs: Needs,
     parse: fn(&[u8], &mut Fields<'_>) -> Option<()>,
+}
+
+/// What all lines of a format have. Each line and each message in it meets every format, and this spares most calls.
+#[derive(Clone, Copy)]
+enum Needs {
+    /// One of these bytes at this position.
+    At(usize, &'static [u8]),
+    /// See [`Fields::may_have_rare_bytes`].
+    RareBytes,
+    Nothing,
+}
+
+/// A bit for each of [`LINE_FORMATS`] whose needs the line meets.
+#[inline(always)]
+fn possible_formats(line: &[u8], may_have_rare_bytes: bool) -> u32 {
+    const POSITIONS: [usize; 5] = [0, 10, 14, 26, 64];
+    /// The formats that each byte rules out at each position, and those that need rare bytes.
+    static RULED_OUT: ([[u32; 256]; POSITIONS.len()], u32) = {
+        let (mut tables, mut rare, mut step) = ([[0; 256]; _], 0, 0);
+        while step < LINE_FORMATS.len() * 256 {
+            let (format, byte) = (step / 256, step % 256);
+            match LINE_FORMATS[format].needs {
+                Needs::At(at, mut bytes) => {
+                    let mut table = 0;
+                    while POSITIONS[table] != at {
+                        table += 1;
+                    }
+                    while let [other, rest @ ..] = bytes
+                        && *other as usize != byte
+                    {
+                        bytes = rest;
+                    }
+                    tables[table][byte] |= (bytes.is_empty() as u32) << format;
+                }
+                Needs::RareBytes => rare |= 1 << format,
+                Needs::Nothing => {}
+            }
+            step += 1;
+        }
+        (tables, rare)
+    };
+    let mut ruled_out = if may_have_rare_bytes { 0 } else { RULED_OUT.1 };
+    for (index, table) in RULED_OUT.0.iter().enumerate() {
+        ruled_out |= table[line.get(POSITIONS[index]).map_or(0, |&byte| usize::from(byte))];
+    }
+    !ruled_out
 }
 
 /// Tried in order, so the more particular come first.
@@ -277,7 +317,9 @@ pub(crate) fn parse(
         Layout::ModSecurity if modsecurity::parse(raw, &mut fields).is_some() => modsecurity::NAME,
         Layout::AzureFlows(_) if azure_flow::parse(raw, &mut fields).is_some() => AZURE_FLOW,
         Layout::Columns(header) => header.parse(raw, &mut fields).unwrap_or(TEXT),
-        Layout::Lines { only: Some(name) } if name == TEXT && context.edition.since_third() => {
+        Layout::Lines { only: Some(name) }
+            if name == TEXT && context.edition.has(Change::PairsInChosenText) =>
+        {
             key_value::add_pairs(raw, &mut fields);
             TEXT
         }
@@ -289,11 +331,11 @@ pub(crate) fn parse(
         Layout::Lines { only: Some(_) } => TEXT,
         _ if envelope.is_some_and(|it| it.parse_own(&mut fields).is_some()) => JSON,
         layout if json::parse_record(raw, &mut fields).is_some() => {
-            if matches!(layout, Layout::JsonLines) && context.edition.since_fifth() {
+            if matches!(layout, Layout::JsonLines) && context.edition.has(Change::BytesOfParquet) {
                 parquet_bytes::join_spellings(raw, table);
             }
-            if !json::starts_record(raw) && context.edition.since_third() {
-                decode::adopt(raw, table, 0, None, true);
+            if !json::starts_record(raw) && context.edition.has(Change::ListsAsRecords) {
+                adopt(raw, table, 0, None, true);
             }
             if layout.is_cloudwatch() {
                 cloudwatch::parse_message(raw, table, scratch).unwrap_or(JSON)
@@ -302,7 +344,7 @@ pub(crate) fn parse(
             }
         }
         _ if json::starts_record(raw) => {
-            if !context.edition.is_first() {
+            if context.edition.has(Change::BrokenJson) {
                 add_broken_json(raw, &mut fields);
             }
             // Rules choose their records by format too.
@@ -314,9 +356,6 @@ pub(crate) fn parse(
         }
         _ => parse_line(raw, &mut fields),
     };
-    decode::add_readings(raw, context.layout.header().map(|header| &header.columns[..]), table, |table| {
-        envelope.inspect(|envelope| envelope.add_to(raw, table));
-    });
 }
 
 #[inline]
@@ -341,7 +380,10 @@ fn parse_particular(line: &[u8], fields: &mut Fields<'_>) -> Option<&'static str
     {
         return Some(format);
     }
-    let mut formats = LINE_FORMATS[..LINE_FORMATS.len() - 1].iter();
+    let (all, possible) =
+        (below(LINE_FORMATS.len() - 1), u64::from(possible_formats(line, fields.may_have_rare_bytes)));
+    debug_assert_eq!(ones(all & !possible).find_map(|at| attempt(&LINE_FORMATS[at], line, fields)), None);
+    let mut formats = ones(all & possible).map(|at| &LINE_FORMATS[at]);
     formats.find_map(|format| attempt(format, line, fields)).or_else(|| exported::parse(line, fields))
 }
 
@@ -350,7 +392,7 @@ fn parse_particular(line: &[u8], fields: &mut Fields<'_>) -> Option<&'static str
 fn parse_coloured(raw: &[u8], table: &mut Table, scratch: &Cell<Vec<u8>>) -> &'static str {
     let mut line = scratch.take();
     line.clear();
-    decode::strip_colours(raw, &mut line);
+    strip_colours(raw, &mut line);
     Fields::new(table, raw, raw, 0).add_decoded("plain_text", |out| out.extend_from_slice(&line));
     let span = Span::new(table.text.len() - line.len(), table.text.len());
     table.plain_line = Some(span);
@@ -366,7 +408,7 @@ pub(crate) fn may_spell_twice(context: &Context, record: &[u8]) -> bool {
         let first = memchr::memchr3(b'|', b'\t', b'\r', record);
         first.is_some_and(|at| memchr::memchr2(b'=', b'\r', &record[at..]).is_some())
     };
-    context.edition.since_fifth() && (matches!(context.layout, Layout::JsonLines) || has_cells())
+    context.edition.has(Change::PairsInCells) && (matches!(context.layout, Layout::JsonLines) || has_cells())
 }
 
 /// Whether a record that came out as text was meant to have fields.
@@ -388,7 +430,7 @@ fn format_of(line: &[u8]) -> &'static str {
 }
 
 fn format_in(context: &Context, line: &[u8]) -> &'static str {
-    let mut table = Table { wants_readings: false, ..Table::default() };
+    let mut table = Table::default();
     parse(context, line, None, &mut table, &Cell::default());
     table.format
 }

@@ -4,9 +4,9 @@
 
 use super::escapes::{add_unescaped, byte_escape};
 use super::header::Head;
-use super::split::{Words, is_number, split_once};
 use super::{is_log_line, key_value, web_access};
-use crate::fields::{Fields, WebLine};
+use crate::table::{Fields, WebLine};
+use crate::text::split::{Words, is_number, split_once};
 use crate::time::{self, Written};
 
 pub(super) const NAME: &str = "modsecurity";

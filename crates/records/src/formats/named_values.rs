@@ -1,11 +1,12 @@
 //! Lists of objects that each hold a name and its value. Without a field for each name, a query could not tell one
 //! element's value from another's.
 
-use crate::decode::move_under;
-use crate::edition::Edition;
-use crate::fields::Table;
-use crate::nodes::{Kind, Node, Span};
-use crate::view::View;
+use crate::edition::Change;
+use crate::table::Table;
+use crate::table::move_under;
+use crate::table::nodes::{Kind, Node, signature_of};
+use crate::table::view::View;
+use crate::text::Span;
 
 struct List {
     paths: &'static [&'static [u8]],
@@ -14,7 +15,7 @@ struct List {
     value_key: Option<&'static [u8]>,
     /// Whether the new fields stand beside the list, and not under it.
     is_beside: bool,
-    since: Edition,
+    since: Change,
 }
 
 const LISTS: [List; 4] = [
@@ -24,7 +25,7 @@ const LISTS: [List; 4] = [
         name_keys: &[b"@Name", b"Name"],
         value_key: Some(b"#text"),
         is_beside: true,
-        since: Edition::Third,
+        since: Change::NamedEventData,
     },
     // AWS WAF, as `httpRequest.headers.User-Agent`, and the same in OCSF.
     List {
@@ -32,7 +33,7 @@ const LISTS: [List; 4] = [
         name_keys: &[b"name"],
         value_key: Some(b"value"),
         is_beside: false,
-        since: Edition::Fourth,
+        since: Change::NamedHttpHeaders,
     },
     // Microsoft 365, as `Parameters.ForwardTo`. The search of its audit log wraps each record.
     List {
@@ -49,7 +50,7 @@ const LISTS: [List; 4] = [
         name_keys: &[b"Name"],
         value_key: Some(b"Value"),
         is_beside: false,
-        since: Edition::Sixth,
+        since: Change::NamedMicrosoftProperties,
     },
     // Likewise, as `ModifiedProperties.Role.DisplayName.NewValue`.
     List {
@@ -57,7 +58,7 @@ const LISTS: [List; 4] = [
         name_keys: &[b"Name"],
         value_key: None,
         is_beside: false,
-        since: Edition::Sixth,
+        since: Change::NamedMicrosoftProperties,
     },
 ];
 
@@ -65,17 +66,23 @@ const LISTS: [List; 4] = [
 #[inline]
 pub(crate) fn name_values(raw: &[u8], columns: Option<&[String]>, table: &mut Table) {
     for list in &LISTS {
-        if table.edition >= list.since && (columns.is_none() || list.since.since_sixth()) {
-            list.paths.iter().for_each(|path| list.add_fields(path, raw, columns.unwrap_or_default(), table));
+        let may_be_in_row = matches!(list.since, Change::NamedMicrosoftProperties);
+        if table.edition.lacks(list.since) || columns.is_some() && !may_be_in_row {
+            continue;
+        }
+        for path in list.paths {
+            if table.nodes.has(signature_of(path)) || !table.wrappers.is_empty() {
+                list.add_fields(path, raw, columns.unwrap_or_default(), table);
+            }
         }
     }
-    if table.edition.since_fifth() && columns.is_none() {
+    if table.edition.has(Change::DeepKeysOfSecurityLake) && columns.is_none() {
         super::flattened::respell_deep_keys(raw, table);
     }
 }
 
 impl List {
-    #[inline]
+    #[inline(never)]
     fn add_fields(&self, path: &[u8], raw: &[u8], columns: &[String], table: &mut Table) {
         let top = table.view(raw, columns);
         let in_view = |view| View::find(view, path);

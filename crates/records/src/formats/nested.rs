@@ -5,25 +5,15 @@
 
 use std::mem;
 
-use super::split::split_once;
 use super::{
     JSON, SYSLOG, TEXT, attempt, auditd, carried, json, key_value, parse_particular, web_access, web_error,
 };
-use crate::fields::Fields;
-use crate::wrapping::ends_in_a_record;
+use crate::shape::wrapping::ends_in_a_record;
+use crate::table::{Fields, Nesting};
+use crate::text::split::split_once;
 
 /// A relay's message may be a line of syslog, and a shipper may wrap that.
 const DEPTH_MAX: u8 = 3;
-
-/// Where the text that is being read stands.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Nesting {
-    depth: u8,
-    /// Its header has been read already, so words before a format are prose, which only quotes that format.
-    pub is_message: bool,
-    /// Its JSON is left to decoding, which reads that of every value of the wrapper's record.
-    pub is_wrapped: bool,
-}
 
 /// For a whole line. Gives its format.
 pub(super) fn add_wrapped_line(line: &[u8], fields: &mut Fields<'_>) -> &'static str {
@@ -56,7 +46,9 @@ pub(super) fn add_message(
             let is_particular =
                 |format: &&str| ![web_access::FORMAT.name, web_error::FORMAT.name].contains(format);
             carried::add(text, fields).or_else(|| {
-                (nesting.depth < DEPTH_MAX).then_some(())?;
+                if nesting.depth >= DEPTH_MAX {
+                    return None;
+                }
                 fields.attempt(|fields| parse_particular(text, fields).filter(is_particular))
             })
         };

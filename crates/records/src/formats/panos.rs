@@ -1,11 +1,11 @@
 //! Palo Alto Networks firewalls: comma-separated, with no header, usually carried by syslog.
 
-use super::split::{Quoting, cells, find_near, with_name};
-use super::{LineFormat, syslog};
-use crate::fields::Fields;
+use super::{LineFormat, Needs, syslog};
+use crate::table::Fields;
+use crate::text::split::{Quoting, cells, find_near, with_name};
 use crate::time;
 
-pub(super) const FORMAT: LineFormat = LineFormat { name: "panos", parse };
+pub(super) const FORMAT: LineFormat = LineFormat { name: "panos", needs: Needs::Nothing, parse };
 
 const PREFIX_BYTES_MAX: usize = 160;
 
@@ -136,7 +136,9 @@ const GLOBAL_PROTECT: &[&str] = &[
 
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     let comma = find_near(b',', &line[..line.len().min(PREFIX_BYTES_MAX)])?;
-    matches!(line[comma + 1..], [_, _, _, _, b'/', _, _, b'/', _, _, b' ', ..]).then_some(())?;
+    if !matches!(line[comma + 1..], [_, _, _, _, b'/', _, _, b'/', _, _, b' ', ..]) {
+        return None;
+    }
     let start =
         line[..comma].iter().rposition(|byte| matches!(byte, b' ' | b'>')).map_or(0, |before| before + 1);
     let cells = cells(&line[start..], b',', Quoting::Strict);

@@ -1,7 +1,7 @@
 //! A Parquet row shows a value of bytes as `[hex, text]`. That is one value, with the other spelling as its reading.
 
-use crate::fields::Table;
-use crate::nodes::{Kind, Node};
+use crate::table::Table;
+use crate::table::nodes::{Kind, Node};
 
 /// For a row that has just been parsed as JSON.
 pub(super) fn join_spellings(raw: &[u8], table: &mut Table) {

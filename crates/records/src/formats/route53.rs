@@ -1,11 +1,12 @@
 //! The query log of a public zone of Route 53. Its columns have the names that the Resolver's log gives them.
 
-use super::LineFormat;
-use super::split::{plain, with_name};
-use crate::fields::Fields;
+use super::{LineFormat, Needs};
+use crate::edition::Change;
+use crate::table::Fields;
+use crate::text::split::{plain, with_name};
 use crate::time;
 
-pub(super) const FORMAT: LineFormat = LineFormat { name: "route53", parse };
+pub(super) const FORMAT: LineFormat = LineFormat { name: "route53", needs: Needs::At(0, b"1"), parse };
 
 const COLUMNS: &[&str] = &[
     "version",
@@ -22,7 +23,7 @@ const COLUMNS: &[&str] = &[
 
 /// A space in a name is written as `\040`.
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
-    (line.starts_with(b"1.0 ") && fields.table.edition.since_sixth()).then_some(())?;
+    (line.starts_with(b"1.0 ") && fields.table.edition.has(Change::Route53)).then_some(())?;
     let columns = || plain(line.trim_ascii_end(), b' ');
     (columns().nth(2)?.starts_with(b"Z") && matches!(columns().nth(6)?, b"UDP" | b"TCP")).then_some(())?;
     fields.set_time(Some(time::whole(columns().nth(1)?, fields.table.edition)?));

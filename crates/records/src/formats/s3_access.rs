@@ -1,11 +1,12 @@
 //! Amazon S3 server access logs.
 
-use super::LineFormat;
-use super::split::{Words, with_name};
-use crate::fields::Fields;
+use super::{LineFormat, Needs};
+use crate::table::Fields;
+use crate::text::split::{Words, with_name};
 use crate::time;
 
-pub(super) const FORMAT: LineFormat = LineFormat { name: "s3-access", parse };
+pub(super) const FORMAT: LineFormat =
+    LineFormat { name: "s3-access", needs: Needs::At(OWNER_DIGITS, b" "), parse };
 
 const COLUMNS: &[&str] = &[
     "bucket_owner",
@@ -40,8 +41,9 @@ const COLUMNS: &[&str] = &[
 const OWNER_DIGITS: usize = 64;
 
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
-    (line.get(OWNER_DIGITS) == Some(&b' ') && line[..OWNER_DIGITS].iter().all(u8::is_ascii_hexdigit))
-        .then_some(())?;
+    if line.get(OWNER_DIGITS) != Some(&b' ') || !line[..OWNER_DIGITS].iter().all(u8::is_ascii_hexdigit) {
+        return None;
+    }
     fields.set_time(Some(time::whole(Words::of(line).nth(2)?, fields.table.edition)?));
     for (index, value) in Words::of(line).enumerate() {
         with_name(COLUMNS, index, |name| fields.add(name, value));

@@ -6,9 +6,9 @@
 use std::net::Ipv4Addr;
 
 use super::header::{Head, Header};
-use super::split::{Quoting, cells, is_number};
-use crate::fields::Fields;
-use crate::nodes::Span;
+use crate::table::Fields;
+use crate::text::Span;
+use crate::text::split::{Quoting, cells, is_number};
 
 /// Spreadsheets choose this delimiter where the comma is the decimal mark.
 const SEMICOLON: u8 = b';';
@@ -37,7 +37,9 @@ impl<'a> Number<'a> {
             Mark::Comma => (',', &['.', ' ', '\u{a0}', '\u{202f}'][..]),
             Mark::Point => ('.', &[','][..]),
         };
-        (matches!(cell, [b'0'..=b'9' | b'-', ..]) && cell.len() <= CELL_BYTES_MAX).then_some(())?;
+        if !matches!(cell, [b'0'..=b'9' | b'-', ..]) || cell.len() > CELL_BYTES_MAX {
+            return None;
+        }
         let text = str::from_utf8(cell).ok()?;
         let unsigned = text.strip_prefix('-').unwrap_or(text);
         let (whole, fraction) =

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use memchr::memmem::{self, Finder};
 
-use crate::fields::Fields;
+use crate::table::Fields;
 
 pub(super) const COMMAND: &[u8] = b"COMMAND";
 const BEFORE_COMMAND: &[u8] = b" ; COMMAND=";

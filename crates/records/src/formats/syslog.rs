@@ -4,15 +4,15 @@ use fearless_simd::prelude::*;
 
 use super::escapes::add_unescaped;
 use super::nested::{self, Program};
-use super::split::{find_near, find_where, is_escaped, is_number, split_once};
-use super::{LineFormat, SYSLOG, TEXT, key_value, labels, logger, third_edition, windows_xml};
-use crate::decode::move_under;
-use crate::edition::Edition;
-use crate::fields::Fields;
-use crate::nodes::KeyHome;
+use super::{LineFormat, Needs, SYSLOG, TEXT, key_value, labels, logger, older, windows_xml};
+use crate::edition::{Change, Edition};
+use crate::table::Fields;
+use crate::table::move_under;
+use crate::table::nodes::KeyHome;
+use crate::text::split::{find_near, find_where, is_escaped, is_number, split_once};
 use crate::time::{self, Written};
 
-pub(super) const FORMAT: LineFormat = LineFormat { name: SYSLOG, parse };
+pub(super) const FORMAT: LineFormat = LineFormat { name: SYSLOG, needs: Needs::Nothing, parse };
 
 /// What a header gives. The like fields of a line in its message stand under `message`.
 const HEADER_NAMES: [&str; 7] = ["priority", "timestamp", "host", "program", "pid", "message_id", "message"];
@@ -35,12 +35,12 @@ fn parse_if(line: &[u8], needs_program: bool, fields: &mut Fields<'_>) -> Option
     }
     let program = Program::named(program);
     fields.add("message", message);
-    if fields.table.edition.since_fourth() {
+    if fields.table.edition.has(Change::NestedTextOfAnyFormat) {
         add_nested(message, program, fields);
-    } else if !third_edition::add_message(message, fields) {
+    } else if !older::add_message(message, fields) {
         key_value::add_pairs(message, fields);
     }
-    if message.starts_with(b"date=") && fields.table.edition.since_third() {
+    if message.starts_with(b"date=") && fields.table.edition.has(Change::SyslogDialects) {
         fields.set_time(fortigates_time(fields));
     }
     Some(())
@@ -90,17 +90,22 @@ fn fortigates_time(fields: &Fields<'_>) -> Option<Written> {
     let has_zone = |time: &Written| matches!(time, Written::Civil(civil) if civil.states_zone());
     // It names no program, and what follows one may be a client's text.
     let is_its_own = value(b"logid").is_some() && value(b"program").is_none();
-    (is_its_own && fields.table.time.is_some_and(|time| !has_zone(&time))).then_some(())?;
-    let (date, _) = time::scan(value(b"date")?, Edition::Third)?;
-    let local = time::scan_date_and_clock(date, value(b"time")?, Edition::Third)?;
+    if !is_its_own || fields.table.time.is_none_or(|time| has_zone(&time)) {
+        return None;
+    }
+    let (date, _) = time::scan(value(b"date")?, Edition::OF_STRUCTURE)?;
+    let local = time::scan_date_and_clock(date, value(b"time")?, Edition::OF_STRUCTURE)?;
     Some(super::zone_fields::in_stated_zone(view, local)).filter(has_zone)
 }
 
 /// [`add_prefix`] for a format whose name must start a word. It may follow a tag's colon, or RFC 5424's byte-order mark.
 pub(super) fn add_prefix_of_name(prefix: &[u8], fields: &mut Fields<'_>) -> Option<()> {
-    let since_third = fields.table.edition.since_third();
-    let prefix = prefix.strip_suffix("\u{feff}".as_bytes()).filter(|_| since_third).unwrap_or(prefix);
-    let is_after_tag = since_third && prefix.ends_with(b":");
+    let edition = fields.table.edition;
+    let prefix = prefix
+        .strip_suffix("\u{feff}".as_bytes())
+        .filter(|_| edition.has(Change::CefAndLeefAsTags))
+        .unwrap_or(prefix);
+    let is_after_tag = edition.has(Change::CefAndLeefAsTags) && prefix.ends_with(b":");
     (is_after_tag || matches!(prefix.last(), None | Some(b' ' | b'>'))).then(|| add_prefix(prefix, fields))?
 }
 
@@ -109,22 +114,23 @@ pub(super) fn add_prefix_of_name(prefix: &[u8], fields: &mut Fields<'_>) -> Opti
 pub(super) fn add_prefix(prefix: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     // In a message, only a further header that a relay has kept may stand first.
     let is_relayed = || {
-        (prefix.starts_with(b"<") || time::scan(prefix, Edition::Third).is_some())
+        (prefix.starts_with(b"<") || time::scan(prefix, Edition::OF_STRUCTURE).is_some())
             && is_only_header(prefix, false)
     };
     if fields.table.nesting.is_message && !prefix.is_empty() && !is_relayed() {
         return None;
     }
-    let takes_any = !fields.table.edition.since_third() || fields.is_format_chosen;
+    let takes_any = fields.table.edition.lacks(Change::ClientTextIsDistrusted) || fields.is_format_chosen;
     let is_header = |text| is_only_header(text, false) || logger::is_header(text);
     let add_header =
         |text, fields: &mut Fields<'_>| fields.attempt(|fields| header(text, fields, true).map(drop));
     if takes_any || is_header(prefix) {
         add_header(prefix, fields);
         // A client may have written a logger's whole message, and must not choose the time of its line.
-        if !takes_any && fields.table.edition.since_fourth() && !is_only_header(prefix, false) {
-            let written =
-                time::find_with_clock(prefix).and_then(|at| time::scan(&prefix[at.start..], Edition::Third));
+        if !takes_any && fields.table.edition.has(Change::LoggersTimeStands) && !is_only_header(prefix, false)
+        {
+            let written = time::find_with_clock(prefix)
+                .and_then(|at| time::scan(&prefix[at.start..], Edition::OF_STRUCTURE));
             fields.set_time(written.map(|(civil, _)| Written::Civil(civil)));
             fields.keeps_time = true;
         }
@@ -172,7 +178,7 @@ fn is_only_header(mut rest: &[u8], takes_any_words: bool) -> bool {
             (words, is_structured, most) = (Vec::new(), true, STRUCTURED_WORDS);
             // A dash stands for a time that is not known.
             if rest[2] == b'-' { 3 } else { 2 }
-        } else if let Some((civil, length)) = time::scan(rest, Edition::Third) {
+        } else if let Some((civil, length)) = time::scan(rest, Edition::OF_STRUCTURE) {
             words.clear();
             (is_syslog, most) = (is_syslog || civil.year.is_none(), most.max(WORDS_AFTER_TIME));
             length + usize::from(rest.get(length) == Some(&b':'))
@@ -222,14 +228,17 @@ pub(crate) fn octet_count(text: &[u8]) -> Option<(usize, usize)> {
     let digits = |text: &[u8]| text.iter().take(7).take_while(|byte| byte.is_ascii_digit()).count();
     let (count, rest) = text.split_at(digits(text));
     let priority = rest.strip_prefix(b" <").filter(|_| matches!(count, [b'1'..=b'9', ..]))?;
-    (matches!(digits(priority), 1..=3) && priority.get(digits(priority)) == Some(&b'>')).then_some(())?;
+    if !matches!(digits(priority), 1..=3) || priority.get(digits(priority)) != Some(&b'>') {
+        return None;
+    }
     Some((str::from_utf8(count).ok()?.parse().ok()?, count.len() + 1))
 }
 
 /// Gives the message.
 fn header<'a>(line: &'a [u8], fields: &mut Fields<'_>, is_expected: bool) -> Option<&'a [u8]> {
-    let line = &line
-        [octet_count(line).filter(|_| !fields.table.edition.is_first()).map_or(0, |(_, prefix)| prefix)..];
+    let line = &line[octet_count(line)
+        .filter(|_| fields.table.edition.has(Change::OctetCounts))
+        .map_or(0, |(_, prefix)| prefix)..];
     let priority = line.strip_prefix(b"<").and_then(|rest| split_once(rest, b'>'));
     let priority = priority.filter(|(digits, _)| digits.len() <= 3 && is_number(digits));
     let mut rest = line;
@@ -246,10 +255,12 @@ fn header<'a>(line: &'a [u8], fields: &mut Fields<'_>, is_expected: bool) -> Opt
         return priority.map(|_| rest);
     };
     let (timestamp, after) = rest.split_at(length);
-    let is_traditional =
-        civil.year.is_none() && (!fields.table.edition.since_third() || !timestamp[0].is_ascii_digit());
+    let is_traditional = civil.year.is_none()
+        && (fields.table.edition.lacks(Change::SyslogDialects) || !timestamp[0].is_ascii_digit());
     // Any program's log may start with a date and a time. Only syslog's own spellings count.
-    (is_certain || is_traditional || timestamp.get(10) == Some(&b'T')).then_some(())?;
+    if !is_certain && !is_traditional && timestamp.get(10) != Some(&b'T') {
+        return None;
+    }
     fields.add("timestamp", timestamp);
     fields.set_time(Some(Written::Civil(civil)));
 
@@ -263,7 +274,9 @@ fn header<'a>(line: &'a [u8], fields: &mut Fields<'_>, is_expected: bool) -> Opt
     let (host, rest) = split_once(rest, b' ').unwrap_or((rest, &rest[rest.len()..]));
     let is_level =
         || matches!(host, b"TRACE" | b"DEBUG" | b"INFO" | b"WARN" | b"WARNING" | b"ERROR" | b"FATAL");
-    (is_certain || !is_level() && find_near(b'=', host).is_none()).then_some(())?;
+    if !(is_certain || !is_level() && find_near(b'=', host).is_none()) {
+        return None;
+    }
     if !host.is_empty() {
         fields.add("host", host);
     }
@@ -273,12 +286,15 @@ fn header<'a>(line: &'a [u8], fields: &mut Fields<'_>, is_expected: bool) -> Opt
 /// BusyBox's `auth.info program[pid]: message`
 fn tag_after_selector<'a>(text: &'a [u8], fields: &mut Fields<'_>) -> Option<&'a [u8]> {
     const FACILITIES: &str = "kern user mail daemon auth syslog lpr news uucp cron authpriv ftp local";
-    let (selector, rest) = split_once(text, b' ').filter(|_| fields.table.edition.since_third())?;
+    let (selector, rest) =
+        split_once(text, b' ').filter(|_| fields.table.edition.has(Change::SyslogDialects))?;
     let (facility, level) = str::from_utf8(selector).ok()?.split_once('.')?;
     let facility = facility.trim_end_matches(|c: char| c.is_ascii_digit());
     let is_level =
         "emerg panic alert crit err error warn warning notice info debug".split(' ').any(|it| it == level);
-    (is_level && FACILITIES.split(' ').any(|it| it == facility)).then_some(())?;
+    if !is_level || !FACILITIES.split(' ').any(|it| it == facility) {
+        return None;
+    }
     tag(rest, fields).inspect(|_| fields.add("selector", selector))
 }
 
@@ -288,7 +304,9 @@ fn tag<'a>(text: &'a [u8], fields: &mut Fields<'_>) -> Option<&'a [u8]> {
     let (word, rest) = text
         .split_at(find_where(text, |part| part.simd_eq(b' ') | part.simd_eq(b':')).filter(|&end| end > 0)?);
     let ([b':', b' ', message @ ..] | [b':', message @ ..]) = rest else { return None };
-    (rest.len() == 1 || rest[1] == b' ').then_some(())?;
+    if rest.len() != 1 && rest[1] != b' ' {
+        return None;
+    }
     // Searching all the text is quicker than searching a short word.
     match word.strip_suffix(b"]").and_then(|word| word.split_at_checked(find_near(b'[', text)?)) {
         Some((program, [_, pid @ ..])) => {
@@ -329,7 +347,11 @@ fn header_words(text: &[u8]) -> usize {
 
 /// `time host program pid message-id [id name="value"]... message`
 fn structured_header<'a>(mut rest: &'a [u8], fields: &mut Fields<'_>) -> Option<&'a [u8]> {
-    let length = if fields.table.edition.since_third() { header_words(rest) } else { STRUCTURED_NAMES.len() };
+    let length = if fields.table.edition.has(Change::SyslogDialects) {
+        header_words(rest)
+    } else {
+        STRUCTURED_NAMES.len()
+    };
     for &name in &STRUCTURED_NAMES[..length] {
         let (value, after) = split_once(rest, b' ').unwrap_or((rest, &rest[rest.len()..]));
         if name == "timestamp" {
@@ -339,19 +361,19 @@ fn structured_header<'a>(mut rest: &'a [u8], fields: &mut Fields<'_>) -> Option<
             fields.add(name, value);
         }
         // The bytes do not tell an odd name from the first pair of a message, so it is read as both.
-        if fields.table.edition.since_third() {
+        if fields.table.edition.has(Change::SyslogDialects) {
             key_value::add_pairs(value, fields);
         }
         rest = after;
     }
     while rest.starts_with(b"[") {
-        if !fields.table.edition.is_first()
+        if fields.table.edition.has(Change::StructuredData)
             && let Some(after) = fields.attempt(|fields| structured_element(rest, fields))
         {
             rest = after;
             continue;
         }
-        if fields.table.edition.since_fifth()
+        if fields.table.edition.has(Change::CheckPointsElements)
             && let Some(after) = fields.attempt(|fields| check_points_element(rest, fields))
         {
             rest = after;

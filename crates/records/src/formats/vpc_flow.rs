@@ -1,15 +1,16 @@
 //! AWS VPC flow logs: any choice of columns under a header, or the default ones without.
 
-use super::LineFormat;
 use super::header::{Head, Header, HeaderFormat, HeaderLine};
-use super::split::{plain, with_name};
-use crate::edition::Edition;
-use crate::fields::Fields;
+use super::{LineFormat, Needs};
+use crate::edition::{Change, Edition};
+use crate::table::Fields;
+use crate::text::split::{plain, with_name};
 use crate::time;
 
 pub(super) const FORMAT: HeaderFormat =
     HeaderFormat { name: "vpc-flow", detect, classify, parse, has_quotes: false };
-pub(super) const DEFAULT_LINE: LineFormat = LineFormat { name: "vpc-flow", parse: parse_default };
+pub(super) const DEFAULT_LINE: LineFormat =
+    LineFormat { name: "vpc-flow", needs: Needs::At(0, b"2"), parse: parse_default };
 
 const DEFAULT_COLUMNS: [&str; 14] = [
     "version",
@@ -60,7 +61,7 @@ fn parse_default(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
 
 fn add(names: &[impl AsRef<str>], line: &[u8], fields: &mut Fields<'_>) {
     for (index, value) in plain(line.trim_ascii_end(), b' ').enumerate() {
-        if value == b"-" && fields.table.edition.since_fourth() {
+        if value == b"-" && fields.table.edition.has(Change::DashIsAbsentInFlows) {
             continue;
         }
         with_name(names, index, |name| {

@@ -1,10 +1,10 @@
 //! The W3C extended log format, which IIS, proxies and CloudFront write.
 
 use super::header::{Head, Header, HeaderFormat, HeaderLine};
-use super::split::{Words, plain};
 use super::{HEADER_FORMATS, csv, iis};
-use crate::edition::Edition;
-use crate::fields::Fields;
+use crate::edition::{Change, Edition};
+use crate::table::Fields;
+use crate::text::split::{Words, plain};
 use crate::time::{self, Written};
 
 pub(super) const FORMAT: HeaderFormat =
@@ -37,7 +37,9 @@ fn detect_under_names(head: &Head<'_>) -> Option<(Header, usize)> {
     let (first, lines) = head.lines.split_first()?;
     let below = Head { lines, ..*head };
     let names = below.directives().find_map(|line| line.strip_prefix(FIELDS))?;
-    (names.trim_ascii() == first.of(head.bytes).trim_ascii()).then_some(())?;
+    if names.trim_ascii() != first.of(head.bytes).trim_ascii() {
+        return None;
+    }
     Some((detect(&below, false)?.0, lines[0].start as usize))
 }
 
@@ -52,12 +54,12 @@ fn classify(header: &Header, line: &[u8], edition: Edition) -> HeaderLine {
             let names = names.split(|&byte| byte == header.delimiter || byte == b'\t');
             header.with_columns(names.filter(|name| !name.is_empty()))
         }
-        None if edition.since_third()
+        None if edition.has(Change::W3cDialects)
             && line.trim_ascii_end().eq_ignore_ascii_case(b"#Time Format: Local") =>
         {
             HeaderLine::Changes(Header { format: LOCAL_POSITION, ..header.clone() })
         }
-        None if edition.since_third() && line.starts_with(b"#Software:") => {
+        None if edition.has(Change::W3cDialects) && line.starts_with(b"#Software:") => {
             match (header.format, line.starts_with(b"#Software: Apache Tomcat")) {
                 (USUAL_POSITION, true) => {
                     HeaderLine::Changes(Header { format: TOMCAT_POSITION, ..header.clone() })
@@ -90,7 +92,7 @@ fn parse(header: &Header, line: &[u8], fields: &mut Fields<'_>) {
 fn parse_local(header: &Header, line: &[u8], fields: &mut Fields<'_>) {
     if header.delimiter == b',' {
         csv::parse(header, line, fields);
-    } else if fields.table.edition.since_third()
+    } else if fields.table.edition.has(Change::W3cDialects)
         && plain(line, b' ').count() == header.columns.len()
         && !starts_with_tabs(line)
     {
@@ -130,7 +132,10 @@ fn add_single_quoted(header: &Header, line: &[u8], fields: &mut Fields<'_>) -> O
         };
         let word = &text[..text.iter().position(ends).unwrap_or(text.len())];
         let value = if is_quoted { word[1..].strip_suffix(b"'")? } else { word };
-        if is_quoted && fields.table.edition.since_fourth() && may_double_quotes(header, value) {
+        if is_quoted
+            && fields.table.edition.has(Change::DoubledQuotesOfTomcat)
+            && may_double_quotes(header, value)
+        {
             fields.keep_written(value);
             fields.add_decoded(name, |out| {
                 // Every second quote is the other's double.

@@ -1,26 +1,50 @@
 //! The common and combined access logs of Apache and nginx, with what is often put before and after them.
 
 use super::escapes::{add_unescaped, byte_escape};
-use super::split::{Request, Words, find_near, is_number, request_parts, split_once, with_name};
 use super::web_client::{Parts, is_address, named_or_planted, split_last_word};
-use super::{LineFormat, key_value, labels, logger};
-use crate::edition::Edition;
-use crate::fields::Fields;
+use super::{LineFormat, Needs, key_value, labels, logger};
+use crate::edition::{Change, Edition};
+use crate::shape::LogFormat;
+use crate::table::Fields;
+use crate::text::split::{
+    Request, Words, find_near, is_ipv6, is_number, request_parts, split_once, with_name,
+};
 use crate::time::{self, Civil, Written};
 
-pub(super) const FORMAT: LineFormat = LineFormat { name: "web-access", parse };
+pub(super) const FORMAT: LineFormat = LineFormat { name: "web-access", needs: Needs::Nothing, parse };
 
 const AFTER_STATUS: [&str; 4] = ["bytes", "referer", "user_agent", "forwarded_for"];
 /// Apache's `ssl_request_log` has these between the time and the request.
 const SSL_COLUMNS: [&str; 3] = ["client_ip", "ssl_protocol", "ssl_cipher"];
 
+/// For a source with a `log_format`. None if the line does not fit.
+fn parse_by(layout: &LogFormat, line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
+    let mut time = None;
+    layout.each_value(line, |name, value| match name {
+        "request" => add_request(value, fields),
+        // Before its port, it would read as another address.
+        _ if value.contains(&b':') && is_ipv6(value) => fields.add_decoded(name, |out| out.extend(value)),
+        "client_ip" => add_endpoint(value, fields),
+        "time" | "msec" | "timestamp" => {
+            time = time.or_else(|| time::whole(value, fields.table.edition));
+            fields.add(name, value);
+        }
+        _ => add_unescaped(fields, name, value, byte_escape),
+    })?;
+    fields.set_time(time.filter(|it| it.has_clock()));
+    Some(())
+}
+
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     if let Some(layout) = fields.table.log_format.clone() {
-        return layout.parse(line, fields);
+        return parse_by(&layout, line, fields);
     }
-    let since_third = fields.table.edition.since_third();
-    let (before, rest) =
-        if since_third { split_at_time(line, fields.table.edition)? } else { split_once(line, b'[')? };
+    let edition = fields.table.edition;
+    let (before, rest) = if edition.has(Change::ClientTextIsDistrusted) {
+        split_at_time(line, fields.table.edition)?
+    } else {
+        split_once(line, b'[')?
+    };
     let (civil, length) = time::scan(rest, fields.table.edition).filter(|(civil, _)| civil.has_clock)?;
     let after = rest[length..].strip_prefix(b"] ")?;
     let mut words = Words::of(after);
@@ -29,7 +53,7 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
         for name in SSL_COLUMNS {
             fields.add(name, words.next()?);
         }
-    } else if since_third {
+    } else if edition.has(Change::ClientTextIsDistrusted) {
         add_client_from_left(before.strip_suffix(b" ")?, line, civil, fields)?;
     } else {
         add_client(before.strip_suffix(b" ")?, line, fields)?;
@@ -37,10 +61,14 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     fields.add("time", &rest[..length]);
     fields.set_time(Some(Written::Civil(civil)));
 
-    words.rest.trim_ascii_start().starts_with(b"\"").then_some(())?;
+    if !words.rest.trim_ascii_start().starts_with(b"\"") {
+        return None;
+    }
     add_request(words.next()?, fields);
     let Some(first) = words.next() else { return Some(()) };
-    (is_number(first) || first == b"-").then_some(())?;
+    if !is_number(first) && first != b"-" {
+        return None;
+    }
     let mut index = 1;
     if is_ssl_log {
         add(fields, "bytes", first);
@@ -109,7 +137,10 @@ fn add_client(text: &[u8], line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
 /// The client, which a proxy may write with its port.
 #[inline]
 pub(super) fn add_endpoint(client: &[u8], fields: &mut Fields<'_>) {
-    let colon = client.iter().rposition(|&byte| byte == b':').filter(|_| fields.table.edition.since_fourth());
+    let colon = client
+        .iter()
+        .rposition(|&byte| byte == b':')
+        .filter(|_| fields.table.edition.has(Change::ClientPorts));
     let (address, port) = match colon.map(|colon| (&client[..colon], &client[colon + 1..])) {
         Some(([b'[', address @ .., b']'], port)) if is_number(port) => (address, port),
         Some((address, port)) if is_number(port) && !address.contains(&b':') => (address, port),
@@ -126,7 +157,7 @@ fn split_at_time(line: &[u8], edition: Edition) -> Option<(&[u8], &[u8])> {
     let is_before_request = |&at: &usize| line[at + 1..].trim_ascii_start().starts_with(b"\"");
     let bracket = match first {
         // Or else it is an IPv6 address before its port.
-        0 if !edition.since_fourth() || time::scan(&line[1..], edition).is_some() => 0,
+        0 if edition.lacks(Change::ClientPorts) || time::scan(&line[1..], edition).is_some() => 0,
         _ => memchr::memrchr(b'[', &line[..memchr::memchr_iter(b']', line).find(is_before_request)?])?,
     };
     Some((&line[..bracket], &line[bracket + 1..]))
@@ -134,8 +165,8 @@ fn split_at_time(line: &[u8], edition: Edition) -> Option<(&[u8], &[u8])> {
 
 /// None unless the line has a time in brackets before a quote.
 pub(super) fn before_time(line: &[u8]) -> Option<&[u8]> {
-    let (before, rest) = split_at_time(line, Edition::Fourth)?;
-    time::scan(rest, Edition::Third).and(before.strip_suffix(b" "))
+    let (before, rest) = split_at_time(line, Edition::OF_LOG_FORMATS)?;
+    time::scan(rest, Edition::OF_STRUCTURE).and(before.strip_suffix(b" "))
 }
 
 /// The user may also hold spaces, and look like a client.
@@ -149,13 +180,16 @@ fn add_client_from_left(text: &[u8], line: &[u8], time: Civil, fields: &mut Fiel
     };
     if !(is_no_message(before, time) || is_address(client) && is_one_value(before)) {
         let (header, pairs) = labels::split(before, habits.has_long_prefix);
-        (is_address(client) && is_no_message(header, time)).then_some(())?;
+        if !is_address(client) || !is_no_message(header, time) {
+            return None;
+        }
         key_value::add_pairs(pairs, fields);
         before = header;
     }
     let first = fields.table.nodes.count();
     // A reading and no second value, which would put each line in a group of its own where lines are counted by client.
-    let both = named_or_planted(text, client, alone).filter(|_| fields.table.edition.since_fourth());
+    let both =
+        named_or_planted(text, client, alone).filter(|_| fields.table.edition.has(Change::RivalClients));
     both.into_iter().flatten().filter(|&it| it != client).for_each(|other| fields.keep_written(other));
     earlier.into_iter().chain([client]).for_each(|client| add_endpoint(client, fields));
     let clients = first..fields.table.nodes.count();
@@ -205,7 +239,7 @@ fn is_no_message(before: &[u8], time: Civil) -> bool {
     let has_few_words = !before.iter().any(|byte| b"=[".contains(byte))
         && words(own.end).filter(|word| !is_listed(word)).count() <= 2 + usize::from(is_streamed);
     (has_few_words || logger::is_header(before))
-        && time::scan(&before[own.start..], Edition::Third).is_some_and(|(own, _)| is_near(own, time))
+        && time::scan(&before[own.start..], Edition::OF_STRUCTURE).is_some_and(|(own, _)| is_near(own, time))
 }
 
 /// A host's name or the last of a forwarded list, which holds whatever a client sent.

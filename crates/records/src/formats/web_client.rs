@@ -5,9 +5,8 @@
 
 use std::sync::LazyLock;
 
+use crate::shape::{ClientPlace, Shown};
 use memchr::memmem::Finder;
-use serde::{Deserialize, Serialize};
-
 /// `[vhost] [forwarded, ...] client ident user`
 #[derive(Clone, Copy)]
 pub(super) struct Parts<'a> {
@@ -48,23 +47,6 @@ impl<'a> Parts<'a> {
     }
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct ClientPlace {
-    words_before: usize,
-    shown: Shown,
-}
-
-/// What the shortest lines have there.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-enum Shown {
-    Clients {
-        has_names: bool,
-        has_idents: bool,
-    },
-    /// The file has one request, and its user may be any number of words.
-    Nothing,
-}
-
 impl ClientPlace {
     /// From what stands before the time in each request.
     pub fn learn<'a>(texts: impl Iterator<Item = &'a [u8]>) -> Option<Self> {
@@ -89,13 +71,15 @@ impl ClientPlace {
     /// None if the line is to be read on its own, which gives `alone`. Where the file cannot tell two readings apart,
     /// it also gives the earlier one's client, so that neither address is hidden.
     #[inline]
-    pub fn parts<'a>(
+    pub(super) fn parts<'a>(
         self,
         text: &'a [u8],
         alone: Option<Parts<'a>>,
     ) -> Option<(Parts<'a>, Option<&'a [u8]>)> {
         let found_after = alone.map(Parts::words_before);
-        (found_after != Some(self.words_before)).then_some(())?;
+        if found_after == Some(self.words_before) {
+            return None;
+        }
         let placed = Parts::after(self.words_before, text)?;
         if let Some(alone) = alone.filter(|_| found_after < Some(self.words_before)) {
             let follows_dash = placed.before.len() == text.len() - alone.user.len() - 1;
@@ -103,7 +87,9 @@ impl ClientPlace {
                 .then_some((Parts { before: alone.before, ..placed }, Some(alone.client)));
         }
         let is_by_address = is_address(placed.client);
-        (!is_address(placed.ident) && !crate::time::is_level(placed.ident)).then_some(())?;
+        if is_address(placed.ident) || crate::time::is_level(placed.ident) {
+            return None;
+        }
         match self.shown {
             Shown::Clients { has_names, has_idents }
                 if (has_names || has_idents)

@@ -5,13 +5,13 @@ use std::sync::LazyLock;
 
 use memchr::memmem;
 
-use super::LineFormat;
-use super::split::{Words, is_number, split_once};
-use crate::edition::Edition;
-use crate::fields::{Fields, WebLine};
+use super::{LineFormat, Needs};
+use crate::edition::{Change, Edition};
+use crate::table::{Fields, WebLine};
+use crate::text::split::{Words, is_number, split_once};
 use crate::time::{self, Written};
 
-pub(super) const FORMAT: LineFormat = LineFormat { name: "web-error", parse };
+pub(super) const FORMAT: LineFormat = LineFormat { name: "web-error", needs: Needs::Nothing, parse };
 
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     let (text, is_apache) = match line {
@@ -34,8 +34,12 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
 /// Apache leaves the time to syslog.
 pub(super) fn parse_undated(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     let (level, rest) = split_once(line.strip_prefix(b"[")?, b']')?;
-    (level.contains(&b':') && !level.iter().any(|byte| b" =".contains(byte))).then_some(())?;
-    rest.starts_with(b" [pid ").then_some(())?;
+    if !level.contains(&b':') || level.iter().any(|byte| b" =".contains(byte)) {
+        return None;
+    }
+    if !rest.starts_with(b" [pid ") {
+        return None;
+    }
     let first = fields.table.nodes.count();
     let sent = apache(level, &rest[1..], fields)?;
     note_clients_text(first, sent, fields);
@@ -46,7 +50,7 @@ pub(super) fn parse_undated(line: &[u8], fields: &mut Fields<'_>) -> Option<()> 
 fn note_clients_text(first: usize, sent: &[u8], fields: &mut Fields<'_>) {
     let (view, nodes) = (fields.view(), first..fields.table.nodes.count());
     let has_client = view.table.nodes.all()[first..].iter().any(|node| view.key(node) == b"client_ip");
-    if has_client && fields.table.edition.since_third() {
+    if has_client && fields.table.edition.has(Change::ClientTextIsDistrusted) {
         let clients_text_at = Some(fields.span(sent).start);
         fields.table.web_line = Some(WebLine { nodes, is_request: false, clients_text_at, wrapper: None });
     }
@@ -84,7 +88,7 @@ fn apache<'a>(level: &[u8], mut rest: &'a [u8], fields: &mut Fields<'_>) -> Opti
                 .into_iter()
                 .for_each(|(name, value)| fields.add(name, value)),
             // Apache has written the port ever since it names the module.
-            None if fields.table.edition.since_third()
+            None if fields.table.edition.has(Change::ClientsInWebErrors)
                 && level.contains(&b':')
                 && let Some((address, port)) = ipv6_and_port(client) =>
             {
@@ -133,7 +137,9 @@ fn context_starts(message: &[u8], edition: Edition) -> [Option<usize>; 2] {
     }
     let named = || memmem::find_iter(message, CONTEXT).find(names_request);
     // With no request, nginx's account ends the line.
-    let at_end = last.filter(|&at| edition.since_fourth() && after_server(&message[at..]) == Some(b""));
+    let at_end = last.filter(|&at| {
+        edition.has(Change::NginxErrorsWithoutRequest) && after_server(&message[at..]) == Some(b"")
+    });
     [unquoted.filter(names_request).or_else(named).or(at_end).or(unquoted).or(last), None]
 }
 
@@ -163,7 +169,7 @@ fn nginx<'a>(level: &[u8], rest: &'a [u8], fields: &mut Fields<'_>) -> Option<&'
     fields.add("level", level);
     fields.add("pid", pid);
     fields.add("message", message);
-    let [start, rival] = if fields.table.edition.since_third() {
+    let [start, rival] = if fields.table.edition.has(Change::ClientsInWebErrors) {
         context_starts(message, fields.table.edition)
     } else {
         [None; 2]

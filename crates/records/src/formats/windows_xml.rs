@@ -5,11 +5,12 @@ use quick_xml::Reader;
 use quick_xml::escape::unescape;
 use quick_xml::events::{BytesStart, Event};
 
-use super::{Head, LineFormat};
-use crate::fields::Fields;
+use super::{Head, LineFormat, Needs};
+use crate::edition::Change;
+use crate::table::Fields;
 use crate::time::{self, Written};
 
-pub(super) const FORMAT: LineFormat = LineFormat { name: "windows-xml", parse };
+pub(super) const FORMAT: LineFormat = LineFormat { name: "windows-xml", needs: Needs::At(0, b"<"), parse };
 
 #[inline]
 pub(crate) fn starts_event(text: &[u8]) -> bool {
@@ -35,7 +36,9 @@ pub(super) fn starts_file(head: &Head<'_>) -> bool {
 }
 
 pub(super) fn parse(event: &[u8], fields: &mut Fields<'_>) -> Option<()> {
-    (starts_event(event) && !fields.table.edition.is_first()).then_some(())?;
+    if !starts_event(event) || fields.table.edition.lacks(Change::WindowsXml) {
+        return None;
+    }
     let mut reader = Reader::from_reader(event);
     reader.config_mut().check_end_names = false;
     let (mut section, mut has_system, mut depth) = (&event[..0], false, 0usize);
@@ -95,7 +98,8 @@ fn rendered_name(name: &[u8], first: usize, fields: &Fields<'_>) -> Option<&'sta
     }
     .map(str::as_bytes);
     let mut own = fields.table.nodes.all()[first..].iter().take(FIELDS_MAX);
-    let is_taken = fields.table.edition.since_third() && own.any(|node| fields.view().key(node) == usual);
+    let is_taken =
+        fields.table.edition.has(Change::RenderedNames) && own.any(|node| fields.view().key(node) == usual);
     Some(if is_taken { other } else { usual })
 }
 

@@ -3,22 +3,23 @@
 use std::ops::Range;
 
 use super::nested::{self, Program};
-use super::{json, sudo, syslog, third_edition};
-use crate::decode::{COLOUR_ESCAPE, adopt, strip_colours};
-use crate::fields::{Fields, Table, WebLine, WrappedLine, Wrapper};
+use super::{json, older, sudo, syslog};
+use crate::edition::Change;
+use crate::encodings::{COLOUR_ESCAPE, strip_colours};
+use crate::table::{Fields, Table, WebLine, WrappedLine, Wrapper, adopt};
 
 /// The fields stand under the wrapper, as those of JSON in it do. `copy` is only there to be reused.
 pub(crate) fn add_wrapped_line(raw: &[u8], table: &mut Table, wrapper: Wrapper, copy: &mut Vec<u8>) {
     let (view, value) = (table.view(raw, &[]), table.nodes.all()[wrapper.node].value);
-    let (text, since_fourth) = (value.of(view.text).trim_ascii_end(), table.edition.since_fourth());
-    if text.is_empty() || json::starts_record(text) && since_fourth {
+    let text = value.of(view.text).trim_ascii_end();
+    if text.is_empty() || json::starts_record(text) && table.edition.has(Change::NestedTextOfAnyFormat) {
         return;
     }
     let in_journal = view.unwrapped().last().unwrap_or(view).find(b"SYSLOG_IDENTIFIER").first_value();
     let journals_program = Program::named(in_journal.map(|it| it.bytes));
     let (first, mut start) = (table.nodes.count(), value.start as usize);
     copy.clear();
-    if since_fourth && memchr::memchr(COLOUR_ESCAPE, text).is_some() {
+    if table.edition.has(Change::NestedTextOfAnyFormat) && memchr::memchr(COLOUR_ESCAPE, text).is_some() {
         strip_colours(text, copy);
         Fields::new(table, raw, raw, 0).add_decoded("plain_text", |out| out.extend_from_slice(copy));
         start = table.text.len() - copy.len();
@@ -28,11 +29,11 @@ pub(crate) fn add_wrapped_line(raw: &[u8], table: &mut Table, wrapper: Wrapper, 
 
     let (outer_time, outer_web_line) = (table.time.take(), table.web_line.take());
     let (line, mut fields) = (copy.trim_ascii_start(), Fields::new(table, raw, copy, start));
-    let sure = if since_fourth {
+    let sure = if fields.table.edition.has(Change::NestedTextOfAnyFormat) {
         add_fields(line, journals_program, &mut fields)
     } else {
         let program = syslog::program_of(line, &mut fields);
-        third_edition::add_wrapped_line(line, program, journals_program == Program::Sudo, &mut fields)
+        older::add_wrapped_line(line, program, journals_program == Program::Sudo, &mut fields)
     };
     let time = std::mem::replace(&mut table.time, outer_time);
     let web_line = table.web_line.take().map(|it| WebLine { wrapper: Some(wrapper.node), ..it });

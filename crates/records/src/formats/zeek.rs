@@ -4,10 +4,10 @@ use memchr::memchr;
 
 use super::escapes::{add_unescaped, byte_escape};
 use super::header::{Head, Header, HeaderFormat, HeaderLine};
-use super::split::{plain, split_once, with_name};
 use crate::edition::Edition;
-use crate::fields::Fields;
 use crate::limits;
+use crate::table::Fields;
+use crate::text::split::{plain, split_once, with_name};
 
 pub(super) const FORMAT: HeaderFormat =
     HeaderFormat { name: "zeek", detect, classify, parse, has_quotes: false };

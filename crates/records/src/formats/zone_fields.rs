@@ -1,11 +1,11 @@
 //! The zone that a record states in a field of its own, for a time that has none.
 
-use crate::edition::Edition;
-use crate::nodes::signature_of;
+use crate::edition::{Change, Edition};
+use crate::table::nodes::signature_of;
+use crate::table::view::View;
 use crate::time::written::with_zone;
 use crate::time::zones::{Zone, is_word, name_length};
 use crate::time::{Civil, Written, small_letters};
-use crate::view::View;
 
 /// Where a record says which zone its local time is in.
 pub(crate) const ZONE_FIELDS: [&str; 16] = [
@@ -64,7 +64,7 @@ pub(crate) fn may_be_zone(view: View<'_>, name: &[u8], value: &[u8]) -> bool {
         return value.contains(&b':');
     }
     let is_plain_word = || {
-        view.table.edition.since_third()
+        view.table.edition.has(Change::ZonesInSmallLetters)
             && value.iter().any(u8::is_ascii_lowercase)
             && is_word(&value.to_ascii_uppercase())
     };
@@ -80,8 +80,9 @@ pub(crate) fn in_first_known<'a>(
         if let Some(placed) = with_zone(civil, zone, edition) {
             return placed;
         }
-        let in_small_letters =
-            || edition.since_third() && small_letters::in_zone(civil, zone, true).is_some();
+        let in_small_letters = || {
+            edition.has(Change::ZonesInSmallLetters) && small_letters::in_zone(civil, zone, true).is_some()
+        };
         if name_length(zone) == Some(zone.len()) || in_small_letters() {
             civil.zone = Zone::Unknown;
         }
@@ -92,7 +93,7 @@ pub(crate) fn in_first_known<'a>(
 /// For a format that finds the time itself, and may have the zone in a field.
 pub(crate) fn in_stated_zone(view: View<'_>, found: Written) -> Written {
     match found {
-        Written::Civil(civil) if !civil.states_zone() && !view.table.edition.is_first() => {
+        Written::Civil(civil) if !civil.states_zone() && view.table.edition.has(Change::ZoneFields) => {
             Written::Civil(in_first_known(civil, zone_fields(view), view.table.edition))
         }
         _ => found,

@@ -6,7 +6,7 @@
 use super::json_tokens::{Member, container, member, skip, string_end, token, value_end};
 use super::{Advance, Aside, NeedMore, Window};
 use crate::formats::{FlowLevel, FlowNesting, Layout};
-use crate::nodes::Span;
+use crate::text::Span;
 
 const CATEGORIES: [&[u8]; 2] = [b"\"FlowLogFlowEvent\"", b"\"NetworkSecurityGroupFlowEvent\""];
 const TUPLES: &[u8] = b"flowTuples";
@@ -117,7 +117,7 @@ impl FlowNesting {
             let aside = Some(Aside::Members(Span::new(start, end)));
             return Ok(Some(Advance { aside, ..Advance::skip_to(end) }));
         }
-        let unquoted = || crate::formats::unescape_json(written.strip_prefix(b"\"")?.strip_suffix(b"\"")?);
+        let unquoted = || crate::text::escapes::unescape(written.strip_prefix(b"\"")?.strip_suffix(b"\"")?);
         let value = unquoted().unwrap_or_else(|| written.into());
         let above = self.levels.iter().skip(OUTER_LEVELS).map(|it| &it.key[..]).filter(|it| !it.is_empty());
         let path = Vec::from_iter(above.chain([key])).join(&b'.');

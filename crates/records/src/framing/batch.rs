@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use super::json_tokens::{Member, member, skip, token, value_end};
 use super::{Advance, Aside, NeedMore, Window};
+use crate::edition::Change;
 use crate::formats::{BatchKind, Layout, SharedMembers, batch, is_key};
-use crate::nodes::Span;
+use crate::text::Span;
 
 /// How much of an object shows that it is a batch.
 const HEAD_BYTES: usize = 256 << 10;
@@ -66,7 +67,7 @@ impl Place {
         start: usize,
         is_element: bool,
     ) -> Result<Option<(Self, usize)>, NeedMore> {
-        let kind = match window.edition.since_sixth() {
+        let kind = match window.edition.has(Change::BatchesOfShippers) {
             true => kind_of(window.up_to(start + HEAD_BYTES), start)?,
             false => None,
         };

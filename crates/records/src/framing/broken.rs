@@ -4,7 +4,8 @@
 
 use super::json_tokens::{container, skip, token};
 use super::{Advance, NeedMore, Window};
-use crate::nodes::Span;
+use crate::edition::Change;
+use crate::text::Span;
 
 /// The document at `start` as one record, and whether its last brace was found.
 ///
@@ -15,7 +16,7 @@ pub(super) fn document(
     is_element: bool,
 ) -> Result<(Advance, bool), NeedMore> {
     let (bytes, mut step) = (window.bytes, window.line(start)?);
-    let Some(mut record) = step.record.filter(|_| window.edition.since_sixth()) else {
+    let Some(mut record) = step.record.filter(|_| window.edition.has(Change::CutLists)) else {
         return Ok((step, false));
     };
     let brace = skip(bytes, record.start as usize, |byte| byte.is_ascii_whitespace());

@@ -8,6 +8,7 @@ use std::cell::{Cell, RefCell};
 use memchr::memchr_iter;
 
 use super::{Advance, NeedMore, Window, trim_line};
+use crate::edition::{Change, older_limits};
 use crate::formats::octet_count;
 use crate::limits;
 
@@ -15,8 +16,6 @@ use crate::limits;
 const COUNT_BYTES_MAX: usize = 16;
 /// A priority and a header take this much, so a smaller count is more likely some number in a text.
 const MESSAGE_BYTES_MIN: usize = 16;
-/// The third edition believed a larger count that covers more than ASCII as it is.
-const THIRD_EDITION_CHARACTERS_MAX: usize = 64 << 10;
 /// So far past a wrong count is its line's end looked for.
 const LINE_BYTES_MAX: usize = 64 << 10;
 const RUN_BYTES: usize = 1 << 10;
@@ -92,11 +91,11 @@ impl Messages<'_> {
     fn end_of_message(self, count: usize, start: usize, length: usize) -> Result<usize, NeedMore> {
         let (window, bytes) = (self.window, self.window.bytes);
         let mut end = self.before_counted_line(start, bytes.len().min(start + length))?;
-        if window.edition.since_third() && !self.is_right(count)? {
-            let may_count_characters = match window.edition.since_fourth() {
+        if window.edition.has(Change::WrongOctetCounts) && !self.is_right(count)? {
+            let may_count_characters = match window.edition.has(Change::ExactCharacterCounts) {
                 true => true,
                 false if bytes[start..end].is_ascii() => false,
-                false if length <= THIRD_EDITION_CHARACTERS_MAX => true,
+                false if length <= older_limits::COUNTED_CHARACTERS => true,
                 false => return self.next_count_from(end),
             };
             for unit in [Unit::Character, Unit::Utf16].into_iter().filter(|_| may_count_characters) {
@@ -130,7 +129,7 @@ impl Messages<'_> {
 
     fn line_end_before_right_count(self, from: usize) -> Result<Option<usize>, NeedMore> {
         let (window, (seen_from, seen_to)) = (self.window, self.seen.unended.get());
-        if !window.edition.since_fourth() {
+        if window.edition.lacks(Change::RunsOfCutMessages) {
             return Ok(None);
         }
         let first = if (seen_from..=seen_to).contains(&from) { seen_to } else { from };
@@ -170,7 +169,7 @@ impl Messages<'_> {
 
     /// Where the next count starts, if the sender broke off at `at` before it had finished a priority.
     fn after_stump(self, at: usize) -> Result<Option<usize>, NeedMore> {
-        if !self.window.edition.since_fourth() || self.count_at(at)?.is_some() {
+        if self.window.edition.lacks(Change::RunsOfCutMessages) || self.count_at(at)?.is_some() {
             return Ok(None);
         }
         let rest = &self.window.up_to(at + COUNT_BYTES_MAX).bytes[at..];
@@ -223,10 +222,10 @@ impl Messages<'_> {
         if at == head.bytes.len() {
             head.require_whole()?;
         }
-        let is_fourth = self.window.edition.since_fourth();
-        // The third edition let a count end between the two units of a character.
-        let is_exact = count == length || !is_fourth && at < head.bytes.len();
-        let is_of_bytes = is_fourth && at == start + length;
+        // An inexact count may end between the two units of a character.
+        let is_exact = count == length
+            || self.window.edition.lacks(Change::ExactCharacterCounts) && at < head.bytes.len();
+        let is_of_bytes = self.window.edition.has(Change::ExactCharacterCounts) && at == start + length;
         Ok((is_exact && !is_of_bytes && at > start && self.is_an_end(start, at)?).then_some(at))
     }
 
@@ -262,7 +261,7 @@ impl Messages<'_> {
 
     /// Where the sender went on after breaking off: the first count past `start`, with its `<` before `limit`.
     fn after_cut(self, start: usize, limit: usize) -> Result<Option<usize>, NeedMore> {
-        if !self.window.edition.since_third() {
+        if self.window.edition.lacks(Change::WrongOctetCounts) {
             return Ok(None);
         }
         let head = self.window.up_to(limit);
@@ -280,7 +279,7 @@ impl Messages<'_> {
                 }
             }
             // The next message was cut too.
-            if longest.is_some() && self.window.edition.since_fourth() {
+            if longest.is_some() && self.window.edition.has(Change::RunsOfCutMessages) {
                 return Ok(longest);
             }
         }

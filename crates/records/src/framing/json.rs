@@ -3,12 +3,12 @@
 use serde::{Deserialize, Serialize};
 
 use super::json_tokens::{Member, container, member, skip, string_end, token, value_end};
-use super::page::{self, Place, Role, Verdict};
+use super::page::{self, Role, Surroundings, Verdict};
 use super::{Advance, Aside, BYTE_ORDER_MARK, NeedMore, Window, batch, broken};
-use crate::brackets::{Extent, extent};
-use crate::edition::Edition;
+use crate::edition::{Change, Edition};
 use crate::formats::{Envelope, Layout};
-use crate::nodes::Span;
+use crate::text::Span;
+use crate::text::brackets::{Extent, extent};
 
 /// How far into an object the array of an envelope may start.
 const ENVELOPE_HEAD_BYTES: usize = 16 << 10;
@@ -60,7 +60,7 @@ impl State {
     }
 
     fn after_page(window: Window<'_>) -> Self {
-        if window.edition.since_third() { Self::AmongPages } else { Self::Start }
+        if window.edition.has(Change::PagesWithOtherMembers) { Self::AmongPages } else { Self::Start }
     }
 
     #[inline]
@@ -96,17 +96,21 @@ impl State {
                 return Ok(Advance::skip_to(start + 1));
             }
             Some(b'[')
-                if window.edition.since_third()
+                if window.edition.has(Change::JoinedDocuments)
                     && starts_object(window, start + 1)?
                     && !starts_text(window, start)? =>
             {
                 *self = Self::InArrayAmongValues;
                 return Ok(Advance::skip_to(start + 1));
             }
-            Some(b'[') if window.edition.since_third() && is_empty_before_array(window, start)? => {
+            Some(b'[')
+                if window.edition.has(Change::JoinedDocuments) && is_empty_before_array(window, start)? =>
+            {
                 return Ok(Advance::skip_to(start + b"[]".len()));
             }
-            None | Some(b'\n' | 0) if start > line_start + mark && window.edition.since_third() => {
+            None | Some(b'\n' | 0)
+                if start > line_start + mark && window.edition.has(Change::JoinedDocuments) =>
+            {
                 return Ok(Advance::skip_to(start));
             }
             _ => return window.line(line_start),
@@ -120,14 +124,14 @@ impl State {
         let first_key = || bytes[start + 1..].trim_ascii_start();
         let may_be_page = *self != Self::Values
             || bytes[start..].starts_with(b"{\"@odata")
-            || window.edition.since_third() && first_key().starts_with(b"\"Records\"");
-        let place = match self {
-            Self::Alone => Place::Alone,
-            Self::AmongPages => Place::AmongPages,
-            _ => Place::Elsewhere,
+            || window.edition.has(Change::PagesWithOtherMembers) && first_key().starts_with(b"\"Records\"");
+        let surroundings = match self {
+            Self::Alone => Surroundings::Alone,
+            Self::AmongPages => Surroundings::AmongPages,
+            _ => Surroundings::Elsewhere,
         };
-        let verdict = match may_be_page && !window.edition.is_first() {
-            true => page::judge(window.up_to(start + PAGE_HEAD_BYTES), start, place)?,
+        let verdict = match may_be_page && window.edition.has(Change::Pages) {
+            true => page::judge(window.up_to(start + PAGE_HEAD_BYTES), start, surroundings)?,
             false => Verdict::Record,
         };
         *self = match (verdict, *self) {
@@ -137,7 +141,9 @@ impl State {
             }
             (_, Self::AmongPages) => Self::AmongPages,
             (Verdict::ShortEnvelope, Self::Start | Self::Alone) => Self::Start,
-            (_, Self::Start) if window.edition.since_third() && page::is_error_reply(first_key()) => {
+            (_, Self::Start)
+                if window.edition.has(Change::PagesWithOtherMembers) && page::is_error_reply(first_key()) =>
+            {
                 Self::Start
             }
             _ => Self::Values,
@@ -150,9 +156,13 @@ impl State {
         let next = match bytes.get(after) {
             Some(b'\n') => after + 1,
             Some(b'{') => after,
-            Some(0) if window.edition.since_third() => after,
+            Some(0) if window.edition.has(Change::JoinedDocuments) => after,
             Some(_) if has_line_end => after,
-            Some(b'[') if window.edition.since_third() && starts_later_array(window, after)? => after,
+            Some(b'[')
+                if window.edition.has(Change::JoinedDocuments) && starts_later_array(window, after)? =>
+            {
+                after
+            }
             Some(_) => return window.line(line_start),
             None => window.require_whole().map(|()| after)?,
         };
@@ -206,7 +216,7 @@ impl State {
             let Some((colon, b':')) = token(head, key_end)? else { break };
             let Some((value, first_byte)) = token(head, colon + 1)? else { break };
             let layout = match key {
-                b"\"Records\"" | b"\"records\"" if window.edition.since_third() => break,
+                b"\"Records\"" | b"\"records\"" if window.edition.has(Change::PagesWithOtherMembers) => break,
                 b"\"Records\"" if is_first || *self != Self::Values => Some(Layout::Json),
                 b"\"records\"" if is_first => Some(Layout::Json),
                 b"\"logEvents\"" if is_first || is_cloudwatch => Some(Layout::CloudWatch(envelope.clone())),
@@ -248,8 +258,8 @@ impl State {
         match window.bytes.get(start) {
             None => Ok(Advance::skip_to(start)),
             Some(b']') => {
-                let is_top =
-                    matches!(self, Self::InArray | Self::InArrayAmongValues) && window.edition.since_third();
+                let is_top = matches!(self, Self::InArray | Self::InArrayAmongValues)
+                    && window.edition.has(Change::JoinedDocuments);
                 let next = if is_top { after_array(window, start + 1)? } else { start + 1 };
                 *self = match *self {
                     Self::InEnvelope => Self::EnvelopeEnd,
@@ -349,7 +359,7 @@ fn skip_joints(window: Window<'_>, mut position: usize, spaces: &[u8]) -> Result
     loop {
         position = skip(window.bytes, position, |byte| spaces.contains(&byte));
         position += match window.bytes[position..] {
-            _ if !window.edition.since_third() => return Ok(position),
+            _ if window.edition.lacks(Change::JoinedDocuments) => return Ok(position),
             // The framer passes over a longer run, which may be of any length.
             [0, 0, ..] => return Ok(position),
             [0 | 0x1e, ..] => 1,

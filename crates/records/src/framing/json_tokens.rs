@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::{NeedMore, Window};
-use crate::brackets::{Extent, extent};
+use crate::text::brackets::{Extent, extent};
 
 #[inline]
 pub(super) fn skip(bytes: &[u8], start: usize, is_skipped: impl Fn(u8) -> bool) -> usize {

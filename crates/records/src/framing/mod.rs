@@ -23,10 +23,11 @@ use memchr::{memchr, memchr_iter, memchr2, memchr3};
 use serde::{Deserialize, Serialize};
 use spoor_model::{LineEnd, ReadSettings};
 
-use crate::edition::Edition;
-use crate::formats::{self, Envelopes, Header, HeaderLine, Layout, LogFormat};
-use crate::nodes::Span;
-use crate::vector::each_sparse;
+use crate::edition::{Change, Edition};
+use crate::formats::{self, Envelopes, Header, HeaderLine, Layout};
+use crate::shape::LogFormat;
+use crate::text::Span;
+use crate::text::vector::each_sparse;
 
 pub(crate) use json::members;
 pub(crate) use oversized::Oversized;
@@ -161,7 +162,7 @@ impl Window<'_> {
     #[inline]
     fn other_end(self) -> u8 {
         match self.line_end {
-            line_end if !self.edition.since_third() => line_end,
+            line_end if self.edition.lacks(Change::MixedLineEnds) => line_end,
             0 => b'\n',
             _ => 0,
         }
@@ -170,7 +171,7 @@ impl Window<'_> {
     /// Whether `\n` ends a line as surely as `\r` does. What started with those may have been a progress bar.
     #[inline]
     fn has_both_ends(self) -> bool {
-        self.line_end == b'\r' && self.edition.since_third()
+        self.line_end == b'\r' && self.edition.has(Change::MixedLineEnds)
     }
 
     /// The rest of the line as a record, unless it is blank.
@@ -307,7 +308,7 @@ impl Framer {
             Some(LineEnd::Nul) => 0,
             None if starts_with_zero_ends(bytes) => 0,
             None if starts_with_returns(bytes, key, format) => b'\r',
-            None if edition.since_sixth() && has_mostly_returns(bytes) => b'\r',
+            None if edition.has(Change::MostlyReturns) && has_mostly_returns(bytes) => b'\r',
             None => b'\n',
         };
         let mut lines = Vec::new();
@@ -370,7 +371,7 @@ impl Framer {
     ) -> bool {
         progress.unclosed.at_hand = bytes.len();
         // The first edition gives up at a depth, which differs from bracket to bracket.
-        let unclosed = (!self.edition.is_first()).then_some(&progress.unclosed);
+        let unclosed = (self.edition.has(Change::JsonOfAnySize)).then_some(&progress.unclosed);
         let window = Window { bytes, is_whole, line_end: self.line_end, edition: self.edition, unclosed };
         while progress.position < cut.max(progress.seen_to) {
             if progress.position == bytes.len() {
@@ -516,7 +517,7 @@ impl Framer {
         json: &mut json::State,
     ) -> Result<Advance, NeedMore> {
         let start = progress.position;
-        if window.bytes[start] == 0 && self.edition.since_third() {
+        if window.bytes[start] == 0 && self.edition.has(Change::RunsOfZeros) {
             return Ok(zeros::skip(window, start));
         }
         let header = match &self.layout {
@@ -533,7 +534,7 @@ impl Framer {
         };
         let line = window.line(start)?;
         let Some(span) = line.record else {
-            let may_start_table = header.has_quotes() && !self.edition.is_first();
+            let may_start_table = header.has_quotes() && self.edition.has(Change::SeveralTables);
             return Ok(if may_start_table { quoted::next_table(window, header, line.next)? } else { None }
                 .unwrap_or(line));
         };
@@ -543,12 +544,13 @@ impl Framer {
             HeaderLine::Record if header.has_quotes() => quoted::extend(window, line, span, header),
             HeaderLine::Record => Ok(line),
             HeaderLine::Ignored
-                if self.edition.is_first() && window.bytes[span.start as usize].is_ascii_digit() =>
+                if self.edition.lacks(Change::SeveralTables)
+                    && window.bytes[span.start as usize].is_ascii_digit() =>
             {
                 Ok(line)
             }
             HeaderLine::Ignored
-                if self.edition.since_third() && header.is_blank_row(span.of(window.bytes)) =>
+                if self.edition.has(Change::CsvDialects) && header.is_blank_row(span.of(window.bytes)) =>
             {
                 Ok(quoted::next_table(window, header, next)?.unwrap_or_else(passed_over))
             }

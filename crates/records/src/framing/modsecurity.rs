@@ -8,7 +8,7 @@ use memchr::{memmem, memrchr};
 use super::{Advance, NeedMore, Window};
 use crate::formats::Boundary;
 use crate::limits;
-use crate::nodes::Span;
+use crate::text::Span;
 
 /// An entry that was cut short has no last boundary, and ends before the next entry.
 pub(super) fn step(window: Window<'_>, start: usize, ends: &Ends) -> Result<Advance, NeedMore> {

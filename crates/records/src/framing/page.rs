@@ -5,7 +5,7 @@
 use super::json_tokens::{Member, container, member, token, value_end};
 use super::{NeedMore, Window};
 use crate::Parser;
-use crate::edition::Edition;
+use crate::edition::{Change, Edition};
 use crate::formats::Context;
 use crate::formats::{Layout, SharedMembers};
 
@@ -117,7 +117,7 @@ fn is_about_paging(key: &str) -> bool {
 
 /// CloudTrail's and Azure's, which earlier editions frame apart from pages.
 fn is_envelope_key(window: Window<'_>, member: &Member) -> bool {
-    window.edition.since_third()
+    window.edition.has(Change::PagesWithOtherMembers)
         && matches!(&window.bytes[member.key.clone()], b"\"Records\"" | b"\"records\"")
 }
 
@@ -175,7 +175,7 @@ struct List<'a> {
 
 /// Where in its file an object stands.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Place {
+pub(super) enum Surroundings {
     Alone,
     AmongPages,
     Elsewhere,
@@ -192,7 +192,11 @@ pub(super) enum Verdict {
     Record,
 }
 
-pub(super) fn judge(window: Window<'_>, start: usize, place: Place) -> Result<Verdict, NeedMore> {
+pub(super) fn judge(
+    window: Window<'_>,
+    start: usize,
+    surroundings: Surroundings,
+) -> Result<Verdict, NeedMore> {
     let (evidence, is_closed) = Evidence::of(window, start)?;
     let edition = window.edition;
     let plain_page = |is_page| match is_page {
@@ -201,17 +205,19 @@ pub(super) fn judge(window: Window<'_>, start: usize, place: Place) -> Result<Ve
     };
     let Evidence { has_empty_list, has_paging_key, ref others, .. } = evidence;
     let Some(list) = evidence.list else {
-        let is_reply = has_paging_key || edition.since_third();
+        let is_reply = has_paging_key || edition.has(Change::PagesWithOtherMembers);
         return Ok(plain_page(is_closed && has_empty_list && is_reply && others.is_empty()));
     };
     if others.is_empty() && list.is_first {
         return Ok(plain_page(list.is_named || has_time(list.first_record, edition)));
     }
     let is_timed = has_time(list.first_record, edition);
-    if !edition.since_third() {
-        return Ok(plain_page(place == Place::Alone && is_timed && !has_time(&object_of(others), edition)));
+    if edition.lacks(Change::PagesWithOtherMembers) {
+        return Ok(plain_page(
+            surroundings == Surroundings::Alone && is_timed && !has_time(&object_of(others), edition),
+        ));
     }
-    Ok(if evidence.shows_page(window, list, is_timed, place)? {
+    Ok(if evidence.shows_page(window, list, is_timed, surroundings)? {
         Verdict::Page {
             layout: sharing(others, is_timed),
             seen_to: evidence.end.unwrap_or(list.first_record_end),
@@ -257,7 +263,7 @@ fn object_of(members: &[&[u8]]) -> Vec<u8> {
 }
 
 fn is_time(member: &[u8]) -> bool {
-    has_time(&object_of(&[member]), Edition::Third)
+    has_time(&object_of(&[member]), Edition::OF_STRUCTURE)
 }
 
 fn has_time(document: &[u8], edition: Edition) -> bool {
@@ -296,27 +302,29 @@ impl<'a> Evidence<'a> {
         window: Window<'_>,
         list: List<'_>,
         is_timed: bool,
-        place: Place,
+        surroundings: Surroundings,
     ) -> Result<bool, NeedMore> {
-        let has_own_time = || has_time(&object_of(&self.others), Edition::Third);
+        let has_own_time = || has_time(&object_of(&self.others), Edition::OF_STRUCTURE);
         let says_only_when = || self.others.iter().all(|member| is_time(member));
         if !list.is_envelope {
             let is_paged = || {
                 self.has_key_only_of_pages
                     || self.has_key_mostly_of_pages && (!has_own_time() || says_only_when())
             };
-            return Ok(is_timed && (list.is_named && is_paged() || place == Place::Alone && !has_own_time()));
+            return Ok(is_timed
+                && (list.is_named && is_paged() || surroundings == Surroundings::Alone && !has_own_time()));
         }
         let has_key_of_pages = self.has_key_only_of_pages || self.has_key_mostly_of_pages;
         if list.first_record.is_empty() {
-            let is_last_page = place == Place::AmongPages && (has_key_of_pages || !has_own_time());
+            let is_last_page =
+                surroundings == Surroundings::AmongPages && (has_key_of_pages || !has_own_time());
             return Ok(is_last_page || list.is_capitalised && says_only_when());
         }
         // An envelope too long to be seen whole is no single event, whatever it says of itself.
         Ok((is_timed || list.is_capitalised)
             && (self.end.is_none()
                 || has_key_of_pages
-                || is_timed && place == Place::AmongPages
+                || is_timed && surroundings == Surroundings::AmongPages
                 || !has_own_time()
                 || says_only_when()
                 || list.has_at_least(window, if is_timed { LONG_TIMED_LIST } else { LONG_LIST })?))
@@ -341,7 +349,7 @@ impl<'a> Evidence<'a> {
                     first_record_end: end,
                 });
                 awaits_envelope = depth == 1
-                    && window.edition.since_third()
+                    && window.edition.has(Change::PagesWithOtherMembers)
                     && self.list.is_some_and(|it| !it.is_named && !has_time(it.first_record, window.edition));
                 if self.end.is_none() && !awaits_envelope {
                     return Ok(None);

@@ -4,9 +4,10 @@ use memchr::memchr;
 
 use super::json_tokens::skip;
 use super::{Advance, Aside, NeedMore, Window};
+use crate::edition::{Change, older_limits};
 use crate::formats::{self, Header, Layout};
 use crate::limits;
-use crate::nodes::Span;
+use crate::text::Span;
 
 /// Passes over the line at `start` if it names the columns of a further table.
 #[cold]
@@ -47,8 +48,12 @@ pub(super) fn extend(
     header: &Header,
 ) -> Result<Advance, NeedMore> {
     let (bytes, start) = (window.bytes, span.start as usize);
-    let (delimiter, since_third) = (header.delimiter, window.edition.since_third());
-    let longest = if since_third { limits::RECORD_BYTES } else { limits::SECOND_EDITION_ROW_BYTES };
+    let delimiter = header.delimiter;
+    let longest = if window.edition.has(Change::LongQuotedRows) {
+        limits::RECORD_BYTES
+    } else {
+        older_limits::ROW_BYTES
+    };
     let limit = bytes.len().min(start + longest);
     let (mut position, mut end, mut next) = (start, span.end as usize, line.next);
     let mut cells_with_line_ends = 0;
@@ -66,7 +71,11 @@ pub(super) fn extend(
                 return Ok(line);
             };
             position += offset + 1;
-            let after = if since_third { skip(bytes, position, |byte| byte == b' ') } else { position };
+            let after = if window.edition.has(Change::CsvDialects) {
+                skip(bytes, position, |byte| byte == b' ')
+            } else {
+                position
+            };
             match bytes.get(after) {
                 Some(b'"') if after == position => position += 1,
                 Some(&byte) if byte == delimiter || byte == b'\r' || byte == b'\n' => break,
@@ -77,14 +86,14 @@ pub(super) fn extend(
         if position > end {
             // Lines that each close a quote and open one would else be scanned again from each of them.
             cells_with_line_ends += 1;
-            if since_third && cells_with_line_ends > header.columns.len() {
+            if window.edition.has(Change::LongQuotedRows) && cells_with_line_ends > header.columns.len() {
                 return Ok(line);
             }
             let last_line = window.line(position - 1)?;
             (end, next) = (last_line.record.map_or(position, |span| span.end as usize), last_line.next);
         }
     }
-    if since_third
+    if window.edition.has(Change::LongQuotedRows)
         && next != line.next
         && header.is_joined_wrongly(span.of(bytes), &bytes[start..end], window.line_end)
     {

@@ -6,8 +6,8 @@
 use std::cell::RefCell;
 
 use super::{Oversized, Window};
-use crate::brackets::{Extent, extent, left_open};
 use crate::limits::RECORD_BYTES;
+use crate::text::brackets::{Extent, extent, left_open};
 
 /// For one run of bytes, which may grow at its end.
 #[derive(Default)]

@@ -4,7 +4,7 @@ use memchr::{memchr, memchr2, memmem};
 
 use super::{Advance, Aside, BYTE_ORDER_MARK, NeedMore, Window, trim_line};
 use crate::formats::starts_xml_event;
-use crate::nodes::Span;
+use crate::text::Span;
 
 const START: &[u8] = b"<Event";
 const END: &[u8] = b"</Event>";

@@ -4,6 +4,7 @@ use super::found::{Located, Standing};
 use super::in_text::{in_text, is_labelled, is_level, word_starts};
 use super::prose::unopened;
 use super::{TimeRules, Written, prose, scan};
+use crate::edition::Change;
 
 const JOINERS: &[u8] = b"_-.#@";
 
@@ -28,7 +29,7 @@ pub(crate) fn past_id(line: &[u8], found: Located, rules: &TimeRules) -> Located
 
 /// What follows the ID, if the line has this time only in one.
 fn after_id<'a>(line: &'a [u8], written: Written, rules: &TimeRules) -> Option<&'a [u8]> {
-    (rules.edition.since_sixth() && rules.settings.format.is_none()).then_some(())?;
+    (rules.edition.has(Change::TimesInIds) && rules.settings.format.is_none()).then_some(())?;
     let Written::Civil(written) = written else { return None };
     let mut places = word_starts(line).filter_map(|start| {
         let (_, length) = scan(&line[start..], rules.edition).filter(|(civil, _)| *civil == written)?;

@@ -9,7 +9,7 @@ use super::epoch::epoch;
 use super::names::{Name, is_name_of_time};
 use super::written::{scan_clock, scan_month_and_day};
 use super::{Civil, DAY, TimeRules, Written, scan, small_letters};
-use crate::edition::Edition;
+use crate::edition::{Change, Edition};
 
 /// How far into a line of text its time may start.
 const TEXT_REACH: usize = 100;
@@ -21,11 +21,14 @@ pub(crate) fn in_text(line: &[u8], rules: &TimeRules) -> Option<(usize, Written)
         return marked();
     }
     // A mark may stand anywhere, and so in what a client sent.
-    let marked_first = || marked_number(line).filter(|_| !edition.since_third() || line.starts_with(b"[1"));
+    let marked_first = || {
+        marked_number(line)
+            .filter(|_| edition.lacks(Change::ClientTextIsDistrusted) || line.starts_with(b"[1"))
+    };
     let at_start = leading_number(line)
         .or_else(marked_first)
         .or_else(|| scan_month_and_day(line, edition).map(Written::Civil))
-        .or_else(|| edition.since_third().then(|| short_date(line, rules))?);
+        .or_else(|| edition.has(Change::RegionalTimes).then(|| short_date(line, rules))?);
     if let Some(found) = at_start {
         return Some((0, found));
     }
@@ -35,7 +38,7 @@ pub(crate) fn in_text(line: &[u8], rules: &TimeRules) -> Option<(usize, Written)
 
 /// A whole number since 1970 that a line starts with. One that gives no recent time is more likely an ID.
 fn first_cell(line: &[u8], rules: &TimeRules) -> Option<Timestamp> {
-    rules.edition.since_fifth().then_some(())?;
+    rules.edition.has(Change::EpochInFirstCell).then_some(())?;
     let start = usize::from(line.starts_with(b"\""));
     let end = start + line[start..].iter().take_while(|byte| byte.is_ascii_digit()).count();
     let is_cell = matches!(end - start, 10 | 13 | 16 | 19) && b"\",;| \t".contains(line.get(end)?);
@@ -53,7 +56,7 @@ fn further_in(
         .filter_map(|index| Some((index, time_at(&line[index..], rules, edition)?)))
         .filter(|&(index, _)| {
             let is_laid_out = || rules.by_layout(&line[index..]).is_some();
-            !(edition.since_fifth() && is_inside_other_text(&line[..index])) || is_laid_out()
+            !(edition.has(Change::DatesInProse) && is_inside_other_text(&line[..index])) || is_laid_out()
         })
         .find(|&(index, _)| {
             let label = line[..index].rsplit(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
@@ -63,7 +66,7 @@ fn further_in(
     else {
         return marked();
     };
-    if edition.since_third()
+    if edition.has(Change::ClientTextIsDistrusted)
         && line.starts_with(b"[")
         && is_value(&line[..index])
         && let Some(marked) = marked()
@@ -99,9 +102,11 @@ fn is_inside_other_text(before: &[u8]) -> bool {
 
 /// The first date with a clock near the start of a text, whatever it is the time of, and where it stands.
 pub(crate) fn find_with_clock(text: &[u8]) -> Option<Range<usize>> {
-    may_hold_time(text).then_some(())?;
+    if !may_hold_time(text) {
+        return None;
+    }
     word_starts(text).find_map(|start| {
-        let (_, length) = scan(&text[start..], Edition::Third).filter(|(civil, _)| civil.has_clock)?;
+        let (_, length) = scan(&text[start..], Edition::OF_STRUCTURE).filter(|(civil, _)| civil.has_clock)?;
         Some(start..start + length)
     })
 }
@@ -123,7 +128,9 @@ pub(crate) fn leading_clock(line: &[u8]) -> Option<Civil> {
     let start = colon - line[..colon].iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
     let (clock, length) = scan_clock(&line[start..]).filter(|_| line.get(colon + 3) == Some(&b':'))?;
     let next = line[start + length..].split(|byte| b" ],".contains(byte)).find(|word| !word.is_empty());
-    (!matches!(next, Some(b"elapsed" | b"remaining"))).then_some(())?;
+    if matches!(next, Some(b"elapsed" | b"remaining")) {
+        return None;
+    }
     let mut words = line[..start].split(|byte| b" []".contains(byte)).filter(|word| !word.is_empty());
     let is_date = words.clone().count() <= 4 && words.clone().any(|word| word[0].is_ascii_digit());
     let is_apart = !line[0].is_ascii_whitespace() && matches!(line[..start], [] | [.., b' ' | b'[']);
@@ -165,7 +172,7 @@ pub(crate) fn is_beside_level(line: &[u8], start: usize) -> bool {
     let follows_level = words(before).next().is_some_and(is_loggers)
         && (words(before).count() == 1 || before.trim_ascii_end().ends_with(b"]"));
     let precedes_level = || {
-        scan(rest, Edition::Third)
+        scan(rest, Edition::OF_STRUCTURE)
             .and_then(|(_, length)| words(&rest[length..]).next())
             .is_some_and(is_loggers)
     };
@@ -196,7 +203,7 @@ pub(crate) fn opens_message(line: &[u8], start: usize) -> bool {
         }
         _ => false,
     };
-    starts_line && scan(rest, Edition::Third).is_some_and(is_before_message)
+    starts_line && scan(rest, Edition::OF_STRUCTURE).is_some_and(is_before_message)
 }
 
 /// As in `Exported <time>`, `Export date: <time>` or `was changed at <time>`, which does not start an entry.

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{DateOrder, ReadSettings, Timestamp};
 
 use crate::ReadError;
-use crate::edition::Edition;
+use crate::edition::{Change, Edition};
 
 pub(crate) use civil::{Civil, Written};
 pub(crate) use epoch::{epoch, epoch_millis};
@@ -110,7 +110,7 @@ impl TimeRules {
 
     /// Whether the source's layout says how an entry's time is written, so that a clock or a labelled time is none.
     pub fn knows_entries(&self) -> bool {
-        self.is_layout_dated && self.edition.since_fourth()
+        self.is_layout_dated && self.edition.has(Change::EntriesAmongLabelledTimes)
     }
 
     /// Reads the start of `text` by the source's own layout, if it has one.
@@ -131,7 +131,7 @@ impl TimeRules {
             day: date.map(|date| date.day()).or(parts.day())? as u8,
             second: clock.hour() as u32 * 3600 + clock.minute() as u32 * 60 + clock.second() as u32,
             nanosecond: clock.subsec_nanosecond() as u32,
-            has_clock: parts.hour().is_some() && self.edition.since_third(),
+            has_clock: parts.hour().is_some() && self.edition.has(Change::ClockBesideDate),
             offset: parts.offset().map(|offset| offset.seconds()),
             ..Civil::default()
         }))

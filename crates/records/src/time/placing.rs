@@ -11,6 +11,7 @@ use super::found::{FoundTime, Guess};
 use super::habits::ZoneHabit;
 use super::zones::{self, Zone};
 use super::{Civil, DAY, NANOS_PER_SECOND, TimeRules, Written, usual};
+use crate::edition::Change;
 
 impl TimeRules {
     /// A line is not newer than its file, give or take a wrong zone or clock.
@@ -43,7 +44,7 @@ impl TimeRules {
         const FROM_1970_TO_2000: Duration = Duration::from_secs(946_684_800);
         let fits_later_epoch =
             || counted.seconds() >= FIRST_EPOCH_SECOND && counted.plus(FROM_1970_TO_2000) <= self.latest();
-        self.edition.since_third()
+        self.edition.has(Change::GuessedTimes)
             && self.settings.format.is_none()
             && is_recent(self.file_time)
             && (!is_recent(counted) && fits_later_epoch() || counted > self.file_time.plus(1000 * DAY))
@@ -52,7 +53,7 @@ impl TimeRules {
     #[inline]
     fn place_civil(&self, civil: Civil) -> FoundTime {
         match (self.in_its_zone(civil), self.habits.named_date) {
-            (found, _) if !self.edition.since_third() => found,
+            (found, _) if self.edition.lacks(Change::GuessedTimes) => found,
             (FoundTime::Sure(time), Some(named)) if civil.year.is_none() => self.near(named, civil, time),
             (FoundTime::Sure(time), _) if self.is_in_repeated_hour(civil, time) => {
                 FoundTime::Likely(time, Guess::RepeatedHour)

@@ -7,6 +7,7 @@ use super::found::{Located, Standing};
 use super::in_text::{is_beside_level, is_level};
 use super::names::is_name_of_time;
 use super::{TimeRules, Written, scan};
+use crate::edition::Change;
 
 /// The time starts at `start`, and has the standing that earlier editions give it.
 pub(crate) fn weigh(
@@ -19,7 +20,7 @@ pub(crate) fn weigh(
     let (before, rest) = line.split_at(start);
     let is_in_its_place = !before.iter().any(u8::is_ascii_alphanumeric) || rules.by_layout(rest).is_some();
     let found = Located { written, standing, is_in_its_place };
-    if !rules.edition.since_fifth()
+    if rules.edition.lacks(Change::DatesInProse)
         || !is_in_prose(before, rest, rules)
         || rules.by_layout(rest).is_some()
         || is_beside_level(line, start)

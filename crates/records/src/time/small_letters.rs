@@ -4,7 +4,7 @@
 
 use super::civil::Civil;
 use super::zones::{self, Zone};
-use crate::edition::Edition;
+use crate::edition::{Change, Edition};
 
 /// Gives a local time the zone that `rest`, the text after it, starts with. `is_value` if no message can follow.
 #[inline]
@@ -16,7 +16,7 @@ pub(crate) fn with_zone_after(civil: Civil, rest: &[u8], is_value: bool, edition
                 && civil.zone == Zone::Unnamed
                 // After syslog's time with no year comes the host.
                 && (civil.year.is_some() || is_value)
-                && edition.since_third() =>
+                && edition.has(Change::ZonesInSmallLetters) =>
         {
             in_zone(civil, name, is_value).unwrap_or(civil)
         }
@@ -41,12 +41,16 @@ pub(crate) fn in_zone(civil: Civil, text: &[u8], is_value: bool) -> Option<Civil
     }
     let is_closed = matches!(after, [b']' | b')' | b'"', ..]) || is_value && after.is_empty();
     // Most lines end here. Few names are longer than four letters.
-    (is_closed || word.len() <= 4 || matches!(word, [_, _, _, b's' | b'd', b't'])).then_some(())?;
+    if !is_closed && word.len() > 4 && !matches!(word, [_, _, _, b's' | b'd', b't']) {
+        return None;
+    }
     let mut capitals = [0; 5];
     let capitals = capitals.get_mut(..word.len()).filter(|it| it.len() >= 3)?;
     capitals.iter_mut().zip(word).for_each(|(capital, letter)| *capital = letter.to_ascii_uppercase());
-    (is_closed || matches!(after, [] | [b' ' | b'\t' | b':' | b',' | b'|', ..])).then_some(())?;
-    match zones::abbreviation(capitals, Edition::Third) {
+    if !is_closed && !matches!(after, [] | [b' ' | b'\t' | b':' | b',' | b'|', ..]) {
+        return None;
+    }
+    match zones::abbreviation(capitals, Edition::OF_STRUCTURE) {
         Some((offset, zone)) if is_closed || matches!(&*capitals, b"UTC" | b"GMT") => {
             Some(Civil { offset: Some(offset), zone, ..civil })
         }

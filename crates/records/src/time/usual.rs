@@ -99,10 +99,14 @@ fn traditional_syslog(text: &[u8]) -> Option<(Civil, usize)> {
         text[18..],
         [_, b' ', b'1' | b'2', ..] | [_, _, b' ', b'1' | b'2', ..] | [_, _, _, b' ', b'1' | b'2', ..]
     );
-    (head[15] == b' ' && head[16].is_ascii_lowercase() && !is_meridiem && !may_have_year).then_some(())?;
+    if head[15] != b' ' || !head[16].is_ascii_lowercase() || is_meridiem || may_have_year {
+        return None;
+    }
     let (tens, units) =
         (if head[4] == b' ' { 0 } else { head[4].wrapping_sub(b'0') }, head[5].wrapping_sub(b'0'));
-    (tens < 4 && units < 10).then_some(())?;
+    if tens >= 4 || units >= 10 {
+        return None;
+    }
     Some((Civil { month: month(head)?, day: tens * 10 + units, ..clock(&head[7..15])? }, 15))
 }
 
@@ -195,13 +199,13 @@ mod tests {
                 );
             }
             if let Some(found) = scan(&text) {
-                for edition in [Edition::First, Edition::Second, Edition::Third] {
+                for edition in Edition::ALL {
                     assert_eq!(Some(found), scan_any(&text, edition), "{}", text.escape_ascii());
                 }
                 taken += 1;
             }
             if let Some(time) = instant(&text, || Some(0)) {
-                let Some(Written::Civil(civil)) = whole(&text, Edition::Second) else {
+                let Some(Written::Civil(civil)) = whole(&text, Edition::default()) else {
                     panic!("{}", text.escape_ascii())
                 };
                 let zone = jiff::tz::Offset::from_seconds(civil.offset.unwrap_or(0)).unwrap().to_time_zone();

@@ -3,7 +3,7 @@
 use super::civil::{Civil, MONTHS, Written, billionths, value};
 use super::zones::{self, Zone};
 use super::{epoch, small_letters, usual};
-use crate::edition::Edition;
+use crate::edition::{Change, Edition};
 
 /// Reads a value that is nothing but a time.
 #[inline]
@@ -12,7 +12,7 @@ pub(crate) fn whole(text: &[u8], edition: Edition) -> Option<Written> {
     if let Some((civil, length)) = scan(text, edition) {
         // Within one value, a comma starts no further column.
         if let [b',', digits @ ..] = &text[length..]
-            && edition.since_fourth()
+            && edition.has(Change::FractionsAfterCommas)
             && matches!(text[..length], [.., b':', _, _, b':', _, _])
             && digits.iter().all(u8::is_ascii_digit)
         {
@@ -22,7 +22,7 @@ pub(crate) fn whole(text: &[u8], edition: Edition) -> Option<Written> {
         return (length == text.len() || civil.has_clock && matches!(text[length], b' ' | b'['))
             .then(|| Written::Civil(with_end(civil, &text[length..], edition)));
     }
-    if edition.since_third()
+    if edition.has(Change::RegionalTimes)
         && let Some(found) = epoch::dotnet_ticks(text).or_else(|| run_of_digits(text))
     {
         return Some(found);
@@ -40,7 +40,7 @@ fn with_end(civil: Civil, rest: &[u8], edition: Edition) -> Civil {
     let civil = small_letters::with_zone_after(civil, rest, true, edition);
     match rest {
         [b' ', word @ ..]
-            if edition.since_third()
+            if edition.has(Change::GuessedTimes)
                 && civil.offset.is_none()
                 && civil.zone == Zone::Unnamed
                 && !word.contains(&b' ')
@@ -49,7 +49,7 @@ fn with_end(civil: Civil, rest: &[u8], edition: Edition) -> Civil {
             Civil { zone: Zone::Unknown, ..civil }
         }
         [b' ', word @ ..]
-            if edition.since_fifth()
+            if edition.has(Change::ZonesBeforeHosts)
                 && civil.offset.is_none()
                 && civil.zone == Zone::Unnamed
                 && !word.contains(&b' ')
@@ -63,18 +63,19 @@ fn with_end(civil: Civil, rest: &[u8], edition: Edition) -> Civil {
 
 /// `202603011007` and `20260301100700123`. As a count of milliseconds, the first would lie in 1976.
 fn run_of_digits(text: &[u8]) -> Option<Written> {
-    (matches!(text.len(), 12 | 17) && text.starts_with(b"20") && text.iter().all(u8::is_ascii_digit))
-        .then_some(())?;
+    if !matches!(text.len(), 12 | 17) || !text.starts_with(b"20") || !text.iter().all(u8::is_ascii_digit) {
+        return None;
+    }
     let (digits, fraction) = text.split_at(text.len().min(14));
     let mut padded = [b'0'; 14];
     padded[..digits.len()].copy_from_slice(digits);
-    let (civil, _) = scan_any(&padded, Edition::Third)?;
+    let (civil, _) = scan_any(&padded, Edition::OF_STRUCTURE)?;
     Some(Written::Civil(Civil { nanosecond: billionths(fraction), ..civil }))
 }
 
 /// A time of day with no date at the start of `text`, and its length.
 pub(crate) fn scan_clock(text: &[u8]) -> Option<(Civil, usize)> {
-    let mut scanner = Scanner { rest: text, civil: Civil::default(), edition: Edition::Third };
+    let mut scanner = Scanner { rest: text, civil: Civil::default(), edition: Edition::OF_STRUCTURE };
     scanner.clock()?;
     let goes_on = matches!(scanner.rest, [b':', next, ..] | [next, ..] if next.is_ascii_alphanumeric());
     (!goes_on).then_some((scanner.civil, text.len() - scanner.rest.len()))
@@ -93,7 +94,7 @@ fn trim(text: &[u8]) -> &[u8] {
 pub(crate) fn scan(text: &[u8], edition: Edition) -> Option<(Civil, usize)> {
     let Some((civil, length)) = usual::scan(text) else { return scan_any(text, edition) };
     let mut scanner = Scanner { rest: &text[length..], civil, edition };
-    if civil.year.is_none() && edition.since_fifth() && !civil.states_zone() {
+    if civil.year.is_none() && edition.has(Change::ZonesBeforeHosts) && !civil.states_zone() {
         scanner.optional(Scanner::zone_or_host);
     }
     Some((scanner.civil, text.len() - scanner.rest.len()))
@@ -101,6 +102,9 @@ pub(crate) fn scan(text: &[u8], edition: Edition) -> Option<(Civil, usize)> {
 
 #[inline(never)]
 pub(crate) fn scan_any(text: &[u8], edition: Edition) -> Option<(Civil, usize)> {
+    if !text.first()?.is_ascii_digit() && !may_start_with_name(text) {
+        return None;
+    }
     let mut scanner = Scanner { rest: text, civil: Civil::default(), edition };
     scanner.date_and_clock()?;
     let ends_cleanly = !scanner.rest.first().is_some_and(u8::is_ascii_alphanumeric);
@@ -137,7 +141,9 @@ pub(crate) fn with_zone(civil: Civil, zone: &[u8], edition: Edition) -> Option<C
             let mut scanner = Scanner { rest, civil, edition };
             scanner.civil.year.get_or_insert(0);
             if scanner.zone().is_none() {
-                edition.since_third().then_some(())?;
+                if !edition.has(Change::ZonesInSmallLetters) {
+                    return None;
+                }
                 return small_letters::in_zone(civil, zone, true).filter(|civil| civil.states_zone());
             }
             return Some(Civil { year: civil.year, ..scanner.civil });
@@ -158,7 +164,9 @@ pub(crate) fn scan_month_and_day(text: &[u8], edition: Edition) -> Option<Civil>
         | [a, b, b'/', c, d, b'-', ref rest @ ..] => ([a, b, c, d], rest),
         _ => return None,
     };
-    (digits.iter().all(u8::is_ascii_digit) && rest.get(8) == Some(&b'.')).then_some(())?;
+    if !digits.iter().all(u8::is_ascii_digit) || rest.get(8) != Some(&b'.') {
+        return None;
+    }
     let civil =
         Civil { month: value(&digits[..2]) as u8, day: value(&digits[2..]) as u8, ..Civil::default() };
     let mut scanner = Scanner { rest, civil, edition };
@@ -166,6 +174,24 @@ pub(crate) fn scan_month_and_day(text: &[u8], edition: Edition) -> Option<Civil>
 }
 
 const WEEKDAYS: [&str; 7] = ["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"];
+
+/// That of a weekday or a month. Most texts that are tried for a time are messages, and end here.
+#[inline]
+fn may_start_with_name(text: &[u8]) -> bool {
+    const fn start(word: &[u8]) -> u32 {
+        u32::from_le_bytes([word[0], word[1], word[2], 0]) | 0x20_2020
+    }
+    const STARTS: [u32; WEEKDAYS.len() + MONTHS.len()] = {
+        let (mut starts, mut at) = ([0; _], 0);
+        while at < WEEKDAYS.len() + MONTHS.len() {
+            let name = if at < MONTHS.len() { MONTHS[at] } else { WEEKDAYS[at - MONTHS.len()] };
+            starts[at] = start(name.as_bytes());
+            at += 1;
+        }
+        starts
+    };
+    text.len() >= 3 && STARTS.contains(&start(text))
+}
 
 #[derive(Clone, Copy)]
 struct Scanner<'a> {
@@ -228,7 +254,9 @@ impl<'a> Scanner<'a> {
     /// After the year of Sophos's `2026:03:01`, or of `2026年3月1日`.
     #[cold]
     fn rare_month_and_day(&mut self) -> Option<()> {
-        self.civil.year.filter(|year| (1970..2100).contains(year) && !self.edition.is_first())?;
+        self.civil
+            .year
+            .filter(|year| (1970..2100).contains(year) && self.edition.has(Change::VendorsTimes))?;
         let (marks, fewest_digits) =
             if self.rest.starts_with(b":") { ([":", ":", ""], 2) } else { (["年", "月", "日"], 1) };
         self.rest = self.rest.strip_prefix(marks[0].as_bytes())?;
@@ -247,7 +275,7 @@ impl<'a> Scanner<'a> {
         (self.civil.day, self.civil.month) = match separator {
             _ if is_named => (first, self.name(&MONTHS)?),
             b' ' => return None,
-            b'.' if self.edition.since_third() => {
+            b'.' if self.edition.has(Change::RegionalTimes) => {
                 (self.civil.may_be_day_first, self.civil.has_dots) = (true, true);
                 (self.number(1, 2)? as u8, first)
             }
@@ -260,12 +288,12 @@ impl<'a> Scanner<'a> {
         self.date_separator().filter(|&next| next == separator)?;
         let starts_clock = matches!(self.rest, [_, b':', _, _, after @ ..] | [_, _, b':', _, _, after @ ..]
             if !matches!(after, [b':', _, _, b':', b'0'..=b'9', b'0'..=b'9'] | [b':', _, _, b':', _, _, b' ', ..]));
-        if is_named && separator == b' ' && starts_clock && self.edition.since_third() {
+        if is_named && separator == b' ' && starts_clock && self.edition.has(Change::RegionalTimes) {
             return Some(());
         }
         let year = self.run(u8::is_ascii_digit);
         let is_before_clock = matches!(self.rest, [b' ' | b'T', _, _, b':', ..]);
-        self.civil.may_be_year_first = self.edition.since_third()
+        self.civil.may_be_year_first = self.edition.has(Change::RegionalTimes)
             && !is_named
             && year.len() == 2
             && (separator == b'/' || separator == b'-' && is_before_clock);
@@ -287,7 +315,7 @@ impl<'a> Scanner<'a> {
         self.civil.day = self.number(1, 2)? as u8;
         self.check_date()?;
         if let ([b's', b't', rest @ ..] | [b'n' | b'r', b'd', rest @ ..] | [b't', b'h', rest @ ..], false) =
-            (self.rest, self.edition.is_first())
+            (self.rest, self.edition.lacks(Change::VendorsTimes))
         {
             self.rest = rest;
         }
@@ -306,16 +334,20 @@ impl<'a> Scanner<'a> {
 
     /// There need be none, but a date with no year must have a clock.
     fn year_after_clock(&mut self) -> Option<()> {
-        self.civil.has_clock.then_some(())?;
+        if !self.civil.has_clock {
+            return None;
+        }
         let year = self.optional(Self::spaced_year).or_else(|| self.optional(Self::small_zone_and_year));
-        if year.is_some() && !self.edition.is_first() && !self.civil.states_zone() {
+        if year.is_some() && self.edition.has(Change::ZonesOfTheWorld) && !self.civil.states_zone() {
             self.any_zone();
         }
         Some(())
     }
 
     fn small_zone_and_year(&mut self) -> Option<()> {
-        (self.edition.since_third() && !self.civil.states_zone()).then_some(())?;
+        if self.edition.lacks(Change::ZonesInSmallLetters) || self.civil.states_zone() {
+            return None;
+        }
         self.space()?;
         let name = Some(self.run(u8::is_ascii_lowercase)).filter(|name| name.len() <= 5)?;
         self.civil = small_letters::in_zone(self.civil, name, true)?;
@@ -328,9 +360,9 @@ impl<'a> Scanner<'a> {
         self.civil.year = Some(self.number(4, 4).filter(|year| (1970..2100).contains(year))? as i16);
         match self.rest {
             // The start of an IPv6 address.
-            [b':', next, ..] if *next != b' ' && !self.edition.is_first() => None,
+            [b':', next, ..] if *next != b' ' && self.edition.has(Change::VendorsTimes) => None,
             [] | [b' ' | b']' | b',' | b':' | 0xc2, ..] => Some(()),
-            [b'"' | b'\t' | b'|' | b';', ..] if !self.edition.is_first() => Some(()),
+            [b'"' | b'\t' | b'|' | b';', ..] if self.edition.has(Change::VendorsTimes) => Some(()),
             _ => None,
         }
     }
@@ -338,7 +370,8 @@ impl<'a> Scanner<'a> {
     /// `20260301T100000Z`, `20260301100000`
     fn compact(&mut self, digits: &'a [u8]) -> Option<()> {
         let (date, mut clock) = digits.split_at(8);
-        let is_spaced = clock.is_empty() && !self.edition.is_first() && self.one_of(b" ").is_some();
+        let is_spaced =
+            clock.is_empty() && self.edition.has(Change::VendorsTimes) && self.one_of(b" ").is_some();
         if clock.is_empty() && !is_spaced {
             self.one_of(b"T")?;
             clock = Some(self.run(u8::is_ascii_digit)).filter(|clock| clock.len() == 6)?;
@@ -357,7 +390,7 @@ impl<'a> Scanner<'a> {
         let hour = self.number(1, 2)?;
         // Oracle writes `10.00.00.000000`. With no such fraction it could be the start of an address.
         let has_dots = matches!(self.rest, [b'.', _, _, b'.', _, _, b'.', _, _, _, b'0'..=b'9', ..])
-            && !self.edition.is_first();
+            && self.edition.has(Change::VendorsTimes);
         let separator = if has_dots { b"." } else { b":" };
         self.one_of(separator)?;
         let minute = self.number(2, 2)?;
@@ -376,7 +409,7 @@ impl<'a> Scanner<'a> {
                 let is_column = digits.len() % 3 != 0 || matches!(scanner.rest.first(), Some(b',' | b'.'));
                 (separator == b'.' || !is_column || scanner.is_before_zone()).then_some(())
             });
-        } else if self.edition.since_third() {
+        } else if self.edition.has(Change::RegionalTimes) {
             self.optional(Self::fraction_after_colon);
         }
         if self.one_of(b"Zz").is_some() {
@@ -401,7 +434,7 @@ impl<'a> Scanner<'a> {
             let mut ahead = *self;
             part(&mut ahead).is_some() && ahead.at_word_end()
         };
-        self.edition.since_fourth()
+        self.edition.has(Change::FractionsAfterCommas)
             && (follows(|it| it.one_of(b"Z").map(drop))
                 || follows(Self::zone)
                 || follows(|it| it.meridiem().map(drop)))
@@ -410,7 +443,7 @@ impl<'a> Scanner<'a> {
     /// After syslog's time with no year come a host, which may be called `JST-01` or `pm`, and a program's tag.
     fn is_before_host(&self) -> bool {
         const REACH: usize = 80;
-        if !self.edition.since_third() || self.civil.year.is_some() || self.civil.month == 0 {
+        if self.edition.lacks(Change::GuessedTimes) || self.civil.year.is_some() || self.civil.month == 0 {
             return false;
         }
         let mut words = self.rest[..self.rest.len().min(REACH)].split(|&byte| byte == b' ');
@@ -443,7 +476,7 @@ impl<'a> Scanner<'a> {
     fn meridiem(&mut self) -> Option<bool> {
         self.space();
         let letter = self.one_of(b"APap")?;
-        if self.edition.since_third() && self.one_of(b".").is_some() {
+        if self.edition.has(Change::RegionalTimes) && self.one_of(b".").is_some() {
             self.space();
             self.one_of(b"Mm")?;
             self.one_of(b".");
@@ -456,8 +489,8 @@ impl<'a> Scanner<'a> {
     fn any_zone(&mut self) {
         let before = *self;
         match self.optional(Self::zone) {
-            Some(()) if self.edition.since_third() => self.doubt_zone(before),
-            None if self.edition.since_third()
+            Some(()) if self.edition.has(Change::GuessedTimes) => self.doubt_zone(before),
+            None if self.edition.has(Change::OddOffsets)
                 && matches!(self.rest, [b' ', b' ', b'+' | b'-', b'0' | b'1', _, _, _, ..]) =>
             {
                 self.optional(|scanner| {
@@ -466,8 +499,9 @@ impl<'a> Scanner<'a> {
                     scanner.at_word_end().then_some(())
                 });
             }
-            None if self.edition.since_fifth() && self.optional(Self::zone_or_host).is_some() => {}
-            None if !self.edition.is_first() => _ = self.optional(Self::unknown_zone),
+            None if self.edition.has(Change::ZonesBeforeHosts)
+                && self.optional(Self::zone_or_host).is_some() => {}
+            None if self.edition.has(Change::ZonesOfTheWorld) => _ = self.optional(Self::unknown_zone),
             _ => {}
         }
     }
@@ -530,7 +564,9 @@ impl<'a> Scanner<'a> {
     fn unknown_zone(&mut self) -> Option<()> {
         let mut ahead = *self;
         ahead.space()?;
-        (!usual::starts_message(ahead.rest)).then_some(())?;
+        if usual::starts_message(ahead.rest) {
+            return None;
+        }
         ahead.one_of(b"(");
         ahead.rest = &ahead.rest[zones::name_length(ahead.rest)?..];
         if self.civil.year.is_none() {
@@ -545,7 +581,7 @@ impl<'a> Scanner<'a> {
 
     fn zone(&mut self) -> Option<()> {
         let is_spaced = self.space().is_some();
-        if !self.edition.is_first()
+        if self.edition.has(Change::ZonesOfTheWorld)
             && self.rest.first().is_some_and(u8::is_ascii_uppercase)
             && let Some((zone, rest)) = zones::spelt_out(self.rest)
         {
@@ -554,19 +590,19 @@ impl<'a> Scanner<'a> {
         }
         match self.rest {
             // Before more text these are as likely to be a level or a host.
-            [b'E' | b'C' | b'M' | b'P', b'T'] if !self.edition.is_first() => {
+            [b'E' | b'C' | b'M' | b'P', b'T'] if self.edition.has(Change::ZonesOfTheWorld) => {
                 self.civil.zone = zones::place(std::mem::take(&mut self.rest))?;
                 Some(())
             }
             // ModSecurity 2 doubles the minus.
-            [b'-', b'-', _, _, _, _, b']', ..] if self.edition.since_third() => {
+            [b'-', b'-', _, _, _, _, b']', ..] if self.edition.has(Change::OddOffsets) => {
                 self.one_of(b"-");
                 self.civil.offset = Some(self.offset(false)?);
                 Some(())
             }
             [b'+' | b'-', ..] => {
                 // PostgreSQL writes a zone that has no abbreviation as ` +03`.
-                let is_hours = !self.edition.is_first()
+                let is_hours = self.edition.has(Change::ZonesOfTheWorld)
                     && matches!(self.rest[1..], [b'0', b'0'..=b'9', ..] | [b'1', b'0'..=b'4', ..])
                     && self.rest.get(3).is_none_or(|next| b" ],:\"\t".contains(next));
                 self.civil.offset = Some(self.offset(!is_spaced || is_hours)?);
@@ -574,7 +610,7 @@ impl<'a> Scanner<'a> {
             }
             [b'A'..=b'Z', b'a'..=b'z', ..] | [b'U', b'S', b'/', ..] | [b'[', b'A'..=b'Z', ..] => self.place(),
             [b'A'..=b'Z', ..] => self.abbreviation(),
-            [b'(', b'A'..=b'Z', ..] if !self.edition.is_first() => {
+            [b'(', b'A'..=b'Z', ..] if self.edition.has(Change::ZonesOfTheWorld) => {
                 self.one_of(b"(").and_then(|_| self.abbreviation()).and_then(|()| self.one_of(b")").map(drop))
             }
             _ => None,
@@ -585,7 +621,9 @@ impl<'a> Scanner<'a> {
         let name = self.run(u8::is_ascii_uppercase);
         let (offset, zone) = zones::abbreviation(name, self.edition)?;
         let spaced = |scanner: &mut Self| {
-            (scanner.edition.since_third() && matches!(name, b"UTC" | b"GMT")).then_some(())?;
+            if scanner.edition.lacks(Change::OddOffsets) || !matches!(name, b"UTC" | b"GMT") {
+                return None;
+            }
             scanner.space()?;
             let offset =
                 scanner.offset(scanner.rest.len() <= "+10".len()).filter(|&offset| zones::is_in_use(offset));
@@ -596,9 +634,11 @@ impl<'a> Scanner<'a> {
         self.civil.zone = if written.is_some() { Zone::Unnamed } else { zone };
         // After syslog's time with no year comes the host, which may well be called `CAT`.
         let may_be_host = self.civil.year.is_none()
-            && zones::abbreviation(name, Edition::First).is_none()
+            && zones::abbreviation(name, Edition::OF_FEW_ZONES).is_none()
             && matches!(self.rest, [b' ', next, ..] if !next.is_ascii_digit())
-            && !(self.edition.since_fifth() && !zones::is_word(name) && self.is_before_host_and_tag());
+            && !(self.edition.has(Change::ZonesBeforeHosts)
+                && !zones::is_word(name)
+                && self.is_before_host_and_tag());
         (self.at_word_end() && !may_be_host).then_some(())
     }
 
@@ -606,7 +646,9 @@ impl<'a> Scanner<'a> {
     fn place(&mut self) -> Option<()> {
         let is_bracketed = self.one_of(b"[").is_some();
         let name = self.run(|byte| byte.is_ascii_alphanumeric() || b"/_-+".contains(byte));
-        (!self.edition.is_first() && name.contains(&b'/')).then_some(())?;
+        if self.edition.lacks(Change::ZonesOfTheWorld) || !name.contains(&b'/') {
+            return None;
+        }
         self.civil.zone = zones::place(name)?;
         if is_bracketed { self.one_of(b"]").map(drop) } else { Some(()) }
     }
@@ -620,12 +662,15 @@ impl<'a> Scanner<'a> {
             3 if allow_bare_hours
                 && value(digits).is_multiple_of(15)
                 && self.rest.is_empty()
-                && !self.edition.is_first() =>
+                && self.edition.has(Change::ZonesOfTheWorld) =>
             {
                 (value(digits) / 60, value(digits) % 60)
             }
             // `+03: message`
-            2 if allow_bare_hours && self.rest.starts_with(b": ") && !self.edition.is_first() => {
+            2 if allow_bare_hours
+                && self.rest.starts_with(b": ")
+                && self.edition.has(Change::ZonesOfTheWorld) =>
+            {
                 (value(digits), 0)
             }
             1 | 2 if self.one_of(b":").is_some() => (value(digits), self.number(2, 2)?),

@@ -4,7 +4,7 @@ use std::sync::{LazyLock, OnceLock};
 
 use jiff::tz::{TimeZone, TimeZoneDatabase};
 
-use crate::edition::Edition;
+use crate::edition::{Change, Edition};
 
 /// The bundled database, so that every node reads a local time alike.
 pub(crate) static DATABASE: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
@@ -67,7 +67,7 @@ pub(crate) fn abbreviation(name: &[u8], edition: Edition) -> Option<(i32, Zone)>
         b"MDT" => -360,
         b"MST" | b"PDT" => -420,
         b"PST" => -480,
-        _ if edition.is_first() => return None,
+        _ if edition.lacks(Change::ZonesOfTheWorld) => return None,
         b"Z" | b"UT" | b"WET" => 0,
         b"WEST" | b"WAT" | b"MET" | b"MEZ" => 60,
         b"EET" | b"SAST" | b"CAT" | b"MEST" | b"MESZ" => 120,

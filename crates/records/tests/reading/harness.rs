@@ -132,7 +132,8 @@ fn check_parts(settings: &ReadSettings, file: &[u8], whole: &Block<'_>, records:
             describe(settings, reader.open(info, raw, part.as_block().sidecar()).unwrap())
         };
         assert_eq!(reopen(&info), expected);
-        let sections: Vec<_> = (0..8).filter_map(|section| narrow(&info, Sections::only(section))).collect();
+        let sections: Vec<_> =
+            (0..Sections::MOST as u8).filter_map(|section| narrow(&info, Sections::only(section))).collect();
         assert!(sections.is_empty() || sections.iter().flat_map(reopen).eq(expected));
     }
 }
@@ -147,7 +148,8 @@ fn check_sections(
     reader: &mut BlockReader,
 ) {
     let mut next = whole.first_record;
-    for (first, last) in (0..8).flat_map(|first| [(first, first), (first, 7.min(first + 2))]) {
+    let most = Sections::MOST as u8;
+    for (first, last) in (0..most).flat_map(|first| [(first, first), (first, (most - 1).min(first + 2))]) {
         let Some(info) = narrow(whole, Sections::between(first, last)) else { continue };
         let raw = &file[info.raw.start as usize..info.raw.end as usize];
         let reopened = reader.open(&info, raw, if needs_sidecar(&info) { sidecar } else { &[] });
@@ -266,6 +268,8 @@ fn check_contract(settings: &ReadSettings, record: &Record<'_>, shared_values: &
                 record.get(&plain).any(is_in_named_line)
                     && record.shadowed(&plain).any(is_it)
                     && record.get(&shippers).any(is_it)
+                    && (matches!(field.value.kind, spoor_records::Kind::Null | spoor_records::Kind::Object)
+                        || record.decoded(&plain).any(|text| text == field.value.bytes))
             };
             assert!(record.get(&plain).any(is_it) || has_yielded(), "{path} in {}", shown());
         }

@@ -112,6 +112,10 @@ fn mangled_lines_keep_the_contract_in_any_carriers() {
         let wrapper = pick(random, &[None, None, Some("log"), Some("event.original,message"), Some("none")]);
         let settings = ReadSettings { wrapper: wrapper.map(String::from), ..Default::default() };
         Reading::with(settings).run(text.as_bytes()).unwrap();
+        // Only a named wrapper lets a field yield its name, so each text is also held to the contract without one.
+        if wrapper.is_some() {
+            Reading::default().run(text.as_bytes()).unwrap();
+        }
     });
 }
 

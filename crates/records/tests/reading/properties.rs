@@ -267,7 +267,7 @@ fn a_block_reopened_from_mangled_parts_is_an_error_or_has_its_bytes() {
         let file = compress(random, text.as_bytes());
         let outcome = Reading { block_bytes: 300, ..Reading::default() }.run(&file).unwrap();
         let Some((mut info, mut sidecar)) = outcome.blocks.choose(random).cloned() else { return };
-        let sections = Sections::only(random.random_range(0..8));
+        let sections = Sections::only(random.random_range(0..Sections::MOST as u8));
         let narrowed_first = random.random_bool(0.5);
         info = narrow(&info, sections).filter(|_| narrowed_first).unwrap_or(info);
         let mut raw = file[info.raw.start as usize..info.raw.end as usize].to_vec();
@@ -321,7 +321,7 @@ fn large_gzip_files_are_read_in_place_a_small_range_at_a_time() {
     }
 
     let sections =
-        |(info, _): &(_, _)| [0, 3, 7].map(|section| narrow(info, Sections::only(section)).unwrap());
+        |(info, _): &(_, _)| [0, 6, 14].map(|section| narrow(info, Sections::only(section)).unwrap());
     let sections: Vec<_> = outcome.blocks[..8].iter().flat_map(sections).collect();
     let for_sections: u64 = sections.iter().map(|info| info.raw.end - info.raw.start).sum();
     assert!(for_sections / 24 < fetched / outcome.blocks.len() as u64 / 3, "{for_sections} and {fetched}");

@@ -3,9 +3,10 @@
 //! Whoever can put such a value into a record must not be able to hide its other fields by that.
 
 use super::structure::any_scalar;
-use super::unescape;
 use super::value_end::{Values, plain_length};
-use crate::fields::Fields;
+use crate::edition::Change;
+use crate::table::Fields;
+use crate::text::escapes::unescape;
 
 /// Longer paths would let a record of many values take memory without bound.
 const PATH_BYTES_MAX: usize = 128;
@@ -27,7 +28,8 @@ pub(crate) fn add_fields(mut rest: &[u8], fields: &mut Fields<'_>) {
             }
             b'}' | b']' if open.len() > 1 => path.truncate(open.pop().and(outside.pop()).unwrap_or(0)),
             b'"' => {
-                let (after, may_have_quotes) = (&rest[1..], is_value && fields.table.edition.since_sixth());
+                let (after, may_have_quotes) =
+                    (&rest[1..], is_value && fields.table.edition.has(Change::StrayQuotesInJson));
                 let text =
                     &after[..if may_have_quotes { values.length(after, &open) } else { plain_length(after) }];
                 length = rest.len().min(text.len() + 2);

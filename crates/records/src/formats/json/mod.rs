@@ -4,7 +4,6 @@
 //! and the nodes point into it.
 
 pub(super) mod broken;
-mod strings;
 mod structure;
 #[cfg(test)]
 mod tests;
@@ -14,12 +13,11 @@ use memchr::memchr;
 
 use self::structure::Walk;
 use super::Head;
-use super::escapes::hex;
-use crate::fields::{Fields, Table};
-use crate::limits;
-use crate::nodes::{Kind, Span};
+use crate::edition::{Change, older_limits};
+use crate::table::nodes::Kind;
+use crate::table::{Fields, Table};
+use crate::text::Span;
 
-pub(crate) use self::strings::Strings;
 pub(crate) use self::value_end::has_stray_quotes;
 
 /// Whether a file's JSON starts at this line.
@@ -46,14 +44,18 @@ pub(crate) fn starts_record(record: &[u8]) -> bool {
 /// For a record that is all JSON.
 #[inline]
 pub(super) fn parse_record(record: &[u8], fields: &mut Fields<'_>) -> Option<()> {
-    matches!(record.trim_ascii_start(), [b'{', ..] | [b'[', b'"' | b'{' | b'[', ..]).then_some(())?;
+    if !matches!(record.trim_ascii_start(), [b'{', ..] | [b'[', b'"' | b'{' | b'[', ..]) {
+        return None;
+    }
     parse_any(record, fields)
 }
 
 /// Likewise, whatever an array starts with.
 #[inline]
 pub(super) fn parse_any(record: &[u8], fields: &mut Fields<'_>) -> Option<()> {
-    matches!(record.trim_ascii_start(), [b'{' | b'[', ..]).then_some(())?;
+    if !matches!(record.trim_ascii_start(), [b'{' | b'[', ..]) {
+        return None;
+    }
     fields.attempt(|fields| parse(record, fields.table, 0, 0))?;
     fields.table.json_nodes = Some(fields.table.nodes.count());
     Some(())
@@ -61,7 +63,9 @@ pub(super) fn parse_any(record: &[u8], fields: &mut Fields<'_>) -> Option<()> {
 
 /// For an object that ends a line of another format.
 pub(super) fn parse_embedded(part: &[u8], fields: &mut Fields<'_>) -> Option<()> {
-    starts_record(part).then_some(())?;
+    if !starts_record(part) {
+        return None;
+    }
     parse_inner(part, fields)?;
     fields.table.inner_json_at = Some(fields.span(part).start);
     Some(())
@@ -92,7 +96,9 @@ fn parse(document: &[u8], table: &mut Table, written_at: usize, decoded_at: usiz
             None => (count == nodes.room().nodes.len() && nodes.grow()).then_some(())?,
         }
     };
-    (count <= limits::FIRST_EDITION_FIELDS || !edition.is_first()).then_some(())?;
+    if count > older_limits::FIELDS && edition.lacks(Change::JsonOfAnySize) {
+        return None;
+    }
     nodes.set_count(count);
     if decoded_at != 0 || has_objects && strings.were_decoded() {
         let moved = |span: Span| Span::new(decoded_at + span.start as usize, decoded_at + span.end as usize);
@@ -106,43 +112,4 @@ fn parse(document: &[u8], table: &mut Table, written_at: usize, decoded_at: usiz
         }
     }
     Some(())
-}
-
-/// The contents of a string, or None if it has a bad escape.
-pub(crate) fn unescape(mut rest: &[u8]) -> Option<Vec<u8>> {
-    let mut decoded = Vec::with_capacity(rest.len());
-    while let Some(position) = memchr(b'\\', rest) {
-        decoded.extend_from_slice(&rest[..position]);
-        let (character, length) = decode_escape(&rest[position..])?;
-        decoded.extend_from_slice(character.encode_utf8(&mut [0; 4]).as_bytes());
-        rest = &rest[position + length..];
-    }
-    decoded.extend_from_slice(rest);
-    Some(decoded)
-}
-
-/// What each byte stands for after a backslash, if it is the whole escape, and otherwise zero.
-static MEANINGS: [u8; 256] = {
-    let (letters, meanings) = (b"\"\\/nrtbf", b"\"\\/\n\r\t\x08\x0c");
-    let (mut table, mut index) = ([0; 256], 0);
-    while index < letters.len() {
-        table[letters[index] as usize] = meanings[index];
-        index += 1;
-    }
-    table
-};
-
-/// Also gives the length of the escape.
-pub(crate) fn decode_escape(escape: &[u8]) -> Option<(char, usize)> {
-    if let meaning @ 1.. = MEANINGS[usize::from(*escape.get(1)?)] {
-        return Some((meaning.into(), 2));
-    }
-    let unit = |start: usize| Some(hex(escape.get(start..start + 6)?.strip_prefix(b"\\u")?)? as u16);
-    let first = unit(0)?;
-    let character =
-        char::from_u32(first.into()).or_else(|| char::decode_utf16([first, unit(6)?]).next()?.ok());
-    Some(
-        character
-            .map_or((char::REPLACEMENT_CHARACTER, 6), |character| (character, 6 * character.len_utf16())),
-    )
 }

@@ -4,16 +4,17 @@ use std::hint::cold_path;
 
 use fearless_simd::prelude::*;
 
-use super::strings::END_MARKS;
-use crate::edition::Edition;
-use crate::formats::split::within;
+use crate::edition::{Change, Edition};
 use crate::limits;
-use crate::nodes::{KeyHome, Kind, NO_CHARACTER, Node, Room, Span, signature};
-use crate::vector::near;
+use crate::table::nodes::{KeyHome, Kind, NO_CHARACTER, Node, Room, signature};
+use crate::text::Span;
+use crate::text::json_strings::END_MARKS;
+use crate::text::split::within;
+use crate::text::vector::near;
 
 /// Where an array stands, and so each of its elements.
 #[derive(Clone, Copy, Default)]
-struct Place {
+struct Member {
     key: Span,
     parent: u32,
     path_length: usize,
@@ -40,7 +41,7 @@ impl<'a> Walk<'a> {
     pub fn document(&mut self) -> Option<()> {
         let end = match token(self.text, 0)? {
             (start, b'{') => self.members(start + 1, 0, 0, 1)?,
-            (start, _) => self.elements(start, &Place { last: NO_CHARACTER, ..Place::default() }, 1)?,
+            (start, _) => self.elements(start, &Member { last: NO_CHARACTER, ..Member::default() }, 1)?,
         };
         token(self.text, end).is_none().then_some(())
     }
@@ -68,7 +69,7 @@ impl<'a> Walk<'a> {
                 let (key, path_length) =
                     (Span::new(key_open + 1, key_close), prefix_length + key_close - key_open - 1);
                 let last = if key_open + 1 == key_close { NO_CHARACTER } else { last };
-                let place = Place { key, parent, path_length, last };
+                let member = Member { key, parent, path_length, last };
                 at = key_close + 2;
                 if colon != b':' {
                     cold_path();
@@ -79,24 +80,24 @@ impl<'a> Walk<'a> {
                     (at, first) = token(text, at)?;
                 }
                 if at == open {
-                    self.push(place, Kind::String, Span::new(open + 1, close))?;
+                    self.push(member, Kind::String, Span::new(open + 1, close))?;
                     (at, quotes) = (close + 1, &quotes[4..]);
                 } else if first | 0x20 != b'{' {
                     let (kind, end) = scalar(text, at, first)?;
-                    self.push(place, kind, Span::new(at, end))?;
+                    self.push(member, kind, Span::new(at, end))?;
                     (at, quotes) = (end, &quotes[2..]);
                 } else if depth == limits::NESTING {
                     self.quotes = &quotes[2..];
-                    at = self.too_deep(at, &Place { key, parent, path_length, last })?;
+                    at = self.too_deep(at, &Member { key, parent, path_length, last })?;
                     quotes = self.quotes;
                 } else if first == b'{' {
-                    self.open_object(place, at)?;
+                    self.open_object(member, at)?;
                     (parent, prefix_length, depth) = (self.count as u32, path_length + 1, depth + 1);
                     (at, quotes) = (at + 1, &quotes[2..]);
                     continue;
                 } else {
                     self.quotes = &quotes[2..];
-                    at = self.elements(at, &Place { key, parent, path_length, last }, depth + 1)?;
+                    at = self.elements(at, &Member { key, parent, path_length, last }, depth + 1)?;
                     quotes = self.quotes;
                 }
             } else if text[at] != b'}' {
@@ -126,31 +127,33 @@ impl<'a> Walk<'a> {
 
     /// Reads from `[` to after `]`.
     #[inline(never)]
-    fn elements(&mut self, mut at: usize, place: &Place, depth: usize) -> Option<usize> {
+    fn elements(&mut self, mut at: usize, member: &Member, depth: usize) -> Option<usize> {
         if let (bracket, b']') = token(self.text, at + 1)? {
-            self.open_object(*place, at)?;
+            self.open_object(*member, at)?;
             return Some(self.close_object(self.count, bracket + 1));
         }
         loop {
             let end = match token(self.text, at + 1)? {
                 (start, b'"') => {
                     let (&[open, close], rest) = self.quotes.split_first_chunk()?;
-                    (open as usize == start).then_some(())?;
-                    self.push(*place, Kind::String, Span { start: open + 1, end: close })?;
+                    if open as usize != start {
+                        return None;
+                    }
+                    self.push(*member, Kind::String, Span { start: open + 1, end: close })?;
                     self.quotes = rest;
                     close as usize + 1
                 }
-                (start, b'{' | b'[') if depth == limits::NESTING => self.too_deep(start, place)?,
+                (start, b'{' | b'[') if depth == limits::NESTING => self.too_deep(start, member)?,
                 (start, b'{') => {
-                    self.open_object(*place, start)?;
+                    self.open_object(*member, start)?;
                     let object = self.count;
-                    let end = self.members(start + 1, object as u32, place.path_length + 1, depth + 1)?;
+                    let end = self.members(start + 1, object as u32, member.path_length + 1, depth + 1)?;
                     self.close_object(object, end)
                 }
-                (start, b'[') => self.elements(start, place, depth + 1)?,
+                (start, b'[') => self.elements(start, member, depth + 1)?,
                 (start, first) => {
                     let (kind, end) = scalar(self.text, start, first)?;
-                    self.push(*place, kind, Span::new(start, end)).map(|()| end)?
+                    self.push(*member, kind, Span::new(start, end)).map(|()| end)?
                 }
             };
             match token(self.text, end)? {
@@ -163,8 +166,10 @@ impl<'a> Walk<'a> {
 
     /// Takes an object or array as one string, so that it hides nothing else in the record. Gives where it ends.
     #[cold]
-    fn too_deep(&mut self, start: usize, place: &Place) -> Option<usize> {
-        (!self.edition.is_first()).then_some(())?;
+    fn too_deep(&mut self, start: usize, member: &Member) -> Option<usize> {
+        if self.edition.lacks(Change::JsonOfAnySize) {
+            return None;
+        }
         let (mut at, mut depth) = (start, 0usize);
         loop {
             match (self.text.get(at)?, self.quotes) {
@@ -178,13 +183,13 @@ impl<'a> Walk<'a> {
             }
             at += 1;
         }
-        self.push(*place, Kind::String, Span::new(start, at + 1)).map(|()| at + 1)
+        self.push(*member, Kind::String, Span::new(start, at + 1)).map(|()| at + 1)
     }
 
     #[inline(always)]
-    fn open_object(&mut self, place: Place, start: usize) -> Option<()> {
+    fn open_object(&mut self, member: Member, start: usize) -> Option<()> {
         self.has_objects = true;
-        self.push(place, Kind::Object, Span::new(start, start))
+        self.push(member, Kind::Object, Span::new(start, start))
     }
 
     /// `object` counts from 1.
@@ -194,9 +199,9 @@ impl<'a> Walk<'a> {
     }
 
     #[inline(always)]
-    fn push(&mut self, place: Place, kind: Kind, value: Span) -> Option<()> {
-        let node = Node { key: place.key, value, parent: place.parent, kind, key_home: KeyHome::Text };
-        self.room.write(self.count, node, signature(place.path_length, place.last))?;
+    fn push(&mut self, member: Member, kind: Kind, value: Span) -> Option<()> {
+        let node = Node { key: member.key, value, parent: member.parent, kind, key_home: KeyHome::Text };
+        self.room.write(self.count, node, signature(member.path_length, member.last))?;
         self.count += 1;
         Some(())
     }

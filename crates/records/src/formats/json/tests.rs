@@ -6,8 +6,9 @@ use rand::{RngExt, SeedableRng};
 
 use super::structure::any_scalar;
 use super::*;
-use crate::nodes::signature_of;
-use crate::vector::levels;
+use crate::table::nodes::signature_of;
+use crate::text::escapes::unescape;
+use crate::text::vector::levels;
 
 /// A path, and what stands there. Objects are as written.
 type Entry = (Vec<u8>, Kind, Vec<u8>);
@@ -31,9 +32,13 @@ fn plain_value(rest: &mut &[u8], path: Option<&[u8]>, out: &mut Vec<Entry>) -> O
     if take(rest, b'{') {
         while !take(rest, b'}') {
             let key = plain_string(rest)?;
-            take(rest, b':').then_some(())?;
+            if !take(rest, b':') {
+                return None;
+            }
             plain_value(rest, Some(&path.map_or(key.clone(), |path| [path, b".", &key].concat())), out)?;
-            (take(rest, b',') || rest.trim_ascii_start().starts_with(b"}")).then_some(())?;
+            if !take(rest, b',') && !rest.trim_ascii_start().starts_with(b"}") {
+                return None;
+            }
         }
     } else if take(rest, b'[') {
         if !take(rest, b']') {
@@ -59,7 +64,9 @@ fn plain_value(rest: &mut &[u8], path: Option<&[u8]>, out: &mut Vec<Entry>) -> O
 }
 
 fn parse_plainly(mut document: &[u8]) -> Option<Vec<Entry>> {
-    matches!(document.trim_ascii_start(), [b'{', ..] | [b'[', b'"' | b'{' | b'[', ..]).then_some(())?;
+    if !matches!(document.trim_ascii_start(), [b'{', ..] | [b'[', b'"' | b'{' | b'[', ..]) {
+        return None;
+    }
     let mut entries = Vec::new();
     plain_value(&mut document, None, &mut entries)?;
     document.trim_ascii().is_empty().then_some(entries)

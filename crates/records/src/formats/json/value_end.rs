@@ -3,8 +3,8 @@
 use memchr::memchr_iter;
 use serde::de::IgnoredAny;
 
-use crate::formats::split::is_escaped;
 use crate::limits;
+use crate::text::split::is_escaped;
 
 /// A quote ends a string if punctuation follows it. After a backslash it takes the next key, or the record's end.
 fn may_end(text: &[u8], at: usize) -> bool {

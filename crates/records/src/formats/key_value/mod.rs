@@ -7,14 +7,14 @@ use serde::de::IgnoredAny;
 
 use self::cells::Cells;
 use super::escapes::add_unescaped;
-use super::split::{find_near, find_where, is_escaped, within};
-use super::{LineFormat, sudo};
-use crate::edition::Edition;
-use crate::fields::Fields;
+use super::{LineFormat, Needs, sudo};
+use crate::edition::{Change, Edition};
+use crate::table::Fields;
+use crate::text::split::{find_near, find_where, is_escaped, within};
+use crate::text::vector::{Near, near};
 use crate::time;
-use crate::vector::{Near, near};
 
-pub(super) const FORMAT: LineFormat = LineFormat { name: "key-value", parse };
+pub(super) const FORMAT: LineFormat = LineFormat { name: "key-value", needs: Needs::Nothing, parse };
 
 /// The line must start with a pair, or with a time and then a pair.
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
@@ -46,11 +46,11 @@ impl PairValue<'_> {
 }
 
 pub(super) fn add_pairs(text: &[u8], fields: &mut Fields<'_>) {
-    let (mut awaits_command, mut is_over) = (fields.table.edition.since_third(), false);
+    let (mut awaits_command, mut is_over) = (fields.table.edition.has(Change::SudoCommands), false);
     each_pair(text, fields.table.edition, |key, value| {
         if key == sudo::COMMAND && awaits_command && sudo::add_command(text, key, value.bytes, fields) {
             (awaits_command, is_over) =
-                (false, fields.table.edition.since_fourth() && sudo::has_one_command(text));
+                (false, fields.table.edition.has(Change::PairsInSudoCommands) && sudo::has_one_command(text));
         } else if !(is_over && sudo::KEYS.contains(&key)) {
             value.add_to(fields, key);
         }
@@ -97,7 +97,8 @@ pub(super) fn each_pair<'a>(
         let (before, key) = if key.starts_with(b"[") { (&b"["[..], &key[1..]) } else { (before, key) };
         // Not the query of a URL, nor the padding of base64.
         let is_apart = before.last().map_or(starts_word, |&byte| {
-            CLASSES[usize::from(byte)] & MAY_PRECEDE_KEY != 0 || byte == b'\r' && edition.since_fifth()
+            CLASSES[usize::from(byte)] & MAY_PRECEDE_KEY != 0
+                || byte == b'\r' && edition.has(Change::PairsInCells)
         });
         starts_word = false;
         text = rest;
@@ -105,13 +106,13 @@ pub(super) fn each_pair<'a>(
             let (opener, start) = (before.last().copied(), whole.len() - rest.len());
             let line =
                 whole.get(start..parted_until).map(|it| &it[..find_near(b'\r', it).unwrap_or(it.len())]);
-            let (value, length) = match edition.since_third() {
+            let (value, length) = match edition.has(Change::WholeValuesOfPairs) {
                 true => whole_value(line.unwrap_or(rest), opener, |at| brackets.are_open(whole, start + at)),
                 false => {
                     value(rest, |at| matches!((opener, rest[at]), (Some(b'('), b')') | (Some(b'['), b']')))
                 }
             };
-            let is_bare = edition.since_fifth() && value.bytes.len() == length;
+            let is_bare = edition.has(Change::PairsInCells) && value.bytes.len() == length;
             let in_cell =
                 cells.value(start - 1 - key.len(), start..start + length, is_first).filter(|_| is_bare);
             // A client's text later in a line of prose can pass for cells, and must not hide the first pair's word.
@@ -248,8 +249,9 @@ fn value(text: &[u8], mut closes: impl FnMut(usize) -> bool) -> (PairValue<'_>, 
         _ => false,
     };
     let may_end_value = |part: Near| {
-        let marks = b",;|)]}".map(|mark| part.simd_eq(mark));
-        marks.into_iter().fold(within(part, 0, b' '), |any, mark| any | mark)
+        // A closing square bracket differs from a brace in one bit.
+        let closers = part.simd_eq(b')') | (part | 0x20).simd_eq(b'}');
+        within(part, 0, b' ') | part.simd_eq(b',') | part.simd_eq(b';') | part.simd_eq(b'|') | closers
     };
     let mut length = 0;
     loop {

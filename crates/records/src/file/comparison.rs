@@ -1,0 +1,114 @@
+//! Tells whether today's reading of a block is the one that an earlier release indexed.
+//!
+//! It reads the text both ways and compares, so no list of what a release changed can be wrong or forgotten.
+
+use spoor_model::{BlockInfo, TimeRange};
+
+use super::bookkeeping::Bookkeeping;
+use super::resume::Resume;
+use crate::edition::{Change, Edition};
+use crate::record::ports::has_port;
+use crate::{Block, BlockReader, OwnedBlock, Parser, Record, section_sums};
+
+#[derive(Default)]
+pub struct ReadingComparison {
+    reader: BlockReader,
+    parsers: [Parser; 2],
+    /// The times of the records so far that [lack a zone](Record::lacks_zone), which no earlier release noted.
+    pub unzoned: Option<TimeRange>,
+}
+
+impl ReadingComparison {
+    /// Whether these indexed blocks, one after another, have this block's text and give its records, times and fields.
+    pub fn is_alike(&mut self, block: &Block<'_>, indexed: &[BlockInfo]) -> bool {
+        let ([parser, old_parser], mut text, mut records) =
+            (&mut self.parsers, block.bytes(), block.records());
+        let mut is_next = |info: &BlockInfo| {
+            let bytes = text.split_off(..info.bytes as usize)?;
+            let mut rest = bytes;
+            for sum in section_sums(info)? {
+                rest.split_off(..sum.bytes).filter(|section| sum.holds_for(section))?;
+            }
+            let old = self.reader.open_whole(info, bytes).ok()?;
+            let is_same = |was| {
+                let Some(is) = records.next().map(|is| parser.parse(block, is)) else { return false };
+                if is.lacks_zone() {
+                    self.unzoned =
+                        Some(self.unzoned.unwrap_or(TimeRange::EMPTY).hull(TimeRange::at(is.time())));
+                }
+                are_alike(&is, &old_parser.parse(&old, was))
+            };
+            old.records().all(is_same).then_some(())
+        };
+        indexed.iter().all(|info| is_next(info).is_some()) && records.next().is_none()
+    }
+}
+
+/// Whether an earlier release's reading indexed it.
+pub fn is_of_earlier_reading(block: &BlockInfo) -> bool {
+    Resume::decode(&block.resume).is_ok_and(|resume| resume.edition < Edition::default())
+}
+
+/// Whether its file may be a table's bookkeeping, which an earlier release took for a log.
+pub fn may_be_no_log(block: &BlockInfo) -> bool {
+    Bookkeeping::named(&block.file.key).is_some()
+        && Resume::decode(&block.resume).is_ok_and(|resume| resume.edition.lacks(Change::BookkeepingIsNoLog))
+}
+
+impl Block<'_> {
+    /// Whether its text bears that out.
+    pub fn is_bookkeeping(&self) -> bool {
+        Bookkeeping::named(&self.file.key).is_some_and(|kind| kind.fills(self.bytes))
+    }
+
+    /// The same records with today's times and fields.
+    pub fn as_read_today(&self) -> OwnedBlock {
+        let mut today = self.to_owned();
+        let context = &mut today.context;
+        (context.edition, context.time.edition, context.is_undated) = Default::default();
+        today
+    }
+
+    /// The same records with the fields and readings of this [`Reading::version`](spoor_model::Reading::version).
+    pub fn as_read_by(&self, version: u16) -> OwnedBlock {
+        let mut then = self.to_owned();
+        then.context.edition = Edition::of_reading(version);
+        then
+    }
+}
+
+fn are_alike(new: &Record<'_>, old: &Record<'_>) -> bool {
+    let [is, was] = [new, old].map(|record| {
+        let (view, table) = (record.view(), record.view().table);
+        let time = (record.time(), record.time_doubt(), record.expires_with_its_file());
+        let whole = (record.number(), record.raw(), time, record.log_type());
+        // A message of pairs had the same fields before it had a format, and no rule is chosen by that one alone.
+        let inner_formats = Vec::from_iter(table.inner_formats.iter().filter(|it| **it != "key-value"));
+        let shape =
+            (table.format, inner_formats, &table.doubtful, &table.written_values, table.has_inner_record);
+        let fields =
+            table.nodes.all().iter().map(move |node| (view.key(node), node.value, node.kind, node.parent));
+        let readings = table.readings.iter().map(|it| (it.node, it.is_of_key, it.text));
+        ((whole, shape, view.text), fields, readings)
+    });
+    let has_other_terms = || {
+        old.context.edition.lacks(Change::PortsAfterDots)
+            && (has_name_at_two_levels(new) || has_port(new.text()))
+    };
+    is.0 == was.0 && is.1.eq(was.1) && is.2.eq(was.2) && !has_other_terms()
+}
+
+/// Which of such fields a name finds has changed too, though the fields have not.
+fn has_name_at_two_levels(record: &Record<'_>) -> bool {
+    let view = record.view();
+    if view.table.wrappers.is_empty() {
+        return false;
+    }
+    let is_level =
+        |parent: u32| parent == 0 || view.table.wrappers.iter().any(|it| it.node + 1 == parent as usize);
+    let at_levels = view.table.nodes.all().iter().filter(|node| is_level(node.parent));
+    let first_step = |node| view.key(node).split(|byte| *byte == b'.').next().map(<[u8]>::to_ascii_lowercase);
+    let mut names = Vec::from_iter(at_levels.map(|node| (first_step(node), node.parent)));
+    names.sort_unstable();
+    names.windows(2).any(|pair| pair[0].0 == pair[1].0 && pair[0].1 != pair[1].1)
+}

@@ -1,0 +1,86 @@
+//! The resume points of earlier releases. They are written too, since a part of an old block keeps its edition.
+
+use std::ops::Range;
+
+use postcard::{from_bytes, to_extend};
+use spoor_model::Timestamp;
+
+use super::{Cut, Head, Resume};
+use crate::edition::Edition;
+use crate::shape::LineHabits;
+use crate::time::{Habits, InForce, Inherited};
+
+/// Has only the head, and so one section.
+const FIRST_UNCUT: u8 = 1;
+const FIRST: u8 = 2;
+/// Only format 4 and later write it, for what stays of an old copy.
+const FIRST_PART: u8 = 11;
+const SECOND: u8 = 3;
+const SECOND_PART: u8 = 4;
+/// Formats 5 and 6 were never released, and would be misread as these.
+const THIRD: u8 = 7;
+const THIRD_PART: u8 = 8;
+const FOURTH: u8 = 9;
+const FOURTH_PART: u8 = 10;
+const FIFTH: u8 = 12;
+const FIFTH_PART: u8 = 13;
+
+pub(super) fn is_of_a_part(format: u8) -> bool {
+    matches!(format, FIRST_PART | SECOND_PART | THIRD_PART | FOURTH_PART | FIFTH_PART)
+}
+
+/// None for today's edition.
+pub(super) fn encode(resume: &Resume) -> Option<postcard::Result<Vec<u8>>> {
+    let Resume { edition, head, cuts, inherited, habits, shape, owned } = resume;
+    let all = (head, cuts, inherited, habits, shape, owned);
+    let times = || Vec::from_iter(inherited.iter().map(|(start, it)| (start, it.time.value())));
+    Some(match (edition, owned.is_empty()) {
+        (Edition::First, true) => to_extend(&(head, cuts), vec![FIRST]),
+        (Edition::First, false) => to_extend(&(head, cuts, owned), vec![FIRST_PART]),
+        (Edition::Second, true) => to_extend(&(head, cuts, times()), vec![SECOND]),
+        (Edition::Second, false) => to_extend(&(head, cuts, times(), owned), vec![SECOND_PART]),
+        (Edition::Third, true) => to_extend(&(head, cuts, inherited, habits), vec![THIRD]),
+        (Edition::Third, false) => to_extend(&(head, cuts, inherited, habits, owned), vec![THIRD_PART]),
+        (Edition::Fourth, true) => to_extend(&all, vec![FOURTH]),
+        (Edition::Fourth, false) => to_extend(&all, vec![FOURTH_PART]),
+        (Edition::Fifth, true) => to_extend(&all, vec![FIFTH]),
+        (Edition::Fifth, false) => to_extend(&all, vec![FIFTH_PART]),
+        (Edition::Sixth, _) => return None,
+    })
+}
+
+/// None if no release wrote this format.
+pub(super) fn decode(format: u8, bytes: &[u8]) -> Option<postcard::Result<Resume>> {
+    Some(match format {
+        FIRST_UNCUT => from_bytes(bytes).map(|head| first((head, Vec::new(), Vec::new()))),
+        FIRST => from_bytes(bytes).map(|(head, cuts)| first((head, cuts, Vec::new()))),
+        FIRST_PART => from_bytes(bytes).map(first),
+        SECOND => from_bytes(bytes).map(|(head, cuts, times)| second((head, cuts, times, Vec::new()))),
+        SECOND_PART => from_bytes(bytes).map(second),
+        THIRD => from_bytes(bytes)
+            .map(|(head, cuts, inherited, habits)| third((head, cuts, inherited, habits, Vec::new()))),
+        THIRD_PART => from_bytes(bytes).map(third),
+        FOURTH | FOURTH_PART => Resume::with_all_parts(Edition::Fourth, bytes),
+        FIFTH | FIFTH_PART => Resume::with_all_parts(Edition::Fifth, bytes),
+        _ => return None,
+    })
+}
+
+type Owned = Vec<Range<u64>>;
+type Times = Vec<(u64, Option<Timestamp>)>;
+
+fn first((head, cuts, owned): (Head, Vec<Cut>, Owned)) -> Resume {
+    let (inherited, habits, shape) = Default::default();
+    Resume { edition: Edition::First, head, cuts, inherited, habits, shape, owned }
+}
+
+fn second((head, cuts, times, owned): (Head, Vec<Cut>, Times, Owned)) -> Resume {
+    let inherited = times.into_iter().map(|(start, time)| (start, InForce::at(time))).collect();
+    Resume { edition: Edition::Second, inherited, ..first((head, cuts, owned)) }
+}
+
+fn third(
+    (head, cuts, inherited, habits, owned): (Head, Vec<Cut>, Inherited, (LineHabits, Habits), Owned),
+) -> Resume {
+    Resume { edition: Edition::Third, inherited, habits, ..first((head, cuts, owned)) }
+}
