@@ -131,8 +131,50 @@ fn without_zone(text: &[u8]) -> &[u8] {
     text[..text.len() - zone].strip_suffix(b"%").filter(|_| zone > 0).unwrap_or(text)
 }
 
+/// The standard parser tries for an IPv4 address at every group, so it gets only those that may end in one.
 fn parse_ipv6(text: &[u8]) -> Option<Address> {
-    str::from_utf8(text).ok()?.parse().ok().map(Ipv6Addr::to_bits)
+    // The groups since the start or the `::`, and those before that, already in their places.
+    let (mut bits, mut groups, mut before_gap, mut rest) = (0, 0, None, text);
+    while !rest.is_empty() {
+        if let [b':', b':', after @ ..] = rest
+            && before_gap.is_none()
+        {
+            (before_gap, bits, rest) = (Some(Address::unbounded_shl(bits, 128 - 16 * groups)), 0, after);
+            if rest.is_empty() {
+                break;
+            }
+        } else if groups > 0 {
+            rest = rest.strip_prefix(b":")?;
+        }
+        let digits = rest.iter().take(4).map(|&byte| HEX_VALUES[usize::from(byte)]).take_while(|&it| it < 16);
+        let (length, group) =
+            digits.fold((0, 0u32), |(length, sum), digit| (length + 1, sum << 4 | u32::from(digit)));
+        if length == 0 || groups == 8 {
+            return None;
+        }
+        (bits, groups, rest) = (bits << 16 | Address::from(group), groups + 1, &rest[length..]);
+        if rest.starts_with(b".") {
+            return str::from_utf8(text).ok()?.parse().ok().map(Ipv6Addr::to_bits);
+        }
+    }
+    (before_gap.is_some() == (groups < 8)).then(|| before_gap.unwrap_or(0) | bits)
+}
+
+/// 16 for a byte that is no hex digit. Digits and letters alternate by chance, so a branch would be a guess.
+static HEX_VALUES: [u8; 256] = {
+    let (mut values, mut byte) = ([16; 256], 0);
+    while byte < 128 {
+        if let Some(value) = (byte as u8 as char).to_digit(16) {
+            values[byte] = value as u8;
+        }
+        byte += 1;
+    }
+    values
+};
+
+#[inline(always)]
+fn is_hex(byte: &&u8) -> bool {
+    HEX_VALUES[usize::from(**byte)] < 16
 }
 
 #[inline(always)]
@@ -209,7 +251,7 @@ fn octet_before(bytes: &[u8], end: usize) -> Option<(u32, usize)> {
 fn colon_run(bytes: &[u8], at: usize) -> (Range<usize>, Option<usize>) {
     let mut start = at;
     while start > 0 {
-        let group = bytes[..start].iter().rev().take(4).take_while(|byte| byte.is_ascii_hexdigit()).count();
+        let group = bytes[..start].iter().rev().take(4).take_while(is_hex).count();
         if bytes[start - 1] == b':' {
             start -= 1;
         } else if group > 0 && !word_before(bytes, start - group) && !ends_ipv4(bytes, start - group) {
@@ -220,7 +262,7 @@ fn colon_run(bytes: &[u8], at: usize) -> (Range<usize>, Option<usize>) {
     }
     let mut end = at;
     while end < bytes.len() {
-        let group = bytes[end..].iter().take(4).take_while(|byte| byte.is_ascii_hexdigit()).count();
+        let group = bytes[end..].iter().take(4).take_while(is_hex).count();
         if bytes[end] == b':' {
             end += 1;
         } else if let Some((_, tail_end)) = ipv4_at(bytes, end).filter(|&(_, end)| !word_at(bytes, end)) {
@@ -283,3 +325,28 @@ fn without_short_port(bytes: &[u8], found: &Found) -> Option<Found> {
 pub type Address = u128;
 
 pub(super) const IPV4_BASE: Address = 0xffff << 32;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ipv6_is_parsed_as_the_standard_library_parses_it() {
+        use rand::seq::IndexedRandom;
+        use rand::{RngExt, SeedableRng};
+
+        let (mut random, mut addresses) = (rand::rngs::StdRng::seed_from_u64(1), 0);
+        let (groups, odd) =
+            (["0", "1f", "Ab0", "ffff", "0012"], ["", "", "", ":", "12345", "g", "1.2.3.4", "1.2", "+1"]);
+        for _ in 0..100_000 {
+            let count = random.random_range(0..11);
+            let group =
+                |_| *if random.random_bool(0.8) { &groups[..] } else { &odd }.choose(&mut random).unwrap();
+            let text = Vec::from_iter((0..count).map(group)).join(":");
+            let expected = text.parse().ok().map(Ipv6Addr::to_bits);
+            assert_eq!(parse_ipv6(text.as_bytes()), expected, "{text}");
+            addresses += usize::from(expected.is_some());
+        }
+        assert!(addresses > 5_000, "{addresses}");
+    }
+}

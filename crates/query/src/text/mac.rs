@@ -78,12 +78,11 @@ pub fn find_macs_from(text: &[u8], range: Range<usize>, mut report: impl FnMut(M
 #[inline(always)]
 fn first_marks<S: Simd>(simd: S, text: &[u8], at: usize) -> u64 {
     let chunk = Chunk::at(simd, text, at);
-    let bits = |mask| chunk.bits(mask) >> (at - chunk.start);
-    let [colons, dashes, dots] = [b':', b'-', b'.'].map(
-        #[inline(always)]
-        |mark| bits(chunk.bytes.simd_eq(mark)),
-    );
-    let hex = bits((chunk.bytes - b'0').simd_lt(10) | ((chunk.bytes | 0x20) - b'a').simd_lt(6));
+    let (bytes, early) = (chunk.bytes, at - chunk.start);
+    // An array's `map` would not be inlined, and so would lack the vector instructions.
+    let (colons, dashes, dots) =
+        (chunk.equal(b':') >> early, chunk.equal(b'-') >> early, chunk.equal(b'.') >> early);
+    let hex = chunk.bits((bytes - b'0').simd_lt(10) | ((bytes | 0x20) - b'a').simd_lt(6)) >> early;
     let two = hex & hex >> 1;
     let four = two & two >> 2;
     let with_colons = (0..4).fold(colons, |later, _| colons & hex >> 1 & (later >> 2 | later >> 3));
@@ -104,7 +103,9 @@ fn around(text: &[u8], first_mark: usize) -> Option<(Mac, Range<usize>)> {
     {
         return None;
     }
-    let (mac, end) = read(text, start, mark, width)?;
+    // The middle of every GUID comes here, and its digits follow no pattern that a branch could learn.
+    let (mac, end) =
+        if (mark, width) == (b'-', 4) { read_fours(text, start) } else { read(text, start, mark, width) }?;
     (!word_before(text, start) && !word_at(text, end)).then_some((mac, start..end))
 }
 
@@ -117,6 +118,17 @@ fn is_in_random_uuid(from_second_group: &[u8]) -> bool {
         }
         _ => false,
     }
+}
+
+/// As [`read`], for groups of four with dashes.
+#[inline]
+fn read_fours(text: &[u8], start: usize) -> Option<(Mac, usize)> {
+    let written @ [_, _, _, _, b'-', _, _, _, _, b'-', ..] = text[start..].first_chunk::<14>()? else {
+        return None;
+    };
+    let digits: [u8; 12] = std::array::from_fn(|at| written[at + at / 4]);
+    let are_hex = digits.iter().fold(true, |all, digit| all & digit.is_ascii_hexdigit());
+    are_hex.then(|| (Mac(digits.map(|digit| digit | 0x20)), start + written.len()))
 }
 
 /// Also gives where it ends. With colons, it may lack the leading zero of every group, as BSD writes it.

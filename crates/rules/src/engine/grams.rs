@@ -35,11 +35,11 @@ pub struct Literal {
 }
 
 impl Literal {
-    fn place(&self) -> Place {
+    fn anchor(&self) -> Anchor {
         match self.anchors {
-            Anchors { end: true, .. } => Place::End,
-            Anchors { start: true, .. } => Place::Start,
-            _ => Place::Anywhere,
+            Anchors { end: true, .. } => Anchor::End,
+            Anchors { start: true, .. } => Anchor::Start,
+            _ => Anchor::Anywhere,
         }
     }
 
@@ -84,7 +84,7 @@ pub struct Scanner {
 type Edges = (Table<8, 1>, Table<4, 1>, Table<1, 1>);
 
 #[derive(Clone, Copy, PartialEq)]
-enum Place {
+enum Anchor {
     Start,
     End,
     Anywhere,
@@ -99,15 +99,15 @@ impl PartialEq for Scanner {
 impl Scanner {
     /// `scan` reports positions in this list.
     pub fn new(literals: Vec<Literal>) -> Self {
-        let edges = |place| {
-            let table = (&literals[..], place);
+        let edges = |anchor| {
+            let table = (&literals[..], anchor);
             (Table::new(table, usize::MAX), Table::new(table, 7), Table::new(table, 3))
         };
-        let anywhere = (&literals[..], Place::Anywhere);
+        let anywhere = (&literals[..], Anchor::Anywhere);
         let count = |lengths: RangeInclusive<usize>| {
             literals
                 .iter()
-                .filter(|it| it.place() == Place::Anywhere && lengths.contains(&it.bytes.len()))
+                .filter(|it| it.anchor() == Anchor::Anywhere && lengths.contains(&it.bytes.len()))
                 .count()
         };
         let has_pairs = count(2..=2) > 0;
@@ -119,8 +119,8 @@ impl Scanner {
         };
         Self {
             brief: Table::new(anywhere, brief),
-            prefixes: edges(Place::Start),
-            suffixes: edges(Place::End),
+            prefixes: edges(Anchor::Start),
+            suffixes: edges(Anchor::End),
             longest: Table::new(anywhere, usize::MAX - long),
             long: Table::new(anywhere, long),
             medium: Table::new(anywhere, split),
@@ -137,10 +137,10 @@ impl Scanner {
                 found(index);
             }
         };
-        for (edges, place) in [(&self.prefixes, Place::Start), (&self.suffixes, Place::End)] {
-            edges.0.probe_edge(value, place, &mut check);
-            edges.1.probe_edge(value, place, &mut check);
-            edges.2.probe_edge(value, place, &mut check);
+        for (edges, anchor) in [(&self.prefixes, Anchor::Start), (&self.suffixes, Anchor::End)] {
+            edges.0.probe_edge(value, anchor, &mut check);
+            edges.1.probe_edge(value, anchor, &mut check);
+            edges.2.probe_edge(value, anchor, &mut check);
         }
         self.longest.scan(value, around, &mut check);
         self.long.scan(value, around, &mut check);
@@ -187,10 +187,10 @@ struct Table<const WIDTH: usize, const STRIDE: usize> {
 }
 
 impl<const WIDTH: usize, const STRIDE: usize> Table<WIDTH, STRIDE> {
-    /// Takes the literals of this place that are long enough for the table and no longer than `longest`.
-    fn new((literals, place): (&[Literal], Place), longest: usize) -> Self {
+    /// Takes the literals with this anchor that are long enough for the table and no longer than `longest`.
+    fn new((literals, anchor): (&[Literal], Anchor), longest: usize) -> Self {
         let fits = |literal: &Literal| {
-            literal.place() == place && (WIDTH + STRIDE - 1..=longest).contains(&literal.bytes.len())
+            literal.anchor() == anchor && (WIDTH + STRIDE - 1..=longest).contains(&literal.bytes.len())
         };
         let literals = (0..).zip(literals).filter(|(_, literal)| fits(literal));
         let literals: Vec<_> = literals.map(|(index, literal)| (index, &literal.bytes)).collect();
@@ -211,10 +211,10 @@ impl<const WIDTH: usize, const STRIDE: usize> Table<WIDTH, STRIDE> {
             let grams: Vec<_> = bytes.windows(WIDTH).map(gram::<WIDTH>).collect();
             let shared = Vec::from_iter(grams.iter().map(sharers));
             let cost = |&first: &usize| shared[first..][..STRIDE].iter().sum::<u32>();
-            let first = match place {
-                Place::Start => 0,
-                Place::End => grams.len() - 1,
-                Place::Anywhere => (0..=grams.len() - STRIDE).min_by_key(cost).unwrap_or(0),
+            let first = match anchor {
+                Anchor::Start => 0,
+                Anchor::End => grams.len() - 1,
+                Anchor::Anywhere => (0..=grams.len() - STRIDE).min_by_key(cost).unwrap_or(0),
             };
             entries.extend((first..first + STRIDE).map(|at| {
                 let overlap = |other: usize| WIDTH.saturating_sub(other.abs_diff(at));
@@ -230,7 +230,7 @@ impl<const WIDTH: usize, const STRIDE: usize> Table<WIDTH, STRIDE> {
             }));
         }
         // A table that is probed once for each value loses more by being out of the cache than by a false hit.
-        let slots = if place == Place::Anywhere { entries.len().max(16) } else { entries.len() / 2 }
+        let slots = if anchor == Anchor::Anywhere { entries.len().max(16) } else { entries.len() / 2 }
             .next_power_of_two();
         let (mut bitmap, mut starts) = (vec![0; slots], vec![0; slots + 1]);
         entries.sort_by_key(|entry| hash(entry.gram, slots).0);
@@ -241,7 +241,7 @@ impl<const WIDTH: usize, const STRIDE: usize> Table<WIDTH, STRIDE> {
         (0..slots).for_each(|slot| starts[slot + 1] += starts[slot]);
         let heads = entries.iter().filter_map(|entry| entry.gram.to_le_bytes().first_chunk().copied());
         let nibbles =
-            (place == Place::Anywhere && STRIDE == 1 && WIDTH >= 3).then(|| Nibbles::new(heads.collect()));
+            (anchor == Anchor::Anywhere && STRIDE == 1 && WIDTH >= 3).then(|| Nibbles::new(heads.collect()));
         Self { bitmap, starts, entries, nibbles: nibbles.flatten().map(Box::new) }
     }
 
@@ -279,9 +279,9 @@ impl<const WIDTH: usize, const STRIDE: usize> Table<WIDTH, STRIDE> {
     }
 
     #[inline(always)]
-    fn probe_edge(&self, value: &[u8], place: Place, check: &mut impl FnMut(u32, usize)) {
+    fn probe_edge(&self, value: &[u8], anchor: Anchor, check: &mut impl FnMut(u32, usize)) {
         if !self.bitmap.is_empty() && value.len() >= WIDTH {
-            let at = if place == Place::Start { 0 } else { value.len() - WIDTH };
+            let at = if anchor == Anchor::Start { 0 } else { value.len() - WIDTH };
             self.probe(&self.bitmap, &value[at..], (value, at), check);
         }
     }

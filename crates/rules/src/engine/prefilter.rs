@@ -5,16 +5,19 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use foldhash::HashMap;
 use spoor_query::text::{Network, Number, find_addresses, find_parted_hashes, is_hash, parse_address};
 use spoor_query::{Expr, Interner};
-use spoor_records::{FieldPath, Kind, Record};
+use spoor_records::{FieldPath, Kind, PerSchema, Record};
 
 use super::grams::{Literal, Scanner};
 use super::needs::{Clue, Demand, Need, UNANCHORED};
 
 pub struct Prefilter {
+    /// Tells its plans from those of any other.
+    id: u64,
     fields: Vec<(FieldPath, Clues)>,
     text: Option<Clues>,
     /// The first `expressions` of them stand for whole expressions.
@@ -47,6 +50,21 @@ struct Clues {
 /// The buffers of one thread, for any number of prefilters.
 #[derive(Default)]
 pub struct Scratch {
+    raised: Raised,
+    plans: PerSchema<Vec<Plan>>,
+}
+
+/// Where one prefilter's fields are in the records of one schema, which lack most of them.
+struct Plan {
+    prefilter: u64,
+    /// Positions among the prefilter's fields and the record's nodes.
+    scalars: Vec<(u32, u32)>,
+    /// The fields that hold an object.
+    others: Vec<u32>,
+}
+
+#[derive(Default)]
+struct Raised {
     /// All zero between records.
     counts: Vec<u32>,
     touched: Vec<u32>,
@@ -82,59 +100,117 @@ impl Prefilter {
             parents.extend(own);
             counters.push(Counter { threshold, parents: start..parents.len() as u32 });
         }
-        Self { fields, text, counters, parents, expressions: count as u32, always }
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        Self {
+            id: NEXT_ID.fetch_add(1, Relaxed),
+            fields,
+            text,
+            counters,
+            parents,
+            expressions: count as u32,
+            always,
+        }
     }
 
     /// The positions of the expressions that may hold, each once, in order.
     pub fn candidates<'s>(&self, record: &Record<'_>, scratch: &'s mut Scratch) -> &'s [u32] {
-        if scratch.counts.len() < self.counters.len() {
-            scratch.counts.resize(self.counters.len(), 0);
+        let Scratch { raised, plans } = scratch;
+        if raised.counts.len() < self.counters.len() {
+            raised.counts.resize(self.counters.len(), 0);
         }
-        scratch.candidates.clone_from(&self.always);
-        let has_readings = !self.fields.is_empty() && record.may_have_readings();
-        for (path, clues) in &self.fields {
-            let (mut is_present, mut holds_object) = (false, false);
-            for value in record.get(path) {
-                is_present = true;
-                if let Some(counter) = clues.present {
-                    self.raise(counter, scratch);
-                }
-                match value.kind {
-                    Kind::Object => holds_object = true,
-                    _ => self.scan(clues, value.bytes, record, scratch),
-                }
-            }
-            if has_readings && is_present {
-                record.decoded(path).for_each(|reading| self.scan(clues, reading, record, scratch));
-                holds_object |= record.shadowed(path).any(|value| value.kind == Kind::Object);
-            }
-            // Tests tied to neither end of the value look inside objects too.
-            if holds_object {
-                record.pieces_of(path).for_each(|piece| self.scan(clues, piece, record, scratch));
-            }
+        raised.candidates.clone_from(&self.always);
+        if !self.fields.is_empty()
+            && let Some(schema) = record.plain_schema()
+        {
+            let plans = plans.get_or_insert_with(schema, Vec::new);
+            let own = plans.iter().position(|plan| plan.prefilter == self.id).unwrap_or_else(|| {
+                plans.push(self.plan(record));
+                plans.len() - 1
+            });
+            self.follow(&plans[own], record, raised);
+        } else {
+            self.fields.iter().for_each(|field| self.scan_field(field, record, raised));
         }
         if let Some(clues) = &self.text {
-            self.scan(clues, record.text(), record, scratch);
+            self.scan(clues, record.text(), (record, record.text()), raised);
         }
-        scratch.touched.drain(..).for_each(|counter| scratch.counts[counter as usize] = 0);
-        scratch.candidates.sort_unstable();
-        &scratch.candidates
+        raised.touched.drain(..).for_each(|counter| raised.counts[counter as usize] = 0);
+        raised.candidates.sort_unstable();
+        &raised.candidates
     }
 
-    fn scan(&self, clues: &Clues, value: &[u8], record: &Record<'_>, scratch: &mut Scratch) {
-        let mut raise = |at: u32| self.raise(clues.counters[at as usize], scratch);
-        clues.literals.scan(value, record.text(), &mut raise);
+    #[cold]
+    fn plan(&self, record: &Record<'_>) -> Plan {
+        let mut plan = Plan { prefilter: self.id, scalars: Vec::new(), others: Vec::new() };
+        for (field, (path, _)) in (0..).zip(&self.fields) {
+            let nodes = record.nodes_at(path);
+            if nodes.clone().any(|node| record.nodes().kind(node) == Kind::Object) {
+                plan.others.push(field);
+            } else {
+                plan.scalars.extend(nodes.map(|node| (field, node as u32)));
+            }
+        }
+        plan
+    }
+
+    /// Does what [`Self::scan_field`] would for every field.
+    #[inline]
+    fn follow(&self, plan: &Plan, record: &Record<'_>, raised: &mut Raised) {
+        let (nodes, text, has_readings) = (record.nodes(), record.text(), record.has_readings());
+        for &(field, node) in &plan.scalars {
+            let (_, clues) = &self.fields[field as usize];
+            if let Some(counter) = clues.present {
+                self.raise(counter, raised);
+            }
+            self.scan(clues, nodes.scalar(node as usize), (record, text), raised);
+            if has_readings {
+                nodes
+                    .readings(node as usize)
+                    .for_each(|reading| self.scan(clues, reading, (record, text), raised));
+            }
+        }
+        plan.others.iter().for_each(|&field| self.scan_field(&self.fields[field as usize], record, raised));
+    }
+
+    fn scan_field(&self, (path, clues): &(FieldPath, Clues), record: &Record<'_>, raised: &mut Raised) {
+        let (mut is_present, mut holds_object) = (false, false);
+        for value in record.get(path) {
+            is_present = true;
+            if let Some(counter) = clues.present {
+                self.raise(counter, raised);
+            }
+            match value.kind {
+                Kind::Object => holds_object = true,
+                _ => self.scan(clues, value.bytes, (record, record.text()), raised),
+            }
+        }
+        if is_present && record.may_have_readings() {
+            record
+                .decoded(path)
+                .for_each(|reading| self.scan(clues, reading, (record, record.text()), raised));
+            holds_object |= record.shadowed(path).any(|value| value.kind == Kind::Object);
+        }
+        // Tests tied to neither end of the value look inside objects too.
+        if holds_object {
+            record.pieces_of(path).for_each(|piece| self.scan(clues, piece, (record, record.text()), raised));
+        }
+    }
+
+    /// `text` is the record's.
+    fn scan(&self, clues: &Clues, value: &[u8], (record, text): (&Record<'_>, &[u8]), raised: &mut Raised) {
+        let mut raise = |at: u32| self.raise(clues.counters[at as usize], raised);
+        clues.literals.scan(value, text, &mut raise);
         if clues.has_hashes {
             find_parted_hashes(value, record, |digits, _| clues.literals.scan(digits, digits, &mut raise));
         }
         if let Some(counter) = clues.non_ascii.filter(|_| !value.is_ascii()) {
-            self.raise(counter, scratch);
+            self.raise(counter, raised);
         }
         if !clues.numbers.is_empty()
             && let Some(&counter) =
                 Number::parse(value.trim_ascii()).and_then(|number| clues.numbers.get(&number))
         {
-            self.raise(counter, scratch);
+            self.raise(counter, raised);
         }
         if !clues.networks.is_empty() {
             let mut look_up = |address| {
@@ -142,27 +218,27 @@ impl Prefilter {
                     .prefixes
                     .iter()
                     .filter_map(|&prefix| clues.networks.get(&Network::new(address, prefix)));
-                counters.for_each(|&counter| self.raise(counter, scratch));
+                counters.for_each(|&counter| self.raise(counter, raised));
             };
             parse_address(value).into_iter().for_each(&mut look_up);
             find_addresses(value, |found| look_up(found.address));
         }
     }
 
-    fn raise(&self, index: u32, scratch: &mut Scratch) {
-        let (counter, count) = (&self.counters[index as usize], &mut scratch.counts[index as usize]);
+    fn raise(&self, index: u32, raised: &mut Raised) {
+        let (counter, count) = (&self.counters[index as usize], &mut raised.counts[index as usize]);
         if *count == 0 {
-            scratch.touched.push(index);
+            raised.touched.push(index);
         }
         *count += 1;
         if *count != counter.threshold {
             return;
         }
         if index < self.expressions {
-            scratch.candidates.push(index);
+            raised.candidates.push(index);
         }
         for &parent in &self.parents[counter.parents.start as usize..counter.parents.end as usize] {
-            self.raise(parent, scratch);
+            self.raise(parent, raised);
         }
     }
 }

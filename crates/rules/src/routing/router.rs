@@ -4,12 +4,13 @@ use std::sync::OnceLock;
 
 use foldhash::HashMap;
 use spoor_query::{Expr, Leaf, Matcher, Test};
-use spoor_records::{FieldSet, Kind, Record, Sighted};
+use spoor_records::{FieldSet, Kind, PerSchema, Record, Sighted};
 
 use super::Family;
 use crate::engine::matcher;
 
 const MAX_MEMO_BYTES: usize = 64 << 10;
+const MAX_KEPT_VALUE_BYTES: usize = 128;
 
 pub struct Router {
     fields: FieldSet,
@@ -27,13 +28,55 @@ struct FamilyRouter {
 /// One thread's answers from one router.
 #[derive(Default)]
 pub struct Memo {
-    sighted: Vec<Sighted>,
-    presence: Vec<u8>,
+    plans: PerSchema<Plan>,
     key: Vec<u8>,
     /// By the formats and the fields that are present.
     families: Answers,
     /// By the family and what its conditions read.
     routes: Answers,
+}
+
+/// For the records of one schema.
+struct Plan {
+    sighted: Vec<Sighted>,
+    /// Those of the last record, and the families that claim it.
+    formats: Vec<&'static str>,
+    claims: Vec<Claim>,
+}
+
+struct Claim {
+    family: usize,
+    /// Those of the fields that its conditions test in which records of one schema can differ.
+    inputs: Vec<Input>,
+    /// For what the inputs last were.
+    routes: Option<Vec<usize>>,
+}
+
+struct Input {
+    sighted: Sighted,
+    reads_value: bool,
+    /// None if it was too long to keep.
+    last_value: Option<Vec<u8>>,
+    was_of_whole_line: bool,
+}
+
+impl Input {
+    /// Whether it is as in the last record, which this one then becomes.
+    #[inline]
+    fn repeats(&mut self, record: &Record<'_>) -> bool {
+        let value = if self.reads_value { self.sighted.value(record).bytes } else { &[] };
+        let is_of_whole_line = self.sighted.is_of_whole_line(record);
+        let is_same = |last: &Vec<u8>| !self.reads_value || last == value;
+        if self.was_of_whole_line == is_of_whole_line && self.last_value.as_ref().is_some_and(is_same) {
+            return true;
+        }
+        self.was_of_whole_line = is_of_whole_line;
+        match value.len() {
+            ..=MAX_KEPT_VALUE_BYTES => value.clone_into(self.last_value.get_or_insert_default()),
+            _ => self.last_value = None,
+        }
+        false
+    }
 }
 
 #[derive(Default)]
@@ -55,6 +98,16 @@ impl Answers {
         }
         self.bytes += key.len();
         self.by_key.insert(key.into(), answer);
+    }
+}
+
+impl FamilyRouter {
+    /// Those that its conditions test, and whether they read the value.
+    fn tested(&self, sighted: &[Sighted], record: &Record<'_>) -> impl Iterator<Item = (Sighted, bool)> {
+        sighted.iter().filter_map(|&one| {
+            let reads_value = (*self.reads_value.get(one.field as usize)?)?;
+            Some((one, reads_value && one.value(record).kind != Kind::Object))
+        })
     }
 }
 
@@ -88,45 +141,88 @@ impl Router {
         memo: &mut Memo,
         mut take: impl FnMut(usize, usize),
     ) {
-        let Memo { sighted, presence, key, families: claims, routes } = memo;
-        sighted.clear();
-        presence.clear();
-        for format in record.formats() {
-            presence.push(format.len() as u8);
-            presence.extend_from_slice(format.as_bytes());
-        }
-        presence.push(0);
-        self.fields.find(record, |one| {
-            presence.extend(one.field.to_le_bytes());
-            sighted.push(one);
-        });
-        let claim = || {
-            let claims = |&at: &usize| {
-                let formats = families[at].formats;
-                (formats.is_empty() || record.formats().any(|it| formats.contains(&it)))
-                    && self.families[at].claim.matches(record)
-            };
-            (0..families.len()).filter(claims).collect()
+        let new_plan = || {
+            let mut sighted = Vec::new();
+            self.fields.find(record, |one| sighted.push(one));
+            Plan { sighted, formats: Vec::new(), claims: Vec::new() }
         };
-        claims.each(presence, claim, |at| {
-            let router = &self.families[at];
-            key.clear();
-            key.push(at as u8);
-            for one in &*sighted {
-                let Some(&Some(reads_value)) = router.reads_value.get(one.field as usize) else { continue };
-                let value = one.value(record);
-                let bytes = if reads_value && value.kind != Kind::Object { value.bytes } else { &[] };
-                let [field, length] = [one.field, bytes.len() as u32].map(u32::to_le_bytes);
-                let is_whole = one.is_of_whole_line(record).into();
-                key.extend([field, length, [one.rank, value.kind as u8, is_whole, 0]].as_flattened());
-                key.extend_from_slice(bytes);
+        let Plan { sighted, formats, claims } = match record.schema() {
+            Some(schema) => memo.plans.get_or_insert_with(schema, new_plan),
+            None => &mut new_plan(),
+        };
+        let mut known = formats.iter();
+        let is_next = |own: &str| known.next().is_some_and(|&it| std::ptr::eq(it, own) || it == own);
+        if !record.formats().all(is_next) || known.next().is_some() {
+            formats.clear();
+            formats.extend(record.formats());
+            *claims = self.claims(families, record, sighted, &mut memo.key, &mut memo.families);
+        }
+        for Claim { family, inputs, routes } in claims {
+            let repeats = inputs.iter_mut().fold(routes.is_some(), |all, input| all & input.repeats(record));
+            let routes = routes.get_or_insert_default();
+            if !repeats {
+                let router = &self.families[*family];
+                memo.key.clear();
+                memo.key.push(*family as u8);
+                for (one, reads_value) in router.tested(sighted, record) {
+                    let value = one.value(record);
+                    let bytes = if reads_value { value.bytes } else { &[] };
+                    let [field, length] = [one.field, bytes.len() as u32].map(u32::to_le_bytes);
+                    let is_whole = one.is_of_whole_line(record).into();
+                    memo.key
+                        .extend([field, length, [one.rank, value.kind as u8, is_whole, 0]].as_flattened());
+                    memo.key.extend_from_slice(bytes);
+                }
+                let work_out = || {
+                    let whens =
+                        || families[*family].routes.iter().map(|route| matcher(&route.when)).collect();
+                    let conditions = router.conditions.get_or_init(whens);
+                    (0..conditions.len()).filter(|&route| conditions[route].matches(record)).collect()
+                };
+                routes.clear();
+                memo.routes.each(&memo.key, work_out, |route| routes.push(route));
             }
-            let work_out = || {
-                let whens = || families[at].routes.iter().map(|route| matcher(&route.when)).collect();
-                let conditions = router.conditions.get_or_init(whens);
-                (0..conditions.len()).filter(|&route| conditions[route].matches(record)).collect()
-            };
-            routes.each(key, work_out, |route| take(at, route));
-        });
+            for &route in &*routes {
+                take(*family, route);
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn claims(
+        &self,
+        families: &[Family],
+        record: &Record<'_>,
+        sighted: &[Sighted],
+        key: &mut Vec<u8>,
+        answers: &mut Answers,
+    ) -> Vec<Claim> {
+        key.clear();
+        for format in record.formats() {
+            key.push(format.len() as u8);
+            key.extend_from_slice(format.as_bytes());
+        }
+        key.push(0);
+        key.extend(sighted.iter().flat_map(|one| one.field.to_le_bytes()));
+        let is_claimed = |&at: &usize| {
+            let formats = families[at].formats;
+            (formats.is_empty() || record.formats().any(|it| formats.contains(&it)))
+                && self.families[at].claim.matches(record)
+        };
+        let mut claims = Vec::new();
+        let add = |family: usize| {
+            let tested = self.families[family].tested(sighted, record);
+            let inputs = tested.filter(|(one, reads_value)| *reads_value || one.is_in_wrapper()).map(
+                |(sighted, reads_value)| Input {
+                    sighted,
+                    reads_value,
+                    last_value: None,
+                    was_of_whole_line: false,
+                },
+            );
+            claims.push(Claim { family, inputs: inputs.collect(), routes: None });
+        };
+        answers.each(key, || (0..families.len()).filter(is_claimed).collect(), add);
+        claims
     }
 }
