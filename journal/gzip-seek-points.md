@@ -79,3 +79,4 @@ now. We tried to let it replace libdeflate too.
 Calls for rare symbols had made the compiler keep the bit buffer on the stack; moving them out gave 4 to 10%, and stays. Two
 symbols a look-up closed half of the rest, but building that table for each deflate block made indexing 1.5% slower. Inflating
 is most of a scan, so libdeflate stays for reading blocks, and ours for indexing, which libdeflate cannot do.
+[Four lanes](line-bytes.md#the-decoder) later overtook it, and it went.

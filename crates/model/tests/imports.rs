@@ -12,11 +12,6 @@ const KNOWN: &[&str] = &[
     // A term may hold a filter in parentheses, so the grammar itself is a circle.
     "query: parse::filter uses parse::term:",
     "query: parse::term uses parse::filter:",
-    // Parsing decodes values, which may hold a record that is parsed in turn.
-    "records: decode uses",
-    "records: fields uses",
-    "records: formats uses",
-    "records: view uses",
     // A relay scatters as a coordinator does, and a scatter runs some slices on its own node.
     "search: coordinator uses",
     "search: local_node uses",
@@ -90,8 +85,8 @@ fn resolve(modules: &Modules, module: &[String], path: &[String]) -> ModulePath 
     }
 }
 
-/// Each import that lies on a circle.
-fn circles(modules: &Modules) -> Vec<String> {
+/// The names that each module takes from each of its siblings.
+fn imports(modules: &Modules) -> BTreeMap<(ModulePath, ModulePath), BTreeSet<String>> {
     let mut imports = BTreeMap::<(ModulePath, ModulePath), BTreeSet<String>>::new();
     for (module, code) in modules {
         let starts = code.match_indices("crate::").chain(code.match_indices("super::"));
@@ -104,6 +99,12 @@ fn circles(modules: &Modules) -> Vec<String> {
             }
         }
     }
+    imports
+}
+
+/// Each import that lies on a circle.
+fn circles(modules: &Modules) -> Vec<String> {
+    let imports = imports(modules);
     let leads_to = |from: &ModulePath, to: &ModulePath| {
         let (mut seen, mut next) = (BTreeSet::new(), vec![from]);
         while let Some(module) = next.pop() {
@@ -131,6 +132,38 @@ fn no_crate_gains_a_circle_of_imports() {
         assert!(found.extract_if(.., |import| import.starts_with(known)).count() > 0, "`{known}` is undone");
     }
     assert!(found.is_empty(), "these imports form circles:\n{}", found.join("\n"));
+}
+
+#[test]
+fn each_layer_of_records_uses_only_those_above_it_in_its_table() {
+    let (source, mut modules) =
+        (Path::new(env!("CARGO_MANIFEST_DIR")).join("../records/src"), Modules::new());
+    read_modules(&source, &[], &mut modules);
+    let overview = fs::read_to_string(source.join("lib.rs")).unwrap();
+    let layers =
+        Vec::from_iter(overview.lines().filter_map(|row| row.strip_prefix("//! | `")?.split('`').next()));
+    // What the table leaves out comes before every layer.
+    let rank = |module: &ModulePath| layers.iter().position(|layer| *layer == module[0]);
+    assert!(layers.len() > 1);
+    for ((from, to), names) in imports(&modules) {
+        assert!(rank(&from) >= rank(&to), "{} uses {}: {names:?}", from[0], to[0]);
+    }
+}
+
+#[test]
+fn no_parser_names_a_release() {
+    let mut modules = Modules::new();
+    read_modules(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../records/src"), &[], &mut modules);
+    modules.retain(|module, _| module.last().is_none_or(|name| name != "edition" && name != "older"));
+    for (module, code) in modules {
+        for mut rest in code.split("Edition::").skip(1) {
+            let name = take_paths(&mut rest).concat().concat();
+            assert!(
+                ["default", "of_reading"].contains(&&*name) || name.starts_with("OF_"),
+                "{module:?} should ask for a `Change`, not for {name}"
+            );
+        }
+    }
 }
 
 #[test]

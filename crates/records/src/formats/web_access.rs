@@ -101,7 +101,7 @@ pub(super) fn add_request(request: &[u8], fields: &mut Fields<'_>) {
 /// What a layout has after the request, the status, the size, the referer and the user agent, as far as it has those.
 pub(super) fn after_usual_columns(line: &[u8]) -> Option<&[u8]> {
     const COLUMNS: usize = 5;
-    let mut words = Words::of(split_once(split_at_time(line, Edition::Fourth)?.1, b']')?.1);
+    let mut words = Words::of(split_once(split_at_time(line, Edition::OF_LOG_FORMATS)?.1, b']')?.1);
     for _ in 0..COLUMNS {
         let rest = words.rest.trim_ascii_start();
         if words.next().is_some_and(|word| word.contains(&b'=') && !rest.starts_with(b"\"")) {

@@ -14,19 +14,22 @@ use crate::time::{Habits, InForce, Inherited};
 const FIRST_UNCUT: u8 = 1;
 const FIRST: u8 = 2;
 /// Only format 4 and later write it, for what stays of an old copy.
-const FIRST_PART: u8 = 11;
-const SECOND: u8 = 3;
-const SECOND_PART: u8 = 4;
+const FIRST_PART_FORMAT: u8 = 11;
+const SECOND_FORMAT: u8 = 3;
+const SECOND_PART_FORMAT: u8 = 4;
 /// Formats 5 and 6 were never released, and would be misread as these.
-const THIRD: u8 = 7;
-const THIRD_PART: u8 = 8;
-const FOURTH: u8 = 9;
-const FOURTH_PART: u8 = 10;
-const FIFTH: u8 = 12;
-const FIFTH_PART: u8 = 13;
+const THIRD_FORMAT: u8 = 7;
+const THIRD_PART_FORMAT: u8 = 8;
+const FOURTH_FORMAT: u8 = 9;
+const FOURTH_PART_FORMAT: u8 = 10;
+const FIFTH_FORMAT: u8 = 12;
+const FIFTH_PART_FORMAT: u8 = 13;
 
 pub(super) fn is_of_a_part(format: u8) -> bool {
-    matches!(format, FIRST_PART | SECOND_PART | THIRD_PART | FOURTH_PART | FIFTH_PART)
+    matches!(
+        format,
+        FIRST_PART_FORMAT | SECOND_PART_FORMAT | THIRD_PART_FORMAT | FOURTH_PART_FORMAT | FIFTH_PART_FORMAT
+    )
 }
 
 /// None for today's edition.
@@ -36,15 +39,17 @@ pub(super) fn encode(resume: &Resume) -> Option<postcard::Result<Vec<u8>>> {
     let times = || Vec::from_iter(inherited.iter().map(|(start, it)| (start, it.time.value())));
     Some(match (edition, owned.is_empty()) {
         (Edition::First, true) => to_extend(&(head, cuts), vec![FIRST]),
-        (Edition::First, false) => to_extend(&(head, cuts, owned), vec![FIRST_PART]),
-        (Edition::Second, true) => to_extend(&(head, cuts, times()), vec![SECOND]),
-        (Edition::Second, false) => to_extend(&(head, cuts, times(), owned), vec![SECOND_PART]),
-        (Edition::Third, true) => to_extend(&(head, cuts, inherited, habits), vec![THIRD]),
-        (Edition::Third, false) => to_extend(&(head, cuts, inherited, habits, owned), vec![THIRD_PART]),
-        (Edition::Fourth, true) => to_extend(&all, vec![FOURTH]),
-        (Edition::Fourth, false) => to_extend(&all, vec![FOURTH_PART]),
-        (Edition::Fifth, true) => to_extend(&all, vec![FIFTH]),
-        (Edition::Fifth, false) => to_extend(&all, vec![FIFTH_PART]),
+        (Edition::First, false) => to_extend(&(head, cuts, owned), vec![FIRST_PART_FORMAT]),
+        (Edition::Second, true) => to_extend(&(head, cuts, times()), vec![SECOND_FORMAT]),
+        (Edition::Second, false) => to_extend(&(head, cuts, times(), owned), vec![SECOND_PART_FORMAT]),
+        (Edition::Third, true) => to_extend(&(head, cuts, inherited, habits), vec![THIRD_FORMAT]),
+        (Edition::Third, false) => {
+            to_extend(&(head, cuts, inherited, habits, owned), vec![THIRD_PART_FORMAT])
+        }
+        (Edition::Fourth, true) => to_extend(&all, vec![FOURTH_FORMAT]),
+        (Edition::Fourth, false) => to_extend(&all, vec![FOURTH_PART_FORMAT]),
+        (Edition::Fifth, true) => to_extend(&all, vec![FIFTH_FORMAT]),
+        (Edition::Fifth, false) => to_extend(&all, vec![FIFTH_PART_FORMAT]),
         (Edition::Sixth, _) => return None,
     })
 }
@@ -54,14 +59,14 @@ pub(super) fn decode(format: u8, bytes: &[u8]) -> Option<postcard::Result<Resume
     Some(match format {
         FIRST_UNCUT => from_bytes(bytes).map(|head| first((head, Vec::new(), Vec::new()))),
         FIRST => from_bytes(bytes).map(|(head, cuts)| first((head, cuts, Vec::new()))),
-        FIRST_PART => from_bytes(bytes).map(first),
-        SECOND => from_bytes(bytes).map(|(head, cuts, times)| second((head, cuts, times, Vec::new()))),
-        SECOND_PART => from_bytes(bytes).map(second),
-        THIRD => from_bytes(bytes)
+        FIRST_PART_FORMAT => from_bytes(bytes).map(first),
+        SECOND_FORMAT => from_bytes(bytes).map(|(head, cuts, times)| second((head, cuts, times, Vec::new()))),
+        SECOND_PART_FORMAT => from_bytes(bytes).map(second),
+        THIRD_FORMAT => from_bytes(bytes)
             .map(|(head, cuts, inherited, habits)| third((head, cuts, inherited, habits, Vec::new()))),
-        THIRD_PART => from_bytes(bytes).map(third),
-        FOURTH | FOURTH_PART => Resume::with_all_parts(Edition::Fourth, bytes),
-        FIFTH | FIFTH_PART => Resume::with_all_parts(Edition::Fifth, bytes),
+        THIRD_PART_FORMAT => from_bytes(bytes).map(third),
+        FOURTH_FORMAT | FOURTH_PART_FORMAT => Resume::with_all_parts(Edition::Fourth, bytes),
+        FIFTH_FORMAT | FIFTH_PART_FORMAT => Resume::with_all_parts(Edition::Fifth, bytes),
         _ => return None,
     })
 }
