@@ -1,11 +1,13 @@
 # Fewer bytes and a quicker decoder for a hunted line
 
+These figures are of 74140635, where it was first built. [Its port](#the-port) was measured apart.
+
 **Problem.** An address's line took 514 µs: 180 to inflate, 37 to restore the window, about 60 to check and match, and about 235 in a flat profile of HTTP, TLS, kernel and allocator.
 It fetched 42 KB of gzip, and on twelve machines a large hunt waits for the link. The aims were half of 7c251b2's CPU for an address and a third for a domain, for at most a twentieth more index.
 **The address's aim is missed. The domain's is only just met.** † is calculated.
 
 `spoor-lab peak --idle --hunts 10000:3` on 32 GB, every answer checked, alternating, at a load of 15 to 23 on 32 cores. 7c251b2 is a release build, and the new one has no link-time optimisation.
-The gap includes [sections for names](line-cpu.md) and [the lean client](store-cpu.md).
+The gap includes [sections for names](line-cpu.md) and the lean client of the store.
 
 | | CPU µs a line | MB | Requests a line |
 |---|--:|--:|--:|
@@ -50,7 +52,7 @@ From the `reading` example on 158 MB of generated logs and 94 MB of real ones. A
 Each doubling of the sections costs about 0.1% of the logs, nearly as much as an entry, and saves under half as many bytes. 32 sections with 3.5 entries made the index 6.8% larger.
 **We chose 16 sections and 3.5 entries.** Without the summaries, `measure` gives 5.01 to 5.24% on 673 MB of generated logs, and 2.69 to 2.80% on the real ones.
 
-We had expected entries at any symbol to save a seventh, by lying evenly. Each must store its block's header, which cancels the gain. Both losers are in [experiments](../experiments/line-bytes).
+We had expected entries at any symbol to save a seventh, by lying evenly. Each must store its block's header, which cancels the gain. The patches of both losers are in `experiments/line-bytes` of 74140635, and apply to no commit that was kept.
 
 A key in several sections is named by one to four eighths (`lists/cover.rs`), so a common chunk misses the tokeniser's cache no more often than before. With 32 sections, 3.5 entries and the new decoder,
 indexing took the same CPU as before: within 1% on generated logs and 3% on real ones, in three runs side by side on one core. The chosen setting was not timed apart.

@@ -32,7 +32,7 @@ impl Edition {
         [Self::First, Self::Second, Self::Third, Self::Fourth, Self::Fifth, Self::Sixth];
     /// For a time that only shows where a header, a page or a table ends. Further spellings must not move those ends.
     pub const OF_STRUCTURE: Self = Self::Third;
-    /// Likewise for the ends of a `log_format`'s columns.
+    /// Likewise for the ends of a `log_format`'s columns, and of the words around an access log's time.
     pub const OF_LOG_FORMATS: Self = Self::Fourth;
     /// Knows only those abbreviations of zones that are nobody's name for a host.
     pub const OF_FEW_ZONES: Self = Self::First;
