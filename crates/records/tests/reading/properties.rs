@@ -320,8 +320,9 @@ fn large_gzip_files_are_read_in_place_a_small_range_at_a_time() {
         reader.open(info, &file[info.raw.start as usize..info.raw.end as usize], &[]).unwrap();
     }
 
-    let sections =
-        |(info, _): &(_, _)| [0, 6, 14].map(|section| narrow(info, Sections::only(section)).unwrap());
+    let sections = |(info, _): &(_, _)| {
+        [0, 3, 7].map(|eighth| narrow(info, Sections::only(eighth * (Sections::MOST / 8) as u8)).unwrap())
+    };
     let sections: Vec<_> = outcome.blocks[..8].iter().flat_map(sections).collect();
     let for_sections: u64 = sections.iter().map(|info| info.raw.end - info.raw.start).sum();
     assert!(for_sections / 24 < fetched / outcome.blocks.len() as u64 / 3, "{for_sections} and {fetched}");
