@@ -73,7 +73,8 @@ impl<'a> Content<'a> {
         edition: Edition,
         settings: &ReadSettings,
     ) -> Result<Self, ReadError> {
-        let (layer, encodings) = Layer::open(input, encoding_named(settings.encoding.as_deref())?)?;
+        let grain = Grain::of(edition);
+        let (layer, encodings) = Layer::open(input, encoding_named(settings.encoding.as_deref())?, grain)?;
         let access = match (settings.copy, &encodings[..]) {
             (CopyPolicy::Auto, []) => Access::Plain,
             (CopyPolicy::Auto, [Encoding::Gzip]) => Access::Gzip,
@@ -86,7 +87,7 @@ impl<'a> Content<'a> {
             encodings,
             access,
             block_bytes,
-            grain: Grain::of(edition),
+            grain,
             buffer: Vec::new(),
             buffer_position: 0,
             live: 0..0,

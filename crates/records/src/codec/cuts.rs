@@ -14,13 +14,21 @@ pub(super) struct Grain {
     entries_max: u64,
     /// The end of a section's range is only known to within one step of decoding.
     pub steps: usize,
+    /// Inflating in lanes ends those steps a few bytes elsewhere.
+    pub has_lanes: bool,
 }
 
 impl Grain {
     pub fn of(edition: Edition) -> Self {
         match edition.has(Change::FinerSections) {
-            true => Self { sections: Sections::MOST, entry_halves: 19, entries_max: 5, steps: 128 },
-            false => Self { sections: 8, entry_halves: 13, entries_max: 4, steps: 64 },
+            true => Self {
+                sections: Sections::MOST,
+                entry_halves: 19,
+                entries_max: 5,
+                steps: 128,
+                has_lanes: true,
+            },
+            false => Self { sections: 8, entry_halves: 13, entries_max: 4, steps: 64, has_lanes: false },
         }
     }
 }

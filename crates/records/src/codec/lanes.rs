@@ -190,6 +190,8 @@ impl Round {
 /// Follows one stream from block to block.
 #[derive(Default)]
 pub(super) struct Lanes {
+    /// The caller reads all by itself, and so stops where 0.4.0 did. A block's stored ends are such places.
+    pub are_off: bool,
     /// Made when it is first needed, which for a tiny file is never.
     round: Option<Box<Round>>,
     has_tables: bool,
@@ -218,6 +220,9 @@ impl Lanes {
 
     /// The steps that come next. If there are none, the caller reads on by itself: one symbol, or as many bits as it is told.
     pub fn ahead(&mut self, codes: &Codes, bits: &Bits<'_>) -> Result<(&Steps, Range<usize>), usize> {
+        if self.are_off {
+            return Err(8 * bits.input.len());
+        }
         if self.ready.is_empty() {
             let input = bits.input.get(bits.position / 8..).unwrap_or_default();
             if input.len() * 8 < ROUND_BITS_MIN {

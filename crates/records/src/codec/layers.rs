@@ -9,12 +9,14 @@ use spoor_model::ReadSettings;
 
 use super::appended_gzip::AppendedGzip;
 use super::chosen::{Chosen, encoding_named};
+use super::cuts::Grain;
 use super::input::{Decode, uninterrupted};
 use super::seek::SeekMap;
 use super::sniff::{HEAD_BYTES, Sniffed, WIDE_HEAD_BYTES, has_lines_of_text, sniff};
 use super::stretches::Stretches;
 use super::utf16::Utf16Lines;
 use super::{members, parquet, snappy, zstandard};
+use crate::edition::Edition;
 use crate::{ReadError, limits};
 
 /// The file itself, which counts the bytes that every layer's expansion is measured against.
@@ -111,6 +113,7 @@ impl<'a> Layer<'a> {
     pub fn open(
         input: &'a mut dyn Read,
         chosen: Option<&'static encoding_rs::Encoding>,
+        grain: Grain,
     ) -> Result<(Self, Vec<Encoding>), ReadError> {
         let file_bytes = Rc::new(Cell::new(0));
         let damage = Rc::new(OnceCell::new());
@@ -140,7 +143,9 @@ impl<'a> Layer<'a> {
                 }
                 Sniffed::Binary(name) => return Err(refusal(name)),
                 Sniffed::NoLog(name) => (Encoding::NoLog(name), new(Box::new(NoText))),
-                Sniffed::Gzip => (Encoding::Gzip, new(Box::new(members::Decoder::new(buffered(layer))))),
+                Sniffed::Gzip => {
+                    (Encoding::Gzip, new(Box::new(members::Decoder::new(buffered(layer), grain.has_lanes))))
+                }
                 Sniffed::Zstd => (Encoding::Zstd, new(Box::new(zstandard::Decoder::new(buffered(layer))))),
                 Sniffed::Snappy(framing) => {
                     (Encoding::Snappy, new(snappy::decoder(framing, buffered(layer))))
@@ -261,17 +266,17 @@ pub fn text_in<'a>(
     input: &'a mut dyn Read,
     settings: &ReadSettings,
 ) -> Result<impl Read + use<'a>, ReadError> {
-    Ok(Layer::open(input, encoding_named(settings.encoding.as_deref())?)?.0)
+    Ok(Layer::open(input, encoding_named(settings.encoding.as_deref())?, Grain::of(Edition::default()))?.0)
 }
 
 /// Likewise for a source that names no encoding.
 pub fn text_of<'a>(input: &'a mut dyn Read) -> Result<impl Read + 'a, ReadError> {
-    Ok(Layer::open(input, None)?.0)
+    Ok(Layer::open(input, None, Grain::of(Edition::default()))?.0)
 }
 
 /// Whether the file's text ends before the file does.
 pub fn is_damaged(input: &mut dyn Read) -> bool {
-    let Ok((mut layer, _)) = Layer::open(input, None) else { return true };
+    let Ok((mut layer, _)) = Layer::open(input, None, Grain::of(Edition::default())) else { return true };
     io::copy(&mut layer, &mut io::sink()).is_err() || layer.damage().is_some()
 }
 

@@ -118,15 +118,14 @@ impl Source<'_> {
 }
 
 impl<'a> Decoder<'a> {
-    pub fn new(input: Input<'a>) -> Self {
+    pub fn new(input: Input<'a>, has_lanes: bool) -> Self {
         let source = Source { input, buffer: Vec::new(), end: None, bytes_before: 0, bit: 0 };
-        let (is_last_block, inflater, text, decoded, given, total_bytes, member_bytes, checksum) =
-            Default::default();
+        let (is_last_block, text, decoded, given, total_bytes, member_bytes, checksum) = Default::default();
         Self {
             source,
             next: Next::Member,
             is_last_block,
-            inflater,
+            inflater: Inflater::new(has_lanes),
             text,
             decoded,
             given,
@@ -291,7 +290,7 @@ mod tests {
     fn inflate(random: &mut StdRng, file: &[u8]) -> Result<Vec<u8>, ReadError> {
         let input =
             BufReader::with_capacity(1 << random.random_range(0..17), Box::new(file) as Box<dyn Read>);
-        let (mut decoder, mut map, mut text) = (Decoder::new(input), SeekMap::default(), Vec::new());
+        let (mut decoder, mut map, mut text) = (Decoder::new(input, true), SeekMap::default(), Vec::new());
         loop {
             let mut piece = vec![0; 1 << random.random_range(0..18)];
             match decoder.decode(&mut piece, &mut map)? {

@@ -42,6 +42,12 @@ pub(super) struct Inflater {
 }
 
 impl Inflater {
+    pub fn new(has_lanes: bool) -> Self {
+        let mut inflater = Self::default();
+        inflater.lanes.are_off = !has_lanes;
+        inflater
+    }
+
     pub fn start_stream(&mut self) {
         self.lanes.start_stream();
     }
