@@ -1,5 +1,7 @@
 # Indexing under all Sigma rules
 
+The first sections are of 74140635. [Its port](#the-port) was measured apart.
+
 The target was 1.3 times 0.3.0's speed per core, with all that 0.4.0 adds. **It is missed: the two are level.** These are CPU-seconds of a whole
 node of 4 cores, merges included, for 4 GB of a seed that nothing was tuned on. Release builds ran in turn on a Zen 5 at a load of 12 to 29.
 
@@ -48,3 +50,19 @@ and the tokeniser seemed no quicker than in 0.3.0. We suspect the 16 sections, w
 - Inlining the visit of each sign of an encoding seemed to cost 1 to 2% of time with AVX-512, and was taken back.
 - Filing long literals of rules under eight bytes changed their scan by +8 to -9%, which is at most 1.5% of Windows logs' pass.
 - We thought that the chunk cache let many repeats through. They are 1 to 11% of the tokens of generated logs. Fractions of seconds and IPv4 addresses were far more.
+
+## The port
+
+Its changes to `records` and to the rules were ported apart from the tokeniser's and the summaries, and timed one after the other.
+[The pass](../experiments/indexing-pass) ran with all Sigma rules, giving each file to the three release builds in turn on one core of a Zen 4, at a load of 57 to 74.
+
+| Thread time against the build before the port, three runs | Generated, 300 MB | Real, 250 MB |
+|---|--:|--:|
+| Before, ns a byte | 14.9, 14.9, 13.5 | 14.8, 15.0, 13.5 |
+| `records`: formats ruled out by table, UTF-8, inlining, the lanes | 0.93, 0.91, 0.95 | 0.91, 0.92, 0.95 |
+| And plans for each schema in routing and prefilters, with the parsers of IPv6 and MACs | 0.89, 0.85, 0.87 | 0.87, 0.85, 0.87 |
+
+The last two builds gave the same segments and matches for every file. All three ran before [the lanes' stall](line-bytes.md#the-port) was mended.
+
+The old and the new `records` were also linked into one program, and gave the same records, times, fields, readings and summaries under the readings of formats 4, 5 and 6: for 1,237 files
+(the public samples, earlier bugs' inputs, respelt copies of those, and generated logs) and for 150,000 short files of mangled lines from the tests. Each read the other's blocks alike, and under formats 4 and 5 the blocks' bytes were equal.

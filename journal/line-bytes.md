@@ -63,3 +63,23 @@ Two hits in one file now share a request only if under 16 KB lie between them, n
 
 - A row's window is 11 to 12 KB, of which a hit needs its row and one window.
 - The flat 235 µs. No caller of the allocator has over 1.2.
+
+## The port
+
+The figures above did not hold on a Zen 4. There the lanes took 1.7 times libdeflate's time, and a section cost more than before the port. No test could have shown it.
+`perf annotate` put three fifths of the lanes' loop on one load for each lane: a step read its start back from the column that the step before had written.
+The value was in a register all along. Thread time in µs, in one release build with both readers, three rounds in turn, at a load of 28 to 40 on 32 cores:
+
+| | A section: generated | Real | A whole block: generated | Real |
+|---|--:|--:|--:|--:|
+| libdeflate, old blocks | 239, 204, 207 | 200, 171, 196 | 534, 545, 558 | 485, 515, 424 |
+| The lanes of 74140635, old blocks (an earlier run, beside 234 to 239 for libdeflate's first column) | 360, 364, 353 | 329, 325, 325 | 1,033, 1,021, 1,006 | 848, 818, 848 |
+| With the start in a register, old blocks | 202, 183, 239 | 208, 204, 183 | 510, 510, 534 | 485, 576, 394 |
+| **And with three or four entries a block** | 163, 149, 156 | 166, 166, 133 | | |
+
+So on this processor the lanes only tie with libdeflate, and the gain is that of the entries: a section of eight fetches 29 KB in place of 39, and 23 in place of 30 on real logs.
+Sidecars grow from 0.34 to 0.47% of the logs, and from 0.16 to 0.22%. *Generated* is 300 MB of seed 918273, and *real* the gzip files among the public samples.
+
+Without link-time optimisation, an array's `map` and `copy_from_slice` stayed calls in the inner loops, which took nearly twice as long again. Both are gone.
+
+The lanes stop a few bytes from where one reader would, and those places are stored as the ends of sections. So indexing uses one reader while format 5 is in force, and keeps 0.4.0's bytes.

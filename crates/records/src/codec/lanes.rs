@@ -59,7 +59,8 @@ impl Steps {
     #[inline(always)]
     fn resolve(&mut self, count: usize) {
         for at in 0..count.next_multiple_of(16).min(STEPS) {
-            let [first, second, far] = [self.literals[at], self.lengths[at], self.distances[at]].map(Symbol);
+            let (first, second, far) =
+                (Symbol(self.literals[at]), Symbol(self.lengths[at]), Symbol(self.distances[at]));
             let (more, length, distance) = match second.is_literal() {
                 true => (second.literal_count(), 0, IDLE_REACH),
                 false => (0, second.short_value(self.sizes[at]), far.short_value(self.reaches[at])),
@@ -142,10 +143,11 @@ impl Round {
             let (steps, second) = (&mut self.lanes[lane], seconds[lane]);
             let far = select_unpredictable(second.is_literal(), Symbol::NOTHING, fars[lane]);
             steps.distances[at] = far.0;
-            let all = Symbol(steps.literals[at].wrapping_add(second.0).wrapping_add(far.0));
+            let all = Symbol(firsts[lane].0.wrapping_add(second.0).wrapping_add(far.0));
             ends[lane] = match Symbol(second.0 | far.0).is_special() {
                 true => self.finish_rare_step(codes, lane, at),
-                false => steps.starts[at] + all.bits(),
+                // Reading the start back from its column stalls a Zen 4, and makes this loop twice as slow.
+                false => starts[lane] + all.bits(),
             };
             self.lanes[lane].starts[at + 1] = ends[lane];
         }

@@ -133,7 +133,7 @@ fn write_steps<W: LazyWindow>(
         (&mut output.bytes[..goal + OUTPUT_SLACK_BYTES], *output.written, range.start);
     while step < end && at < goal {
         let (to, reach) = (at + usize::from(steps.lengths[step] as u8), steps.reaches[step] as usize);
-        bytes[at..at + 4].copy_from_slice(&steps.literals[step].to_le_bytes());
+        put(bytes, at, steps.literals[step].to_le_bytes());
         let from = at.wrapping_sub(reach);
         if (W::BYTES..goal).contains(&from) {
             copy::<PIECE_BYTES>(bytes, from, to);
@@ -185,8 +185,14 @@ fn repeat(bytes: &mut [u8], mut period: usize) {
 
 #[inline(always)]
 fn copy<const BYTES: usize>(bytes: &mut [u8], from: usize, to: usize) {
-    let piece: [u8; BYTES] = bytes[from..from + BYTES].try_into().expect("the length is right");
-    bytes[to..to + BYTES].copy_from_slice(&piece);
+    let piece: [u8; BYTES] = *bytes[from..from + BYTES].first_chunk().expect("the length is right");
+    put(bytes, to, piece);
+}
+
+/// Without link-time optimisation, `copy_from_slice` stays a call.
+#[inline(always)]
+fn put<const BYTES: usize>(bytes: &mut [u8], to: usize, piece: [u8; BYTES]) {
+    *bytes[to..to + BYTES].first_chunk_mut().expect("the length is right") = piece;
 }
 
 /// The next bits of the input, in a register.
