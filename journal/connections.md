@@ -3,6 +3,8 @@
 **Problem.** S3 closes a connection after some seconds idle and after about 100 requests, so the first burst after a quiet
 minute opens one for nearly every request. The target is a p99 of 1 s for 40 hunts. And a small read is much of a hunt's CPU.
 
+[store-cpu](store-cpu.md) and [store-waits](store-waits.md) have since replaced the client, and keep connections ready.
+
 All figures are from a busy machine (load 50 to 140 on 32 cores), with the stand-in on it too.
 
 | Option | Verdict |

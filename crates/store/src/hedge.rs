@@ -3,41 +3,109 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::race::first_of;
+
 const SAMPLES_MAX: usize = 256;
 const SAMPLES_BETWEEN_ESTIMATES: usize = 32;
-const USUAL_PERCENTILE: usize = 95;
-const DELAY_UNTIL_MEASURED: Duration = Duration::from_millis(120);
 /// Below this, a late reply says more about our own scheduler than about the store.
 const DELAY_MIN: Duration = Duration::from_millis(40);
 /// Half of what one S3 connection carries.
 const SLOW_BYTES_PER_SECOND: f64 = 40e6;
-const HEDGES_PER_REQUEST: f64 = 0.06;
-const HEDGES_SAVED_MAX: f64 = 20.0;
 /// Only requests that are far overdue may spend these, so the ordinary tail cannot starve a stalled one.
 const HEDGES_RESERVED: f64 = 10.0;
 /// What each of its first requests brings a hedger that starts without savings.
 const ADVANCE_PER_REQUEST: f64 = 0.2;
-const OVERDUE_FACTOR: u32 = 3;
 
-/// Sends a request again once it has outlasted nearly all recent ones. Hedges are paid from a budget
-/// that ordinary requests earn, so a store that is slow for everyone sees at most 6% more of them.
+/// How many further requests a shorter wait is worth. journal/store-waits.md compares the choices.
+#[derive(Clone, Copy)]
+pub struct HedgePolicy {
+    /// A request is late once it has outlasted this percentile of recent ones, so many medians, and the least delay.
+    percentile: usize,
+    medians: f64,
+    least_delay: Duration,
+    delay_until_measured: Duration,
+    /// It is hedged again whenever it has waited so many times longer.
+    overdue_factor: u32,
+    hedges_per_request: f64,
+    hedges_saved_max: f64,
+}
+
+impl HedgePolicy {
+    /// Two medians, since a steady store has a tail so near its median that hedging there gains nothing.
+    pub const THRIFTY: Self = Self {
+        percentile: 95,
+        medians: 2.0,
+        least_delay: DELAY_MIN,
+        delay_until_measured: Duration::from_millis(120),
+        overdue_factor: 3,
+        hedges_per_request: 0.06,
+        hedges_saved_max: 20.0,
+    };
+    /// At about S3's 80th percentile: for small hunts, whose every step is the slowest of a few dozen reads.
+    pub const EAGER: Self = Self {
+        percentile: 0,
+        medians: 1.6,
+        least_delay: DELAY_MIN,
+        delay_until_measured: Duration::from_millis(60),
+        overdue_factor: 2,
+        hedges_per_request: 0.3,
+        hedges_saved_max: 60.0,
+    };
+    /// For large hunts, whose bursts overflow a short queue. More than a twentieth of the replies are then lost at once,
+    /// so a percentile would take the loss for the usual, and small savings would run out.
+    /// journal/giving-way.md has the figures.
+    pub const IN_BURSTS: Self = Self {
+        medians: 3.0,
+        delay_until_measured: Duration::from_millis(120),
+        hedges_per_request: 0.2,
+        hedges_saved_max: 200.0,
+        ..Self::EAGER
+    };
+    pub(crate) const URGENT_UPLOAD: Self =
+        Self { medians: 1.0, hedges_per_request: 0.7, hedges_saved_max: 20.0, ..Self::EAGER };
+    /// Nearly at once, since a second HEAD costs a twelfth of the upload that it checks.
+    pub(crate) const URGENT_CHECK: Self = Self {
+        medians: 0.0,
+        least_delay: Duration::from_millis(3),
+        delay_until_measured: Duration::from_millis(3),
+        hedges_per_request: 1.1,
+        ..Self::URGENT_UPLOAD
+    };
+}
+
+/// Sends a request again once it is late beside recent ones. Hedges are paid from a budget that ordinary
+/// requests earn, so a store that is slow for everyone sees at most the policy's share more of them.
 pub struct Hedger {
     enabled: bool,
     state: Mutex<State>,
 }
 
 struct State {
+    policy: HedgePolicy,
     latencies: VecDeque<Duration>,
     since_estimate: usize,
     usual: Duration,
     budget: f64,
     /// The part of the first savings that has not been paid out yet.
     withheld: f64,
+}
+
+impl From<HedgePolicy> for Hedger {
+    fn from(policy: HedgePolicy) -> Self {
+        let state = State {
+            policy,
+            latencies: VecDeque::new(),
+            since_estimate: 0,
+            usual: policy.delay_until_measured,
+            budget: policy.hedges_saved_max,
+            withheld: 0.0,
+        };
+        Self { enabled: true, state: Mutex::new(state) }
+    }
 }
 
 impl Default for Hedger {
@@ -48,14 +116,7 @@ impl Default for Hedger {
 
 impl Hedger {
     pub fn new(enabled: bool) -> Self {
-        let state = State {
-            latencies: VecDeque::new(),
-            since_estimate: 0,
-            usual: DELAY_UNTIL_MEASURED,
-            budget: HEDGES_SAVED_MAX,
-            withheld: 0.0,
-        };
-        Self { enabled, state: Mutex::new(state) }
+        Self { enabled, ..HedgePolicy::THRIFTY.into() }
     }
 
     /// For one of thousands, whose first savings would together double the load on a slow store. It starts
@@ -63,14 +124,14 @@ impl Hedger {
     pub fn one_of_many() -> Self {
         let mut hedger = Self::default();
         let state = hedger.state.get_mut();
-        (state.budget, state.withheld) = (1.0, HEDGES_SAVED_MAX - 1.0);
+        (state.budget, state.withheld) = (1.0, state.budget - 1.0);
         hedger
     }
 
     /// The first success among the attempts, or the last failure. `attempt` is told whether it is a hedge.
     pub async fn run<T, E, F>(&self, bytes: u64, attempt: impl FnMut(bool) -> F) -> Result<T, E>
     where
-        F: Future<Output = Result<T, E>>,
+        F: Future<Output = Result<T, E>> + Send,
     {
         self.run_unless(|| false, bytes, attempt).await
     }
@@ -83,17 +144,17 @@ impl Hedger {
         mut attempt: impl FnMut(bool) -> F,
     ) -> Result<T, E>
     where
-        F: Future<Output = Result<T, E>>,
+        F: Future<Output = Result<T, E>> + Send,
     {
         let transfer = Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_SECOND);
         let mut delay = self.state.lock().begin() + transfer;
         let mut reserve = HEDGES_RESERVED;
         let started = Instant::now();
-        let mut attempts = FuturesUnordered::from_iter([attempt(false)]);
+        let mut attempts = vec![attempt(false).boxed()];
         loop {
             tokio::select! {
                 biased;
-                Some(result) = attempts.next() => {
+                result = first_of(&mut attempts) => {
                     if result.is_ok() {
                         self.state.lock().observe(started.elapsed().saturating_sub(transfer));
                     }
@@ -103,10 +164,10 @@ impl Hedger {
                 }
                 () = tokio::time::sleep_until(started + delay), if self.enabled => {
                     if !is_moving() && self.state.lock().spend(reserve) {
-                        attempts.push(attempt(true));
+                        attempts.push(attempt(true).boxed());
                     }
                     reserve = 0.0;
-                    delay = delay.max(started.elapsed()) * OVERDUE_FACTOR;
+                    delay = delay.max(started.elapsed()).max(DELAY_MIN) * self.state.lock().policy.overdue_factor;
                 }
             }
         }
@@ -115,14 +176,15 @@ impl Hedger {
 
 impl State {
     fn begin(&mut self) -> Duration {
+        let HedgePolicy { hedges_per_request, hedges_saved_max, .. } = self.policy;
         let advance = self.withheld.min(ADVANCE_PER_REQUEST);
         self.withheld -= advance;
-        self.budget = (self.budget + advance.max(HEDGES_PER_REQUEST)).min(HEDGES_SAVED_MAX);
+        self.budget = (self.budget + advance.max(hedges_per_request)).min(hedges_saved_max);
         self.usual
     }
 
     fn spend(&mut self, reserve: f64) -> bool {
-        let reserve = (reserve * (1.0 - self.withheld / HEDGES_SAVED_MAX)).floor();
+        let reserve = (reserve * (1.0 - self.withheld / self.policy.hedges_saved_max)).floor();
         let affordable = self.budget >= reserve + 1.0;
         if affordable {
             self.budget -= 1.0;
@@ -140,9 +202,9 @@ impl State {
             self.since_estimate = 0;
             let mut sorted = Vec::from(self.latencies.clone());
             sorted.sort_unstable();
-            let (median, tail) = (sorted[sorted.len() / 2], sorted[sorted.len() * USUAL_PERCENTILE / 100]);
-            // A steady store has a tail so near its median that hedging there gains nothing.
-            self.usual = tail.max(median * 2).max(DELAY_MIN);
+            let [median, tail] =
+                [50, self.policy.percentile].map(|percentile| sorted[sorted.len() * percentile / 100]);
+            self.usual = tail.max(median.mul_f64(self.policy.medians)).max(self.policy.least_delay);
         }
     }
 }
@@ -150,6 +212,8 @@ impl State {
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+    use futures::StreamExt;
 
     use super::*;
 
@@ -177,14 +241,39 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_store_that_is_slow_for_everyone_sees_no_storm() {
-        let (hedger, sent) = (Hedger::default(), AtomicU32::new(0));
-        let request = || {
-            hedger.run(100, |_| {
-                sent.fetch_add(1, Relaxed);
-                reply_after(5_000)
-            })
-        };
-        futures::stream::iter(0..2_000).map(|_| request()).buffer_unordered(200).count().await;
-        assert!((2_001..2_140).contains(&sent.into_inner()));
+        for (policy, most) in
+            [(HedgePolicy::THRIFTY, 2_140), (HedgePolicy::EAGER, 2_660), (HedgePolicy::IN_BURSTS, 2_600)]
+        {
+            let (hedger, sent) = (Hedger::from(policy), AtomicU32::new(0));
+            let request = || {
+                hedger.run(100, |_| {
+                    sent.fetch_add(1, Relaxed);
+                    reply_after(5_000)
+                })
+            };
+            futures::stream::iter(0..2_000).map(|_| request()).buffer_unordered(200).count().await;
+            assert!((2_001..most).contains(&sent.into_inner()));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_that_loses_a_third_of_its_replies_is_soon_made_good() {
+        let (hedger, started) = (Hedger::from(HedgePolicy::IN_BURSTS), Instant::now());
+        let request =
+            |nth| hedger.run(100, move |hedge| reply_after(if nth % 3 == 0 && !hedge { 1_000 } else { 30 }));
+        futures::future::join_all((0..256).map(request)).await;
+        assert!(started.elapsed() < Duration::from_millis(200));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_eager_hedger_goes_by_the_median_however_long_the_tail() {
+        for (policy, late) in [(HedgePolicy::THRIFTY, 900), (HedgePolicy::EAGER, 160)] {
+            let hedger = Hedger::from(policy);
+            (0..64)
+                .for_each(|nth| hedger.state.lock().observe(Duration::from_millis([100, 100, 900][nth % 3])));
+            let started = Instant::now();
+            hedger.run(0, |hedge| reply_after(if hedge { 0 } else { 10_000 })).await.unwrap();
+            assert_eq!(started.elapsed().as_millis(), late);
+        }
     }
 }

@@ -13,6 +13,7 @@ mod old_version;
 mod open;
 mod pace;
 mod probe;
+mod race;
 mod reader;
 mod retry;
 mod s3;
@@ -29,7 +30,7 @@ pub use clock::store_time;
 pub use directory::{directory_e_tag, is_draft, is_staged, remove_staged_files, without_draft_suffix};
 pub use etag::EtagCheck;
 pub use fallback::with_fallback;
-pub use hedge::Hedger;
+pub use hedge::{HedgePolicy, Hedger};
 pub use keys::{is_addressable, object_key, object_path};
 pub use listing::{list_folder_by_folder, pages_stop, while_pages_come};
 pub use object_store::path::Path;
@@ -40,9 +41,9 @@ pub use probe::{ProbeError, check_conditional_writes};
 pub use reader::{Body, ReadCounters, ReadError, ReadTotals, Reader};
 pub use retry::{Again, Retry};
 pub use s3::{Cloud, Grant, KeyHistory, Refusal, RefusalKind, Versions, http_client};
-pub use traffic::sent_once;
+pub use traffic::{keep_connections_ready, sent_once};
 pub use window::{Reading, Window};
-pub use writer::put_immutable;
+pub use writer::{put_immutable, put_urgently};
 
 /// A store whose keys are relative to the URL that it was opened with.
 pub type Store = Arc<dyn object_store::ObjectStore>;

@@ -105,18 +105,18 @@ impl Cloud {
         };
         check_kind_of_bucket(&bucket)?;
         self.check_has_credentials(access)?;
-        let whole = self.bucket(&bucket, &prefix, access, true)?;
+        let (whole, ranges) = self.bucket(&bucket, &prefix, access, true)?;
         let store: Store = match prefix.as_str() {
             "" => Arc::new(whole),
             prefix => Arc::new(PrefixStore::new(whole, object_path(prefix))),
         };
-        self.learnt(&bucket, access).traffic.clone().attach(&store);
+        self.learnt(&bucket, access).traffic.clone().attach_with(&store, ranges);
         Ok(store)
     }
 
     /// A whole bucket whose every failure shows, for tests of a store.
     pub fn open_without_retries(self: &Arc<Self>, bucket: &str) -> Result<Store, OpenError> {
-        Ok(Arc::new(self.bucket(bucket, "", &Access::default(), false)?))
+        Ok(Arc::new(self.bucket(bucket, "", &Access::default(), false)?.0))
     }
 }
 

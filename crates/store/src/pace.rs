@@ -7,6 +7,9 @@
 //! The rate has a low ceiling, since all that is sent before the first refusal arrives may be wasted. Beyond it
 //! each answer pays for further requests, as in TCP's slow start, so there is no limit while few are refused.
 //!
+//! A bucket that has been answering nearly everything is trusted with a burst, since waiting for that start
+//! would cost a hunt a round trip or two.
+//!
 //! It is a rate and not a number of slots, because a read-ahead that nobody polls would keep its slot.
 
 use std::collections::BTreeMap;
@@ -25,6 +28,11 @@ const STREAK: u32 = 8;
 const CUT: f64 = 0.25;
 /// Refusals that do not blame the rate lower it only to this share of the top.
 const LEAST_WHILE_BUSY: f64 = 0.1;
+/// Each answer adds one to the requests that may be under way unpaced, and each refusal takes so many. Trust
+/// thus grows while under 2% are refused, which is less than either temper settles at.
+const TRUST_LOST_BY_A_REFUSAL: u32 = 50;
+/// A shorter run of answers comes by chance at any limit.
+const LEAST_TRUST: u32 = 256;
 /// After so long without a request, what was learnt says nothing.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(5);
 /// A bucket that has answered nothing for so long is not throttling but down.
@@ -55,11 +63,15 @@ pub(crate) struct Temper {
     gain: f64,
     /// More for a lone request, so that 503s which have nothing to do with load do not stop it.
     lone_gain: f64,
+    /// None for background work, which would no longer give way.
+    most_trust: u32,
 }
 
 impl Temper {
-    pub const NORMAL: Self = Self { top_rate: 1_000.0, least_rate: 2.0, gain: 0.12, lone_gain: 0.1 };
-    pub const BACKGROUND: Self = Self { top_rate: 500.0, least_rate: 0.5, gain: 0.03, lone_gain: 0.07 };
+    pub const NORMAL: Self =
+        Self { top_rate: 1_000.0, least_rate: 2.0, gain: 0.12, lone_gain: 0.1, most_trust: 2_048 };
+    pub const BACKGROUND: Self =
+        Self { top_rate: 500.0, least_rate: 0.5, gain: 0.03, lone_gain: 0.07, most_trust: 0 };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,6 +99,7 @@ struct State {
     waiting: BTreeMap<u64, oneshot::Sender<()>>,
     next_number: u64,
     under_way: u32,
+    trust: u32,
     refused_in_a_row: u32,
     /// Earlier turns went at a rate that has since been cut.
     first_telling: u64,
@@ -110,6 +123,7 @@ impl Pacer {
             waiting: BTreeMap::new(),
             next_number: 0,
             under_way: 0,
+            trust: 0,
             refused_in_a_row: 0,
             first_telling: 0,
         }))
@@ -117,8 +131,9 @@ impl Pacer {
 
     /// `None` if it would have to wait for a bucket that is down.
     pub async fn turn(&self) -> Option<Turn<'_>> {
-        let (bell, mut rung) = oneshot::channel();
-        let turn = Turn { pacer: self, number: self.0.lock().join(bell, Instant::now()) };
+        let (number, rung) = self.0.lock().join(Instant::now());
+        let turn = Turn { pacer: self, number };
+        let Some(mut rung) = rung else { return Some(turn) };
         loop {
             let Some(wait) = self.0.lock().wait_of(turn.number, Instant::now()) else { return Some(turn) };
             if self.is_down() {
@@ -149,23 +164,37 @@ impl Drop for Turn<'_> {
 }
 
 impl State {
-    /// The bell rings by being dropped.
-    fn join(&mut self, bell: oneshot::Sender<()>, now: Instant) -> u64 {
+    /// With a bell, if it has to wait. That rings by being dropped.
+    fn join(&mut self, now: Instant) -> (u64, Option<oneshot::Receiver<()>>) {
         if now - self.credited_at > FORGOTTEN_AFTER {
             (self.rate, self.answered_at) = (self.temper.top_rate, now);
         }
         self.admit(now);
         self.next_number += 1;
+        if self.waiting.is_empty() && self.start_one() {
+            return (self.next_number, None);
+        }
+        let (bell, rung) = oneshot::channel();
         self.waiting.insert(self.next_number, bell);
-        self.next_number
+        (self.next_number, Some(rung))
+    }
+
+    /// False if none may go now.
+    fn start_one(&mut self) -> bool {
+        if self.credit >= 1.0 {
+            self.credit -= 1.0;
+        } else if self.trust < LEAST_TRUST || self.under_way >= self.trust {
+            return false;
+        }
+        self.under_way += 1;
+        true
     }
 
     fn admit(&mut self, now: Instant) {
         self.credit += self.rate * (now - self.credited_at).as_secs_f64();
         self.credited_at = now;
-        while self.credit >= 1.0 && self.waiting.pop_first().is_some() {
-            self.credit -= 1.0;
-            self.under_way += 1;
+        while !self.waiting.is_empty() && self.start_one() {
+            self.waiting.pop_first();
         }
         self.credit = self.credit.min((self.rate * BURST_SECONDS).max(self.under_way.max(1).into()));
     }
@@ -186,7 +215,9 @@ impl State {
         if reply == Reply::Throttled {
             // The rate takes a round trip to fall, so a run of refusals also stops all sending for a moment.
             self.credit = (self.credit.min(0.0) - 2.0).max(-self.rate * BURST_SECONDS);
+            self.trust = self.trust.saturating_sub(TRUST_LOST_BY_A_REFUSAL);
         } else {
+            self.trust = self.temper.most_trust.min(self.trust + u32::from(reply == Reply::Answered));
             self.credit += EARNED_BY_AN_ANSWER * self.rate / self.temper.top_rate;
         }
         self.admit(now);

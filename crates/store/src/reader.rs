@@ -6,14 +6,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::OptionFuture;
 use object_store::path::Path;
-use object_store::{Error, GetOptions};
+use object_store::{Error, GetOptions, GetResult};
 use serde::{Deserialize, Serialize};
 use spoor_model::{Tag, VersionId};
 
-use crate::s3::{Cold, causes};
-use crate::traffic::{Held, Traffic, persist};
+use crate::s3::{Cold, Ranges, causes};
+use crate::traffic::{Held, Traffic, persist, ranges_of};
 use crate::window::Room;
 use crate::{Abilities, Hedger, Priority, RangeCache, Refusal, RefusalKind, Store, Window, sent_once};
 
@@ -114,6 +115,7 @@ impl ReadCounters {
 #[derive(Clone)]
 pub struct Reader {
     store: Store,
+    ranges: Option<Arc<Ranges>>,
     abilities: Abilities,
     traffic: Arc<Traffic>,
     priority: Priority,
@@ -134,6 +136,7 @@ impl Reader {
     pub fn new(store: Store, hedger: Arc<Hedger>, counters: Arc<ReadCounters>) -> Self {
         let (traffic, priority) = (Traffic::of(&store), Priority::default());
         Self {
+            ranges: ranges_of(&store),
             store,
             abilities: Abilities::default(),
             traffic,
@@ -229,21 +232,28 @@ impl Reader {
 
     pub(crate) async fn read(&self, path: &Path, options: GetOptions, bytes: u64) -> Result<Body, ReadError> {
         let room = OptionFuture::from(self.window.as_ref().map(|window| window.enter(bytes))).await;
-        let hedged =
-            || self.hedger.run(bytes, |hedge| self.attempt(path, options.clone(), hedge, room.as_ref()));
+        let hedged = || self.hedger.run(bytes, |hedge| self.attempt(path, &options, hedge, room.as_ref()));
         Ok(persist(self.traffic.reads(self.priority), &self.counters.held, hedged).await?)
+    }
+
+    async fn get(&self, path: &Path, options: &GetOptions) -> Result<GetResult, Error> {
+        match (&self.ranges, Ranges::plain_range(path, options)) {
+            // Boxed, or the type of every caller's future would hold all of the service's.
+            (Some(ranges), Some(range)) => ranges.get(path, range, options.if_match.as_deref()).boxed().await,
+            _ => self.store.get_opts(path, GetOptions { extensions: sent_once(), ..options.clone() }).await,
+        }
     }
 
     async fn attempt(
         &self,
         path: &Path,
-        options: GetOptions,
+        options: &GetOptions,
         hedge: bool,
         room: Option<&Room<'_>>,
     ) -> Result<Body, Error> {
         self.counters.requests.fetch_add(1, Relaxed);
         self.counters.hedges.fetch_add(hedge.into(), Relaxed);
-        let request = self.store.get_opts(path, GetOptions { extensions: sent_once(), ..options });
+        let request = std::pin::pin!(self.get(path, options));
         let reply = match room {
             Some(room) => room.time(request).await,
             None => request.await,

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const GROWTH: f64 = 2.5;
 
-/// Pauses grow, and each is drawn from the upper half of its range, so that those who failed together part.
+/// The second try follows at once, since a lone failure is mostly chance and a hunt waits for it. After that
+/// pauses grow, and each is drawn from the upper half of its range, so that those who failed together part.
 #[derive(Clone, Copy)]
 pub struct Retry {
     tries: u32,
@@ -42,7 +43,7 @@ impl Retry {
         mut attempt: impl FnMut() -> F,
         mut judge: impl FnMut(&E) -> Again,
     ) -> Result<T, E> {
-        let (started, mut pause, mut tries_left) = (Instant::now(), FIRST_PAUSE, self.tries);
+        let (started, mut pause, mut tries_left) = (Instant::now(), Duration::ZERO, self.tries);
         loop {
             match attempt().await {
                 Ok(value) => return Ok(value),
@@ -52,8 +53,10 @@ impl Retry {
                     _ => return Err(error),
                 },
             }
-            sleep(pause.mul_f64(jitter(started.elapsed()))).await;
-            pause = pause.mul_f64(GROWTH).min(self.longest_pause);
+            if !pause.is_zero() {
+                sleep(pause.mul_f64(jitter(started.elapsed()))).await;
+            }
+            pause = pause.mul_f64(GROWTH).clamp(FIRST_PAUSE, self.longest_pause);
         }
     }
 }
@@ -82,6 +85,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn tries_are_counted_and_grow_apart() {
         assert_eq!(times_of_tries(0, &[Again::No]).await, [0]);
+        assert_eq!(times_of_tries(0, &[Again::Yes, Again::No]).await, [0, 0]);
         assert_eq!(times_of_tries(0, &[Again::Regardless; 20]).await.len(), 28);
         let ends = futures::future::join_all((0..20).map(|latency| times_of_tries(latency, &[]))).await;
         assert!(

@@ -38,6 +38,8 @@ pub struct Faults {
     /// The share of requests that take `stall` longer.
     pub stall_rate: f64,
     pub stall: Duration,
+    /// A narrow link, which carries one read in this time. The rest queue.
+    pub spacing: Duration,
     /// Every request fails, and none is applied.
     pub cut_off: bool,
     pub ignores_conditions: bool,
@@ -87,6 +89,7 @@ pub struct FaultyStore {
     inner: Store,
     state: Arc<Mutex<(Faults, StdRng)>>,
     reads: Arc<AtomicU64>,
+    link: Arc<tokio::sync::Mutex<()>>,
     dates: Option<Arc<Dates>>,
     flip: Arc<Mutex<Option<(Verb, &'static str)>>>,
 }
@@ -116,6 +119,7 @@ impl FaultyStore {
             inner,
             state: Arc::new(Mutex::new((faults, StdRng::seed_from_u64(seed)))),
             reads: Arc::default(),
+            link: Arc::default(),
             dates: None,
             flip: Arc::default(),
         }
@@ -170,6 +174,11 @@ impl FaultyStore {
     }
 
     async fn read<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
+        let spacing = self.state.lock().0.spacing;
+        if !spacing.is_zero() {
+            let _link = self.link.lock().await;
+            tokio::time::sleep(spacing).await;
+        }
         self.draw(false).befall(request).await.inspect(|_| _ = self.reads.fetch_add(1, Relaxed))
     }
 

@@ -7,20 +7,24 @@ use object_store::{Error, Extensions, ObjectStore};
 use parking_lot::RwLock;
 
 use crate::pace::{Pacer, Reply, Temper};
-use crate::s3::{Refusal, RefusalKind};
-use crate::{Again, Hedger, Priority, Retry, Store};
+use crate::s3::{Ranges, Refusal, RefusalKind};
+use crate::writer::UploadHedgers;
+use crate::{Again, Priority, Retry, Store};
 
 /// By the store's address, which its weak handle keeps from being used again.
 static OF_STORES: RwLock<BTreeMap<usize, Known>> = RwLock::new(BTreeMap::new());
 
-type Known = (Weak<dyn ObjectStore>, Arc<Traffic>);
+struct Known {
+    store: Weak<dyn ObjectStore>,
+    traffic: Arc<Traffic>,
+    ranges: Weak<Ranges>,
+}
 
 /// All stores of one bucket share one.
 #[derive(Default)]
 pub(crate) struct Traffic {
     pacers: Option<Pacers>,
-    pub uploads: Hedger,
-    pub upload_checks: Hedger,
+    pub uploads: UploadHedgers,
 }
 
 /// S3 limits reads and writes apart.
@@ -48,6 +52,18 @@ fn address(store: &Store) -> usize {
     Arc::as_ptr(store).addr()
 }
 
+/// Only a store that was opened on S3 has them, and not one that wraps it.
+pub(crate) fn ranges_of(store: &Store) -> Option<Arc<Ranges>> {
+    OF_STORES.read().get(&address(store))?.ranges.upgrade()
+}
+
+/// From now on, the connections that a burst of its requests needed are replaced for a minute as S3 closes them.
+pub fn keep_connections_ready(store: &Store) {
+    if let Some(ranges) = ranges_of(store) {
+        ranges.keep_connections_ready();
+    }
+}
+
 impl Traffic {
     pub fn of_a_bucket() -> Self {
         let [reads, background_reads, writes] =
@@ -56,14 +72,19 @@ impl Traffic {
     }
 
     pub fn of(store: &Store) -> Arc<Self> {
-        let known = OF_STORES.read().get(&address(store)).map(|(_, traffic)| traffic.clone());
+        let known = OF_STORES.read().get(&address(store)).map(|known| known.traffic.clone());
         known.unwrap_or_else(|| Arc::<Self>::default().attach(store))
     }
 
     pub fn attach(self: Arc<Self>, store: &Store) -> Arc<Self> {
+        self.attach_with(store, Weak::new())
+    }
+
+    pub fn attach_with(self: Arc<Self>, store: &Store, ranges: Weak<Ranges>) -> Arc<Self> {
         let mut all = OF_STORES.write();
-        all.retain(|_, (store, _)| store.strong_count() > 0);
-        all.entry(address(store)).or_insert((Arc::downgrade(store), self)).1.clone()
+        all.retain(|_, known| known.store.strong_count() > 0);
+        let known = Known { store: Arc::downgrade(store), traffic: self, ranges };
+        all.entry(address(store)).or_insert(known).traffic.clone()
     }
 
     pub fn reads(&self, priority: Priority) -> Option<&Pacer> {
@@ -195,6 +216,20 @@ mod tests {
             println!("{reads} reads at once take {:?}", started.elapsed());
             assert!(started.elapsed() < Duration::from_millis(millis));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_bucket_that_has_been_answering_gets_a_burst_at_once() {
+        let (bucket, traffic, held) = (Bucket::new(1e9), Traffic::of_a_bucket(), Held::default());
+        let burst = async || {
+            let started = Instant::now();
+            join_all((0..1_000).map(|_| persist(traffic.reads(Priority::Normal), &held, || bucket.serve())))
+                .await;
+            started.elapsed().as_millis()
+        };
+        let first = burst().await;
+        sleep(Duration::from_secs(60)).await;
+        assert!(first > 100 && burst().await <= 50);
     }
 
     #[tokio::test(start_paused = true)]

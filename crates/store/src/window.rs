@@ -11,7 +11,7 @@ use tokio::time::Instant;
 /// A small read still takes a connection, and the store's time.
 const LEAST_READ_BYTES: u64 = 16 << 10;
 
-/// One read always fits, however large.
+/// One read always fits, however large, unless the window has no bytes at all.
 pub struct Window {
     state: Mutex<State>,
     /// Held by the read that is next, so that small ones cannot keep a large one out.
@@ -55,6 +55,12 @@ impl Window {
         self.room.notify_one();
     }
 
+    /// It lets no read begin, and none is left under way.
+    pub fn is_shut(&self) -> bool {
+        let state = self.state.lock();
+        state.bytes == 0 && state.under_way == 0
+    }
+
     /// Those since the last call.
     pub fn take_readings(&self) -> Vec<Reading> {
         std::mem::take(&mut self.state.lock().readings)
@@ -83,7 +89,8 @@ impl Window {
 
 impl State {
     fn take(&mut self, bytes: u64) -> bool {
-        let fits = self.under_way == 0 || self.under_way.saturating_add(bytes) <= self.bytes;
+        let fits =
+            (self.under_way == 0 && self.bytes > 0) || self.under_way.saturating_add(bytes) <= self.bytes;
         self.under_way += if fits { bytes } else { 0 };
         fits
     }
@@ -127,5 +134,18 @@ mod tests {
         assert!(poll!(&mut small).is_pending());
         window.resize(9 * MIB);
         assert!(poll!(&mut small).is_ready());
+    }
+
+    #[tokio::test]
+    async fn a_window_of_nothing_lets_no_read_begin_and_is_shut_once_the_last_has_ended() {
+        let window = Window::new(MIB);
+        let first = window.enter(1).await;
+        window.resize(0);
+        assert!(!window.is_shut());
+        drop(first);
+        let mut next = window.enter(1).boxed();
+        assert!(poll!(&mut next).is_pending() && window.is_shut());
+        window.resize(1);
+        assert!(poll!(&mut next).is_ready());
     }
 }

@@ -143,6 +143,61 @@ async fn an_object_is_read_whatever_headers_it_was_stored_with() {
 }
 
 #[tokio::test]
+async fn a_range_is_asked_for_and_judged_alike_with_the_library_and_without() {
+    let sent = |range| {
+        format!(
+            "{OBJECT}x-amz-version-id: 7\r\nx-amz-storage-class: GLACIER_IR\r\nContent-Range: {range}\r\n"
+        )
+    };
+    let compare = async |(answer, expected): (Answer, Result<&str, &str>)| {
+        let seen = Arc::new(Mutex::new(std::collections::BTreeSet::new()));
+        let log = seen.clone();
+        let store = store_at("s3://b/c d//e", move |request| {
+            let names = header(request, "authorization").and_then(|it| it.split(", ").nth(1));
+            log.lock().insert(format!(
+                "{:?}",
+                [request.lines().next(), header(request, "range"), header(request, "if-match"), names]
+            ));
+            answer.clone()
+        });
+        let store = store.await;
+        // A store that wraps another has only the library's way.
+        let wrapped = spoor_store::with_fallback(store.clone(), store.clone(), Arc::default());
+        let read = async |store: Store| {
+            let reader = Reader::from(store);
+            let body =
+                reader.range_and_version(&object_path("é//%2B+?#~\n.gz"), 2..5, Some(&"\"1\"".into())).await;
+            body.map(|it| (it.bytes, it.etag, it.id, reader.totals().cold_bytes > 0))
+                .map_err(|error| error.to_string().split(':').next().unwrap().to_owned())
+        };
+        let (direct, through_library) = tokio::join!(read(store), read(wrapped));
+        assert_eq!(direct, through_library);
+        assert_eq!(direct.as_ref().map(|it| &*it.0).map_err(String::as_str), expected.map(str::as_bytes));
+        let seen = seen.lock();
+        assert_eq!(seen.len(), 1, "{seen:?}");
+    };
+    let unavailable = Err("store unavailable");
+    let cases = [
+        ((206, sent("bytes 2-4/10"), "234"), Ok("234")),
+        ((206, sent("bytes 2-3/4"), "23"), Ok("23")),
+        ((206, sent("bytes 0-1/2"), "01"), Ok("")),
+        ((416, String::new(), ""), Ok("")),
+        ((206, sent("bytes 2-3/10"), "23"), unavailable),
+        ((206, sent("bytes 3-5/10"), "345"), unavailable),
+        ((206, sent("bytes 2-4/10"), "23"), unavailable),
+        ((206, OBJECT.into(), "234"), unavailable),
+        ((206, "Content-Range: bytes 2-4/10\r\n".into(), "234"), unavailable),
+        ((200, sent("bytes 2-4/10"), "012"), unavailable),
+        ((404, String::new(), "no route"), unavailable),
+        ((404, String::new(), NO_SUCH_KEY), Err("deleted")),
+        ((412, String::new(), ""), Err("changed")),
+        ((403, String::new(), "<Error><Code>AccessDenied</Code></Error>"), Err("access denied")),
+        ((403, String::new(), "<Error><Code>InvalidObjectState</Code></Error>"), Err("archived")),
+    ];
+    futures::future::join_all(cases.map(compare)).await;
+}
+
+#[tokio::test]
 async fn requests_are_signed_by_the_stores_clock_once_it_has_refused_ours() {
     let answer = |request: &str| match header(request, "x-amz-date").unwrap().starts_with("20200301T10") {
         true => (200, OBJECT.to_owned(), ""),

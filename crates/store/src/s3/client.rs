@@ -59,7 +59,7 @@ fn system_roots() -> RootCertStore {
     roots
 }
 
-fn tls(roots: RootCertStore) -> ClientConfig {
+pub(super) fn tls(roots: RootCertStore) -> ClientConfig {
     let mut crypto = aws_lc_rs::default_provider();
     // Processors have instructions for SHA-256, and none for the SHA-384 of the usual first choice.
     crypto.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);

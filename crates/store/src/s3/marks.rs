@@ -13,7 +13,7 @@ use crate::keys::{mark, unmark};
 const MARK_IN_URLS: &str = "%EF%B7%90";
 /// What a signature needs escaped.
 pub(super) const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
-const RESERVED_IN_PATHS: &AsciiSet = &RESERVED.remove(b'/');
+pub(super) const RESERVED_IN_PATHS: &AsciiSet = &RESERVED.remove(b'/');
 
 pub(super) fn respell(text: &str, reserved: &'static AsciiSet) -> String {
     utf8_percent_encode(text, reserved).to_string()

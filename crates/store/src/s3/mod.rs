@@ -1,23 +1,26 @@
 //! S3 as it is: accounts, regions, throttling and its reasons for refusing.
 //!
-//! `object_store` makes the requests and reads the replies. Between it and the network, `service` addresses,
-//! signs and sends them, with what `cloud` grants.
+//! `object_store` makes the requests and reads the replies, except those for `ranges`. Between them and the network,
+//! `service` addresses, signs and sends them, with what `cloud` grants.
 
 mod access_point;
 mod broker;
 mod client;
 mod cloud;
+mod connection;
 mod endpoint;
 mod machine_role;
 mod marks;
 mod overtake;
 mod pool;
 mod profile;
+mod ranges;
 mod refusal;
 mod renewed;
 mod service;
 mod sign;
 mod silence;
+mod socket;
 mod sts;
 mod uploads;
 mod versions;
@@ -25,6 +28,7 @@ mod versions;
 pub(crate) use access_point::AccessPoint;
 pub use client::http_client;
 pub use cloud::{Cloud, Grant};
+pub(crate) use ranges::Ranges;
 pub(crate) use refusal::causes;
 pub use refusal::{Refusal, RefusalKind};
 pub(crate) use service::Cold;

@@ -8,10 +8,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
+
+use crate::race::first_of;
 
 const LATE: Duration = Duration::from_secs(2);
 const BETWEEN_SCOUTS: Duration = Duration::from_secs(3);
@@ -47,7 +48,7 @@ impl Scouts {
     }
 
     /// The outcome of the first attempt, or an earlier one of a repeat that `is_answer`.
-    pub async fn run<T, F: Future<Output = T>>(
+    pub async fn run<T, F: Future<Output = T> + Send>(
         &self,
         attempt: impl Fn() -> F,
         is_answer: impl Fn(&T) -> bool,
@@ -57,34 +58,34 @@ impl Scouts {
         if self.silences_heeded.fetch_max(silences, Relaxed) < silences {
             close_idle_connections();
         }
-        let (mut first, mut repeats) = (pin!(attempt()), FuturesUnordered::new());
+        let (mut first, mut repeats) = (pin!(attempt()), Vec::new());
         let mut last_sent = Instant::now();
         let mut look_at = last_sent + LATE;
         loop {
             tokio::select! {
-                           biased;
-                           outcome = &mut first => return outcome,
-                           Some((repeat, left, outcome)) = repeats.next() => {
-                               if is_answer(&outcome) {
-                                   if repeat == Repeat::Scout {
-                                       self.state.lock().last_winner_left = Some(left);
-            self.silences.fetch_add(1, Relaxed);
-                                   }
-                                   return outcome;
-                               }
-                           }
-                           () = sleep_until(look_at) => {
-                               look_at = Instant::now() + LOOK_EVERY;
-                               let Some(repeat) = self.state.lock().allow(last_sent) else { continue };
-                               if repeat == Repeat::Scout {
-                                   close_idle_connections();
-                               }
-                               last_sent = Instant::now();
-                               look_at = last_sent + LATE;
-                               let outcome = attempt();
-                               repeats.push(async move { (repeat, last_sent, outcome.await) });
-                           }
-                       }
+                biased;
+                outcome = &mut first => return outcome,
+                (repeat, left, outcome) = first_of(&mut repeats) => {
+                    if is_answer(&outcome) {
+                        if repeat == Repeat::Scout {
+                            self.state.lock().last_winner_left = Some(left);
+                            self.silences.fetch_add(1, Relaxed);
+                        }
+                        return outcome;
+                    }
+                }
+                () = sleep_until(look_at) => {
+                    look_at = Instant::now() + LOOK_EVERY;
+                    let Some(repeat) = self.state.lock().allow(last_sent) else { continue };
+                    if repeat == Repeat::Scout {
+                        close_idle_connections();
+                    }
+                    last_sent = Instant::now();
+                    look_at = last_sent + LATE;
+                    let outcome = attempt();
+                    repeats.push(async move { (repeat, last_sent, outcome.await) }.boxed());
+                }
+            }
         }
     }
 }

@@ -3,60 +3,82 @@
 //! A general client opens a connection for every request that finds none, and uses the newest first. Here a
 //! request takes whichever is free first while a few are being opened, which bounds the handshakes that a
 //! thread has to compute at once. And they are used in rotation, so a trickle of requests keeps them all open.
+//!
+//! A pool may also replace those that are closed before they are wanted again. S3 bills no handshake.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use http::Uri;
-use http::header::CONNECTION;
-use hyper::body::{Body, Frame, Incoming, SizeHint};
-use hyper::client::conn::http1::{SendRequest, handshake};
-use hyper_util::rt::TokioIo;
-use object_store::client::{
-    HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse, HttpResponseBody,
-};
+use hyper::body::{Body, Frame, SizeHint};
+use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use super::client::{CONNECT_TIMEOUT, CONNECTION_IDLE_FOR, TLS, addresses_of};
-use super::silence::{Metered, PATIENCE, Progress, Sending, timed_out};
+use super::connection::Connection;
+use super::silence::{PATIENCE, Sending, timed_out};
+use super::socket::Socket;
 
 /// About as many handshakes as one thread can compute while the first one's replies travel.
 const OPENING_MAX: usize = 32;
-
-struct Connection {
-    requests: SendRequest<HttpRequestBody>,
-    sent: Progress,
-}
+/// Enough for a thread's part of a small hunt.
+const READY_MAX: usize = 48;
+const READY_FOR: Duration = Duration::from_secs(60);
+/// Few at a time, so that they are not all closed at the same moment either.
+const READIED_AT_ONCE: usize = 6;
+const READIED_EVERY: Duration = Duration::from_millis(200);
+/// A longer upload gets a task, so that it goes on while its caller computes.
+const INLINE_UPLOAD_BYTES_MAX: usize = 64 << 10;
+/// A reply that nobody wants, such as the loser's of a hedge, is read if that costs less than a new connection.
+const SKIPPED_BYTES_MAX: u64 = 128 << 10;
+const SKIPPED_WITHIN: Duration = Duration::from_secs(1);
 
 pub(super) struct Pool {
     server: Uri,
     state: Mutex<State>,
+    keeps_ready: Arc<AtomicBool>,
+    /// Each request that has a connection or waits for one holds a clone.
+    requests: Arc<()>,
 }
 
 #[derive(Default)]
 struct State {
     /// The longest idle first.
-    idle: VecDeque<(Connection, Instant)>,
-    waiting: VecDeque<oneshot::Sender<io::Result<Connection>>>,
+    idle: VecDeque<(Box<Connection>, Instant)>,
+    waiting: VecDeque<oneshot::Sender<io::Result<Box<Connection>>>>,
     opening: usize,
+    /// The most that were needed at once of late, and when.
+    needed: Option<(usize, Instant)>,
+}
+
+impl State {
+    fn needed_lately(&self) -> usize {
+        self.needed.filter(|(_, at)| at.elapsed() < READY_FOR).map_or(0, |(needed, _)| needed)
+    }
 }
 
 /// Counts as one being opened until dropped, even if that is with its runtime.
 struct Opening(Arc<Pool>);
 
-/// Gives its connection back once it has been read.
-struct Reply {
-    body: Incoming,
-    has_ended: bool,
-    reusable: Option<(Connection, Arc<Pool>)>,
+/// A connection that is lent to one request, and then serves as its reply's body.
+struct Lease {
+    /// None once it has failed or gone back.
+    connection: Option<Box<Connection>>,
+    pool: Arc<Pool>,
+    stall_timer: Pin<Box<Sleep>>,
+    _counted: Arc<()>,
 }
 
 fn failed(cause: impl std::error::Error + Send + Sync + 'static) -> HttpError {
@@ -64,57 +86,69 @@ fn failed(cause: impl std::error::Error + Send + Sync + 'static) -> HttpError {
 }
 
 impl Pool {
-    pub fn start(server: Uri) -> Arc<Self> {
-        let pool = Arc::new(Self { server, state: Mutex::default() });
-        tokio::spawn(close_idle(Arc::downgrade(&pool)));
+    pub fn start(server: Uri, keeps_ready: Arc<AtomicBool>) -> Arc<Self> {
+        let pool = Arc::new(Self { server, state: Mutex::default(), keeps_ready, requests: Arc::default() });
+        tokio::spawn(tend(Arc::downgrade(&pool)));
         pool
     }
 
     /// The request names only a path and a query.
-    pub async fn send(self: &Arc<Self>, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let (reply, connection) = self.send_on_any(request).await?;
-        let is_last = reply.headers().get(CONNECTION).is_some_and(|it| it == "close");
-        let reusable = (!is_last).then(|| (connection, self.clone()));
-        Ok(reply.map(|body| HttpResponseBody::new(Reply { body, has_ended: false, reusable })))
+    pub async fn send(self: &Arc<Self>, request: &HttpRequest) -> Result<HttpResponse, HttpError> {
+        if request.body().content_length() <= INLINE_UPLOAD_BYTES_MAX {
+            return self.send_on_any(request).await;
+        }
+        let (pool, request, mut task) = (self.clone(), request.clone(), JoinSet::new());
+        task.spawn(async move { pool.send_on_any(&request).await });
+        task.join_next().await.expect("it has a task").map_err(failed)?
     }
 
     pub fn close_idle_connections(&self) {
         self.state.lock().idle.clear();
     }
 
-    async fn send_on_any(
-        self: &Arc<Self>,
-        mut request: HttpRequest,
-    ) -> Result<(http::Response<Incoming>, Connection), HttpError> {
-        let sent_by = Instant::now() + PATIENCE;
-        loop {
-            let mut connection = timeout_at(sent_by, self.take_ready()).await.map_err(|_| timed_out())??;
-            if let Some(sending) = request.extensions().get::<Sending>() {
-                sending.begin(&connection.sent, request.body().content_length());
-            }
-            let reply = tokio::select! {
-                biased;
-                reply = connection.requests.try_send_request(request) => reply,
-                error = connection.sent.stalled() => return Err(error),
-            };
-            match reply {
-                Ok(reply) => return Ok((reply, connection)),
-                // It closed before anything was sent.
-                Err(mut error) => request = error.take_message().ok_or_else(|| failed(error.into_error()))?,
-            }
+    async fn send_on_any(self: &Arc<Self>, request: &HttpRequest) -> Result<HttpResponse, HttpError> {
+        let _counted = self.count_request();
+        let connection = timeout(PATIENCE, self.take_ready()).await.map_err(|_| timed_out())??;
+        let progress = connection.progress().clone();
+        if let Some(sending) = request.extensions().get::<Sending>() {
+            sending.begin(&progress, request.body().content_length());
         }
+        let mut lease =
+            Lease { connection: None, pool: self.clone(), stall_timer: Box::pin(sleep(PATIENCE)), _counted };
+        let head = tokio::select! {
+            biased;
+            head = lease.connection.insert(connection).send(request) => head.map_err(failed),
+            error = poll_fn(|context| progress.poll_stalled(lease.stall_timer.as_mut(), context)) => Err(error),
+        };
+        let head = head.inspect_err(|_| lease.connection = None)?;
+        progress.restart();
+        Ok(head.map(|()| HttpResponseBody::new(lease)))
     }
 
-    async fn take_ready(self: &Arc<Self>) -> Result<Connection, HttpError> {
+    fn count_request(&self) -> Arc<()> {
+        if self.keeps_ready.load(Relaxed) {
+            let (mut state, needed) = (self.state.lock(), READY_MAX.min(self.requests_under_way() + 1));
+            if needed >= state.needed_lately() {
+                state.needed = Some((needed, Instant::now()));
+            }
+        }
+        self.requests.clone()
+    }
+
+    fn requests_under_way(&self) -> usize {
+        Arc::strong_count(&self.requests) - 1
+    }
+
+    async fn take_ready(self: &Arc<Self>) -> Result<Box<Connection>, HttpError> {
         loop {
             let mut connection = self.take().await.map_err(failed)?;
-            if connection.requests.ready().await.is_ok() {
+            if connection.can_take_request() {
                 return Ok(connection);
             }
         }
     }
 
-    async fn take(self: &Arc<Self>) -> io::Result<Connection> {
+    async fn take(self: &Arc<Self>) -> io::Result<Box<Connection>> {
         let handed = {
             let mut state = self.state.lock();
             if let Some((connection, _)) = state.idle.pop_front() {
@@ -124,12 +158,27 @@ impl Pool {
             state.waiting.push_back(sender);
             handed
         };
-        self.open_more();
+        self.open_more(0);
         handed.await.map_err(io::Error::other)?
     }
 
+    fn take_back(self: &Arc<Self>, mut connection: Box<Connection>) {
+        if connection.is_last_request() {
+            return;
+        }
+        if connection.is_idle() {
+            return self.hand_on(Ok(connection));
+        }
+        let (Ok(runtime), pool) = (Handle::try_current(), self.clone()) else { return };
+        runtime.spawn(async move {
+            if let Ok(Some(())) = timeout(SKIPPED_WITHIN, connection.skip_reply(SKIPPED_BYTES_MAX)).await {
+                pool.hand_on(Ok(connection));
+            }
+        });
+    }
+
     /// A failure to open one goes to one request.
-    fn hand_on(&self, mut connection: io::Result<Connection>) {
+    fn hand_on(&self, mut connection: io::Result<Box<Connection>>) {
         let mut state = self.state.lock();
         while let Some(next) = state.waiting.pop_front() {
             let Err(unwanted) = next.send(connection) else { return };
@@ -138,10 +187,11 @@ impl Pool {
         state.idle.extend(connection.map(|connection| (connection, Instant::now())));
     }
 
-    fn open_more(self: &Arc<Self>) {
+    /// One for each waiting request, and `spare` more.
+    fn open_more(self: &Arc<Self>, spare: usize) {
         let more = {
             let mut state = self.state.lock();
-            let more = state.waiting.len().min(OPENING_MAX).saturating_sub(state.opening);
+            let more = (state.waiting.len() + spare).min(OPENING_MAX).saturating_sub(state.opening);
             state.opening += more;
             more
         };
@@ -149,14 +199,14 @@ impl Pool {
             tokio::spawn(async move {
                 let pool = opening.0.clone();
                 let opened = timeout(CONNECT_TIMEOUT, pool.open()).await;
-                pool.hand_on(opened.unwrap_or_else(|late| Err(late.into())));
+                pool.hand_on(opened.unwrap_or_else(|late| Err(late.into())).map(Connection::new));
                 drop(opening);
-                pool.open_more();
+                pool.open_more(0);
             });
         }
     }
 
-    async fn open(&self) -> io::Result<Connection> {
+    async fn open(&self) -> io::Result<Socket> {
         let (host, is_tls) =
             (self.server.host().unwrap_or_default(), self.server.scheme_str() != Some("http"));
         let host = host.trim_matches(['[', ']']).to_owned();
@@ -166,30 +216,25 @@ impl Pool {
         let stream = TcpStream::connect(&addresses[..]).await?;
         stream.set_nodelay(true)?;
         if !is_tls {
-            return speak_http(stream).await;
+            return Ok(Socket::plain(stream));
         }
         let name = host.try_into().map_err(io::Error::other)?;
-        let stream = tokio_rustls::TlsConnector::from(TLS.get()).connect(name, stream).await;
-        speak_http(stream.inspect_err(|error| TLS.note_failed_handshake(error))?).await
+        Socket::secure(stream, TLS.get(), name).await.inspect_err(|error| TLS.note_failed_handshake(error))
     }
 }
 
-async fn speak_http(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) -> io::Result<Connection> {
-    let sent = Progress::new();
-    let (requests, traffic) =
-        handshake(TokioIo::new(Metered(stream, sent.clone()))).await.map_err(io::Error::other)?;
-    tokio::spawn(traffic);
-    Ok(Connection { requests, sent })
-}
-
-async fn close_idle(pool: Weak<Pool>) {
+/// Closes those that have stood too long, and opens those that are to be ready.
+async fn tend(pool: Weak<Pool>) {
+    let mut needed = 0;
     loop {
-        sleep(CONNECTION_IDLE_FOR / 10).await;
+        sleep(if needed > 0 { READIED_EVERY } else { CONNECTION_IDLE_FOR / 10 }).await;
         let Some(pool) = pool.upgrade() else { return };
-        let is_kept = |(it, since): &(Connection, Instant)| {
-            !it.requests.is_closed() && since.elapsed() < CONNECTION_IDLE_FOR
-        };
-        pool.state.lock().idle.retain(is_kept);
+        let mut state = pool.state.lock();
+        state.idle.retain_mut(|(it, since)| it.can_take_request() && since.elapsed() < CONNECTION_IDLE_FOR);
+        needed = state.needed_lately();
+        let missing = needed.saturating_sub(state.idle.len() + pool.requests_under_way());
+        drop(state);
+        pool.open_more(missing.min(READIED_AT_ONCE));
     }
 }
 
@@ -199,7 +244,7 @@ impl Drop for Opening {
     }
 }
 
-impl Body for Reply {
+impl Body for Lease {
     type Data = Bytes;
     type Error = HttpError;
 
@@ -207,40 +252,87 @@ impl Body for Reply {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, HttpError>>> {
-        let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
-        self.has_ended = frame.is_none();
-        Poll::Ready(frame.map(|frame| frame.map_err(failed)))
+        let Self { connection: lent, pool, stall_timer, .. } = &mut *self;
+        let Some(connection) = lent else { return Poll::Ready(None) };
+        let part = match connection.poll_body(context) {
+            Poll::Ready(part) => part.map_err(failed),
+            Poll::Pending => Err(ready!(connection.progress().poll_stalled(stall_timer.as_mut(), context))),
+        };
+        if part.is_err() {
+            *lent = None;
+        } else if let Some(connection) = lent.take_if(|it| it.is_idle()) {
+            pool.take_back(connection);
+        }
+        Poll::Ready(part.map(|part| part.map(Frame::data)).transpose())
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.body.size_hint()
+        self.connection.as_ref().and_then(|it| it.bytes_left()).map(SizeHint::with_exact).unwrap_or_default()
     }
 }
 
-impl Drop for Reply {
+impl Drop for Lease {
     fn drop(&mut self) {
-        if let Some((connection, pool)) =
-            self.reusable.take().filter(|_| self.has_ended || self.body.is_end_stream())
-        {
-            pool.hand_on(Ok(connection));
+        if let Some(connection) = self.connection.take() {
+            self.pool.take_back(connection);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
+
+    #[tokio::test]
+    async fn connections_that_the_server_closes_are_replaced_for_a_while() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let pool = Pool::start(
+            format!("http://{}", listener.local_addr().unwrap()).parse().unwrap(),
+            Arc::new(true.into()),
+        );
+        drop([(); 3].map(|()| pool.count_request()));
+        assert_eq!(pool.state.lock().needed_lately(), 3);
+        // Each is closed at once.
+        for _ in 0..9 {
+            timeout(READY_FOR, listener.accept()).await.unwrap().unwrap();
+        }
+        tokio::time::pause();
+        sleep(READY_FOR).await;
+        assert_eq!(pool.state.lock().needed_lately(), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_abandoned_request_leaves_its_connection_unless_the_reply_is_long_or_late() {
+        for (bytes, after_millis, is_kept) in [(50_000, 500, true), (500_000, 500, false), (1, 5_000, false)]
+        {
+            let ((ours, mut theirs), pool) =
+                (tokio::io::duplex(1 << 20), Pool::start(Uri::default(), Arc::default()));
+            pool.hand_on(Ok(Connection::new(Socket::plain(ours))));
+            let request = http::Request::get("/a").body(Vec::new().into()).unwrap();
+            assert!(timeout(Duration::from_millis(40), pool.send(&request)).await.is_err());
+            let mut reply = async |body: &str| {
+                sleep(Duration::from_millis(after_millis)).await;
+                let reply = format!("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+                _ = theirs.write_all(reply.as_bytes()).await;
+            };
+            reply(&"x".repeat(bytes)).await;
+            sleep(SKIPPED_WITHIN).await;
+            assert_eq!(pool.state.lock().idle.len(), usize::from(is_kept));
+            if is_kept {
+                let (next, ()) = tokio::join!(pool.send(&request), reply("its own"));
+                assert_eq!(next.unwrap().into_body().bytes().await.unwrap(), "its own");
+            }
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn an_upload_takes_as_long_as_it_moves_and_a_silent_server_is_given_up() {
         for (seconds_of_reading, is_answered) in [(100, true), (50, false)] {
             let (ours, mut theirs) = tokio::io::duplex(1_000);
-            let pool = Pool::start(Uri::default());
-            pool.hand_on(speak_http(ours).await);
+            let pool = Pool::start(Uri::default(), Arc::default());
+            pool.hand_on(Ok(Connection::new(Socket::plain(ours))));
             let sending = Sending::default();
             let server = async {
                 for second in 0..seconds_of_reading {
@@ -256,7 +348,8 @@ mod tests {
                 http::Request::put("/a").extension(sending.clone()).body(vec![0; 4_000_000].into()),
                 Instant::now(),
             );
-            let (reply, ()) = tokio::join!(pool.send(request.unwrap()), server);
+            let request = request.unwrap();
+            let (reply, ()) = tokio::join!(pool.send(&request), server);
             assert_eq!((reply.is_ok(), sending.is_moving()), (is_answered, false));
             assert!(started.elapsed() <= Duration::from_secs(seconds_of_reading) + PATIENCE);
         }

@@ -2,7 +2,8 @@
 
 use std::borrow::Cow;
 use std::fmt;
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -10,8 +11,8 @@ use http::header::{CONTENT_LENGTH, DATE, ETAG, HOST, RANGE, USER_AGENT};
 use http::{HeaderMap, HeaderValue, Method, Uri};
 use hyper_util::client::proxy::matcher::Matcher;
 use object_store::aws::{AmazonS3, AmazonS3ConfigKey, AwsCredential};
-use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
-use object_store::{ClientOptions, RetryConfig, StaticCredentialProvider};
+use object_store::client::{HttpClient, HttpError, HttpRequest, HttpResponse, HttpService};
+use object_store::{RetryConfig, StaticCredentialProvider};
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
 use quick_xml::events::Event;
@@ -23,6 +24,7 @@ use super::endpoint::origin_of;
 use super::marks::{mark_listing, unmark_target};
 use super::overtake::Scouts;
 use super::pool::Pool;
+use super::ranges::{Connector, Ranges};
 use super::refusal::{Complaint, Deed};
 use super::silence::{send_unmetered, until_stalled};
 use super::{AccessPoint, Cloud, Grant, Refusal, http_client};
@@ -43,7 +45,7 @@ const CHARGED_CLASSES: [&str; 3] = ["STANDARD_IA", "ONEZONE_IA", "GLACIER_IR"];
 pub(crate) struct Cold;
 
 #[derive(Clone)]
-struct Service {
+pub(super) struct Service {
     bucket: String,
     access_point: Option<AccessPoint>,
     grants: Grants,
@@ -53,6 +55,7 @@ struct Service {
     /// As the source or its ARN gives it.
     region: Option<String>,
     route: Arc<Mutex<Option<Arc<Route>>>>,
+    pub keeps_connections_ready: Arc<AtomicBool>,
 }
 
 /// The way to the bucket at an endpoint or in a region.
@@ -75,20 +78,21 @@ enum Way {
 impl Route {
     async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         if request.body().content_length() > REPEATED_BYTES_MAX {
-            return self.send_once(request).await;
+            return self.send_once(&request).await;
         }
         let is_answer = |reply: &Result<HttpResponse, _>| {
             reply.as_ref().is_ok_and(|reply| !reply.status().is_server_error())
         };
-        self.scouts.run(|| self.send_once(request.clone()), is_answer, || self.close_idle_connections()).await
+        self.scouts.run(|| self.send_once(&request), is_answer, || self.close_idle_connections()).await
     }
 
-    async fn send_once(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn send_once(&self, request: &HttpRequest) -> Result<HttpResponse, HttpError> {
         match &self.way {
             Way::Direct(pool) => pool.send(request).await,
             Way::Proxied(client) => {
                 let client = client.lock().clone();
-                send_unmetered(&client, with_origin(request, &self.base)?).await
+                let reply = Box::pin(send_unmetered(&client, with_origin(request.clone(), &self.base)?));
+                Ok(reply.await?.map(until_stalled))
             }
         }
     }
@@ -109,15 +113,19 @@ impl Cloud {
         prefix: &str,
         access: &Access,
         retries: bool,
-    ) -> Result<AmazonS3, OpenError> {
-        let service = self.service(name, access, retries)?;
+    ) -> Result<(AmazonS3, Weak<Ranges>), OpenError> {
+        let ranges = Ranges::new(self.service(name, access, retries)?, prefix);
         let nobody = AwsCredential { key_id: String::new(), secret_key: String::new(), token: None };
         let builder = match mark(prefix) == prefix {
             true => self.builder(),
             // A batch names its keys in its body, under checksums, where marks cannot be taken out.
             false => self.builder().with_disable_bulk_delete(true),
         };
-        builder
+        // Only the library knows the headers with which a key of the customer's own is sent.
+        let own_key =
+            "aws_sse_customer_key_base64".parse().ok().and_then(|key| builder.get_config_value(&key));
+        let shortcut = if own_key.is_some() { Weak::new() } else { Arc::downgrade(&ranges) };
+        let builder = builder
             .with_bucket_name(name)
             // Where the library thinks that it sends to, and says so in its errors.
             .with_config(AmazonS3ConfigKey::S3Endpoint, format!("s3://{}", name.replace([':', '/'], "-")))
@@ -126,9 +134,8 @@ impl Cloud {
             .with_credentials(Arc::new(StaticCredentialProvider::new(nobody)))
             .with_skip_signature(true)
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-            .with_http_connector(service)
-            .build()
-            .map_err(OpenError::from)
+            .with_http_connector(Connector(ranges));
+        Ok((builder.build()?, shortcut))
     }
 
     /// For requests that the library cannot make. Their paths start at the bucket.
@@ -157,6 +164,7 @@ impl Cloud {
             region: access_point.as_ref().map(|it| it.region.clone()).or(access.region.clone()),
             access_point,
             route: Arc::default(),
+            keeps_connections_ready: Arc::default(),
         })
     }
 }
@@ -164,12 +172,6 @@ impl Cloud {
 impl fmt::Debug for Service {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "s3://{}", self.bucket)
-    }
-}
-
-impl HttpConnector for Service {
-    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(self.clone()))
     }
 }
 
@@ -264,7 +266,7 @@ impl Service {
     }
 
     /// What only says how things stand, such as NoSuchKey and 412, is left for the library to read.
-    async fn send(&self, request: &HttpRequest) -> Result<HttpResponse, Refusal> {
+    pub async fn send(&self, request: &HttpRequest) -> Result<HttpResponse, Refusal> {
         let (grant, _) = self.grants.current().await.map_err(Refusal::of_the_setup)?;
         let (mut has_moved, mut has_set_clock) = (false, false);
         loop {
@@ -367,10 +369,7 @@ impl Service {
             headers.insert("x-amz-request-payer", HeaderValue::from_static("requester"));
         }
         grant.sign(&mut request, "s3", region).await?;
-        let reply = route.send(request).await;
-        reply
-            .map(|reply| reply.map(until_stalled))
-            .map_err(|error| Refusal::unreachable(&route.base.to_string(), &error))
+        route.send(request).await.map_err(|error| Refusal::unreachable(&route.base.to_string(), &error))
     }
 
     /// The last one serves, with its connections, for as long as it leads to the same place.
@@ -386,7 +385,7 @@ impl Service {
         let host = origin.split_once("://").unwrap_or_default().1.try_into().map_err(Refusal::lasting)?;
         let way = match Matcher::from_env().intercept(&base) {
             Some(_) => Way::Proxied(http_client(&url, LONGEST_PROXIED).into()),
-            None => Way::Direct(Pool::start(base.clone())),
+            None => Way::Direct(Pool::start(base.clone(), self.keeps_connections_ready.clone())),
         };
         let (endpoint, prefix) = (grant.endpoint.clone(), base.path().trim_end_matches('/').to_owned());
         let (region, scouts) = (region.to_owned(), Scouts::new(self.grants.cloud.silences.clone()));

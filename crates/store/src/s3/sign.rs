@@ -2,14 +2,14 @@
 //!
 //! The library's derives the day's key and parses the URL anew for each request, and cannot keep either.
 
-use std::fmt::Write;
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
 
 use aws_lc_rs::{digest, hmac};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use http::HeaderValue;
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, DATE, HOST, USER_AGENT};
+use http::{HeaderName, HeaderValue};
 use http_body_util::BodyExt;
 use jiff::{SignedDuration, Timestamp};
 use object_store::client::HttpRequest;
@@ -21,6 +21,11 @@ use super::sts::Keys;
 
 /// AWS refuses signatures that are five minutes off, and S3 those that are fifteen.
 const SKEW_TOLERATED: SignedDuration = SignedDuration::from_mins(4);
+const EMPTY_SHA256: &str = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
+/// A session token alone is over a kilobyte.
+const USUAL_FORM_BYTES: usize = 2 << 10;
+
+static OF_NOTHING: LazyLock<digest::Digest> = LazyLock::new(|| digest::digest(&digest::SHA256, &[]));
 
 /// This machine's clock, put right by the server's once that has refused it.
 #[derive(Default)]
@@ -45,9 +50,22 @@ pub(super) fn date_of(reply: &http::response::Parts) -> Option<Timestamp> {
     jiff::fmt::rfc2822::DateTimeParser::new().parse_timestamp(reply.headers.get(DATE)?).ok()
 }
 
-/// The last scope that was signed for, and its key.
+/// For one set of keys.
 #[derive(Default)]
-pub(super) struct Signer(Mutex<Option<Arc<(String, hmac::Key)>>>);
+pub(super) struct Signer(Mutex<Option<Arc<Stamp>>>);
+
+/// What the signatures of one second share.
+struct Stamp {
+    second: i64,
+    service: String,
+    region: String,
+    time: HeaderValue,
+    token: Option<HeaderValue>,
+    /// Has taken all of the text to sign but the request's hash.
+    signature: hmac::Context,
+    /// Up to the names of the headers.
+    authorization: String,
+}
 
 impl Signer {
     /// The path must be spelt as S3 wants it. The host is the `Host` header's, or else the URL's.
@@ -58,78 +76,109 @@ impl Signer {
         (service, region): (&str, &str),
         now: Timestamp,
     ) -> Result<(), Refusal> {
-        let (mut body, mut payload) = (request.body().clone(), digest::Context::new(&digest::SHA256));
-        while let Some(Ok(frame)) = body.frame().await {
-            frame.data_ref().inspect(|data| payload.update(data));
-        }
-        let (is_upload, checksum) = (request.method() == http::Method::PUT, payload.finish());
-        let (time, payload) = (now.strftime("%Y%m%dT%H%M%SZ").to_string(), hex::encode(checksum));
-        let value = |text: &str| HeaderValue::from_str(text).map_err(Refusal::lasting);
+        let (stamp, is_upload) =
+            (self.stamp(keys, service, region, now)?, request.method() == http::Method::PUT);
+        let (checksum, payload) = hash_of_body(request).await?;
         if let Some(host) = request.uri().authority().map(|host| value(host.as_str())) {
             request.headers_mut().entry(HOST).or_insert(host?);
         }
         let headers = request.headers_mut();
-        headers.insert("x-amz-date", value(&time)?);
-        headers.insert("x-amz-content-sha256", value(&payload)?);
+        headers.insert(const { HeaderName::from_static("x-amz-date") }, stamp.time.clone());
+        headers.insert(const { HeaderName::from_static("x-amz-content-sha256") }, payload.clone());
         // A bucket under Object Lock refuses an upload without one.
         if is_upload {
-            headers.insert("x-amz-checksum-sha256", value(&BASE64_STANDARD.encode(checksum))?);
+            headers.insert("x-amz-checksum-sha256", value(BASE64_STANDARD.encode(checksum))?);
         }
-        if let Some(token) = &keys.session_token {
-            headers.insert("x-amz-security-token", value(token)?);
+        if let Some(token) = &stamp.token {
+            headers.insert(const { HeaderName::from_static("x-amz-security-token") }, token.clone());
         }
 
-        let (canonical, names) = canonical_form(request, &payload);
-        let scope = [&time[.."YYYYMMDD".len()], region, service, "aws4_request"].join("/");
-        let hash = hex::encode(digest::digest(&digest::SHA256, canonical.as_bytes()));
-        let text = ["AWS4-HMAC-SHA256", &time, &scope, &hash].join("\n");
-        let signature = hex::encode(hmac::sign(&self.key(keys, &scope).1, text.as_bytes()));
-        let id = &keys.access_key_id;
-        let parts = [
-            "AWS4-HMAC-SHA256 Credential=",
-            id,
-            "/",
-            &scope,
-            ", SignedHeaders=",
-            &names,
-            ", Signature=",
-            &signature,
-        ];
-        request.headers_mut().insert(AUTHORIZATION, value(&parts.concat())?);
+        let (form, names) = canonical_form(request, &payload);
+        let mut signature = stamp.signature.clone();
+        signature.update(&in_hex(digest::digest(&digest::SHA256, &form)));
+        let parts =
+            [stamp.authorization.as_bytes(), &form[names], b", Signature=", &in_hex(signature.sign())];
+        request.headers_mut().insert(AUTHORIZATION, parts.concat().try_into().map_err(Refusal::lasting)?);
         Ok(())
     }
 
-    fn key(&self, keys: &Keys, scope: &str) -> Arc<(String, hmac::Key)> {
-        let mut last = self.0.lock();
-        last.take_if(|last| last.0 != scope);
-        let derive = || {
-            let key = |bytes: &[u8]| hmac::Key::new(hmac::HMAC_SHA256, bytes);
-            let first = key(format!("AWS4{}", keys.secret_access_key).as_bytes());
-            let next = |last, part: &str| key(hmac::sign(&last, part.as_bytes()).as_ref());
-            Arc::new((scope.to_owned(), scope.split('/').fold(first, next)))
+    fn stamp(&self, keys: &Keys, service: &str, region: &str, now: Timestamp) -> Result<Arc<Stamp>, Refusal> {
+        let (mut last, second) = (self.0.lock(), now.as_second());
+        if let Some(last) =
+            last.as_ref().filter(|it| (it.second, &*it.service, &*it.region) == (second, service, region))
+        {
+            return Ok(last.clone());
+        }
+        let time = now.strftime("%Y%m%dT%H%M%SZ").to_string();
+        let scope = [&time[.."YYYYMMDD".len()], region, service, "aws4_request"].join("/");
+        let key = |bytes: &[u8]| hmac::Key::new(hmac::HMAC_SHA256, bytes);
+        let first = key(format!("AWS4{}", keys.secret_access_key).as_bytes());
+        let next = |last, part: &str| key(hmac::sign(&last, part.as_bytes()).as_ref());
+        let mut signature = hmac::Context::with_key(&scope.split('/').fold(first, next));
+        signature.update(format!("AWS4-HMAC-SHA256\n{time}\n{scope}\n").as_bytes());
+        let stamp = Stamp {
+            second,
+            service: service.into(),
+            region: region.into(),
+            time: value(&time)?,
+            token: keys.session_token.as_ref().map(value).transpose()?,
+            signature,
+            authorization: format!(
+                "AWS4-HMAC-SHA256 Credential={}/{scope}, SignedHeaders=",
+                keys.access_key_id
+            ),
         };
-        last.get_or_insert_with(derive).clone()
+        Ok(last.insert(Arc::new(stamp)).clone())
     }
 }
 
-/// With the names of the headers in it.
-fn canonical_form(request: &HttpRequest, payload: &str) -> (String, String) {
+fn value(text: impl AsRef<[u8]>) -> Result<HeaderValue, Refusal> {
+    HeaderValue::from_bytes(text.as_ref()).map_err(Refusal::lasting)
+}
+
+fn in_hex(hash: impl AsRef<[u8]>) -> [u8; 2 * digest::SHA256_OUTPUT_LEN] {
+    let mut digits = [0; _];
+    hex::encode_to_slice(hash, &mut digits).expect("it is of SHA-256");
+    digits
+}
+
+/// With the header that gives it.
+async fn hash_of_body(request: &HttpRequest) -> Result<(digest::Digest, HeaderValue), Refusal> {
+    if request.body().content_length() == 0 {
+        return Ok((*OF_NOTHING, const { HeaderValue::from_static(EMPTY_SHA256) }));
+    }
+    let (mut body, mut hash) = (request.body().clone(), digest::Context::new(&digest::SHA256));
+    while let Some(Ok(frame)) = body.frame().await {
+        frame.data_ref().inspect(|data| hash.update(data));
+    }
+    let hash = hash.finish();
+    Ok((hash, value(in_hex(hash))?))
+}
+
+/// With the place in it of the headers' names.
+fn canonical_form(request: &HttpRequest, payload: &HeaderValue) -> (Vec<u8>, Range<usize>) {
     let pairs = form_urlencoded::parse(request.uri().query().unwrap_or_default().as_bytes());
     let mut pairs = Vec::from_iter(pairs.map(|(name, value)| [name, value].map(|it| respell(&it, RESERVED))));
     pairs.sort_unstable();
     let query = Vec::from_iter(pairs.iter().map(|pair| pair.join("="))).join("&");
-    let signed =
-        request.headers().iter().filter(|(name, _)| **name != CONTENT_LENGTH && **name != USER_AGENT);
-    let mut headers =
-        Vec::from_iter(signed.map(|(name, value)| (name.as_str(), value.to_str().unwrap_or_default())));
-    headers.sort_unstable();
+    let mut headers = Vec::with_capacity(request.headers().len());
+    headers.extend(
+        request.headers().iter().filter(|(name, _)| **name != CONTENT_LENGTH && **name != USER_AGENT),
+    );
+    headers.sort_unstable_by_key(|&(name, value)| (name.as_str(), value));
 
-    let mut form = String::with_capacity(2 << 10);
-    _ = writeln!(form, "{}\n{}\n{query}", request.method(), request.uri().path());
-    headers.iter().for_each(|(name, value)| form.extend([name, ":", value.trim(), "\n"]));
-    let names = Vec::from_iter(headers.iter().map(|(name, _)| *name)).join(";");
-    form.extend(["\n", &names, "\n", payload]);
-    (form, names)
+    let mut form = String::with_capacity(USUAL_FORM_BYTES);
+    form.extend([request.method().as_str(), "\n", request.uri().path(), "\n", &query, "\n"]);
+    for (name, value) in &headers {
+        form.extend([name.as_str(), ":", value.to_str().unwrap_or_default().trim(), "\n"]);
+    }
+    let start = form.len() + "\n".len();
+    for (nth, (name, _)) in headers.iter().enumerate() {
+        form.extend([if nth == 0 { "\n" } else { ";" }, name.as_str()]);
+    }
+    let names = start..form.len();
+    form.extend(["\n", payload.to_str().unwrap_or_default()]);
+    (form.into_bytes(), names)
 }
 
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! A transfer may take any time while its bytes keep moving.
 
-use std::io::{self, IoSlice};
+use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -12,7 +12,6 @@ use object_store::client::{
     HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody,
 };
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
 /// A request is given up when less than a step has moved for so long.
@@ -52,7 +51,11 @@ impl Progress {
         Self(Arc::new(Mutex::new((Instant::now(), 0))))
     }
 
-    fn note(&self, bytes: usize) {
+    pub fn restart(&self) {
+        self.0.lock().0 = Instant::now();
+    }
+
+    pub fn note(&self, bytes: usize) {
         let mut last = self.0.lock();
         if last.1 % STEP_BYTES + bytes >= STEP_BYTES {
             last.0 = Instant::now();
@@ -60,7 +63,7 @@ impl Progress {
         last.1 += bytes;
     }
 
-    fn poll_stalled(&self, mut timer: Pin<&mut Sleep>, context: &mut Context<'_>) -> Poll<HttpError> {
+    pub fn poll_stalled(&self, mut timer: Pin<&mut Sleep>, context: &mut Context<'_>) -> Poll<HttpError> {
         loop {
             ready!(timer.as_mut().poll(context));
             let due = self.0.lock().0 + PATIENCE;
@@ -69,11 +72,6 @@ impl Progress {
             }
             timer.as_mut().reset(due);
         }
-    }
-
-    pub async fn stalled(&self) -> HttpError {
-        let mut timer = std::pin::pin!(sleep(PATIENCE));
-        std::future::poll_fn(|context| self.poll_stalled(timer.as_mut(), context)).await
     }
 }
 
@@ -88,47 +86,6 @@ pub(super) async fn send_unmetered(
 ) -> Result<HttpResponse, HttpError> {
     let steps = 1 + request.body().content_length() / UNMETERED_STEP_BYTES;
     timeout(PATIENCE * steps as u32, client.execute(request)).await.unwrap_or_else(|_| Err(timed_out()))
-}
-
-/// A connection that notes what it has sent.
-pub(super) struct Metered<S>(pub S, pub Progress);
-
-impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        into: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_read(context, into)
-    }
-}
-
-impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
-    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        parts: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        let written = ready!(Pin::new(&mut self.0).poll_write_vectored(context, parts))?;
-        self.1.note(written);
-        Poll::Ready(Ok(written))
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.0.is_write_vectored()
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(context)
-    }
 }
 
 /// A reply's body that fails once it has stalled.
