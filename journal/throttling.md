@@ -81,3 +81,7 @@ Each upload had a hedger of its own, with a full budget, so a store that took 5 
 
 Reads, uploads, the start-up probe, the catalog's three calls, STS and the library each retried in their own way. All now use
 `Retry`. Its jitter is a hash of the time that has passed, so a simulation still repeats from its seed.
+
+## Among hunts
+
+[Small ones go first](small-hunts-first.md).

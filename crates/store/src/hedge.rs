@@ -133,13 +133,13 @@ impl Hedger {
     where
         F: Future<Output = Result<T, E>> + Send,
     {
-        self.run_unless(|| false, bytes, attempt).await
+        self.run_if(|_| true, bytes, attempt).await
     }
 
-    /// Sends no hedge while an attempt `is_moving`: on a slow link it would only take half of the link from it.
-    pub(crate) async fn run_unless<T, E, F>(
+    /// `permit` has the last word on each hedge, and is told whether the request is far overdue.
+    pub(crate) async fn run_if<T, E, F>(
         &self,
-        is_moving: impl Fn() -> bool,
+        permit: impl Fn(bool) -> bool,
         bytes: u64,
         mut attempt: impl FnMut(bool) -> F,
     ) -> Result<T, E>
@@ -148,7 +148,7 @@ impl Hedger {
     {
         let transfer = Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_SECOND);
         let mut delay = self.state.lock().begin() + transfer;
-        let mut reserve = HEDGES_RESERVED;
+        let mut is_overdue = false;
         let started = Instant::now();
         let mut attempts = vec![attempt(false).boxed()];
         loop {
@@ -163,10 +163,10 @@ impl Hedger {
                     }
                 }
                 () = tokio::time::sleep_until(started + delay), if self.enabled => {
-                    if !is_moving() && self.state.lock().spend(reserve) {
+                    if self.state.lock().spend(is_overdue, &permit) {
                         attempts.push(attempt(true).boxed());
                     }
-                    reserve = 0.0;
+                    is_overdue = true;
                     delay = delay.max(started.elapsed()).max(DELAY_MIN) * self.state.lock().policy.overdue_factor;
                 }
             }
@@ -183,9 +183,10 @@ impl State {
         self.usual
     }
 
-    fn spend(&mut self, reserve: f64) -> bool {
+    fn spend(&mut self, is_overdue: bool, permit: impl Fn(bool) -> bool) -> bool {
+        let reserve = if is_overdue { 0.0 } else { HEDGES_RESERVED };
         let reserve = (reserve * (1.0 - self.withheld / self.policy.hedges_saved_max)).floor();
-        let affordable = self.budget >= reserve + 1.0;
+        let affordable = self.budget >= reserve + 1.0 && permit(is_overdue);
         if affordable {
             self.budget -= 1.0;
         }
@@ -232,10 +233,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_request_is_overtaken_only_once_it_has_stopped_moving() {
         let stall_first = |hedge| reply_after(if hedge { 30 } else { 100_000 });
-        assert_eq!(Hedger::default().run_unless(|| true, 100, stall_first).await, Ok(100_000));
+        assert_eq!(Hedger::default().run_if(|_| false, 100, stall_first).await, Ok(100_000));
         let (started, moves_for) = (Instant::now(), Duration::from_secs(5));
-        let is_moving = || started.elapsed() < moves_for;
-        assert_eq!(Hedger::default().run_unless(is_moving, 100, stall_first).await, Ok(30));
+        let has_stopped = |_| started.elapsed() >= moves_for;
+        assert_eq!(Hedger::default().run_if(has_stopped, 100, stall_first).await, Ok(30));
         assert!(started.elapsed() > moves_for);
     }
 

@@ -3,6 +3,7 @@
 //! Each answer raises the rate a little and each refusal lowers it more, so the rate settles where a fixed
 //! share of requests is refused. That share is the same for any number of processes, and none needs to know of
 //! another. Background work settles at a smaller share, so it keeps slowing down while hunts press on.
+//! Small hunts settle at a larger one. They have a rate of their own, since a large hunt keeps having its rate cut.
 //!
 //! The rate has a low ceiling, since all that is sent before the first refusal arrives may be wasted. Beyond it
 //! each answer pays for further requests, as in TCP's slow start, so there is no limit while few are refused.
@@ -12,12 +13,13 @@
 //!
 //! It is a rate and not a number of slots, because a read-ahead that nobody polls would keep its slot.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
+
+use crate::queue::{Queue, Rank};
 
 /// So long's worth of requests may go at once.
 const BURST_SECONDS: f64 = 0.064;
@@ -29,7 +31,7 @@ const CUT: f64 = 0.25;
 /// Refusals that do not blame the rate lower it only to this share of the top.
 const LEAST_WHILE_BUSY: f64 = 0.1;
 /// Each answer adds one to the requests that may be under way unpaced, and each refusal takes so many. Trust
-/// thus grows while under 2% are refused, which is less than either temper settles at.
+/// thus grows while under 2% are refused, which is less than any temper settles at.
 const TRUST_LOST_BY_A_REFUSAL: u32 = 50;
 /// A shorter run of answers comes by chance at any limit.
 const LEAST_TRUST: u32 = 256;
@@ -70,6 +72,8 @@ pub(crate) struct Temper {
 impl Temper {
     pub const NORMAL: Self =
         Self { top_rate: 1_000.0, least_rate: 2.0, gain: 0.12, lone_gain: 0.1, most_trust: 2_048 };
+    /// Only a little bolder: at 0.25, a flood of small hunts would leave a tenth of the bucket to all else.
+    pub const SMALL_HUNTS: Self = Self { gain: 0.16, ..Self::NORMAL };
     pub const BACKGROUND: Self =
         Self { top_rate: 500.0, least_rate: 0.5, gain: 0.03, lone_gain: 0.07, most_trust: 0 };
 }
@@ -95,20 +99,22 @@ struct State {
     credit: f64,
     credited_at: Instant,
     answered_at: Instant,
-    /// Turns are numbered in order of arrival.
-    waiting: BTreeMap<u64, oneshot::Sender<()>>,
-    next_number: u64,
+    /// Each is told the number of cuts when its turn comes.
+    waiting: Queue<oneshot::Sender<u64>>,
     under_way: u32,
     trust: u32,
     refused_in_a_row: u32,
-    /// Earlier turns went at a rate that has since been cut.
-    first_telling: u64,
+    /// How often the rate has been cut at once.
+    cuts: u64,
 }
 
 /// A request that waits, or is under way.
 pub(crate) struct Turn<'a> {
     pacer: &'a Pacer,
-    number: u64,
+    /// In the queue, if it has had to wait.
+    number: Option<u64>,
+    /// When it went. If there has been another since, its reply says nothing of the rate.
+    cuts: u64,
 }
 
 impl Pacer {
@@ -120,26 +126,32 @@ impl Pacer {
             credit: rate * BURST_SECONDS,
             credited_at: now,
             answered_at: now,
-            waiting: BTreeMap::new(),
-            next_number: 0,
+            waiting: Queue::default(),
             under_way: 0,
             trust: 0,
             refused_in_a_row: 0,
-            first_telling: 0,
+            cuts: 0,
         }))
     }
 
     /// `None` if it would have to wait for a bucket that is down.
-    pub async fn turn(&self) -> Option<Turn<'_>> {
-        let (number, rung) = self.0.lock().join(Instant::now());
-        let turn = Turn { pacer: self, number };
-        let Some(mut rung) = rung else { return Some(turn) };
+    pub async fn turn(&self, rank: Rank) -> Option<Turn<'_>> {
+        let (number, mut rung) = match self.0.lock().join(rank, Instant::now()) {
+            Ok(cuts) => return Some(Turn { pacer: self, number: None, cuts }),
+            Err(waiting) => waiting,
+        };
+        let mut turn = Turn { pacer: self, number: Some(number), cuts: 0 };
         loop {
-            let Some(wait) = self.0.lock().wait_of(turn.number, Instant::now()) else { return Some(turn) };
-            if self.is_down() {
+            let wait = self.0.lock().wait_of(number, Instant::now());
+            if wait.is_some() && self.is_down() {
                 return None;
             }
-            _ = timeout(wait.clamp(SHORTEST_SLEEP, LONGEST_SLEEP), &mut rung).await;
+            if let Ok(cuts) =
+                timeout(wait.unwrap_or_default().clamp(SHORTEST_SLEEP, LONGEST_SLEEP), &mut rung).await
+            {
+                turn.cuts = cuts.expect("only its own turn takes it out unrung");
+                return Some(turn);
+            }
         }
     }
 
@@ -150,33 +162,31 @@ impl Pacer {
 
 impl Turn<'_> {
     pub fn end(self, reply: Reply) {
-        self.pacer.0.lock().hear(self.number, reply, Instant::now());
+        self.pacer.0.lock().hear(self.cuts, reply, Instant::now());
     }
 }
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
         let mut state = self.pacer.0.lock();
-        if state.waiting.remove(&self.number).is_none() {
+        if self.number.and_then(|number| state.waiting.remove(number)).is_none() {
             state.under_way -= 1;
         }
     }
 }
 
 impl State {
-    /// With a bell, if it has to wait. That rings by being dropped.
-    fn join(&mut self, now: Instant) -> (u64, Option<oneshot::Receiver<()>>) {
+    /// The number of cuts if it may go now, and else its number and its bell.
+    fn join(&mut self, rank: Rank, now: Instant) -> Result<u64, (u64, oneshot::Receiver<u64>)> {
         if now - self.credited_at > FORGOTTEN_AFTER {
             (self.rate, self.answered_at) = (self.temper.top_rate, now);
         }
         self.admit(now);
-        self.next_number += 1;
         if self.waiting.is_empty() && self.start_one() {
-            return (self.next_number, None);
+            return Ok(self.cuts);
         }
         let (bell, rung) = oneshot::channel();
-        self.waiting.insert(self.next_number, bell);
-        (self.next_number, Some(rung))
+        Err((self.waiting.push(rank, bell), rung))
     }
 
     /// False if none may go now.
@@ -194,19 +204,19 @@ impl State {
         self.credit += self.rate * (now - self.credited_at).as_secs_f64();
         self.credited_at = now;
         while !self.waiting.is_empty() && self.start_one() {
-            self.waiting.pop_first();
+            _ = self.waiting.pop().map(|bell| bell.send(self.cuts));
         }
         self.credit = self.credit.min((self.rate * BURST_SECONDS).max(self.under_way.max(1).into()));
     }
 
     fn wait_of(&mut self, number: u64, now: Instant) -> Option<Duration> {
         self.admit(now);
-        let ahead = number.checked_sub(*self.waiting.keys().next()?)?;
+        let ahead = self.waiting.ahead_of(number)?;
         Some(Duration::from_secs_f64((ahead as f64 + 1.0 - self.credit) / self.rate))
     }
 
     /// A reply speaks for its share of the requests under way, so the rate moves as far in a round trip of any length.
-    fn hear(&mut self, number: u64, reply: Reply, now: Instant) {
+    fn hear(&mut self, cuts: u64, reply: Reply, now: Instant) {
         let reply = match reply {
             Reply::Busy if self.rate > self.temper.top_rate * LEAST_WHILE_BUSY => Reply::Throttled,
             Reply::Busy => return,
@@ -224,7 +234,7 @@ impl State {
         if reply == Reply::Answered {
             self.answered_at = now;
         }
-        if number < self.first_telling {
+        if cuts < self.cuts {
             return;
         }
         let (share, temper) = (1.0 / f64::from(self.under_way.max(1)), self.temper);
@@ -234,7 +244,7 @@ impl State {
             1..STREAK => 1.0 - share.min(0.5),
             _ => {
                 self.refused_in_a_row = 0;
-                self.first_telling = self.waiting.keys().next().map_or(self.next_number + 1, |first| *first);
+                self.cuts += 1;
                 CUT
             }
         };

@@ -3,7 +3,6 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -13,10 +12,14 @@ use object_store::{Error, GetOptions, GetResult};
 use serde::{Deserialize, Serialize};
 use spoor_model::{Tag, VersionId};
 
+use crate::queue::Rank;
 use crate::s3::{Cold, Ranges, causes};
-use crate::traffic::{Held, Traffic, persist, ranges_of};
+use crate::traffic::{Traffic, persist, ranges_of};
 use crate::window::Room;
-use crate::{Abilities, Hedger, Priority, RangeCache, Refusal, RefusalKind, Store, Window, sent_once};
+use crate::{
+    Abilities, Hedger, Priority, RangeCache, ReadCounters, ReadTotals, Refusal, RefusalKind, Store, Window,
+    sent_once,
+};
 
 /// Some of an object, and the version that it came from.
 #[derive(Default)]
@@ -77,40 +80,7 @@ fn starts_past_the_end(error: &Error) -> bool {
         .any(|it| cause.starts_with(it))
 }
 
-#[derive(Debug, Default)]
-pub struct ReadCounters {
-    requests: AtomicU64,
-    hedges: AtomicU64,
-    bytes: AtomicU64,
-    cold_bytes: AtomicU64,
-    held: Held,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReadTotals {
-    /// Hedges and retries included.
-    pub requests: u64,
-    pub hedges: u64,
-    pub bytes: u64,
-    /// Those from storage classes that charge for each.
-    pub cold_bytes: u64,
-}
-
-impl ReadCounters {
-    /// Whether a read is waiting for a bucket that throttles. Its turn will come, and asking again would not help.
-    pub fn is_held_back(&self) -> bool {
-        Arc::strong_count(&self.held) > 1
-    }
-
-    pub fn totals(&self) -> ReadTotals {
-        ReadTotals {
-            requests: self.requests.load(Relaxed),
-            hedges: self.hedges.load(Relaxed),
-            bytes: self.bytes.load(Relaxed),
-            cold_bytes: self.cold_bytes.load(Relaxed),
-        }
-    }
-}
+type Request<'a> = (&'a Path, &'a GetOptions, Rank);
 
 #[derive(Clone)]
 pub struct Reader {
@@ -232,28 +202,34 @@ impl Reader {
 
     pub(crate) async fn read(&self, path: &Path, options: GetOptions, bytes: u64) -> Result<Body, ReadError> {
         let room = OptionFuture::from(self.window.as_ref().map(|window| window.enter(bytes))).await;
-        let hedged = || self.hedger.run(bytes, |hedge| self.attempt(path, &options, hedge, room.as_ref()));
-        Ok(persist(self.traffic.reads(self.priority), &self.counters.held, hedged).await?)
+        let rank = match self.priority {
+            Priority::Vital => Rank::FIRST,
+            Priority::Normal => self.counters.begin_read(),
+            Priority::Background => Rank::LAST,
+        };
+        let attempt = |hedge| self.attempt((path, &options, rank), hedge, room.as_ref());
+        let hedged = || self.hedger.run_if(|is_overdue| self.counters.take_hedge(is_overdue), bytes, attempt);
+        Ok(persist(self.traffic.reads(self.priority, rank), rank, &self.counters.held, hedged).await?)
     }
 
-    async fn get(&self, path: &Path, options: &GetOptions) -> Result<GetResult, Error> {
-        match (&self.ranges, Ranges::plain_range(path, options)) {
+    async fn get(&self, (path, options, rank): Request<'_>) -> Result<GetResult, Error> {
+        if let (Some(ranges), Some(range)) = (&self.ranges, Ranges::plain_range(path, options)) {
             // Boxed, or the type of every caller's future would hold all of the service's.
-            (Some(ranges), Some(range)) => ranges.get(path, range, options.if_match.as_deref()).boxed().await,
-            _ => self.store.get_opts(path, GetOptions { extensions: sent_once(), ..options.clone() }).await,
+            return ranges.get(path, range, options.if_match.as_deref(), rank).boxed().await;
         }
+        let mut extensions = sent_once();
+        extensions.insert(rank);
+        self.store.get_opts(path, GetOptions { extensions, ..options.clone() }).await
     }
 
     async fn attempt(
         &self,
-        path: &Path,
-        options: &GetOptions,
+        request: Request<'_>,
         hedge: bool,
         room: Option<&Room<'_>>,
     ) -> Result<Body, Error> {
-        self.counters.requests.fetch_add(1, Relaxed);
-        self.counters.hedges.fetch_add(hedge.into(), Relaxed);
-        let request = std::pin::pin!(self.get(path, options));
+        self.counters.note_request(hedge);
+        let request = std::pin::pin!(self.get(request));
         let reply = match room {
             Some(room) => room.time(request).await,
             None => request.await,
@@ -265,10 +241,10 @@ impl Reader {
         let promised = reply.range.end - reply.range.start;
         let (etag, id) = (reply.meta.e_tag.take().unwrap_or_default(), reply.meta.version.take());
         if reply.extensions.get::<Cold>().is_some() {
-            self.counters.cold_bytes.fetch_add(promised, Relaxed);
+            self.counters.note_cold_bytes(promised);
         }
         let body = reply.bytes().await?;
-        self.counters.bytes.fetch_add(body.len() as u64, Relaxed);
+        self.counters.note_bytes(body.len() as u64);
         if body.len() as u64 != promised {
             return Err(Refusal::passing(format!("got {} of {promised} bytes", body.len())).into());
         }
@@ -278,10 +254,14 @@ impl Reader {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use futures::future::{join_all, try_join_all};
     use object_store::ObjectStoreExt;
     use object_store::memory::InMemory;
 
     use super::*;
+    use crate::HedgePolicy;
     use crate::testing::{Faults, FaultyStore};
 
     #[tokio::test(start_paused = true)]
@@ -296,6 +276,61 @@ mod tests {
         assert!(reader.totals().requests > 100);
         assert_eq!(reader.range(&path, 2..5, Some(&"other".into())).await, Err(ReadError::Changed));
         assert_eq!(reader.whole(&Path::from("b")).await, Err(ReadError::Missing));
+    }
+
+    /// So many hunts at once, each of 40 reads and then 20. Gives the milliseconds and the hedges of each.
+    async fn hunts(
+        (store, hedger): (&Store, &Arc<Hedger>),
+        counters: fn() -> Arc<ReadCounters>,
+        at_once: usize,
+    ) -> Vec<(u128, u64)> {
+        let hunt = async |_| {
+            let (whole, path, started) = (counters(), Path::from("a"), tokio::time::Instant::now());
+            for reads in [40, 20] {
+                let reader = Reader::new(store.clone(), hedger.clone(), whole.part());
+                try_join_all((0..reads).map(|_| reader.range(&path, 0..1, None))).await.unwrap();
+            }
+            assert_eq!(whole.totals().bytes, 60);
+            (started.elapsed().as_millis(), whole.totals().hedges)
+        };
+        join_all((0..at_once).map(hunt)).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hunt_hedges_only_so_much_however_late_the_store_is_and_still_overtakes_a_stall() {
+        let inner = Arc::new(InMemory::new());
+        inner.put(&"a".into(), "0".into()).await.unwrap();
+        let usual =
+            Faults { error_rate: 0.01, stall_rate: 0.002, stall: Duration::from_secs(1), ..Faults::s3() };
+        let late = Faults { read_latency: 5 * usual.read_latency, ..usual };
+        let mut outcomes = Vec::new();
+        for counters in [Arc::default, ReadCounters::of_a_hunt] {
+            let faulty = FaultyStore::new(inner.clone(), 1, usual);
+            let (store, hedger): (Store, _) = (Arc::new(faulty.clone()), Arc::new(HedgePolicy::EAGER.into()));
+            let (mut steady, mut in_spells) = (Vec::new(), Vec::new());
+            for _ in 0..20 {
+                faulty.set_faults(usual);
+                for _ in 0..25 {
+                    steady.extend(hunts((&store, &hedger), counters, 2).await);
+                }
+                faulty.set_faults(late);
+                in_spells.extend(hunts((&store, &hedger), counters, 2).await);
+                faulty.set_faults(usual);
+                hunts((&store, &hedger), counters, 10).await;
+            }
+            outcomes.push([steady, in_spells].map(|all| {
+                let (mut waits, mut hedges): (Vec<_>, Vec<_>) = all.into_iter().unzip();
+                waits.sort_unstable();
+                hedges.sort_unstable();
+                let [p50, p99] = [waits.len() / 2, waits.len() * 99 / 100];
+                println!("{}; {} ms, {}; {} hedges", waits[p50], waits[p99], hedges[p50], hedges[p99]);
+                (waits[p99], hedges[hedges.len() - 1])
+            }));
+        }
+        let [[(free_wait, _), (_, free_hedges)], [(wait, _), (_, hedges)]] = outcomes[..] else {
+            unreachable!()
+        };
+        assert!(hedges <= 20 && free_hedges > 40 && 10 * wait < 12 * free_wait);
     }
 
     #[tokio::test]

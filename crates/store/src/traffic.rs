@@ -7,6 +7,7 @@ use object_store::{Error, Extensions, ObjectStore};
 use parking_lot::RwLock;
 
 use crate::pace::{Pacer, Reply, Temper};
+use crate::queue::Rank;
 use crate::s3::{Ranges, Refusal, RefusalKind};
 use crate::writer::UploadHedgers;
 use crate::{Again, Priority, Retry, Store};
@@ -29,6 +30,7 @@ pub(crate) struct Traffic {
 
 /// S3 limits reads and writes apart.
 struct Pacers {
+    small_hunts: Pacer,
     reads: Pacer,
     background_reads: Pacer,
     writes: Pacer,
@@ -66,9 +68,9 @@ pub fn keep_connections_ready(store: &Store) {
 
 impl Traffic {
     pub fn of_a_bucket() -> Self {
-        let [reads, background_reads, writes] =
-            [Temper::NORMAL, Temper::BACKGROUND, Temper::NORMAL].map(Pacer::new);
-        Self { pacers: Some(Pacers { reads, background_reads, writes }), ..Self::default() }
+        let [small_hunts, reads, background_reads, writes] =
+            [Temper::SMALL_HUNTS, Temper::NORMAL, Temper::BACKGROUND, Temper::NORMAL].map(Pacer::new);
+        Self { pacers: Some(Pacers { small_hunts, reads, background_reads, writes }), ..Self::default() }
     }
 
     pub fn of(store: &Store) -> Arc<Self> {
@@ -87,9 +89,10 @@ impl Traffic {
         all.entry(address(store)).or_insert(known).traffic.clone()
     }
 
-    pub fn reads(&self, priority: Priority) -> Option<&Pacer> {
+    pub fn reads(&self, priority: Priority, rank: Rank) -> Option<&Pacer> {
         match priority {
             Priority::Vital => None,
+            Priority::Normal if rank <= Rank::SMALL_HUNTS => Some(&self.pacers.as_ref()?.small_hunts),
             Priority::Normal => Some(&self.pacers.as_ref()?.reads),
             Priority::Background => Some(&self.pacers.as_ref()?.background_reads),
         }
@@ -103,13 +106,15 @@ impl Traffic {
 /// Sends each try in its turn. Being throttled uses up no tries while the bucket answers anything at all.
 pub(crate) async fn persist<T, F: Future<Output = Result<T, Error>>>(
     pacer: Option<&Pacer>,
+    rank: Rank,
     held: &Held,
     attempt: impl Fn() -> F,
 ) -> Result<T, Error> {
     let in_turn = || async {
         let Some(pacer) = pacer else { return attempt().await };
         let waiting = held.clone();
-        let turn = pacer.turn().await.ok_or_else(|| Refusal::passing("the bucket has stopped answering"))?;
+        let turn =
+            pacer.turn(rank).await.ok_or_else(|| Refusal::passing("the bucket has stopped answering"))?;
         drop(waiting);
         let result = attempt().await;
         turn.end(match result.as_ref().err().map(RefusalKind::of) {
@@ -133,6 +138,7 @@ pub(crate) async fn persist<T, F: Future<Output = Result<T, Error>>>(
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
     use std::time::Duration;
 
     use futures::future::join_all;
@@ -143,19 +149,30 @@ mod tests {
     use tokio::time::{Instant, sleep, timeout};
 
     use super::*;
+    use crate::ReadCounters;
 
-    /// Allows `limit` requests a second, with a tenth of a second's burst.
+    /// Allows `limit` requests a second, by default with a tenth of a second's burst.
     struct Bucket {
         limit: f64,
         stray_refusals: f64,
         refusal: RefusalKind,
+        burst_seconds: f64,
         state: Mutex<(Instant, u32, StdRng)>,
+        admitted: AtomicU32,
     }
 
     impl Bucket {
         fn new(limit: f64) -> Self {
             let state = Mutex::new((Instant::now(), 0, StdRng::seed_from_u64(1)));
-            Self { limit, stray_refusals: 0.0, refusal: RefusalKind::Throttled, state }
+            let admitted = AtomicU32::new(0);
+            Self {
+                limit,
+                stray_refusals: 0.0,
+                refusal: RefusalKind::Throttled,
+                burst_seconds: 0.1,
+                state,
+                admitted,
+            }
         }
 
         async fn serve(&self) -> Result<(), Error> {
@@ -164,9 +181,10 @@ mod tests {
                 *requests += 1;
                 // By chance, or whoever is polled first in each simulated millisecond would get all.
                 let owed = paid_at.saturating_duration_since(now).as_secs_f64();
-                let admitted =
-                    owed < random.random_range(0.05..0.15) && !random.random_bool(self.stray_refusals);
+                let admitted = owed < random.random_range(0.05..0.15) + (self.burst_seconds - 0.1)
+                    && !random.random_bool(self.stray_refusals);
                 if admitted {
+                    self.admitted.fetch_add(1, Relaxed);
                     *paid_at = now.max(*paid_at) + Duration::from_secs_f64(1.0 / self.limit);
                 }
                 (admitted, random.random_range(15..50))
@@ -175,12 +193,30 @@ mod tests {
             admitted.then_some(()).ok_or_else(|| Refusal::new(self.refusal, "503").into())
         }
 
+        async fn read_one(
+            &self,
+            traffic: &Traffic,
+            priority: Priority,
+            rank: Rank,
+            held: &Held,
+        ) -> Result<(), Error> {
+            persist(traffic.reads(priority, rank), rank, held, || self.serve()).await
+        }
+
         /// One process's reads, 64 at a time. Gives how many failed.
         async fn read(&self, priority: Priority, reads: usize) -> usize {
             let (traffic, held) = (Traffic::of_a_bucket(), Held::default());
-            let read = |_| persist(traffic.reads(priority), &held, || self.serve());
+            let read = |_| self.read_one(&traffic, priority, Rank::OUTSIDE_HUNTS, &held);
             let results = stream::iter(0..reads).map(read).buffer_unordered(64);
             results.filter(|result| std::future::ready(result.is_err())).count().await
+        }
+
+        /// Gives the seconds that they took, 256 at a time.
+        async fn time(&self, traffic: &Traffic, counters: &ReadCounters, reads: usize) -> f64 {
+            let started = Instant::now();
+            let read = |_| self.read_one(traffic, Priority::Normal, counters.begin_read(), &counters.held);
+            stream::iter(0..reads).map(read).buffer_unordered(256).map(Result::unwrap).count().await;
+            started.elapsed().as_secs_f64()
         }
     }
 
@@ -211,8 +247,10 @@ mod tests {
         for (reads, millis) in [(64, 51), (1_000, 250), (20_000, 600)] {
             let bucket = Bucket::new(1e9);
             let (traffic, held, started) = (Traffic::of_a_bucket(), Held::default(), Instant::now());
-            join_all((0..reads).map(|_| persist(traffic.reads(Priority::Normal), &held, || bucket.serve())))
-                .await;
+            join_all(
+                (0..reads).map(|_| bucket.read_one(&traffic, Priority::Normal, Rank::OUTSIDE_HUNTS, &held)),
+            )
+            .await;
             println!("{reads} reads at once take {:?}", started.elapsed());
             assert!(started.elapsed() < Duration::from_millis(millis));
         }
@@ -223,8 +261,10 @@ mod tests {
         let (bucket, traffic, held) = (Bucket::new(1e9), Traffic::of_a_bucket(), Held::default());
         let burst = async || {
             let started = Instant::now();
-            join_all((0..1_000).map(|_| persist(traffic.reads(Priority::Normal), &held, || bucket.serve())))
-                .await;
+            join_all(
+                (0..1_000).map(|_| bucket.read_one(&traffic, Priority::Normal, Rank::OUTSIDE_HUNTS, &held)),
+            )
+            .await;
             started.elapsed().as_millis()
         };
         let first = burst().await;
@@ -248,6 +288,77 @@ mod tests {
         let (first, level) = (hunts_beside(Priority::Background).await, hunts_beside(Priority::Normal).await);
         println!("3 s of hunts take {first:.1} s beside background work, and {level:.1} s beside equals");
         assert!(first < 6.0 && level > 3.0 * first);
+    }
+
+    /// The median and the longest of 40 hunts of 20 reads, with perhaps an endless one in each process. And the share of the limit that was used.
+    async fn small_hunts(
+        bucket: Bucket,
+        processes: usize,
+        large: usize,
+        counters: fn() -> Arc<ReadCounters>,
+    ) -> [f64; 3] {
+        let all = Vec::from_iter((0..processes).map(|_| Traffic::of_a_bucket()));
+        let large = join_all(all.iter().map(async |traffic| bucket.time(traffic, &counters(), large).await));
+        let small = async {
+            let (mut waits, started) = (Vec::new(), Instant::now());
+            for nth in 0..40 {
+                sleep(Duration::from_millis(if nth == 0 { 3_000 } else { 700 })).await;
+                waits.push(bucket.time(&all[nth % processes], &counters(), 20).await);
+            }
+            waits.sort_by(f64::total_cmp);
+            [
+                waits[20],
+                waits[39],
+                f64::from(bucket.admitted.load(Relaxed)) / started.elapsed().as_secs_f64() / bucket.limit,
+            ]
+        };
+        tokio::select! { biased; _ = large.then(|_| std::future::pending::<()>()) => unreachable!(), waits = small => waits }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_small_hunt_goes_before_a_large_one() {
+        for (processes, limit, burst_seconds) in
+            [(1, 100.0, 1.0), (1, 100.0, 0.1), (1, 500.0, 1.0), (4, 2_000.0, 1.0), (12, 5_500.0, 1.0)]
+        {
+            let bucket = || Bucket { burst_seconds, ..Bucket::new(limit) };
+            let alone = small_hunts(bucket(), processes, 0, ReadCounters::of_a_hunt).await;
+            let in_order = small_hunts(bucket(), processes, usize::MAX, Arc::default).await;
+            let ranked = small_hunts(bucket(), processes, usize::MAX, ReadCounters::of_a_hunt).await;
+            println!(
+                "{processes} at {limit}, burst {burst_seconds}: alone {alone:.2?}, in order {in_order:.2?}, ranked {ranked:.2?}"
+            );
+            // At 100 a second, its reads take a fifth of a second of the whole limit.
+            assert!(ranked[0] <= 2.0 * alone[0].max(20.0 / limit) && ranked[1] < 2.0 && ranked[2] > 0.8);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_of_small_hunts_takes_few_more_requests() {
+        for (processes, limit) in [(1, 200.0), (3, 300.0)] {
+            let mut requests = Vec::new();
+            for counters in [Arc::default, ReadCounters::of_a_hunt] {
+                let bucket = Bucket { burst_seconds: 1.0, ..Bucket::new(limit) };
+                let all = Vec::from_iter((0..processes).map(|_| Traffic::of_a_bucket()));
+                join_all((0..40).map(async |nth| bucket.time(&all[nth % processes], &counters(), 40).await))
+                    .await;
+                requests.push(f64::from(bucket.state.lock().1) / 1_600.0);
+            }
+            println!("{processes} at {limit}: {requests:.2?} times the requests");
+            assert!(requests[1] < 1.5);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn endless_small_hunts_starve_neither_a_large_one_nor_indexing() {
+        let (bucket, traffic) = (Bucket::new(500.0), Traffic::of_a_bucket());
+        let small = stream::repeat(()).for_each_concurrent(20, async |()| {
+            bucket.time(&traffic, &ReadCounters::of_a_hunt(), 20).await;
+        });
+        let (large, indexing) = (ReadCounters::of_a_hunt(), ReadCounters::default());
+        let others = join_all([&*large, &indexing].map(|counters| bucket.time(&traffic, counters, 2_000)));
+        let seconds = tokio::select! { biased; () = small => unreachable!(), seconds = others => seconds };
+        println!("4,000 reads that need 8 s take {seconds:.1?} s");
+        assert!(seconds.iter().all(|it| *it < 8.0 * 6.0));
     }
 
     #[tokio::test(start_paused = true)]
@@ -275,7 +386,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn reads_that_nobody_polls_hold_up_no_other() {
         let (bucket, traffic, held) = (Bucket::new(1e9), Traffic::of_a_bucket(), Held::default());
-        let read = || persist(traffic.reads(Priority::Normal), &held, || bucket.serve()).boxed();
+        let read = || bucket.read_one(&traffic, Priority::Normal, Rank::OUTSIDE_HUNTS, &held).boxed();
         let mut neglected = Vec::from_iter((0..1_000).map(|_| read()));
         assert!(neglected.iter_mut().all(|read| read.now_or_never().is_none()));
         assert!(Arc::strong_count(&held) > 1);

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use object_store::path::Path;
 use object_store::{Error, GetOptions, PutOptions};
 
+use crate::queue::Rank;
 use crate::s3::Sending;
 use crate::traffic::{Held, Traffic, persist};
 use crate::{HedgePolicy, Hedger, Refusal, Retry, Store, sent_once};
@@ -93,8 +94,9 @@ async fn upload(
     extensions.insert(sending.clone());
     let options = PutOptions { extensions, ..PutOptions::default() };
     let attempt = |_| store.put_opts(path, bytes.clone().into(), options.clone());
-    let hedged = || hedgers.upload.run_unless(|| sending.is_moving(), weight, attempt);
-    persist(traffic.writes(), &Held::default(), hedged).await.map(drop)
+    // On a slow link, a hedge would only take half of that from an attempt that is moving.
+    let hedged = || hedgers.upload.run_if(|_| !sending.is_moving(), weight, attempt);
+    persist(traffic.writes(), Rank::OUTSIDE_HUNTS, &Held::default(), hedged).await.map(drop)
 }
 
 /// Paced with the writes, so that it does not queue behind the reads of searches.
@@ -102,7 +104,7 @@ async fn stored_size(store: &Store, traffic: &Traffic, hedger: &Hedger, path: &P
     let attempt =
         |_| store.get_opts(path, GetOptions { head: true, extensions: sent_once(), ..Default::default() });
     let hedged = || hedger.run(0, attempt);
-    Ok(persist(traffic.writes(), &Held::default(), hedged).await?.meta.size)
+    Ok(persist(traffic.writes(), Rank::OUTSIDE_HUNTS, &Held::default(), hedged).await?.meta.size)
 }
 
 #[cfg(test)]

@@ -30,6 +30,7 @@ use super::client::{CONNECT_TIMEOUT, CONNECTION_IDLE_FOR, TLS, addresses_of};
 use super::connection::Connection;
 use super::silence::{PATIENCE, Sending, timed_out};
 use super::socket::Socket;
+use crate::queue::{Queue, Rank};
 
 /// About as many handshakes as one thread can compute while the first one's replies travel.
 const OPENING_MAX: usize = 32;
@@ -57,7 +58,7 @@ pub(super) struct Pool {
 struct State {
     /// The longest idle first.
     idle: VecDeque<(Box<Connection>, Instant)>,
-    waiting: VecDeque<oneshot::Sender<io::Result<Box<Connection>>>>,
+    waiting: Queue<oneshot::Sender<io::Result<Box<Connection>>>>,
     opening: usize,
     /// The most that were needed at once of late, and when.
     needed: Option<(usize, Instant)>,
@@ -108,7 +109,8 @@ impl Pool {
 
     async fn send_on_any(self: &Arc<Self>, request: &HttpRequest) -> Result<HttpResponse, HttpError> {
         let _counted = self.count_request();
-        let connection = timeout(PATIENCE, self.take_ready()).await.map_err(|_| timed_out())??;
+        let rank = request.extensions().get().copied().unwrap_or(Rank::FIRST);
+        let connection = timeout(PATIENCE, self.take_ready(rank)).await.map_err(|_| timed_out())??;
         let progress = connection.progress().clone();
         if let Some(sending) = request.extensions().get::<Sending>() {
             sending.begin(&progress, request.body().content_length());
@@ -139,23 +141,23 @@ impl Pool {
         Arc::strong_count(&self.requests) - 1
     }
 
-    async fn take_ready(self: &Arc<Self>) -> Result<Box<Connection>, HttpError> {
+    async fn take_ready(self: &Arc<Self>, rank: Rank) -> Result<Box<Connection>, HttpError> {
         loop {
-            let mut connection = self.take().await.map_err(failed)?;
+            let mut connection = self.take(rank).await.map_err(failed)?;
             if connection.can_take_request() {
                 return Ok(connection);
             }
         }
     }
 
-    async fn take(self: &Arc<Self>) -> io::Result<Box<Connection>> {
+    async fn take(self: &Arc<Self>, rank: Rank) -> io::Result<Box<Connection>> {
         let handed = {
             let mut state = self.state.lock();
             if let Some((connection, _)) = state.idle.pop_front() {
                 return Ok(connection);
             }
             let (sender, handed) = oneshot::channel();
-            state.waiting.push_back(sender);
+            state.waiting.push(rank, sender);
             handed
         };
         self.open_more(0);
@@ -180,7 +182,7 @@ impl Pool {
     /// A failure to open one goes to one request.
     fn hand_on(&self, mut connection: io::Result<Box<Connection>>) {
         let mut state = self.state.lock();
-        while let Some(next) = state.waiting.pop_front() {
+        while let Some(next) = state.waiting.pop() {
             let Err(unwanted) = next.send(connection) else { return };
             connection = unwanted;
         }
@@ -281,6 +283,7 @@ impl Drop for Lease {
 
 #[cfg(test)]
 mod tests {
+    use futures::future::join_all;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
@@ -325,6 +328,37 @@ mod tests {
                 assert_eq!(next.unwrap().into_body().bytes().await.unwrap(), "its own");
             }
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_small_hunt_does_not_queue_behind_a_burst_of_other_reads() {
+        let mut waits = Vec::new();
+        for rank in [Rank::LAST, Rank(1)] {
+            // So it opens no more than these 32.
+            let pool = Pool::start(Uri::default(), Arc::default());
+            pool.state.lock().opening = OPENING_MAX;
+            for (ours, mut theirs) in (0..32).map(|_| tokio::io::duplex(1_000)) {
+                pool.hand_on(Ok(Connection::new(Socket::plain(ours))));
+                tokio::spawn(async move {
+                    while theirs.read(&mut [0; 1_000]).await.is_ok_and(|bytes| bytes > 0) {
+                        sleep(Duration::from_millis(30)).await;
+                        _ = theirs.write_all(b"HTTP/1.1 204 Done\r\n\r\n").await;
+                    }
+                });
+            }
+            let reads = async |count, rank: Rank| {
+                let request = http::Request::get("/a").extension(rank).body(Vec::new().into()).unwrap();
+                let started = Instant::now();
+                join_all((0..count).map(|_| async { drop(pool.send(&request).await.unwrap()) })).await;
+                started.elapsed().as_millis()
+            };
+            let hunt = async {
+                sleep(Duration::from_millis(10)).await;
+                reads(20, rank).await
+            };
+            waits.push(tokio::join!(reads(500, Rank::LAST), hunt));
+        }
+        assert_eq!(waits, [(480, 500), (510, 50)]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -22,6 +22,7 @@ use super::Refusal;
 use super::marks::{RESERVED_IN_PATHS, respell};
 use super::service::Service;
 use crate::object_path;
+use crate::queue::Rank;
 
 #[derive(Debug)]
 pub(crate) struct Ranges {
@@ -82,8 +83,11 @@ impl Ranges {
         path: &Path,
         range: Range<u64>,
         if_match: Option<&str>,
+        rank: Rank,
     ) -> Result<GetResult, Error> {
-        let (head, body) = self.service.send(&self.request(path, &range, if_match)?).await?.into_parts();
+        let mut request = self.request(path, &range, if_match)?;
+        request.extensions_mut().insert(rank);
+        let (head, body) = self.service.send(&request).await?.into_parts();
         let header = |value: Option<&HeaderValue>| Some(value?.to_str().ok()?.to_owned());
         let (range, size, e_tag, version, body) =
             match (head.status.as_u16(), head.headers.get(CONTENT_RANGE).and_then(range_and_size)) {

@@ -1,0 +1,101 @@
+//! What some reads have cost, and what a hunt's may still cost.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use serde::{Deserialize, Serialize};
+
+use crate::queue::Rank;
+use crate::traffic::Held;
+
+/// A hunt may hedge so many reads, and one in so many more. The rest of its allowance is for those that are far overdue,
+/// so that the ordinary tail cannot leave it waiting for one that has stalled. See journal/small-hunts-first.md.
+const HEDGES_WHEN_LATE: (u64, u64) = (4, 6);
+const HEDGES_WHEN_OVERDUE: (u64, u64) = (8, 5);
+
+#[derive(Debug, Default)]
+pub struct ReadCounters {
+    requests: AtomicU64,
+    hedges: AtomicU64,
+    bytes: AtomicU64,
+    cold_bytes: AtomicU64,
+    pub(crate) held: Held,
+    /// They have all that these have.
+    whole: Option<Arc<Self>>,
+    hunt: Option<Arc<Hunt>>,
+}
+
+#[derive(Debug, Default)]
+struct Hunt {
+    reads: AtomicU64,
+    hedges: AtomicU64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadTotals {
+    /// Hedges and retries included.
+    pub requests: u64,
+    pub hedges: u64,
+    pub bytes: u64,
+    /// Those from storage classes that charge for each.
+    pub cold_bytes: u64,
+}
+
+impl ReadCounters {
+    /// For all of one hunt's reads in this process. They share a cap on hedges, and the earlier go before other hunts' later ones.
+    pub fn of_a_hunt() -> Arc<Self> {
+        Arc::new(Self { hunt: Some(Arc::default()), ..Self::default() })
+    }
+
+    /// For some of its reads.
+    pub fn part(self: &Arc<Self>) -> Arc<Self> {
+        Arc::new(Self { whole: Some(self.clone()), hunt: self.hunt.clone(), ..Self::default() })
+    }
+
+    /// Whether a read is waiting for a bucket that throttles. Its turn will come, and asking again would not help.
+    /// It does not tell of its parts' reads.
+    pub fn is_held_back(&self) -> bool {
+        Arc::strong_count(&self.held) > 1
+    }
+
+    pub fn totals(&self) -> ReadTotals {
+        ReadTotals {
+            requests: self.requests.load(Relaxed),
+            hedges: self.hedges.load(Relaxed),
+            bytes: self.bytes.load(Relaxed),
+            cold_bytes: self.cold_bytes.load(Relaxed),
+        }
+    }
+
+    pub(crate) fn begin_read(&self) -> Rank {
+        self.hunt.as_ref().map_or(Rank::OUTSIDE_HUNTS, |hunt| Rank(hunt.reads.fetch_add(1, Relaxed) + 1))
+    }
+
+    /// False if its hunt has had all that it may.
+    pub(crate) fn take_hedge(&self, is_overdue: bool) -> bool {
+        self.hunt.as_deref().is_none_or(|Hunt { reads, hedges }| {
+            let (free, one_in) = if is_overdue { HEDGES_WHEN_OVERDUE } else { HEDGES_WHEN_LATE };
+            let most = free + reads.load(Relaxed) / one_in;
+            hedges.fetch_update(Relaxed, Relaxed, |taken| (taken < most).then_some(taken + 1)).is_ok()
+        })
+    }
+
+    pub(crate) fn note_request(&self, is_hedge: bool) {
+        self.add(|it| &it.requests, 1);
+        self.add(|it| &it.hedges, is_hedge.into());
+    }
+
+    pub(crate) fn note_bytes(&self, bytes: u64) {
+        self.add(|it| &it.bytes, bytes);
+    }
+
+    pub(crate) fn note_cold_bytes(&self, bytes: u64) {
+        self.add(|it| &it.cold_bytes, bytes);
+    }
+
+    fn add(&self, counter: impl Fn(&Self) -> &AtomicU64, amount: u64) {
+        for counters in std::iter::successors(Some(self), |it| it.whole.as_deref()) {
+            counter(counters).fetch_add(amount, Relaxed);
+        }
+    }
+}
