@@ -18,6 +18,7 @@ const STALLED: Faults = Faults {
     error_rate: 0.0,
     stall_rate: 1.0,
     stall: Duration::from_secs(1_000),
+    spacing: Duration::ZERO,
     cut_off: false,
     ignores_conditions: false,
     denies_reads: false,
