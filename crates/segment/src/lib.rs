@@ -31,4 +31,4 @@ pub use merge::{MAX_BLOCKS, MergeInput, MergePlan, extract_files};
 pub use output::Written as MergeOutput;
 pub use plan::Plan;
 pub use read::{End, FEW_BLOCKS, Scope, SegmentReader, Sightings, Zone};
-pub use router::{Excerpt, Named, Router, RouterPart, RouterPlan};
+pub use router::{Excerpt, FilterSize, KeyFilter, Named, Router, RouterPart, RouterPlan, SoughtKeys};

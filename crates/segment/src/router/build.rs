@@ -6,7 +6,7 @@ use spoor_model::{Environment, ObjectId, ObjectKind, SegmentMeta, Seq};
 use spoor_store::{Reader, object_path, put_immutable};
 
 use super::page::{PAGE_BYTES, PageWriter, Pair, pair_position};
-use super::position::{ROUTED_TABLES, Stretch, locate};
+use super::position::{ROUTED_TABLES, Stretch, locate, routed_key_bytes};
 use super::{Router, RouterPart};
 use crate::build::sort_in_pieces;
 use crate::codec::entries::EntryReader;
@@ -39,8 +39,7 @@ impl RouterPlan {
         let (generation, mut input_bytes) = (Generation::of(&members[0]), 0);
         for meta in &members {
             assert_eq!(Generation::of(meta), generation, "a key means nothing in another generation");
-            let layout = Layout::decode(meta)?;
-            input_bytes += ROUTED_TABLES.map(|table| layout.stream_bytes(table)).iter().sum::<u64>();
+            input_bytes += routed_key_bytes(&Layout::decode(meta)?);
         }
         let parts = input_bytes.div_ceil(task_bytes).max(1) as u32;
         Ok(Self { members, generation, input_bytes, parts, born })

@@ -7,12 +7,14 @@
 
 mod ask;
 mod build;
+mod filter;
 mod page;
 mod position;
 mod route;
 
 pub use ask::{Excerpt, Named};
 pub use build::RouterPlan;
+pub use filter::{FilterSize, KeyFilter, SoughtKeys};
 use serde::{Deserialize, Serialize};
 use spoor_model::{ObjectId, SegmentId};
 

@@ -9,7 +9,8 @@
 //!
 //! All pages have one size, so finding one takes no table. A fingerprint is a key's position in its page, scaled
 //! down to `0..scale`. A page that comes out too long takes lower scales, which names more members in vain but
-//! never fewer, so none needs room to spare.
+//! never fewer, so none needs room to spare. If long lists are what fills it, it lists every member for the commonest
+//! keys, which takes no bits.
 
 use std::mem;
 
@@ -34,6 +35,11 @@ const COMMON_FROM: usize = 4;
 const LOOKUPS_PER_FALSE_COMMON_KEY: f64 = 16384.0;
 /// How full a page is on average. Those that would run over are coded twice.
 const FILL: f64 = 0.985;
+/// A page gives up its longest lists before it goes below this share of the precision. That costs only hunts for those
+/// keys, which probe many members anyway, where coarse fingerprints cost every hunt that reads the page.
+const PRECISION_KEPT: f64 = 0.25;
+/// But such a hunt probes at most about this many times the members that it needs.
+const WIDENING_MAX: u32 = 8;
 
 /// A position, with a member's number in its low bits.
 pub type Pair = u64;
@@ -97,26 +103,31 @@ impl PageWriter {
     /// How many pages a part needs, given the sorted pairs of the first of its `stretches` equal stretches.
     pub fn pages_for(&mut self, sample: &[Pair], stretches: u32) -> u32 {
         self.divide(sample, stretches);
-        self.code(1.0);
+        self.code(1.0, self.members);
         (self.bits.bits() as f64 * f64::from(stretches) / (BODY_BITS as f64 * FILL)).ceil() as u32
     }
 
     /// Appends to an object of `pages` pages the one that has these pairs, which are sorted.
     pub fn write(&mut self, pairs: &[Pair], pages: u32, id: ObjectId, object: &mut Vec<u8>) {
         self.divide(pairs, pages);
-        let mut precision = 1.0;
+        let (mut precision, mut longest_list) = (1.0, self.members);
         loop {
-            let entries = self.code(precision);
+            let entries = self.code(precision, longest_list);
             let Some(excess) = self.bits.bits().checked_sub(BODY_BITS).filter(|&bits| bits > 0) else {
                 break;
             };
+            // Halving the precision saves a bit for each entry.
+            let coarser = precision * (-0.05 - excess as f64 / entries as f64).exp2();
+            if coarser < PRECISION_KEPT && longest_list > self.members / WIDENING_MAX {
+                longest_list = longest_list * 3 / 4;
+                continue;
+            }
             if precision < 1.0 / LOOKUPS_PER_FALSE_MEMBER {
                 // A rare key takes bits however coarse it is, but common ones are joined until there is just one.
                 self.common.append(&mut self.rare);
                 self.common.sort_unstable();
             }
-            // Halving the precision saves a bit for each entry.
-            precision *= (-0.05 - excess as f64 / entries as f64).exp2();
+            precision = coarser;
         }
         let start = object.len();
         object.extend_from_slice(&[0; 4]);
@@ -141,8 +152,8 @@ impl PageWriter {
         }
     }
 
-    /// Gives the number of entries.
-    fn code(&mut self, precision: f64) -> usize {
+    /// Gives the number of entries. A list longer than `longest_list` becomes that of all members.
+    fn code(&mut self, precision: f64, longest_list: u32) -> usize {
         let Self { members, bits, common, rare, list } = self;
         let keys = common.chunk_by(same_key).count();
         let mut header = Header::new(keys as f64 * LOOKUPS_PER_FALSE_COMMON_KEY * precision, keys);
@@ -160,6 +171,9 @@ impl PageWriter {
             list.extend(entry.iter().map(|pair| (pair & MEMBER_MASK) as u32));
             list.sort_unstable();
             list.dedup();
+            if list.len() > longest_list as usize {
+                list.splice(.., 0..*members);
+            }
             bits.put_gamma(list.len() as u32);
             interpolative::write(bits, list, 0, *members);
         }
@@ -269,6 +283,23 @@ mod tests {
         let (_, page) = random_page(&mut random, 2000, 64);
         let named: usize = (0..8000).map(|_| members_of(&page, 64, random.random()).len()).sum();
         assert!((250..750).contains(&named), "{named}");
+    }
+
+    #[test]
+    fn a_page_that_long_lists_overfill_still_rules_out_an_absent_key() {
+        let (mut random, mut page) = (StdRng::seed_from_u64(4), Vec::new());
+        let mut pairs: Vec<Pair> = (0..500).map(|_| pair_position(random.random()) | 7).collect();
+        for position in Vec::from_iter((0..50).map(|_| pair_position(random.random()))) {
+            let share = random.random();
+            pairs.extend((0..1000).filter(|_| random.random_bool(share)).map(|member| position | member));
+        }
+        pairs.sort_unstable();
+        PageWriter::new(1000).write(&pairs, 1, ID, &mut page);
+        let named: usize = (0..2000).map(|_| members_of(&page, 1000, random.random()).len()).sum();
+        assert!(named < 2000 * 6, "{named}");
+        for &pair in pairs.iter().step_by(50) {
+            assert!(members_of(&page, 1000, pair_position(pair)).contains(&((pair & MEMBER_MASK) as u32)));
+        }
     }
 
     #[test]

@@ -6,9 +6,15 @@
 use super::MEMBER_BITS;
 use crate::Generation;
 use crate::key::{Key, Keys, Table};
+use crate::table::Layout;
 
 /// The tables whose keys are exact and hashed. Those of the others are in most segments anyway.
 pub const ROUTED_TABLES: [Table; 3] = [Table::Terms, Table::Ipv4, Table::Ipv6];
+
+/// What is read of a segment to learn those keys.
+pub fn routed_key_bytes(layout: &Layout) -> u64 {
+    ROUTED_TABLES.iter().map(|&table| layout.stream_bytes(table)).sum()
+}
 
 /// A fraction of 2^64. Its low bits are zero, to leave room for a member.
 pub type Position = u64;

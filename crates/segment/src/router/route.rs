@@ -1,6 +1,7 @@
 //! The part of a plan that a router can answer. No I/O.
 
 use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
 
 use super::Router;
 use super::position::{Position, ROUTED_TABLES, Stretch};
@@ -38,6 +39,7 @@ impl Members {
 /// The members that have each position that was asked for.
 pub type Answers = HashMap<Position, Members>;
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Route {
     Key(Position),
     /// The rarest first.
@@ -56,7 +58,7 @@ impl Route {
         (keys.len() <= members * lookups.len()).then_some(route)
     }
 
-    fn of_need(need: &Need, generation: Generation) -> Option<Self> {
+    pub fn of_need(need: &Need, generation: Generation) -> Option<Self> {
         let of_need = |need| Self::of_need(need, generation);
         match need {
             Need::Anything => None,
@@ -106,6 +108,15 @@ impl Route {
         // The two keys of a name share a page.
         if keys.len() <= 2 * left as usize {
             into.append(&mut keys);
+        }
+    }
+
+    /// For one segment, which may have the keys that `has` passes.
+    pub fn is_met(&self, has: &impl Fn(Position) -> bool) -> bool {
+        match self {
+            Self::Key(position) => has(*position),
+            Self::All(routes) => routes.iter().all(|route| route.is_met(has)),
+            Self::Any(routes) => routes.iter().any(|route| route.is_met(has)),
         }
     }
 

@@ -32,6 +32,12 @@ impl Extent {
         self.range.end - self.range.start
     }
 
+    fn contains(&self, inner: &Self) -> bool {
+        self.object == inner.object
+            && self.range.start <= inner.range.start
+            && inner.range.end <= self.range.end
+    }
+
     /// `within` counts from this extent's start.
     pub fn slice(&self, within: Range<u64>) -> Self {
         Self { range: self.range.start + within.start..self.range.start + within.end, ..*self }
@@ -47,8 +53,8 @@ impl Extent {
 pub struct Fetcher {
     reader: Reader,
     kind: ObjectKind,
-    /// An object that was read whole.
-    held: Option<(ObjectId, Bytes)>,
+    /// What was read ahead.
+    held: Option<(Extent, Bytes)>,
 }
 
 impl Fetcher {
@@ -61,18 +67,15 @@ impl Fetcher {
         Self { kind: ObjectKind::Blob, ..Self::new(reader) }
     }
 
-    /// Answers all later reads of this extent's object from memory. The extent must be all of it.
-    pub async fn hold(&mut self, whole: &Extent) -> Result<(), SegmentError> {
-        self.held = Some((whole.object, self.read(whole).await?));
+    /// Answers all later reads within this extent from memory.
+    pub async fn hold(&mut self, extent: &Extent) -> Result<(), SegmentError> {
+        self.held = Some((extent.clone(), self.read(extent).await?));
         Ok(())
     }
 
     pub async fn read(&self, extent: &Extent) -> Result<Bytes, SegmentError> {
         let bytes = match &self.held {
-            Some((object, bytes)) if *object == extent.object => {
-                let clamp = |offset: u64| (offset as usize).min(bytes.len());
-                bytes.slice(clamp(extent.range.start)..clamp(extent.range.end))
-            }
+            Some((held, bytes)) if held.contains(extent) => bytes.slice_ref(held.cut(bytes, extent)),
             _ => self.reader.range(&self.path(extent), extent.range.clone(), None).await?,
         };
         if bytes.len() as u64 == extent.len() {

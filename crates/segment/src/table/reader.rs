@@ -48,6 +48,22 @@ impl Tables {
         }
     }
 
+    /// The same for only the keys of these tables, and whatever lies between them.
+    pub async fn hold_streams_if_within(
+        &mut self,
+        tables: &[Table],
+        bytes_max: u64,
+    ) -> Result<(), SegmentError> {
+        let parts = tables.iter().flat_map(|&table| self.layout.table(table));
+        let streams = parts.map(|part| self.stored(part, &sectors_of(0..part.stream_bytes())).range);
+        match (&self.meta.objects[..], streams.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))) {
+            (&[object], Some(range)) if range.end - range.start <= bytes_max => {
+                self.fetcher.hold(&Extent { segment: self.meta.id, object, range }).await
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn codec(&self, table: Table) -> ListCodec {
         ListCodec::new(table, self.meta.blocks, self.layout.span, self.layout.coding)
     }

@@ -2,6 +2,7 @@
 
 mod corpus;
 mod damage;
+mod filter;
 mod indicators;
 mod never_too_few;
 mod released_bytes;

@@ -78,7 +78,7 @@ fn leaf(texts: &mut Texts, values: &[String]) -> Expr {
     }
 }
 
-fn filter(texts: &mut Texts, values: &[String], depth: u32) -> Expr {
+pub fn filter(texts: &mut Texts, values: &[String], depth: u32) -> Expr {
     let choice = if depth == 0 { u32::MAX } else { texts.0.random_range(0..16) };
     let mut inner = || filter(texts, values, depth - 1);
     match choice {

@@ -68,7 +68,7 @@ async fn every_member_with_a_match_is_named() {
     assert!(excluded > 5000 && matching > 2000, "{excluded} {matching}");
 }
 
-fn token(member: u64, number: u64) -> String {
+pub fn token(member: u64, number: u64) -> String {
     format!("k{:015x}", (member << 32 | number).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 4)
 }
 
