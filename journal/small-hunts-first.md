@@ -55,4 +55,7 @@ Simulated: hunts of 40 reads and then 20, at S3's latency with 1% errors and 0.2
 | With it | 135; 188 | 9; 14 | 746; 1,817 | 20; 20 |
 
 So it costs nothing while the store is steady. In a spell it saves three fifths of the hedges and costs a fifth more time, in a model where further requests slow nobody.
+The first hunt of 10,000 lines on cold connections still sent 836 hedges for 4,850 reads, where later ones sent 25 to 68. Its reads were late because they waited for a
+connection. So none is hedged while more wait than the pool is opening.
+
 A retry follows a failure, not a delay. The only other request that a delay causes is a scout's, one in 3 s for each pool.

@@ -208,7 +208,11 @@ impl Reader {
             Priority::Background => Rank::LAST,
         };
         let attempt = |hedge| self.attempt((path, &options, rank), hedge, room.as_ref());
-        let hedged = || self.hedger.run_if(|is_overdue| self.counters.take_hedge(is_overdue), bytes, attempt);
+        let permit = |is_overdue| {
+            !self.ranges.as_ref().is_some_and(|it| it.lacks_connections())
+                && self.counters.take_hedge(is_overdue)
+        };
+        let hedged = || self.hedger.run_if(permit, bytes, attempt);
         Ok(persist(self.traffic.reads(self.priority, rank), rank, &self.counters.held, hedged).await?)
     }
 

@@ -489,3 +489,18 @@ async fn a_profile_takes_no_other_credential_source_than_it_names() {
         assert!(read_with_role(&variables).await.unwrap_err().contains(refusal), "{source}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_queue_for_a_connection_are_not_hedged_but_a_lone_one_is() {
+    // It answers no handshake.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("https://{}", listener.local_addr().unwrap());
+    for (reads, is_hedged) in [(1, true), (60, false)] {
+        let cloud = Cloud::new([("AWS_ENDPOINT_URL", &*endpoint), ("AWS_SKIP_SIGNATURE", "true")]);
+        let reader = Reader::from(cloud.open("s3://b", &Default::default()).unwrap());
+        let path = object_path("a");
+        let all = futures::future::join_all((0..reads).map(|_| reader.range(&path, 0..1, None)));
+        assert!(tokio::time::timeout(std::time::Duration::from_secs(1), all).await.is_err());
+        assert_eq!(reader.totals().hedges > 0, is_hedged, "{reads}");
+    }
+}

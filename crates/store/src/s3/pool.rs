@@ -103,6 +103,11 @@ impl Pool {
         task.join_next().await.expect("it has a task").map_err(failed)?
     }
 
+    /// Whether one more request would only wait with the others, and have no connection opened for it.
+    pub fn is_swamped(&self) -> bool {
+        self.state.lock().waiting.len() > OPENING_MAX
+    }
+
     pub fn close_idle_connections(&self) {
         self.state.lock().idle.clear();
     }

@@ -61,6 +61,11 @@ impl Ranges {
         self.service.keeps_connections_ready.store(true, Relaxed);
     }
 
+    /// Reads are then late for want of one, and a hedge would only lengthen the queue.
+    pub fn lacks_connections(&self) -> bool {
+        self.service.lacks_connections()
+    }
+
     /// The range, if a reader asks for nothing that only the library knows.
     pub fn plain_range(path: &Path, options: &GetOptions) -> Option<Range<u64>> {
         match options {

@@ -235,6 +235,10 @@ fn drop_unreadable(headers: &mut HeaderMap) {
 }
 
 impl Service {
+    pub(super) fn lacks_connections(&self) -> bool {
+        self.route.lock().as_ref().is_some_and(|it| matches!(&it.way, Way::Direct(pool) if pool.is_swamped()))
+    }
+
     fn not_from_the_store(&self, status: http::StatusCode) -> Refusal {
         Refusal::passing(format!(
             "{} for {self:?}, but not as S3 answers. Check the endpoint, and any gateway before it",
