@@ -25,9 +25,6 @@ pub type Frames = BoxStream<'static, Result<Bytes, NetError>>;
 /// Has no timeouts of its own: a call to a paused node waits until the caller gives up.
 pub trait Transport: Send + Sync {
     fn open(&self, node: &NodeAddress, service: &str, request: Bytes) -> Frames;
-
-    /// Spares the next call to this node the making of a connection, if it comes within two minutes.
-    fn keep_ready(&self, _node: &NodeAddress) {}
 }
 
 pub type Service = Arc<dyn Fn(Bytes) -> Frames + Send + Sync>;

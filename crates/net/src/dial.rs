@@ -94,8 +94,4 @@ impl Transport for Dialer {
             .map_err(move |error: NetError| NetError(format!("{node}: {error}")))
             .boxed()
     }
-
-    fn keep_ready(&self, node: &NodeAddress) {
-        drop(self.link(node));
-    }
 }

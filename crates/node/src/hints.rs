@@ -201,8 +201,13 @@ impl FollowUp {
     }
 
     async fn about_edge(&self, term: &Expr, loose: Expr) -> Option<String> {
-        // With many logs nobody can say, and an address is mostly absent.
-        if self.finds(loose.clone()).await != Some(true) || self.finds(term.clone()).await == Some(true) {
+        // The index barely narrows the looser term, and with many logs it would cost more than the hunt did.
+        let is_small =
+            self.searcher.explain(self.request.clone()).await.ok()?.cost.log_bytes <= MOST_BYTES_SCANNED;
+        if !is_small
+            || self.finds(loose.clone()).await != Some(true)
+            || self.finds(term.clone()).await == Some(true)
+        {
             return None;
         }
         Some(format!(

@@ -17,19 +17,22 @@ mod local_node;
 mod metrics;
 mod origins;
 mod outcome;
+mod peers;
 mod piece;
 mod position;
 mod protocol;
 mod reading;
+mod routers;
 mod running;
 mod scatter;
 mod schedule;
 mod seal;
 mod searcher;
+mod segment_groups;
 mod worker;
 
 pub use api::{
-    ContextRequest, Cost, Event, Explanation, GapCode, GapReason, IndicatorReport, Line, Progress,
+    ContextRequest, Cost, Event, Explanation, GapCode, GapReason, Hold, IndicatorReport, Line, Progress,
     QueryState, RunningQuery, SearchError, SearchRequest, Stats, Status, Summary, SweepRequest, Tuning,
     Uncovered, some_sources,
 };

@@ -22,8 +22,6 @@ const TICK: Duration = Duration::from_millis(10);
 /// Workers die for many reasons. A slice that kills this many is taken to be the cause.
 const MOST_CRASHES: u32 = 3;
 const MOST_REFUSALS: u32 = 12;
-/// After so many other nodes have sent nothing for a slice, it is likely this one that is cut off.
-const MOST_UNHEARD: usize = 2;
 const RETRIES_AT_ONCE: usize = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -41,6 +39,7 @@ pub struct Scatter {
     /// Of attempts that have ended.
     spent: Stats,
     workers: HashSet<u64>,
+    helper: Option<NodeAddress>,
     pub second_opinions: SecondOpinions,
 }
 
@@ -62,7 +61,6 @@ struct Attempt {
     id: AttemptId,
     assignment: Assignment,
     spent: Stats,
-    was_heard: bool,
     _call: AbortOnDropHandle<()>,
 }
 
@@ -88,7 +86,7 @@ impl Scatter {
         let mut ticks = interval_at(tokio::time::Instant::now() + TICK, TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (neighbours, mut watch) = (local.neighbours(), Watch::new(role, hedging, local.config.patience));
-        watch.own_delay = local.placement.own_delay(&neighbours);
+        watch.own_delay = local.peers.usual_round_trip();
         Self {
             neighbours,
             watch,
@@ -102,6 +100,7 @@ impl Scatter {
             vitals,
             spent: Stats::default(),
             workers: HashSet::new(),
+            helper: None,
             second_opinions: SecondOpinions::default(),
         }
     }
@@ -114,6 +113,7 @@ impl Scatter {
         let id = self.fresh_id();
         let kind =
             Kind { probes: task.pieces.iter().all(|piece| piece.is_lookup()), relayed: task.workers > 1 };
+        self.watch.is_hunt = task.terms.lane != Lane::Background;
         self.watch.add(id, kind, task.weight() / task.workers as u64);
         self.spent.slices += u64::from(task.workers == 1);
         let slice =
@@ -166,25 +166,8 @@ impl Scatter {
     fn attempt(&mut self, slice_id: SliceId) {
         let id = self.fresh_id();
         let Some(slice) = self.slices.get_mut(&slice_id) else { return };
-        let Terms { lane, wave, .. } = slice.task.terms;
-        let stays = lane == Lane::Quick
-            && wave.is_none()
-            && slice.task.workers == 1
-            && !self.local.pool.is_full(lane);
-        let (me, placement) = (&self.local.catalog.me().address, &self.local.placement);
-        let seems_cut_off = slice.attempts.iter().filter(|it| !it.was_heard).count() >= MOST_UNHEARD
-            && slice.attempts.iter().all(|it| it.assignment.node != *me);
-        let assignment = match seems_cut_off {
-            true => placement.assign_to(me.clone(), slice.task.workers),
-            false => {
-                let tried = [self.second_opinions.nodes_that_failed(&slice.task.pieces), slice.tried.clone()];
-                placement.assign(
-                    &self.neighbours,
-                    if stays { 0 } else { slice.task.workers },
-                    &tried.concat(),
-                )
-            }
-        };
+        let assignment = assign(&self.local, slice, &self.second_opinions, &mut self.helper);
+        self.local.peers.ping(&assignment.node);
         let hurry = slice.tried.len() <= RETRIES_AT_ONCE || !slice.attempts.is_empty();
         slice.tried.push(assignment.node.clone());
         let (local, node, task) = (self.local.clone(), assignment.node.clone(), slice.task.clone());
@@ -199,24 +182,26 @@ impl Scatter {
             id,
             assignment,
             spent: Stats::default(),
-            was_heard: false,
             _call: AbortOnDropHandle::new(call),
         });
         self.watch.started(slice_id, id);
     }
 
     fn tick(&mut self) {
+        let attempts = self.slices.values().flat_map(|slice| &slice.attempts);
+        attempts.for_each(|attempt| self.local.peers.ping(&attempt.assignment.node));
+        let stranded = self.slices.iter().filter(|(_, slice)| self.is_stranded(slice));
+        for slice in Vec::from_iter(stranded.map(|(id, _)| *id)) {
+            self.spent.retries += 1;
+            self.attempt(slice);
+        }
         for action in self.watch.tick(TICK) {
             match action {
                 Action::Hedge(slice) => {
                     self.spent.hedges += 1;
                     self.attempt(slice);
                 }
-                Action::Replace(slice, attempt) => {
-                    let attempts = self.slices.get(&slice).into_iter().flat_map(|slice| &slice.attempts);
-                    for quiet in attempts.filter(|known| known.id == attempt) {
-                        self.local.avoid_silent(&quiet.assignment.node);
-                    }
+                Action::Replace(slice) => {
                     self.spent.retries += 1;
                     self.attempt(slice);
                 }
@@ -228,13 +213,22 @@ impl Scatter {
         self.vitals.report(self.spent(), false);
     }
 
+    /// It is only on nodes that are out, and there is a better place. A scan can wait to see whether it is a hiccup.
+    fn is_stranded(&self, slice: &Slice) -> bool {
+        let is_out = |assignment: &Assignment| self.local.peers.is_out(&assignment.node);
+        slice.task.terms.hedging
+            && slice.task.terms.lane != Lane::Background
+            && slice.attempts.iter().all(|attempt| is_out(&attempt.assignment))
+            && !is_out(&assign(&self.local, slice, &self.second_opinions, &mut None))
+    }
+
     fn hear(&mut self, slice_id: SliceId, attempt_id: AttemptId, news: News) {
         // News of a slice that is already settled ends here: this is what accepts only one attempt.
         let Some(slice) = self.slices.get_mut(&slice_id) else { return };
         let Some(index) = slice.attempts.iter().position(|attempt| attempt.id == attempt_id) else { return };
         let cause = match news {
             News::Pulse { spent, progressed } => {
-                (slice.attempts[index].spent, slice.attempts[index].was_heard) = (spent, true);
+                slice.attempts[index].spent = spent;
                 if spent.store_requests > 0 {
                     self.watch.reached(slice_id, attempt_id, spent.index_bytes + spent.raw_bytes);
                 }
@@ -249,12 +243,12 @@ impl Scatter {
                 }
                 if is_direct && outcome.done.store_failures > 0 {
                     // The node may be the only one that cannot reach the store.
-                    self.local.placement.avoid(&winner.node);
+                    self.local.peers.placement.avoid(&winner.node);
                 } else if is_direct && spent.store_requests > 0 {
                     let ids = self.watch.stalled_beside(slice_id, attempt_id);
                     let stalled = slice.attempts.iter().filter(|it| ids.contains(&it.id));
                     let reads = if spent.raw_bytes > 0 { Reads::Logs } else { Reads::Index };
-                    self.local.placement.finished(
+                    self.local.peers.placement.finished(
                         winner,
                         reads,
                         &Vec::from_iter(stalled.map(|it| &it.assignment)),
@@ -269,7 +263,7 @@ impl Scatter {
                 (slice.crashes >= MOST_CRASHES).then_some(Cause::Crashed)
             }
             News::Refused(reason) => {
-                self.local.placement.avoid(&slice.attempts[index].assignment.node);
+                self.local.peers.placement.avoid(&slice.attempts[index].assignment.node);
                 slice.refusals += 1;
                 (slice.refusals >= MOST_REFUSALS).then_some(Cause::Unavailable(reason))
             }
@@ -299,6 +293,30 @@ impl Scatter {
         slice.attempts.iter().for_each(|attempt| self.spent += attempt.spent);
         Some(slice.task)
     }
+}
+
+/// A small hunt stays on its node. If that is full, its slices all go to one `helper`, since each further node would have to
+/// fetch and compile the job: in a burst, that doubled the cluster's work.
+fn assign(
+    local: &LocalNode,
+    Slice { task, tried, .. }: &Slice,
+    second_opinions: &SecondOpinions,
+    helper: &mut Option<NodeAddress>,
+) -> Assignment {
+    let tried = &[second_opinions.nodes_that_failed(&task.pieces), tried.clone()].concat();
+    let Terms { lane, wave, .. } = task.terms;
+    let is_small = lane == Lane::Quick && wave.is_none() && task.workers == 1;
+    if is_small && !local.pool.is_full(lane) {
+        return local.peers.assign(0, tried);
+    }
+    if !is_small || !tried.is_empty() {
+        return local.peers.assign(if is_small { 0 } else { task.workers }, tried);
+    }
+    let again = helper.take().filter(|node| !local.peers.is_out(node));
+    let again = again.and_then(|node| local.peers.placement.assign_unless_avoided(node));
+    let assignment = again.unwrap_or_else(|| local.peers.assign(1, tried));
+    *helper = Some(assignment.node.clone());
+    assignment
 }
 
 /// Makes one attempt. The last news is never a pulse.

@@ -71,7 +71,6 @@ impl Searcher {
         let rule_readers = Arc::new(Readers::of_rules(config.waiting_per_principal));
         let running = Arc::new(Running::start(catalog.clone(), transport.clone(), services));
         let local = Arc::new(LocalNode::new(catalog, transport, services, pool, index_url, config));
-        tokio::spawn(LocalNode::keep_peers_ready(Arc::downgrade(&local)));
         let serving = Arc::downgrade(&local);
         let run = move |task| stream::iter(serving.upgrade().map(|local| local.run(task))).flatten();
         services.register(SERVICE, serve_stream(run));
@@ -178,11 +177,7 @@ impl Searcher {
             counted_from_index: selection.is_counted_from_index,
             sources: selection.sources.values().map(|source| source.name.to_string()).collect(),
             segments_pruned: if selection.confined { 0 } else { pruned as u64 },
-            lookups: if selection.confined {
-                0
-            } else {
-                self.local.routers.lookups(&question, &selection) as u64
-            },
+            lookups: if selection.confined { 0 } else { question.lookups(&selection) as u64 },
             cost: question.cost(&selection, self.local.neighbours().cores),
             hints: Vec::new(),
         })
@@ -216,6 +211,11 @@ impl Searcher {
         self.local.config.scan_limit_bytes
     }
 
+    /// Whether its peers reach each other far sooner than it reaches them. Clients then do better to ask another.
+    pub fn has_slow_link(&self) -> bool {
+        self.local.peers.is_out(&self.local.catalog.me().address)
+    }
+
     pub fn metrics(&self) -> Metrics {
         let pool = &self.local.pool;
         Metrics {
@@ -229,7 +229,7 @@ impl Searcher {
             workers_busy: pool.busy_workers(),
             workers_idle: pool.idle_workers(),
             slices_waiting: pool.waiting_slices(),
-            nodes_avoided: self.local.placement.avoided(),
+            nodes_avoided: self.local.peers.avoided().len(),
         }
     }
 
@@ -265,7 +265,7 @@ impl Searcher {
             listing.cancelled.run_until_cancelled(self.gather(&question, ticket.claim.share())).await;
         let gather = started_on.ok_or(SearchError::Cancelled)??;
         question.check_limit(&gather.selection, local.neighbours().cores)?;
-        Outlet::open(self.counters.clone(), ticket, listing, cover, move |outlet| {
+        Outlet::open(self.counters.clone(), ticket, listing, cover, question.hold.clone(), move |outlet| {
             answer(local, question, gather, started, outlet).boxed()
         })
         .await

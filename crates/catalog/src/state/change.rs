@@ -53,6 +53,30 @@ pub enum Change {
     MarkSound(SegmentId),
 }
 
+impl Change {
+    /// The live segment that it adds, changes or retires.
+    fn segment(&self) -> Option<SegmentId> {
+        match self {
+            Self::AddSegment { meta, .. } => Some(meta.id),
+            Self::Hide(id, _)
+            | Self::MarkDamaged(id, _)
+            | Self::MarkSound(id)
+            | Self::RetireSegment(id, _) => Some(*id),
+            Self::PutSource(_)
+            | Self::PutFirstTotals(..)
+            | Self::PutTotals(..)
+            | Self::RemoveSource(_)
+            | Self::PutRegister { .. }
+            | Self::RemoveRegister(_)
+            | Self::RetireBlobs(_)
+            | Self::CountAlertBatch { .. }
+            | Self::FenceUploads(_)
+            | Self::Forget(_)
+            | Self::PutRow(_) => None,
+        }
+    }
+}
+
 /// Cheap to clone.
 #[derive(Clone, Debug, Default)]
 pub struct State {
@@ -88,6 +112,7 @@ impl State {
         }
         let snapshot = Arc::make_mut(&mut self.snapshot);
         snapshot.seq = commit.seq;
+        snapshot.segment_changes.note_commit(commit.seq, commit.changes.iter().filter_map(Change::segment));
         for change in &commit.changes {
             match change.clone() {
                 Change::PutRow((key, value)) => self.recent_rows.insert_mut(key, (commit.seq, value)),

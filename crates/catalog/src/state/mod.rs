@@ -23,6 +23,7 @@ mod reindexing;
 mod retention;
 pub mod retention_clock;
 pub mod rows;
+mod segment_changes;
 mod snapshot;
 mod source;
 mod stored;

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{FileId, ObjectId, ObjectKind, SegmentId, SegmentMeta, Seq, SourceId, Timestamp};
 
 use super::SourceState;
+use super::segment_changes::SegmentChanges;
 
 /// Immutable. Successive snapshots share all that did not change, so they are cheap to derive and keep.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +25,8 @@ pub struct Snapshot {
     pub(super) alerts: u64,
     pub(super) upload_fence: Seq,
     pub(super) forgotten_through: Seq,
+    #[serde(skip)]
+    pub(super) segment_changes: SegmentChanges,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +108,12 @@ impl Snapshot {
         self.segments.size()
     }
 
+    /// Every segment that differs between two snapshots of one catalog, and perhaps others. `None` if they are far apart,
+    /// or one was rewound or has just been loaded.
+    pub fn segments_changed(&self, other: &Self) -> Option<Vec<SegmentId>> {
+        Some(self.segment_changes.after(other.seq)?.chain(other.segment_changes.after(self.seq)?).collect())
+    }
+
     /// What is retired but not yet forgotten, oldest first.
     pub fn retired(&self) -> impl Iterator<Item = &Retired> {
         self.retired.values().flatten()
@@ -154,7 +163,7 @@ impl Snapshot {
             .filter(|segment| segment.added <= seq)
             .map(|segment| (segment.meta.id, segment.as_of(seq)))
             .collect();
-        Some(Self { seq, segments, ..self.clone() })
+        Some(Self { seq, segments, segment_changes: SegmentChanges::default(), ..self.clone() })
     }
 }
 

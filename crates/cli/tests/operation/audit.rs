@@ -269,25 +269,56 @@ async fn a_password_in_a_url_that_is_refused_is_not_recorded() {
     assert_eq!(audited(&cluster, &admin, "hunter2").await, [""; 0]);
 }
 
-/// One that did would fill its outlet with nobody to read it, and be ended for that.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_search_does_not_run_while_its_record_waits() {
+async fn no_byte_count_or_error_of_a_search_leaves_before_its_record_is_stored() {
     let site = Site::new().await;
     let cluster = site.start().await;
-    site.put("web/a.log", "2026-03-01T00:00:00Z user=ann\n").await;
+    site.put("web/a.log", "2026-03-01T00:00:00Z user=ann\n".repeat(5000)).await;
     cluster.add_source("web", "s3://site/web").await.unwrap();
     cluster.wait_until_indexed().await.unwrap();
-    let before = site.stats().await;
-    let log_reads =
-        async || site.stats().await.since(&before).sum("site/web", &[spoor_lab::store::Kind::Get]).requests;
+    let (server, before) = (cluster.client(0).url(), site.stats().await);
     site.set_faults(Faults { error_rate: 1.0, only: Some("site/index/audit/".into()), ..Faults::default() })
         .await;
-    assert!(cluster.client(0).search("ann | count by user").await.is_err());
-    assert_eq!(log_reads().await, 0);
+    let calls = [
+        ("POST /api/v1/search", json!({ "query": "ann" })),
+        ("POST /api/v1/search", json!({ "query": "ann | count by user" })),
+        ("POST /api/v1/search", json!({ "query": "nobody" })),
+        ("POST /api/v1/search", json!({ "query": "/a.n/", "max_scan_bytes": 1 })),
+        ("POST /api/v1/sweep", json!({ "indicators": ["ann"] })),
+    ];
+    let ask =
+        || futures::future::join_all(calls.clone().map(|(call, body)| request(server, None, call, body)));
+    let spent = async || {
+        let metrics = request(server, None, "GET /metrics", Value::Null).await.1;
+        let of_queries =
+            |line: &&str| line.starts_with("spoor_") && line.contains("quer") && line.contains("bytes_total");
+        Vec::from_iter(metrics.lines().filter(of_queries).map(str::to_owned))
+    };
+    let spent_before = spent().await;
+    let watch = async {
+        loop {
+            for query in cluster.client(0).get("queries").await.unwrap() {
+                assert!(query["lines"] == 0 && query["scanned_bytes"] == 0, "{query}");
+            }
+            assert_eq!(spent().await, spent_before);
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    };
+    let refusals = tokio::select! { refusals = ask() => refusals, () = watch => unreachable!() };
+    for (status, body) in &refusals {
+        assert!(*status == 503 && body.contains("the audit log cannot be written"), "{status} {body}");
+        assert_eq!(*body, refusals[0].1);
+    }
+    let log_reads =
+        site.stats().await.since(&before).sum("site/web", &[spoor_lab::store::Kind::Get]).requests;
+    assert!(log_reads > 0, "the searches did run");
+    assert_eq!(spent().await, spent_before);
+
     site.set_faults(Faults::default()).await;
     let answered = || async { Ok(cluster.client(0).search("ann | count by user").await.ok()) };
     assert_eq!(wait_for("the audit log to recover", PATIENCE, answered).await.unwrap().rows.len(), 1);
-    assert!(log_reads().await > 0);
+    assert_eq!(Vec::from_iter(ask().await.iter().map(|(status, _)| *status)), [200, 200, 200, 422, 200]);
+    assert_ne!(spent().await, spent_before);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -34,11 +34,14 @@ pub(super) async fn search(
         "limit": request.limit,
         "is_later_page": request.cursor.is_some(),
     });
-    node.audit.begin(&caller, "search", details).stored().await?;
-    node.catalog.expand_sources(&caller, &mut request.sources).await?;
-    let finisher = Finisher::new(&node, &caller, request.sources.as_deref());
-    let request = on_behalf_of(&caller, request)?;
-    let events = node.searcher.search(request.clone()).await.map_err(ApiError::in_query(&request.query))?;
+    let search = async |hold| {
+        node.catalog.expand_sources(&caller, &mut request.sources).await?;
+        let finisher = Finisher::new(&node, &caller, request.sources.as_deref());
+        let request = on_behalf_of(&caller, request)?;
+        let events = node.searcher.search(SearchRequest { hold, ..request.clone() }).await;
+        Ok((finisher, events.map_err(ApiError::in_query(&request.query))?, request))
+    };
+    let (finisher, events, request) = node.audit.begin(&caller, "search", details).beside(search).await?;
     Ok(finisher.finish(Asked::Query(request.into()), events))
 }
 

@@ -131,6 +131,9 @@ pub(super) async fn ready(State(node): Shared) -> Reply<&'static str> {
     if node.draining.is_cancelled() {
         return Err(ApiError::unavailable("the node is stopping"));
     }
+    if node.searcher.has_slow_link() {
+        return Err(ApiError::unavailable("the node's link is far slower than those of the others"));
+    }
     if node.audit.is_stuck() {
         return Err(ApiError::unavailable("the audit log cannot be written"));
     }

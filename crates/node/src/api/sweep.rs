@@ -36,13 +36,17 @@ pub(super) async fn sweep(
         "to": request.to,
         "sources": request.sources,
     });
-    node.audit.begin(&caller, "sweep", details).stored().await?;
-    node.catalog.expand_sources(&caller, &mut request.sources).await?;
-    caller.check_sources(request.sources.iter().flatten())?;
-    let finisher = Finisher::new(&node, &caller, request.sources.as_deref());
-    let request =
-        SweepRequest { principal: caller.name.clone(), default_sources: caller.sources.clone(), ..request };
-    let events = node.searcher.sweep(request).await?;
+    let sweep = async |hold| {
+        node.catalog.expand_sources(&caller, &mut request.sources).await?;
+        caller.check_sources(request.sources.iter().flatten())?;
+        let finisher = Finisher::new(&node, &caller, request.sources.as_deref());
+        let (principal, default_sources) = (caller.name.clone(), caller.sources.clone());
+        Ok((
+            finisher,
+            node.searcher.sweep(SweepRequest { principal, default_sources, hold, ..request }).await?,
+        ))
+    };
+    let (finisher, events) = node.audit.begin(&caller, "sweep", details).beside(sweep).await?;
     Ok(finisher.finish(Asked::Matches, events))
 }
 

@@ -14,6 +14,7 @@ use futures::future::{BoxFuture, Shared};
 use serde_json::{Value, json};
 use spoor_catalog::{Catalog, RetentionClock};
 use spoor_model::{Environment, Timestamp};
+use spoor_search::Hold;
 use spoor_store::{Cloud, Location, Store};
 use tokio::time::{sleep, timeout};
 
@@ -173,6 +174,17 @@ impl Audit {
 }
 
 impl Entry {
+    /// Reads while the record is uploaded, and gives nothing of it, not even an error, until that is stored.
+    pub async fn beside<T, F: Future<Output = Result<T, ApiError>>>(
+        self,
+        read: impl FnOnce(Hold) -> F,
+    ) -> Result<T, ApiError> {
+        let hold = Hold::until_released();
+        let stored = async { self.stored().await.map(|()| hold.release()) };
+        let ((), read) = tokio::try_join!(biased; stored, async { Ok(read(hold.clone()).await) })?;
+        read
+    }
+
     pub async fn stored(&self) -> Result<(), ApiError> {
         // A node that knows that it has lost the store says so at once, so that its client can ask another.
         let store_is_lost = async {

@@ -9,4 +9,6 @@ pub use event::{
     Summary,
 };
 pub use gap::{GapCode, GapReason, Uncovered};
-pub use request::{ContextRequest, Scope, SearchError, SearchRequest, SweepRequest, Tuning, some_sources};
+pub use request::{
+    ContextRequest, Hold, Scope, SearchError, SearchRequest, SweepRequest, Tuning, some_sources,
+};

@@ -9,6 +9,7 @@ use spoor_catalog::Snapshot;
 use spoor_model::names::rights_cover;
 use spoor_model::{ObjectId, SourceId, TimeRange, Timestamp, size_text};
 use spoor_query::{Expr, ParseError};
+use tokio_util::sync::CancellationToken;
 
 use super::Cost;
 
@@ -47,6 +48,8 @@ pub struct SearchRequest {
     /// For searches that make one answer. The caller has confirmed it, and pins it.
     #[serde(skip)]
     pub snapshot: Option<Arc<Snapshot>>,
+    #[serde(skip)]
+    pub hold: Hold,
     /// Who asks. Overload is shared fairly between principals.
     #[serde(skip)]
     pub principal: String,
@@ -71,7 +74,34 @@ pub struct SweepRequest {
     pub max_scan_bytes: Option<u64>,
     pub tuning: Tuning,
     #[serde(skip)]
+    pub hold: Hold,
+    #[serde(skip)]
     pub principal: String,
+}
+
+/// While it lasts, the node keeps the answer from its client, as when the audit record is still on its way. The query
+/// runs meanwhile, but shows nobody its progress or its cost, and does not take the wait for a client that has stopped reading.
+#[derive(Clone, Debug, Default)]
+pub struct Hold(Option<CancellationToken>);
+
+impl Hold {
+    pub fn until_released() -> Self {
+        Self(Some(CancellationToken::new()))
+    }
+
+    pub fn release(&self) {
+        self.0.iter().for_each(CancellationToken::cancel);
+    }
+
+    pub(crate) fn lasts(&self) -> bool {
+        self.0.as_ref().is_some_and(|released| !released.is_cancelled())
+    }
+
+    pub(crate) async fn ended(&self) {
+        if let Some(released) = &self.0 {
+            released.cancelled().await;
+        }
+    }
 }
 
 /// Asks for the lines around one line of a file.

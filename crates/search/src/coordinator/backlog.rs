@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use crate::piece::{Load, Piece};
 use crate::position::Position;
-use crate::protocol::Task;
+use crate::protocol::{Lane, Task};
 use crate::schedule::hedging::SliceId;
 
 /// Gives the newest piece first, or if the answer has no order, the one that came first.
@@ -66,6 +66,7 @@ pub struct Flights(HashMap<SliceId, Flight>);
 
 pub struct Flight {
     bound: Option<Position>,
+    /// None for a hunt's routers, which are a request each on the coordinator's own node.
     workers: usize,
     output_bytes: usize,
     most_scanned_bytes: u64,
@@ -87,9 +88,11 @@ pub struct Occupancy {
 
 impl Flight {
     pub fn new(task: &Task, ordered: bool) -> Self {
+        let asks_routers =
+            task.terms.lane == Lane::Quick && task.pieces.iter().all(|it| it.load().routers > 0);
         Self {
             bound: task.pieces.iter().filter(|_| ordered).map(Piece::bound).max(),
-            workers: task.workers,
+            workers: if asks_routers { 0 } else { task.workers },
             output_bytes: task.output_bytes,
             most_scanned_bytes: task
                 .pieces
@@ -116,7 +119,7 @@ impl Flights {
 
     pub fn occupancy(&self) -> Occupancy {
         self.0.values().fold(Occupancy::default(), |sum, flight| Occupancy {
-            slices: sum.slices + 1,
+            slices: sum.slices + usize::from(flight.workers > 0),
             workers: sum.workers + flight.workers,
             direct: sum.direct + usize::from(flight.workers == 1),
             output_bytes: sum.output_bytes + flight.output_bytes,

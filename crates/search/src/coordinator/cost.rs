@@ -55,7 +55,7 @@ impl Question {
             let share =
                 (wanted as f64 / holders.map(|meta| meta.log_bytes).sum::<u64>().max(1) as f64).min(1.0);
             let sum = |part: fn(&SegmentMeta) -> u64| {
-                let counted = segments.iter().filter(|meta| counts(meta));
+                let counted = segments.iter().map(|it| &it.meta).filter(|meta| counts(meta));
                 (counted.map(|meta| part(meta)).sum::<u64>() as f64 * share).round() as u64
             };
             let cost = Cost {

@@ -173,7 +173,7 @@ impl Coverage {
     pub fn note_limit(&mut self, selection: &Selection, last: Timestamp) {
         let rest = TimeRange { from: Timestamp::MIN, to: TimeRange::at(last).to };
         let mut held = BTreeMap::new();
-        for meta in selection.segments.iter().filter(|meta| meta.time.overlaps(rest)) {
+        for meta in selection.segments.iter().map(|it| &it.meta).filter(|meta| meta.time.overlaps(rest)) {
             for source in &meta.sources {
                 let time = held.entry(*source).or_insert(TimeRange::EMPTY);
                 *time = time.hull(meta.time);

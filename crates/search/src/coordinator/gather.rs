@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use spoor_catalog::{Pin, Segment, Snapshot};
+use spoor_catalog::{Pin, Snapshot};
 use spoor_model::{SegmentId, Timestamp};
 use spoor_store::Abilities;
 
@@ -16,17 +16,19 @@ use crate::job::Goal;
 use crate::large_jobs::LargeJob;
 use crate::local_node::LocalNode;
 use crate::outcome::{Cause, Done, Outcome, PIECE_BYTES};
-use crate::piece::{Piece, Work, cut, probe_weight};
+use crate::piece::{LOOKUP_WEIGHT, Piece, Work, cut, probe_weight};
 use crate::position::Position;
 use crate::protocol::{Lane, SegmentView, Task, Terms, Vitals};
 use crate::scatter::{Scatter, Settled};
 use crate::schedule::hedging::Role;
 use crate::schedule::pace::{Demand, Pace};
 use crate::schedule::placement::FAN_OUT;
+use crate::segment_groups::Groups;
 use crate::{SearchError, Stats, Tuning};
 
 const HUNT_WORKERS_PER_CORE: usize = 4;
 const LEAST_HUNT_WORKERS: usize = 8;
+const MOST_SLICES_OF_ROUTERS: usize = 64;
 const MOST_WAITING_READS: usize = 500_000;
 /// After this many, it is the query that crashes workers and not a record.
 const MOST_CRASHED_PIECES: usize = 64;
@@ -83,7 +85,7 @@ impl Gather {
             return early.resume(recall, &known).await;
         }
         if let Some(early) = &mut early {
-            early.add_probes(|_| true);
+            early.add_probes(&early.selection.segments.clone());
             if !question.must_scan {
                 _ = early.dispatch(question.first_demand(), false, memory);
             }
@@ -106,9 +108,10 @@ impl Gather {
         }
         self.spent_recalling = spent;
         let holds = intact && known.applies_to(&snapshot) && self.selection.job == job;
-        let probed = self.add_probes(|segment| !(holds && known.covers(segment)));
+        let probed = self.selection.segments.only(|segment| !(holds && known.covers(segment)));
+        self.add_probes(&probed);
         if holds {
-            self.done.segments = (self.selection.segments.len() - probed) as u64;
+            self.done.segments = (self.selection.segments.len() - probed.len()) as u64;
             self.recalled = Some(Outcome { lines: known.lines_in(&snapshot), ..Outcome::default() });
         }
         Ok(self)
@@ -127,7 +130,7 @@ impl Gather {
         snapshot: Arc<Snapshot>,
     ) -> Result<Self, SearchError> {
         let mut gather = Self::without_probes(local, question, snapshot)?;
-        gather.add_probes(|_| true);
+        gather.add_probes(&gather.selection.segments.clone());
         Ok(gather)
     }
 
@@ -197,12 +200,9 @@ impl Gather {
         }
         self._pin = self.local.catalog.pin(&snapshot);
         let old = std::mem::replace(&mut self.selection, selection);
-        let unchanged = |id| match (old.snapshot.segment(id), snapshot.segment(id)) {
-            (Some(old), Some(new)) => old.hidden == new.hidden,
-            _ => false,
-        };
-        let stale: HashSet<SegmentId> =
-            old.segments.iter().map(|meta| meta.id).filter(|id| !unchanged(*id)).collect();
+        let stale = old.segments.not_in(&self.selection.segments);
+        self.routes.leave_out(&stale);
+        let stale: HashSet<SegmentId> = stale.iter().map(|segment| segment.meta.id).collect();
         if !stale.is_empty() {
             let touches_stale = |task: &Task| task.pieces.iter().any(|piece| stale.contains(&piece.segment));
             for (id, task) in self.scatter.withdraw(touches_stale) {
@@ -210,25 +210,15 @@ impl Gather {
                 task.pieces.iter().for_each(|piece| self.enqueue(piece.clone()));
             }
             self.lookups.retain(|piece| !stale.contains(&piece.segment));
-            self.routes.leave_out(|id| stale.contains(id));
         }
-        self.add_probes(|segment| {
-            stale.contains(&segment.meta.id) || old.snapshot.segment(segment.meta.id).is_none()
-        });
+        self.add_probes(&self.selection.segments.not_in(&old.segments));
         Ok(self)
     }
 
-    /// Gives how many of the selected segments are wanted.
-    fn add_probes(&mut self, wanted: impl Fn(&Segment) -> bool) -> usize {
-        let Selection { snapshot, segments, .. } = &self.selection;
-        let wanted: Vec<_> =
-            segments.iter().filter(|meta| snapshot.segment(meta.id).is_some_and(&wanted)).collect();
-        let (count, routers) = (wanted.len(), self.local.routers.of(snapshot));
-        let (pieces, unrouted) =
-            self.routes.plan(&routers, &self.question, wanted.into_iter().map(Arc::as_ref));
+    fn add_probes(&mut self, segments: &Groups) {
+        let (pieces, unrouted) = self.routes.plan(&self.question, segments);
         pieces.into_iter().for_each(|piece| self.routers.push(piece));
         self.probe(unrouted.into_iter().map(|id| (id, None)).collect());
-        count
     }
 
     fn probe(&mut self, targets: Vec<Target>) {
@@ -252,6 +242,7 @@ impl Gather {
         for (router, named) in std::mem::take(&mut outcome.routed) {
             let (targets, ruled_out) = self.routes.answered(router, &named);
             self.done.segments += ruled_out as u64;
+            self.pace.routed(targets.len(), ruled_out);
             self.probe(targets);
         }
         outcome.unread.retain(|unread| {
@@ -288,12 +279,13 @@ impl Gather {
         }
         let within_limit = self.question.scan_limit.saturating_sub(self.done.scanned_bytes);
         let window = self.pace.read_window(demand).min(within_limit).max(1);
-        let (lookups, reads) = self.take_due(window, within_limit);
+        let (lookups, reads) = self.take_due(window, within_limit, self.pace.probes_for(demand));
         let weight: u64 = lookups.iter().chain(&reads).map(|piece| piece.weight).sum();
         // What is sure to follow counts too, so that a large hunt leaves the quick lane before it has used it.
         let waiting =
             if self.question.reads_all_it_finds() { (self.lookups.load + self.reads.load).weight } else { 0 };
-        let lane = Lane::for_weight(self.weight + weight + waiting);
+        let lane = Lane::for_weight(self.weight + weight + waiting)
+            .max(Lane::for_weight(self.weight_of_all_probes()).min(Lane::Large));
         if lane > self.terms.lane {
             lookups.into_iter().chain(reads).for_each(|piece| self.enqueue(piece));
             return Err(Outgrown(lane));
@@ -306,14 +298,14 @@ impl Gather {
         };
         let at_most: u64 = lookups.iter().chain(&reads).map(|piece| piece.most_scanned_bytes(true)).sum();
         self.terms.is_near_scan_limit = self.flights.occupancy().most_scanned_bytes + at_most > within_limit;
-        self.launch(lookups, true);
+        self.launch_lookups(lookups);
         self.launch(reads, false);
         Ok(())
     }
 
     /// Lookups and reads, the newest of either first, until the reading that they are expected to bring fills
     /// the window. No block is taken that might not fit in the bytes that are still `within_limit`.
-    fn take_due(&mut self, window: u64, within_limit: u64) -> (Vec<Piece>, Vec<Piece>) {
+    fn take_due(&mut self, window: u64, within_limit: u64, least_probes: u64) -> (Vec<Piece>, Vec<Piece>) {
         let taken = self.flights.occupancy();
         let (mut load, mut workers) = (taken.load, self.free_workers(taken) as f64);
         let sampled = self.blocks_in_windows.saturating_sub(load.probed_blocks);
@@ -338,7 +330,9 @@ impl Gather {
                 Some(next)
                     if !read_is_next
                         && has_room
-                        && (next.load().probes == 0 || load.probed_blocks < probe_window) =>
+                        && (next.load().probes == 0
+                            || load.probed_blocks < probe_window
+                            || (probe_window > 0 && load.named < least_probes)) =>
                 {
                     &mut self.lookups
                 }
@@ -371,10 +365,41 @@ impl Gather {
         self.pace.workers().saturating_sub(taken.workers).min(FAN_OUT.saturating_sub(taken.slices) * FAN_OUT)
     }
 
+    /// As far as the routers that have answered show it.
+    fn weight_of_all_probes(&self) -> u64 {
+        match self.question.reads_all_it_finds() && self.flights.occupancy().load.routers > 0 {
+            true => self.pace.named_expected(self.selection.segments.len()) * LOOKUP_WEIGHT,
+            false => 0,
+        }
+    }
+
+    /// A slice answers when its slowest read does. So a hunt's routers get one each, and what one names is probed at once.
+    fn launch_lookups(&mut self, mut lookups: Vec<Piece>) {
+        if self.terms.lane == Lane::Quick
+            && self.question.tuning.workers.is_none()
+            && self.local.pool.resident().is_some()
+        {
+            let routers =
+                lookups.extract_if(.., |piece| piece.load().routers > 0 && !piece.suspect).collect();
+            cut(routers, MOST_SLICES_OF_ROUTERS)
+                .into_iter()
+                .for_each(|pieces| self.launch_slice(pieces, 1, true));
+        }
+        self.launch(lookups, true);
+    }
+
     fn launch(&mut self, batch: Vec<Piece>, lookups: bool) {
         let (taken, weight) = (self.flights.occupancy(), batch.iter().map(|piece| piece.weight).sum());
         let (suspects, batch): (Vec<_>, Vec<_>) = batch.into_iter().partition(|piece| piece.suspect);
-        let workers = self.pace.workers_for(weight, batch.len(), lookups).min(self.free_workers(taken));
+        let wanted = match lookups && self.terms.lane == Lane::Large {
+            true => self.pace.workers_for_probes(
+                weight,
+                batch.len(),
+                self.weight.max(self.weight_of_all_probes()),
+            ),
+            false => self.pace.workers_for(weight, batch.len(), lookups),
+        };
+        let workers = wanted.min(self.free_workers(taken));
         self.terms.wave = self.question.tuning.workers.map(|_| self.local.next_wave());
         if workers == 0 {
             batch.into_iter().for_each(|piece| self.enqueue(piece));

@@ -24,4 +24,3 @@ pub use gather::Gather;
 pub use outlet::{Events, Outlet};
 pub use question::{Question, check_rights, source_named};
 pub use recall::Recall;
-pub use routes::KnownRouters;

@@ -15,7 +15,7 @@ use crate::admission::Ticket;
 use crate::metrics::Counters;
 use crate::protocol::Lane;
 use crate::running::Listing;
-use crate::{Event, GapCode, Progress, QueryState, SearchError, Stats};
+use crate::{Event, GapCode, Hold, Progress, QueryState, SearchError, Stats};
 
 /// Dropping it cancels the query. Not reading it holds the query back.
 pub type Events = BoxStream<'static, Event>;
@@ -34,6 +34,7 @@ pub struct Outlet {
     listing: Listing,
     /// For a confined caller, who is also not told what the query cost. See [`Stats::withheld`].
     cover: Option<Cover>,
+    hold: Hold,
     sender: mpsc::Sender<Result<Vec<Event>, SearchError>>,
     /// Whether the reader has been sent anything. Until then the query can be refused.
     has_begun: bool,
@@ -53,6 +54,7 @@ impl Outlet {
         ticket: Ticket,
         listing: Listing,
         cover: Option<Cover>,
+        hold: Hold,
         query: impl FnOnce(&mut Self) -> BoxFuture<'_, Result<Event, SearchError>> + Send + 'static,
     ) -> Result<Events, SearchError> {
         let (sender, mut receiver) = mpsc::channel(BATCHES_AHEAD);
@@ -61,6 +63,7 @@ impl Outlet {
             ticket,
             listing,
             cover,
+            hold,
             sender,
             has_begun: false,
             batch,
@@ -100,7 +103,7 @@ impl Outlet {
 
     pub fn report(&mut self, mut progress: Progress, spent: Stats) {
         self.spent = spent;
-        if self.is_covered() {
+        if self.is_covered() || self.hold.lasts() {
             return;
         }
         if self.cover.is_some() {
@@ -122,6 +125,7 @@ impl Outlet {
         }
         while !self.batch.is_empty() {
             if timeout(CHECK_READER_EVERY, self.flush_patiently()).await.is_err()
+                && !self.hold.lasts()
                 && self.ticket.is_in_the_way(CHECK_READER_EVERY, uses)
             {
                 return Err(NotRead);
@@ -173,6 +177,7 @@ impl Outlet {
     async fn end(mut self, mut last: Option<Event>) {
         self.ticket.end_turn();
         _ = self.ticket.claim.hold(0);
+        self.hold.ended().await;
         if let Some(last) = &mut last {
             if let Some(cover) = &self.cover {
                 cover.until_lifted().await;
@@ -204,7 +209,9 @@ impl Drop for Outlet {
         if !self.ended {
             let mut totals = self.counters.queries.lock();
             totals.cancelled += 1;
-            totals.spent += self.spent;
+            if !self.hold.lasts() {
+                totals.spent += self.spent;
+            }
         }
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use spoor_catalog::{Snapshot, SourceState};
+use spoor_catalog::{Segment, Snapshot, SourceState};
 use spoor_model::names::rights_cover;
 use spoor_model::{FileId, SegmentMeta, SourceId, TimeRange, Timestamp};
 use spoor_query::{
@@ -22,7 +22,8 @@ use crate::piece::{LOOKUP_WEIGHT, probe_weight};
 use crate::position::Cursor;
 use crate::protocol::Lane;
 use crate::schedule::pace::Demand;
-use crate::{ContextRequest, SearchError, SearchRequest, SweepRequest, Tuning};
+use crate::segment_groups::{Groups, KnownGroups};
+use crate::{ContextRequest, Hold, SearchError, SearchRequest, SweepRequest, Tuning};
 
 /// Regular expressions that take more are bulk work, which has few processes to compile them in.
 const MOST_REGEX_BYTES_OF_A_HUNT: usize = 2 << 20;
@@ -56,6 +57,7 @@ pub struct Question {
     pub probe_weight: u64,
     pub tuning: Tuning,
     pub principal: String,
+    pub hold: Hold,
     scope: Scope,
     /// The conditions on `@source` and `@file`.
     origins: Vec<Expr>,
@@ -66,6 +68,7 @@ pub struct Question {
     /// None if the first filter applies to every source.
     filter_of_source: Option<BTreeMap<SourceId, usize>>,
     pub index_url: String,
+    groups: Arc<KnownGroups>,
 }
 
 /// What a question selects of one snapshot.
@@ -77,7 +80,7 @@ pub struct Selection {
     /// Where that ended before a cursor narrowed it.
     pub asked_to: Timestamp,
     /// Those to probe.
-    pub segments: Vec<Arc<SegmentMeta>>,
+    pub segments: Groups,
     /// Those that have lines in range, and nothing to probe.
     pub lost: Vec<Arc<SegmentMeta>>,
     pub job: Bytes,
@@ -103,12 +106,14 @@ impl Question {
             probe_weight: LOOKUP_WEIGHT,
             tuning: Tuning::default(),
             principal,
+            hold: Hold::default(),
             scope,
             origins: Vec::new(),
             filters: Vec::new(),
             plans: Arc::default(),
             filter_of_source: None,
             index_url: local.index_url.clone(),
+            groups: local.groups.clone(),
         }
     }
 
@@ -172,6 +177,7 @@ impl Question {
             lane: if is_bulk { Lane::Background } else { Lane::Quick },
             probe_weight: if has_many_lookups { probe_weight(lookups) } else { LOOKUP_WEIGHT },
             tuning: request.tuning,
+            hold: request.hold,
             filters,
             plans,
             filter_of_source,
@@ -201,6 +207,7 @@ impl Question {
             },
             probe_weight: probe_weight(indicators.len()),
             tuning: request.tuning,
+            hold: request.hold.clone(),
             ..Self::new(local, scope.clone(), Goal::Sweep(indicators), request.principal.clone())
         };
         let scans: Vec<bool> =
@@ -347,17 +354,7 @@ impl Question {
         let mut sources: BTreeMap<_, _> = states.into_iter().filter_map(job_source).collect();
         repeats::divide(&snapshot, &mut sources);
 
-        let (mut segments, mut lost) = (Vec::new(), Vec::new());
-        for segment in snapshot.segments().filter(|segment| segment.meta.time.overlaps(self.scope.time)) {
-            let (meta, unrebuilt) = (&segment.meta, snapshot.unrebuilt(segment));
-            let has_lines = |id: &SourceId| {
-                let wanted = sources.get(id).map_or(TimeRange::EMPTY, |it| it.reach().intersect(meta.time));
-                unrebuilt.times(*id).any(|time| time.overlaps(wanted))
-            };
-            if unrebuilt.sources_among(&meta.sources).any(has_lines) {
-                if segment.is_lost() { &mut lost } else { &mut segments }.push(meta.clone());
-            }
-        }
+        let (segments, lost) = self.select_segments(&snapshot, &sources);
         let mut job = Job {
             index_url: self.index_url.clone(),
             filters: self.filters.clone(),
@@ -380,6 +377,34 @@ impl Question {
             is_counted_from_index: matches!(job.goal, Goal::Aggregate { counted_address: Some(_), .. }),
             confined: self.is_confined(),
         })
+    }
+
+    /// Those to probe, and those that are lost.
+    fn select_segments(
+        &self,
+        snapshot: &Arc<Snapshot>,
+        sources: &BTreeMap<SourceId, JobSource>,
+    ) -> (Groups, Vec<Arc<SegmentMeta>>) {
+        let wanted = |id| sources.get(&id).map_or(TimeRange::EMPTY, JobSource::reach);
+        let has_lines = |segment: &Segment| {
+            let (meta, unrebuilt) = (&segment.meta, snapshot.unrebuilt(segment));
+            let has_lines_of = |&id: &SourceId| {
+                unrebuilt.times(id).any(|time| time.overlaps(wanted(id).intersect(meta.time)))
+            };
+            meta.time.overlaps(self.scope.time) && unrebuilt.sources_among(&meta.sources).any(has_lines_of)
+        };
+        let (mut selected, mut lost) = (Vec::new(), Vec::new());
+        for group in self.groups.of(snapshot).groups().filter(|group| group.time.overlaps(self.scope.time)) {
+            if group.is_all_wanted(|id| wanted(id).intersect(self.scope.time)) {
+                selected.push(group.clone());
+                continue;
+            }
+            let group = group.only(has_lines);
+            let segments = group.members.iter().map(|member| &member.segment);
+            lost.extend(segments.filter(|segment| segment.is_lost()).map(|segment| segment.meta.clone()));
+            selected.push(group.only(|segment| !segment.is_lost()));
+        }
+        (selected.into_iter().collect(), lost)
     }
 }
 

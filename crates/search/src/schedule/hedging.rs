@@ -16,6 +16,8 @@ const TAKEN_FOR_ALIVE: Duration = Duration::from_secs(2);
 const MOST_EARNED_PAUSE: Duration = Duration::from_millis(1500);
 /// Below this a hedge cannot win, since it has to make the same store requests.
 const LEAST_AGE: Duration = Duration::from_millis(80);
+/// An attempt that takes three times as long as most, and at least this, is as good as stalled, as on a narrow link.
+const LEAST_CRAWL: Duration = PULSE.saturating_mul(4);
 const HEDGES_AT_ONCE: f64 = 2.0;
 const HEDGED_SHARE: f64 = 0.08;
 /// The budget also grows with time, so that it delays a needed hedge but never forbids it.
@@ -35,8 +37,8 @@ pub struct Kind {
 pub enum Action {
     /// Start another attempt. The first to finish wins.
     Hedge(SliceId),
-    /// This attempt's node has gone quiet. Start another attempt, and avoid that node.
-    Replace(SliceId, AttemptId),
+    /// The last attempt has gone quiet. Start another, whatever the budget.
+    Replace(SliceId),
     /// No attempt has made progress for the whole patience.
     GiveUp(SliceId),
 }
@@ -65,6 +67,8 @@ pub struct Watch {
     patience: Duration,
     /// How late this node's own link makes every attempt seem.
     pub own_delay: Duration,
+    /// A scan can wait for a slice that crawls.
+    pub is_hunt: bool,
     now: Duration,
     slices: BTreeMap<SliceId, Slice>,
     total: Account,
@@ -83,6 +87,7 @@ struct Slice {
     /// From when the patience counts. Unlike `progressed`, a hedge that only repeats a stalled attempt's first steps
     /// does not renew it.
     advanced: Duration,
+    hedges: u64,
     attempts: Vec<Attempt>,
 }
 
@@ -102,6 +107,7 @@ impl Watch {
             hedging,
             patience,
             own_delay: Duration::ZERO,
+            is_hunt: false,
             now: Duration::ZERO,
             slices: BTreeMap::new(),
             total: Account::default(),
@@ -117,7 +123,7 @@ impl Watch {
         self.by_kind.entry(kind).or_default().launched += 1;
         self.slices.insert(
             slice,
-            Slice { kind, weight, progressed: self.now, advanced: self.now, attempts: Vec::new() },
+            Slice { kind, weight, progressed: self.now, advanced: self.now, hedges: 0, attempts: Vec::new() },
         );
     }
 
@@ -183,6 +189,11 @@ impl Watch {
         if let Some(winner) = slice.attempts.iter().find(|known| known.id == attempt) {
             self.latencies.entry(slice.kind).or_default().push((self.now - winner.started, slice.weight));
         }
+        // A hedge that overtook was no waste. Otherwise a slow node with many slices would use up the budget.
+        if slice.attempts.first().is_some_and(|first| first.id != attempt) {
+            self.total.hedged -= slice.hedges;
+            self.by_kind.entry(slice.kind).or_default().hedged -= slice.hedges;
+        }
     }
 
     pub fn remove(&mut self, slice: SliceId) {
@@ -213,23 +224,26 @@ impl Watch {
             let stalled_for = self.now - slice.progressed.max(last.started);
             // The last replies of a slow store come far apart, so an attempt may pause for as long as it has run.
             let stall = stall.max((last.progressed - last.started).min(MOST_EARNED_PAUSE));
-            // One that may be silent is not hedged as stalled a moment sooner, or its node would never be avoided.
+            // One that may be silent is not hedged as stalled a moment sooner, which would spend the budget.
             let is_alive = last.heard > last.progressed;
             if self.now - last.heard > silence * backoff && stalled_for > silence {
-                actions.push(Action::Replace(id, last.id));
+                actions.push(Action::Replace(id));
             } else if is_alive && stalled_for > stall * backoff * slack {
                 stragglers.push((true, stalled_for, id));
             } else if let Some(&(latency, weight)) = usual.get(&slice.kind) {
                 let size = (slice.weight as f64 / weight.max(1) as f64).max(1.0);
-                if self.now - last.started > LEAST_AGE.max(latency.mul_f64(1.5 * size)) * backoff * slack {
-                    stragglers.push((false, stalled_for, id));
+                let (age, late) = (self.now - last.started, LEAST_AGE.max(latency.mul_f64(1.5 * size)));
+                if age > late * backoff * slack {
+                    let crawls = self.is_hunt && age > LEAST_CRAWL.max(2 * late) * backoff * slack;
+                    stragglers.push((crawls && self.role == Role::Coordinator, stalled_for, id));
                 }
             }
         }
 
         stragglers.sort_unstable_by(|a, b| b.cmp(a));
         for (stalled, _, id) in stragglers {
-            let of_kind = self.by_kind.entry(self.slices[&id].kind).or_default();
+            let slice = self.slices.get_mut(&id).expect("it is running");
+            let of_kind = self.by_kind.entry(slice.kind).or_default();
             let in_budget = (self.total.hedged + 1) as f64 <= HEDGES_AT_ONCE + self.total.earned(self.now);
             // An attempt that has stopped may never finish. One that is only late mostly waits for its last
             // request, so it gets half the budget, and no advance from each of a query's many relays.
@@ -239,6 +253,7 @@ impl Watch {
             if in_budget && worth_it {
                 self.total.hedged += 1;
                 of_kind.hedged += 1;
+                slice.hedges += 1;
                 actions.push(Action::Hedge(id));
             }
         }
@@ -308,7 +323,7 @@ mod tests {
         for _ in 0..pulses {
             for action in watch.tick(PULSE) {
                 match action {
-                    Action::Hedge(slice) | Action::Replace(slice, _) => {
+                    Action::Hedge(slice) | Action::Replace(slice) => {
                         watch.started(slice, 1000 + all.len() as u64)
                     }
                     Action::GiveUp(slice) => watch.remove(slice),
@@ -338,7 +353,7 @@ mod tests {
         assert_eq!(run(&mut watching(3, true), 4, |slice| pulse(slice).or(Some(true))), [Action::Hedge(0)]);
         let mut watch = watching(3, true);
         watch.total.hedged = 100;
-        assert_eq!(run(&mut watch, 5, pulse), [Action::Replace(1, 1)]);
+        assert_eq!(run(&mut watch, 5, pulse), [Action::Replace(1)]);
     }
 
     #[test]

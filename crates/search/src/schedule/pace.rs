@@ -30,7 +30,7 @@ const LEAST_SLICE_OUTPUT_BYTES: usize = 128 << 10;
 /// With this many lines found, their density says how much more to read.
 const LINES_TO_JUDGE_BY: f64 = 8.0;
 /// A query that may grow wider than the fan-out keeps the rest of it for relays.
-const MOST_DIRECT_OF_A_WIDE_QUERY: usize = 64;
+const LEAST_DIRECT_OF_A_WIDE_QUERY: usize = 64;
 const FIRST_READS_UNDER_A_LIMIT: f64 = 12.0 * MIB;
 const MOST_FIRST_READS_UNDER_A_LIMIT: f64 = 160.0 * MIB;
 /// Until some have been read: where blocks with a match lie thick, each is taken to hold so many lines.
@@ -40,6 +40,8 @@ const FEW_PROBES: u64 = 48;
 /// Otherwise it starts with this share of the blocks, and goes on with at most so many times what it has probed.
 const FIRST_SHARE_PROBED: u64 = 256;
 const PROBING_GROWTH: u64 = 16;
+/// A young router has few members, all of the same minutes.
+const LEAST_SEGMENTS_TO_JUDGE_BY: u64 = 256;
 
 #[derive(Default)]
 pub struct Pace {
@@ -62,6 +64,9 @@ pub struct Pace {
     blocks_probed: u64,
     blocks_found: u64,
     weight_found: u64,
+    /// Of the segments that routers have answered for.
+    named: u64,
+    ruled_out: u64,
 }
 
 /// What the reader of a line search still wants.
@@ -100,6 +105,26 @@ impl Pace {
         self.blocks_probed += done.blocks_probed;
         self.blocks_found += done.blocks_found;
         self.weight_found += done.bytes_found.max(done.blocks_found * LEAST_BLOCK_WEIGHT);
+    }
+
+    pub fn routed(&mut self, named: usize, ruled_out: usize) {
+        self.named += named as u64;
+        self.ruled_out += ruled_out as u64;
+    }
+
+    /// How many of the query's `segments` will be named in all, to judge by the routers that have answered.
+    pub fn named_expected(&self, segments: usize) -> u64 {
+        self.named * segments as u64
+            / (self.named + self.ruled_out).max(LEAST_SEGMENTS_TO_JUDGE_BY.min(segments as u64)).max(1)
+    }
+
+    /// How many of the newest segments are worth probing at once for the lines that are wanted. The share of segments
+    /// that routers rule out tells how many lines each of the others holds, if they fall at random.
+    pub fn probes_for(&self, demand: Demand) -> u64 {
+        let (Demand::Lines(lines), 1..) = (demand, self.named.min(self.ruled_out)) else { return 0 };
+        let named = self.named as f64 / (self.named + self.ruled_out) as f64;
+        let lines_of_each = -(1.0 - named).ln() / named;
+        (1.25 * lines as f64 / lines_of_each) as u64
     }
 
     pub fn has_read(&mut self, weight: u64, lines: u64, output_bytes: usize) {
@@ -182,11 +207,25 @@ impl Pace {
         if self.forced { pieces } else { ((weight as f64 / share).ceil() as usize).min(pieces) }
     }
 
+    /// A hunt's probes come router by router, and `all` is the weight of those that are expected. They are to fit in one
+    /// round of slices with no relay, since a second round takes as long as the first.
+    pub fn workers_for_probes(&self, weight: u64, pieces: usize, all: u64) -> usize {
+        let width = self.workers.min(self.most_direct()) as f64 * 0.75;
+        let share = (all.max(weight) as f64 / width).clamp(LEAST_SHARE, MOST_SHARE);
+        if self.forced { pieces } else { ((weight as f64 / share).round() as usize).max(1).min(pieces) }
+    }
+
+    fn most_direct(&self) -> usize {
+        match self.workers {
+            ..=FAN_OUT => FAN_OUT,
+            workers => FAN_OUT.saturating_sub(workers.isqrt()).max(LEAST_DIRECT_OF_A_WIDE_QUERY),
+        }
+    }
+
     /// Into how many slices to cut the work of `workers`. Fewer slices than workers means relays, each wide
     /// enough that the query can reach its full width within the fan-out.
     pub fn slices_for(&self, workers: usize, free_slices: usize, direct: usize) -> usize {
-        let most_direct = if self.workers <= FAN_OUT { FAN_OUT } else { MOST_DIRECT_OF_A_WIDE_QUERY };
-        if workers <= free_slices && direct + workers <= most_direct {
+        if workers <= free_slices && direct + workers <= self.most_direct() {
             workers
         } else {
             (workers / self.workers.isqrt()).max(workers.div_ceil(FAN_OUT)).min(free_slices)

@@ -22,9 +22,8 @@ const AVOIDED_FOR: Duration = Duration::from_secs(10);
 const STALLS_TO_AVOID: u32 = 3;
 /// Longer than a node is avoided, so that the first slice to stall after that is enough.
 const STALLS_KEPT_FOR: Duration = Duration::from_secs(60);
-/// A reply that takes this long can make a sound node seem silent.
-const SLOW_ROUND_TRIP: Duration = Duration::from_millis(150);
-const ROUND_TRIP_KEPT_FOR: Duration = Duration::from_secs(30);
+/// A node that is out gets a slice only when each of the others has been tried so often.
+const OUT_AS_TRIES: usize = 8;
 /// Of each other group: its relay, and the one that takes over if that fails.
 const RELAYS_KEPT_READY: usize = 2;
 
@@ -85,8 +84,6 @@ pub struct Placement(Arc<Mutex<HashMap<NodeAddress, Record>>>);
 struct Record {
     workers: usize,
     avoided_until: Option<Instant>,
-    /// A slow round trip, and until when it counts.
-    slow: Option<(Duration, Instant)>,
     /// For each of `Reads`.
     stalls: [Stalls; 2],
     /// A slice has stood still here, so until then it is no proof that the store is sound.
@@ -124,12 +121,7 @@ impl Record {
         self.workers > 0
             || self.is_avoided(now)
             || lasts(self.fitful_until, now)
-            || self.round_trip(now).is_some()
             || self.stalls.iter().any(|it| it.are_within(STALLS_KEPT_FOR, now))
-    }
-
-    fn round_trip(&self, now: Instant) -> Option<Duration> {
-        self.slow.filter(|&(_, until)| now < until).map(|(round_trip, _)| round_trip)
     }
 }
 
@@ -149,17 +141,25 @@ impl Placement {
     /// The least loaded node that is healthy and not in `tried`, as far as there is one. Ties go to the same
     /// few nodes every time, whose connections are open. More than one worker means a relay, and none a slice
     /// that is best kept on this node, whatever its load.
-    pub fn assign(&self, neighbours: &Neighbours, workers: usize, tried: &[NodeAddress]) -> Assignment {
+    pub fn assign(
+        &self,
+        neighbours: &Neighbours,
+        workers: usize,
+        tried: &[NodeAddress],
+        is_out: impl Fn(&NodeAddress) -> bool,
+    ) -> Assignment {
         let now = Instant::now();
-        let records = self.0.lock();
+        let mut records = self.0.lock();
         let fault = |peer: &Peer| {
             let is_avoided = records.get(&peer.address).is_some_and(|record| record.is_avoided(now));
             let tries = tried.iter().filter(|node| **node == peer.address).count();
-            tries + if is_avoided { 2 } else { 0 }
+            // One that has failed a slice may do the next. One that is out would not even hear of it.
+            tries + 2 * usize::from(is_avoided) + OUT_AS_TRIES * usize::from(is_out(&peer.address))
         };
         let rank = |peer: &&Peer| {
             let record = records.get(&peer.address).filter(|_| workers > 0);
-            (fault(peer), record.map_or(0, |record| record.workers / peer.cores.max(1)))
+            // In thousandths, or a hunt would fill every core of a few nodes and leave the rest idle.
+            (fault(peer), record.map_or(0, |record| 1_000 * record.workers / peer.cores.max(1)))
         };
         let relays =
             (neighbours.groups.iter()).filter_map(|group| group.iter().min_by_key(|peer| fault(peer)));
@@ -168,19 +168,23 @@ impl Placement {
         let leaves_group = workers > 1 || fault(direct) > 0;
         let relay = leaves_group.then(|| relays.min_by_key(rank)).flatten();
         let node = relay.unwrap_or(direct).address.clone();
-        drop(records);
-        self.assign_to(node, workers)
+        records.entry(node.clone()).or_default().workers += workers;
+        Assignment { node, workers, made: now, placement: self.clone() }
     }
 
-    pub fn assign_to(&self, node: NodeAddress, workers: usize) -> Assignment {
-        self.0.lock().entry(node.clone()).or_default().workers += workers;
-        Assignment { node, workers, made: Instant::now(), placement: self.clone() }
+    /// One worker on that very node.
+    pub fn assign_unless_avoided(&self, node: NodeAddress) -> Option<Assignment> {
+        let mut records = self.0.lock();
+        let record = records.entry(node.clone()).or_default();
+        if record.is_avoided(Instant::now()) {
+            return None;
+        }
+        record.workers += 1;
+        Some(Assignment { node, workers: 1, made: Instant::now(), placement: self.clone() })
     }
 
-    /// False if it was avoided already.
-    pub fn avoid(&self, node: &NodeAddress) -> bool {
-        let (now, mut records) = (Instant::now(), self.0.lock());
-        !lasts(records.entry(node.clone()).or_default().avoided_until.replace(now + AVOIDED_FOR), now)
+    pub fn avoid(&self, node: &NodeAddress) {
+        self.0.lock().entry(node.clone()).or_default().avoided_until = Some(Instant::now() + AVOIDED_FOR);
     }
 
     /// `winner` has done a slice that stood still on `stalled`. A node whose reads hang shows in no other way, since
@@ -203,33 +207,11 @@ impl Placement {
         }
     }
 
-    /// A node that seemed silent has answered. If most are as slow, this node's own link is, and they are not to blame.
-    pub fn answered(&self, neighbours: &Neighbours, node: &NodeAddress, round_trip: Duration) {
-        let now = Instant::now();
-        self.0.lock().entry(node.clone()).or_default().slow =
-            (round_trip >= SLOW_ROUND_TRIP).then_some((round_trip, now + ROUND_TRIP_KEPT_FOR));
-        let usual = self.own_delay(neighbours);
-        for record in
-            self.0.lock().values_mut().filter(|it| it.round_trip(now).is_some_and(|it| it <= 2 * usual))
-        {
-            record.avoided_until = None;
-        }
-    }
-
-    /// The round trip that most peers take at least, if that is slow. One peer alone shows nothing.
-    pub fn own_delay(&self, neighbours: &Neighbours) -> Duration {
-        let (now, records, peers) = (Instant::now(), self.0.lock(), &neighbours.group[1..]);
-        let mut slow =
-            Vec::from_iter(peers.iter().filter_map(|peer| records.get(&peer.address)?.round_trip(now)));
-        slow.sort_unstable_by(|a, b| b.cmp(a));
-        slow.get((peers.len() / 2).max(1)).copied().unwrap_or_default()
-    }
-
-    pub fn avoided(&self) -> usize {
+    pub fn avoided(&self) -> Vec<NodeAddress> {
         let now = Instant::now();
         let mut records = self.0.lock();
         records.retain(|_, record| record.is_worth_keeping(now));
-        records.values().filter(|record| record.is_avoided(now)).count()
+        records.iter().filter(|(_, record)| record.is_avoided(now)).map(|(node, _)| node.clone()).collect()
     }
 }
 
@@ -256,7 +238,8 @@ mod tests {
     fn a_node_of_a_thousand_talks_to_few_and_reaches_all() {
         let nodes_used = |me, workers| {
             let (neighbours, placement) = (cluster(1000, me), Placement::default());
-            let held: Vec<_> = (0..200).map(|_| placement.assign(&neighbours, workers, &[])).collect();
+            let held: Vec<_> =
+                (0..200).map(|_| placement.assign(&neighbours, workers, &[], |_| false)).collect();
             held.iter().map(|assignment| assignment.node.clone()).collect::<BTreeSet<_>>()
         };
         let relays = nodes_used(417, 30);
@@ -286,7 +269,7 @@ mod tests {
         let mut used = BTreeSet::new();
         for me in 0..10 {
             let (neighbours, placement) = (cluster(64, me), Placement::default());
-            let held: Vec<_> = (0..10).map(|_| placement.assign(&neighbours, 1, &[])).collect();
+            let held: Vec<_> = (0..10).map(|_| placement.assign(&neighbours, 1, &[], |_| false)).collect();
             used.extend(held.iter().map(|assignment| assignment.node.clone()));
         }
         assert!(used.len() >= 45, "{} nodes", used.len());
@@ -295,10 +278,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_failed_node_is_avoided_for_a_while() {
         let (neighbours, placement) = (cluster(3, 1), Placement::default());
-        assert_eq!(placement.assign(&neighbours, 1, &[]).node, "n0001");
+        assert_eq!(placement.assign(&neighbours, 1, &[], |_| false).node, "n0001");
         placement.avoid(&"n0001".into());
-        assert_eq!(placement.assign(&neighbours, 1, &["n0002".into()]).node, "n0000");
+        assert_eq!(placement.assign(&neighbours, 1, &["n0002".into()], |_| false).node, "n0000");
         tokio::time::advance(AVOIDED_FOR).await;
-        assert_eq!(placement.assign(&neighbours, 1, &[]).node, "n0001");
+        assert_eq!(placement.assign(&neighbours, 1, &[], |_| false).node, "n0001");
     }
 }

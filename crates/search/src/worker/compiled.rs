@@ -1,9 +1,11 @@
 //! A job made ready to run. Each half is made when first needed, as many workers only probe or only read.
 
 use std::borrow::Cow;
-use std::sync::OnceLock;
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use spoor_query::text::Address;
 use spoor_query::{Indicator, IndicatorMatcher, Scan, Target};
 use spoor_segment::Plan;
@@ -11,7 +13,7 @@ use spoor_segment::Plan;
 use crate::job::{Goal, Job, single_address};
 
 pub struct Compiled {
-    pub encoded: Bytes,
+    encoded: Bytes,
     pub job: Job,
     plans: OnceLock<Vec<Plan>>,
     scans: OnceLock<Result<Vec<Scan>, String>>,
@@ -27,8 +29,29 @@ pub struct SweepPlans<'a> {
     pub address_indicators: Vec<u32>,
 }
 
+/// The latest jobs, so that a query's slices in one process share the work of making theirs ready.
+pub struct CompiledJobs {
+    latest: Mutex<VecDeque<Arc<Compiled>>>,
+    most: usize,
+}
+
+impl CompiledJobs {
+    pub fn keeping(most: usize) -> Arc<Self> {
+        Arc::new(Self { latest: Mutex::default(), most })
+    }
+
+    pub fn get(&self, encoded: &Bytes) -> Result<Arc<Compiled>, String> {
+        let mut latest = self.latest.lock();
+        let known = latest.iter().position(|it| it.encoded == encoded).and_then(|place| latest.remove(place));
+        latest.truncate(self.most - 1);
+        let compiled = known.map_or_else(|| Compiled::new(encoded.clone()).map(Arc::new), Ok)?;
+        latest.push_front(compiled.clone());
+        Ok(compiled)
+    }
+}
+
 impl Compiled {
-    pub fn new(encoded: Bytes) -> Result<Self, String> {
+    fn new(encoded: Bytes) -> Result<Self, String> {
         let job = Job::decode(&encoded)
             .map_err(|error| format!("a worker cannot read the query; is it of another version? {error}"))?;
         Ok(Self {

@@ -28,7 +28,7 @@ const AT_ONCE: usize = 128;
 const AT_ONCE_IN_A_LARGE_SCAN: usize = 24;
 const LARGE_SLICE_WEIGHT: u64 = 32 << 20;
 /// A slice reads about this many of the blocks that each of its probes finds. More are worth sharing out.
-const BLOCKS_READ_PER_PROBE: usize = 4;
+const BLOCKS_READ_PER_PROBE: usize = 8;
 
 /// Buffers that outlive a slice.
 #[derive(Default)]

@@ -15,8 +15,8 @@ use crate::piece::Piece;
 
 /// One connection carries this in about the time of a round trip, so a larger request is no faster.
 const MOST_REQUEST_BYTES: u64 = 2 << 20;
-/// Fetching this much in vain costs less than another request.
-const MOST_GAP_BYTES: u64 = 64 << 10;
+/// Fetching this much in vain costs less than another request. A large hunt waits for the node's link, so it is little.
+const MOST_GAP_BYTES: u64 = 16 << 10;
 const MOST_BATCH_BLOCKS: usize = 64;
 
 /// `Read` pieces of one segment. Their log bytes, if they need any, are one range of one file.

@@ -12,6 +12,7 @@ use spoor_store::RangeCache;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::compiled::CompiledJobs;
 use super::serve::cpu_time;
 use super::slice::{Host, SliceRunner};
 use super::stores::Stores;
@@ -23,10 +24,13 @@ use crate::{OwnReads, Stats};
 
 /// Each holds the buffers of a block.
 const MOST_IDLE_RUNNERS: usize = 8;
+/// More than the hunts that a node has a part in during a burst.
+const MOST_JOBS_KEPT: usize = 64;
 
 pub struct Resident {
     /// Of the quick and the large lane.
     threads: [Vec<Arc<Thread>>; 2],
+    jobs: Arc<CompiledJobs>,
 }
 
 /// Its connections and buffers stay on it, which is cheaper than letting work move between threads.
@@ -47,7 +51,8 @@ impl Resident {
             let stores = Stores::new(opener.clone(), Some(index_cache.clone()));
             Arc::new(Thread { stores, runtime, idle: Mutex::default(), weight: AtomicU64::new(0) })
         };
-        Arc::new(Self { threads: threads.map(|lane| lane.into_iter().map(thread).collect()) })
+        let threads = threads.map(|lane| lane.into_iter().map(thread).collect());
+        Arc::new(Self { threads, jobs: CompiledJobs::keeping(MOST_JOBS_KEPT) })
     }
 
     pub fn takes(task: &Task) -> bool {
@@ -58,8 +63,9 @@ impl Resident {
 
     /// None if the slice panicked. Dropping the future cancels it.
     pub async fn run(&self, task: Task, slot: Slot, vitals: Vitals) -> Option<(Outcome, Stats)> {
+        let jobs = self.jobs.clone();
         self.on_idlest_thread(task.terms.lane, task.weight(), async move |thread| {
-            let mut runner = thread.idle.lock().pop().unwrap_or_default();
+            let mut runner = thread.idle.lock().pop().unwrap_or_else(|| SliceRunner::new(jobs));
             let report = |spent, progressed| vitals.report(spent, progressed);
             let ((outcome, spent), cpu) =
                 timed(runner.run(&thread.stores, task, Host::Node(slot), report)).await;

@@ -10,6 +10,7 @@ use spoor_store::{Cloud, Window};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
+use super::compiled::CompiledJobs;
 use super::launch::{Duplex, Link};
 use super::slice::{Host, SliceRunner};
 use super::stores::{Opener, Stores, real_stores, with_backup};
@@ -44,7 +45,7 @@ pub async fn serve_worker(stream: Box<dyn Duplex>, opener: Opener) {
     let mut worker = Worker {
         link: Link::new(stream),
         stores: Stores::new(opener, None),
-        runner: SliceRunner::default(),
+        runner: SliceRunner::new(CompiledJobs::keeping(1)),
         cpu_reported: Duration::ZERO,
     };
     while worker.obey().await.is_ok() {}

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use spoor_store::Window;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
-use super::compiled::Compiled;
+use super::compiled::CompiledJobs;
 use super::execute::{Execution, Tools};
 use super::stores::Stores;
 use crate::Stats;
@@ -25,14 +25,16 @@ pub enum Host {
 }
 
 /// What is worth keeping from one slice to the next.
-#[derive(Default)]
 pub struct SliceRunner {
-    /// The last job, since a query's next slice often comes to the same place.
-    compiled: Option<Compiled>,
+    jobs: Arc<CompiledJobs>,
     tools: Tools,
 }
 
 impl SliceRunner {
+    pub fn new(jobs: Arc<CompiledJobs>) -> Self {
+        Self { jobs, tools: Tools::default() }
+    }
+
     /// `report` is told, whenever there is news, what has been spent and whether the slice has progressed.
     /// Processor time is the caller's to measure.
     pub async fn run(
@@ -46,9 +48,8 @@ impl SliceRunner {
             Host::Node(slot) => (Some(slot), None),
             Host::Process(window) => (None, window),
         };
-        let known = self.compiled.take().filter(|compiled| compiled.encoded == task.terms.job);
-        let compiled = match known.map_or_else(|| Compiled::new(task.terms.job.clone()), Ok) {
-            Ok(compiled) => self.compiled.insert(compiled),
+        let compiled = match self.jobs.get(&task.terms.job) {
+            Ok(compiled) => compiled,
             Err(refusal) => {
                 return (Outcome { refusal: Some(refusal), ..Outcome::default() }, Stats::default());
             }
@@ -59,7 +60,7 @@ impl SliceRunner {
         };
 
         let steps = AtomicU64::new(0);
-        let work = Execution::new(compiled, &reads, &task, &steps, slot, &mut self.tools).run();
+        let work = Execution::new(&compiled, &reads, &task, &steps, slot, &mut self.tools).run();
         let mut work = std::pin::pin!(match &window {
             Some(window) => window.run(work).left_future(),
             None => work.right_future(),

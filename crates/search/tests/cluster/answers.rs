@@ -202,7 +202,8 @@ async fn aggregates_merge_through_relays() {
     assert_eq!(answer.rows.iter().map(count).collect::<BTreeMap<_, _>>(), expected);
     assert!(matches!(answer.events[0], Event::Scan(Cost { segments: 7, .. })));
     // Only a relay sends slices from a node that was not asked, and it answers for all of them at once.
-    let relayed: usize = rig.nodes[..2].iter().map(|node| node.calls.lock().len()).sum();
+    let calls = rig.nodes[..2].iter().flat_map(|node| node.calls.lock().clone());
+    let relayed = calls.filter(|(service, _)| service.starts_with("search.slice")).count();
     assert!(
         relayed >= 20 && answer.summary.stats.slices > 150,
         "{relayed} relayed: {:?}",

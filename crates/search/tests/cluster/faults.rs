@@ -94,7 +94,7 @@ async fn a_node_replaces_its_stopped_workers_sooner_than_hedges_would() {
         waits.push(answer.summary.stats.elapsed_seconds);
     }
     println!("{waits:?}");
-    assert!(waits[0] < waits[1] / 2.0);
+    assert!(waits[0] < 0.8 * waits[1].min(1.0) && waits[1] < 2.0);
 }
 
 #[tokio::test(start_paused = true)]

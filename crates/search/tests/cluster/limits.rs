@@ -42,6 +42,26 @@ async fn answers_that_nobody_reads_give_up_their_turn_and_are_whole_when_read_at
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_answer_that_the_node_holds_back_is_not_taken_for_unread_and_shows_no_progress() {
+    let rig = cluster(1, Config { hunts_per_core: 2, ..Config::default() }).await;
+    let (hold, searcher) = (Hold::until_released(), &rig.nodes[0].searcher);
+    let held =
+        join_all((0..8).map(|_| searcher.search(SearchRequest { hold: hold.clone(), ..request(BUSY) })));
+    let release = async {
+        sleep(Duration::from_millis(10_000)).await;
+        let running = searcher.queries(None).await.running;
+        assert!(
+            running.len() == 8 && running.iter().all(|it| it.state != QueryState::SetAside && it.lines == 0)
+        );
+        assert_eq!(searcher.metrics().queries.spent, Stats::default());
+        hold.release();
+    };
+    for events in tokio::join!(held, release).0 {
+        Answer::of(events.unwrap()).await.assert_exact(&scan(&rig.entries, |entry| entry.address == BUSY));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_principal_that_uses_up_its_memory_is_refused_and_others_are_not() {
     let rig = cluster(1, Config { memory_bytes: 16 << 20, ..Config::default() }).await;
     let ask =

@@ -76,7 +76,7 @@ async fn with_new_nodes(logs: &[&[u8]], Setup { folder, retained_from, config }:
         old.commit(Command::Retain { source: SourceId(1), from }).await.unwrap();
     }
     drop((old, services));
-    Rig::over(bucket, 2, |_| config).await
+    Rig::over(bucket, 2, |_| config.clone()).await
 }
 
 async fn publish(catalog: &Catalog, bucket: &Store, (folder, number): (&str, u64), text: &[u8]) {

@@ -50,7 +50,7 @@ pub struct Node {
     pub searcher: Searcher,
     /// Its catalog's way to the bucket.
     pub catalog_store: FaultyStore,
-    /// Its workers' way to `Rig::faulty`.
+    /// Its slices' way to `Rig::faulty`.
     pub worker_store: FaultyStore,
     /// The service and the size of each call that it has made to another node.
     pub calls: Calls,
@@ -190,7 +190,7 @@ impl Rig {
     }
 
     pub async fn with(nodes: usize, config: Config) -> Self {
-        Self::configured(nodes, |_| config).await
+        Self::configured(nodes, |_| config.clone()).await
     }
 
     /// Nodes do small slices themselves, and remember hunts.
@@ -205,15 +205,14 @@ impl Rig {
         .await
     }
 
-    async fn configured(nodes: usize, config: impl FnOnce(Opener) -> Config) -> Self {
+    async fn configured(nodes: usize, config: impl Fn(Opener) -> Config) -> Self {
         Self::over(Arc::new(InMemory::new()), nodes, config).await
     }
 
-    pub async fn over(bucket: Store, nodes: usize, config: impl FnOnce(Opener) -> Config) -> Self {
+    pub async fn over(bucket: Store, nodes: usize, config: impl Fn(Opener) -> Config) -> Self {
         let network = Network::default();
         network.set_delay(Duration::from_millis(1));
         let faulty = FaultyStore::new(bucket.clone(), 1, Faults::s3());
-        let config = config(opener(faulty.clone()));
         let mishaps = Arc::new(Mutex::new(Mishaps {
             killed: 0.0,
             paused: 0.0,
@@ -240,8 +239,8 @@ impl Rig {
             let launcher = Arc::new(Tasks { store: worker_store.clone(), mishaps: mishaps.clone() });
             let calls = Arc::<Mutex<_>>::default();
             let transport = Arc::new(Tap(transport, calls.clone()));
-            let searcher =
-                Searcher::start(catalog.clone(), transport, &services, "index", launcher, config.clone());
+            let config = config(opener(worker_store.clone()));
+            let searcher = Searcher::start(catalog.clone(), transport, &services, "index", launcher, config);
             Node { address, catalog, searcher, catalog_store, worker_store, calls }
         };
         let mut started = vec![start(0).await];

@@ -1,0 +1,118 @@
+//! Twelve nodes at their peak while one of them fails, in simulated time.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use spoor_search::{SearchRequest, Status, SweepRequest};
+use spoor_store::testing::Faults;
+use tokio::time::{Instant, sleep};
+
+use crate::logs::{BUSY, at, file, scan};
+use crate::rig::{Answer, Node, Rig, request};
+
+const HUNTS: u32 = 48;
+const BETWEEN_HUNTS: Duration = Duration::from_millis(150);
+const VICTIM: usize = 5;
+
+async fn twelve() -> Rig {
+    let mut rig = Rig::with_own_reads(12).await;
+    rig.publish((0..100).map(|n| (0..12).map(|f| file(n * 12 + f, 2, 0..1000)).collect()).collect()).await;
+    sleep(Duration::from_secs(5)).await;
+    rig
+}
+
+/// 200 ms of delay, and what indexing leaves of 100 Mbit/s for requests of 50 KB.
+fn slow_down(rig: &Rig, node: &Node) {
+    let (stall, spacing) = (Duration::from_millis(200), Duration::from_millis(15));
+    rig.network.set_lag(&node.address, stall);
+    node.worker_store.set_faults(Faults { stall_rate: 1.0, stall, spacing, ..Faults::default() });
+    node.catalog_store.set_faults(Faults { stall_rate: 1.0, stall, ..Faults::s3() });
+}
+
+/// Every fifth hunt has 1,200 lines, and a sweep runs beside them. The fault comes as the first hunts are under
+/// way. Gives the slowest hunt and the sweep, in seconds.
+async fn peak(rig: &Rig, asked: &[usize], fault: impl FnOnce()) -> (f64, f64) {
+    let searcher = |number: u32| &rig.nodes[asked[number as usize % asked.len()]].searcher;
+    let hunt = async |number: u32| {
+        sleep(BETWEEN_HUNTS * number).await;
+        let address = if number.is_multiple_of(5) { BUSY.into() } else { format!("10.0.1.{number}") };
+        // A range of its own, so that no answer is remembered.
+        let asked = SearchRequest { to: Some(at(2000 + i64::from(number))), ..request(&address) };
+        let answer = Answer::of(searcher(number).search(asked).await.unwrap()).await;
+        answer.assert_exact(&scan(&rig.entries, |entry| entry.address == address));
+        answer.summary.stats.elapsed_seconds
+    };
+    let sweep = async {
+        let (started, users) = (Instant::now(), (0..20).map(|n| format!("user{n}x")));
+        let indicators = (0..200).map(|n| format!("10.9.9.{n}")).chain(users).collect();
+        let events = searcher(1).sweep(SweepRequest { indicators, ..Default::default() }).await;
+        assert_eq!(Answer::of(events.unwrap()).await.summary.status, Status::Complete);
+        started.elapsed().as_secs_f64()
+    };
+    let fail = async {
+        sleep(BETWEEN_HUNTS).await;
+        fault();
+    };
+    let (waits, sweep, ()) = tokio::join!(join_all((0..HUNTS).map(hunt)), sweep, fail);
+    let slowest = waits.iter().copied().fold(0.0, f64::max);
+    println!(
+        "slowest {slowest:.2} s, sweep {sweep:.2} s, large {:.2?}",
+        Vec::from_iter(waits.iter().step_by(5))
+    );
+    (slowest, sweep)
+}
+
+fn unfit(rig: &Rig) -> Vec<usize> {
+    (0..12).filter(|number| rig.nodes[*number].searcher.has_slow_link()).collect()
+}
+
+fn all_but_the_victim() -> Vec<usize> {
+    (0..12).filter(|number| *number != VICTIM).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_node_holds_up_neither_the_queries_of_others_nor_its_own() {
+    let rig = twelve().await;
+    let others = peak(&rig, &all_but_the_victim(), || slow_down(&rig, &rig.nodes[VICTIM])).await;
+    let own = peak(&rig, &[0, VICTIM, 2, 3, 4, 6], || ()).await;
+    assert!(others.0 <= 1.0 && others.1 <= 2.0 && own.0 <= 2.0 && own.1 <= 2.0);
+    assert_eq!(unfit(&rig), [VICTIM]);
+
+    rig.network.set_lag(&rig.nodes[VICTIM].address, Duration::ZERO);
+    sleep(Duration::from_secs(2)).await;
+    assert!(
+        unfit(&rig).is_empty() && rig.nodes.iter().all(|node| node.searcher.metrics().nodes_avoided == 0)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_falls_silent_holds_up_no_hunt_for_a_second() {
+    let rig = twelve().await;
+    let (slowest, sweep) =
+        peak(&rig, &all_but_the_victim(), || rig.network.isolate(&rig.nodes[VICTIM].address)).await;
+    assert!(slowest <= 1.0 && sweep <= 2.0 && unfit(&rig).is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_is_cut_off_from_its_peers_answers_alone() {
+    let rig = twelve().await;
+    let (slowest, sweep) = peak(&rig, &[0, 1, 2, 3], || rig.network.isolate(&rig.nodes[0].address)).await;
+    assert!(slowest <= 2.0 && sweep <= 2.0 && unfit(&rig).is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_narrow_link_that_no_ping_shows_holds_up_no_hunt_of_others() {
+    let rig = twelve().await;
+    let narrow = Faults { spacing: Duration::from_millis(30), ..Faults::default() };
+    let (slowest, sweep) =
+        peak(&rig, &all_but_the_victim(), || rig.nodes[VICTIM].worker_store.set_faults(narrow)).await;
+    assert!(slowest <= 1.0 && sweep <= 2.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_third_of_the_nodes_falling_silent_holds_up_no_hunt_for_a_second() {
+    let rig = twelve().await;
+    let lose_a_zone = || rig.nodes[8..].iter().for_each(|node| rig.network.isolate(&node.address));
+    let (slowest, sweep) = peak(&rig, &Vec::from_iter(0..8), lose_a_zone).await;
+    assert!(slowest <= 1.0 && sweep <= 2.0 && unfit(&rig).is_empty());
+}
