@@ -10,7 +10,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde_json::{Map, Value};
 use spoor_query::text::{Number, fold};
-use spoor_query::{Comparison, Edge, Expr, Input, Key, Leaf, Pattern, Pipeline, Query, Test};
+use spoor_query::{Comparison, Edge, Expr, Input, Key, Leaf, LineStep, Pattern, Pipeline, Query, Test};
 use spoor_records::FieldPath;
 use spoor_search::{Event, Events, SearchRequest, Searcher, Uncovered};
 use tokio::time::timeout;
@@ -118,8 +118,9 @@ impl Unseen {
     fn of(query: &Query) -> Self {
         let (mut unseen, mut wanted, mut excluded) = (Self::default(), Vec::new(), Vec::new());
         if let Pipeline::Aggregate { aggregate, .. } = &query.pipeline {
-            let field =
-                |key: &Key| if let Key::Value(Input::Field(it)) = key { Some(it.clone()) } else { None };
+            let field = |key: &Key| {
+                matches!(key, Key::Value(Input::Field(_) | Input::Computed { .. })).then(|| key.name().into())
+            };
             unseen.grouped.extend(aggregate.by.iter().filter_map(field).take(MOST_FIELDS));
         }
         wanted_fields(&query.filter, &mut wanted);
@@ -154,6 +155,7 @@ impl FollowUp {
             add_wanted(field, test, &mut tested);
         }
         wanted_fields(&self.query.filter, &mut tested);
+        computed_from(&self.query.filter).for_each(|field| add_wanted(field, &Test::Exists, &mut tested));
         if let Pipeline::Aggregate { aggregate, .. } = &self.query.pipeline {
             for measure in &aggregate.measures {
                 if let Some(Input::Field(field)) = measure.function.input() {
@@ -227,7 +229,13 @@ impl FollowUp {
                 !sample.iter().any(|line| has_field(line, field))
                     && likely_field(field, &Test::Exists, &sample).is_some()
             };
-            let suspects = Vec::from_iter(grouped.iter().chain(excluded.iter().filter(is_suspect)));
+            let computed = LineStep::fields(self.query.filter.steps());
+            let (null, mut suspects): (Vec<_>, Vec<_>) =
+                grouped.iter().partition(|field| computed.iter().any(|it| it.name() == field.as_str()));
+            if !null.is_empty() {
+                suspects.extend(BTreeSet::from_iter(computed_from(&self.query.filter).take(MOST_FIELDS)));
+            }
+            suspects.extend(excluded.iter().filter(is_suspect));
             let mut hints = Vec::new();
             for field in suspects {
                 hints.extend(self.about_field(field, &Test::Exists).await);
@@ -337,12 +345,22 @@ impl FollowUp {
     }
 }
 
+/// The line's own fields that `eval` and `parse` read.
+fn computed_from(filter: &Expr) -> impl Iterator<Item = &FieldPath> {
+    filter
+        .inputs_of_steps()
+        .filter_map(|input| if let Input::Field(field) = input { Some(field) } else { None })
+}
+
 /// The first test of each field that a line must pass, or may pass, to match.
 fn wanted_fields<'a>(filter: &'a Expr, into: &mut Wanted<'a>) {
     match filter {
         Expr::And(terms) | Expr::Or(terms) => terms.iter().for_each(|term| wanted_fields(term, into)),
         Expr::Leaf(Leaf { field: Some(field), test: Test::FieldRef { other, .. } }) => {
             [field, other].into_iter().for_each(|it| add_wanted(it, &Test::Exists, into));
+        }
+        Expr::Leaf(Leaf { field: Some(field), test: Test::Subsearch(_) }) => {
+            add_wanted(field, &Test::Exists, into)
         }
         Expr::Leaf(Leaf { field: Some(field), test }) => add_wanted(field, test, into),
         // This is how `f!=x` asks that the field be there.

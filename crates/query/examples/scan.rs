@@ -79,9 +79,9 @@ fn search(query: &str) -> Outcome<Work> {
     let mut buffers = Default::default();
     Ok(Box::new(move |block| {
         let mut hits = 0;
-        let outcome = scan.each_match(block, &mut buffers, |record| {
+        let outcome = scan.each_match(block, Origin::default(), &mut buffers, |record, context| {
             hits += 1;
-            partial.as_mut().map_or(Ok(()), |partial| partial.add(record, Origin::default()))
+            partial.as_mut().map_or(Ok(()), |partial| partial.add(record, context))
         });
         outcome.map(|()| hits).expect("the table fits in memory")
     }))

@@ -29,7 +29,7 @@ impl Test {
             Self::Domain(name) => name.is_ascii(),
             Self::Joined { test, .. } | Self::InUrl(_, test) => test.is_ascii(),
             Self::AsWritten(expr) => expr.tests_only_ascii(),
-            Self::Regex(_) | Self::FieldRef { .. } => false,
+            Self::Regex(_) | Self::FieldRef { .. } | Self::Subsearch(_) | Self::Steps(_) => false,
             Self::Network { .. }
             | Self::Mac { .. }
             | Self::Compare(..)

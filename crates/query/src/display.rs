@@ -4,10 +4,11 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use crate::compute::Definition;
 use crate::parse::{DURATION_UNITS, has_star_at_an_end, is_bare_field, quote};
 use crate::{
-    Aggregate, Edge, Expr, Input, Key, Leaf, Measure, Part, Pattern, Pipeline, Query, Relation, RowOperator,
-    SortKey, Test,
+    Addition, Aggregate, Edge, Expr, Formula, Input, Key, Leaf, LineStep, Measure, Part, Pattern, Pipeline,
+    Query, Relation, RowOperator, SortKey, Test,
 };
 
 /// Quoted wherever the bare name could be read as something else.
@@ -20,6 +21,7 @@ fn name(name: &str) -> String {
     let is_plain = is_bare_field(name)
         && !RESERVED.iter().any(|word| word.eq_ignore_ascii_case(name))
         && !is_hex_group
+        && !name.contains('-')
         && !Input::is_built_in(name);
     if is_plain { name.to_owned() } else { quote(name) }
 }
@@ -35,6 +37,9 @@ impl Display for Expr {
             _ => term.to_string(),
         };
         match self {
+            _ if !self.steps().is_empty() => {
+                write!(f, "{} | {}", self.before_steps(), joined(self.steps(), " | ", LineStep::to_string))
+            }
             Self::And(terms) if terms.is_empty() => f.write_str("*"),
             Self::Or(terms) if terms.is_empty() => f.write_str("NOT *"),
             Self::And(terms) => f.write_str(&joined(terms, " AND ", operand)),
@@ -97,11 +102,13 @@ impl Display for Leaf {
             Test::InUrl(part, test) => {
                 write!(f, "{}url({part:?}, {})", head(":"), Self { field: None, test: (**test).clone() })
             }
+            Test::Steps(steps) => write!(f, "* | {}", joined(steps, " | ", LineStep::to_string)),
             Test::AsWritten(inner) => write!(f, "as_written({inner})"),
             Test::AsTime(test) => {
                 write!(f, "{}as_time({})", head(":"), Self { field: None, test: (**test).clone() })
             }
             Test::Since(time) => write!(f, "since({time})"),
+            Test::Subsearch(query) => write!(f, "{}(search {query})", head(" in ")),
             Test::Format(format) => write!(f, "format({format})"),
         }
     }
@@ -132,8 +139,57 @@ impl Display for Pattern {
 impl Display for Input {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Field(path) => f.write_str(&name(path.as_str())),
+            Self::Field(_) | Self::Computed { .. } => f.write_str(&name(self.name())),
             built_in => f.write_str(built_in.name()),
+        }
+    }
+}
+
+impl Display for LineStep {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Add(addition) => addition.fmt(f),
+            Self::Where(filter) => write!(f, "where {filter}"),
+        }
+    }
+}
+
+impl Display for Addition {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Eval { name: field, formula } => write!(f, "eval {} = {formula}", name(field)),
+            Self::Parse { input, regex, .. } => write!(f, "parse {input} /{regex}/"),
+        }
+    }
+}
+
+impl Display for Formula {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let is_function = |name: &str| Definition::named(name).is_some_and(Definition::is_function);
+        let operand = |formula: &Self| match formula {
+            Self::Call(name, _) if !is_function(name) => format!("({formula})"),
+            _ => formula.to_string(),
+        };
+        match self {
+            Self::Null => f.write_str("null"),
+            Self::Bool(truth) => truth.fmt(f),
+            Self::Number(number) => number.fmt(f),
+            Self::Text(text) => f.write_str(&quote(text)),
+            Self::Time(time) => time.fmt(f),
+            Self::Regex(regex) => write!(f, "/{regex}/"),
+            Self::Read(input) => {
+                let is_value =
+                    ["null", "true", "false"].iter().any(|it| it.eq_ignore_ascii_case(input.name()));
+                match is_value || input.to_string() != input.name() {
+                    true => write!(f, "field({})", quote(input.name())),
+                    false => input.fmt(f),
+                }
+            }
+            Self::Call(name, all) if is_function(name) => {
+                write!(f, "{name}({})", joined(all, ", ", Self::to_string))
+            }
+            Self::Call(name, all) if all.len() == 1 => write!(f, "{name} {}", operand(&all[0])),
+            Self::Call(name, all) => f.write_str(&joined(all, &format!(" {name} "), operand)),
         }
     }
 }
@@ -153,7 +209,7 @@ impl Display for Key {
 
 impl Display for Measure {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        f.write_str(self.function.keyword())?;
+        f.write_str(&self.function.keyword())?;
         if let Some(input) = self.function.input() {
             write!(f, "({input})")?;
         }
@@ -186,6 +242,7 @@ impl Display for RowOperator {
             Self::Limit(most) => write!(f, "limit {most}"),
             Self::Fields(columns) => write!(f, "fields {}", joined(columns, ", ", |column| name(column))),
             Self::Aggregate(aggregate) => aggregate.fmt(f),
+            Self::Add(addition) => addition.fmt(f),
         }
     }
 }

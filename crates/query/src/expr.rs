@@ -1,13 +1,15 @@
 //! The expression tree that queries and Sigma rules both compile to.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
 
+use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use spoor_model::Timestamp;
 use spoor_records::{FieldPath, composed};
 
 use crate::text::{Mac, Network, Number};
-use crate::{Part, Pattern};
+use crate::{Addition, Input, Part, Pattern};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Expr {
@@ -43,6 +45,16 @@ impl Expr {
         if !self.has_negation() {
             return self;
         }
+        if let steps @ [_, ..] = self.steps() {
+            // A filter must still end with its additions. Conditions on them are judged together with the others.
+            let additions = Vec::from_iter(LineStep::additions(steps).cloned().map(LineStep::Add));
+            let conditions = if additions == steps { self.before_steps().into_owned() } else { self };
+            return Self::all([conditions.in_either_reading(), Self::anywhere(Test::Steps(additions))]);
+        }
+        self.in_either_reading()
+    }
+
+    fn in_either_reading(self) -> Self {
         let terms = if let Self::And(terms) = &self { &terms[..] } else { std::slice::from_ref(&self) };
         let (negating, plain): (Vec<_>, Vec<_>) = terms.iter().cloned().partition(Self::has_negation);
         // These hold with all readings if they hold with none, and stay where indexes and prefilters look for them.
@@ -55,7 +67,9 @@ impl Expr {
         match self {
             Self::And(terms) | Self::Or(terms) => terms.iter().any(Self::has_negation),
             Self::Not(_) => true,
-            Self::Leaf(leaf) => leaf.test == Test::Null,
+            Self::Leaf(leaf) => {
+                leaf.test == Test::Null || LineStep::conditions(self.steps()).any(Self::has_negation)
+            }
         }
     }
 
@@ -83,6 +97,11 @@ impl Expr {
         if flat.len() == 1 { flat.remove(0) } else { Self::Or(flat) }
     }
 
+    /// Those that must all hold.
+    pub(crate) fn into_conditions(self) -> Vec<Self> {
+        if let Self::And(terms) = self { terms } else { vec![self] }
+    }
+
     pub fn negated(self) -> Self {
         match self {
             Self::Not(inner) => *inner,
@@ -90,11 +109,66 @@ impl Expr {
         }
     }
 
+    /// The stages that add fields to the lines that it matches, with the conditions on those fields.
+    pub fn steps(&self) -> &[LineStep] {
+        match self {
+            Self::And(terms) => terms.last().map_or(&[], Self::steps),
+            Self::Leaf(Leaf { test: Test::Steps(steps), .. }) => steps,
+            _ => &[],
+        }
+    }
+
+    /// Anywhere in it.
+    pub fn has_steps(&self) -> bool {
+        let mut has_steps = false;
+        self.for_each_leaf(&mut |leaf| has_steps |= matches!(leaf.test, Test::Steps(_)));
+        has_steps
+    }
+
+    /// What those stages read.
+    pub fn inputs_of_steps(&self) -> impl Iterator<Item = &Input> {
+        LineStep::additions(self.steps()).flat_map(Addition::inputs)
+    }
+
+    /// Its conditions on the record itself.
+    pub fn before_steps(&self) -> Cow<'_, Self> {
+        match self {
+            _ if self.steps().is_empty() => Cow::Borrowed(self),
+            Self::And(terms) => Cow::Owned(Self::all(terms[..terms.len() - 1].iter().cloned())),
+            _ => Cow::Owned(Self::TRUE),
+        }
+    }
+
+    /// It is `*`, though it may add fields.
+    pub fn has_no_condition(&self) -> bool {
+        *self.before_steps() == Self::TRUE && LineStep::conditions(self.steps()).next().is_none()
+    }
+
+    /// Each field that it tests or compares with.
+    pub(crate) fn fields(&self) -> Vec<&FieldPath> {
+        let mut fields = Vec::new();
+        self.for_each_leaf(&mut |leaf| {
+            fields.extend(&leaf.field);
+            if let Test::FieldRef { other, .. } = &leaf.test {
+                fields.push(other);
+            }
+        });
+        fields
+    }
+
+    pub(crate) fn reads_any(&self, computed: &[Input]) -> bool {
+        self.fields().iter().any(|field| computed.iter().any(|it| it.name() == field.as_str()))
+    }
+
+    /// Also those in the conditions of its [steps](Self::steps).
     pub fn for_each_leaf<'a>(&'a self, visit: &mut impl FnMut(&'a Leaf)) {
         match self {
             Self::And(terms) | Self::Or(terms) => terms.iter().for_each(|term| term.for_each_leaf(visit)),
             Self::Not(inner) => inner.for_each_leaf(visit),
-            Self::Leaf(leaf) => visit(leaf),
+            Self::Leaf(leaf) => {
+                visit(leaf);
+                LineStep::conditions(self.steps()).for_each(|condition| condition.for_each_leaf(visit));
+            }
         }
     }
 }
@@ -164,6 +238,10 @@ pub enum Test {
     Since(Timestamp),
     /// The value counts milliseconds from 1970, and that time in RFC 3339 passes a test of text.
     AsTime(Box<Test>),
+    /// The record passes every condition among these. It has no field. Those that end a filter give lines their fields.
+    Steps(Vec<LineStep>),
+    /// The field equals one of the values that this query gives. No matcher takes it, so [bind](crate::parse_bound) it first.
+    Subsearch(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -177,6 +255,29 @@ pub enum UrlPart {
     Extension,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LineStep {
+    Add(Addition),
+    /// Reads some field that an earlier step added. Any other `where` joins the filter, where the index can use it.
+    Where(Expr),
+}
+
+impl LineStep {
+    pub fn additions(steps: &[Self]) -> impl Iterator<Item = &Addition> {
+        steps.iter().filter_map(|step| if let Self::Add(addition) = step { Some(addition) } else { None })
+    }
+
+    fn conditions(steps: &[Self]) -> impl Iterator<Item = &Expr> {
+        steps.iter().filter_map(|step| if let Self::Where(condition) = step { Some(condition) } else { None })
+    }
+
+    /// The fields that the steps add, each name with its last slot.
+    pub fn fields(steps: &[Self]) -> Vec<Input> {
+        let slots = IndexMap::<_, _>::from_iter(Self::additions(steps).flat_map(Addition::names).zip(0..));
+        slots.into_iter().map(|(name, slot)| Input::Computed { name: name.to_owned(), slot }).collect()
+    }
+}
+
 impl Test {
     /// For an address or a network, as it is written.
     pub fn of_network(text: &str, whole: bool) -> Option<Self> {
@@ -186,6 +287,14 @@ impl Test {
             return Some(Self::Regex(Network::regex_of_mapped(whole)));
         }
         Some(Self::Network { network, whole })
+    }
+
+    pub fn regexes(&self) -> Vec<&str> {
+        match self.of_text() {
+            Self::Regex(regex) => vec![regex],
+            Self::Steps(steps) => LineStep::additions(steps).flat_map(Addition::regexes).collect(),
+            _ => Vec::new(),
+        }
     }
 
     /// Without what says which text it reads.

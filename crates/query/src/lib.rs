@@ -2,8 +2,11 @@
 
 mod aggregate;
 mod ascii;
+mod compute;
 mod display;
 mod expr;
+mod formula;
+mod input;
 mod matcher;
 mod parse;
 mod pattern;
@@ -13,26 +16,32 @@ mod regex_size;
 mod required;
 mod scan;
 mod spellings;
+mod subsearch;
 mod sweep;
 pub mod text;
 
 pub use aggregate::{
-    Choice, MEMORY_LIMIT, Origin, Partial, Readings, TooLarge, Unsettled, exact_field, project,
-    project_exactly, project_field,
+    Choice, MEMORY_LIMIT, Partial, Readings, TooLarge, Unsettled, exact_field, project, project_exactly,
+    project_field,
 };
-pub use expr::{Comparison, Expr, Leaf, Relation, Test, TimeUnit, UrlPart};
-pub use matcher::{Interner, InvalidRegex, Matcher, SharedLists};
+pub use compute::{LineContext, Origin, TooMuchComputed};
+pub use expr::{Comparison, Expr, Leaf, LineStep, Relation, Test, TimeUnit, UrlPart};
+pub use formula::{Addition, Formula};
+pub use input::Input;
+pub use matcher::{Computation, ComputationBuffers, Interner, InvalidRegex, Matcher, SharedLists};
 pub use parse::{MAX_NESTING, MAX_QUERY_BYTES, ParseError, hints, parse, parse_duration};
 pub use parse::{
     Outline, first_call, hints_on_optional_terms, outline, parse_new_rule, parse_saved_rule, quote,
 };
+pub use parse::{may_have_subsearches, parse_bound, subsearches};
 pub use pattern::{Edge, Part, Pattern};
-pub use pipeline::Row;
-pub use pipeline::{Aggregate, Function, Input, Key, Measure, Pipeline, Query, RowOperator, SortKey};
+pub use pipeline::{Aggregate, Function, Key, Measure, Pipeline, Query, RowOperator, SortKey};
+pub use pipeline::{NEEDS_UPGRADE, Row};
 pub use regex_size::MAX_REGEX_BYTES;
 pub use required::{Literal, Required};
 pub use scan::{Scan, ScanBuffers};
 pub use spellings::{Spellings, Variation};
+pub use subsearch::Bindings;
 pub use sweep::{
     Indicator, IndicatorList, IndicatorMatcher, ListError, MAX_INDICATORS, Rejected, SweepBuffers, Target,
     list_text, refang,

@@ -4,13 +4,15 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use spoor_model::Timestamp;
 use spoor_records::FieldPath;
 
-use crate::{Expr, Test};
+use crate::text::Number;
+use crate::{Addition, Expr, Input, Test};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Query {
-    /// Includes every `where` that comes before an aggregate.
+    /// Includes every `where`, `eval` and `parse` that comes before an aggregate.
     pub filter: Expr,
     /// Further conditions, on [`Input::SOURCE_PATH`] and [`Input::FILE_PATH`] alone. A rule has none.
     pub origins: Vec<Expr>,
@@ -25,17 +27,6 @@ pub enum Pipeline {
     Sorted { order: Vec<SortKey<Input>>, limit: Option<u64>, fields: Vec<Input> },
     /// One row for each group, which the steps then work on. Gathered by a [`crate::Partial`].
     Aggregate { aggregate: Aggregate, steps: Vec<RowOperator> },
-}
-
-/// Something that a pipeline reads from a line.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Input {
-    Field(FieldPath),
-    Time,
-    Source,
-    File,
-    Record,
-    Raw,
 }
 
 /// `count by`, `top` and `histogram` are all short for `stats`.
@@ -69,6 +60,13 @@ pub enum Function {
     Max(Input),
     Avg(Input),
     Distinct(Input),
+    /// From 0 to 100.
+    Percentile(Number, Input),
+    Median(Input),
+    Values(Input),
+    /// By the lines' times.
+    First(Input),
+    Last(Input),
 }
 
 /// Works on rows, whose columns it names.
@@ -79,6 +77,7 @@ pub enum RowOperator {
     Limit(u64),
     Fields(Vec<String>),
     Aggregate(Aggregate),
+    Add(Addition),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,10 +94,32 @@ impl Query {
             origins => Expr::all(origins.iter().chain([&self.filter]).cloned()),
         }
     }
+
+    /// Whether nodes of format 5 could not read it.
+    pub fn is_past_fifth_format(&self) -> bool {
+        let is_new = |Aggregate { measures, .. }: &Aggregate| {
+            use Function::{First, Last, Median, Percentile, Values};
+            measures
+                .iter()
+                .any(|it| matches!(it.function, Percentile(..) | Median(_) | Values(_) | First(_) | Last(_)))
+        };
+        let is_new_step = |step: &RowOperator| match step {
+            RowOperator::Add(_) => true,
+            RowOperator::Aggregate(aggregate) => is_new(aggregate),
+            _ => false,
+        };
+        self.filter.has_steps()
+            || matches!(&self.pipeline, Pipeline::Aggregate { aggregate, steps }
+                if is_new(aggregate) || steps.iter().any(is_new_step))
+    }
 }
 
+/// Why a query is refused while such nodes may run.
+pub const NEEDS_UPGRADE: &str = "`eval`, `parse`, subsearches, percentiles, `values`, `first` and `last` need format 6: \
+    upgrade every node first";
+
 impl Pipeline {
-    /// All that it reads from a line.
+    /// All that it reads from a line. A computed field stands for [what its filter's steps read](Expr::inputs_of_steps).
     pub fn inputs(&self) -> Vec<&Input> {
         match self {
             Self::Lines { fields, .. } => fields.iter().collect(),
@@ -109,38 +130,10 @@ impl Pipeline {
             Self::Aggregate { aggregate: Aggregate { by, measures }, .. } => {
                 let keys =
                     by.iter().map(|key| if let Key::Value(input) = key { input } else { &Input::Time });
-                keys.chain(measures.iter().filter_map(|it| it.function.input())).collect()
+                let is_by_time = |it: &Measure| matches!(it.function, Function::First(_) | Function::Last(_));
+                let time = measures.iter().any(is_by_time).then_some(&Input::Time);
+                keys.chain(measures.iter().filter_map(|it| it.function.input())).chain(time).collect()
             }
-        }
-    }
-}
-
-impl Input {
-    /// What a condition calls `@source` and `@file`, since a line may have fields of those very names.
-    pub const SOURCE_PATH: &str = "@origin.source";
-    pub const FILE_PATH: &str = "@origin.file";
-    pub(crate) const OF_ORIGIN: [(Self, &str); 2] =
-        [(Self::Source, Self::SOURCE_PATH), (Self::File, Self::FILE_PATH)];
-
-    pub(crate) fn of_origin_path(path: &str) -> Option<Self> {
-        Self::OF_ORIGIN.into_iter().find(|(_, own)| *own == path).map(|(input, _)| input)
-    }
-
-    pub(crate) const BUILT_IN: [Self; 5] = [Self::Time, Self::Source, Self::File, Self::Record, Self::Raw];
-
-    pub(crate) fn is_built_in(name: &str) -> bool {
-        Self::BUILT_IN.iter().any(|input| input.name() == name)
-    }
-
-    /// Its column.
-    pub fn name(&self) -> &str {
-        match self {
-            Self::Field(path) => path.as_str(),
-            Self::Time => "@time",
-            Self::Source => "@source",
-            Self::File => "@file",
-            Self::Record => "@record",
-            Self::Raw => "@raw",
         }
     }
 }
@@ -155,6 +148,12 @@ impl Key {
     }
 }
 
+/// The start of the [`Key::Bucket`] that holds this time.
+pub(crate) fn bucket(time: Timestamp, span: Duration) -> Timestamp {
+    let span = i64::try_from(span.as_nanos()).unwrap_or(i64::MAX).max(1);
+    Timestamp(time.0.saturating_sub(time.0.rem_euclid(span)))
+}
+
 impl Function {
     pub fn input(&self) -> Option<&Input> {
         match self {
@@ -164,7 +163,12 @@ impl Function {
             | Self::Min(input)
             | Self::Max(input)
             | Self::Avg(input)
-            | Self::Distinct(input) => Some(input),
+            | Self::Distinct(input)
+            | Self::Percentile(_, input)
+            | Self::Median(input)
+            | Self::Values(input)
+            | Self::First(input)
+            | Self::Last(input) => Some(input),
         }
     }
 
@@ -172,19 +176,35 @@ impl Function {
         match self {
             Self::Count => None,
             Self::CountOf(it) | Self::Sum(it) | Self::Min(it) | Self::Max(it) | Self::Avg(it) => Some(it),
-            Self::Distinct(it) => Some(it),
+            Self::Distinct(it) | Self::Percentile(_, it) | Self::Median(it) => Some(it),
+            Self::Values(it) | Self::First(it) | Self::Last(it) => Some(it),
         }
     }
 
-    pub fn keyword(&self) -> &'static str {
+    /// Of a percentile or the median.
+    pub fn percent(&self) -> Option<Number> {
         match self {
+            Self::Percentile(percent, _) => Some(*percent),
+            Self::Median(_) => Some(50u64.into()),
+            _ => None,
+        }
+    }
+
+    pub fn keyword(&self) -> String {
+        let keyword = match self {
             Self::Count | Self::CountOf(_) => "count",
             Self::Sum(_) => "sum",
             Self::Min(_) => "min",
             Self::Max(_) => "max",
             Self::Avg(_) => "avg",
             Self::Distinct(_) => "distinct",
-        }
+            Self::Percentile(percent, _) => return format!("p{percent}"),
+            Self::Median(_) => "median",
+            Self::Values(_) => "values",
+            Self::First(_) => "first",
+            Self::Last(_) => "last",
+        };
+        keyword.to_owned()
     }
 }
 
@@ -192,7 +212,7 @@ impl From<Function> for Measure {
     fn from(function: Function) -> Self {
         let name = match function.input() {
             Some(input) => format!("{}({})", function.keyword(), input.name()),
-            None => function.keyword().to_owned(),
+            None => function.keyword(),
         };
         Self { name, function }
     }
@@ -240,7 +260,9 @@ impl Pipeline {
             _ => None,
         });
         let (columns, mut compared) = (Vec::from_iter(keys.chain(extremes)), Vec::new());
-        for step in steps.iter().take_while(|step| !matches!(step, RowOperator::Aggregate(_))) {
+        for step in
+            steps.iter().take_while(|step| !matches!(step, RowOperator::Aggregate(_) | RowOperator::Add(_)))
+        {
             let RowOperator::Where(filter) = step else { continue };
             filter.for_each_leaf(&mut |leaf| {
                 if let (Some(column), Test::Compare(..)) = (&leaf.field, &leaf.test) {
@@ -255,19 +277,21 @@ impl Pipeline {
 
     /// The columns of its rows, in order. Empty when it gives lines.
     pub fn columns(&self) -> Vec<String> {
-        match self {
+        let (aggregate, steps) = match self {
             Self::Lines { fields, .. } | Self::Sorted { fields, .. } => {
-                fields.iter().map(|input| input.name().to_owned()).collect()
+                return fields.iter().map(|input| input.name().to_owned()).collect();
             }
-            Self::Aggregate { aggregate, steps } => {
-                let last = steps.iter().rev().find_map(|step| match step {
-                    RowOperator::Fields(columns) => Some(columns.clone()),
-                    RowOperator::Aggregate(aggregate) => Some(aggregate.columns()),
-                    _ => None,
-                });
-                last.unwrap_or_else(|| aggregate.columns())
+            Self::Aggregate { aggregate, steps } => (aggregate, steps),
+        };
+        steps.iter().fold(aggregate.columns(), |mut columns, step| match step {
+            RowOperator::Fields(kept) => kept.clone(),
+            RowOperator::Aggregate(aggregate) => aggregate.columns(),
+            RowOperator::Add(addition) => {
+                addition.place_among(&mut columns);
+                columns
             }
-        }
+            _ => columns,
+        })
     }
 }
 

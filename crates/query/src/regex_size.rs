@@ -4,7 +4,7 @@ use regex_automata::meta::Regex;
 use regex_syntax::ast::{self, Ast, ClassPerlKind, ClassSetBinaryOp, ClassSetItem, Flag};
 use regex_syntax::hir::Hir;
 
-use crate::{Expr, Test};
+use crate::Expr;
 
 /// For all of a query's together. Each process that works on the query compiles its own.
 pub const MAX_REGEX_BYTES: usize = 32 << 20;
@@ -135,9 +135,10 @@ impl Expr {
     /// It stops counting once past [`MAX_REGEX_BYTES`].
     pub fn regex_bytes(&self) -> usize {
         let mut bytes = 0;
-        self.for_each_leaf(&mut |leaf| match leaf.test.of_text() {
-            Test::Regex(regex) if bytes <= MAX_REGEX_BYTES => bytes += regex_bytes(regex),
-            _ => {}
+        self.for_each_leaf(&mut |leaf| {
+            for regex in leaf.test.regexes() {
+                bytes += if bytes <= MAX_REGEX_BYTES { regex_bytes(regex) } else { 0 };
+            }
         });
         bytes
     }

@@ -4,7 +4,7 @@ use regex_syntax::hir::{Class, Hir, HirKind};
 
 use crate::regex_size::syntax_tree;
 use crate::text::{Network, fold, fold_char, is_unspaced, parted_hashes};
-use crate::{Edge, Expr, Part, Pattern, Test, Variation};
+use crate::{Addition, Edge, Expr, Input, Leaf, LineStep, Part, Pattern, Test, Variation};
 
 /// A necessary condition on a record's searchable text, never a sufficient one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -31,6 +31,8 @@ pub struct Literal {
 
 /// The most spellings of one stretch of a regular expression that are worth listing.
 const MAX_SPELLINGS: usize = 16;
+/// Each alternative for a parsed field takes several lookups in every segment.
+const MOST_PARTS_SOUGHT: usize = 100;
 
 impl Required {
     pub const NOTHING: Self = Self::All(Vec::new());
@@ -139,10 +141,12 @@ impl Test {
                 Required::any(mac.spellings().iter().map(|text| Required::literal(text, true, true)))
             }
             Self::Domain(name) => Required::literal(name, true, true),
+            Self::Steps(steps) => of_steps(steps),
             Self::AsWritten(inner) => inner.required(),
             Self::InUrl(_, test) => test.required().after_anything(),
             Self::Joined { mark, test, .. } => test.required().cut_at(mark.unwrap_or(b'/').into()),
             Self::Compare(..)
+            | Self::Subsearch(_)
             | Self::Exists
             | Self::Null
             | Self::FieldRef { .. }
@@ -152,6 +156,49 @@ impl Test {
             | Self::AsTime(_)
             | Self::Format(_) => Required::NOTHING,
         }
+    }
+}
+
+/// A parsed field is a part of another field, or else the line's own. Either way the line holds its text.
+fn of_steps(steps: &[LineStep]) -> Required {
+    let (mut is_in_line, mut required) = (Vec::new(), Vec::new());
+    for (at, step) in steps.iter().enumerate() {
+        match step {
+            // Not of `@raw`, whose escapes the index has only as what they say.
+            LineStep::Add(Addition::Parse { input, groups, .. }) => {
+                for (_, earlier) in groups {
+                    let holds = |input: &Input| match input {
+                        Input::Computed { slot, .. } => is_in_line[*slot],
+                        other => matches!(other, Input::Field(_)),
+                    };
+                    is_in_line.push(holds(input) && earlier.iter().all(holds));
+                }
+            }
+            LineStep::Add(other) => is_in_line.extend(other.names().iter().map(|_| false)),
+            LineStep::Where(condition) => {
+                let mut parts = LineStep::fields(&steps[..at]);
+                parts.retain(|it| matches!(it, Input::Computed { slot, .. } if is_in_line[*slot]));
+                required.push(of_parts(condition, &parts));
+            }
+        }
+    }
+    Required::all(required)
+}
+
+/// A part may have been cut from the middle of a word.
+fn of_parts(condition: &Expr, parts: &[Input]) -> Required {
+    match condition {
+        Expr::And(terms) => Required::all(terms.iter().map(|term| of_parts(term, parts))),
+        Expr::Or(terms) if terms.len() <= MOST_PARTS_SOUGHT => {
+            Required::any(terms.iter().map(|term| of_parts(term, parts)))
+        }
+        Expr::Leaf(Leaf { test: Test::Pattern(pattern), .. })
+            if condition.reads_any(parts)
+                && !pattern.as_literal().is_some_and(|it| it.eq_ignore_ascii_case("null")) =>
+        {
+            of_pattern(&Pattern { start: Edge::Open, end: Edge::Open, ..pattern.clone() })
+        }
+        _ => Required::NOTHING,
     }
 }
 

@@ -5,7 +5,10 @@ use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use spoor_records::{Block, Parser, Record};
 
 use crate::prefilter::{Prefilter, PrefilterBuffers};
-use crate::{Aggregate, Expr, Input, InvalidRegex, Key, Matcher, Pipeline};
+use crate::{
+    Aggregate, Computation, ComputationBuffers, Expr, Input, InvalidRegex, Key, LineContext, Matcher, Origin,
+    Pipeline, TooMuchComputed,
+};
 
 /// A prefilter that lets most of a block through only repeats the parser's work. It rests for this many blocks.
 const REST_BLOCKS: u8 = 7;
@@ -13,6 +16,8 @@ const REST_BLOCKS: u8 = 7;
 /// Share it between threads freely.
 pub struct Scan {
     matcher: Matcher,
+    /// Apart from the matcher, so that its fields are worked out once for the filter and the pipeline.
+    computation: Option<Computation>,
     may_match: Resting,
     /// Among many sources, most lack the fields that an aggregate reads.
     may_have_fields: Option<Resting>,
@@ -24,6 +29,7 @@ pub struct Scan {
 #[derive(Default)]
 pub struct ScanBuffers {
     parser: Parser,
+    computation: ComputationBuffers,
     may_match: PrefilterBuffers,
     may_have_fields: PrefilterBuffers,
 }
@@ -36,20 +42,30 @@ impl Scan {
             _ => None,
         };
         Ok(Self {
-            matcher: Matcher::new(filter)?,
+            matcher: Matcher::new(&filter.before_steps())?,
+            computation: Some(filter.steps())
+                .filter(|it| !it.is_empty())
+                .map(Computation::new)
+                .transpose()?,
             may_match: Resting::new(Prefilter::new(filter)),
             may_have_fields: may_have_fields.map(Resting::new),
             needs_readings: *filter != Expr::TRUE || !matches!(pipeline, Some(Pipeline::Aggregate { .. })),
         })
     }
 
+    /// The fields that it adds to each line.
+    pub fn computed_fields(&self) -> &[Input] {
+        self.computation.as_ref().map_or(&[], Computation::fields)
+    }
+
     /// Visits the matching records in order, until `visit` fails.
     #[inline]
-    pub fn each_match<E>(
+    pub fn each_match<E: From<TooMuchComputed>>(
         &self,
         block: &Block<'_>,
+        origin: Origin<'_>,
         buffers: &mut ScanBuffers,
-        mut visit: impl FnMut(&Record<'_>) -> Result<(), E>,
+        mut visit: impl FnMut(&Record<'_>, LineContext<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
         let may_match = self.may_match.marks(block, &mut buffers.may_match);
         let may_have_fields = (self.may_have_fields.as_ref())
@@ -61,10 +77,15 @@ impl Scan {
                 record.leave_undecoded();
             }
             if self.matcher.matches(&record) {
+                let context = match &self.computation {
+                    Some(computation) => computation.run(&record, origin, &mut buffers.computation)?,
+                    None => Some(origin.into()),
+                };
+                let Some(context) = context else { continue };
                 if may_have_fields.is_some_and(|marks| !marks[index]) {
                     record.assume_fields_absent();
                 }
-                visit(&record)?;
+                visit(&record, context)?;
             }
         }
         Ok(())

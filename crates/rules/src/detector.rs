@@ -1,17 +1,18 @@
 //! Runs a rule set over records as they are indexed.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 use spoor_model::{LogSource, RuleInfo, Source};
-use spoor_query::{Readings, exact_field};
-use spoor_records::Record;
+use spoor_query::{ComputationBuffers, Origin, Readings, Row, exact_field, project_exactly};
+use spoor_records::{FieldPath, Record};
 
 use crate::engine::Scratch;
 use crate::routing::{Memo, Names, Routing};
 use crate::set::Tables;
 use crate::shared_engines::Engines;
-use crate::{RuleSet, Tally};
+use crate::{Rule, RuleSet, Tally};
 
 /// One thread's matcher for one source.
 pub struct Detector {
@@ -49,15 +50,18 @@ impl Detector {
         }
     }
 
-    /// Allocates nothing unless a match feeds a counting rule.
+    /// Once it knows a record's schema, it allocates nothing unless a match feeds a counting rule.
     pub fn detect(&mut self, record: &Record<'_>, mut found: impl FnMut(Match<'_>)) {
         let Self { rules, source, tables, scratch, seen, memo, matched } = self;
         matched.clear();
         let mut report = |index: usize, names: &Names| {
             if !matched.contains(&index) {
                 matched.push(index);
-                let read =
-                    |name: &str| rules.names_for(index, names).read(name, |it| exact_field(it, record));
+                let computed = LazyCell::new(|| rules.rules()[index].computed_fields(record));
+                let value = |field: &FieldPath| {
+                    computed.get(field.as_str()).cloned().unwrap_or_else(|| exact_field(field, record))
+                };
+                let read = |name: &str| rules.names_for(index, names).read(name, value);
                 if let Some(mut matched) = rules.match_of(index, read) {
                     if record.time_is_guessed() {
                         matched.is_time_guessed = true;
@@ -87,6 +91,17 @@ impl Detector {
         let routes = self.tables.families.iter().flat_map(|family| &family.routes);
         let seen = routes.zip(self.seen.iter().flatten()).filter(|(route, seen)| **seen && !route.is_guest);
         seen.flat_map(|(route, _)| &route.kinds).collect::<BTreeSet<_>>().into_iter().cloned().collect()
+    }
+}
+
+impl Rule {
+    /// What its `eval` and `parse` add to a record that it matched, as a backtest's search gives them.
+    fn computed_fields(&self, record: &Record<'_>) -> Row {
+        let (Some(computation), mut buffers) = (&self.body.additions, ComputationBuffers::default()) else {
+            return Row::new();
+        };
+        let context = computation.run(record, Origin::default(), &mut buffers).ok().flatten();
+        context.map(|context| project_exactly(computation.fields(), record, context)).unwrap_or_default()
     }
 }
 

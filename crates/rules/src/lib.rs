@@ -36,6 +36,7 @@ pub use rule::{Refusal, Rule, RuleKind, load, load_over, load_within, most_resul
 pub use saving::SavePoint;
 pub use set::RuleSet;
 pub use size::{Allowance, MAX_TOTAL_BYTES};
+pub use spoor_query::NEEDS_UPGRADE;
 pub use trial::{
     BacktestSearch, CountingBacktest, Finding, FoundLine, MayHold, SearchedRow, TooLarge, Trial,
 };

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use spoor_model::{Level, LogSource, RuleInfo, Timestamp};
-use spoor_query::{Expr, Test};
+use spoor_query::{Computation, Expr, Test};
 
 use crate::counting::{self, Counting};
 use crate::size::{Allowance, MAX_TOTAL_BYTES, Size, check_bytes};
@@ -111,6 +111,9 @@ pub(crate) struct Body {
     /// A hash of that, which every save asks for.
     pub meaning: OnceLock<Option<u64>>,
     pub counting: Option<Counting>,
+    /// The fields that its query adds, which it may count by.
+    pub additions: Option<Computation>,
+    is_past_fifth_format: bool,
     /// A filter's rules; empty for all of its log source.
     pub targets: Vec<String>,
     expires: Option<Timestamp>,
@@ -225,6 +228,11 @@ impl Rule {
             Ok(_) => spoor_query::hints(&query),
             Err(error) => vec![format!("It runs as it was saved, but would be refused today: {error}.")],
         }
+    }
+
+    /// Whether nodes of format 5 could not run it.
+    pub fn is_past_fifth_format(&self) -> bool {
+        self.body.is_past_fifth_format
     }
 
     /// The first `field(...)` or `text(...)` in its `query`.
@@ -344,6 +352,8 @@ fn body(text: &str, document: &Node, work: &mut Size) -> Result<Body, String> {
         expr: None,
         meaning: OnceLock::new(),
         counting: None,
+        additions: None,
+        is_past_fifth_format: false,
         targets: Vec::new(),
         expires: None,
     };
@@ -371,6 +381,13 @@ fn body(text: &str, document: &Node, work: &mut Size) -> Result<Body, String> {
             spoor_query::Matcher::new(&query.filter).map_err(|error| format!("`query`: {error}"))?;
             size = Size::of(&query.filter);
             work.bytes = size.bytes;
+            body.is_past_fifth_format = query.is_past_fifth_format();
+            body.additions =
+                Computation::of_additions(&query.filter).map_err(|error| format!("`query`: {error}"))?;
+            // Under a log source one name stands for several fields, and a formula reads one.
+            if body.additions.is_some() && body.logsource != LogSource::default() {
+                return Err("a rule with `eval` or `parse` takes `sources` and the logs' own field names, not `logsource`".into());
+            }
             body.counting = counting::from_pipeline(&query.pipeline, document)?;
             (body.kind, body.expr) = (RuleKind::Native, Some(query.filter));
         }

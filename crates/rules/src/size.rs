@@ -14,6 +14,9 @@ const OVERHEAD: usize = 16;
 /// A query allows each expression the largest tables that it could build, for which few rules' expressions run enough.
 const REGEX_TABLES_BYTES: usize = 16 << 10;
 
+/// From the text of `eval` and `parse` to their parsed and compiled forms.
+const STEP_BYTES_PER_BYTE: usize = 64;
+
 /// Of one rule or a part of it.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Size {
@@ -77,6 +80,9 @@ fn leaf_bytes(Leaf { field, test }: &Leaf) -> usize {
     let own = match test {
         Test::Pattern(pattern) => parts_bytes(pattern.parts.len(), pattern.parts.iter().map(text).sum()),
         Test::Regex(text) | Test::Domain(text) => text.len(),
+        Test::Steps(steps) => {
+            STEP_BYTES_PER_BYTE * steps.iter().map(|step| step.to_string().len()).sum::<usize>()
+        }
         Test::FieldRef { other, .. } => other.as_str().len(),
         _ => 0,
     };
@@ -88,8 +94,8 @@ fn regex_bytes(test: &Test) -> usize {
         Expr::anywhere(Test::Regex(regex.to_owned())).regex_bytes()
     }
     static OF_AN_EMPTY_ONE: LazyLock<usize> = LazyLock::new(|| in_a_query(""));
-    let Test::Regex(regex) = test else { return 0 };
-    in_a_query(regex).saturating_sub(*OF_AN_EMPTY_ONE) + REGEX_TABLES_BYTES
+    let each = test.regexes().into_iter().map(in_a_query);
+    each.map(|bytes| bytes.saturating_sub(*OF_AN_EMPTY_ONE) + REGEX_TABLES_BYTES).sum()
 }
 
 /// What the rules of one request have taken. Those that were refused count too, since they took time.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde_json::Value;
 use spoor_model::{Alert, AlertId, FileId, FileRef, LogSource, Source, SourceId, TimeRange, Timestamp};
-use spoor_query::{Expr, Pattern, Test};
+use spoor_query::{Expr, LineStep, Pattern, Test};
 use spoor_records::{FieldPath, FileSummary, Parser, ReadError, ReadOptions, read_file};
 
 use crate::correlator::GRACE;
@@ -265,6 +265,8 @@ pub struct BacktestSearch {
     pub filter: Expr,
     /// Needed of each line, as `| fields` shows them.
     pub fields: Vec<FieldPath>,
+    /// The stages that add some of them.
+    additions: String,
     base_rule: usize,
     names: Names,
 }
@@ -281,13 +283,13 @@ impl BacktestSearch {
             Expr::all(words.into_iter().take(4).map(|it| Expr::anywhere(Test::Pattern(Pattern::word(it)))))
         };
         let (filter, names) = (Expr::any(texts.map(of)), Routing::new(&Default::default()).plain_names());
-        Self { source, filter, fields: Vec::new(), base_rule: 0, names }
+        Self { source, filter, fields: Vec::new(), additions: String::new(), base_rule: 0, names }
     }
 
     /// To be run with `filter` in place of its own.
     pub fn query(&self) -> String {
         let fields = self.fields.iter().map(|field| format!(", {}", spoor_query::quote(field.as_str())));
-        format!("* | fields @time, @file, @record, @raw{}", String::from_iter(fields))
+        format!("*{} | fields @time, @file, @record, @raw{}", self.additions, String::from_iter(fields))
     }
 }
 
@@ -326,13 +328,22 @@ impl CountingBacktest {
         let (rules, mut searches) = (rules.only_for(index), Vec::new());
         for base_rule in rules.base_rules(index) {
             let feeds = &rules.linked.links[base_rule].matches.feeds;
+            let steps = rules.rules()[base_rule].body.expr.as_ref().map_or(&[][..], Expr::steps);
+            let additions = String::from_iter(LineStep::additions(steps).map(|it| format!(" | {it}")));
             for source in sources {
                 for (names, filter) in rules.ways(base_rule, source) {
                     let wanted = feeds.iter().flat_map(|feed| feed.group_by.iter().chain(&feed.fields));
                     let mut fields: Vec<_> = wanted.flat_map(|name| names.fields(name)).collect();
                     fields.sort();
                     fields.dedup();
-                    searches.push(BacktestSearch { source: source.id, filter, fields, base_rule, names });
+                    searches.push(BacktestSearch {
+                        source: source.id,
+                        filter,
+                        fields,
+                        additions: additions.clone(),
+                        base_rule,
+                        names,
+                    });
                 }
             }
         }

@@ -1,5 +1,7 @@
 //! A node's entry to search.
 
+mod subsearches;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -11,6 +13,7 @@ use spoor_segment::Plan;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::subsearches::Subsearches;
 use crate::admission::{Admission, Ticket};
 use crate::coordinator::{Cover, Events, Gather, Outlet, Question, answer};
 use crate::local_node::{LocalNode, SERVICE};
@@ -78,13 +81,15 @@ impl Searcher {
     }
 
     /// Returns once the query has something to say, and until then it may be refused.
-    pub async fn search(&self, request: SearchRequest) -> Result<Events, SearchError> {
-        let started = Instant::now();
-        self.ask(self.question(request).await?.0, started).await
+    pub async fn search(&self, mut request: SearchRequest) -> Result<Events, SearchError> {
+        let (started, mut subsearches) = (Instant::now(), Subsearches::default());
+        self.run_subsearches(&mut request, &mut subsearches).await?;
+        let events = self.ask(self.question(request).await?.0, started).await?;
+        Ok(subsearches.added_to(events))
     }
 
     async fn question(&self, request: SearchRequest) -> Result<(Question, Query), SearchError> {
-        if request.filters.is_none() && Readers::is_quick(&request.query) {
+        if request.filters.is_none() && request.bindings.is_empty() && Readers::is_quick(&request.query) {
             return Question::search(&self.local, request);
         }
         let (principal, local) = (request.principal.clone(), self.local.clone());
@@ -165,13 +170,18 @@ impl Searcher {
         Ok(stream::iter(rejected).map(Event::Rejected).chain(events).boxed())
     }
 
-    pub async fn explain(&self, request: SearchRequest) -> Result<Explanation, SearchError> {
+    pub async fn explain(&self, mut request: SearchRequest) -> Result<Explanation, SearchError> {
+        self.assume_values(&mut request).await?;
+        let as_written = match request.bindings.is_empty() {
+            true => None,
+            false => Some(self.read_query(&request, spoor_query::parse).await??),
+        };
         let (question, query) = self.question(request).await?;
         let selection = question.select(self.local.catalog.confirmed().await?)?;
         let plans: Vec<_> = question.plans.iter().map(Plan::describe).collect();
         let pruned = selection.snapshot.segment_count() - selection.segments.len();
         Ok(Explanation {
-            query: query.to_string(),
+            query: as_written.unwrap_or(query).to_string(),
             index: plans.join("\n"),
             must_scan: question.must_scan,
             counted_from_index: selection.is_counted_from_index,

@@ -320,7 +320,17 @@ impl RuleBook {
             Err(AlertsError::RulesLost(_)) if if_lost == IfLost::Replace => RuleSet::default(),
             read => read?,
         };
-        let (documents, turn) = compute(move || (load_files(&files, &saved), turn)).await?;
+        let (mut documents, turn) = compute(move || (load_files(&files, &saved), turn)).await?;
+        for (_, document) in
+            documents.iter_mut().filter(|_| self.0.backend.catalog.format() < spoor_catalog::SIXTH)
+        {
+            if let Ok(rule) = document
+                && rule.is_past_fifth_format()
+            {
+                let reason = spoor_rules::NEEDS_UPGRADE.into();
+                *document = Err(Refusal { rule: Some(rule.info().id.clone()), reason });
+            }
+        }
         let rules: Vec<Rule> = documents.iter().filter_map(|(_, rule)| rule.as_ref().ok().cloned()).collect();
         if rules.len() < documents.len() {
             saving.remove.clear();

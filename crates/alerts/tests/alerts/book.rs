@@ -125,3 +125,26 @@ async fn no_amount_of_edits_pushes_out_a_rule_s_earlier_text() {
         assert!(other.alerts.rules().text_of_version("r7", version).await.unwrap() == Some(text(7, version)));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_nodes_of_format_5_cannot_read_waits_for_format_6() {
+    use spoor_catalog::{FIFTH, SIXTH};
+    for format in [FIFTH, SIXTH] {
+        let mut cluster = Cluster::new(1);
+        cluster.catalog_config.latest_format = format;
+        let rules = [
+            "id: a\nquery: '* | eval n = len(a) | where n > 1'",
+            "id: b\nwindow: 1m\nquery: '* | stats p95(a) as n by b | where n > 1'",
+        ];
+        let saved = cluster.start("a").await.add_rules(rules.map(String::from).to_vec()).await;
+        assert_eq!(saved.len(), 2);
+        for rule in saved {
+            match rule.outcome {
+                SaveOutcome::Refused { reason, .. } => {
+                    assert!(format == FIFTH && reason.contains("format 6"))
+                }
+                outcome => assert_eq!((format, outcome), (SIXTH, SaveOutcome::Added { version: 1 })),
+            }
+        }
+    }
+}

@@ -1,11 +1,11 @@
 //! Parquet that pyarrow and DuckDB wrote gives the rows and the answers that DuckDB reads from it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::process::Command;
 
 use serde::Deserialize;
 use serde_json::Value;
-use spoor_lab::harness::{Cluster, Setup};
+
+use crate::python;
 
 #[derive(Deserialize)]
 struct Expected {
@@ -19,20 +19,9 @@ struct Expected {
 async fn rows_and_answers_equal_duckdbs() {
     let scratch = tempfile::tempdir().unwrap();
     let path = |name| scratch.path().join(name).display().to_string();
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/real_tools/parquet_tables.py");
-    let python = std::env::var_os("SPOOR_TEST_PYTHON").expect("SPOOR_TEST_PYTHON is not set");
-    assert!(Command::new(python).arg(script).arg(scratch.path()).status().unwrap().success());
+    python::run("parquet_tables.py", [scratch.path()]).await;
     let expected: Expected = serde_json::from_slice(&std::fs::read(path("expected.json")).unwrap()).unwrap();
-    let setup = Setup {
-        spoor: env!("CARGO_BIN_EXE_spoor").into(),
-        index: path("index"),
-        s3_endpoint: None,
-        node_args: vec!["--cores=2".into(), "--block-bytes=50000".into()],
-        logs: scratch.path().into(),
-    };
-    let cluster = Cluster::start(setup, 1).await.unwrap();
-    cluster.add_source("lake", &path("logs")).await.unwrap();
-    cluster.wait_until_indexed().await.unwrap();
+    let cluster = python::node_on_logs(scratch.path(), "lake").await;
     let client = cluster.client(0);
 
     let all = client.search("*").await.unwrap();

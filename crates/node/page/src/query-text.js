@@ -2,26 +2,29 @@
 
 /**
  * A query's parts and bounds, as the node read them.
- * @typedef {{filter: string, stages: string, matching: string, columns: string[], field_columns: string[],
- *   sought: string[], from: string | null, to: string | null}} Outline
+ * @typedef {{filter: string, stages: string, matching: string, adds_fields: boolean, columns: string[],
+ *   field_columns: string[], sought: string[], from: string | null, to: string | null}} Outline
  */
 
 const IPV6 = /^[\da-f]*(:[\da-f.]*){7}$|^[\da-f:]*::[\da-f:.]*$/i;
 /** Its other spellings need no quotes anyway. */
 const MAC = /^[\da-f]{1,2}(:[\da-f]{1,2}){5}$/i;
 
-/** Bytes that were not UTF-8 are shown as U+FFFD, and only a wildcard finds them. @param {string} value */
-export function quote(value) {
-  const plain = /^[\w.@-]+$/.test(value) && !/^(and|or|not|in|null)$|^-|^hxxp/i.test(value);
+/**
+ * Bytes that were not UTF-8 are shown as U+FFFD, and only a wildcard finds them.
+ * @param {string} value @param {boolean} [always] In `where`, a bare word may be taken for a field.
+ */
+export function quote(value, always) {
+  const plain = !always && /^[\w.@-]+$/.test(value) && !/^(and|or|not|in|null)$|^-|^hxxp/i.test(value);
   const quoted = `"${value.replaceAll('"', '""').replace(/\ufffd+/g, '"*"')}"`;
   // Under NOT or OR, the node asks whether such a star is meant as a wildcard.
   if (/^\*|\*$/.test(value) && !value.includes("\ufffd")) return `text(${quoted})`;
   return plain ? value : quoted;
 }
 
-/** @param {string} field */
-export function quoteField(field) {
-  return /^[a-z_][^*]*$/i.test(field) ? quote(field) : `"${field.replaceAll('"', '""')}"`;
+/** @param {string} field @param {boolean} [always] */
+export function quoteField(field, always) {
+  return /^[a-z_][^*]*$/i.test(field) ? quote(field, always) : `"${field.replaceAll('"', '""')}"`;
 }
 
 /** An address is left bare, so that it is found in any spelling. @param {string} value */
@@ -31,6 +34,8 @@ export function hunt(value) {
 
 /** @param {Outline | undefined} outline @param {string} condition */
 export function narrow(outline, condition) {
+  // The filter comes before the stages, and so would not see a field that they add.
+  if (outline?.adds_fields && !outline.columns.length) return `${outline.matching} | where ${condition}`;
   return [outline?.filter, condition, outline?.stages].filter(Boolean).join(" ");
 }
 

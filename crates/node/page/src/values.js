@@ -27,7 +27,8 @@ function valueButton(field, value, origin) {
   if (value === null) return h("span", "quiet", "null");
   // An object has no whole value for a query to find.
   if (isObject(value)) return h("span", "", shown);
-  const condition = `${quoteField(field)}=${quote(shown)}`;
+  const always = origin.outline?.adds_fields;
+  const condition = `${quoteField(field, always)}=${quote(shown, always)}`;
   const refine = (/** @type {string} */ added) => () => origin.refine(added);
   /** @type {[string, () => void][]} */
   const choices = [

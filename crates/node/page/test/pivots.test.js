@@ -42,6 +42,7 @@ test("a pivot keeps the meaning of the query that it narrows", async () => {
     ["cmd:/mimikatz|rubeus/i", "bob", "Exclude", "ann"],
     ["/mimikatz|rubeus/i | where user=*", "ann", "Exclude", "bob"],
     ["cmd:/etc", "/tmp/ x", "Include", "bob"],
+    ['cmd:/mimikatz|rubeus/i | eval tag = concat(user, "-x") | limit 9', "bob-x", "Include", "bob"],
   ]) {
     await pivot(q, value, choice);
     await outcome("Complete · 1 line");

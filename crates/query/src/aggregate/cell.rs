@@ -8,9 +8,10 @@ use serde_json::Value as Json;
 use spoor_model::Timestamp;
 use spoor_records::{Kind, Record};
 
-use super::{Origin, exact_json};
-use crate::Input;
+use super::exact_json;
+use crate::compute::Value;
 use crate::text::Number;
+use crate::{Input, LineContext};
 
 /// Ordered by value: numbers (numeric strings too), then times, then text, then lists, and null last.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,16 +50,29 @@ impl Input {
     pub(super) fn for_each(
         &self,
         record: &Record<'_>,
-        origin: Origin<'_>,
+        context: LineContext<'_>,
         mut visit: impl FnMut(Scalar<'_>),
     ) {
         match self {
             Self::Field(path) => record.get(path).filter_map(Scalar::of).for_each(visit),
             Self::Time => visit(Scalar::Time(record.time())),
-            Self::Source => visit(Scalar::string(origin.source.as_bytes())),
-            Self::File => visit(Scalar::string(origin.file.as_bytes())),
+            Self::Source => visit(Scalar::string(context.origin.source.as_bytes())),
+            Self::File => visit(Scalar::string(context.origin.file.as_bytes())),
             Self::Record => visit(Scalar::Text { bytes: record.number().to_string().as_bytes(), bare: true }),
             Self::Raw => visit(Scalar::string(record.raw())),
+            Self::Computed { slot, .. } => each_scalar(&context.computed[*slot], &mut visit),
+        }
+    }
+}
+
+fn each_scalar(value: &Value<'_>, visit: &mut dyn FnMut(Scalar<'_>)) {
+    for element in value.elements() {
+        match element {
+            Value::Time(time) => visit(Scalar::Time(*time)),
+            _ => visit(Scalar::Text {
+                bytes: &element.bytes().unwrap_or_default(),
+                bare: !matches!(element, Value::Text(_)),
+            }),
         }
     }
 }
@@ -125,10 +139,37 @@ impl Cell {
     }
 
     /// All the input's values: null if it has none, and a list if several.
-    pub fn read(input: &Input, record: &Record<'_>, origin: Origin<'_>) -> Self {
+    pub fn read(input: &Input, record: &Record<'_>, context: LineContext<'_>) -> Self {
+        if let Input::Computed { slot, .. } = input {
+            return Self::of_value(&context.computed[*slot]);
+        }
         let mut cells = Vec::new();
-        input.for_each(record, origin, |value| cells.push(value.to_cell()));
+        input.for_each(record, context, |value| cells.push(value.to_cell()));
         Self::of_all(cells)
+    }
+
+    pub fn of_value(value: &Value<'_>) -> Self {
+        match value {
+            Value::Number(number) => Self::number(number),
+            Value::List(elements) => Self::List(elements.iter().map(Self::of_value).collect()),
+            _ => {
+                let mut cell = Self::Null;
+                each_scalar(value, &mut |scalar| cell = scalar.to_cell());
+                cell
+            }
+        }
+    }
+
+    pub fn to_value(&self) -> Value<'_> {
+        match self {
+            Self::Text { text, bare: false } => Value::of_bytes(text.as_bytes()),
+            Self::Text { text, .. } | Self::Number(text) => {
+                text.parse().map_or_else(|_| Value::bare(text.as_bytes()), Value::Bool)
+            }
+            Self::Time(time) => Value::Time(*time),
+            Self::List(cells) => Value::of_all(cells.iter().map(Self::to_value)),
+            Self::Null => Value::Null,
+        }
     }
 
     pub fn of_all(mut cells: Vec<Self>) -> Self {

@@ -1,7 +1,6 @@
 //! Lines gathered into groups by their keys.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
@@ -11,8 +10,9 @@ use spoor_records::Record;
 use super::cell::{Cell, Scalar};
 use super::measures::Column;
 use super::memory::{SLACK, allocation, fits};
-use super::{Origin, Table, TooLarge};
-use crate::{Aggregate, Function, Input, Key};
+use super::{Table, TooLarge};
+use crate::pipeline::bucket;
+use crate::{Aggregate, Function, Input, Key, LineContext, Origin};
 
 /// Grouping by several arrays multiplies, and one line must not be able to stall a worker.
 const MAX_GROUPS_PER_LINE: usize = 1 << 20;
@@ -72,17 +72,22 @@ impl Groups {
     }
 
     /// The line counts once under each combination of its keys' values.
-    pub fn add(&mut self, record: &Record<'_>, origin: Origin<'_>, limit: usize) -> Result<(), TooLarge> {
+    pub fn add(
+        &mut self,
+        record: &Record<'_>,
+        context: LineContext<'_>,
+        limit: usize,
+    ) -> Result<(), TooLarge> {
         // Not only a short cut: comparing an empty key's dangling pointer is very slow with AVX-512.
         if self.aggregate.by.is_empty() {
-            return self.measure(0, record, origin, limit);
+            return self.measure(0, record, context, limit);
         }
         let mut scratch = self.scratch.take().unwrap_or_default();
-        if let Some(group) = self.only_group(&mut scratch, record, origin) {
+        if let Some(group) = self.only_group(&mut scratch, record, context) {
             self.scratch = Some(scratch);
-            return self.measure(group, record, origin, limit);
+            return self.measure(group, record, context, limit);
         }
-        scratch.read(&self.aggregate.by, record, origin, limit)?;
+        scratch.read(&self.aggregate.by, record, context, limit)?;
         let combinations =
             scratch.choices.iter().fold(1usize, |product, it| product.saturating_mul(it.len()));
         if combinations > MAX_GROUPS_PER_LINE {
@@ -92,7 +97,7 @@ impl Groups {
             fits(self.bytes, limit)?;
             let quoted = scratch.build_key(combination);
             let group = self.group(&scratch.key, quoted);
-            self.measure(group, record, origin, limit)?;
+            self.measure(group, record, context, limit)?;
         }
         self.scratch = Some(scratch);
         Ok(())
@@ -104,13 +109,13 @@ impl Groups {
         &mut self,
         scratch: &mut Scratch,
         record: &Record<'_>,
-        origin: Origin<'_>,
+        context: LineContext<'_>,
     ) -> Option<usize> {
         let [key] = &self.aggregate.by[..] else { return None };
         let last = self.index.get_index(scratch.last_group).map_or(&[][..], |(key, _)| key);
         let (mut values, mut is_last, mut quoted) = (0usize, last == [NULL], 0);
         scratch.key.clear();
-        key.for_each(record, origin, |value| {
+        key.for_each(record, context, |value| {
             (values, is_last) = (values + 1, is_encoding_of(last, value));
             quoted = u64::from(matches!(value, Scalar::Text { bare: false, .. }));
             if !is_last {
@@ -131,11 +136,11 @@ impl Groups {
         &mut self,
         group: usize,
         record: &Record<'_>,
-        origin: Origin<'_>,
+        context: LineContext<'_>,
         limit: usize,
     ) -> Result<(), TooLarge> {
         for (column, measure) in self.columns.iter_mut().zip(&self.aggregate.measures) {
-            column.add(group, &measure.function, (record, origin), &mut self.bytes);
+            column.add(group, &measure.function, (record, context), &mut self.bytes);
             // Each may keep a copy of a long line.
             fits(self.bytes, limit)?;
         }
@@ -208,9 +213,9 @@ impl Groups {
 
 impl Key {
     #[inline(always)]
-    fn for_each(&self, record: &Record<'_>, origin: Origin<'_>, mut visit: impl FnMut(Scalar<'_>)) {
+    fn for_each(&self, record: &Record<'_>, context: LineContext<'_>, mut visit: impl FnMut(Scalar<'_>)) {
         match self {
-            Self::Value(input) => input.for_each(record, origin, visit),
+            Self::Value(input) => input.for_each(record, context, visit),
             Self::Bucket(span) => visit(Scalar::Time(bucket(record.time(), *span))),
         }
     }
@@ -222,7 +227,7 @@ impl Scratch {
         &mut self,
         keys: &[Key],
         record: &Record<'_>,
-        origin: Origin<'_>,
+        context: LineContext<'_>,
         limit: usize,
     ) -> Result<(), TooLarge> {
         let Self { encoded, values, choices, .. } = self;
@@ -236,7 +241,7 @@ impl Scratch {
                 encode(value, encoded);
                 values.push((start..encoded.len(), matches!(value, Scalar::Text { bare: false, .. })));
             };
-            key.for_each(record, origin, push);
+            key.for_each(record, context, push);
             if values.len() == first {
                 values.push((encoded.len()..encoded.len() + 1, false));
                 encoded.push(NULL);
@@ -265,11 +270,6 @@ impl Scratch {
         }
         quoted
     }
-}
-
-fn bucket(time: Timestamp, span: Duration) -> Timestamp {
-    let span = i64::try_from(span.as_nanos()).unwrap_or(i64::MAX).max(1);
-    Timestamp(time.0.saturating_sub(time.0.rem_euclid(span)))
 }
 
 #[inline(always)]

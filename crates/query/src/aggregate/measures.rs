@@ -7,11 +7,13 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{TimeRange, Timestamp};
 use spoor_records::Record;
 
-use super::Origin;
 use super::cell::{Cell, Scalar};
+use super::first_last::Sighting;
 use super::memory::{SLACK, allocation};
+use super::percentile::Distribution;
 use super::sum::Sum;
-use crate::Function;
+use super::values::ValueSet;
+use crate::{Function, LineContext};
 
 /// Indexed by group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,6 +22,9 @@ pub(super) enum Column {
     Sums(Vec<Sum>),
     Extremes { values: Vec<Cell>, greatest: bool },
     Sets(Vec<HashSet<Box<[u8]>>>),
+    Distributions(Vec<Distribution>),
+    Values(Vec<ValueSet>),
+    Sightings { lines: Vec<Sighting>, latest: bool },
 }
 
 impl Column {
@@ -30,6 +35,10 @@ impl Column {
             Function::Min(_) => Self::Extremes { values: Vec::new(), greatest: false },
             Function::Max(_) => Self::Extremes { values: Vec::new(), greatest: true },
             Function::Distinct(_) => Self::Sets(Vec::new()),
+            Function::Percentile(..) | Function::Median(_) => Self::Distributions(Vec::new()),
+            Function::Values(_) => Self::Values(Vec::new()),
+            Function::First(_) => Self::Sightings { lines: Vec::new(), latest: false },
+            Function::Last(_) => Self::Sightings { lines: Vec::new(), latest: true },
         }
     }
 
@@ -44,6 +53,9 @@ impl Column {
             Self::Sums(sums) => push(sums, Sum::default()),
             Self::Extremes { values, .. } => push(values, Cell::Null),
             Self::Sets(sets) => push(sets, HashSet::default()),
+            Self::Distributions(all) => push(all, Distribution::default()),
+            Self::Values(sets) => push(sets, ValueSet::default()),
+            Self::Sightings { lines, .. } => push(lines, Sighting::none()),
         };
     }
 
@@ -52,34 +64,44 @@ impl Column {
         &mut self,
         group: usize,
         function: &Function,
-        line: (&Record<'_>, Origin<'_>),
+        line: (&Record<'_>, LineContext<'_>),
         bytes: &mut usize,
     ) {
         let Some(input) = function.input() else { return self.count(group, 1) };
+        if let Self::Sightings { lines, latest } = self {
+            return lines[group].add(input, line, *latest, bytes);
+        }
         let mut present = false;
         input.for_each(line.0, line.1, |value| {
             if value.is_empty_array() {
                 return;
             }
             present = true;
-            match (&mut *self, value) {
-                (Self::Counts(_), _) => {}
-                (Self::Sums(sums), _) => {
-                    value.number().into_iter().for_each(|number| sums[group].add(number))
-                }
-                (Self::Extremes { values, greatest }, _) => {
-                    let best = &mut values[group];
-                    if beats(value, best, *greatest) {
-                        replace(best, value.to_cell(), bytes);
-                    }
-                }
-                (Self::Sets(sets), Scalar::Text { bytes: text, .. }) => insert(&mut sets[group], text, bytes),
-                (Self::Sets(sets), Scalar::Time(time)) => {
-                    insert(&mut sets[group], &time.0.to_le_bytes()[..], bytes)
-                }
-            }
+            self.add_value(group, value, bytes);
         });
         self.count(group, present.into());
+    }
+
+    #[inline(always)]
+    fn add_value(&mut self, group: usize, value: Scalar<'_>, bytes: &mut usize) {
+        match (self, value) {
+            (Self::Counts(_) | Self::Sightings { .. }, _) => {}
+            (Self::Distributions(all), _) => {
+                value.number().into_iter().for_each(|number| all[group].add(number, 1, bytes))
+            }
+            (Self::Values(sets), _) => sets[group].add(value, bytes),
+            (Self::Sums(sums), _) => value.number().into_iter().for_each(|number| sums[group].add(number)),
+            (Self::Extremes { values, greatest }, _) => {
+                let best = &mut values[group];
+                if beats(value, best, *greatest) {
+                    replace(best, value.to_cell(), bytes);
+                }
+            }
+            (Self::Sets(sets), Scalar::Text { bytes: text, .. }) => insert(&mut sets[group], text, bytes),
+            (Self::Sets(sets), Scalar::Time(time)) => {
+                insert(&mut sets[group], &time.0.to_le_bytes()[..], bytes)
+            }
+        }
     }
 
     #[inline]
@@ -124,6 +146,15 @@ impl Column {
                     set.into_iter().for_each(|value| insert(&mut ours[to], value, bytes));
                 }
             }
+            (Self::Distributions(ours), Self::Distributions(theirs)) => {
+                groups.zip(theirs).for_each(|(to, numbers)| ours[to].merge(numbers, bytes))
+            }
+            (Self::Values(ours), Self::Values(theirs)) => {
+                groups.zip(theirs).for_each(|(to, set)| ours[to].merge(&set, bytes))
+            }
+            (Self::Sightings { lines: ours, latest }, Self::Sightings { lines: theirs, .. }) => {
+                groups.zip(theirs).for_each(|(to, line)| ours[to].merge(line, *latest, bytes))
+            }
             _ => unreachable!("partials of one pipeline have the same measures"),
         }
     }
@@ -135,6 +166,11 @@ impl Column {
             Self::Sums(sums) => sums[group].total(),
             Self::Extremes { values, .. } => values[group].measured(),
             Self::Sets(sets) => Cell::number(sets[group].len()),
+            Self::Distributions(all) => {
+                function.percent().and_then(|percent| all[group].percentile(percent)).unwrap_or(Cell::Null)
+            }
+            Self::Values(sets) => sets[group].to_cell(),
+            Self::Sightings { lines, .. } => lines[group].value.clone(),
         }
     }
 }

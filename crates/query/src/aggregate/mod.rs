@@ -2,15 +2,18 @@
 
 mod cell;
 mod exact_json;
+mod first_last;
 mod groups;
 mod measures;
 mod memory;
+mod percentile;
 mod readings;
 mod row_reader;
 mod sorted;
 mod steps;
 mod sum;
 mod unsettled;
+mod values;
 
 use serde::{Deserialize, Serialize};
 use spoor_model::TimeRange;
@@ -22,19 +25,12 @@ pub use self::readings::{Choice, Readings, exact_field};
 use self::sorted::SortedLines;
 pub use self::unsettled::Unsettled;
 use crate::pipeline::Row;
-use crate::{Input, Pipeline};
+use crate::{Input, LineContext, Origin, Pipeline, TooMuchComputed};
 
 /// What one partial may take, unless [`Partial::with_limit`] says less.
 pub const MEMORY_LIMIT: usize = 512 << 20;
 
 type Rows = Box<dyn ExactSizeIterator<Item = Row> + Send>;
-
-/// Where a record came from, for `@source` and `@file`.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Origin<'a> {
-    pub source: &'a str,
-    pub file: &'a str,
-}
 
 /// The partial that gave this is incomplete, and must be thrown away.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -48,6 +44,8 @@ pub enum TooLarge {
     Combinations { limit: usize },
     #[error("its table needs more memory than the node has left; ask for fewer groups")]
     Budget,
+    #[error(transparent)]
+    Computed(#[from] TooMuchComputed),
 }
 
 /// What some of the matching lines contribute to a table.
@@ -88,10 +86,10 @@ impl Partial {
         }
     }
 
-    pub fn add(&mut self, record: &Record<'_>, origin: Origin<'_>) -> Result<(), TooLarge> {
+    pub fn add(&mut self, record: &Record<'_>, context: LineContext<'_>) -> Result<(), TooLarge> {
         match &mut self.state {
-            State::Groups(groups, _) => groups.add(record, origin, self.limit)?,
-            State::Sorted(lines) => lines.add(record, origin, self.limit)?,
+            State::Groups(groups, _) => groups.add(record, context, self.limit)?,
+            State::Sorted(lines) => lines.add(record, context, self.limit)?,
         }
         self.check_size()
     }
@@ -143,23 +141,24 @@ impl Partial {
 }
 
 /// The row that `| fields` makes of one line.
-pub fn project(fields: &[Input], record: &Record<'_>, origin: Origin<'_>) -> Row {
+pub fn project(fields: &[Input], record: &Record<'_>, context: LineContext<'_>) -> Row {
     fields
         .iter()
-        .map(|input| (input.name().to_owned(), Cell::read(input, record, origin).to_json()))
+        .map(|input| (input.name().to_owned(), Cell::read(input, record, context).to_json()))
         .collect()
 }
 
 /// One value of that row.
 pub fn project_field(field: &FieldPath, record: &Record<'_>) -> serde_json::Value {
-    Cell::read(&Input::Field(field.clone()), record, Origin { source: "", file: "" }).to_json()
+    Cell::read(&Input::Field(field.clone()), record, LineContext::default()).to_json()
 }
 
 /// As [`project`], with the record's fields as [`exact_field`] gives them.
-pub fn project_exactly(fields: &[Input], record: &Record<'_>, origin: Origin<'_>) -> Row {
+pub fn project_exactly(fields: &[Input], record: &Record<'_>, context: LineContext<'_>) -> Row {
     let value = |input: &Input| match input {
         Input::Field(field) => exact_field(field, record),
-        _ => Cell::read(input, record, origin).to_json(),
+        Input::Computed { slot, .. } => readings::exact_value(&context.computed[*slot]),
+        _ => Cell::read(input, record, context).to_json(),
     };
     fields.iter().map(|input| (input.name().to_owned(), value(input))).collect()
 }

@@ -7,9 +7,10 @@ use std::cell::{Cell as Shared, RefCell};
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
-use spoor_records::{FieldPath, Record, Value};
+use spoor_records::{FieldPath, Kind, Record, Value};
 
 use super::cell::{Cell, Scalar};
+use crate::compute;
 
 /// One way to read a record. The default is that of a search's table.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -101,6 +102,12 @@ pub fn exact_field(field: &FieldPath, record: &Record<'_>) -> Json {
         return all.values.remove(0).remove(0);
     }
     serde_json::to_value(all).expect("plain data always encodes")
+}
+
+/// The same for a computed field, which has one reading.
+pub(super) fn exact_value(value: &compute::Value<'_>) -> Json {
+    let texts = Vec::from_iter(value.elements().iter().filter_map(compute::Value::bytes));
+    exactly(&Vec::from_iter(texts.iter().map(|bytes| Value { bytes, kind: Kind::String })))
 }
 
 /// Each byte that is not UTF-8 is followed by its value, so that names in other encodings stay apart.

@@ -38,7 +38,10 @@ impl RowReader {
                 text.to_string()
             }
             Cell::Time(time) if self.times_sort_as_text => {
-                format!("\"{:.9}\"", jiff::Timestamp::UNIX_EPOCH + jiff::SignedDuration::from_nanos(time.0))
+                format!("\"{:.9}\"", time.to_jiff())
+            }
+            Cell::List(cells) => {
+                format!("[{}]", Vec::from_iter(cells.iter().map(|it| self.spell(it))).join(","))
             }
             other => other.to_json().to_string(),
         }

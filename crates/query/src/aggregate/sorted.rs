@@ -7,8 +7,8 @@ use spoor_records::Record;
 
 use super::cell::Cell;
 use super::memory::{SLACK, fits};
-use super::{Origin, Table, TooLarge};
-use crate::{Input, SortKey};
+use super::{Table, TooLarge};
+use crate::{Input, LineContext, SortKey};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct SortedLines {
@@ -43,10 +43,10 @@ impl SortedLines {
     pub fn add(
         &mut self,
         record: &Record<'_>,
-        origin: Origin<'_>,
+        context: LineContext<'_>,
         most_bytes: usize,
     ) -> Result<(), TooLarge> {
-        let read = |input| Cell::read(input, record, origin);
+        let read = |input| Cell::read(input, record, context);
         if self.is_full {
             let against_last = self.order.iter().zip(&self.rows[self.limit - 1]).map(|(key, last)| {
                 read(&key.by).sort_key(key.descending).cmp(&last.sort_key(key.descending))

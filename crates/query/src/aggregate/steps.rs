@@ -4,9 +4,11 @@ use spoor_records::FieldPath;
 
 use super::cell::Cell;
 use super::groups::Groups;
+use super::memory::fits;
 use super::row_reader::{self, RowReader};
-use super::{MEMORY_LIMIT, Origin, Table, TooLarge};
-use crate::{Aggregate, Expr, Function, Input, Key, Matcher, RowOperator, Test};
+use super::{MEMORY_LIMIT, Table, TooLarge};
+use crate::compute::{self, Evaluator, Inputs, Room};
+use crate::{Addition, Aggregate, Expr, Function, Input, Key, LineContext, Matcher, RowOperator, Test};
 
 /// `hold` is asked for the bytes in use whenever they may have grown.
 pub(super) fn apply(
@@ -36,9 +38,41 @@ pub(super) fn apply(
             }
             table.columns = columns;
         }
+        RowOperator::Add(addition) => add_columns(&mut table, &addition, hold)?,
         RowOperator::Aggregate(aggregate) => return regroup(table, aggregate, hold),
     }
     Ok(table)
+}
+
+fn add_columns(
+    Table { columns, rows }: &mut Table,
+    addition: &Addition,
+    hold: &mut impl FnMut(usize) -> bool,
+) -> Result<(), TooLarge> {
+    let evaluator = Evaluator::new(addition).expect("the parser checked every call");
+    let places = addition.place_among(columns);
+    let bytes = |row: &[Cell]| row.iter().map(Cell::memory_bytes).sum::<usize>();
+    let mut table_bytes = rows.iter().map(|row| bytes(row)).sum::<usize>();
+    for row in rows {
+        table_bytes -= bytes(row);
+        let values = evaluator.values(&(&columns[..], &row[..]), &Room::for_line(bytes(row)))?;
+        row.reserve_exact(columns.len() - row.len());
+        row.resize(columns.len(), Cell::Null);
+        places.iter().zip(&values).for_each(|(&place, value)| row[place] = Cell::of_value(value));
+        table_bytes += bytes(row);
+        fits(table_bytes, MEMORY_LIMIT)?;
+        if !hold(table_bytes) {
+            return Err(TooLarge::Budget);
+        }
+    }
+    Ok(())
+}
+
+impl Inputs for (&[String], &[Cell]) {
+    fn read(&self, input: &Input) -> compute::Value<'_> {
+        let cell = self.0.iter().zip(self.1).find(|(column, _)| *column == input.name());
+        cell.map_or(compute::Value::Null, |(_, cell)| cell.to_value())
+    }
 }
 
 fn regroup(
@@ -58,7 +92,7 @@ fn regroup(
     let (mut groups, mut unread_bytes) =
         (Groups::new(aggregate), table.rows.iter().map(bytes_of).sum::<usize>());
     for cells in table.rows {
-        groups.add(&reader.read(&cells), Origin::default(), MEMORY_LIMIT)?;
+        groups.add(&reader.read(&cells), LineContext::default(), MEMORY_LIMIT)?;
         unread_bytes -= bytes_of(&cells);
         if !hold(unread_bytes + groups.memory_bytes()) {
             return Err(TooLarge::Budget);
@@ -72,6 +106,9 @@ fn regroup(
 }
 
 fn restore_time(cell: &mut Cell) {
+    if let Cell::List(cells) = cell {
+        cells.iter_mut().for_each(restore_time);
+    }
     if let Cell::Text { text, .. } = cell
         && let Ok(time) = text.parse()
     {
@@ -107,13 +144,16 @@ impl Table {
 
     /// The columns of the aggregate's table that will hold times of this one.
     fn time_columns_after(&self, aggregate: &Aggregate) -> Vec<usize> {
+        let is_time = |value: &compute::Value<'_>| matches!(value, compute::Value::Time(_));
         let holds_times = |input: &Input| {
             let column = self.position(input.name());
-            column.is_some_and(|column| self.rows.iter().any(|row| matches!(row[column], Cell::Time(_))))
+            column.is_some_and(|column| {
+                self.rows.iter().any(|row| row[column].to_value().elements().iter().any(is_time))
+            })
         };
         let keys = aggregate.by.iter().map(|key| matches!(key, Key::Value(input) if holds_times(input)));
         let measures = (aggregate.measures.iter()).map(
-            |it| matches!(&it.function, Function::Min(input) | Function::Max(input) if holds_times(input)),
+            |it| matches!(&it.function, Function::Min(input) | Function::Max(input) | Function::Values(input) if holds_times(input)),
         );
         keys.chain(measures).enumerate().filter_map(|(column, is_time)| is_time.then_some(column)).collect()
     }

@@ -4,7 +4,7 @@
 
 use spoor_records::{FieldPath, Record};
 
-use crate::{Function, Input, Key, Pipeline};
+use crate::{Expr, Function, Input, Key, Pipeline};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Unsettled<'a> {
@@ -16,7 +16,7 @@ pub enum Unsettled<'a> {
 
 impl<'a> Unsettled<'a> {
     /// Each once, in an order that every node agrees on.
-    pub fn all_of(pipeline: &'a Pipeline) -> Vec<Self> {
+    pub fn all_of(filters: &'a [Expr], pipeline: &'a Pipeline) -> Vec<Self> {
         let Pipeline::Aggregate { aggregate, .. } = pipeline else { return Vec::new() };
         let keys = aggregate.by.iter().filter_map(|key| match key {
             Key::Value(input) => Some((input, false)),
@@ -24,11 +24,19 @@ impl<'a> Unsettled<'a> {
         });
         let measured = aggregate.measures.iter().filter_map(|measure| match &measure.function {
             Function::Count | Function::CountOf(_) => None,
-            Function::Distinct(input) => Some((input, false)),
-            Function::Sum(it) | Function::Min(it) | Function::Max(it) | Function::Avg(it) => Some((it, true)),
+            Function::Distinct(it) | Function::Values(it) | Function::First(it) | Function::Last(it) => {
+                Some((it, false))
+            }
+            Function::Sum(it)
+            | Function::Min(it)
+            | Function::Max(it)
+            | Function::Avg(it)
+            | Function::Percentile(_, it)
+            | Function::Median(it) => Some((it, true)),
         });
+        let computed_from = filters.iter().flat_map(Expr::inputs_of_steps).map(|input| (input, true));
         let mut all = Vec::new();
-        for (input, is_number) in keys.chain(measured) {
+        for (input, is_number) in keys.chain(measured).chain(computed_from) {
             let Input::Field(field) = input else { continue };
             for it in [Self::Owner(field)].into_iter().chain(is_number.then_some(Self::Number(field))) {
                 if !all.contains(&it) {

@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use indexmap::IndexMap;
 use memchr::memmem::Finder;
 use regex::bytes::{Regex, RegexBuilder};
@@ -75,10 +76,8 @@ pub(super) enum Check {
         networks: NetworkSet,
         whole: bool,
     },
-    Mac {
-        mac: Mac,
-        whole: bool,
-    },
+    Mac(Mac),
+    WholeMacs(HashSet<Mac>),
     Domain(Box<Finder<'static>>),
     Compare(Comparison, Number),
     Time(Comparison, Timestamp),
@@ -115,15 +114,16 @@ fn compile_varying<'a>(tests: impl Iterator<Item = &'a Test>) -> Result<Vec<Chec
 
 fn compile_as_typed(tests: &[&Test]) -> Result<Vec<Check>, InvalidRegex> {
     let (mut checks, mut literals, mut networks) = (Vec::new(), Vec::new(), [Vec::new(), Vec::new()]);
+    let mut whole_macs = HashSet::default();
     for test in tests {
         match test {
             Test::Pattern(pattern) if LiteralSet::takes(pattern) => literals.push(pattern),
             Test::Pattern(pattern) => checks.push(of_pattern(pattern)),
             Test::Regex(regex) => checks.push(Check::Regex(compile_regex(regex)?)),
             Test::Network { network, whole } => networks[usize::from(*whole)].push(*network),
-            &&Test::Mac { mac, whole, .. } => {
-                checks.push(Check::Mac { mac, whole });
-                checks.extend((!whole).then(|| of_pattern(&Pattern::word(mac.digits()))));
+            Test::Mac { mac, whole: true, .. } => _ = whole_macs.insert(*mac),
+            Test::Mac { mac, .. } => {
+                checks.extend([Check::Mac(*mac), of_pattern(&Pattern::word(mac.digits()))])
             }
             Test::Domain(name) => checks.push(Check::Domain(Box::new(Finder::new(name).into_owned()))),
             Test::Compare(comparison, number) => checks.push(Check::Compare(*comparison, *number)),
@@ -137,8 +137,10 @@ fn compile_as_typed(tests: &[&Test]) -> Result<Vec<Check>, InvalidRegex> {
             | Test::FieldRef { .. }
             | Test::Joined { .. }
             | Test::InUrl(..)
+            | Test::Steps(_)
             | Test::Format(_)
             | Test::Since(_)
+            | Test::Subsearch(_)
             | Test::AsWritten(_) => {
                 unreachable!("these read the record, not one text")
             }
@@ -151,6 +153,9 @@ fn compile_as_typed(tests: &[&Test]) -> Result<Vec<Check>, InvalidRegex> {
     }
     for (networks, whole) in networks.into_iter().zip([false, true]).filter(|(all, _)| !all.is_empty()) {
         checks.push(Check::Networks { networks: NetworkSet::new(networks), whole });
+    }
+    if !whole_macs.is_empty() {
+        checks.push(Check::WholeMacs(whole_macs));
     }
     Ok(checks)
 }
@@ -197,7 +202,7 @@ impl Check {
     pub fn cost(&self) -> usize {
         match self {
             Self::Equals(_) | Self::StartsWith(_) | Self::EndsWith(_) => 1,
-            Self::Compare(..) | Self::Networks { .. } | Self::Mac { .. } => 2,
+            Self::Compare(..) | Self::Networks { .. } | Self::Mac(_) | Self::WholeMacs(_) => 2,
             Self::Glob(_) | Self::CasedGlob(_) | Self::Domain(_) => 3,
             Self::Literals(_) | Self::Time(..) | Self::TimePart(..) => 10,
             Self::Regex(_) | Self::AsTime(_) => 20,
@@ -229,8 +234,8 @@ impl Check {
             Self::Networks { networks, whole: false } => any_address(text, |found| {
                 networks.holds(found.address, &text[found.span.clone()]) && found.counts_in(record)
             }),
-            Self::Mac { mac, whole: true } => Mac::parse(text) == Some(*mac),
-            Self::Mac { mac, whole: false } => {
+            Self::WholeMacs(macs) => Mac::parse(text).is_some_and(|mac| macs.contains(&mac)),
+            Self::Mac(mac) => {
                 let mut is_there = false;
                 find_macs(text, |found, _| is_there |= found == *mac);
                 is_there

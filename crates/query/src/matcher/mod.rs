@@ -1,6 +1,7 @@
 //! Decides whether a record matches. Search, rules and `where` all come here.
 
 mod check;
+mod computation;
 mod glob;
 mod joined;
 mod sets;
@@ -14,6 +15,7 @@ use spoor_records::{FieldPath, Kind, Parser, Record, Value};
 
 use self::check::{Check, Context, Subject};
 pub(crate) use self::check::{compile_regex, is_domain_at};
+pub use self::computation::{Computation, ComputationBuffers};
 pub use self::sets::{Interner, SharedLists};
 pub(crate) use self::sets::{NetworkSet, sought_bytes};
 use crate::text::fold_into;
@@ -49,6 +51,7 @@ enum Node {
         relation: Relation,
         case_sensitive: bool,
     },
+    Steps(Computation),
     Format(String),
     Since(Timestamp),
     AsWritten(Box<Node>),
@@ -127,9 +130,16 @@ fn compile_alternatives(terms: &[Expr]) -> Result<Node, InvalidRegex> {
             continue;
         };
         nodes.push(match (field.clone(), test) {
+            (_, Test::Steps(steps)) => Node::Steps(Computation::new(steps)?),
             (_, Test::Format(format)) => Node::Format(format.clone()),
             (_, &Test::Since(time)) => Node::Since(time),
             (_, Test::AsWritten(inner)) => Node::AsWritten(Box::new(compile(inner)?)),
+            (_, Test::Subsearch(_)) => {
+                return Err(InvalidRegex {
+                    regex: leaf.to_string(),
+                    reason: "its values are not known here".into(),
+                });
+            }
             (Some(field), Test::Exists) => Node::Exists(field),
             (Some(field), Test::Null) => Node::Null(field),
             (Some(field), &Test::FieldRef { ref other, relation, case_sensitive }) => {
@@ -218,6 +228,7 @@ impl Node {
             }
             Self::Exists(_) | Self::Null(_) | Self::Format(_) | Self::Since(_) => 1,
             Self::FieldRef { .. } => 4,
+            Self::Steps(_) => 1000,
         }
     }
 
@@ -247,7 +258,7 @@ impl Node {
                 Self::AsWritten(node) if wanted => {
                     record.holds_as_written(|record| node.is_said(true, record, empty, context))
                 }
-                Self::Since(_) => false,
+                Self::Since(_) | Self::Steps(_) => false,
                 _ => self.holds(empty, context) != wanted,
             }
     }
@@ -275,6 +286,7 @@ impl Node {
                 record.is_decoded() && record.holds_as_written(|record| node.holds(record, context))
             }
             Self::Since(time) => record.time() >= *time,
+            Self::Steps(computation) => computation.passes(record, context.spellings),
             Self::Format(format) => record.formats().any(|it| it == format),
         }
     }

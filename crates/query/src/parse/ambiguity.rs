@@ -9,9 +9,25 @@ use std::ops::Range;
 use super::columns::Subject;
 use super::cursor::{Cursor, Word};
 use super::{ParseError, is_bare_field, quote};
+use crate::compute::Definition;
 use crate::{Comparison, Part, refang};
 
 const OPERATOR_SIGNS: [char; 5] = ['=', '<', '>', '!', '~'];
+
+const USE_EVAL: &str = "work it out first, as in `| eval n = len(user) | where n > 20`";
+
+fn is_function(name: &str) -> bool {
+    Definition::named(name).is_some_and(Definition::is_function)
+}
+
+/// For a bare name such as `len(user)`, which has the form of a column like `cs(Referer)`.
+pub(super) fn of_field(cursor: &Cursor<'_>, name: Range<usize>, subject: Subject<'_>) -> Option<ParseError> {
+    let typed = &cursor.text[name.clone()];
+    (is_function(typed.split_once('(')?.0) && subject.column(typed).is_none()).then(|| {
+        ParseError::new(name, "only `eval` calls functions")
+            .suggest(format!("{USE_EVAL}; for a field of that name write `{}`", quote(typed)))
+    })
+}
 
 /// For any word that has just been read as a term or a value.
 pub(super) fn of_word(cursor: &Cursor<'_>, word: &Word) -> Option<ParseError> {
@@ -21,7 +37,7 @@ pub(super) fn of_word(cursor: &Cursor<'_>, word: &Word) -> Option<ParseError> {
     if last_bracket == Some("[") && cursor.last_closing_bracket >= Some(word.span.end) {
         return Some(
             ParseError::new(word.span.clone(), "square brackets hold no subsearch or list").suggest(
-                "run the inner search first and write its values as `f in (a, b)`, or sweep a file of them; \
+                "write `f in (search ... | fields g)` or `f in (a, b)`, or sweep a file of them; \
              to search for text with brackets, put it in quotes",
             ),
         );
@@ -30,12 +46,15 @@ pub(super) fn of_word(cursor: &Cursor<'_>, word: &Word) -> Option<ParseError> {
         let call = cursor.text[word.span.start..].split_whitespace().next().unwrap_or(typed);
         let fix = match refang(call) {
             restored if restored != call => format!("this indicator is defanged; write `{restored}`"),
+            _ if is_function(typed.rsplit(OPERATOR_SIGNS).next().unwrap_or(typed)) => {
+                format!("write a test like `f!=null` or `f=10.0.0.0/8`, or {USE_EVAL}")
+            }
             _ if !typed.contains(char::is_alphanumeric) => "to exclude, write `NOT (a OR b)`".to_owned(),
             _ => "there are `domain()`, `field()` and `text()`; other tests are written like `f!=null`, \
                   `f=10.0.0.0/8`, `f=*part*` and `f:/regex/`"
                 .to_owned(),
         };
-        let error = ParseError::new(word.span.clone(), format!("`{typed}` is not a function"));
+        let error = ParseError::new(word.span.clone(), format!("`{typed}` is not a function here"));
         return Some(error.suggest(format!("{fix}; to search for text with parentheses, put it in quotes")));
     }
     None
@@ -58,7 +77,7 @@ pub(super) fn of_lone_word(cursor: &Cursor<'_>, word: &Word, subject: Subject<'_
         _ if word.has_quotes || typed == "*" => false,
         Subject::Search => false,
         // As the `user` of `user like "a%"` is.
-        Subject::Lines => !cursor.is_at_end_of_term(),
+        Subject::Lines(columns) => !cursor.is_at_end_of_term() || columns.holds(typed).is_some(),
         Subject::Rows(_) => true,
     };
     is_condition.then(|| {
@@ -132,7 +151,7 @@ pub(super) fn of_name(
     let typed = &cursor.text[word.span.clone()];
     let may_be_field = match subject {
         Subject::Search => false,
-        Subject::Lines => {
+        Subject::Lines(_) => {
             is_bare_field(typed) && !["true", "false", "null"].iter().any(|it| it.eq_ignore_ascii_case(typed))
         }
         Subject::Rows(columns) => !word.has_quotes && columns.holds(typed).is_some(),

@@ -1,6 +1,6 @@
 //! Bare text in `where` that other languages would calculate, such as `b+1`.
 //!
-//! Queries have no arithmetic, and as text it would give a wrong answer that looks right. It is an
+//! Only `eval` has arithmetic, and as text it would give a wrong answer that looks right. It is an
 //! [ambiguity](super::ambiguity) like any other. What counts is the form alone: names and numbers joined by signs. A
 //! hyphenated name or a fraction has it too, and takes quotes.
 
@@ -56,7 +56,7 @@ fn is_number(text: &str) -> bool {
 fn is_operand(text: &str, subject: Subject<'_>) -> bool {
     match subject {
         Subject::Search => false,
-        Subject::Lines => is_number(text) || is_bare_field(text),
+        Subject::Lines(_) => is_number(text) || is_bare_field(text),
         Subject::Rows(_) => is_number(text) || subject.column(text).is_some(),
     }
 }
@@ -91,10 +91,8 @@ fn refusal(cursor: &Cursor<'_>, span: Range<usize>) -> ParseError {
     let typed = &cursor.text[span.clone()];
     let pieces = typed.split('*').map(|it| if it.is_empty() { String::new() } else { quote(it) });
     let meaning = if typed.contains('*') { "wildcard" } else { "name or text" };
-    ParseError::new(span, format!("`{typed}` looks like arithmetic, which queries do not have")).suggest(
-        format!(
-            "compare with a number or with `field(name)`; for the {meaning}, write `{}`",
-            Vec::from_iter(pieces).join("*")
-        ),
-    )
+    ParseError::new(span, format!("`{typed}` looks like arithmetic, which only `eval` has")).suggest(format!(
+        "work it out first, as in `| eval n = end - start | where n > 5`; for the {meaning}, write `{}`",
+        Vec::from_iter(pieces).join("*")
+    ))
 }

@@ -24,9 +24,9 @@ pub(super) fn with_field(
     {
         return Err(ParseError::new(
             span,
-            format!("`{other}` can be compared only after an aggregate by it"),
+            format!("`{other}` can be compared only once it is a column or a computed field"),
         )
-        .suggest(format!("for a field of that name write `field(\"{other}\")`")));
+        .suggest(format!("write `| eval x = {other} | where {field} {} field(x)`; for a field of that name write `field(\"{other}\")`", comparison.symbol())));
     }
     if let (Some(Holds::Numbers), Some(Holds::Times)) | (Some(Holds::Times), Some(Holds::Numbers)) =
         (subject.column(field.as_str()), subject.column(other.as_str()))
@@ -59,10 +59,13 @@ pub(super) fn in_order(
     if let Some(number) = Number::parse(text.as_bytes()) {
         return Ok(Test::Compare(comparison, number));
     }
+    if let (Some(Holds::NumbersOrTimes), Ok(time)) = (subject.column(field.as_str()), text.parse()) {
+        return Ok(Test::Time(comparison, time));
+    }
     let fix = match subject {
         _ if is_bare_field(&text) => format!("for another field write `{field} {symbol} field({text})`"),
-        Subject::Rows(_) => "for a column of times, aggregate `@time`, as in `min(@time)`".to_owned(),
-        _ => "to bound time use --from and --to".to_owned(),
+        Subject::Rows(_) => "for a column of times, aggregate `@time`, as in `min(@time)`, or write `| eval t = time(f)`".to_owned(),
+        _ => "to bound time use --from and --to, and for a time in a field `| eval t = time(f) | where t > ...`".to_owned(),
     };
     Err(ParseError::new(word.span, format!("`{symbol}` compares numbers, and this is not one"))
         .suggest(format!("{fix}; to search for the text put all of it in quotes")))
@@ -82,7 +85,8 @@ pub(super) fn equal(
     let test = match subject.column(field.as_str())? {
         Holds::Anything => return None,
         Holds::Times => time(field, word).map(|time| Test::Time(Comparison::Equal, time)),
-        Holds::Numbers => {
+        Holds::NumbersOrTimes if let Ok(time) = time(field, word) => Ok(Test::Time(Comparison::Equal, time)),
+        Holds::Numbers | Holds::NumbersOrTimes => {
             Number::parse(text.as_bytes()).map(|it| Test::Compare(Comparison::Equal, it)).ok_or_else(|| {
                 ParseError::new(word.span.clone(), format!("`{field}` holds numbers, and this is not one"))
                     .suggest("for another column write `field(name)`")

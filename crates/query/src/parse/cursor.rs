@@ -2,12 +2,19 @@
 
 use std::ops::Range;
 
+use spoor_records::FieldPath;
+
 use super::{ParseError, Parsed};
-use crate::Part;
+use crate::{Bindings, Expr, Part, Test};
+
+const MAX_SUBSEARCHES: usize = 8;
 
 pub(super) struct Cursor<'a> {
     pub text: &'a str,
     pub at: usize,
+    pub added_fields: usize,
+    /// Of formulas.
+    pub operands: usize,
     pub regexes: usize,
     pub regex_bytes: usize,
     /// Bytes passed in search of the ends of regular expressions.
@@ -21,6 +28,12 @@ pub(super) struct Cursor<'a> {
     pub ambiguity: Option<ParseError>,
     /// The first `field(...)` or `text(...)`.
     pub first_call: Option<Range<usize>>,
+    /// What subsearches gave, if that is known yet.
+    pub bindings: Option<&'a Bindings>,
+    /// Those read so far.
+    pub subsearches: Vec<(&'a str, Range<usize>)>,
+    /// How many subsearches the text lies inside.
+    pub nesting: usize,
 }
 
 pub(super) struct Term {
@@ -56,6 +69,8 @@ impl<'a> Cursor<'a> {
         Self {
             text,
             at: 0,
+            added_fields: 0,
+            operands: 0,
             regexes: 0,
             regex_bytes: 0,
             looked_ahead: 0,
@@ -64,6 +79,9 @@ impl<'a> Cursor<'a> {
             quoted_star: None,
             ambiguity: None,
             first_call: None,
+            bindings: None,
+            subsearches: Vec::new(),
+            nesting: 0,
         }
     }
 
@@ -77,9 +95,35 @@ impl<'a> Cursor<'a> {
         self.terms.push(Term { span: start..self.at, is_optional: false, quoted_star });
     }
 
+    /// The test of the subsearch that runs from `start` to here.
+    pub fn among(&mut self, start: usize, field: &FieldPath, query: &'a str) -> Parsed<Expr> {
+        // Each may stand for 100,000 values.
+        if self.subsearches.len() == MAX_SUBSEARCHES {
+            return Err(ParseError::new(
+                start..self.at,
+                format!("a query may hold {MAX_SUBSEARCHES} subsearches"),
+            ));
+        }
+        self.subsearches.push((query, start..self.at));
+        let of_field = |test| Expr::field(field.clone(), test);
+        Ok(match self.bindings.and_then(|bindings| bindings.get(query)) {
+            Some(values) => Expr::any(values.iter().map(|value| of_field(Test::equal_to(value)))),
+            None => of_field(Test::Subsearch(query.to_owned())),
+        })
+    }
+
     /// Those from this one on.
     pub fn make_terms_optional(&mut self, first: usize) {
         self.terms[first..].iter_mut().for_each(|term| term.is_optional = true);
+    }
+
+    /// A subsearch ends at its `)`.
+    pub fn is_at_end_of_query(&mut self) -> bool {
+        self.peek().is_none_or(|next| next == ')' && self.nesting > 0)
+    }
+
+    pub fn is_at_end_of_stage(&mut self) -> bool {
+        self.is_at_end_of_query() || self.peek() == Some('|')
     }
 
     /// Whether the filter or its group ends here, or `AND` or `OR` follows.

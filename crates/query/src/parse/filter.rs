@@ -20,12 +20,12 @@ pub(super) struct Context<'a> {
 
 /// Everything up to a `|` or the end. Nothing at all matches every record.
 pub(super) fn whole_filter(cursor: &mut Cursor<'_>, subject: Subject<'_>) -> Parsed<Expr> {
-    if matches!(cursor.peek(), None | Some('|')) {
+    if cursor.is_at_end_of_stage() {
         return Ok(Expr::TRUE);
     }
     let filter = sequence(cursor, Context { subject, field: None, depth: 0 })?;
     match cursor.peek() {
-        Some(')') => {
+        Some(')') if cursor.nesting == 0 => {
             Err(cursor.error("this `)` closes nothing").suggest("to search for it, put it in quotes"))
         }
         _ => Ok(filter),

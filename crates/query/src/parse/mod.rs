@@ -1,18 +1,23 @@
 //! From the text of a query to a [`Query`], or to an error that shows the place and the fix.
 
+mod additions;
 mod ambiguity;
+mod arguments;
 mod arithmetic;
 mod columns;
 mod compare;
 mod cursor;
 mod filter;
+mod formulas;
 mod habits;
 mod names;
 mod origin;
 mod outline;
+mod regexes;
 mod stages;
 mod term;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
@@ -20,7 +25,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use self::cursor::Cursor;
-use crate::Query;
+use crate::{Bindings, Query};
 
 pub(crate) use self::ambiguity::has_star_at_an_end;
 pub(crate) use self::names::is_bare_field;
@@ -29,6 +34,7 @@ pub use self::outline::{Outline, outline};
 pub const MAX_QUERY_BYTES: usize = 256 << 10;
 /// Of parentheses and `NOT`.
 pub const MAX_NESTING: usize = 64;
+const MAX_SUBSEARCH_NESTING: usize = 4;
 const MAX_REGEXES: usize = 100;
 /// Of stages in a pipeline, and of the items that one lists.
 const MAX_LISTED: usize = 64;
@@ -43,23 +49,76 @@ pub struct ParseError {
 
 type Parsed<T> = Result<T, ParseError>;
 
+/// Its subsearches stay unbound.
 pub fn parse(text: &str) -> Result<Query, ParseError> {
-    let (query, cursor) = read_or_ambiguity(text)?;
-    let mut optional = cursor.terms.into_iter().filter(|term| term.is_optional);
-    cursor.ambiguity.or_else(|| optional.find_map(|term| term.quoted_star)).map_or(Ok(query), Err)
+    parse_from(Cursor::new(text)).map(|(query, _)| query)
+}
+
+/// With what its [`subsearches`] gave in their place.
+pub fn parse_bound(text: &str, bindings: &Bindings) -> Result<Query, ParseError> {
+    parse_from(Cursor { bindings: Some(bindings), ..Cursor::new(text) }).map(|(query, _)| query)
+}
+
+/// Spares most queries a second parse.
+pub fn may_have_subsearches(text: &str) -> bool {
+    text.to_ascii_lowercase().contains("search")
+}
+
+/// Those of a query, without any that lie inside another.
+pub fn subsearches(text: &str) -> Result<BTreeSet<String>, ParseError> {
+    let (_, cursor) = parse_from(Cursor::new(text))?;
+    Ok(cursor.subsearches.into_iter().map(|(query, _)| query.to_owned()).collect())
+}
+
+/// Reads a subsearch up to its `)`, and gives its text.
+fn read_subsearch<'a>(outer: &mut Cursor<'a>) -> Parsed<&'a str> {
+    let (text, offset, nesting) = (outer.rest(), outer.at, outer.nesting + 1);
+    if nesting > MAX_SUBSEARCH_NESTING {
+        let message = format!("subsearches may nest {MAX_SUBSEARCH_NESTING} deep");
+        return Err(ParseError::new(offset..offset + text.len(), message));
+    }
+    let (query, end) = parse_from(Cursor { nesting, looked_ahead: outer.looked_ahead, ..Cursor::new(text) })
+        .map_err(|it| ParseError { span: it.span.start + offset..it.span.end + offset, ..it })?;
+    (outer.at, outer.looked_ahead) = (offset + end.at, end.looked_ahead);
+    let inner = text[..end.at].trim_end();
+    if query.pipeline.columns().len() != 1 {
+        return Err(ParseError::new(offset..offset + inner.len(), "a subsearch must give one column")
+            .suggest("end it with `| fields NAME`"));
+    }
+    Ok(inner)
+}
+
+fn parse_from(cursor: Cursor<'_>) -> Parsed<(Query, Cursor<'_>)> {
+    let (query, mut cursor) = read_from(cursor)?;
+    let mut optional = std::mem::take(&mut cursor.terms).into_iter().filter(|term| term.is_optional);
+    cursor
+        .ambiguity
+        .take()
+        .or_else(|| optional.find_map(|term| term.quoted_star))
+        .map_or(Ok((query, cursor)), Err)
 }
 
 /// As [`parse`], for a rule that is to be saved. Nobody sees that a rule finds nothing, so a `*` in quotes is
 /// refused wherever it stands.
 pub fn parse_new_rule(text: &str) -> Result<Query, ParseError> {
     let (query, cursor) = read_or_ambiguity(text)?;
+    refuse_subsearches(&cursor)?;
     let refusal = cursor.ambiguity.or_else(|| cursor.terms.into_iter().find_map(|term| term.quoted_star));
     refusal.map_or_else(|| origin::refuse_in_rule(query, text), Err)
 }
 
 /// Reads whatever is ambiguous as text, as it was read when the rule was saved.
 pub fn parse_saved_rule(text: &str) -> Result<Query, ParseError> {
-    origin::refuse_in_rule(read_or_ambiguity(text)?.0, text)
+    let (query, cursor) = read_or_ambiguity(text)?;
+    refuse_subsearches(&cursor)?;
+    origin::refuse_in_rule(query, text)
+}
+
+/// A rule judges each line once, as it is indexed.
+fn refuse_subsearches(cursor: &Cursor<'_>) -> Parsed<()> {
+    let Some((_, span)) = cursor.subsearches.first() else { return Ok(()) };
+    Err(ParseError::new(span.clone(), "a rule cannot hold a subsearch")
+        .suggest("run it, and write its values as `f in (a, b)`"))
 }
 
 /// The first `field(...)` or `text(...)` of a valid query. Up to 0.3.0 each was a word and a group.
@@ -67,9 +126,12 @@ pub fn first_call(text: &str) -> Option<&str> {
     text.get(read_or_ambiguity(text).ok()?.1.first_call?)
 }
 
-/// An ambiguity comes before any mistake that follows it, which is most often its consequence.
 fn read_or_ambiguity(text: &str) -> Parsed<(Query, Cursor<'_>)> {
-    let mut cursor = Cursor::new(text);
+    read_from(Cursor::new(text))
+}
+
+/// An ambiguity comes before any mistake that follows it, which is most often its consequence.
+fn read_from(mut cursor: Cursor<'_>) -> Parsed<(Query, Cursor<'_>)> {
     match read(&mut cursor) {
         Ok(query) => Ok((query, cursor)),
         Err(error) => Err(cursor.ambiguity.filter(|it| it.span.end <= error.span.start).unwrap_or(error)),

@@ -4,6 +4,7 @@ use spoor_records::FieldPath;
 
 use super::Parsed;
 use super::cursor::Cursor;
+use crate::Input;
 use crate::text::is_word_char;
 
 pub(super) fn is_field_char(c: char) -> bool {
@@ -34,4 +35,15 @@ pub(super) fn field_name(cursor: &mut Cursor<'_>) -> Parsed<Option<FieldPath>> {
     }
     cursor.at += length;
     Ok(Some(FieldPath::new(&rest[..length])))
+}
+
+/// Reads a field or a built-in name such as `@time`.
+pub(super) fn input(cursor: &mut Cursor<'_>) -> Parsed<Input> {
+    let is_quoted = cursor.peek() == Some('"');
+    let field = field_name(cursor)?.ok_or_else(|| {
+        cursor
+            .error("expected the name of a field")
+            .suggest("a name with spaces, or that starts with a digit, needs quotes")
+    })?;
+    Ok(if is_quoted { Input::Field(field) } else { Input::named(field.as_str()) })
 }

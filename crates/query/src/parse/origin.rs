@@ -6,10 +6,7 @@ use super::{ParseError, Parsed};
 use crate::{Expr, Input, Query, Test};
 
 pub(super) fn separate(mut query: Query, text: &str) -> Parsed<Query> {
-    let mut conditions = match query.filter {
-        Expr::And(terms) => terms,
-        other => vec![other],
-    };
+    let mut conditions = query.filter.into_conditions();
     query.origins = conditions.extract_if(.., |it| has_leaf(it, true)).collect();
     if query.origins.iter().any(|it| has_leaf(it, false)) {
         let message = "`@source` and `@file` cannot share an OR, a NOT or a comparison with the line's own text or fields";
@@ -21,7 +18,9 @@ pub(super) fn separate(mut query: Query, text: &str) -> Parsed<Query> {
 
 /// A rule judges a line once, and its file may be renamed or change its source afterwards.
 pub(super) fn refuse_in_rule(query: Query, text: &str) -> Parsed<Query> {
-    if query.origins.is_empty() {
+    let reads_origin =
+        query.filter.inputs_of_steps().any(|input| matches!(input, Input::Source | Input::File));
+    if query.origins.is_empty() && !reads_origin {
         return Ok(query);
     }
     Err(error(text, "a rule cannot test `@source` or `@file`").suggest("name its sources under `sources:`"))

@@ -13,7 +13,7 @@ pub struct Outline {
     pub filter: String,
     /// From the first `|`, as typed.
     pub stages: String,
-    /// The filter together with every `where` that works on lines.
+    /// The filter together with every `where`, `eval` and `parse` that works on lines.
     pub matching: String,
     /// Of its rows. Empty when it gives lines.
     pub columns: Vec<String>,
@@ -23,6 +23,8 @@ pub struct Outline {
     pub sought: Vec<String>,
     /// Without its conditions on `@source`, since a rule lists its sources. None if it tests `@file`, as no rule can.
     pub for_rule: Option<String>,
+    /// Stages add fields to the lines, which only a `where` after `matching` can test.
+    pub adds_fields: bool,
 }
 
 pub fn outline(text: &str) -> Result<Outline, ParseError> {
@@ -40,6 +42,7 @@ pub fn outline(text: &str) -> Result<Outline, ParseError> {
     Ok(Outline {
         matching: if whole == first { filter.clone() } else { whole.to_string() },
         filter,
+        adds_fields: !query.filter.steps().is_empty(),
         stages: stages.trim().to_owned(),
         columns,
         field_columns,
@@ -85,6 +88,8 @@ fn field_columns(pipeline: &Pipeline) -> Vec<String> {
             for step in steps {
                 if let RowOperator::Aggregate(later) = step {
                     names.retain(|name| keys(later).contains(name));
+                } else if let RowOperator::Add(addition) = step {
+                    names.retain(|name| !addition.names().contains(&&**name));
                 }
             }
             names

@@ -3,15 +3,19 @@
 use std::ops::Range;
 
 use indexmap::IndexSet;
-use spoor_records::FieldPath;
 
-use super::columns::{Columns, Subject};
+use super::columns::Columns;
 use super::cursor::Cursor;
-use super::names::field_name;
-use super::{MAX_LISTED, ParseError, Parsed, filter, parse_duration};
-use crate::{Aggregate, Expr, Function, Input, Key, Measure, Pipeline, Query, RowOperator, SortKey, Test};
+use super::{MAX_LISTED, ParseError, Parsed, additions, ambiguity, filter, names, parse_duration};
+use crate::text::Number;
+use crate::{
+    Addition, Aggregate, Expr, Function, Input, Key, LineStep, Measure, Pipeline, Query, RowOperator,
+    SortKey, Test,
+};
 
 const DEFAULT_TOP: u64 = 10;
+/// A counting rule keeps it as a double.
+const MAX_PERCENT_DIGITS: usize = 15;
 
 /// One stage as written, before it is known whether it works on lines or on rows.
 enum Stage {
@@ -20,14 +24,19 @@ enum Stage {
     Limit(u64),
     Fields(Vec<Input>),
     Aggregate(Aggregate),
+    Add(Addition),
 }
 
 pub(super) fn pipeline(cursor: &mut Cursor<'_>, filter: Expr) -> Parsed<Query> {
     let mut query =
         Query { filter, origins: Vec::new(), pipeline: Pipeline::Lines { limit: None, fields: Vec::new() } };
+    let (mut columns, mut steps) = (Columns::default(), Vec::new());
     for _ in 0..=MAX_LISTED {
-        if cursor.peek().is_none() {
-            name_default_columns(&mut query.pipeline);
+        if cursor.is_at_end_of_query() {
+            name_default_columns(&mut query.pipeline, columns.computed());
+            if !steps.is_empty() {
+                query.filter = Expr::all([query.filter, Expr::anywhere(Test::Steps(steps))]);
+            }
             return Ok(query);
         }
         if !cursor.eat('|') {
@@ -37,19 +46,20 @@ pub(super) fn pipeline(cursor: &mut Cursor<'_>, filter: Expr) -> Parsed<Query> {
         }
         cursor.skip_space();
         let start = cursor.at;
-        let columns = Columns::of(&query.pipeline);
-        for stage in stages(cursor, columns.as_ref().map_or(Subject::Lines, Subject::Rows))? {
-            append(&mut query, stage, start..cursor.text[..cursor.at].trim_end().len())?;
+        for mut stage in stages(cursor, &columns)? {
+            let span = start..cursor.text[..cursor.at].trim_end().len();
+            resolve(&mut stage, &mut columns, &span)?;
+            append(&mut query, &mut steps, stage, span)?;
         }
     }
     Err(cursor.error(format!("a query may have {MAX_LISTED} stages")))
 }
 
-fn name_default_columns(pipeline: &mut Pipeline) {
+fn name_default_columns(pipeline: &mut Pipeline, computed: &[Input]) {
     if let Pipeline::Sorted { order, fields, .. } = pipeline
         && fields.is_empty()
     {
-        for input in order.iter().map(|key| &key.by).chain(&Input::BUILT_IN) {
+        for input in order.iter().map(|key| &key.by).chain(computed).chain(&Input::BUILT_IN) {
             if !fields.contains(input) {
                 fields.push(input.clone());
             }
@@ -57,14 +67,47 @@ fn name_default_columns(pipeline: &mut Pipeline) {
     }
 }
 
-fn append(query: &mut Query, stage: Stage, span: Range<usize>) -> Parsed<()> {
-    let columns = query.pipeline.columns();
+/// Makes each name that the stage reads a column or a computed field if it is one, and notes what the stage gives.
+fn resolve(stage: &mut Stage, columns: &mut Columns, span: &Range<usize>) -> Parsed<()> {
+    let resolve = |input: &mut Input| columns.resolve(input.clone(), span.clone()).map(|it| *input = it);
+    match stage {
+        Stage::Where(filter) => {
+            filter.fields().into_iter().try_for_each(|field| resolve(&mut Input::Field(field.clone())))?
+        }
+        Stage::Sort(order) => order.iter_mut().try_for_each(|key| resolve(&mut key.by))?,
+        Stage::Limit(_) => {}
+        Stage::Fields(inputs) => {
+            inputs.iter_mut().try_for_each(resolve)?;
+            columns.keep(inputs);
+        }
+        Stage::Aggregate(aggregate) => {
+            let keys = aggregate
+                .by
+                .iter_mut()
+                .filter_map(|key| if let Key::Value(it) = key { Some(it) } else { None });
+            keys.chain(aggregate.measures.iter_mut().filter_map(|it| it.function.input_mut()))
+                .try_for_each(resolve)?;
+            *columns = columns.after(aggregate);
+        }
+        Stage::Add(addition) => columns.add(addition),
+    }
+    Ok(())
+}
+
+fn append(query: &mut Query, line_steps: &mut Vec<LineStep>, stage: Stage, span: Range<usize>) -> Parsed<()> {
     match (&mut query.pipeline, stage) {
-        (Pipeline::Aggregate { steps, .. }, stage) => {
-            steps.push(row_step(stage, &columns).map_err(|name| {
-                ParseError::new(span, format!("the rows here have no column `{name}`"))
-                    .suggest(format!("their columns are {}", columns.join(", ")))
-            })?);
+        (Pipeline::Aggregate { steps, .. }, stage) => steps.push(row_step(stage, span)?),
+        (Pipeline::Sorted { order, .. }, Stage::Add(addition))
+            if order.iter().any(|key| addition.names().contains(&key.by.name())) =>
+        {
+            return Err(ParseError::new(span, "this sets a field that the lines are sorted by")
+                .suggest("give it another name, or move the `sort` after it"));
+        }
+        (Pipeline::Lines { fields, .. } | Pipeline::Sorted { fields, .. }, Stage::Add(addition)) => {
+            line_steps.push(LineStep::Add(addition.clone()));
+            if !fields.is_empty() {
+                show_added(fields, &addition, &LineStep::fields(line_steps));
+            }
         }
         (Pipeline::Lines { limit, .. } | Pipeline::Sorted { limit, .. }, Stage::Limit(most)) => {
             *limit = Some(limit.map_or(most, |earlier| earlier.min(most)));
@@ -77,7 +120,12 @@ fn append(query: &mut Query, stage: Stage, span: Range<usize>) -> Parsed<()> {
                 .suggest("move the `limit` to the end"));
         }
         (_, Stage::Where(filter)) => {
-            query.filter = Expr::all([std::mem::replace(&mut query.filter, Expr::TRUE), filter])
+            let (terms, computed) = (filter.into_conditions(), LineStep::fields(line_steps));
+            let (later, of_record): (Vec<_>, Vec<_>) =
+                terms.into_iter().partition(|it| it.reads_any(&computed));
+            query.filter =
+                Expr::all([std::mem::replace(&mut query.filter, Expr::TRUE)].into_iter().chain(of_record));
+            line_steps.extend((!later.is_empty()).then(|| LineStep::Where(Expr::all(later))));
         }
         (Pipeline::Sorted { order: earlier, .. }, Stage::Sort(order)) => {
             earlier.retain(|key| order.iter().all(|it| it.by != key.by));
@@ -93,46 +141,36 @@ fn append(query: &mut Query, stage: Stage, span: Range<usize>) -> Parsed<()> {
     Ok(())
 }
 
-/// Fails with the first name that is not a column.
-fn row_step(stage: Stage, columns: &[String]) -> Result<RowOperator, String> {
-    let column = |name: &str| {
-        let exact = columns.iter().find(|column| *column == name);
-        let found = exact.or_else(|| columns.iter().find(|column| column.eq_ignore_ascii_case(name)));
-        found.cloned().ok_or_else(|| name.to_owned())
-    };
-    let as_column =
-        |input: &mut Input| column(input.name()).map(|name| *input = Input::Field(FieldPath::new(name)));
+/// A field that is added after `fields` is shown too.
+fn show_added(shown: &mut Vec<Input>, addition: &Addition, computed: &[Input]) {
+    for name in addition.names() {
+        let added = Input::Field(name.into()).or_computed(computed);
+        match shown.iter_mut().find(|input| input.name() == name) {
+            Some(earlier) => *earlier = added,
+            None => shown.push(added),
+        }
+    }
+}
+
+fn row_step(stage: Stage, span: Range<usize>) -> Parsed<RowOperator> {
+    let column = |input: &Input| input.name().to_owned();
     Ok(match stage {
-        Stage::Where(filter) => {
-            let mut fields = Vec::new();
-            filter.for_each_leaf(&mut |leaf| {
-                fields.extend(&leaf.field);
-                if let Test::FieldRef { other, .. } = &leaf.test {
-                    fields.push(other);
-                }
-            });
-            fields.iter().try_for_each(|field| column(field.as_str()).map(drop))?;
-            RowOperator::Where(filter)
-        }
-        Stage::Sort(order) => {
-            let key =
-                |key: &SortKey<Input>| Ok(SortKey { by: column(key.by.name())?, descending: key.descending });
-            RowOperator::Sort(order.iter().map(key).collect::<Result<_, String>>()?)
-        }
+        Stage::Where(filter) => RowOperator::Where(filter),
+        Stage::Sort(order) => RowOperator::Sort(
+            order.iter().map(|key| SortKey { by: column(&key.by), descending: key.descending }).collect(),
+        ),
         Stage::Limit(most) => RowOperator::Limit(most),
         Stage::Fields(inputs) => {
-            let kept = inputs.iter().map(|it| column(it.name())).collect::<Result<IndexSet<_>, _>>()?;
-            RowOperator::Fields(Vec::from_iter(kept))
+            RowOperator::Fields(Vec::from_iter(inputs.iter().map(column).collect::<IndexSet<_>>()))
         }
-        Stage::Aggregate(mut aggregate) => {
-            for key in &mut aggregate.by {
-                match key {
-                    Key::Value(input) => as_column(input)?,
-                    Key::Bucket(_) => return Err(Input::Time.name().to_owned()),
-                }
-            }
-            for measure in &mut aggregate.measures {
-                measure.function.input_mut().map(as_column).transpose()?;
+        Stage::Add(addition) => RowOperator::Add(addition),
+        Stage::Aggregate(aggregate) => {
+            let is_by_time = |it: &Measure| matches!(it.function, Function::First(_) | Function::Last(_));
+            if aggregate.by.iter().any(|key| matches!(key, Key::Bucket(_)))
+                || aggregate.measures.iter().any(is_by_time)
+            {
+                return Err(ParseError::new(span, "the rows here have no column `@time`")
+                    .suggest("`first`, `last` and spans of time belong in the first aggregate"));
             }
             RowOperator::Aggregate(aggregate)
         }
@@ -140,40 +178,42 @@ fn row_step(stage: Stage, columns: &[String]) -> Result<RowOperator, String> {
 }
 
 /// Reads one written stage. A short form stands for several.
-fn stages(cursor: &mut Cursor<'_>, subject: Subject<'_>) -> Parsed<Vec<Stage>> {
+fn stages(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Vec<Stage>> {
     let (start, keyword) = (cursor.at, cursor.bare().to_ascii_lowercase());
     let unknown = cursor.error(format!("`{keyword}` is not a stage"));
     cursor.at += keyword.len();
     let count = || vec![Measure::from(Function::Count)];
     let most_first = || Stage::Sort(vec![SortKey { by: Input::Field("count".into()), descending: true }]);
     let stages = match keyword.as_str() {
-        "where" if matches!(cursor.peek(), None | Some('|')) => {
+        "where" if cursor.is_at_end_of_stage() => {
             return Err(cursor.error("`where` needs a condition"));
         }
-        "where" => vec![Stage::Where(filter::whole_filter(cursor, subject)?)],
+        "where" => vec![Stage::Where(filter::whole_filter(cursor, columns.subject())?)],
+        "eval" => additions::eval(cursor, columns)?.into_iter().map(Stage::Add).collect(),
+        "parse" => vec![Stage::Add(additions::parse(cursor, columns)?)],
         "sort" => {
             cursor.eat_keyword("by");
-            vec![Stage::Sort(comma_separated(cursor, sort_key)?)]
+            vec![Stage::Sort(comma_separated(cursor, columns, sort_key)?)]
         }
         "limit" | "head" => vec![Stage::Limit(positive_number(cursor)?)],
-        "fields" => vec![Stage::Fields(comma_separated(cursor, input)?)],
-        "count" => match group_keys(cursor)? {
+        "fields" => vec![Stage::Fields(comma_separated(cursor, columns, input)?)],
+        "count" => match group_keys(cursor, columns)? {
             by if by.is_empty() => vec![Stage::Aggregate(Aggregate { by, measures: count() })],
             by => vec![Stage::Aggregate(Aggregate { by, measures: count() }), most_first()],
         },
         "top" => {
             let has_number = cursor.peek().is_some_and(|c| c.is_ascii_digit());
             let most = if has_number { positive_number(cursor)? } else { DEFAULT_TOP };
-            let by = comma_separated(cursor, key)?;
+            let by = comma_separated(cursor, columns, key)?;
             vec![Stage::Aggregate(Aggregate { by, measures: count() }), most_first(), Stage::Limit(most)]
         }
         "histogram" => {
-            let by = [bucket(cursor)?].into_iter().chain(group_keys(cursor)?).collect();
+            let by = [bucket(cursor)?].into_iter().chain(group_keys(cursor, columns)?).collect();
             vec![Stage::Aggregate(Aggregate { by, measures: count() })]
         }
         "stats" => {
-            let measures = comma_separated(cursor, measure)?;
-            vec![Stage::Aggregate(Aggregate { by: group_keys(cursor)?, measures })]
+            let measures = comma_separated(cursor, columns, measure)?;
+            vec![Stage::Aggregate(Aggregate { by: group_keys(cursor, columns)?, measures })]
         }
         "" => return Err(cursor.error("a stage is missing after `|`").suggest(stage_help(""))),
         other => return Err(unknown.suggest(stage_help(other))),
@@ -196,25 +236,34 @@ fn stage_help(keyword: &str) -> &'static str {
         "filter" | "search" | "grep" => "write `| where CONDITION`",
         "timechart" | "bin" | "bucket" => "write `| histogram 1h`",
         "uniq" | "dedup" | "distinct" | "group" | "groupby" => "write `| count by f`",
+        "rex" | "extract" | "grok" | "dissect" => r"write it like `| parse message /user (?<user>\S+)/`",
+        "extend" | "convert" | "strcat" => "write it like `| eval ip = coalesce(src, client)`",
+        "join" => "write `f in (search ... | fields f)`",
+        "rename" => "write `| eval new = old`",
+        "fillnull" => "write `| eval f = coalesce(f, 0)`",
         "order" | "orderby" => "write `| sort f`, or `| sort -f` for largest first",
         sigma if sigma.ends_with(':') => {
             "Sigma's modifiers belong in a rule; in a query write `f=*x*`, `f=x*`, `f=*x` or `f:/x/`"
         }
         "sum" | "min" | "max" | "avg" | "summarize" => "write it like `| stats sum(f) by g`",
         _ => {
-            "the stages are count, top, histogram, stats, where, sort, limit and fields; \
-              for either of two terms write `a OR b`, and to search for a `|` put it in quotes"
+            "the stages are count, top, histogram, stats, where, eval, parse, sort, limit \
+              and fields; for either of two terms write `a OR b`, and to search for a `|` put it in quotes"
         }
     }
 }
 
-fn comma_separated<T>(cursor: &mut Cursor<'_>, item: fn(&mut Cursor<'_>) -> Parsed<T>) -> Parsed<Vec<T>> {
-    let mut items = vec![item(cursor)?];
+fn comma_separated<T>(
+    cursor: &mut Cursor<'_>,
+    columns: &Columns,
+    item: fn(&mut Cursor<'_>, &Columns) -> Parsed<T>,
+) -> Parsed<Vec<T>> {
+    let mut items = vec![item(cursor, columns)?];
     while cursor.eat(',') {
         if items.len() == MAX_LISTED {
             return Err(cursor.error(format!("a stage may list {MAX_LISTED} items")));
         }
-        items.push(item(cursor)?);
+        items.push(item(cursor, columns)?);
     }
     Ok(items)
 }
@@ -227,15 +276,11 @@ fn positive_number(cursor: &mut Cursor<'_>) -> Parsed<u64> {
     Ok(number)
 }
 
-fn input(cursor: &mut Cursor<'_>) -> Parsed<Input> {
-    let is_quoted = cursor.peek() == Some('"');
-    let field = field_name(cursor)?.ok_or_else(|| {
-        cursor
-            .error("expected the name of a field")
-            .suggest("a name with spaces, or that starts with a digit, needs quotes")
-    })?;
-    let built_in = Input::BUILT_IN.into_iter().find(|input| !is_quoted && input.name() == field.as_str());
-    Ok(built_in.unwrap_or(Input::Field(field)))
+fn input(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Input> {
+    cursor.skip_space();
+    let (start, input) = (cursor.at, names::input(cursor)?);
+    cursor.refuse(ambiguity::of_field(cursor, start..cursor.at, columns.subject()));
+    Ok(input)
 }
 
 fn bucket(cursor: &mut Cursor<'_>) -> Parsed<Key> {
@@ -247,24 +292,22 @@ fn bucket(cursor: &mut Cursor<'_>) -> Parsed<Key> {
     Ok(Key::Bucket(span))
 }
 
-fn key(cursor: &mut Cursor<'_>) -> Parsed<Key> {
+fn key(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Key> {
     if !eat_call(cursor, "@time") {
-        return input(cursor).map(Key::Value);
+        return input(cursor, columns).map(Key::Value);
     }
     let key = bucket(cursor)?;
     close_call(cursor).map(|()| key)
 }
 
-fn group_keys(cursor: &mut Cursor<'_>) -> Parsed<Vec<Key>> {
+fn group_keys(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Vec<Key>> {
     if cursor.eat_keyword("by") {
-        return comma_separated(cursor, key);
+        return comma_separated(cursor, columns, key);
     }
-    match cursor.peek() {
-        None | Some('|') => Ok(Vec::new()),
-        _ => Err(cursor
-            .error("expected `by`, `|` or the end of the query")
-            .suggest("write it like `| count by f, g`")),
+    if cursor.is_at_end_of_stage() {
+        return Ok(Vec::new());
     }
+    Err(cursor.error("expected `by`, `|` or the end of the query").suggest("write it like `| count by f, g`"))
 }
 
 fn eat_call(cursor: &mut Cursor<'_>, name: &str) -> bool {
@@ -280,9 +323,9 @@ fn close_call(cursor: &mut Cursor<'_>) -> Parsed<()> {
     if cursor.eat(')') { Ok(()) } else { Err(cursor.error("expected `)`")) }
 }
 
-fn measure(cursor: &mut Cursor<'_>) -> Parsed<Measure> {
+fn measure(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Measure> {
     type Constructor = fn(Input) -> Function;
-    const FUNCTIONS: [(&str, Constructor); 7] = [
+    const FUNCTIONS: [(&str, Constructor); 13] = [
         ("count", Function::CountOf),
         ("sum", Function::Sum),
         ("min", Function::Min),
@@ -290,29 +333,50 @@ fn measure(cursor: &mut Cursor<'_>) -> Parsed<Measure> {
         ("avg", Function::Avg),
         ("distinct", Function::Distinct),
         ("dc", Function::Distinct),
+        ("median", Function::Median),
+        ("values", Function::Values),
+        ("first", Function::First),
+        ("earliest", Function::First),
+        ("last", Function::Last),
+        ("latest", Function::Last),
     ];
     let function = match FUNCTIONS.iter().find(|(name, _)| eat_call(cursor, name)) {
         Some(("count", _)) if cursor.eat(')') => Function::Count,
         Some((_, of)) => {
-            let function = of(input(cursor)?);
+            let function = of(input(cursor, columns)?);
             close_call(cursor).map(|()| function)?
         }
         None if cursor.eat_keyword("count") => Function::Count,
+        None if let Some(percent) = percent(cursor) => {
+            let function = Function::Percentile(percent, input(cursor, columns)?);
+            close_call(cursor).map(|()| function)?
+        }
         None => {
             return Err(cursor
                 .error("expected something to measure")
-                .suggest("there are count, count(f), sum(f), min(f), max(f), avg(f) and distinct(f)"));
+                .suggest("there are count, count(f), sum(f), min(f), max(f), avg(f), distinct(f), values(f), first(f), last(f), \
+                 median(f), and p0(f) to p100(f)"));
         }
     };
     match cursor.eat_keyword("as") {
-        true => Ok(Measure { name: input(cursor)?.name().to_owned(), function }),
+        true => Ok(Measure { name: names::input(cursor)?.name().to_owned(), function }),
         false => Ok(function.into()),
     }
 }
 
-fn sort_key(cursor: &mut Cursor<'_>) -> Parsed<SortKey<Input>> {
+/// Reads `p95(`, `p99.9(` or `perc95(` if that is next.
+fn percent(cursor: &mut Cursor<'_>) -> Option<Number> {
+    cursor.skip_space();
+    let name = cursor.bare().to_ascii_lowercase();
+    let digits =
+        name.strip_prefix("perc").or(name.strip_prefix('p')).filter(|it| it.len() <= MAX_PERCENT_DIGITS)?;
+    let percent = Number::parse(digits.as_bytes()).filter(|_| !digits.contains(['e', '+', '-']))?;
+    (percent <= 100u64.into() && eat_call(cursor, &name)).then_some(percent)
+}
+
+fn sort_key(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<SortKey<Input>> {
     let minus = !cursor.eat('+') && cursor.eat('-');
-    let by = input(cursor)?;
+    let by = input(cursor, columns)?;
     let descending = !cursor.eat_keyword("asc") && (cursor.eat_keyword("desc") || minus);
     Ok(SortKey { by, descending })
 }

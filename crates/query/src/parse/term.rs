@@ -6,9 +6,9 @@ use super::columns::Subject;
 use super::cursor::{Cursor, Word, ends_word};
 use super::filter::{Context, group};
 use super::names::{field_name, is_bare_field, is_field_char};
-use super::{MAX_QUERY_BYTES, MAX_REGEXES, ParseError, Parsed, ambiguity, arithmetic, compare, quote};
+use super::regexes;
+use super::{MAX_QUERY_BYTES, ParseError, Parsed, ambiguity, arithmetic, compare, quote, read_subsearch};
 use crate::matcher::compile_regex;
-use crate::regex_size::{MAX_REGEX_BYTES, regex_bytes};
 use crate::text::names::{domain_name, is_invisible};
 use crate::text::{Mac, Network, is_word_char, parse_address};
 use crate::{Comparison, Edge, Expr, Input, Part, Pattern, Test, refang};
@@ -128,10 +128,13 @@ fn field_test(
         Input::OF_ORIGIN.into_iter().find(|(input, _)| is_built_in && input.name() == field.as_str());
     if is_built_in && of_origin.is_none() {
         return Err(head_error(format!("`{field}` can be shown, sorted and grouped by, but not searched"))
-            .suggest(format!("use --from or --to; for a field of that name write `\"{field}\"`")));
+            .suggest(format!("use --from or --to, or `| eval x = {field} | where x ...`; for a field of that name write `\"{field}\"`")));
     }
     if operator != Operator::Contains && !head.starts_with('"') {
         cursor.refuse(arithmetic::of_side(cursor, start..start + field.as_str().len(), subject));
+    }
+    if !head.starts_with('"') {
+        cursor.refuse(ambiguity::of_field(cursor, start..start + field.as_str().len(), subject));
     }
     let field = &of_origin.map_or_else(|| field.clone(), |(_, path)| path.into());
     let next = cursor.rest().chars().next();
@@ -143,9 +146,9 @@ fn field_test(
         return Ok(test);
     }
     match operator {
-        Operator::In => list(cursor, field, subject),
+        Operator::In => values(cursor, field, subject),
         Operator::NotIn => {
-            let listed = list(cursor, field, subject)?;
+            let listed = values(cursor, field, subject)?;
             cursor.make_terms_optional(first_term);
             Ok(other_than(listed))
         }
@@ -194,8 +197,25 @@ fn other_dialect(field: &FieldPath, rest: &str) -> Option<String> {
         .then(|| format!("write `{field}{first}`, or put the text in quotes"))
 }
 
-/// Reads the values after `in (`.
-fn list(cursor: &mut Cursor<'_>, field: &FieldPath, subject: Subject<'_>) -> Parsed<Expr> {
+/// Reads `search ... )` if that is next. In `f in (search, save)` the word is a value.
+fn subsearch(cursor: &mut Cursor<'_>, field: &FieldPath) -> Parsed<Option<Expr>> {
+    let start = cursor.at;
+    if !cursor.eat_keyword("search") || matches!(cursor.peek(), None | Some(',' | ')')) {
+        cursor.at = start;
+        return Ok(None);
+    }
+    let inner = read_subsearch(cursor)?;
+    if !cursor.eat(')') {
+        return Err(ParseError::new(start - 1..start, "this `(` is never closed"));
+    }
+    cursor.among(start - 1, field, inner).map(Some)
+}
+
+/// Reads what follows `in (`.
+fn values(cursor: &mut Cursor<'_>, field: &FieldPath, subject: Subject<'_>) -> Parsed<Expr> {
+    if let Some(subsearch) = subsearch(cursor, field)? {
+        return Ok(subsearch);
+    }
     let (mut values, first_term) = (Vec::new(), cursor.terms.len());
     loop {
         if cursor.peek().is_none_or(|c| ends_word(c) || c == ',') {
@@ -228,9 +248,9 @@ fn list(cursor: &mut Cursor<'_>, field: &FieldPath, subject: Subject<'_>) -> Par
             return Ok(Expr::any(values));
         }
         if !has_comma {
-            return Err(cursor
-                .error("expected `,` or `)`")
-                .suggest("a list holds values and no subsearch; a value with spaces needs quotes"));
+            return Err(cursor.error("expected `,` or `)`").suggest(
+                "a value with spaces needs quotes; a subsearch is written `f in (search ... | fields g)`",
+            ));
         }
     }
 }
@@ -276,17 +296,7 @@ fn contains(cursor: &mut Cursor<'_>, field: Option<&FieldPath>, subject: Subject
         if !looks_like_regex(&regex) && cursor.text[span.clone()].ends_with('/') {
             cursor.refuse(ambiguity::of_slashes(cursor, span.clone()));
         }
-        cursor.regexes += 1;
-        if cursor.regexes > MAX_REGEXES {
-            return Err(ParseError::new(span, format!("a query may hold {MAX_REGEXES} regular expressions")));
-        }
-        cursor.regex_bytes += regex_bytes(&regex);
-        if cursor.regex_bytes > MAX_REGEX_BYTES {
-            let message =
-                format!("a query's regular expressions may take {} MiB once compiled", MAX_REGEX_BYTES >> 20);
-            return Err(ParseError::new(span, message)
-                .suggest(r"a count of a Unicode class is large: write `[a-z0-9_]{200}` or `(?-u:\w){200}` for `\w{200}`"));
-        }
+        regexes::count(cursor, &regex, span.clone())?;
         compile_regex(&regex).map_err(|error| {
             ParseError::new(span, format!("this regular expression cannot be used: {}", error.reason))
                 .suggest("to search for the text itself, put it in quotes")
@@ -378,16 +388,7 @@ fn domain(cursor: &mut Cursor<'_>) -> Parsed<Test> {
 /// The expression and length of the `/regex/` or `/regex/i` that comes next. `/etc/passwd` is not one.
 fn regex_ahead(cursor: &mut Cursor<'_>) -> Parsed<Option<(String, usize)>> {
     let Some(body) = cursor.rest().strip_prefix('/') else { return Ok(None) };
-    let (mut escaped, mut in_class) = (false, false);
-    let close = body.find(|c| {
-        match (std::mem::take(&mut escaped), c) {
-            (false, '\\') => escaped = true,
-            (false, '[' | ']') => in_class = c == '[',
-            (false, '/') => return !in_class,
-            _ => {}
-        }
-        false
-    });
+    let close = regexes::closing_slash(body);
     cursor.looked_ahead += close.unwrap_or(body.len());
     if cursor.looked_ahead > 16 * MAX_QUERY_BYTES {
         return Err(cursor

@@ -51,6 +51,16 @@ impl Number {
         text.bytes().filter(u8::is_ascii_digit).skip_while(|&it| it == b'0').count() <= MAX_DIGITS as usize
     }
 
+    /// `mantissa × 10^exponent`, unless that has too many digits or is out of range.
+    pub fn of_parts(mantissa: i128, exponent: i64) -> Option<Self> {
+        (mantissa.unsigned_abs() < const { 10u128.pow(MAX_DIGITS) } && exponent.abs() <= MAX_EXPONENT)
+            .then(|| Self::scaled(mantissa, exponent as i16))
+    }
+
+    pub fn to_decimal(self) -> BigDecimal {
+        BigDecimal::new(self.mantissa.into(), -i64::from(self.exponent))
+    }
+
     fn scaled(mut mantissa: i128, mut exponent: i16) -> Self {
         if mantissa == 0 {
             return Self::default();
@@ -102,6 +112,14 @@ impl From<i64> for Number {
 impl From<u64> for Number {
     fn from(value: u64) -> Self {
         Self::scaled(value.into(), 0)
+    }
+}
+
+impl std::ops::Neg for Number {
+    type Output = Self;
+
+    fn neg(self) -> Self {
+        Self { mantissa: -self.mantissa, ..self }
     }
 }
 

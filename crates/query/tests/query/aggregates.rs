@@ -22,7 +22,7 @@ fn empty(query: &str) -> Partial {
 fn table_from(query: &str, lines: &str, workers: usize, random: &mut StdRng) -> Value {
     let mut partials = vec![empty(query); workers];
     for_each_record(lines.as_bytes(), |record| {
-        partials[random.random_range(0..workers)].add(record, ORIGIN).unwrap()
+        partials[random.random_range(0..workers)].add(record, ORIGIN.into()).unwrap()
     });
     let mut whole = empty(query);
     for partial in partials {
@@ -110,7 +110,7 @@ fn lines_can_be_sorted_and_cut_to_fields() {
     };
     for_each_record(LINES.lines().next().unwrap().as_bytes(), |record| {
         assert_eq!(
-            Value::from(project(&fields, record, ORIGIN)),
+            Value::from(project(&fields, record, ORIGIN.into())),
             json!({ "tags": ["x", "y", "x"], "nothing": null })
         );
     });
@@ -171,13 +171,16 @@ fn a_table_that_cannot_fit_says_so() {
     ] {
         let (mut partial, mut outcome) = (empty(query).with_limit(100_000), Ok(()));
         for_each_record(lines.as_bytes(), |record| {
-            outcome = outcome.clone().and_then(|()| partial.add(record, ORIGIN))
+            outcome = outcome.clone().and_then(|()| partial.add(record, ORIGIN.into()))
         });
         assert_eq!(outcome, if fits { Ok(()) } else { Err(TooLarge::Memory { limit: 100_000 }) }, "{query}");
     }
     let wide: Vec<u32> = (0..2_000).collect();
     for_each_record(json!({ "a": wide, "b": wide }).to_string().as_bytes(), |record| {
-        assert!(matches!(empty("| count by a, b").add(record, ORIGIN), Err(TooLarge::Combinations { .. })));
+        assert!(matches!(
+            empty("| count by a, b").add(record, ORIGIN.into()),
+            Err(TooLarge::Combinations { .. })
+        ));
     });
 }
 
@@ -215,7 +218,7 @@ fn lines_that_tie_on_every_key_are_ordered_by_what_is_shown() {
         let mut table = empty("* | sort n | head 1 | fields user");
         for user in users {
             let version = json!({ "time": "2026-03-01T10:00:00Z", "n": 1, "user": user }).to_string();
-            for_each_record(version.as_bytes(), |record| table.add(record, ORIGIN).unwrap());
+            for_each_record(version.as_bytes(), |record| table.add(record, ORIGIN.into()).unwrap());
         }
         assert_eq!(Value::from_iter(table.finish().unwrap()), json!([{ "user": "ann" }]));
     }
@@ -294,7 +297,7 @@ fn a_later_aggregate_is_held_to_the_budget() {
     let lines = String::from_iter((0..100).map(|n| format!("{{\"a\":\"{}{n}\"}}\n", "x".repeat(1000))));
     for (stage, refusal) in [("count", None), ("stats max(a), min(a) by a", Some(TooLarge::Budget))] {
         let mut table = empty(&format!("| count by a | {stage}"));
-        for_each_record(lines.as_bytes(), |record| table.add(record, ORIGIN).unwrap());
+        for_each_record(lines.as_bytes(), |record| table.add(record, ORIGIN.into()).unwrap());
         assert_eq!(table.finish_within(|bytes| bytes < 200_000).err(), refusal);
     }
 }
@@ -305,7 +308,7 @@ fn the_cells_of_a_wide_table_are_held_to_the_budget() {
     for (absent, refusal) in [(0, None), (60, Some(TooLarge::Budget))] {
         let keys = String::from_iter((0..absent).map(|n| format!(", z{n}")));
         let mut table = empty(&format!("| top 1 a{keys}"));
-        for_each_record(lines.as_bytes(), |record| table.add(record, ORIGIN).unwrap());
+        for_each_record(lines.as_bytes(), |record| table.add(record, ORIGIN.into()).unwrap());
         assert_eq!(table.finish_within(|bytes| bytes < 400_000).err(), refusal);
     }
 }

@@ -15,7 +15,7 @@ fn the_refusal_points_at_the_place_and_gives_the_spellings() {
         ("| count by a, b | where a in (x, b)", "b", "field(b)"),
         ("| count by a | where a = field(b)", "where a = field(b)", "no column `b`"),
         ("| count by a | where ann", "ann", "`\"ann\"`"),
-        ("| where a = field(@time)", "field(@time)", "aggregate"),
+        ("| where a = field(@time)", "field(@time)", "| eval x = @time"),
         (r#"| where Image endswith ".exe""#, "Image", "`f = *part*`"),
         ("| where user is not null", "user", "`f != null`"),
         ("| where bytes / 8 > 5", "bytes", "not a condition"),

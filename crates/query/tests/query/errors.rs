@@ -45,7 +45,7 @@ fn errors_point_at_the_place_and_suggest_the_fix() {
         ("a | table f", "table", "fields"),
         ("| count f", "f", "by"),
         ("| histogram 1y", "1y", "5m"),
-        ("| stats median(f)", "median", "avg(f)"),
+        ("| stats mode(f)", "mode", "avg(f)"),
         ("| count by f | where g>1", "where g>1", "f, count"),
         ("| count by count", "count by count", "as"),
         ("| limit 5 | count", "count", "to the end"),

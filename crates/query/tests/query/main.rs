@@ -4,6 +4,8 @@ mod addresses;
 mod aggregates;
 mod ambiguity;
 mod columns;
+mod computed;
+mod computed_model;
 mod costly;
 mod decoding;
 mod errors;

@@ -204,11 +204,14 @@ fn a_table_is_the_same_when_records_without_its_fields_are_not_parsed() {
         let file: String = (0..20).map(line).collect();
         let query = parse(&format!("* | {}", pick(&mut random, &queries))).unwrap();
         let [mut plainly, mut quickly] = [(); 2].map(|()| Partial::new(&query.pipeline).unwrap());
-        for_each_record(file.as_bytes(), |record| plainly.add(record, Origin::default()).unwrap());
+        for_each_record(file.as_bytes(), |record| plainly.add(record, Default::default()).unwrap());
         let (scan, mut buffers) =
             (Scan::new(&query.filter, Some(&query.pipeline)).unwrap(), ScanBuffers::default());
         for_each_block(file.as_bytes(), 1 << 20, |block| {
-            scan.each_match(block, &mut buffers, |record| quickly.add(record, Origin::default())).unwrap();
+            scan.each_match(block, Origin::default(), &mut buffers, |record, context| {
+                quickly.add(record, context)
+            })
+            .unwrap();
         });
         let [plainly, quickly]: [Value; 2] =
             [plainly, quickly].map(|partial| partial.finish().unwrap().collect());

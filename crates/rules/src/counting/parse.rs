@@ -166,6 +166,11 @@ pub fn from_pipeline(pipeline: &Pipeline, document: &Node) -> Result<Option<Coun
         Function::Avg(_) => Measure::Average,
         Function::Min(_) => Measure::Min,
         Function::Max(_) => Measure::Max,
+        Function::Percentile(percent, _) => Measure::Percentile(percent.to_f64()),
+        Function::Median(_) => Measure::Percentile(50.0),
+        Function::Values(_) | Function::First(_) | Function::Last(_) => {
+            return Err("a rule measures a count, distinct, sum, avg, min, max, median or percentile".into());
+        }
         Function::CountOf(_) => return Err("for `count(f)`, search for `f=*` and use `count`".into()),
     };
     let key = |key: &Key| match key {
@@ -187,7 +192,7 @@ pub fn from_pipeline(pipeline: &Pipeline, document: &Node) -> Result<Option<Coun
 
 fn field(input: &Input) -> Result<String, String> {
     match input {
-        Input::Field(path) => Ok(path.as_str().to_owned()),
+        Input::Field(_) | Input::Computed { .. } => Ok(input.name().to_owned()),
         other => Err(format!("a rule counts by fields of the record, not by `{}`", other.name())),
     }
 }

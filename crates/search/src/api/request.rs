@@ -45,6 +45,9 @@ pub struct SearchRequest {
     /// and `@file-id` in each row tells the versions of a key apart.
     #[serde(skip)]
     pub exact_fields: bool,
+    /// What its subsearches gave. The searcher fills it in.
+    #[serde(skip)]
+    pub bindings: spoor_query::Bindings,
     /// For searches that make one answer. The caller has confirmed it, and pins it.
     #[serde(skip)]
     pub snapshot: Option<Arc<Snapshot>>,

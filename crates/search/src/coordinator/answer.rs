@@ -157,7 +157,7 @@ async fn merge_all(session: &mut Session<'_>, mut total: Outcome) -> Result<Outc
 
 async fn rows(session: &mut Session<'_>, pipeline: &Pipeline) -> Result<(), Halt> {
     let total = merge_all(session, Outcome { partial: Partial::new(pipeline), ..Outcome::default() }).await?;
-    let unsettled = (0..).zip(Unsettled::all_of(pipeline));
+    let unsettled = (0..).zip(Unsettled::all_of(&session.question.filters, pipeline));
     session
         .warnings
         .extend(unsettled.filter_map(|(number, it)| Some(it.warning(total.seen.get(&number)?.lines))));

@@ -131,7 +131,7 @@ fn asked<'a>(
     selection: &Selection,
     old: impl Iterator<Item = &'a SourceId>,
 ) -> Option<(Asked, Vec<Expr>)> {
-    let (filters, inputs) = match &question.goal {
+    let (filters, mut inputs) = match &question.goal {
         Goal::Lines(LineGoal { within: Some(_), .. }) | Goal::Misreadings(_) => return None,
         Goal::Lines(LineGoal { fields: Fields::Only(inputs) | Fields::Exactly(inputs), .. }) => {
             (question.filters.clone(), inputs.iter().collect())
@@ -140,6 +140,7 @@ fn asked<'a>(
         Goal::Aggregate { pipeline, .. } => (question.filters.clone(), pipeline.inputs()),
         Goal::Sweep(all) => (vec![Expr::any(all.iter().map(Indicator::to_index_expr))], Vec::new()),
     };
+    inputs.extend(question.filters.iter().flat_map(Expr::inputs_of_steps));
     let reads_fields = inputs.iter().any(|it| matches!(it, Input::Field(_)));
     let TimeRange { from, to } = selection.time;
     let mut may_differ = reads_fields

@@ -121,7 +121,11 @@ impl Question {
     pub fn search(local: &LocalNode, request: SearchRequest) -> Result<(Self, Query), SearchError> {
         let invalid = |message: &str| Err(SearchError::Invalid(message.into()));
         let is_blank = request.filters.is_some() && request.query.trim().is_empty();
-        let query = spoor_query::parse(if is_blank { "*" } else { &request.query })?;
+        let query = spoor_query::parse_bound(if is_blank { "*" } else { &request.query }, &request.bindings)?;
+        let computes = request.filters.iter().flat_map(BTreeMap::values).any(Expr::has_steps);
+        if (computes || query.is_past_fifth_format()) && local.catalog.format() < spoor_catalog::SIXTH {
+            return invalid(spoor_query::NEEDS_UPGRADE);
+        }
         if request.limit == Some(0) {
             return invalid("`limit` must be at least 1; leave it out to get every line");
         }
@@ -159,7 +163,7 @@ impl Question {
             },
         };
         // The newest lines of all are found in the first blocks read.
-        let is_glance = filters == [Expr::TRUE]
+        let is_glance = matches!(&filters[..], [filter] if filter.has_no_condition())
             && matches!(goal, Goal::Lines(LineGoal { limit: Some(..=MOST_LINES_OF_A_HUNT), .. }));
         let regex_bytes = regex_bytes(&filters)?;
         let plans: Arc<[Plan]> = Plan::of_each(&filters).into();

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use spoor_model::{BlockInfo, SegmentId, TimeRange, Timestamp};
-use spoor_query::{Scan, ScanBuffers};
+use spoor_query::{Origin, Scan, ScanBuffers};
 use spoor_records::Block;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -15,7 +15,7 @@ use crate::outcome::{Cause, Outcome, Unread};
 pub fn compare(
     asked: &Asked,
     scans: &[Scan],
-    block: &Block<'_>,
+    (name, block): (&str, &Block<'_>),
     buffers: &mut ScanBuffers,
     outcome: &mut Outcome,
 ) -> Result<(), String> {
@@ -23,15 +23,20 @@ pub fn compare(
     let Some(&(filter, range)) = asked.sources.get(&source) else { return Ok(()) };
     let mut answer = |block: &Block<'_>| {
         let mut lines = BTreeSet::<(Timestamp, u64, Option<u64>)>::new();
-        scans[filter].each_match(block, buffers, |record| {
-            if range.contains(record.time()) {
-                let fields =
-                    asked.reads_fields.then(|| serde_json::to_vec(&all_fields(record).0)).transpose();
-                let fields = fields.map_err(|error| error.to_string())?;
-                lines.insert((record.time(), record.number(), fields.as_deref().map(xxh3_64)));
-            }
-            Ok::<_, String>(())
-        })?;
+        scans[filter].each_match(
+            block,
+            Origin { source: name, file: &block.file().key },
+            buffers,
+            |record, _| {
+                if range.contains(record.time()) {
+                    let fields =
+                        asked.reads_fields.then(|| serde_json::to_vec(&all_fields(record).0)).transpose();
+                    let fields = fields.map_err(|error| error.to_string())?;
+                    lines.insert((record.time(), record.number(), fields.as_deref().map(xxh3_64)));
+                }
+                Ok::<_, String>(())
+            },
+        )?;
         Ok::<_, String>(lines)
     };
     let (was, is) = (answer(block)?, answer(&block.as_read_today().as_block())?);

@@ -2,8 +2,8 @@
 
 use spoor_model::{BlockInfo, SegmentId, TimeRange, Timestamp};
 use spoor_query::{
-    Expr, Input, MEMORY_LIMIT, Origin, Partial, Pipeline, ScanBuffers, SweepBuffers, Unsettled, project,
-    project_exactly,
+    Expr, Input, LineContext, MEMORY_LIMIT, Origin, Partial, Pipeline, ScanBuffers, SweepBuffers, Unsettled,
+    project, project_exactly,
 };
 use spoor_records::{Block, Parser, Record, is_asides, may_be_no_log, own_records};
 
@@ -76,7 +76,7 @@ impl<'a> Sifter<'a> {
         let (job, info) = (&self.compiled.job, &read.block.info);
         let Some(source) = job.sources.get(&info.file.source) else { return Ok(()) };
         if may_be_no_log(info) && !matches!(job.goal, Goal::Misreadings(_)) && block.is_bookkeeping() {
-            let stop = |_: &Record<'_>| Err(String::new());
+            let stop = |_: &Record<'_>, _: LineContext<'_>| Err(String::new());
             let is_met =
                 matches!(job.goal, Goal::Sweep(_)) || self.each_match(block, info, source, stop).is_err();
             outcome.unread.extend(is_met.then(|| super::misreadings::no_log(segment, info)));
@@ -85,12 +85,13 @@ impl<'a> Sifter<'a> {
             Goal::Lines(goal) => self.lines(segment, block, info, source, goal, outcome),
             Goal::Aggregate { pipeline, .. } => {
                 let (partial, origin) = (self.partial(outcome, pipeline)?, origin(source, info));
-                let mut unsettled = Vec::from_iter(Unsettled::all_of(pipeline).into_iter().map(|it| (it, 0)));
-                self.each_match(block, info, source, |record| {
+                let mut unsettled =
+                    Vec::from_iter(Unsettled::all_of(&job.filters, pipeline).into_iter().map(|it| (it, 0)));
+                self.each_match(block, info, source, |record, context| {
                     unsettled.iter_mut().for_each(|(it, lines)| *lines += u64::from(it.is_in(record)));
                     let added = match read.times_only {
                         true => partial.add_unread(0, TimeRange::at(record.time()), origin).map(drop),
-                        false => partial.add(record, origin),
+                        false => partial.add(record, context),
                     };
                     added.map_err(|error| error.to_string())
                 })?;
@@ -102,7 +103,7 @@ impl<'a> Sifter<'a> {
             Goal::Misreadings(asked) => super::misreadings::compare(
                 asked,
                 self.compiled.scans()?,
-                block,
+                (&source.name, block),
                 &mut self.buffers.scan,
                 outcome,
             ),
@@ -124,12 +125,17 @@ impl<'a> Sifter<'a> {
         block: &Block<'_>,
         info: &BlockInfo,
         source: &JobSource,
-        mut visit: impl FnMut(&Record<'_>) -> Result<(), String>,
+        mut visit: impl FnMut(&Record<'_>, LineContext<'_>) -> Result<(), String>,
     ) -> Result<(), String> {
         let gives = giving(source, info);
-        self.compiled.scans()?[source.filter].each_match(block, &mut self.buffers.scan, |record| {
-            if gives(record) { visit(record) } else { Ok(()) }
-        })
+        self.compiled.scans()?[source.filter].each_match(
+            block,
+            origin(source, info),
+            &mut self.buffers.scan,
+            |record, context| {
+                if gives(record) { visit(record, context) } else { Ok(()) }
+            },
+        )
     }
 
     fn lines(
@@ -142,7 +148,8 @@ impl<'a> Sifter<'a> {
         outcome: &mut Outcome,
     ) -> Result<(), String> {
         let mut lines = BlockLinesBuilder::default();
-        self.each_match(block, info, source, |record| {
+        let computed = self.compiled.scans()?[source.filter].computed_fields();
+        self.each_match(block, info, source, |record, context| {
             let position = (
                 record.time(),
                 info.file.source,
@@ -155,16 +162,19 @@ impl<'a> Sifter<'a> {
             }) && goal.within.as_ref().is_none_or(|(_, records)| records.contains(&record.number()))
             {
                 let (fields, are_cut) = match &goal.fields {
-                    Fields::None => None,
-                    Fields::All => Some(all_fields(record)),
-                    Fields::Exactly(inputs) => {
-                        Some((project_exactly(inputs, record, origin(source, info)), false))
+                    Fields::None if computed.is_empty() => None,
+                    Fields::None => Some((project(computed, record, context), false)),
+                    Fields::All => {
+                        let (mut fields, are_cut) = all_fields(record);
+                        fields.extend(project(computed, record, context));
+                        Some((fields, are_cut))
                     }
-                    Fields::Only(inputs) => Some((project(inputs, record, origin(source, info)), false)),
+                    Fields::Exactly(inputs) => Some((project_exactly(inputs, record, context), false)),
+                    Fields::Only(inputs) => Some((project(inputs, record, context), false)),
                 }
                 .unzip();
                 lines.push(record, fields.as_ref(), are_cut == Some(true));
-                if matches!(goal.fields, Fields::Only(_)) {
+                if matches!(goal.fields, Fields::Only(_)) || !computed.is_empty() {
                     lines.check_chosen_fields()?;
                 }
             }

@@ -37,9 +37,13 @@ async fn all_that_auth_is_told(others: Vec<Vec<Entry>>) -> Vec<Value> {
     let (searcher, mut all) = (&rig.nodes[0].searcher, Vec::new());
     let default_sources = Some(["auth".to_owned()].into());
     for damaged in [false, true] {
-        for (query, limit) in
-            [("secret", None), (BUSY, Some(5)), ("/x/", None), ("* | count by user", Some(1))]
-        {
+        for (query, limit) in [
+            ("secret", None),
+            (BUSY, Some(5)),
+            ("/x/", None),
+            ("* | count by user", Some(1)),
+            ("user in (search secret | fields user)", None),
+        ] {
             let asked = SearchRequest { limit, default_sources: default_sources.clone(), ..request(query) };
             all.push(json!(
                 searcher.explain(SearchRequest { to: Some(at(50)), ..asked.clone() }).await.unwrap()

@@ -203,9 +203,15 @@ async fn a_name_whose_port_an_old_reading_took_for_a_label_is_a_gap() {
 #[tokio::test(start_paused = true)]
 async fn what_is_made_of_misread_times_is_partial_though_it_has_no_range() {
     let rig = upgraded(&LOGS).await;
-    for stage in
-        ["histogram 1h", "stats min(@time)", "stats max(@time) by @file", "fields @time", "sort @raw"]
-    {
+    for stage in [
+        "histogram 1h",
+        "stats min(@time)",
+        "stats max(@time) by @file",
+        "fields @time",
+        "sort @raw",
+        "stats last(@file)",
+        "eval h = hour(@time) | count by h",
+    ] {
         let of = async |word| reasons(&rig, request(&format!("{word} | {stage}"))).await;
         assert_eq!(of("mallory").await, [MISREAD], "{stage}");
         assert_eq!(of("emulation").await, [""; 0], "{stage}");
@@ -294,4 +300,17 @@ async fn a_second_look_is_in_the_statistics_and_leaves_out_files_that_landed_bef
 async fn while_format_five_is_in_force_answers_say_so() {
     let rig = with_new_nodes(&LOGS, Setup::default()).await;
     assert!(rig.search(request("mallory")).await.summary.warnings.iter().any(|it| it.contains("0.4.0")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_nodes_of_format_5_cannot_read_is_refused_until_they_are_gone() {
+    let of_catalog = spoor_catalog::Config { latest_format: FIFTH, ..Default::default() };
+    let old = Rig::under(of_catalog, Arc::new(InMemory::new()), 1, |_| Default::default()).await;
+    let new = Rig::new(1).await;
+    for query in ["| eval a = 1", "| parse /(?<a>.)/ | count", "| stats p95(a)", "a in (search b | fields c)"]
+    {
+        let refusal = old.nodes[0].searcher.search(request(query)).await.map(drop).unwrap_err();
+        assert!(refusal.to_string().contains("format 6"), "{query}: {refusal}");
+        assert_eq!(reasons(&new, request(query)).await, [""; 0], "{query}");
+    }
 }

@@ -210,6 +210,15 @@ impl Rig {
     }
 
     pub async fn over(bucket: Store, nodes: usize, config: impl Fn(Opener) -> Config) -> Self {
+        Self::under(Default::default(), bucket, nodes, config).await
+    }
+
+    pub async fn under(
+        of_catalog: spoor_catalog::Config,
+        bucket: Store,
+        nodes: usize,
+        config: impl Fn(Opener) -> Config,
+    ) -> Self {
         let network = Network::default();
         network.set_delay(Duration::from_millis(1));
         let faulty = FaultyStore::new(bucket.clone(), 1, Faults::s3());
@@ -232,7 +241,7 @@ impl Rig {
                 &services,
                 me,
                 environment.clone(),
-                Default::default(),
+                of_catalog.clone(),
             );
             let catalog = catalog.await.unwrap();
             let worker_store = FaultyStore::new(Arc::new(faulty.clone()), 0, Faults::default());

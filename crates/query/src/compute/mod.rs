@@ -1,0 +1,225 @@
+//! The one evaluator of `eval` and `parse`. Searches, rules and the rows of an aggregate all come here.
+//!
+//! A formula never fails on a line's content: what cannot be worked out is null. Only its size can stop it.
+
+mod decimal;
+mod functions;
+mod line;
+mod readings;
+mod room;
+mod value;
+
+use indexmap::IndexSet;
+use jiff::tz::TimeZone;
+use regex::Regex;
+use smallvec::SmallVec;
+
+use self::functions::{Body, Call, Prepared};
+pub(crate) use self::functions::{Definition, Gives, Takes, time_zone};
+pub use self::line::{LineContext, Origin};
+pub(crate) use self::readings::OtherReadings;
+pub(crate) use self::room::Room;
+pub use self::room::TooMuchComputed;
+pub(crate) use self::value::Value;
+use crate::{Addition, Formula, Input};
+
+/// A line or a row.
+pub(crate) trait Inputs {
+    fn read(&self, input: &Input) -> Value<'_>;
+
+    /// Offers `parse` the input's texts. It says whether it found a match in each.
+    fn search(&self, input: &Input, finds: &mut dyn FnMut(&str) -> bool) {
+        search_value(&self.read(input), finds)
+    }
+}
+
+fn search_value(value: &Value<'_>, finds: &mut dyn FnMut(&str) -> bool) {
+    value.elements().iter().filter_map(Value::text).for_each(|text| _ = finds(&text));
+}
+
+type Values<'a> = SmallVec<[Value<'a>; 3]>;
+
+/// A compiled [`Addition`]. Share it between threads freely.
+#[derive(Debug)]
+pub(crate) struct Evaluator {
+    work: Work,
+    /// With those that `parse` falls back on.
+    inputs: IndexSet<Input>,
+}
+
+#[derive(Debug)]
+enum Work {
+    Eval(Node),
+    /// Each group is its number in the expression, and what it falls back on.
+    Parse {
+        input: Input,
+        regex: Regex,
+        groups: Vec<(usize, Option<Input>)>,
+    },
+}
+
+#[derive(Debug)]
+enum Node {
+    Constant(Value<'static>),
+    Read(Input),
+    Call(&'static Definition, Vec<Node>, Prepared),
+}
+
+impl Evaluator {
+    /// Fails only for what the parser would have refused.
+    pub fn new(addition: &Addition) -> Result<Self, String> {
+        let mut inputs: IndexSet<_> = addition.inputs().into_iter().cloned().collect();
+        let work = match addition {
+            Addition::Eval { formula, .. } => Work::Eval(Node::new(formula)?),
+            Addition::Parse { input, regex, groups } => {
+                inputs.extend(groups.iter().filter_map(|(_, earlier)| earlier.clone()));
+                let regex = text_regex(regex)?;
+                let numbers = regex.capture_names().enumerate().filter_map(|(at, name)| name.and(Some(at)));
+                let groups = numbers.zip(groups.iter().map(|(_, earlier)| earlier.clone())).collect();
+                Work::Parse { input: input.clone(), regex, groups }
+            }
+        };
+        Ok(Self { work, inputs })
+    }
+
+    /// One value for each of the addition's names.
+    pub fn values(&self, inputs: &impl Inputs, room: &Room) -> Result<Values<'static>, TooMuchComputed> {
+        let values = match &self.work {
+            Work::Eval(node) => Values::from_iter([node.value(inputs, room).into_owned()]),
+            Work::Parse { input, regex, groups } => captured(inputs, input, regex, groups, room),
+        };
+        room.check().map(|()| values)
+    }
+}
+
+/// Unlike a filter's, it cannot match a part of a character.
+pub(crate) fn text_regex(regex: &str) -> Result<Regex, String> {
+    Regex::new(regex).map_err(|error| {
+        error.to_string().lines().last().unwrap_or_default().trim_start_matches("error: ").to_owned()
+    })
+}
+
+/// From the first match in each of the input's texts.
+fn captured(
+    inputs: &impl Inputs,
+    input: &Input,
+    regex: &Regex,
+    groups: &[(usize, Option<Input>)],
+    room: &Room,
+) -> Values<'static> {
+    let mut values = Values::from_elem(Value::Null, groups.len());
+    let mut add_match = |text: &str| {
+        let Some(found) = regex.captures(text) else { return false };
+        for (value, (number, _)) in values.iter_mut().zip(groups) {
+            if let Some(part) = found.get(*number)
+                && room.take(size_of::<Value<'_>>() + part.len()).is_some()
+            {
+                let part = Value::from(part.as_str().to_owned());
+                match value {
+                    Value::List(parts) => parts.push(part),
+                    _ => *value = Value::of_all([std::mem::take(value), part]),
+                }
+            }
+        }
+        true
+    };
+    inputs.search(input, &mut add_match);
+    for (value, (_, earlier)) in values.iter_mut().zip(groups) {
+        if let (Value::Null, Some(earlier)) = (&value, earlier) {
+            // The index has no terms for an object's own JSON, so it could not narrow a search by this field.
+            let kept = charged(inputs.read(earlier), room);
+            *value = Value::of_all(kept.scalars().map(Value::borrowed)).into_owned();
+        }
+    }
+    values
+}
+
+fn charged<'a>(value: Value<'a>, room: &Room) -> Value<'a> {
+    room.take(value.memory_bytes()).map_or(Value::Null, |()| value)
+}
+
+impl Node {
+    fn new(formula: &Formula) -> Result<Self, String> {
+        Ok(Self::Constant(match formula {
+            Formula::Null => Value::Null,
+            Formula::Bool(truth) => Value::Bool(*truth),
+            Formula::Number(number) => Value::Number(*number),
+            Formula::Text(text) | Formula::Regex(text) => text.clone().into(),
+            Formula::Time(time) => Value::Time(*time),
+            Formula::Read(input) => return Ok(Self::Read(input.clone())),
+            Formula::Call(name, arguments) => return Self::call(name, arguments),
+        }))
+    }
+
+    fn call(name: &str, arguments: &[Formula]) -> Result<Self, String> {
+        let definition = Definition::named(name).ok_or_else(|| format!("`{name}` is not a function"))?;
+        let mut prepared = Prepared { regex: None, zone: TimeZone::UTC };
+        for (at, argument) in arguments.iter().enumerate() {
+            match (definition.argument(at, arguments.len()), argument) {
+                (_, Formula::Regex(regex)) => prepared.regex = Some(text_regex(regex)?),
+                (Takes::Zone, Formula::Text(zone)) => {
+                    prepared.zone = time_zone(zone).ok_or_else(|| format!("`{zone}` is not a time zone"))?
+                }
+                _ => {}
+            }
+        }
+        Ok(Self::Call(definition, arguments.iter().map(Self::new).collect::<Result<_, _>>()?, prepared))
+    }
+
+    /// Each value on the way is charged, even a borrowed one, which bounds the time too.
+    fn value<'a>(&'a self, inputs: &'a impl Inputs, room: &Room) -> Value<'a> {
+        let (definition, arguments, prepared) = match self {
+            Self::Constant(value) => return value.borrowed(),
+            Self::Read(input) => return charged(inputs.read(input), room),
+            Self::Call(definition, arguments, prepared) => (definition, arguments, prepared),
+        };
+        let call = Call { prepared, room };
+        let mut values = arguments.iter().map(|argument| argument.value(inputs, room));
+        match definition.body {
+            Body::Each(apply) => in_step(&Values::from_iter(values), |values| {
+                room.take(0).and_then(|()| apply(values, &call)).map_or(Value::Null, |it| charged(it, room))
+            }),
+            Body::Holds(holds) => {
+                let first = values.next().unwrap_or_default();
+                let (second, call) = (values.next().unwrap_or(Value::Bool(true)), &call);
+                let pairs =
+                    first.elements().iter().flat_map(|a| second.elements().iter().map(move |b| (a, b)));
+                settled(pairs.map_while(|(a, b)| call.charge_pair(a, b).map(|()| holds(a, b, call))), true)
+                    .unwrap_or_default()
+            }
+            Body::Whole(apply) => charged(apply(&Values::from_iter(values), &call).unwrap_or_default(), room),
+            Body::Case => {
+                let is_chosen =
+                    |arm: &&[Self]| arm.len() == 1 || arm[0].value(inputs, room).truth() == Some(true);
+                let chosen = arguments.chunks(2).find(is_chosen).and_then(<[Self]>::last);
+                chosen.map_or(Value::Null, |node| node.value(inputs, room))
+            }
+            Body::Coalesce => values.find(|value| !value.is_null()).unwrap_or_default(),
+            Body::SettledBy(truth) => settled(values.map(|value| value.truth()), truth).unwrap_or_default(),
+        }
+    }
+}
+
+/// As in SQL: `by` if any is, otherwise unknown if any is or there is none, and otherwise the opposite.
+fn settled(truths: impl Iterator<Item = Option<bool>>, by: bool) -> Option<Value<'static>> {
+    let mut are_known = None;
+    for truth in truths {
+        if truth == Some(by) {
+            return Some(Value::Bool(by));
+        }
+        *are_known.get_or_insert(true) &= truth.is_some();
+    }
+    are_known?.then_some(Value::Bool(!by))
+}
+
+/// Applies it to the first elements of the lists, then to the second, until one list ends. Other values go with each.
+fn in_step(values: &[Value<'_>], apply: impl Fn(&[Value<'_>]) -> Value<'static>) -> Value<'static> {
+    if values.iter().any(Value::is_null) {
+        return Value::Null;
+    }
+    let lengths = values.iter().map(|value| value.elements().len());
+    let Some(shortest) = lengths.filter(|&length| length > 1).min() else { return apply(values) };
+    Value::of_all((0..shortest).map(|at| {
+        apply(&Values::from_iter(values.iter().map(|it| it.elements().get(at).unwrap_or(it).borrowed())))
+    }))
+}

@@ -1,0 +1,191 @@
+//! Runs a query's subsearches, all on the snapshot that the query itself then takes. See journal/pivots.md.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt};
+use serde_json::Value;
+use spoor_catalog::{Pin, SIXTH};
+use spoor_model::{TimeRange, Timestamp};
+use spoor_query::{MAX_INDICATORS, NEEDS_UPGRADE, Pipeline};
+use tokio::time::Instant;
+
+use crate::{
+    Event, Events, GapCode, Reservation, SearchError, SearchRequest, Searcher, Stats, Status, Uncovered,
+};
+
+/// Of one query, those inside others included.
+const MOST_SUBSEARCHES: usize = 16;
+const MOST_VALUE_BYTES: usize = 16 << 20;
+const NOT_UTF8: &str = "a value is not UTF-8, so the lines that have it cannot be told";
+
+/// What the subsearches add to their query's summary, and what they hold until it has begun.
+#[derive(Default)]
+pub(super) struct Subsearches {
+    count: usize,
+    uncovered: Vec<Uncovered>,
+    warnings: Vec<String>,
+    stats: Stats,
+    pin: Option<Pin>,
+    memory: Vec<Reservation>,
+}
+
+impl Subsearches {
+    /// An answer that was made from partial values may lack lines, or under `NOT` have too many.
+    pub fn added_to(self, events: Events) -> Events {
+        if self.count == 0 {
+            return events;
+        }
+        let Self { mut uncovered, mut warnings, stats, .. } = self;
+        uncovered.iter_mut().for_each(|gap| gap.reason.insert_str(0, "in a subsearch: "));
+        let add = move |mut event| {
+            if let Event::Summary(summary) = &mut event {
+                if !uncovered.is_empty() {
+                    summary.status = Status::Partial;
+                }
+                summary.uncovered.append(&mut uncovered);
+                summary.warnings.append(&mut warnings);
+                summary.stats += Stats { elapsed_seconds: 0.0, ..stats };
+            }
+            event
+        };
+        events.map(add).boxed()
+    }
+}
+
+impl Searcher {
+    /// Gives each subsearch one value in place of its own, which is enough to check or explain the query.
+    pub(super) async fn assume_values(&self, request: &mut SearchRequest) -> Result<(), SearchError> {
+        if spoor_query::may_have_subsearches(&request.query) {
+            let queries = self.read_query(request, spoor_query::subsearches).await??;
+            let assumed = |query| (query, ["each value of the subsearch".to_owned()].into());
+            request.bindings = queries.into_iter().map(assumed).collect();
+        }
+        if !request.bindings.is_empty() && self.local.catalog.format() < SIXTH {
+            return Err(SearchError::Invalid(NEEDS_UPGRADE.into()));
+        }
+        Ok(())
+    }
+
+    /// Fills in the request's bindings and snapshot, if it has subsearches.
+    pub(super) fn run_subsearches<'a>(
+        &'a self,
+        request: &'a mut SearchRequest,
+        all: &'a mut Subsearches,
+    ) -> BoxFuture<'a, Result<(), SearchError>> {
+        let run = async move {
+            self.assume_values(request).await?;
+            if request.bindings.is_empty() {
+                return Ok(());
+            }
+            all.count += request.bindings.len();
+            if all.count > MOST_SUBSEARCHES {
+                return Err(SearchError::Invalid(format!(
+                    "a query may have {MOST_SUBSEARCHES} subsearches in all"
+                )));
+            }
+            // Each page must get the same values, so the first one's snapshot and start hold.
+            let (question, catalog) = (self.question(request.clone()).await?.0, &self.local.catalog);
+            let snapshot = match (&question.cursor, request.snapshot.take()) {
+                (None, Some(snapshot)) => snapshot,
+                (None, None) => catalog.confirmed().await?,
+                (Some(cursor), _) => {
+                    catalog.confirmed().await?;
+                    catalog.at(cursor.snapshot).await?.ok_or(SearchError::CursorExpired)?
+                }
+            };
+            all.pin.get_or_insert_with(|| catalog.pin(&snapshot));
+            request.snapshot = Some(snapshot);
+            let from = Some(question.time().from).filter(|it| *it > Timestamp::MIN);
+            for query in std::mem::take(&mut request.bindings).into_keys() {
+                let (limit, cursor, bindings) = Default::default();
+                let inner =
+                    SearchRequest { query: query.clone(), from, limit, cursor, bindings, ..request.clone() };
+                let values = self.values_of(inner, all).await?;
+                if values.is_empty() {
+                    all.warnings.push(format!(
+                        "The subsearch `{query}` gave no value. Run it by itself to see whether a name in it is misspelt."
+                    ));
+                }
+                request.bindings.insert(query, values);
+            }
+            Ok(())
+        };
+        run.boxed()
+    }
+
+    async fn values_of(
+        &self,
+        mut request: SearchRequest,
+        all: &mut Subsearches,
+    ) -> Result<Arc<[String]>, SearchError> {
+        // Workers then send each value once, and not once for each line.
+        if let Pipeline::Lines { limit: None, fields } =
+            self.read_query(&request, spoor_query::parse).await??.pipeline
+        {
+            request.query += &format!(" | stats count as \"@lines\" by {}", fields[0]);
+        }
+        self.run_subsearches(&mut request, all).await?;
+        let (mut values, mut bytes, mut memory) = (BTreeSet::new(), 0, self.reserve(&request.principal));
+        let question = self.question(request).await?.0;
+        let TimeRange { from, to } = question.time();
+        let mut events = self.ask(question, Instant::now()).await?;
+        while let Some(event) = events.next().await {
+            match event {
+                Event::Row { values: row } => {
+                    for text in row.into_iter().take(1).flat_map(|(_, cell)| texts_of(cell)) {
+                        let length = text.len();
+                        bytes += if values.insert(text) { length } else { 0 };
+                    }
+                    check_size(values.len(), bytes)?;
+                    memory.hold_body(bytes + values.len() * size_of::<String>())?;
+                }
+                Event::Summary(summary) => {
+                    all.stats += summary.stats;
+                    all.warnings.extend(summary.warnings.iter().map(|it| format!("In a subsearch: {it}")));
+                    all.uncovered
+                        .extend(summary.uncovered.into_iter().filter(|gap| gap.code != GapCode::Limit));
+                    if values.iter().any(|value| value.contains(char::REPLACEMENT_CHARACTER)) {
+                        let (source, reason) = ("*".into(), NOT_UTF8.into());
+                        all.uncovered.push(Uncovered {
+                            source,
+                            from,
+                            to,
+                            code: GapCode::Undecoded,
+                            reason,
+                            file: None,
+                        });
+                    }
+                    all.memory.push(memory);
+                    return Ok(values.into_iter().collect());
+                }
+                Event::Error { error, .. } => {
+                    return Err(SearchError::TooLarge(format!("a subsearch failed: {error}")));
+                }
+                _ => {}
+            }
+        }
+        Err(SearchError::Unavailable("a subsearch was cut short".into()))
+    }
+}
+
+/// A null is no value, and an object equals none.
+fn texts_of(cell: Value) -> Vec<String> {
+    match cell {
+        Value::Null | Value::Object(_) => Vec::new(),
+        Value::String(text) => vec![text],
+        Value::Array(cells) => cells.into_iter().flat_map(texts_of).collect(),
+        other => vec![other.to_string()],
+    }
+}
+
+fn check_size(values: usize, bytes: usize) -> Result<(), SearchError> {
+    if values > MAX_INDICATORS || bytes > MOST_VALUE_BYTES {
+        return Err(SearchError::TooLarge(format!(
+            "a subsearch may give {MAX_INDICATORS} values, of {} MiB together; narrow it, or end it with `top`",
+            MOST_VALUE_BYTES >> 20
+        )));
+    }
+    Ok(())
+}
