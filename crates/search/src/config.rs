@@ -31,6 +31,10 @@ pub struct Config {
     pub merge_memory_bytes: usize,
     /// For the pages that the node reads itself. The default holds the block tables of about two terabytes of logs.
     pub index_cache_bytes: u64,
+    /// For filters of fresh segments, on each of the few nodes that keep them. A larger segment gets none.
+    pub filter_bytes: u64,
+    /// Fewer fresh segments are as cheap to probe as to ask about.
+    pub filtered_segments_min: usize,
     // Off in the library's default, which has no store to read from; every node sets it. A first hunt over HTTPS
     // then took 135 ms and 81 ms of CPU, against 190 and 177 in workers. See journal/small-hunts.md.
     /// Without it every slice goes to a worker, and no hunt is remembered.
@@ -64,6 +68,8 @@ impl Default for Config {
             cursor_key: [0; 32],
             merge_memory_bytes: 128 << 20,
             index_cache_bytes: 128 << 20,
+            filter_bytes: 128 << 20,
+            filtered_segments_min: 4,
             own_reads: None,
         }
     }

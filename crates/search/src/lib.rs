@@ -10,6 +10,7 @@ mod api;
 mod config;
 mod context;
 mod coordinator;
+mod filters;
 mod job;
 mod large_jobs;
 mod lines;
@@ -39,7 +40,7 @@ pub use api::{
 pub use config::{Config, OwnReads};
 pub use context::value_bytes;
 pub use coordinator::{Events, check_rights};
-pub use metrics::{Metrics, QueryTotals};
+pub use metrics::{FilterTotals, Metrics, QueryTotals};
 pub use protocol::Lane;
 pub use reading::Turn;
 pub use running::Queries;

@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Config;
 use crate::coordinator::Recall;
+use crate::filters::Filters;
 use crate::large_jobs::LargeJobs;
 use crate::outcome::{Outcome, USUAL_TABLE_BYTES};
 use crate::peers::Peers;
@@ -35,6 +36,7 @@ pub struct LocalNode {
     pub pool: Arc<Pool>,
     pub recall: Option<Recall>,
     pub groups: Arc<KnownGroups>,
+    pub filters: Option<Filters>,
     transport: Arc<dyn Transport>,
     jobs: LargeJobs,
     waves: AtomicU64,
@@ -51,13 +53,16 @@ impl LocalNode {
     ) -> Self {
         let peers = Peers::start(catalog.clone(), transport.clone(), services);
         let recall = pool.resident().map(Recall::new);
+        let groups = Arc::default();
+        let filters = Filters::start(&catalog, &groups, &transport, services, &peers, index_url, &config);
         Self {
             waves: xxh3_64(catalog.me().address.as_bytes()).into(),
             catalog,
             config,
             index_url: index_url.into(),
             recall,
-            groups: Arc::default(),
+            groups,
+            filters,
             peers,
             pool,
             transport,

@@ -10,6 +10,7 @@ use crate::Stats;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Metrics {
     pub queries: QueryTotals,
+    pub filters: FilterTotals,
     pub workers_started: u64,
     pub worker_crashes: u64,
     /// For being stuck, or not answering a cancellation.
@@ -34,6 +35,16 @@ pub struct QueryTotals {
     pub cancelled: u64,
     pub refused: u64,
     pub spent: Stats,
+}
+
+/// Of the filters of fresh segments that this node keeps.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FilterTotals {
+    pub memory_bytes: u64,
+    pub probes_saved: u64,
+    /// For building them.
+    pub store_requests: u64,
+    pub read_bytes: u64,
 }
 
 #[derive(Default)]

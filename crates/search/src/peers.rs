@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use spoor_catalog::{Catalog, Member, SIXTH};
 use spoor_net::{NodeAddress, Services, Transport, call, serve};
 
-use crate::schedule::health::Health;
+use crate::schedule::health::{Health, Standing};
 use crate::schedule::placement::{Assignment, Neighbours, Peer, Placement};
 
 const SERVICE: &str = "search.ping.2";
@@ -59,6 +59,14 @@ impl Peers {
     pub fn is_out(&self, node: &NodeAddress) -> bool {
         let health = self.health.lock();
         if self.is_me(node) { health.has_slow_link() } else { health.is_out(node) }
+    }
+
+    pub fn standing(&self, node: &NodeAddress) -> Standing {
+        match self.is_out(node) {
+            false => Standing::Fit,
+            true if self.health.lock().is_dead(node) => Standing::Dead,
+            true => Standing::Out,
+        }
     }
 
     pub fn usual_round_trip(&self) -> Duration {

@@ -39,7 +39,7 @@ impl Lane {
     }
 }
 
-const MOST_QUICK_WEIGHT: u64 = 320 * LOOKUP_WEIGHT;
+pub const MOST_QUICK_WEIGHT: u64 = 320 * LOOKUP_WEIGHT;
 /// Twice the largest hunt that is promised a quick answer. What goes on after this is a scan in all but name.
 const MOST_LARGE_WEIGHT: u64 = 20 << 30;
 

@@ -230,6 +230,7 @@ impl Searcher {
         let pool = &self.local.pool;
         Metrics {
             queries: *self.counters.queries.lock(),
+            filters: self.local.filters.as_ref().map(|filters| filters.totals()).unwrap_or_default(),
             workers_started: self.counters.workers_started.load(Relaxed),
             worker_crashes: self.counters.worker_crashes.load(Relaxed),
             workers_killed: self.counters.workers_killed.load(Relaxed),

@@ -93,6 +93,11 @@ impl Groups {
         self.groups().flat_map(|group| &group.members).map(|member| &member.segment)
     }
 
+    /// Those in no router, in order of ID.
+    pub fn loose(&self) -> impl Iterator<Item = &Segment> {
+        self.0.get(&None).into_iter().flat_map(|group| &group.members).map(|member| &member.segment)
+    }
+
     /// How many segments they have.
     pub fn len(&self) -> usize {
         self.groups().map(|group| group.members.len()).sum()

@@ -19,6 +19,7 @@ fn every_promise_holds_through_faults() {
         Vec::from_iter(report.lines().filter(|line| !line.contains("seconds="))).join("\n")
     );
     assert!(report.contains("upgrades="), "no run has mixed releases");
+    assert!(report.contains("filters used="), "no filter has ruled out a segment");
 }
 
 #[test]

@@ -169,6 +169,7 @@ pub fn run(args: Args, bootstrap_token: Option<String>) -> Result<()> {
     let scale_down = tuning.scale_down.get();
     upkeep.scale_down(scale_down as u64);
     search.index_cache_bytes /= scale_down as u64;
+    search.filter_bytes /= scale_down as u64;
     let config = Config {
         index_url: args.index,
         listen: args.listen,

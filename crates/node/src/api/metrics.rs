@@ -154,6 +154,22 @@ fn own(page: &mut Page, node: &Node) {
         ),
         ("node_query_hedges_total", "Slices sent again because they were slow", spent.hedges),
         ("node_query_retries_total", "Slices sent again because a worker was lost", spent.retries),
+        (
+            "node_filter_memory_bytes",
+            "Memory held for filters of fresh segments",
+            search.filters.memory_bytes,
+        ),
+        (
+            "node_filter_probes_saved_total",
+            "Segments that those filters ruled out",
+            search.filters.probes_saved,
+        ),
+        (
+            "node_filter_store_requests_total",
+            "Store requests made for filters",
+            search.filters.store_requests,
+        ),
+        ("node_filter_read_bytes_total", "Index bytes read for filters", search.filters.read_bytes),
         ("node_workers_busy", "Worker processes at work", search.workers_busy as u64),
         ("node_workers_started_total", "Worker processes started", search.workers_started),
         ("node_worker_crashes_total", "Worker processes that died at work", search.worker_crashes),

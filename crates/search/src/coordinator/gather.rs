@@ -9,16 +9,18 @@ use spoor_model::{SegmentId, Timestamp};
 use spoor_store::Abilities;
 
 use super::backlog::{Flight, Flights, Occupancy, Queue};
+use super::filtering::Filtering;
 use super::question::{Question, Selection};
 use super::recall::{Found, Known, Recall};
 use super::routes::{Routes, Target, discard_router};
+use crate::filters::Verdicts;
 use crate::job::Goal;
 use crate::large_jobs::LargeJob;
 use crate::local_node::LocalNode;
 use crate::outcome::{Cause, Done, Outcome, PIECE_BYTES};
-use crate::piece::{LOOKUP_WEIGHT, Piece, Work, cut, probe_weight};
+use crate::piece::{LOOKUP_WEIGHT, Load, Piece, Work, cut, probe_weight};
 use crate::position::Position;
-use crate::protocol::{Lane, SegmentView, Task, Terms, Vitals};
+use crate::protocol::{Lane, MOST_QUICK_WEIGHT, SegmentView, Task, Terms, Vitals};
 use crate::scatter::{Scatter, Settled};
 use crate::schedule::hedging::Role;
 use crate::schedule::pace::{Demand, Pace};
@@ -48,6 +50,7 @@ pub struct Gather {
     settled: Option<Settled>,
     pace: Pace,
     routes: Routes,
+    filtering: Filtering,
     /// All are asked at once, whatever the pace of the other lookups.
     routers: Queue,
     lookups: Queue,
@@ -55,6 +58,8 @@ pub struct Gather {
     flights: Flights,
     /// Of all that has been started, which decides its lane.
     weight: u64,
+    /// Of the probes that a filter would have saved. Those tell of the cluster's state, and not of a large hunt.
+    unfiltered_weight: u64,
     /// Of the segments that were probed newest first, a window at a time.
     blocks_in_windows: u64,
     pub done: Done,
@@ -90,7 +95,20 @@ impl Gather {
                 _ = early.dispatch(question.first_demand(), false, memory);
             }
         }
-        let snapshot = local.catalog.confirmed().await?;
+        let follow_filters = async {
+            while let Some(early) = &mut early
+                && let Some(verdicts) = early.filtering.next().await
+            {
+                early.follow_filters(verdicts);
+                _ = early.dispatch(question.first_demand(), false, memory);
+            }
+            std::future::pending().await
+        };
+        let snapshot = tokio::select! {
+            biased;
+            snapshot = local.catalog.confirmed() => snapshot?,
+            never = follow_filters => never,
+        };
         match early {
             Some(early) if early.selection.snapshot.seq() == snapshot.seq() => Ok(early),
             Some(early) => early.reconcile(snapshot),
@@ -111,7 +129,7 @@ impl Gather {
         let probed = self.selection.segments.only(|segment| !(holds && known.covers(segment)));
         self.add_probes(&probed);
         if holds {
-            self.done.segments = (self.selection.segments.len() - probed.len()) as u64;
+            self.done.segments += (self.selection.segments.len() - probed.len()) as u64;
             self.recalled = Some(Outcome { lines: known.lines_in(&snapshot), ..Outcome::default() });
         }
         Ok(self)
@@ -177,7 +195,9 @@ impl Gather {
             settled: None,
             pace,
             routes: Routes::default(),
+            filtering: Filtering::default(),
             weight: 0,
+            unfiltered_weight: 0,
             blocks_in_windows: 0,
             routers: Queue::new(question.goal.is_ordered()),
             lookups: Queue::new(question.goal.is_ordered()),
@@ -210,13 +230,15 @@ impl Gather {
                 task.pieces.iter().for_each(|piece| self.enqueue(piece.clone()));
             }
             self.lookups.retain(|piece| !stale.contains(&piece.segment));
+            self.done.segments -= self.filtering.leave_out(&stale) as u64;
         }
         self.add_probes(&self.selection.segments.not_in(&old.segments));
         Ok(self)
     }
 
     fn add_probes(&mut self, segments: &Groups) {
-        let (pieces, unrouted) = self.routes.plan(&self.question, segments);
+        let (pieces, mut unrouted) = self.routes.plan(&self.question, segments);
+        self.filtering.ask(&self.local, &self.question, &self.selection.snapshot, &mut unrouted);
         pieces.into_iter().for_each(|piece| self.routers.push(piece));
         self.probe(unrouted.into_iter().map(|id| (id, None)).collect());
     }
@@ -235,6 +257,12 @@ impl Gather {
                 Work::Probe { blocks: meta.blocks.into(), indicators },
             ));
         }
+    }
+
+    fn follow_filters(&mut self, Verdicts { ruled_out, may_match, unfiltered }: Verdicts) {
+        self.done.segments += ruled_out.len() as u64;
+        self.unfiltered_weight += unfiltered.len() as u64 * self.question.probe_weight;
+        self.probe(may_match.into_iter().chain(unfiltered).map(|id| (id, None)).collect());
     }
 
     /// A router that cannot be asked leaves no gap: its members are probed instead.
@@ -257,7 +285,11 @@ impl Gather {
 
     /// No line still to come is greater. None if none is to come.
     pub fn frontier(&self) -> Option<&Position> {
-        self.waiting_bound().max(self.flights.bound())
+        self.waiting_bound().max(self.bound_under_way())
+    }
+
+    fn bound_under_way(&self) -> Option<&Position> {
+        self.flights.bound().max(self.filtering.bound())
     }
 
     fn waiting_bound(&self) -> Option<&Position> {
@@ -274,7 +306,7 @@ impl Gather {
     /// pieces that hold them back too are started. `memory` is the query's share of the node's.
     pub fn dispatch(&mut self, demand: Demand, crowded: bool, memory: usize) -> Result<(), Outgrown> {
         self.pace.memory = memory;
-        if self.hopeless.is_some() || crowded && self.flights.bound() > self.waiting_bound() {
+        if self.hopeless.is_some() || crowded && self.bound_under_way() > self.waiting_bound() {
             return Ok(());
         }
         let within_limit = self.question.scan_limit.saturating_sub(self.done.scanned_bytes);
@@ -284,7 +316,8 @@ impl Gather {
         // What is sure to follow counts too, so that a large hunt leaves the quick lane before it has used it.
         let waiting =
             if self.question.reads_all_it_finds() { (self.lookups.load + self.reads.load).weight } else { 0 };
-        let lane = Lane::for_weight(self.weight + weight + waiting)
+        let excused = self.unfiltered_weight.min(MOST_QUICK_WEIGHT);
+        let lane = Lane::for_weight((self.weight + weight + waiting).saturating_sub(excused))
             .max(Lane::for_weight(self.weight_of_all_probes()).min(Lane::Large));
         if lane > self.terms.lane {
             lookups.into_iter().chain(reads).for_each(|piece| self.enqueue(piece));
@@ -309,7 +342,10 @@ impl Gather {
         let taken = self.flights.occupancy();
         let (mut load, mut workers) = (taken.load, self.free_workers(taken) as f64);
         let sampled = self.blocks_in_windows.saturating_sub(load.probed_blocks);
-        let probe_window = self.pace.probe_window(load + self.routers.load + self.lookups.load, sampled);
+        // Like a router, a keeper may yet name newer segments.
+        let keepers = Load { routers: self.filtering.bound().is_some().into(), ..Load::default() };
+        let probe_window =
+            self.pace.probe_window(load + keepers + self.routers.load + self.lookups.load, sampled);
         let most_reads = MOST_WAITING_READS.min(self.pace.memory / 4 / PIECE_BYTES);
         let lookups_left = load.routers + load.probes + load.listed_blocks + self.lookups.len() as u64;
         let gathers = !self.question.must_scan && self.pace.awaits_full_width(self.reads.len(), lookups_left);
@@ -450,7 +486,15 @@ impl Gather {
 
     async fn next_from_workers(&mut self) -> Option<Outcome> {
         if self.settled.is_none() {
-            self.settled = self.scatter.next().await;
+            self.settled = tokio::select! {
+                biased;
+                Some(verdicts) = self.filtering.next() => {
+                    self.follow_filters(verdicts);
+                    return Some(Outcome::default());
+                }
+                Some(settled) = self.scatter.next() => Some(settled),
+                else => None,
+            };
         }
         self.ask_no_further_for_gone_files().await;
         let Some(settled) = self.settled.take() else { return self.abandon() };

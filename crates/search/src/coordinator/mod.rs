@@ -5,6 +5,7 @@ mod backlog;
 mod cost;
 mod cover;
 mod coverage;
+mod filtering;
 mod gather;
 mod gone;
 mod merge;

@@ -14,6 +14,17 @@ use super::hedging::PULSE;
 
 /// More than a busy node takes to answer.
 const TOLERANCE: Duration = Duration::from_millis(100);
+/// No node that is only busy leaves a ping unanswered for so much longer.
+const SILENCE_OF_THE_DEAD: Duration = Duration::from_millis(400);
+
+/// From the best to the worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    Fit,
+    Out,
+    /// Out, and not worth waiting for.
+    Dead,
+}
 
 #[derive(Default)]
 pub struct Health {
@@ -92,6 +103,15 @@ impl Health {
                 is_far_longer(sent.elapsed().max(record.round_trip()), self.usual)
             }
             _ => is_far_longer(record.round_trip(), self.usual),
+        })
+    }
+
+    pub fn is_dead(&self, peer: &NodeAddress) -> bool {
+        self.peers.get(peer).is_some_and(|record| match record.ping {
+            Some(Ping::UnderWay { sent }) if !record.is_unreachable => {
+                is_far_longer(sent.elapsed().saturating_sub(SILENCE_OF_THE_DEAD), self.usual)
+            }
+            _ => record.is_unreachable,
         })
     }
 

@@ -12,6 +12,7 @@ use tokio::time::sleep;
 use crate::answers::mixed;
 use crate::logs::{BUSY, Entry, Key, at, file, in_time_order, scan};
 use crate::rig::{Answer, POISON, Rig, index_path, log_path, request};
+use crate::routers::UNROUTED;
 
 fn busy(rig: &Rig) -> Vec<Key> {
     scan(&rig.entries, |entry| entry.address == BUSY)
@@ -369,7 +370,9 @@ async fn a_node_behind_a_slow_link_still_shares_out_large_hunts_and_others_avoid
     for (node, avoided) in [(5, 0), (0, 1)] {
         let (searcher, mut places) = (&rig.nodes[node].searcher, 0);
         for hunt in 0..4 {
-            let answer = Answer::of(searcher.search(request(&format!("10.9.9.{hunt}"))).await.unwrap()).await;
+            // Filters would leave nothing to share out.
+            let large = SearchRequest { tuning: UNROUTED, ..request(&format!("10.9.9.{hunt}")) };
+            let answer = Answer::of(searcher.search(large).await.unwrap()).await;
             answer.assert_exact(&[]);
             places = answer.summary.stats.workers;
             sleep(Duration::from_millis(1500)).await;

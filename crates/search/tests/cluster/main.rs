@@ -4,6 +4,7 @@ mod answers;
 mod bounds;
 mod confined;
 mod faults;
+mod filters;
 mod gone_files;
 mod lengthened;
 mod limits;

@@ -184,6 +184,11 @@ pub fn request(query: &str) -> SearchRequest {
     SearchRequest { query: query.into(), ..SearchRequest::default() }
 }
 
+pub fn own_reads(opener: Opener) -> Config {
+    let threads = [(); 2].map(|()| vec![tokio::runtime::Handle::current(); 2]);
+    Config { own_reads: Some(OwnReads { opener, threads }), ..Config::default() }
+}
+
 impl Rig {
     pub async fn new(nodes: usize) -> Self {
         Self::with(nodes, Config::default()).await
@@ -195,14 +200,7 @@ impl Rig {
 
     /// Nodes do small slices themselves, and remember hunts.
     pub async fn with_own_reads(nodes: usize) -> Self {
-        Self::configured(nodes, |opener| Config {
-            own_reads: Some(OwnReads {
-                opener,
-                threads: [(); 2].map(|()| vec![tokio::runtime::Handle::current(); 2]),
-            }),
-            ..Config::default()
-        })
-        .await
+        Self::configured(nodes, own_reads).await
     }
 
     async fn configured(nodes: usize, config: impl Fn(Opener) -> Config) -> Self {

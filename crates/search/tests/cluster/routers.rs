@@ -17,9 +17,9 @@ use tokio::time::sleep;
 use crate::logs::{BUSY, Entry, at, file, scan};
 use crate::rig::{Answer, Rig, request};
 
-const UNROUTED: Tuning = Tuning { workers: None, hedging: true, routing: false };
+pub const UNROUTED: Tuning = Tuning { workers: None, hedging: true, routing: false };
 
-async fn publish(rig: &mut Rig, numbers: std::ops::Range<u64>) -> Vec<SegmentMeta> {
+pub async fn publish(rig: &mut Rig, numbers: std::ops::Range<u64>) -> Vec<SegmentMeta> {
     rig.publish(numbers.map(|n| vec![file(n, 6, n as i64 * 10..n as i64 * 10 + 30)]).collect()).await
 }
 
@@ -27,7 +27,7 @@ fn path_of(router: &Router) -> spoor_store::Path {
     object_path(&format!("index/{}", router.id().key(ObjectKind::Blob)))
 }
 
-async fn sweep(rig: &Rig, indicators: Vec<String>, tuning: Tuning) -> Answer {
+pub async fn sweep(rig: &Rig, indicators: Vec<String>, tuning: Tuning) -> Answer {
     let asked = SweepRequest { indicators, tuning, ..Default::default() };
     let mut answer = Answer::of(rig.nodes[0].searcher.sweep(asked).await.unwrap()).await;
     answer.events.retain(|event| !matches!(event, Event::Progress(_)));

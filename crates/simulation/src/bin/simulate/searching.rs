@@ -37,7 +37,8 @@ pub fn start(
     let threads = [(); 2].map(|()| vec![tokio::runtime::Handle::current()]);
     // Without them, even slices as small as these go to workers.
     let own_reads = world.one_in(2).then(|| OwnReads { opener: opener.clone(), threads });
-    let config = Config { own_reads, ..Config::default() };
+    // Merges and routers come so soon here that few segments are left to filters.
+    let config = Config { own_reads, filtered_segments_min: 1, ..Config::default() };
     Searcher::start(catalog, transport, services, INDEX_URL, Arc::new(WorkerTasks(opener)), config)
 }
 
@@ -74,6 +75,8 @@ pub async fn search(world: &World, node: &Node) -> Result<()> {
     let hunted = world.pick(&Vec::from_iter(saved.clone())).filter(|_| !world.one_in(4));
     let query = hunted.map_or(COMMON_WORD.into(), |(name, version)| name.user(version.generation));
     let limit = world.one_in(3).then(|| if hunted.is_some() { 3 } else { 100 + world.below(200) });
+    let probes_saved = || node.searcher.metrics().filters.probes_saved;
+    let saved_before = probes_saved();
     let Some(mut answer) = ask(world, node, query, limit).await? else {
         world.note("unanswered", &node.catalog.me().address);
         return Ok(());
@@ -89,6 +92,9 @@ pub async fn search(world: &World, node: &Node) -> Result<()> {
     answer.lines.retain(|line| latest.source_named(&line.source).is_some());
     answer.gaps.retain(|gap| latest.source_named(&gap.source).is_some());
     judge(world, &saved, &answer, began)?;
+    if probes_saved() > saved_before {
+        world.note("filters used", probes_saved() - saved_before);
+    }
     let kind = if answer.gaps.is_empty() { "complete answers" } else { "partial answers" };
     world.note(kind, format_args!("{} lines, {:?}", answer.lines.len(), answer.gaps.first()));
     Ok(())

@@ -1,0 +1,189 @@
+//! A node's share of the filters: it builds them as commits arrive, for as long as hunts ask, and answers from them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::stream::{self, FuturesUnordered};
+use futures::{Stream, StreamExt};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use spoor_catalog::{Catalog, Segment};
+use spoor_model::{Access, SegmentId, SegmentMeta};
+use spoor_segment::{FilterSize, KeyFilter, SoughtKeys};
+use spoor_store::{ReadCounters, Reader};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::placement::{Keepers, gets_filter};
+use super::stock::Stock;
+use crate::metrics::FilterTotals;
+use crate::segment_groups::KnownGroups;
+use crate::worker::Opener;
+
+/// Bounds the work of one answer while merging is far behind.
+const FILTERS_MAX: usize = 1024;
+/// After this long with no hunt, the filters are dropped.
+const IDLE_AFTER: Duration = Duration::from_secs(60);
+
+#[derive(Serialize, Deserialize)]
+pub struct FilterRequest {
+    sought: SoughtKeys,
+    pub segments: Vec<SegmentId>,
+    /// Those of them that the keeper may not know to be its own.
+    pub introduced: Vec<Arc<SegmentMeta>>,
+}
+
+impl FilterRequest {
+    pub fn new(sought: SoughtKeys) -> Self {
+        Self { sought, segments: Vec::new(), introduced: Vec::new() }
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Verdicts {
+    pub ruled_out: Vec<SegmentId>,
+    pub may_match: Vec<SegmentId>,
+    pub unfiltered: Vec<SegmentId>,
+}
+
+pub struct Keeper {
+    budget: u64,
+    /// None while idle.
+    stock: Mutex<Option<Stock<KeyFilter>>>,
+    asked: Notify,
+    built: watch::Sender<()>,
+    reads: Arc<ReadCounters>,
+    ruled_out: AtomicU64,
+}
+
+impl Keeper {
+    pub fn new(budget: u64) -> Self {
+        let (stock, asked, built, reads, ruled_out) = Default::default();
+        Self { budget, stock, asked, built, reads, ruled_out }
+    }
+
+    /// What it knows at once, and then what the filters say that are as good as built.
+    pub fn answer(self: Arc<Self>, request: FilterRequest) -> impl Stream<Item = Verdicts> + use<> {
+        let (FilterRequest { sought, mut segments, introduced }, now) = (request, Instant::now());
+        {
+            let mut stock = self.stock.lock();
+            let stock = stock.get_or_insert_with(|| Stock::new(self.budget, now));
+            stock.asked_about(segments.len(), now);
+            stock.introduce(&introduced, size_of_filter, now);
+            stock.start_due(now);
+        }
+        self.asked.notify_one();
+        let (mut known, mut built) = (Verdicts::default(), self.built.subscribe());
+        let mut deadline = self.judge(&sought, &mut segments, &mut known);
+        let has_rest = deadline.is_some();
+        let rest = async move {
+            let mut rest = Verdicts::default();
+            while let Some(until) = deadline {
+                _ = timeout_at(until, built.changed()).await;
+                deadline = self.judge(&sought, &mut segments, &mut rest);
+            }
+            rest
+        };
+        stream::iter([known]).chain(stream::once(rest).take(has_rest.into()))
+    }
+
+    /// Leaves those segments whose filters are worth waiting for, and says until when.
+    fn judge(
+        &self,
+        sought: &SoughtKeys,
+        segments: &mut Vec<SegmentId>,
+        into: &mut Verdicts,
+    ) -> Option<Instant> {
+        let (stock, known) = (self.stock.lock(), into.ruled_out.len());
+        let deadline = stock.as_ref().and_then(Stock::builds_awaited_until).filter(|it| Instant::now() < *it);
+        segments.retain(|&id| {
+            match stock.as_ref().and_then(|it| it.filter(id)) {
+                Some(filter) if filter.may_match(sought) => into.may_match.push(id),
+                Some(_) => into.ruled_out.push(id),
+                None if deadline.is_some() && stock.as_ref().is_some_and(|it| it.is_awaited(id)) => {
+                    return true;
+                }
+                None => into.unfiltered.push(id),
+            }
+            false
+        });
+        self.ruled_out.fetch_add((into.ruled_out.len() - known) as u64, Relaxed);
+        deadline.filter(|_| !segments.is_empty())
+    }
+
+    pub fn totals(&self) -> FilterTotals {
+        let reads = self.reads.totals();
+        FilterTotals {
+            memory_bytes: self.stock.lock().as_ref().map_or(0, Stock::memory_bytes),
+            probes_saved: self.ruled_out.load(Relaxed),
+            store_requests: reads.requests,
+            read_bytes: reads.bytes,
+        }
+    }
+
+    pub async fn run(
+        self: Arc<Self>,
+        catalog: Catalog,
+        groups: Arc<KnownGroups>,
+        open: Opener,
+        index_url: String,
+    ) {
+        loop {
+            self.asked.notified().await;
+            // Hunts report a store that does not open.
+            if let Ok(store) = open(&index_url, &Access::default()) {
+                let reader = Reader::new(store, Arc::default(), self.reads.clone());
+                self.build_until_idle(&catalog, &groups, &reader).await;
+            }
+        }
+    }
+
+    async fn build_until_idle(&self, catalog: &Catalog, groups: &KnownGroups, reader: &Reader) {
+        let (mut commits, mut members) = (catalog.changes(), catalog.member_changes());
+        let mut building = FuturesUnordered::new();
+        self.follow(catalog, groups);
+        loop {
+            let idle_at = {
+                let mut stock = self.stock.lock();
+                stock.take_if(|stock| stock.asked_at().elapsed() >= IDLE_AFTER);
+                let Some(stock) = stock.as_mut() else { return };
+                stock.start_due(Instant::now());
+                for meta in stock.take_started() {
+                    building.push(async move { (meta.id, KeyFilter::build(reader.clone(), &meta).await) });
+                }
+                stock.asked_at() + IDLE_AFTER
+            };
+            tokio::select! {
+                biased;
+                Some((id, built)) = building.next() => {
+                    // The probes that follow meet the same fault, and report it.
+                    let filter = built.inspect_err(|error| tracing::debug!(%id, %error, "a segment gets no filter"));
+                    if let Some(stock) = self.stock.lock().as_mut() {
+                        stock.finish(id, filter.ok());
+                    }
+                    self.built.send_replace(());
+                }
+                Ok(()) = commits.changed() => self.follow(catalog, groups),
+                Ok(()) = members.changed() => self.follow(catalog, groups),
+                () = self.asked.notified() => {}
+                () = sleep_until(idle_at) => {}
+            }
+        }
+    }
+
+    fn follow(&self, catalog: &Catalog, groups: &KnownGroups) {
+        let (keepers, groups) = (Keepers::among(&catalog.members()), groups.of(&catalog.latest()));
+        let is_mine = |segment: &&Segment| {
+            gets_filter(segment, self.budget) && keepers.of(segment.meta.id) == Some(&catalog.me().address)
+        };
+        let mine = Vec::from_iter(groups.loose().filter(is_mine).map(|it| &it.meta).take(FILTERS_MAX));
+        if let Some(stock) = self.stock.lock().as_mut() {
+            stock.follow(mine, size_of_filter, Instant::now());
+        }
+    }
+}
+
+fn size_of_filter(meta: &SegmentMeta) -> Option<FilterSize> {
+    FilterSize::of(meta).ok()
+}

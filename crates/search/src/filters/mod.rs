@@ -1,0 +1,85 @@
+//! Rules out the segments that are too young for a router, by filters of their keys that a few nodes keep in memory.
+//!
+//! At a peak such segments are three in four of a hunt's lookups, and each lives for seconds. A node coordinates too few
+//! hunts in that time to repay a filter of its own, so each filter has one *keeper*, which every coordinator asks while
+//! it reads the routers. A segment is skipped only if a keeper says that it cannot match. See `journal/fresh-segments.md`.
+
+mod inquiry;
+mod keeper;
+mod placement;
+mod stock;
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use spoor_catalog::{Catalog, SIXTH, Segment};
+use spoor_model::Seq;
+use spoor_net::{NetError, NodeAddress, Services, Transport, call_stream, serve_stream};
+use spoor_segment::SoughtKeys;
+use tokio_util::task::AbortOnDropHandle;
+
+use self::inquiry::Inquiry;
+pub use self::keeper::Verdicts;
+use self::keeper::{FilterRequest, Keeper};
+use self::placement::{Keepers, gets_filter};
+use crate::metrics::FilterTotals;
+use crate::peers::Peers;
+use crate::protocol::Lane;
+use crate::segment_groups::KnownGroups;
+use crate::{Config, OwnReads};
+
+const SERVICE: &str = "search.filters.1";
+
+pub struct Filters {
+    catalog: Catalog,
+    transport: Arc<dyn Transport>,
+    peers: Arc<Peers>,
+    budget: u64,
+    keeper: Arc<Keeper>,
+    _building: AbortOnDropHandle<()>,
+}
+
+impl Filters {
+    /// None on a node that does not read the store itself.
+    pub fn start(
+        catalog: &Catalog,
+        groups: &Arc<KnownGroups>,
+        transport: &Arc<dyn Transport>,
+        services: &Services,
+        peers: &Arc<Peers>,
+        index_url: &str,
+        config: &Config,
+    ) -> Option<Self> {
+        let OwnReads { opener, threads } = config.own_reads.as_ref()?;
+        let keeper = Arc::new(Keeper::new(config.filter_bytes));
+        let building = keeper.clone().run(catalog.clone(), groups.clone(), opener.clone(), index_url.into());
+        // Small hunts wait for the newest filters, and their slices go to the last thread last.
+        let _building = AbortOnDropHandle::new(threads[Lane::Quick as usize].last()?.spawn(building));
+        let served = keeper.clone();
+        services.register(SERVICE, serve_stream(move |request| served.clone().answer(request)));
+        let (catalog, transport, peers) = (catalog.clone(), transport.clone(), peers.clone());
+        Some(Self { catalog, transport, peers, budget: config.filter_bytes, keeper, _building })
+    }
+
+    /// Nodes of format 5 keep none.
+    pub fn may_have_one(&self, segment: &Segment) -> bool {
+        self.catalog.format() >= SIXTH && gets_filter(segment, self.budget)
+    }
+
+    /// One verdict for each of the segments, which are of the snapshot at `seq`.
+    pub fn ask(&self, sought: SoughtKeys, segments: &[&Segment], seq: Seq) -> BoxStream<'static, Verdicts> {
+        let (me, keeper, transport) =
+            (self.catalog.me().address.clone(), self.keeper.clone(), self.transport.clone());
+        let call = move |node: &NodeAddress, request: FilterRequest| match *node == me {
+            true => keeper.clone().answer(request).map(Ok::<_, NetError>).boxed(),
+            false => call_stream(&*transport, node, SERVICE, &request),
+        };
+        let keepers = Keepers::among(&self.catalog.members());
+        Inquiry::new(keepers, self.peers.clone(), Box::new(call), sought, segments, seq).verdicts()
+    }
+
+    pub fn totals(&self) -> FilterTotals {
+        self.keeper.totals()
+    }
+}
