@@ -1,0 +1,33 @@
+# A node that is slow, silent or gone
+
+## The problem
+
+On twelve machines, hunts' p99 under faults was 8 s. The cause was one node on a slow link. Its slices kept making progress, so it was never avoided, and the few hedges that a
+query could afford were soon spent. It also passed `/readyz`, so clients kept asking it, and it did their small hunts itself, over that link.
+
+A silent node cost 0.4 s once in every 10 s for each coordinator, since it was avoided for a fixed time and then tried with real slices.
+
+## What was tried
+
+The figures are the slowest of 48 hunts on twelve simulated nodes (`search/tests/cluster/peak.rs`). A sound cluster takes about 0.3 s.
+
+| Seconds | Before | After |
+|---|--:|--:|
+| A slow link: hunts that others coordinate | 0.98 | 0.38 |
+| The same: hunts that it coordinates | 5.13 | 0.64 |
+| A silent node | 0.66 | 0.40 |
+| A third of the nodes silent | 0.73 | 0.50 |
+| A narrow link to the store, with quick pings | over 1 | 0.59 |
+| 30% of worker processes spin (`faults.rs`) | 10.13 | 0.99 |
+
+**Pings decide who is out.** They give the first four rows. Each node pings its peers in turn, 20 a second, and a peer that holds a slice every 0.1 s. The design comes from
+[the unreleased speed work](../experiments/unreleased-speed/README.md), which pinged only in turn. With 36 nodes that would find a fault after up to 1.8 s, which is the whole target.
+It replaces three rules: avoiding a silent node for 10 s, forgiving it if most others are as slow, and doing a slice here once two nodes have left it unanswered.
+
+**A hedge that wins gets its cost back.** That alone gives the last two rows, where no ping is slow. The budget is there for a store that is slow for everyone, where most hedges lose.
+
+## Left out
+
+- The same patch had one rule of hedging in place of ours. It would lose the rule that a hedge which only repeats the first reads does not renew the patience, which ended a hang.
+- A scan's slice does not move as soon as its node is out. It may be a relay of 70 workers, and a hiccup of 0.1 s is not worth repeating that.
+- One long round trip is not a slow link. A node that failed `/readyz` for each hiccup would leave the balancer when the cluster is busiest.
