@@ -13,7 +13,7 @@ use object_store::path::Path;
 use parking_lot::Mutex;
 use spoor_model::Environment;
 use spoor_search::SearchError;
-use spoor_store::{Store, object_path, put_immutable};
+use spoor_store::{Store, object_path, put_urgently};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::TaskTracker;
@@ -171,7 +171,7 @@ async fn store_in_the_end(store: &Store, path: &Path, lines: &Bytes) {
     let allowed = TRY_ALLOWANCE + Duration::from_secs(lines.len() as u64 / SLOW_BYTES_PER_SECOND);
     let mut tries = FuturesUnordered::new();
     loop {
-        tries.push(put_immutable(store, path, lines.clone()));
+        tries.push(put_urgently(store, path, lines.clone()));
         match timeout(allowed, tries.select_next_some()).await {
             Ok(Ok(())) => return,
             Ok(Err(error)) => {

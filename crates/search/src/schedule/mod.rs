@@ -1,6 +1,7 @@
 //! Who runs what, and when. Policy only: nothing here does I/O.
 
 pub mod fair;
+pub mod giving_way;
 pub mod health;
 pub mod hedging;
 pub mod memory;

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use spoor_store::Reading;
 use tokio::time::{Instant, timeout};
 
 use super::idle::Worker;
@@ -54,9 +55,18 @@ impl Busy {
         may_replace: bool,
     ) -> Ending {
         let (spent_before, mut last_news, mut looks) = (*spent, Instant::now(), 0);
+        let mut is_held = self.pool.giving_way.is_held();
+        is_held.mark_changed();
         while let Some(worker) = &mut self.worker {
             let under_way = worker.link.bytes_under_way();
-            let report = timeout(LOOK_EVERY, worker.link.receive()).await;
+            let report = tokio::select! {
+                biased;
+                Ok(()) = is_held.changed(), if self.window.is_some() => match self.resize_window(&[]).await {
+                    Ok(()) => continue,
+                    Err(_) => break,
+                },
+                report = timeout(LOOK_EVERY, worker.link.receive()) => report,
+            };
             let is_still = report.is_err()
                 && worker.link.bytes_under_way() == under_way
                 && !worker.process.wants_processor();
@@ -86,13 +96,8 @@ impl Busy {
                 self.pool.note_progress(self.lane);
             }
             vitals.report(*spent, progressed);
-            if let Some(window) = &mut self.window {
-                let due = self.pool.window_after(&readings);
-                if std::mem::replace(window, due) != due
-                    && worker.link.queue(&Order::Resize(due)).await.is_err()
-                {
-                    break;
-                }
+            if self.resize_window(&readings).await.is_err() {
+                break;
             }
             if let Some(outcome) = outcome
                 && let Some(worker) = self.worker.take()
@@ -106,6 +111,15 @@ impl Busy {
         }
         self.worker = None;
         Ending::Crashed
+    }
+
+    async fn resize_window(&mut self, readings: &[Reading]) -> std::io::Result<()> {
+        let (Some(window), Some(worker)) = (&mut self.window, &mut self.worker) else { return Ok(()) };
+        let due = self.pool.window_after(readings);
+        if std::mem::replace(window, due) != due {
+            worker.link.queue(&Order::Resize(due)).await?;
+        }
+        Ok(())
     }
 }
 

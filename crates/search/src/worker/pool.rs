@@ -19,6 +19,7 @@ use super::resident::Resident;
 use crate::metrics::Counters;
 use crate::protocol::{Lane, Order, Reply, Task, Terms, Vitals};
 use crate::schedule::fair::{FairQueue, Limits, QueueFull, Slot};
+use crate::schedule::giving_way::GivingWay;
 use crate::schedule::right_of_way::RightOfWay;
 use crate::{Config, Stats};
 
@@ -41,6 +42,7 @@ pub struct Pool {
     /// Longer than any parent waits for a silent worker, unless its hedge is stuck in the queue.
     pub(super) longest_silence: Duration,
     right_of_way: Mutex<RightOfWay>,
+    pub(super) giving_way: GivingWay,
     /// Makes this node's worker IDs differ from other nodes'.
     first_id: u64,
     pub(super) counters: Arc<Counters>,
@@ -129,6 +131,7 @@ impl Pool {
             least_requests: config.hunt_requests_per_core.div_ceil(config.hunt_workers_per_core),
             longest_silence: config.patience * 2,
             right_of_way: Mutex::new(RightOfWay::new(cores, background_workers)),
+            giving_way: GivingWay::start(),
             first_id,
             counters,
         });
@@ -159,6 +162,7 @@ impl Pool {
         let Ok(slot) = self.lane(lane).line.wait_for(&task.terms.principal, slots, &vitals).await else {
             return refused();
         };
+        let _precedence = (lane == Lane::Large).then(|| self.giving_way.precedence());
         if let Some(resident) = resident {
             vitals.set_queued(false);
             let Some((outcome, spent)) = resident.run(task, slot, vitals).await else {
@@ -245,6 +249,9 @@ impl Pool {
     /// The bytes that one background slice may have under way.
     pub(super) fn window_after(&self, readings: &[Reading]) -> u64 {
         self.pace_background(|right_of_way| right_of_way.hear(readings));
+        if *self.giving_way.is_held().borrow() {
+            return 0;
+        }
         self.right_of_way.lock().bytes_for_each_of(self.lane(Lane::Background).line.slots.holders())
     }
 

@@ -48,7 +48,7 @@ impl Resident {
     pub fn new(OwnReads { opener, threads }: OwnReads, index_cache_bytes: u64) -> Arc<Self> {
         let index_cache = Arc::new(RangeCache::new(index_cache_bytes));
         let thread = |runtime| {
-            let stores = Stores::new(opener.clone(), Some(index_cache.clone()));
+            let stores = Stores::new(opener.clone(), Some(index_cache.clone())).hedging_hunts_early();
             Arc::new(Thread { stores, runtime, idle: Mutex::default(), weight: AtomicU64::new(0) })
         };
         let threads = threads.map(|lane| lane.into_iter().map(thread).collect());

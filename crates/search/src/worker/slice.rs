@@ -76,7 +76,8 @@ impl SliceRunner {
                     let spent = reads.spent();
                     let progress = (steps.load(Relaxed), spent.index_bytes, spent.raw_bytes);
                     let progressed = std::mem::replace(&mut reported_progress, progress) != progress
-                        || reads.is_held_back();
+                        || reads.is_held_back()
+                        || window.as_deref().is_some_and(Window::is_shut);
                     if std::mem::replace(&mut reported_requests, spent.store_requests) != spent.store_requests || progressed {
                         report(spent, progressed);
                     }

@@ -1,13 +1,14 @@
 //! A worker's way to the index and the log files.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use spoor_model::Access;
 use spoor_store::{
-    Abilities, Cloud, Hedger, Location, Path, Priority, RangeCache, ReadCounters, Reader, Store, Window,
-    object_path,
+    Abilities, Cloud, HedgePolicy, Hedger, Location, Path, Priority, RangeCache, ReadCounters, Reader, Store,
+    Window, keep_connections_ready, object_path,
 };
 
 use crate::Stats;
@@ -38,6 +39,7 @@ pub struct Stores {
     opener: Opener,
     by_url: Mutex<HashMap<(String, Access), Store>>,
     hedger: Arc<Hedger>,
+    quick_hedger: Arc<Hedger>,
     index_cache: Option<Arc<RangeCache>>,
 }
 
@@ -45,22 +47,42 @@ pub struct Stores {
 pub struct Reads<'a> {
     stores: &'a Stores,
     log_hedger: Arc<Hedger>,
+    lane: Lane,
     priority: Priority,
     pub index: Reader,
     log_counters: Arc<ReadCounters>,
     window: Option<Arc<Window>>,
+    sources: Mutex<Vec<OpenSource>>,
+}
+
+/// Saves finding a source's store again for each of its blocks.
+struct OpenSource {
+    url: String,
+    access: Access,
+    reader: Arc<Reader>,
+    /// Of the source's keys in the reader's store.
+    prefix: String,
 }
 
 impl Stores {
     pub fn new(opener: Opener, index_cache: Option<Arc<RangeCache>>) -> Self {
-        Self { opener, by_url: Mutex::default(), hedger: Arc::new(Hedger::one_of_many()), index_cache }
+        let hedger = Arc::new(Hedger::one_of_many());
+        Self { opener, by_url: Mutex::default(), quick_hedger: hedger.clone(), hedger, index_cache }
+    }
+
+    /// For one of a node's own few threads. Thousands of processes that did so would swamp a slow store.
+    pub fn hedging_hunts_early(self) -> Self {
+        let [quick_hedger, hedger] =
+            [HedgePolicy::EAGER, HedgePolicy::IN_BURSTS].map(|it| Arc::new(it.into()));
+        Self { quick_hedger, hedger, ..self }
     }
 
     pub fn reads(&self, index_url: &str, terms: &Terms) -> Result<Reads<'_>, String> {
-        let hedger = |hedging| if hedging { self.hedger.clone() } else { Arc::new(Hedger::new(false)) };
+        let of_lane = if terms.lane == Lane::Quick { &self.quick_hedger } else { &self.hedger };
+        let hedger = |hedging| if hedging { of_lane.clone() } else { Arc::new(Hedger::new(false)) };
         let priority = if terms.lane == Lane::Background { Priority::Background } else { Priority::Normal };
         let index = Reader::new(
-            self.open(index_url.into(), &Access::default())?,
+            self.open(index_url.into(), &Access::default(), terms.lane)?,
             hedger(terms.hedging),
             Arc::default(),
         )
@@ -69,16 +91,29 @@ impl Stores {
         // A scan's large reads are late because the worker is busy, and sending them again only adds to that.
         // One that really stalls gets its slice hedged.
         let log_hedger = hedger(terms.hedging && terms.lane != Lane::Background);
-        Ok(Reads { stores: self, log_hedger, priority, index, log_counters: Arc::default(), window: None })
+        Ok(Reads {
+            stores: self,
+            lane: terms.lane,
+            log_hedger,
+            priority,
+            index,
+            log_counters: Arc::default(),
+            window: None,
+            sources: Mutex::default(),
+        })
     }
 
-    fn open(&self, url: String, access: &Access) -> Result<Store, String> {
-        let key = (url, access.clone());
-        if let Some(store) = self.by_url.lock().get(&key) {
-            return Ok(store.clone());
+    fn open(&self, url: String, access: &Access, lane: Lane) -> Result<Store, String> {
+        let store = match self.by_url.lock().entry((url, access.clone())) {
+            Entry::Occupied(known) => known.get().clone(),
+            Entry::Vacant(new) => {
+                let store = (self.opener)(&new.key().0, access)?;
+                new.insert(store).clone()
+            }
+        };
+        if lane == Lane::Quick {
+            keep_connections_ready(&store);
         }
-        let store = (self.opener)(&key.0, access)?;
-        self.by_url.lock().insert(key, store.clone());
         Ok(store)
     }
 }
@@ -104,16 +139,35 @@ impl Reads<'_> {
         }
     }
 
+    pub fn log_file(
+        &self,
+        source_url: &str,
+        access: &Access,
+        key: &str,
+    ) -> Result<(Arc<Reader>, Path), String> {
+        let mut sources = self.sources.lock();
+        let at = sources
+            .iter()
+            .position(|it| it.url == source_url && it.access == *access)
+            .unwrap_or(sources.len());
+        if at == sources.len() {
+            sources.push(self.open_source(source_url, access)?);
+        }
+        Ok((sources[at].reader.clone(), object_path(&[&sources[at].prefix, key].concat())))
+    }
+
     /// Sources in one bucket share a client, since each new one costs a worker milliseconds.
-    pub fn log_file(&self, source_url: &str, access: &Access, key: &str) -> Result<(Reader, Path), String> {
-        let (store, path) = match source_url.starts_with("s3://").then(|| Location::parse(source_url)) {
+    fn open_source(&self, source_url: &str, access: &Access) -> Result<OpenSource, String> {
+        let (url, prefix) = match source_url.starts_with("s3://").then(|| Location::parse(source_url)) {
             Some(Ok(Location::S3 { bucket, prefix })) if !prefix.is_empty() => {
-                (self.stores.open(format!("s3://{bucket}"), access)?, object_path(&format!("{prefix}/{key}")))
+                (format!("s3://{bucket}"), prefix + "/")
             }
-            _ => (self.stores.open(source_url.into(), access)?, object_path(key)),
+            _ => (source_url.into(), String::new()),
         };
+        let store = self.stores.open(url, access, self.lane)?;
         let reader = Reader::new(store, self.log_hedger.clone(), self.log_counters.clone())
             .with_abilities(Abilities::of(source_url));
-        Ok((reader.with_priority(self.priority).through(self.window.clone()), path))
+        let reader = Arc::new(reader.with_priority(self.priority).through(self.window.clone()));
+        Ok(OpenSource { url: source_url.into(), access: access.clone(), reader, prefix })
     }
 }

@@ -123,3 +123,26 @@ async fn a_repeated_hunt_takes_no_lines_from_a_segment_that_has_been_given_up() 
     }
     assert!(rig.search(request("10.0.1.7")).await.lines.is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_waits_for_large_hunts_but_ends_though_they_never_do() {
+    let mut rig = Rig::with_own_reads(1).await;
+    rig.publish((0..400).map(|n| vec![file(n, 20, 0..1000)]).collect()).await;
+    rig.faulty.set_faults(Faults::s3());
+    let timed_scan = async |query| {
+        let (started, answer) = (Instant::now(), rig.search(request(query)).await);
+        answer.assert_exact(&[]);
+        assert_eq!(answer.summary.stats.retries, 0);
+        started.elapsed().as_secs_f64()
+    };
+    let busy = scan(&rig.entries, |entry| entry.address == BUSY);
+    let hunts = async {
+        for nth in 0.. {
+            rig.search(request(&format!("{BUSY} NOT absent{nth}"))).await.assert_exact(&busy);
+        }
+    };
+    let alone = timed_scan("/\\d{9}/").await;
+    let beside =
+        tokio::select! { biased; () = hunts => unreachable!(), seconds = timed_scan("/\\d{10}/") => seconds };
+    assert!((1.5 * alone..2.0 * alone + 5.0).contains(&beside), "{alone} s alone, {beside} s beside hunts");
+}
