@@ -22,6 +22,9 @@ pub struct Job {
     /// Nor are those of other files.
     pub files: Origins,
     pub goal: Goal,
+    /// Outcomes say what their requests were for. Only under format 6, and it travels last.
+    #[serde(skip)]
+    pub tells_purposes: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -148,12 +151,16 @@ impl Goal {
 impl Job {
     pub fn encode(&self) -> Vec<u8> {
         let expired = Vec::from_iter(self.sources.values().map(|source| source.expired));
-        postcard::to_stdvec(&(self, expired)).expect("a job always encodes")
+        let mut bytes = postcard::to_stdvec(&(self, expired)).expect("a job always encodes");
+        bytes.extend(self.tells_purposes.then_some(1));
+        bytes
     }
 
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
         let (mut job, rest): (Self, _) = postcard::take_from_bytes(bytes)?;
-        let expired: Vec<_> = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? };
+        let (expired, rest): (Vec<_>, _) =
+            if rest.is_empty() { Default::default() } else { postcard::take_from_bytes(rest)? };
+        job.tells_purposes = !rest.is_empty();
         job.sources.values_mut().zip(expired).for_each(|(source, time)| source.expired = time);
         Ok(job)
     }

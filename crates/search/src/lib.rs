@@ -34,8 +34,8 @@ mod worker;
 
 pub use api::{
     ContextRequest, Cost, Event, Explanation, GapCode, GapReason, Hold, IndicatorReport, Line, Progress,
-    QueryState, RunningQuery, SearchError, SearchRequest, Stats, Status, Summary, SweepRequest, Tuning,
-    Uncovered, some_sources,
+    Purposes, QueryState, RunningQuery, SearchError, SearchRequest, Stats, Status, Summary, SweepRequest,
+    Tuning, Uncovered, some_sources,
 };
 pub use config::{Config, OwnReads};
 pub use context::value_bytes;

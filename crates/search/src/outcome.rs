@@ -11,7 +11,7 @@ use spoor_store::ReadError;
 
 use crate::lines::BlockLines;
 use crate::piece::Piece;
-use crate::{GapCode, GapReason};
+use crate::{GapCode, GapReason, Purposes};
 
 /// Roughly what a piece takes in a message.
 pub const PIECE_BYTES: usize = 256;
@@ -51,6 +51,9 @@ pub struct Done {
     pub weight: u64,
     /// Pieces handed back because the store failed.
     pub store_failures: u64,
+    /// It travels after the outcome, and only if the job [asks for it](crate::job::Job::tells_purposes).
+    #[serde(skip)]
+    pub requests: Purposes,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -199,6 +202,18 @@ impl Outcome {
     }
 
     pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("an outcome always encodes").into()
+        let encoded = match self.done.requests.total() {
+            0 => postcard::to_stdvec(self),
+            _ => postcard::to_stdvec(&(self, self.done.requests)),
+        };
+        encoded.expect("an outcome always encodes").into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> postcard::Result<Box<Self>> {
+        let (mut outcome, rest): (Box<Self>, _) = postcard::take_from_bytes(bytes)?;
+        if !rest.is_empty() {
+            outcome.done.requests = postcard::from_bytes(rest)?;
+        }
+        Ok(outcome)
     }
 }

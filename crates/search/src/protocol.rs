@@ -132,6 +132,7 @@ pub const BEAT: Duration = Duration::from_millis(30);
 
 /// From a worker to its node.
 #[derive(Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "each is sent at once, and none is kept")]
 pub enum Report {
     Spent { spent: Stats, progressed: bool, readings: Vec<Reading>, outcome: Option<Bytes> },
     Beat,

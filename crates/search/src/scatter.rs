@@ -325,7 +325,7 @@ async fn follow(local: &Arc<LocalNode>, node: &NodeAddress, task: &Task, tell: i
     let last = loop {
         match replies.next().await {
             Some(Ok(Reply::Pulse { spent, progressed })) => tell(News::Pulse { spent, progressed }),
-            Some(Ok(Reply::Done { outcome, spent, workers })) => match postcard::from_bytes(&outcome) {
+            Some(Ok(Reply::Done { outcome, spent, workers })) => match Outcome::decode(&outcome) {
                 Ok(outcome) => break News::Done { outcome, spent, workers },
                 Err(error) => break News::Refused(format!("{node} sent a bad answer: {error}")),
             },

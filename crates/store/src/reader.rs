@@ -141,6 +141,10 @@ impl Reader {
         Self { cache, ..self }
     }
 
+    pub fn counted_by(self, counters: Arc<ReadCounters>) -> Self {
+        Self { counters, ..self }
+    }
+
     pub fn store(&self) -> &Store {
         &self.store
     }

@@ -8,7 +8,7 @@ use serde_json::{Map, Value};
 use spoor_model::Timestamp;
 use spoor_query::Rejected;
 
-use super::gap::Uncovered;
+use super::{Purposes, gap::Uncovered};
 
 /// An answer ends with exactly one `Summary` or `Error`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -172,6 +172,10 @@ pub struct Stats {
     /// The caller may see only some sources. All but the time is then zero, since the index is shared and
     /// what it cost to read tells of the others.
     pub withheld: bool,
+    /// What the store requests were for. Only a coordinator fills it in.
+    #[serde(serialize_with = "Purposes::serialize_for_clients")]
+    #[serde(deserialize_with = "Purposes::deserialize_for_clients")]
+    pub requests: Purposes,
     /// What counted against the scan limit, withheld or not, for searches that share one. It never leaves the node.
     #[serde(skip)]
     pub limited_bytes: u64,
@@ -186,6 +190,7 @@ impl AddAssign for Stats {
         self.hedges += other.hedges;
         self.retries += other.retries;
         self.store_requests += other.store_requests;
+        self.requests += other.requests;
         self.index_bytes += other.index_bytes;
         self.raw_bytes += other.raw_bytes;
         self.cold_bytes += other.cold_bytes;
@@ -239,4 +244,12 @@ pub enum QueryState {
     Running,
     /// It goes on when its reader does.
     SetAside,
+}
+
+#[test]
+fn purposes_reach_clients_and_leave_the_bytes_between_nodes_as_released() {
+    let stats = Stats { requests: Purposes { logs: 7, ..Purposes::default() }, ..Default::default() };
+    assert_eq!(serde_json::from_str::<Stats>(&serde_json::to_string(&stats).unwrap()).unwrap(), stats);
+    // Eleven counts, two floats and a flag.
+    assert_eq!(postcard::to_stdvec(&stats).unwrap(), [0; 11 + 2 * 8 + 1]);
 }

@@ -2,6 +2,7 @@
 
 mod event;
 mod gap;
+mod purposes;
 mod request;
 
 pub use event::{
@@ -9,6 +10,7 @@ pub use event::{
     Summary,
 };
 pub use gap::{GapCode, GapReason, Uncovered};
+pub use purposes::Purposes;
 pub use request::{
     ContextRequest, Hold, Scope, SearchError, SearchRequest, SweepRequest, Tuning, some_sources,
 };

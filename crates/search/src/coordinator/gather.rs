@@ -595,10 +595,11 @@ impl Gather {
     }
 
     pub fn stats(&self) -> Stats {
-        let Done { segments, blocks, scanned_bytes, .. } = self.done;
+        let Done { segments, blocks, scanned_bytes, requests, .. } = self.done;
         let workers = self.scatter.workers().len() as u64;
-        let mut stats = Stats { segments, blocks, scanned_bytes, workers, ..self.scatter.spent() };
+        let mut stats = Stats { segments, blocks, scanned_bytes, workers, requests, ..self.scatter.spent() };
         stats += self.spent_recalling;
+        stats.requests.other = stats.store_requests.saturating_sub(requests.total());
         stats
     }
 }

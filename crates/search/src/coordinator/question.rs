@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use spoor_catalog::{Segment, Snapshot, SourceState};
+use spoor_catalog::{SIXTH, Segment, Snapshot, SourceState};
 use spoor_model::names::rights_cover;
 use spoor_model::{FileId, SegmentMeta, SourceId, TimeRange, Timestamp};
 use spoor_query::{
@@ -69,6 +69,7 @@ pub struct Question {
     filter_of_source: Option<BTreeMap<SourceId, usize>>,
     pub index_url: String,
     groups: Arc<KnownGroups>,
+    format: u16,
 }
 
 /// What a question selects of one snapshot.
@@ -114,6 +115,7 @@ impl Question {
             filter_of_source: None,
             index_url: local.index_url.clone(),
             groups: local.groups.clone(),
+            format: local.catalog.format(),
         }
     }
 
@@ -365,6 +367,7 @@ impl Question {
             sources,
             files,
             goal: self.goal.clone(),
+            tells_purposes: self.format >= SIXTH,
         };
         if let (false, Goal::Aggregate { counted_address, .. }) = (job.is_counted_by_index(), &mut job.goal) {
             *counted_address = None;

@@ -14,6 +14,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use spoor_catalog::{Segment, Snapshot};
 use spoor_model::{FileRef, Seq};
+use spoor_store::ReadCounters;
 use tokio::time::timeout;
 
 use super::question::Selection;
@@ -95,7 +96,7 @@ impl Recall {
             Lane::Quick,
             files.len() as u64 * CHECK_WEIGHT,
             async move |thread| {
-                let reads = thread.stores.reads(&index_url, &terms).ok()?;
+                let reads = thread.stores.reads(&index_url, &terms, &ReadCounters::of_a_hunt()).ok()?;
                 let asked = files.iter().map(async |(source, file)| {
                     let (reader, path) = reads.log_file(&source.url, &source.access, &file.key).ok()?;
                     reader.has_version(&path, &file.version.etag).await.then_some(())

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use spoor_catalog::{Catalog, Segment};
 use spoor_model::{Access, SegmentId, SegmentMeta};
 use spoor_segment::{FilterSize, KeyFilter, SoughtKeys};
-use spoor_store::{HedgePolicy, ReadCounters, Reader};
+use spoor_store::{ReadCounters, Reader};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -133,7 +133,7 @@ impl Keeper {
             self.asked.notified().await;
             // Hunts report a store that does not open.
             if let Ok(store) = open(&index_url, &Access::default()) {
-                let reader = Reader::new(store, Arc::new(HedgePolicy::EAGER.into()), self.reads.clone());
+                let reader = Reader::new(store, Arc::default(), self.reads.clone());
                 self.build_until_idle(&catalog, &groups, &reader).await;
             }
         }

@@ -9,12 +9,15 @@ use parking_lot::Mutex;
 use spoor_query::text::Address;
 use spoor_query::{Indicator, IndicatorMatcher, Scan, Target};
 use spoor_segment::Plan;
+use spoor_store::ReadCounters;
 
 use crate::job::{Goal, Job, single_address};
 
 pub struct Compiled {
     encoded: Bytes,
     pub job: Job,
+    /// Of all its slices in this process, which share a cap on hedges and a place in the line for the store.
+    pub counters: Arc<ReadCounters>,
     plans: OnceLock<Vec<Plan>>,
     scans: OnceLock<Result<Vec<Scan>, String>>,
     indicator_matcher: OnceLock<IndicatorMatcher>,
@@ -57,6 +60,7 @@ impl Compiled {
         Ok(Self {
             encoded,
             job,
+            counters: ReadCounters::of_a_hunt(),
             plans: OnceLock::new(),
             scans: OnceLock::new(),
             indicator_matcher: OnceLock::new(),

@@ -85,7 +85,7 @@ impl<'a> Errand<'a> {
         match self {
             Self::LookUp(piece) => Brought::Found(
                 piece,
-                Lookup::run(compiled, &reads.index, task, piece, allowance).await.map(Box::new),
+                Lookup::run(compiled, &reads.for_lookup(), task, piece, allowance).await.map(Box::new),
             ),
             Self::Fetch(batch) => {
                 let fetched = batch.fetch(reads, &compiled.job).await;

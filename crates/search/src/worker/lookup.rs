@@ -12,6 +12,7 @@ use spoor_store::Reader;
 
 use super::compiled::{Compiled, SweepPlans};
 use super::sighting_reads::SightingReads;
+use super::stores::unhedged;
 use crate::job::{Goal, JobSource, takes_unread};
 use crate::outcome::Outcome;
 use crate::piece::{FEW_BLOCKS, LOOKUP_WEIGHT, Piece, Witness, Work};
@@ -54,7 +55,9 @@ impl<'a> Lookup<'a> {
     ) -> Result<(Outcome, Vec<Piece>), SegmentError> {
         if let Work::Route(router) = &piece.work {
             let named = router.ask(index, compiled.plans()).await?;
-            return Ok((Outcome { routed: vec![(piece.segment, named)], ..Outcome::default() }, Vec::new()));
+            let mut outcome = Outcome { routed: vec![(piece.segment, named)], ..Outcome::default() };
+            outcome.done.requests.routers = unhedged(index.totals());
+            return Ok((outcome, Vec::new()));
         }
         let (view, terms, (to_read_here, outcome)) =
             (&task.segments[&piece.segment], &task.terms, Default::default());
@@ -72,13 +75,14 @@ impl<'a> Lookup<'a> {
                 lookup.hand_out(zones, batch).await?;
             }
             Work::Outermost(ref witness) => lookup.outermost(witness).await?,
-            Work::Probe { ref indicators, .. } => lookup.probe(indicators.as_deref()).await?,
+            Work::Probe { ref indicators, .. } => lookup.probe(indicators.as_deref(), index).await?,
             Work::Route(_) | Work::Read(_) => unreachable!("they have no segment's record"),
         }
         Ok((lookup.outcome, lookup.to_read_here))
     }
 
-    async fn probe(&mut self, indicators: Option<&[u32]>) -> Result<(), SegmentError> {
+    async fn probe(&mut self, indicators: Option<&[u32]>, index: &Reader) -> Result<(), SegmentError> {
+        let mut before_rows = None;
         match self.compiled.job.goal {
             Goal::Aggregate { counted_address: Some(address), ref pipeline } => match pipeline {
                 Pipeline::Aggregate { aggregate, .. } if !self.is_one_group(&aggregate.by, pipeline) => {
@@ -87,13 +91,24 @@ impl<'a> Lookup<'a> {
                 _ => self.count(address, pipeline).await?,
             },
             Goal::Sweep(_) => self.sweep(self.compiled.sweep_plans(indicators)).await?,
-            _ => self.schedule(&self.candidates().await?).await?,
+            _ => {
+                let candidates = self.candidates().await?;
+                before_rows = Some(index.totals());
+                self.schedule(&candidates).await?
+            }
         }
         self.outcome.done.segments = 1;
         self.outcome.done.blocks_probed = self.meta.blocks.into();
         let found = || self.outcome.next.iter().chain(&self.to_read_here);
         let sums = (found().map(Piece::blocks).sum(), found().map(|piece| self.bytes_of(piece)).sum());
         (self.outcome.done.blocks_found, self.outcome.done.bytes_found) = sums;
+        let Outcome { done, seen, partial, .. } = &mut self.outcome;
+        let purpose = match (done.blocks_found == 0 && seen.is_empty() && partial.is_none(), indicators) {
+            (false, _) => &mut done.requests.probes,
+            (true, Some(_)) => &mut done.requests.false_probes,
+            (true, None) => &mut done.requests.loose_probes,
+        };
+        *purpose = unhedged(before_rows.unwrap_or_else(|| index.totals()));
         Ok(())
     }
 

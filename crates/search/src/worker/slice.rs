@@ -54,7 +54,7 @@ impl SliceRunner {
                 return (Outcome { refusal: Some(refusal), ..Outcome::default() }, Stats::default());
             }
         };
-        let reads = match stores.reads(&compiled.job.index_url, &task.terms) {
+        let reads = match stores.reads(&compiled.job.index_url, &task.terms, &compiled.counters) {
             Ok(reads) => reads.through(window.clone()),
             Err(error) => return (Outcome::unread(&task.pieces, &Cause::Other(error)), Stats::default()),
         };
@@ -82,7 +82,11 @@ impl SliceRunner {
                         report(spent, progressed);
                     }
                 }
-                outcome = &mut work => return (outcome, reads.spent()),
+                mut outcome = &mut work => {
+                    let told = &mut outcome.done.requests;
+                    *told = if compiled.job.tells_purposes { reads.purposes(*told) } else { Default::default() };
+                    return (outcome, reads.spent());
+                }
             }
         }
     }

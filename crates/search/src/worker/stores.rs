@@ -7,12 +7,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use spoor_model::Access;
 use spoor_store::{
-    Abilities, Cloud, HedgePolicy, Hedger, Location, Path, Priority, RangeCache, ReadCounters, Reader, Store,
-    Window, keep_connections_ready, object_path,
+    Abilities, Cloud, HedgePolicy, Hedger, Location, Path, Priority, RangeCache, ReadCounters, ReadTotals,
+    Reader, Store, Window, keep_connections_ready, object_path,
 };
 
-use crate::Stats;
 use crate::protocol::{Lane, Terms};
+use crate::{Purposes, Stats};
 
 /// Opens the store at a URL.
 pub type Opener = Arc<dyn Fn(&str, &Access) -> Result<Store, String> + Send + Sync>;
@@ -50,6 +50,9 @@ pub struct Reads<'a> {
     lane: Lane,
     priority: Priority,
     pub index: Reader,
+    index_counters: Arc<ReadCounters>,
+    /// Parts of those.
+    lookups: Mutex<Vec<Arc<ReadCounters>>>,
     log_counters: Arc<ReadCounters>,
     window: Option<Arc<Window>>,
     sources: Mutex<Vec<OpenSource>>,
@@ -77,14 +80,21 @@ impl Stores {
         Self { quick_hedger, hedger, ..self }
     }
 
-    pub fn reads(&self, index_url: &str, terms: &Terms) -> Result<Reads<'_>, String> {
+    pub fn reads(
+        &self,
+        index_url: &str,
+        terms: &Terms,
+        hunt: &Arc<ReadCounters>,
+    ) -> Result<Reads<'_>, String> {
+        let counters = || if terms.lane == Lane::Background { Arc::default() } else { hunt.part() };
+        let index_counters = counters();
         let of_lane = if terms.lane == Lane::Quick { &self.quick_hedger } else { &self.hedger };
         let hedger = |hedging| if hedging { of_lane.clone() } else { Arc::new(Hedger::new(false)) };
         let priority = if terms.lane == Lane::Background { Priority::Background } else { Priority::Normal };
         let index = Reader::new(
             self.open(index_url.into(), &Access::default(), terms.lane)?,
             hedger(terms.hedging),
-            Arc::default(),
+            index_counters.clone(),
         )
         .with_priority(priority)
         .remembering(self.index_cache.clone());
@@ -97,7 +107,9 @@ impl Stores {
             log_hedger,
             priority,
             index,
-            log_counters: Arc::default(),
+            index_counters,
+            lookups: Mutex::default(),
+            log_counters: counters(),
             window: None,
             sources: Mutex::default(),
         })
@@ -125,7 +137,27 @@ impl Reads<'_> {
 
     /// A read waits for its turn at a bucket that throttles.
     pub fn is_held_back(&self) -> bool {
-        self.index.counters().is_held_back() || self.log_counters.is_held_back()
+        self.index.counters().is_held_back()
+            || self.log_counters.is_held_back()
+            || self.lookups.lock().iter().any(|it| it.is_held_back())
+    }
+
+    /// The index, with counters of its own.
+    pub fn for_lookup(&self) -> Reader {
+        let counters = self.index_counters.part();
+        self.lookups.lock().push(counters.clone());
+        self.index.clone().counted_by(counters)
+    }
+
+    /// Completes what the slice's lookups have told of their own requests.
+    pub fn purposes(&self, of_lookups: Purposes) -> Purposes {
+        let (index, logs) = (self.index.totals(), self.log_counters.totals());
+        Purposes {
+            block_table: unhedged(index).saturating_sub(of_lookups.total()),
+            logs: unhedged(logs),
+            hedges: index.hedges + logs.hedges,
+            ..of_lookups
+        }
     }
 
     pub fn spent(&self) -> Stats {
@@ -170,4 +202,8 @@ impl Reads<'_> {
         let reader = Arc::new(reader.with_priority(self.priority).through(self.window.clone()));
         Ok(OpenSource { url: source_url.into(), access: access.clone(), reader, prefix })
     }
+}
+
+pub fn unhedged(totals: ReadTotals) -> u64 {
+    totals.requests.saturating_sub(totals.hedges)
 }

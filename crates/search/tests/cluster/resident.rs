@@ -138,7 +138,12 @@ async fn a_scan_waits_for_large_hunts_but_ends_though_they_never_do() {
     let busy = scan(&rig.entries, |entry| entry.address == BUSY);
     let hunts = async {
         for nth in 0.. {
-            rig.search(request(&format!("{BUSY} NOT absent{nth}"))).await.assert_exact(&busy);
+            // Probes that only lack a filter would not make it large.
+            let large = SearchRequest {
+                tuning: crate::routers::UNROUTED,
+                ..request(&format!("{BUSY} NOT absent{nth}"))
+            };
+            rig.search(large).await.assert_exact(&busy);
         }
     };
     let alone = timed_scan("/\\d{9}/").await;

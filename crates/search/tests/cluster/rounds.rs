@@ -69,3 +69,30 @@ async fn the_first_page_of_a_rare_indicator_takes_no_more_rounds_than_all_its_li
     assert!(page.elapsed_seconds < whole.elapsed_seconds + READ.as_secs_f64(), "{page:?} {whole:?}");
     assert!(page.store_requests < whole.store_requests * 2 / 3, "{page:?} {whole:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_hunt_says_what_each_request_was_for() {
+    for address in ["10.0.1.7", BUSY] {
+        let (mut rig, routers) = year(3, 600, 2).await;
+        rig.publish((600..602).map(|n| vec![file(n, 50, 0..100)]).collect()).await;
+        let (before, answer) = (rig.faulty.reads(), rig.search(request(address)).await);
+        let (stats, told) = (answer.summary.stats, answer.summary.stats.requests);
+        let files =
+            std::collections::BTreeSet::from_iter(answer.lines.iter().map(|line| &line.2)).len() as u64;
+        assert_eq!((told.total(), stats.store_requests), (rig.faulty.reads() - before, told.total()));
+        assert_eq!((told.routers, told.hedges, told.other), (routers.len() as u64, 0, 0), "{told:?}");
+        assert!(told.logs >= files && told.logs <= stats.blocks, "{told:?}");
+        assert!(told.probes <= files && told.probes + told.block_table > files, "{told:?}");
+        assert!(told.false_probes <= 5 && told.loose_probes <= 2, "{told:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_store_costs_a_hunt_few_hedges_whatever_its_node_has_saved() {
+    let (rig, _) = year(1, 600, 20).await;
+    rig.search(request("10.0.1.6")).await;
+    rig.faulty.set_faults(Faults { stall: 8 * READ, ..steady() });
+    let stats = rig.search(request("10.0.1.7")).await.summary.stats;
+    let hedges = stats.requests.hedges;
+    assert!(hedges > 0 && hedges <= 8 + (stats.store_requests - hedges) / 5, "{stats:?}");
+}
