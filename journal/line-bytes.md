@@ -54,7 +54,7 @@ Each doubling of the sections costs about 0.1% of the logs, nearly as much as an
 
 We had expected entries at any symbol to save a seventh, by lying evenly. Each must store its block's header, which cancels the gain. The patches of both losers are in `experiments/line-bytes` of 74140635, and apply to no commit that was kept.
 
-A key in several sections is named by one to four eighths (`lists/cover.rs`), so a common chunk misses the tokeniser's cache no more often than before. With 32 sections, 3.5 entries and the new decoder,
+A key in several sections was named by one to four eighths ([now five](segment-format-4.md)), so a common chunk misses the tokeniser's cache no more often than before. With 32 sections, 3.5 entries and the new decoder,
 indexing took the same CPU as before: within 1% on generated logs and 3% on real ones, in three runs side by side on one core. The chosen setting was not timed apart.
 
 Two hits in one file now share a request only if under 16 KB lie between them, not 64. That was not measured by itself: about 4 KB† less and 0.1† more requests for a line of this corpus.

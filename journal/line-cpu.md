@@ -1,6 +1,7 @@
 # What a hunted line costs once its bytes have arrived
 
-**Nothing here is built.** Speed work waits until the known losses are fixed. This entry holds the profile, the floors and a ranked design. † is calculated, not measured.
+Names, words and MACs now have sections, so a domain costs about what an address does. **An address costs what it did**, and the aim below is missed.
+† is calculated, not measured.
 
 ## The problem
 
@@ -32,44 +33,85 @@ The floor is one section of 128 KiB, inflated at 2.2 GB/s and searched at an ass
 - **A domain reads 164 KB of gzip a block, and an address 48 KB** (the `measure` example on 1 GB, ten hunts of 20 lines each). An eighth of a block is 20 KB†,
   so over half of what an address fetches is the way from the entry to its section.
 
-## Design, best first
-
-| | Change | Saves†, µs: address; domain | Cost |
-|--:|---|--:|---|
-| 1 | Sections for words, chains and MACs | 0; 560, and 70% of its log bytes | 3 or 4 bits for each rare term of a block |
-| 2 | A cheaper first test in `find_hidden` | Up to 15; 125, or 15 after change 1 | A second set of patterns to keep right |
-| 3 | Inflate while restoring the window | Up to 30 each | Our own decoder is 10 to 23% slower than libdeflate |
-| 4 | More entries in a block | Up to 120 each, after change 1 | About 0.15% of the logs for each further entry |
-| 5 | Find the ends only of records that the prefilter marks | Under 11 each, after change 1 | Line ends must still be counted, for record numbers |
-
-Changes 1 to 3 would leave about 230 µs† for either kind. Change 4 is the only one that nears the floor for inflating, but the index is already at its limit of 4%.
-The reader already stops at the end of the last section wanted. Stopping at the line would leave that section's checksum unchecked.
-
-### Sections for every name
+## Sections for names
 
 It needs no new format. Any posting of the Terms table may carry sections, one without them stands for its whole block, and merges mix the two.
-Old segments would be read as before.
+Old segments are read as before.
 
-The difficulty is in indexing. The tokeniser sees a chunk of text only the first time that a block has it ([sections](sections.md)). There are two ways to learn where else it stands:
+The tokeniser saw a chunk of text only the first time that a block had it ([sections](sections.md)). Now it sees it when the chunk leaves its cache or the block ends,
+by which time its first and last sections are known. Chunks wait in one text for each such pair (`terms/pending.rs`), so the emitter's loops still know nothing of sections.
+We did not build the other way, of forgetting every chunk at the end of a section, which tokenises each common chunk eight times.
 
-- **Forget every chunk at the end of a section.** That is a few lines, but each common chunk is then tokenised and sorted up to eight times.
-- **Tokenise late.** Keep a byte of sections beside each slot of `SeenShort` and `SeenLong`, and set a bit on every hit. Tokenise a chunk when it is evicted or the block ends,
-  in batches that share a first and a last section. Push each term for those two sections, which `invert_terms_and_identifiers` already joins. A chunk that spans more than five goes to the whole block.
+Figures below are from the `measure` example. *Generated* is 1 GB merged into one segment, whose whole index was 5.63% of the logs. *Real* is 33 MB of public samples,
+mostly Zeek's, whose index was 1.84%. Both are small, so rare terms weigh more than in a year.
 
-We would build the second, and time it beside the first. It adds one store for each chunk looked up, tokenises identifiers once in place of once a section, and removes
-`forget_identifiers` and `may_hold_identifier`. MACs with colons and the values of fields bypass the caches, and would take the current section. Bridges and samples serve only
-substrings, and would stay with whole blocks.
+| Log bytes for a hit, KB; three hunts of 20 lines | Address | Hash | Key ID | UUID | Domain |
+|---|--:|--:|--:|--:|--:|
+| Before | 46 | 45 | 37 | 56 | 157 |
+| **Now** | 46 | 45 | 37 | 49 | 51 |
 
-The index's size is the open question. On that 1 GB, merged into one segment, Terms is 2.98% of the logs and the whole index 5.63%. If sections for all terms cost too much,
-give them only to the chains that stand alone, which are what `domain()` looks up. No real logs were measured.
+The generator plants no host names, MACs or URLs. For those there is only the seeded test, which holds each of fifteen kinds of indicator to under a third of a block.
 
-### The search for escapes
+From `spoor-lab peak --idle --hunts 10000:2` on 32 GB, with every answer checked: three alternating runs, with nodes and store on six cores at a load of 64 to 100.
+7c251b2 is a release build. The others are one build with `--profile tune`, of c2c626d2 with this change, over an index made without it and one made with it.
 
-`Patterns::each_place` makes eight table look-ups for every 64 bytes, and stops wherever three bytes could start an escape of any encoding. For a domain it reads a megabyte
-at about 6 GB/s†, where `Shape::find` reads it at 27†. We did not find out whether the look-ups or the false starts cost more. Count the starts for each pattern before changing either.
+| | CPU µs a line: address | Domain | A domain's MB read | Its requests a line |
+|---|--:|--:|--:|--:|
+| 7c251b2 | 612, 547, 616 | 1,175, 1,176, 1,108 | 1,339 | 1.32 |
+| Whole blocks for names | 614, 547, 624 | 1,265, 1,274, 1,404 | 1,327 | 1.31 |
+| **Sections for names** | 646, 646, 666 | 619, 604, 634 | 548 | 1.43 |
 
-### The window
+An address reads the same bytes as before. Its gap here did not recur at a load of 60 (557 against 541, one run). A domain's requests rose to an address's.
+In one more run the six kinds of indicator cost 551 to 632 µs, except for a domain's 739, in hunts that opened the most connections.
 
-`window::scatter` decodes the symbols of the first 32 KiB only to learn where the stored bytes belong, and libdeflate then decodes them again. The bytes are stored in the order
-of their first use, so one decoder could place each when a match first asks for it. libdeflate can take over only where a deflate block starts, and
-[our own decoder](gzip-seek-points.md#two-inflaters-not-three) would run until there, which may cost most of the gain.
+### Where they pay
+
+| Terms with sections | Terms, % of the logs: generated | Real |
+|---|--:|--:|
+| Long tokens, as before | 2.977 | 0.832 |
+| And MACs | 2.983 | |
+| And all words, and the prefixes and samples of hashes | 3.008 | 0.853 |
+| And names and paths that stand alone | 3.040 | 0.863 |
+| **And every chain that ends in a dash** | 3.078 | 0.869 |
+| And every one that ends in a dot or a slash | 3.128 | 0.878 |
+| And those with spaces or colons | 3.142 | 0.890 |
+| And bridges and samples of noise | 3.186 | |
+
+So the index grows by a fiftieth: from 5.63 to 5.74%, and from 1.84 to 1.88%. Words cost far less than we expected, since a list of one section of one block has a shorter code than
+one of a whole block. Chains with dashes are for a host such as `web-prod-042.corp.example.com`, whose only chain that stands alone is common.
+
+### What it costs in indexing
+
+Old and new ran together on one core, on three cores at once, at a load of 100 to 200. The figure is the growth of the whole example's CPU time on 1 GB, merging included.
+
+| How a cached chunk's sections are noted | How a term's are joined | Slower by |
+|---|---|--:|
+| Every hit stores the section, and a miss stores to a spare byte | In the term's earlier entry, found through an index | 2 to 4%, on 144 MB |
+| The same | In the filter of recent terms; a new section adds an entry | 3% |
+| Every look-up updates the slot's byte of sections | The same | 3 to 4% |
+| The section is part of what is compared, so a chunk misses once in each | The same | 2%; 3 to 5% beside the next row |
+| **The same** | **And a field's repeated value stores nothing, and the sort mends small disorder by insertion** | 2 to 3%; 0% on the real logs |
+
+We had guessed that one store for each look-up would be free. It made that loop a quarter to a half slower, however its address was chosen. The last three rows also have
+a quicker comparison of long chunks and a reading of GUIDs without branches, which the profile puts at about 0.1%.
+
+**The aim was no slower at all.** What is left is mostly the miss in each section. Three more changes, each by itself, gained nothing: admitting chunks without branches,
+batches of 8 KiB in place of 2, and letting a common chunk keep its slot against a new one.
+
+## The window
+
+`window::scatter` walks the symbols of the first 32 KiB to learn where the stored bytes belong. We took its cost for wrong guesses about which matches reach the window,
+and split it into three loops without those branches, with copies of a fixed size. Opening a section went from 188.5 to 185.5 µs, and on real logs from 121.9 to 121.5
+(best of five for each of 1,178 and 233 sections, old and new alternating). That is not worth 40 lines, so it was left out. Its patch is in `experiments/window-walk` of 74140635, and applies to no commit that was kept.
+
+## Not built
+
+| Change | Saves†, µs a line | Why not |
+|---|--:|---|
+| More entries in a block | Up to 120 | Each further one is 0.15% of the logs, which is more than all of the above, and the index is four fifths of the bill |
+| Stop inflating at the line | About 30, and half of the search | The section's checksum would go unchecked |
+| Sixteen sections | About 30, and half of the search | A new format, a bit for each posting and longer rows |
+| Inflate while restoring the window | Up to 30 | [Our own decoder](gzip-seek-points.md#two-inflaters-not-three) would run to the next deflate block, and is 10 to 23% slower |
+| A cheaper first test in `find_hidden` | Under 10 | By itself it takes 16 µs for a section, and the patterns would exist twice |
+
+Inflating from the entry to the section is what keeps a line from the floor, and only index bytes shorten it.

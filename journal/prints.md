@@ -17,3 +17,27 @@ one alert in about 280 such overwrites of a million lines.
 
 Prints lie at the end of their frame's heap in the block table, so a search fetches none, and merges, retention and backups need to know nothing of them.
 Their lengths follow the frame's rows, where a node of format 4 does not look.
+
+## Keeping them only where overwrites are plausible: not built
+
+Prints are 3.0% of generated logs, and the largest part of the bill. The plan was to leave them out in a source of over 100 million records that has had no overwrite for eight days. Six kinds of first overwrite
+had been tried without them, and no alert was missed or repeated.
+
+We turned them off and ran the indexer's 747 tests of whole nodes and of histories. Seven failed, and passed with prints:
+
+| Without prints | Tests |
+|---|--:|
+| **A match alerts twice**: one of the last instant, if the versions share just one earlier line; one in a JSON list that grows from one element | 2 |
+| A gap is wider than the lines that were lost | 3 |
+| Old lines page, as under a newer rule | 2 |
+
+By reading, a line whose alert has expired would page again too, since its trace has no time and so shows no evidence. That breaks the promise of one alert for each match. And it is not one file's risk:
+a source that is rewritten in bulk has no prints for any of its year.
+
+| Option | Why not |
+|---|---|
+| None for a file in which no rule matched | No alert could repeat. But all Sigma rules match about once in 11 MB of generated logs, and most bytes lie in larger files, so it would save little where there are rules |
+| Only for blocks with a match, and the last | It might save five sixths, by a guess. The comparison knows all of a text's lines or only its alerts, and several rows of the closed table of evidence need all |
+| None in a bucket that keeps versions | An old version may be denied or deleted, which is one of the seven |
+| Shorter hashes, told apart by time | A line's time depends on the reading and the settings, and its hash must not |
+| A setting for sources that are written once | It would keep the promise by default, and is what we would build next |

@@ -26,7 +26,7 @@ enters at the nearest window and stops at the end of the section, so bits shorte
 
 The tokeniser passes on a chunk of text only the first time that a block has it, so it did not know where else a term stood. At the end of a
 section it now forgets just the chunks that may hold an identifier. Addresses were seen on every line already. Domains and words would need
-nearly every chunk forgotten, so they still read whole blocks.
+nearly every chunk forgotten, so they read whole blocks until [chunks were tokenised late](line-cpu.md).
 
 A narrowed block is an ordinary `BlockInfo` with fewer records. Nothing after the block table knows of sections, which is why cursors,
 ordering, counts and sweeps needed no change.

@@ -7,6 +7,7 @@
 //! far larger segment has. `BLOCK_BYTES` is as a node's `--block-bytes`.
 
 use std::ops::ControlFlow;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -14,9 +15,9 @@ use rayon::prelude::*;
 use spoor_model::{
     Environment, FileId, FileRef, ObjectKind, ReadSettings, SegmentMeta, TimeRange, Timestamp,
 };
-use spoor_records::{Block, Parser, ReadOptions, loose_file, needs_sidecar, read_file};
+use spoor_records::{Block, BlockReader, Parser, ReadOptions, loose_file, needs_sidecar, read_file};
 use spoor_segment::{
-    Builder, BuiltSegment, MergeInput, MergePlan, Plan, Scope, SegmentReader, build_segment,
+    Builder, BuiltSegment, Candidate, MergeInput, MergePlan, Plan, Scope, SegmentReader, build_segment,
 };
 use spoor_store::{Reader, object_path, put_immutable};
 
@@ -105,9 +106,20 @@ async fn ask(text: &str, meta: &SegmentMeta, reader: &Reader) -> Result<()> {
     let raw: u64 = blocks.iter().map(|block| block.info.raw.end - block.info.raw.start).sum();
     let sidecars: u64 =
         blocks.iter().filter(|block| needs_sidecar(&block.info)).map(|block| block.sidecar.bytes()).sum();
+    let (mut block_reader, mut opening) = (BlockReader::default(), Duration::ZERO);
+    for Candidate { info, sidecar, .. } in &blocks {
+        let (mut stored, sidecar) =
+            (vec![0; (info.raw.end - info.raw.start) as usize], sidecar.read(reader).await?);
+        std::fs::File::open(&info.file.key)?.read_exact_at(&mut stored, info.raw.start)?;
+        let start = Instant::now();
+        block_reader.open(info, &stored, &sidecar)?;
+        opening += start.elapsed();
+    }
     println!(
-        "{text:50} {requests:3} requests {bytes:8} B | {:6} blocks: rows {rows} B, sidecars {sidecars} B, logs {raw} B",
-        blocks.len()
+        "{text:50} {requests:3} requests {bytes:8} B | {:6} blocks: rows {rows} B, sidecars {sidecars} B, logs {raw} B, text {} B, opened in {} µs",
+        blocks.len(),
+        blocks.iter().map(|block| u64::from(block.info.bytes)).sum::<u64>(),
+        opening.as_micros()
     );
     Ok(())
 }

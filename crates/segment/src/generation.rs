@@ -3,15 +3,14 @@
 use serde::{Deserialize, Serialize};
 use spoor_model::SegmentMeta;
 
-use crate::key::{Key, Table};
-use crate::terms::first;
+use crate::key::{FIRST_TERM_BITS, Key, Table};
 
 /// A key means nothing in a segment of another generation, so segments merge only within one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Generation {
     /// Formats 1 and 2. Their log files may be gone, so they can stay for ever.
     First,
-    /// Format 3.
+    /// Formats 3 and 4.
     Current,
 }
 
@@ -23,17 +22,10 @@ impl Generation {
         if matches!(meta.layout[..], [1 | 2, ..]) { Self::First } else { Self::Current }
     }
 
-    /// The format in which its segments are written.
-    pub(crate) fn format(self) -> u8 {
-        match self {
-            Self::First => 2,
-            Self::Current => 3,
-        }
-    }
-
+    /// Of short keys.
     pub(crate) fn key_max(self, table: Table) -> Key {
         match (self, table) {
-            (Self::First, Table::Terms) => (1 << first::TERM_BITS) - 1,
+            (Self::First, Table::Terms) => (1 << FIRST_TERM_BITS) - 1,
             _ => table.key_max(),
         }
     }

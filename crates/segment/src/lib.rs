@@ -19,6 +19,7 @@ mod plan;
 mod read;
 mod router;
 mod table;
+mod term_keys;
 mod terms;
 
 pub use block_set::BlockSet;

@@ -14,6 +14,7 @@ use crate::key::{Key, Table};
 use crate::lists::postings::{Coding, ListCodec, Postings};
 use crate::names::Names;
 use crate::table::{Layout, Packer, Part, Share, TableWriter};
+use crate::term_keys::TermKeys;
 use crate::terms::FILE_KEYS;
 
 /// What one task wrote.
@@ -33,7 +34,7 @@ impl Written {
         tasks: Vec<Self>,
         blocks: u32,
         span: TimeRange,
-        generation: Generation,
+        (generation, term_keys): (Generation, TermKeys),
         coding: Coding,
         level: u8,
     ) -> Option<SegmentMeta> {
@@ -61,7 +62,7 @@ impl Written {
             compressed_bytes: all.totals.compressed_bytes,
             index_bytes: all.bytes,
             level,
-            layout: Layout { span, generation, coding, parts: all.parts }.encode(),
+            layout: Layout { span, generation, term_keys, coding, parts: all.parts }.encode(),
         })
     }
 }

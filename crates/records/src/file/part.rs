@@ -4,10 +4,16 @@ use spoor_model::{BlockInfo, TimeRange};
 
 use super::resume::Resume;
 use crate::codec::{self, Entry};
+use crate::edition::Change;
 use crate::text::Span;
 use crate::{Block, OwnedBlock, RawRecord, Sections, narrow};
 
 impl Block<'_> {
+    /// Whether it was read by an edition that cuts up to [`Sections::MOST`] sections, and not eight. No node of format 5 can read such a block.
+    pub fn has_finer_sections(&self) -> bool {
+        self.context.edition.has(Change::FinerSections)
+    }
+
     /// The number of the record that starts each section but the first.
     pub fn section_starts(&self) -> impl Iterator<Item = u64> + use<> {
         let cuts = Resume::decode(self.resume).map(|resume| resume.cuts);

@@ -9,9 +9,8 @@ use spoor_model::{BlockInfo, Timestamp};
 use spoor_query::text::{Found, find_addresses_and_strays};
 use spoor_records::{Block, Record, Sections};
 
-use crate::key::{Key, Table};
+use crate::key::{Key, TERM_BITS, Table};
 use crate::lists::postings::Seen;
-use crate::terms::TERM_BITS;
 use crate::terms::addresses::address_key;
 use crate::terms::chunks::Chunker;
 use crate::terms::dotted::stray_terms;
@@ -19,7 +18,7 @@ use crate::terms::emit::Emitter;
 use crate::terms::numbers::NumberCollector;
 use crate::terms::recent::BlockTerms;
 
-/// A term and its place are sorted as one word.
+/// A term and its place are sorted as one word, which lacks the first bits of a long key.
 pub(super) const PLACE_BITS: u32 = 64 - TERM_BITS;
 
 /// A block with next to no keys counts as this large, so that up to 512 MiB of blocks have few enough places to be
@@ -42,11 +41,12 @@ pub(super) struct IndexedBlock {
     pub info: BlockInfo,
     pub sidecar: Box<[u8]>,
     pub prints: Box<[u8]>,
-    pub has_sections: bool,
+    pub last_section: u8,
+    pub has_finer_sections: bool,
     /// These may be anywhere in the block.
     pub terms: Box<[u64]>,
-    /// Terms, each with the number of a section that holds it in its low bits.
-    pub identifiers: Box<[u64]>,
+    /// Terms, each with the number of the first or the last section that holds it in its low bits.
+    pub located: Box<[u64]>,
     pub short_terms: Box<[u32]>,
     pub short_ids: Box<[u32]>,
     pub numbers: Box<[u64]>,
@@ -57,7 +57,11 @@ pub(super) struct IndexedBlock {
 impl IndexedBlock {
     /// One for all of it, and one for each section if it has several.
     pub fn places(&self) -> usize {
-        1 + usize::from(self.has_sections) * Sections::MOST
+        1 + usize::from(self.has_sections()) + usize::from(self.last_section)
+    }
+
+    pub fn has_sections(&self) -> bool {
+        self.last_section > 0
     }
 }
 
@@ -93,7 +97,7 @@ impl IndexedBlocks {
             + block.sidecar.len()
             + block.prints.len()
             + size_of_val(&*block.terms)
-            + size_of_val(&*block.identifiers)
+            + size_of_val(&*block.located)
             + size_of_val(&*block.short_terms)
             + size_of_val(&*block.short_ids)
             + size_of_val(&*block.numbers)
@@ -118,8 +122,9 @@ pub struct Builder {
 }
 
 impl Builder {
-    /// Comes before the block's records. Without it, the block is indexed as if it had one section.
+    /// Comes before the block's records. Without it, the block is indexed for format 3, as if it had one section.
     pub fn start_block(&mut self, block: &Block<'_>) {
+        self.terms.terms.has_finer_sections = block.has_finer_sections();
         self.section_starts = block.section_starts().collect();
         self.section_starts.reverse();
     }
@@ -135,7 +140,7 @@ impl Builder {
     }
 
     fn end_section(&mut self) {
-        self.chunker.end_section(&mut self.terms);
+        self.chunker.next_section(&mut self.terms);
         self.section += 1;
     }
 
@@ -146,7 +151,7 @@ impl Builder {
 
     /// Likewise, with what becomes its [`Candidate::prints`](crate::Candidate::prints).
     pub fn end_block_with_prints(&mut self, info: BlockInfo, sidecar: &[u8], prints: &[u8]) {
-        self.end_section();
+        self.chunker.end_block(&mut self.terms);
         let (ipv4, ipv6) = self.addresses.take();
         let mut numbers = Vec::new();
         self.numbers.drain_into(&mut numbers);
@@ -155,9 +160,10 @@ impl Builder {
             info,
             sidecar: sidecar.into(),
             prints: prints.into(),
-            has_sections: self.section > 1,
+            last_section: self.section,
+            has_finer_sections: found.has_finer_sections,
             terms: found.long[..].into(),
-            identifiers: found.identifiers[..].into(),
+            located: found.located[..].into(),
             short_terms: found.short[..].into(),
             short_ids: found.short_ids[..].into(),
             numbers: numbers.into(),
@@ -170,7 +176,7 @@ impl Builder {
     fn forget_block(&mut self) {
         self.section_starts.clear();
         self.section = 0;
-        self.chunker.reset();
+        self.terms.terms.has_finer_sections = false;
         self.terms.reset();
         self.numbers.drain_into(&mut Vec::new());
         self.addresses.take();
@@ -184,6 +190,7 @@ impl Builder {
     /// The closed blocks since the last call. Records of an unclosed block are forgotten, so dropping the
     /// result abandons a file that failed midway.
     pub fn take(&mut self) -> IndexedBlocks {
+        self.chunker.end_block(&mut self.terms);
         self.forget_block();
         mem::take(&mut self.closed)
     }

@@ -8,18 +8,19 @@ use spoor_model::{Environment, ObjectId, SegmentMeta, Seq, TimeRange};
 use spoor_records::Sections;
 
 use super::builder::{IndexedBlock, IndexedBlocks, PLACE_BITS, Sighting};
-use super::sort::sort_in_pieces;
+use super::sort::{sort_in_pieces, sort_with_heads};
 use crate::Generation;
 use crate::codec::blocks::Stored;
-use crate::key::{Key, Table};
+use crate::key::{Key, TAIL_BITS, TERM_BITS, Table, long_key, without_tail};
+use crate::lists::cover::SECTION_BITS;
 use crate::lists::postings::{Coding, ListCodec, Postings};
 use crate::names::Names;
 use crate::output::{Output, PostingsOutput, Written};
 use crate::table::{PART_BYTES_MAX, Share};
+use crate::term_keys::TermKeys;
 use crate::terms::addresses::{IPV4_NETWORK_KEY_MAX, ipv4_network_keys, ipv6_network_key, key_address};
 use crate::terms::numbers::NUMBER_KEY_BITS;
-use crate::terms::recent::SECTION_BITS;
-use crate::terms::{SHORT_TERM_BITS, TERM_BITS, file_key, source_key};
+use crate::terms::{SHORT_TERM_BITS, file_key, source_key};
 
 /// A segment whose objects are still to be uploaded, each to `id.key(ObjectKind::Segment)`.
 pub struct BuiltSegment {
@@ -44,14 +45,17 @@ pub fn build_segment(
     assert!(places <= 1 << PLACE_BITS, "callers cut a segment long before it holds 512 MiB");
     let span = blocks.iter().fold(TimeRange::EMPTY, |span, block| span.hull(block.info.time));
     let count = blocks.len() as u32;
-    let coding = Coding::current(blocks.iter().any(|block| block.has_sections));
+    // Such a block is read only under cluster format 6, which format 4 needs.
+    let term_keys =
+        if blocks.iter().any(|it| it.has_finer_sections) { TermKeys::Long } else { TermKeys::Short };
+    let coding = Coding::new(term_keys, blocks.iter().any(IndexedBlock::has_sections));
     let mut output = Output::new(Names::fresh(environment, born), PART_BYTES_MAX);
 
     for table in Table::OF_POSTINGS {
         let mut writer = output.postings(table, ListCodec::new(table, count, span, coding), Share::WHOLE);
         let output = &mut writer;
         match table {
-            Table::Terms => invert_terms_and_identifiers(&blocks, output),
+            Table::Terms => invert_long_terms(&blocks, term_keys, output),
             Table::ShortTerms => invert_terms(&blocks, SHORT_TERM_BITS, |block| &block.short_terms, output),
             Table::ShortIds => invert_terms(&blocks, u32::BITS, |block| &block.short_ids, output),
             Table::Numbers => invert_terms(&blocks, NUMBER_KEY_BITS, |block| &block.numbers, output),
@@ -71,7 +75,7 @@ pub fn build_segment(
 
     let (written, objects) = output.finish();
     Some(BuiltSegment {
-        meta: Written::into_meta(vec![written], count, span, Generation::Current, coding, 0)?,
+        meta: Written::into_meta(vec![written], count, span, (Generation::Current, term_keys), coding, 0)?,
         objects,
     })
 }
@@ -122,27 +126,34 @@ fn invert_terms<B, T: Copy + Into<u64>>(
     });
 }
 
-fn invert_terms_and_identifiers(blocks: &[IndexedBlock], output: &mut PostingsOutput<'_>) {
+fn invert_long_terms(blocks: &[IndexedBlock], term_keys: TermKeys, output: &mut PostingsOutput<'_>) {
     // Each block has a place for all of it, and then one for each section if it has several.
     let (mut places, mut first_places) = (Vec::new(), Vec::new());
     for (block, number) in numbered(blocks) {
         first_places.push(places.len() as u64);
-        let sections = (0..Sections::MOST as u8).filter(|_| block.has_sections).map(Sections::only);
+        let sections = (0..=block.last_section).filter(|_| block.has_sections()).map(Sections::only);
         places.extend([Sections::ALL].into_iter().chain(sections).map(|sections| (number, sections)));
     }
+    let dropped_bits = TAIL_BITS - term_keys.tail_bits(Table::Terms);
+    let word = move |term: u64, place: u64| {
+        let key = long_key(if dropped_bits == 0 { term } else { without_tail(term) });
+        ((key >> TERM_BITS) as usize, key << PLACE_BITS | place)
+    };
     let words = || {
-        blocks.iter().zip(&first_places).flat_map(|(block, &whole)| {
-            let first_section = whole + u64::from(block.has_sections);
-            let locate = move |word: &u64| {
-                word >> SECTION_BITS << PLACE_BITS | (first_section + word % (1 << SECTION_BITS))
+        blocks.iter().zip(&first_places).flat_map(move |(block, &whole)| {
+            let first_section = whole + u64::from(block.has_sections());
+            let locate = move |entry: &u64| {
+                // A cover may reach past the end of a short block.
+                let section = (entry % (1 << SECTION_BITS)).min(block.last_section.into());
+                word(entry >> SECTION_BITS, first_section + section)
             };
-            let anywhere = block.terms.iter().map(move |term| term << PLACE_BITS | whole);
-            anywhere.chain(block.identifiers.iter().map(locate))
+            let anywhere = block.terms.iter().map(move |&term| word(term, whole));
+            anywhere.chain(block.located.iter().map(locate))
         })
     };
-    let count = blocks.iter().map(|block| block.terms.len() + block.identifiers.len()).sum();
+    let count = blocks.iter().map(|block| block.terms.len() + block.located.len()).sum();
     let mut postings = Postings::default();
-    sort_in_pieces(count, words, |sorted| {
+    sort_with_heads::<TAIL_BITS, _>(count, words, |head, sorted| {
         each_place(
             sorted,
             #[inline(always)]
@@ -156,7 +167,7 @@ fn invert_terms_and_identifiers(blocks: &[IndexedBlock], output: &mut PostingsOu
                     }
                 }
                 if is_last {
-                    output.push(term.into(), &postings);
+                    output.push((((head as u64) << TERM_BITS | term) >> dropped_bits).into(), &postings);
                     postings.clear();
                 }
             },
@@ -171,7 +182,7 @@ fn all_sightings<K: Copy>(
 ) -> Vec<(u32, Sighting<K>)> {
     let mut all = Vec::with_capacity(blocks.iter().map(|block| sightings_of(block).len()).sum());
     for (block, number) in numbered(blocks) {
-        let widen = if block.has_sections { Sections::NONE } else { Sections::ALL };
+        let widen = if block.has_sections() { Sections::NONE } else { Sections::ALL };
         all.extend(
             sightings_of(block)
                 .iter()

@@ -6,6 +6,7 @@ const BUCKET_BITS_MAX: u32 = 11;
 const DIGIT_BITS: u32 = 11;
 /// Below this, counting digits costs more than comparing.
 const RADIX_ITEMS_MIN: usize = 384;
+const NEARBY_ITEMS: usize = 16;
 
 /// Gives `visit` the sorted values in pieces, each with all that share some top bits (at most 11).
 ///
@@ -15,20 +16,30 @@ pub fn sort_in_pieces<I: Iterator<Item = u64>>(
     values: impl Fn() -> I,
     mut visit: impl FnMut(&[u64]),
 ) {
-    let bucket_bits = (count / BUCKET_ITEMS).max(2).ilog2().min(BUCKET_BITS_MAX);
-    let bucket_of = |value: u64| (value >> (64 - bucket_bits)) as usize;
-    let mut next = vec![0; 1 << bucket_bits];
+    sort_with_heads::<0, _>(count, || values().map(|value| (0, value)), |_, piece| visit(piece));
+}
+
+/// The same for values that are wider than a word by their *heads*. A piece has one head, so those are never stored.
+pub fn sort_with_heads<const HEAD_BITS: u32, I: Iterator<Item = (usize, u64)>>(
+    count: usize,
+    values: impl Fn() -> I,
+    mut visit: impl FnMut(usize, &[u64]),
+) {
+    let bucket_bits = ((count / BUCKET_ITEMS) >> HEAD_BITS).max(2).ilog2().min(BUCKET_BITS_MAX - HEAD_BITS);
+    let bucket_of =
+        |(head, value): (usize, u64)| head << bucket_bits | (value >> (64 - bucket_bits)) as usize;
+    let mut next = vec![0; 1 << (HEAD_BITS + bucket_bits)];
     values().for_each(|value| next[bucket_of(value)] += 1);
     sizes_to_starts(&mut next);
     let mut all = vec![0; count];
-    values().for_each(|value| place(&mut all, &mut next[bucket_of(value)], value));
+    values().for_each(|value| place(&mut all, &mut next[bucket_of(value)], value.1));
 
     let (mut start, mut scratch) = (0, Vec::new());
-    for end in next {
+    for (number, end) in next.into_iter().enumerate() {
         let bucket = &mut all[start as usize..end as usize];
         scratch.resize(bucket.len(), 0);
         sort_bucket(bucket, &mut scratch, 64 - bucket_bits);
-        visit(bucket);
+        visit(number >> bucket_bits, bucket);
         start = end;
     }
 }
@@ -66,7 +77,7 @@ fn sort_bucket(bucket: &mut [u64], scratch: &mut [u64], end: u32) {
 
     let mut at = 1;
     while at < bucket.len() {
-        if bucket[at - 1] > bucket[at] {
+        if bucket[at - 1] > bucket[at] && !settle_nearby(&mut bucket[..=at]) {
             let same = |value: &&u64| prefix(**value) == prefix(bucket[at]);
             let run = at - bucket[..at].iter().rev().take_while(same).count()
                 ..at + bucket[at..].iter().take_while(same).count();
@@ -75,6 +86,21 @@ fn sort_bucket(bucket: &mut [u64], scratch: &mut [u64], end: u32) {
         }
         at += 1;
     }
+}
+
+/// Moves the last value to its place among the sorted others, if that is near, as for a term's sections in one block.
+#[inline(always)]
+fn settle_nearby(values: &mut [u64]) -> bool {
+    let (mut at, value) = (values.len() - 1, values[values.len() - 1]);
+    if at > NEARBY_ITEMS && values[at - NEARBY_ITEMS] > value {
+        return false;
+    }
+    while at > 0 && values[at - 1] > value {
+        values[at] = values[at - 1];
+        at -= 1;
+    }
+    values[at] = value;
+    true
 }
 
 #[cfg(test)]

@@ -41,7 +41,8 @@ fn entries_of_junk_are_refused_or_valid() {
         let span = TimeRange { from: Timestamp(random.random()), to: Timestamp(random.random()) };
         let table = if random.random() { Table::Terms } else { Table::Ipv4 };
         let coding =
-            [Coding::Format1, Coding::WithoutSections, Coding::WithSections][random.random_range(0..3)];
+            [Coding::Format1, Coding::WithoutSections, Coding::WithSections, Coding::WithFinerSections]
+                [random.random_range(0..4)];
         let codec = ListCodec::new(table, random.random::<u32>() >> random.random_range(7..32), span, coding);
 
         let mut entries = EntryReader::default();

@@ -113,7 +113,10 @@ impl Slots {
 /// The numbers are from `low` to just before `end`.
 #[inline(always)]
 pub fn write(out: &mut BitWriter, numbers: &[u32], low: u32, end: u32) {
-    if numbers.len() <= SHORT {
+    if let &[first, second] = numbers {
+        // The commonest length, for which the loop and its table compile away.
+        write_short(out, &[first, second], low, end)
+    } else if numbers.len() <= SHORT {
         write_short(out, numbers, low, end)
     } else {
         write_long(out, numbers, low, end)

@@ -5,9 +5,10 @@ use spoor_model::{TimeRange, Timestamp};
 use spoor_records::Sections;
 
 use super::bits::{BitReader, BitWriter};
-use super::{interpolative, sections};
+use super::interpolative;
+use super::sections::{self, Width};
 use crate::key::Table;
-use crate::terms::recent::SECTION_BITS;
+use crate::term_keys::TermKeys;
 
 /// Logs keep time in one of these units, and dividing by it saves up to 30 bits.
 const TIME_UNITS: [u64; 4] = [1_000_000_000, 1_000_000, 1_000, 1];
@@ -68,12 +69,31 @@ pub enum Coding {
     Format1,
     /// For a segment whose blocks are too small to have sections.
     WithoutSections,
+    /// Formats 2 and 3.
     WithSections,
+    WithFinerSections,
 }
 
 impl Coding {
-    pub fn current(has_sections: bool) -> Self {
-        if has_sections { Self::WithSections } else { Self::WithoutSections }
+    /// Format 4 brought both long keys and finer sections.
+    pub fn new(term_keys: TermKeys, has_sections: bool) -> Self {
+        match (term_keys, has_sections) {
+            (_, false) => Self::WithoutSections,
+            (TermKeys::Short, true) => Self::WithSections,
+            (TermKeys::Long | TermKeys::Both, true) => Self::WithFinerSections,
+        }
+    }
+
+    pub fn has_sections(self) -> bool {
+        self.width().is_some()
+    }
+
+    fn width(self) -> Option<Width> {
+        match self {
+            Self::Format1 | Self::WithoutSections => None,
+            Self::WithSections => Some(Width::Eight),
+            Self::WithFinerSections => Some(Width::Sixteen),
+        }
     }
 }
 
@@ -82,7 +102,7 @@ impl Coding {
 pub struct ListCodec {
     pub blocks: u32,
     pub has_lines: bool,
-    has_sections: bool,
+    sections: Option<Width>,
     is_format_1: bool,
     /// A whole second, in nanoseconds. It is wider than a time because rounding down may leave the range.
     origin: i128,
@@ -92,27 +112,28 @@ pub struct ListCodec {
 impl ListCodec {
     pub fn new(table: Table, blocks: u32, span: TimeRange, coding: Coding) -> Self {
         let has_lines = table.holds_addresses();
-        let has_sections = coding == Coding::WithSections && (has_lines || table == Table::Terms);
+        let sections = coding.width().filter(|_| has_lines || table == Table::Terms);
         let origin = i128::from(span.from.seconds()) * i128::from(TIME_UNITS[0]);
         let length = (i128::from(span.to.0) - origin).max(0) as u128;
         let time_widths = TIME_UNITS.map(|unit| u128::BITS - (length / u128::from(unit)).leading_zeros());
-        Self { blocks, has_lines, has_sections, is_format_1: coding == Coding::Format1, origin, time_widths }
+        Self { blocks, has_lines, sections, is_format_1: coding == Coding::Format1, origin, time_widths }
     }
 
     #[inline(always)]
     pub fn write_length(&self, out: &mut BitWriter, postings: &Postings) -> Length {
         let blocks = postings.blocks.len() as u32;
-        let is_point =
-            self.has_sections && blocks == 1 && postings.sections.first().is_some_and(|it| it.is_single());
-        out.put_gamma(blocks + u32::from(self.has_sections && !is_point));
+        let is_point = self.sections.is_some()
+            && blocks == 1
+            && postings.sections.first().is_some_and(|it| it.is_single());
+        out.put_gamma(blocks + u32::from(self.sections.is_some() && !is_point));
         Length { blocks, is_point }
     }
 
     #[inline(always)]
     pub fn read_length(&self, bits: &mut BitReader<'_>) -> Length {
         let code = bits.take_gamma();
-        let is_point = self.has_sections && code == 1;
-        Length { blocks: code - u32::from(self.has_sections && !is_point), is_point }
+        let is_point = self.sections.is_some() && code == 1;
+        Length { blocks: code - u32::from(self.sections.is_some() && !is_point), is_point }
     }
 
     #[inline(always)]
@@ -121,10 +142,10 @@ impl ListCodec {
             [only] => out.put_below(only, self.blocks),
             _ => interpolative::write(out, &postings.blocks, 0, self.blocks),
         }
-        if length.is_point {
-            out.put((*postings.sections[0].hull().start()).into(), SECTION_BITS);
-        } else if self.has_sections {
-            sections::write(out, &postings.sections, postings.blocks.len());
+        match self.sections {
+            Some(width) if length.is_point => width.write_one(out, postings.sections[0]),
+            Some(width) => sections::write(out, width, &postings.sections, postings.blocks.len()),
+            None => {}
         }
     }
 
@@ -150,13 +171,14 @@ impl ListCodec {
                 false => interpolative::read::<true>(bits, &mut into.blocks[start..], 0, self.blocks),
             }
         }
+        let Some(width) = self.sections else { return };
         if length.is_point {
             if into.sections.len() < start {
                 into.sections.resize(start, Sections::ALL);
             }
-            into.sections.push(Sections::only(bits.take(SECTION_BITS) as u8));
-        } else if self.has_sections {
-            sections::read(bits, start, into.blocks.len(), &mut into.sections);
+            into.sections.push(width.read_one(bits));
+        } else {
+            sections::read(bits, width, start, into.blocks.len(), &mut into.sections);
         }
     }
 

@@ -1,5 +1,7 @@
 //! Decides what a merge leaves out, and cuts it into tasks.
 
+use std::ops::BitOr;
+
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use spoor_model::{Environment, FileId, SegmentMeta, Seq, SourceId, TimeRange, Timestamp};
@@ -16,6 +18,7 @@ use crate::lists::postings::{Coding, ListCodec};
 use crate::names::Names;
 use crate::output::{Output, Written};
 use crate::table::{Layout, PART_BYTES_MAX, Share, Tables};
+use crate::term_keys::TermKeys;
 use crate::terms::{file_key, source_key};
 use crate::{BlockSet, Candidate, Generation, SegmentError, SegmentReader};
 
@@ -97,10 +100,11 @@ impl MergePlan {
 
         let layouts: Vec<Layout> =
             inputs.iter().map(|(meta, _)| Layout::decode(meta)).collect::<Result<_, _>>()?;
+        let term_keys = term_keys_of(&inputs);
         let job_bytes = task_bytes.clamp(1, JOB_BYTES_MAX);
-        let jobs = jobs(&layouts, generation, blocks, job_bytes);
+        let jobs = jobs(&layouts, (generation, term_keys), blocks, job_bytes);
         let part_bytes = PART_BYTES_MAX.min(2 * job_bytes as usize);
-        let coding = Coding::current(layouts.iter().any(|layout| layout.coding == Coding::WithSections));
+        let coding = Coding::new(term_keys, layouts.iter().any(|layout| layout.coding.has_sections()));
         Ok(Self { inputs, blocks, generation, coding, tasks: into_tasks(jobs, task_bytes), part_bytes, born })
     }
 
@@ -159,7 +163,10 @@ impl MergePlan {
                 let postings = output.postings(table, codec, share);
                 match owners.filter(|_| table == Table::Owners) {
                     Some(owners) => owners.write(keys, postings),
-                    None => merge_postings(&inputs, table, keys, postings, store).await?,
+                    None => {
+                        merge_postings(&inputs, table, (keys, term_keys_of(&self.inputs)), postings, store)
+                            .await?
+                    }
                 }
             }
             upload(store, output.take_objects()).await?;
@@ -188,8 +195,20 @@ impl MergePlan {
     pub fn finish(&self, outputs: Vec<Written>) -> Option<SegmentMeta> {
         assert_eq!(outputs.len(), self.tasks.len(), "a merge needs the output of every task");
         let level = self.inputs.iter().map(|(meta, _)| meta.level.saturating_add(1)).max()?;
-        Written::into_meta(outputs, self.blocks, self.span(), self.generation, self.coding, level)
+        Written::into_meta(
+            outputs,
+            self.blocks,
+            self.span(),
+            (self.generation, term_keys_of(&self.inputs)),
+            self.coding,
+            level,
+        )
     }
+}
+
+/// So the output is of format 4 only if an input is, which needs cluster format 6.
+fn term_keys_of(inputs: &[(SegmentMeta, BlockSet)]) -> TermKeys {
+    inputs.iter().map(|(meta, _)| TermKeys::of(meta)).reduce(BitOr::bitor).unwrap_or(TermKeys::Short)
 }
 
 async fn dropped_blocks(
@@ -218,14 +237,19 @@ async fn dropped_blocks(
 }
 
 /// Each table in key order, cut into even ranges.
-fn jobs(inputs: &[Layout], generation: Generation, blocks: u32, job_bytes: u64) -> Vec<Job> {
+fn jobs(
+    inputs: &[Layout],
+    (generation, term_keys): (Generation, TermKeys),
+    blocks: u32,
+    job_bytes: u64,
+) -> Vec<Job> {
     let mut jobs = Vec::new();
     for table in [Table::Blocks].into_iter().chain(Table::OF_POSTINGS) {
         let bytes: u64 = inputs.iter().map(|layout| layout.table_bytes(table)).sum();
         let (last_key, alignment) = match table {
             _ if bytes == 0 => continue,
             Table::Blocks | Table::Zones => (Key::from(blocks - 1), ZONE_BLOCKS.into()),
-            _ => (generation.key_max(table), 1),
+            _ => (term_keys.key_max(generation, table), 1),
         };
         // One less than the keys in a range, which may be all 2^128.
         let width = (last_key / Key::from(bytes.div_ceil(job_bytes))) | (alignment - 1);

@@ -6,16 +6,16 @@ use futures::future::try_join_all;
 use spoor_store::Store;
 
 use super::renumber::Renumbering;
-use super::tournament::{Player, Tournament};
+use super::tournament::{Player, Tournament, fits_a_word};
 use super::{OpenInput, upload};
-use crate::SegmentError;
 use crate::codec::entries::EntryReader;
 use crate::error::{Malformed, ensure};
 use crate::key::{Key, Keys, Table};
 use crate::lists::postings::{ListCodec, Postings};
 use crate::output::PostingsOutput;
 use crate::table::Scan;
-use crate::terms::TERM_BITS;
+use crate::term_keys::TermKeys;
+use crate::{Generation, SegmentError};
 
 /// Shared by all inputs. Frames and heaps that wait to be merged take up to three times this.
 const READ_BYTES_TOTAL: u64 = 48 << 20;
@@ -33,6 +33,8 @@ struct Cursor<'a> {
     heap: Bytes,
     last_key: Option<Key>,
     key_max: Key,
+    /// Those that the output's keys have, and the input's lack.
+    tail_bits: u32,
 }
 
 impl Cursor<'_> {
@@ -42,11 +44,11 @@ impl Cursor<'_> {
 
     /// The next key. None if the input has ended or must be filled.
     #[inline(always)]
-    fn key(&mut self) -> Result<Option<&Key>, Malformed> {
+    fn key(&mut self) -> Result<Option<Key>, Malformed> {
         if self.entries.keys().is_empty() {
             self.open_frame()?;
         }
-        Ok(self.entries.keys().first())
+        Ok(self.entries.keys().first().map(|key| key << self.tail_bits))
     }
 
     #[inline(never)]
@@ -59,7 +61,7 @@ impl Cursor<'_> {
     }
 
     fn player<P: Player>(&mut self, input: usize) -> Result<P, SegmentError> {
-        let player = self.key().map(|key| key.map_or(P::ENDED, |&key| P::new(key, input)));
+        let player = self.key().map(|key| key.map_or(P::ENDED, |key| P::new(key, input)));
         player.map_err(|malformed| self.corrupt(malformed))
     }
 
@@ -77,7 +79,7 @@ impl Cursor<'_> {
 pub async fn merge_postings(
     inputs: &[OpenInput],
     table: Table,
-    keys: Keys,
+    (keys, term_keys): (Keys, TermKeys),
     output: PostingsOutput<'_>,
     store: &Store,
 ) -> Result<(), SegmentError> {
@@ -85,7 +87,11 @@ pub async fn merge_postings(
     let mut cursors: Vec<Cursor<'_>> = inputs
         .iter()
         .map(|OpenInput { tables, renumbering }| {
-            let (scan, codec) = (tables.scan(table, keys.clone()), tables.codec(table));
+            let tail_bits = term_keys.tail_bits(table) - tables.layout.term_keys.tail_bits(table);
+            let (scan, codec) = (
+                tables.scan(table, keys.start() >> tail_bits..=keys.end() >> tail_bits),
+                tables.codec(table),
+            );
             Cursor {
                 scan,
                 read_bytes: read_bytes(tables.layout.table_bytes(table), all_bytes),
@@ -94,12 +100,13 @@ pub async fn merge_postings(
                 entries: EntryReader::default(),
                 heap: Bytes::new(),
                 last_key: None,
-                key_max: tables.layout.generation.key_max(table),
+                key_max: tables.layout.key_max(table),
+                tail_bits,
             }
         })
         .collect();
     fill(&mut cursors).await?;
-    if table.key_max() >> TERM_BITS == 0 {
+    if fits_a_word(term_keys.key_max(Generation::Current, table), inputs.len()) {
         Merger::<u64>::new(cursors, keys, output)?.run(store).await
     } else {
         Merger::<(Key, usize)>::new(cursors, keys, output)?.run(store).await
@@ -186,7 +193,7 @@ impl<'a, P: Player> Merger<'a, P> {
             }
             let cursor = &mut cursors[winner.input()];
             cursor.add_entry(postings)?;
-            match cursor.key()?.map(|&next| P::new(next, winner.input())) {
+            match cursor.key()?.map(|next| P::new(next, winner.input())) {
                 None if !cursor.scan.has_ended() => break Pause::Dry,
                 next => tournament.replace_winner(next.unwrap_or(P::ENDED)),
             }

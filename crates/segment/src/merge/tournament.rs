@@ -2,8 +2,14 @@
 
 use std::hint::select_unpredictable;
 
-use crate::key::Key;
-use crate::terms::TERM_BITS;
+use crate::key::{Key, TAIL_BITS, TERM_BITS};
+
+const INPUT_BITS: u32 = 64 - TERM_BITS - TAIL_BITS;
+
+/// Whether a `u64` can be the player.
+pub fn fits_a_word(key_max: Key, inputs: usize) -> bool {
+    key_max >> (64 - INPUT_BITS) == 0 && inputs < 1 << INPUT_BITS
+}
 
 /// An input with its next key.
 pub trait Player: Copy + Ord {
@@ -21,17 +27,17 @@ impl Player for u64 {
 
     #[inline(always)]
     fn new(key: Key, input: usize) -> Self {
-        (key as u64) << (64 - TERM_BITS) | input as u64
+        (key as u64) << INPUT_BITS | input as u64
     }
 
     #[inline(always)]
     fn key(self) -> Key {
-        (self >> (64 - TERM_BITS)).into()
+        (self >> INPUT_BITS).into()
     }
 
     #[inline(always)]
     fn input(self) -> usize {
-        self as usize % (1 << (64 - TERM_BITS))
+        self as usize % (1 << INPUT_BITS)
     }
 }
 

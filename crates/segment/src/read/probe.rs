@@ -77,7 +77,7 @@ impl SegmentReader {
         }
         for lookup in lookups.into_iter().filter(|lookup| answers.ask(lookup)) {
             lookup
-                .ranges()
+                .ranges(self.tables.layout.term_keys)
                 .into_iter()
                 .for_each(|(table, keys)| by_table[table as usize].push((keys, lookup)));
         }

@@ -90,7 +90,7 @@ impl RouterPlan {
 
     fn cursors<'a>(&self, members: &'a [Tables], part: u32) -> Vec<Cursor<'a>> {
         let cursor = |tables: &'a Tables, member, table| {
-            let stretch = Stretch::new(self.generation, table);
+            let stretch = Stretch::of(&tables.layout, table);
             // In proportion to its size, so that all run dry together.
             let share = tables.layout.stream_bytes(table) as f64 / self.input_bytes.max(1) as f64;
             Cursor {

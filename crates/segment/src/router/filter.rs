@@ -76,7 +76,7 @@ impl KeyFilter {
         let (mut tables, mut entries) = (Tables::new(reader, meta)?, EntryReader::default());
         tables.hold_streams_if_within(&ROUTED_TABLES, READ_BYTES).await?;
         for table in ROUTED_TABLES {
-            let stretch = Stretch::new(filter.generation, table);
+            let stretch = Stretch::of(&tables.layout, table);
             let mut scan = tables.scan(table, stretch.keys(0, 1)).without_heaps();
             while !scan.has_ended() {
                 scan.fill(READ_BYTES).await?;

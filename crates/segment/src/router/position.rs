@@ -7,6 +7,7 @@ use super::MEMBER_BITS;
 use crate::Generation;
 use crate::key::{Key, Keys, Table};
 use crate::table::Layout;
+use crate::term_keys::with_any_tail;
 
 /// The tables whose keys are exact and hashed. Those of the others are in most segments anyway.
 pub const ROUTED_TABLES: [Table; 3] = [Table::Terms, Table::Ipv4, Table::Ipv6];
@@ -23,23 +24,36 @@ const POSITION_MASK: u64 = u64::MAX << MEMBER_BITS;
 
 /// Between one table's keys and positions.
 #[derive(Clone, Copy)]
-pub struct Stretch(u32);
+pub struct Stretch {
+    shift: u32,
+    /// They are left out.
+    tail_bits: u32,
+}
 
 impl Stretch {
+    /// For short keys.
     pub fn new(generation: Generation, table: Table) -> Self {
-        Self(generation.key_max(table).leading_zeros())
+        Self { shift: generation.key_max(table).leading_zeros(), tail_bits: 0 }
+    }
+
+    /// A long key lies where its short one does.
+    pub fn of(layout: &Layout, table: Table) -> Self {
+        Self { tail_bits: layout.term_keys.tail_bits(table), ..Self::new(layout.generation, table) }
     }
 
     #[inline(always)]
     pub fn position(self, key: Key) -> Position {
-        (key << self.0 >> 64) as u64 & POSITION_MASK
+        (key >> self.tail_bits << self.shift >> 64) as u64 & POSITION_MASK
     }
 
     /// Every key in one of `shares` equal shares of the line, and perhaps a few beside it.
     pub fn keys(self, share: u32, shares: u32) -> Keys {
         let start = |share: u32| (u128::from(share) << 64) / u128::from(shares);
         let last = start(share + 1).min(u64::MAX.into()) | u128::from(!POSITION_MASK);
-        start(share) << 64 >> self.0..=(last << 64 | u128::from(u64::MAX)) >> self.0
+        with_any_tail(
+            start(share) << 64 >> self.shift..=(last << 64 | u128::from(u64::MAX)) >> self.shift,
+            self.tail_bits,
+        )
     }
 }
 

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Router;
 use super::position::{Position, ROUTED_TABLES, Stretch};
+use crate::term_keys::TermKeys;
 use crate::terms::need::{Lookup, Need};
 use crate::{Generation, Plan};
 
@@ -72,7 +73,7 @@ impl Route {
 
     fn of_lookup(lookup: &Lookup, generation: Generation) -> Option<Self> {
         let mut routes = Vec::new();
-        for (table, keys) in lookup.ranges() {
+        for (table, keys) in lookup.ranges(TermKeys::Short) {
             if !ROUTED_TABLES.contains(&table) || keys.end() - keys.start() >= KEYS_IN_A_RANGE_MAX {
                 return None;
             }

@@ -1,4 +1,4 @@
-//! `SegmentMeta::layout`: a version byte, where each table's parts are, and a checksum.
+//! `SegmentMeta::layout`: a version byte, from format 4 on another for its kind of keys, where each table's parts are, and a checksum.
 
 use std::mem;
 use std::ops::Range;
@@ -11,10 +11,12 @@ use crate::error::Malformed;
 use crate::key::{Key, Keys, Table};
 use crate::lists::bits::{BitReader, BitWriter};
 use crate::lists::postings::Coding;
+use crate::term_keys::TermKeys;
 use crate::{Generation, SegmentError};
 
 /// It has the terms of format 2, and differs only in how lists are coded.
 const FIRST_VERSION: u8 = 1;
+const LAST_VERSION: u8 = 4;
 
 /// A range of one table's keys, stored in one object as a heap and then a stream of frames.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +50,7 @@ pub struct Layout {
     /// What the times of addresses are relative to. It covers the segment's time.
     pub span: TimeRange,
     pub generation: Generation,
+    pub term_keys: TermKeys,
     pub coding: Coding,
     /// For each table, in key order.
     pub parts: [Vec<Part>; Table::COUNT],
@@ -162,8 +165,12 @@ impl ColumnReader<'_> {
     }
 
     fn take_layout(&mut self, version: u8, meta: &SegmentMeta) -> Option<Layout> {
-        let coding =
-            if version == FIRST_VERSION { Coding::Format1 } else { Coding::current(self.bits.take(1) == 1) };
+        let term_keys = TermKeys::of(meta);
+        let coding = if version == FIRST_VERSION {
+            Coding::Format1
+        } else {
+            Coding::new(term_keys, self.bits.take(1) == 1)
+        };
         let [from, to] = [(); 2].map(|()| self.take::<u64>(Column::Time).map(|time| Timestamp(time as i64)));
         let stored =
             if Generation::of(meta) == Generation::First { Table::ShortIds as usize } else { Table::COUNT };
@@ -172,6 +179,7 @@ impl ColumnReader<'_> {
         Some(Layout {
             span: TimeRange { from: from?, to: to? },
             generation: Generation::of(meta),
+            term_keys,
             coding,
             parts: tables.try_into().ok()?,
         })
@@ -181,11 +189,11 @@ impl ColumnReader<'_> {
 impl Layout {
     pub fn encode(&self) -> Vec<u8> {
         let mut columns = ColumnWriter::default();
-        columns.bits.put((self.coding == Coding::WithSections).into(), 1);
+        columns.bits.put(self.coding.has_sections().into(), 1);
         columns.put(Column::Time, self.span.from.0 as u64);
         columns.put(Column::Time, self.span.to.0 as u64);
         self.parts.iter().for_each(|parts| columns.put_table(parts));
-        let mut bytes = [&[self.generation.format()], columns.bits.bytes()].concat();
+        let mut bytes = [self.term_keys.header(self.generation), columns.bits.bytes()].concat();
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         bytes
     }
@@ -195,7 +203,9 @@ impl Layout {
         let (covered, checksum) = meta.layout.split_last_chunk().ok_or_else(damaged)?;
         match covered {
             _ if crc32fast::hash(covered).to_le_bytes() != *checksum => Err(damaged()),
-            [version, rest @ ..] if (FIRST_VERSION..=Generation::Current.format()).contains(version) => {
+            [version @ FIRST_VERSION..=LAST_VERSION, ..] => {
+                let header = TermKeys::of(meta).header(Generation::of(meta));
+                let rest = covered.get(header.len()..).ok_or_else(damaged)?;
                 let mut columns =
                     ColumnReader { bits: BitReader::new(rest, 0), previous: Previous::default() };
                 columns.take_layout(*version, meta).ok_or_else(damaged)
@@ -207,6 +217,10 @@ impl Layout {
 
     pub fn table(&self, table: Table) -> &[Part] {
         &self.parts[table as usize]
+    }
+
+    pub fn key_max(&self, table: Table) -> Key {
+        self.term_keys.key_max(self.generation, table)
     }
 
     /// Without its heaps.

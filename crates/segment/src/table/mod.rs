@@ -8,10 +8,10 @@ mod placement;
 mod reader;
 mod writer;
 
-use crate::key::{Key, Table};
+use crate::key::{Key, TERM_BITS, Table};
 use crate::terms::addresses::IPV4_NETWORK_KEY_MAX;
 use crate::terms::numbers::NUMBER_KEY_BITS;
-use crate::terms::{SHORT_TERM_BITS, SOURCE_KEYS, TERM_BITS};
+use crate::terms::{SHORT_TERM_BITS, SOURCE_KEYS};
 pub use fetch::{Extent, Fetcher};
 pub use frames::FrameParser;
 pub use frames::{Frame, checksum};
@@ -41,7 +41,7 @@ impl Table {
         matches!(self, Self::Ipv4 | Self::Ipv6)
     }
 
-    /// In the current generation.
+    /// In the current generation, without a tail.
     pub fn key_max(self) -> Key {
         match self {
             Self::Blocks | Self::Zones | Self::Ipv4 | Self::ShortIds => u32::MAX.into(),

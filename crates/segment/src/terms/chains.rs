@@ -211,6 +211,14 @@ impl Chain {
         self.last_joint == Joint::Slash
     }
 
+    /// Whether a hunt for a host, a domain, a file or a URL may depend on this term of its own, so that it is worth its
+    /// sections. Giving them to every chain would cost 1% more of the index.
+    #[inline(always)]
+    pub fn is_name(self, term: u64) -> bool {
+        let is = |joint| self.last_joint == joint;
+        is(Joint::Dash) | (is(Joint::Dot) | is(Joint::Slash)) & (term & STANDS_ALONE != 0)
+    }
+
     /// As it was indexed before `Record::knows_ports_after_dots`.
     #[cfg(test)]
     pub fn without_port(self) -> Self {

@@ -1,4 +1,4 @@
-//! Splits text into chunks, and passes on only those that are new to the block.
+//! Splits text into chunks, and passes each on about once a block, with the sections that hold it.
 //!
 //! A chunk is a maximal run of letters, digits, joiners and bytes beyond ASCII, with the spaces between
 //! letters and the colons before them. Its terms follow from it alone, and nine in ten chunks of a log are repeats, so most text costs one comparison of 32 bytes.
@@ -7,9 +7,12 @@ use fearless_simd::{Level, dispatch, prelude::*, u64x8};
 
 use super::emit::Emitter;
 use super::list::List;
-use super::rules::{DIGITS_MIN, JOINERS};
-use super::seen::{Batch, SHORT_BYTES_MAX, SeenLong, SeenShort, Span};
-use super::text::{PADDING, STRIDE, Stride, is_word, normalise, runs_of};
+use super::pending::{self, Pending};
+use super::rules::{JOINERS, term_of_fractions};
+use super::seen::{Batch, SeenLong, SeenShort, Span};
+use super::sieve::Stretches;
+use super::text::{PADDING, STRIDE, Stride, is_word, normalise};
+use crate::lists::cover::Cover;
 
 /// Text is handled in batches that stay in the nearest caches.
 const BATCH_BYTES: usize = 16 << 10;
@@ -27,15 +30,15 @@ pub struct Chunker {
     level: Level,
     text: Box<Batch>,
     length: usize,
+    section: u8,
     short: SeenShort,
     long: SeenLong,
+    pending: Pending,
     // The rest is scratch space for a batch.
-    masks: Box<[[u64; STRIDES_MAX + 2]; 6]>,
+    masks: Box<[[u64; STRIDES_MAX + 2]; 10]>,
     /// Alternately the start and the end of a chunk.
     edges: List<u16>,
     unseen: List<Span>,
-    /// The new chunks, with a byte between each and the next.
-    new_text: List<u8>,
     normalised: Vec<u8>,
 }
 
@@ -47,13 +50,13 @@ impl Default for Chunker {
 
 impl Chunker {
     pub(super) fn at_level(level: Level) -> Self {
-        let (short, long, edges, unseen, new_text, normalised) = Default::default();
+        let (short, long, pending, edges, unseen, normalised) = Default::default();
         let text = vec![0; size_of::<Batch>()].try_into().expect("the length is right");
         let masks = Box::new([[0; _]; _]);
-        Self { level, masks, text, length: 0, short, long, edges, unseen, new_text, normalised }
+        Self { level, masks, text, length: 0, section: 0, short, long, pending, edges, unseen, normalised }
     }
 
-    /// Some of the text may wait for [`Self::end_section`].
+    /// Some of the text may wait for [`Self::end_block`].
     #[inline]
     pub fn add(&mut self, text: &[u8], emitter: &mut Emitter) {
         if text.len() > PIECE_BYTES_MAX {
@@ -82,106 +85,125 @@ impl Chunker {
                 self.add(piece, emitter);
             } else {
                 (piece, text) = text.split_at(text.iter().position(between_chunks).unwrap_or(text.len()));
-                let mut chunk = Vec::new();
+                let (mut chunk, here) = (Vec::new(), Cover::only(self.section));
                 emitter.add_unspaced(piece);
                 normalise(piece, &mut chunk);
-                emitter.add_long_lists(&chunk, OVERLAP_BYTES / 2);
-                each_window(&chunk, |window| dispatch!(self.level, simd => emitter.add(simd, window)));
+                emitter.add_long_lists(&chunk, OVERLAP_BYTES / 2, here);
+                each_window(&chunk, |window| dispatch!(self.level, simd => emitter.add(simd, window, here)));
             }
         }
         self.add(text, emitter);
     }
 
-    /// Gives the emitter all text so far. From here on, identifiers count as new again.
-    pub fn end_section(&mut self, emitter: &mut Emitter) {
+    pub fn next_section(&mut self, emitter: &mut Emitter) {
         self.drain(emitter);
-        self.short.forget_identifiers();
-        self.long.forget_identifiers();
-        emitter.end_section();
+        self.section += emitter.terms.section_step();
     }
 
-    /// Forgets the text that waits and every chunk seen.
-    pub fn reset(&mut self) {
-        self.length = 0;
-        self.short.forget_all();
-        self.long.forget_all();
+    /// Gives the emitter all text so far, and is then ready for another block.
+    pub fn end_block(&mut self, emitter: &mut Emitter) {
+        self.drain(emitter);
+        dispatch!(self.level, simd => self.short.drain_into(simd, &mut self.pending));
+        self.long.drain_into(&mut self.pending);
+        self.emit(0, emitter);
+        self.section = 0;
     }
 
     fn drain(&mut self, emitter: &mut Emitter) {
-        dispatch!(self.level, simd => self.drain_with(simd, emitter));
-    }
-
-    #[inline(always)]
-    fn drain_with<S: Simd>(&mut self, simd: S, emitter: &mut Emitter) {
-        self.find_chunks(simd);
-        self.find_macs_with_colons(emitter);
-        self.gather_new(simd);
-        self.length = 0;
-        let text = if self.new_text.is_ascii() {
-            for byte in self.new_text.iter_mut() {
-                byte.make_ascii_lowercase();
+        dispatch!(self.level, simd => {
+            if self.find_chunks(simd) {
+                emitter.terms.add_names(&[term_of_fractions(false)], Cover::only(self.section));
             }
-            self.new_text.writer(PADDING).push_first(PADDING, &[0; PADDING]);
-            &mut self.new_text[..]
-        } else {
-            emitter.add_unspaced(&self.new_text);
-            self.normalised.clear();
-            normalise(&self.new_text, &mut self.normalised);
-            &mut self.normalised
-        };
-        emitter.add(simd, text);
+            self.find_macs_with_colons(emitter);
+            self.admit_chunks(simd);
+        });
+        self.length = 0;
+        self.emit(pending::BATCH_BYTES, emitter);
     }
 
+    fn emit(&mut self, bytes_min: usize, emitter: &mut Emitter) {
+        let text = &mut self.normalised;
+        self.pending.drain(bytes_min, |chunks, cover| {
+            text.clear();
+            dispatch!(self.level, simd => {
+                if chunks.is_ascii() {
+                    text.extend(chunks.iter().map(u8::to_ascii_lowercase));
+                    text.extend([0; PADDING]);
+                } else {
+                    emitter.add_unspaced(chunks);
+                    normalise(chunks, text);
+                }
+                emitter.add(simd, text, cover);
+            })
+        });
+    }
+
+    /// Says whether it has left out a fraction that gives a term.
     #[inline(always)]
-    fn find_chunks<S: Simd>(&mut self, simd: S) {
-        self.text[self.length..][..STRIDE].fill(0);
-        // Several loops, so that the middle ones handle eight strides at once. `inside` and `letters` have an
-        // empty stride before the first.
-        let [inside, letters, numeric, digits, spaces, colons] = &mut *self.masks;
-        let strides = self.length.div_ceil(STRIDE);
-        for at in 0..strides {
-            let stride = Stride::at(simd, &self.text[..], at * STRIDE);
+    fn find_chunks<S: Simd>(&mut self, simd: S) -> bool {
+        // Several loops, so that the middle ones handle eight strides at once. Each mask has an empty stride before the
+        // first, and two after the last.
+        let strides = self.length.div_ceil(STRIDE).next_multiple_of(8);
+        self.text[self.length..(strides + 2) * STRIDE].fill(0);
+        let [inside, kept, letters, numeric, digits, high_digits, dots, zones, spaces, colons] =
+            &mut *self.masks;
+        for at in 1..strides + 3 {
+            let stride = Stride::at(simd, &self.text[..], (at - 1) * STRIDE);
             let is = |byte: u8| stride.0.simd_eq(byte);
-            letters[at + 1] = (((stride.0 | 0x20) - b'a').simd_le(25) | stride.0.simd_ge(0x80)).to_bitmask();
+            letters[at] = (((stride.0 | 0x20) - b'a').simd_le(25) | stride.0.simd_ge(0x80)).to_bitmask();
             // The joiners `.` and `/` adjoin the digits.
             (numeric[at], digits[at]) = (stride.within(b'.', b'9'), stride.digits());
+            high_digits[at] = stride.within(b'2', b'9');
+            (dots[at], zones[at]) = (is(b'.').to_bitmask(), is(b'Z').to_bitmask());
             (spaces[at], colons[at]) = (is(b' ').to_bitmask(), is(b':').to_bitmask());
-            inside[at + 1] =
-                (is(b'-') | is(b'_') | is(b'@') | is(b'\\')).to_bitmask() | numeric[at] | letters[at + 1];
+            inside[at] =
+                (is(b'-') | is(b'_') | is(b'@') | is(b'\\')).to_bitmask() | numeric[at] | letters[at];
         }
-        letters[strides + 1] = 0;
         let eight = |masks: &[u64], at: usize| u64x8::from_slice(simd, &masks[at..at + 8]);
-        for at in (0..strides).step_by(8) {
-            let after_letter = eight(letters, at + 1) << 1 | eight(letters, at) >> 63;
-            let before_letter = eight(letters, at + 1) >> 1 | eight(letters, at + 2) << 63;
+        for at in (1..strides).step_by(8) {
+            let after_letter = eight(letters, at) << 1 | eight(letters, at - 1) >> 63;
+            let before_letter = eight(letters, at) >> 1 | eight(letters, at + 1) << 63;
             // A digit may end the stride before.
             let after_word = after_letter | eight(digits, at) << 1 | 1;
             let joints = before_letter & (eight(spaces, at) & after_letter | eight(colons, at) & after_word);
-            (eight(inside, at + 1) | joints).store_slice(&mut inside[at + 1..at + 9]);
+            (eight(inside, at) | joints).store_slice(&mut inside[at..at + 8]);
         }
-        for at in (0..strides).step_by(8) {
-            let was_inside = eight(inside, at) >> 63;
-            let kept = without_small_numbers(
-                eight(inside, at + 1),
-                was_inside,
-                eight(numeric, at),
-                eight(digits, at),
-            );
-            (kept ^ (kept << 1 | was_inside)).store_slice(&mut numeric[at..at + 8]);
+        let mut fractions = u64x8::splat(simd, 0);
+        // A chunk that the end of a stride cuts is whole in a stretch from the middle of one to the middle of the next.
+        let kept_between = spaces;
+        kept_between[0] = u64::MAX;
+        for (is_between, out) in [(false, &mut *kept), (true, &mut *kept_between)] {
+            for at in (1..strides).step_by(8) {
+                let stretches = Stretches {
+                    inside: stretches(simd, inside, at, is_between),
+                    was_inside: stretches(simd, inside, at - 1, is_between) >> 63,
+                    digits: stretches(simd, digits, at, is_between),
+                    high_digits: stretches(simd, high_digits, at, is_between),
+                    dots: stretches(simd, dots, at, is_between),
+                    numeric: stretches(simd, numeric, at, is_between),
+                    zones: stretches(simd, zones, at, is_between),
+                };
+                let (left, found) = stretches.sieve();
+                left.store_slice(&mut out[at..at + 8]);
+                fractions |= found;
+            }
         }
-        let changes = &numeric[..strides];
+        for at in 1..strides + 1 {
+            kept[at] &= kept_between[at] << 32 | kept_between[at - 1] >> 32;
+        }
         self.edges.clear();
         let mut edges = self.edges.writer(self.length + STRIDE);
-        for (at, &bits) in changes.iter().enumerate() {
-            edges.push_bits(simd, bits, at * STRIDE);
+        for (at, &[before, own]) in kept[..=strides].array_windows().enumerate() {
+            edges.push_bits(simd, own ^ (own << 1 | before >> 63), at * STRIDE);
         }
+        fractions.simd_eq(0).any_false()
     }
 
     /// Of the five colons of a MAC, one stride has at least three.
     #[inline(always)]
     fn find_macs_with_colons(&self, emitter: &mut Emitter) {
         let [.., colons] = &*self.masks;
-        for (at, &colons) in (0..self.length).step_by(STRIDE).zip(colons) {
+        for (at, &colons) in (0..self.length).step_by(STRIDE).zip(&colons[1..]) {
             let before = |later: u64| colons & (later >> 2 | later >> 3);
             let three = before(before(colons));
             // Those that are not near an end of the stride must have all five in it.
@@ -191,21 +213,20 @@ impl Chunker {
                 emitter.add_macs(
                     &self.text[..self.length],
                     first.saturating_sub(MAC_COLONS_BYTES / 2)..last + 1,
+                    Cover::only(self.section),
                 );
             }
         }
     }
 
     #[inline(always)]
-    fn gather_new<S: Simd>(&mut self, simd: S) {
-        let (text, chunks) = (&*self.text, self.edges.as_chunks().0);
+    fn admit_chunks<S: Simd>(&mut self, simd: S) {
+        let (text, chunks, here) = (&*self.text, self.edges.as_chunks().0, Cover::only(self.section));
         self.unseen.clear();
-        self.short.sift(simd, text, chunks, &mut self.unseen);
-        self.new_text.clear();
-        let mut new_text = self.new_text.writer(self.length + SHORT_BYTES_MAX);
-        let long = self.short.admit(simd, text, &mut self.unseen, &mut new_text);
+        self.short.sift(simd, text, chunks, self.section, &mut self.unseen);
+        let long = self.short.admit(simd, text, &mut self.unseen, self.section, &mut self.pending);
         for &[start, end] in &self.unseen[..long] {
-            self.long.admit(simd, text, start.into()..end.into(), &mut new_text);
+            self.long.admit(simd, &text[start.into()..end.into()], here, &mut self.pending);
         }
     }
 }
@@ -224,24 +245,10 @@ fn each_window(text: &[u8], mut visit: impl FnMut(&mut [u8])) {
     }
 }
 
-/// Clears most chunks that can give no term from `inside`: ports, IPv4 addresses, parts of times. They would be up to
-/// half of all lookups, and crowd the cache. One that is not wholly in the stride stays, as does one over 16 bytes.
+/// Eight masks from `at` on, or from the middle of each to the middle of the next.
 #[inline(always)]
-fn without_small_numbers<S: Simd>(
-    inside: u64x8<S>,
-    was_inside: u64x8<S>,
-    numeric: u64x8<S>,
-    digits: u64x8<S>,
-) -> u64x8<S> {
-    // Cisco writes a MAC in fours.
-    let fours = runs_of(4, digits);
-    let numeric = numeric & !runs_of(DIGITS_MIN, digits) & !(fours & fours >> 5);
-    let starts = numeric & !(inside << 1 | was_inside);
-    // Adding its first bit to a run carries to the bit after it. No carry goes the other way, so that takes steps.
-    let (mut reached, mut run) = (((numeric + starts) & !inside) >> 1, inside);
-    for shift in [1, 2, 4, 8] {
-        reached |= reached >> shift & run;
-        run &= run >> shift;
-    }
-    inside & (inside + (reached & starts))
+fn stretches<S: Simd>(simd: S, masks: &[u64], at: usize, is_between: bool) -> u64x8<S> {
+    let (own, next) =
+        (u64x8::from_slice(simd, &masks[at..at + 8]), u64x8::from_slice(simd, &masks[at + 1..at + 9]));
+    if is_between { own >> 32 | next << 32 } else { own }
 }

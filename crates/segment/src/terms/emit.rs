@@ -11,13 +11,14 @@ use spoor_query::text::{find_macs, find_macs_from};
 use super::chains::{Chain, Link, TOKENS_MAX, term_of_list};
 use super::fragments::{BESIDE_DIGIT, add_bridges, add_grams, add_hex_windows, add_samples};
 use super::hex::{PREFIX_BYTES, WINDOW_BYTES, hex_samples, term_of_digits, unsampled_term};
-use super::list::List;
+use super::list::{List, Writer};
 use super::recent::BlockTerms;
 use super::rules::{
     LENGTH_JUDGED_MAX, Treatment, coarse_term, fraction_term, noise_term, short_id, whole_term,
 };
 use super::text::{PADDING, STRIDE, Shape, Stride, Token};
 use super::unspaced::unspaced_terms;
+use crate::lists::cover::Cover;
 
 /// Tokens this long are mostly encoded data, nearly every gram of which is new.
 const NOISE_BYTES_MIN: usize = 24;
@@ -89,7 +90,7 @@ pub struct Emitter {
     marks: List<[u64; 4]>,
     tokens: List<Found>,
     links: List<Link>,
-    chains: Vec<Chain>,
+    chains: List<Chain>,
     long_tokens: List<Found>,
     noise: Vec<Found>,
     /// The tokens that have a digit and may have a gram, and their text.
@@ -97,6 +98,8 @@ pub struct Emitter {
     mixed_text: List<u8>,
     long: List<u64>,
     identifiers: List<u64>,
+    /// Long terms that stand for the whole block, since no hunt for an indicator depends on them.
+    anywhere: List<u64>,
     short: List<u32>,
 }
 
@@ -106,13 +109,9 @@ impl Emitter {
         (self.noise_bytes, self.payload_bytes) = (0, 0);
     }
 
-    pub fn end_section(&mut self) {
-        self.terms.section += 1;
-    }
-
     /// For text as it is written, since colons cut a MAC into chunks. Its first colon lies in `near`.
-    pub fn add_macs(&mut self, text: &[u8], near: Range<usize>) {
-        find_macs_from(text, near, |mac, _| self.terms.add_long(&[term_of_digits(&mac.0)]));
+    pub fn add_macs(&mut self, text: &[u8], near: Range<usize>, cover: Cover) {
+        find_macs_from(text, near, |mac, _| self.terms.add_names(&[term_of_digits(&mac.0)], cover));
     }
 
     /// For text beyond ASCII, before it is normalised.
@@ -123,30 +122,31 @@ impl Emitter {
     }
 
     /// For normalised text that [`Self::add`] gets in parts, none of which may hold all of a list of numbers.
-    pub fn add_long_lists(&mut self, text: &[u8], bytes_min: usize) {
+    pub fn add_long_lists(&mut self, text: &[u8], bytes_min: usize, cover: Cover) {
         let lists = text.split(|&byte| !byte.is_ascii_digit() && byte != b'-');
         for list in lists.filter(|list| list.len() >= bytes_min && list.contains(&b'-')) {
-            self.terms.add_long(&[term_of_list(list)]);
+            self.terms.add_names(&[term_of_list(list)], cover);
         }
     }
 
     /// `text` is normalised and padded, and is left spoilt.
     #[inline(always)]
-    pub fn add<S: Simd>(&mut self, simd: S, text: &mut [u8]) {
+    pub fn add<S: Simd>(&mut self, simd: S, text: &mut [u8], cover: Cover) {
         let all = 0..text.len() - PADDING;
         self.long.clear();
         self.identifiers.clear();
+        self.anywhere.clear();
         self.short.clear();
         self.find_tokens(simd, text);
         self.add_own_terms(text);
         self.add_terms_of_long_tokens(simd, text);
         self.add_chains(text);
         find_macs(&text[all.clone()], |mac, _| self.long.push(term_of_digits(&mac.0)));
-        add_bridges(simd, text, all.clone(), &mut self.positions, &mut self.long);
+        add_bridges(simd, text, all.clone(), &mut self.positions, &mut self.anywhere);
         for Found { start, end, .. } in self.noise.drain(..) {
             let token = start as usize..end as usize;
-            self.long.push(noise_term());
-            add_samples(simd, text, token.clone(), &mut self.positions, &mut self.long);
+            self.anywhere.push(noise_term());
+            add_samples(simd, text, token.clone(), &mut self.positions, &mut self.anywhere);
             // It gives no grams, so it needs a head whatever it starts with.
             self.short.push(Token { around: text, start: token.start, end: token.end }.head_term());
             text[token].fill(b' ');
@@ -164,8 +164,9 @@ impl Emitter {
         add_grams(simd, &self.mixed_text, 0..self.mixed_text.len() - PADDING, &mut self.short);
         self.short[first..].iter_mut().for_each(|gram| *gram |= BESIDE_DIGIT);
         add_grams(simd, text, all, &mut self.short);
-        self.terms.add_long(&self.long);
-        self.terms.add_identifiers(&self.identifiers);
+        self.terms.add_names(&self.long, cover);
+        self.terms.add_within(&self.identifiers, cover);
+        self.terms.add_long(&self.anywhere);
         self.terms.add_short(&self.short);
     }
 
@@ -281,27 +282,47 @@ impl Emitter {
             joined.push_if(link.is_joined_to(next, text), at);
         }
         drop(joined);
-        let mut long = self.long.writer(usize::from(TOKENS_MAX) * self.positions.len());
+        let most = usize::from(TOKENS_MAX) * self.positions.len();
+        let (mut long, mut anywhere) = (self.long.writer(most), self.anywhere.writer(most));
         self.chains.clear();
-        self.chains.extend(self.positions.iter().map(|&last| Chain::pair(text, links, last)));
-        for _ in 2..TOKENS_MAX {
+        let mut chains = self.chains.writer(self.positions.len());
+        for &last in self.positions.iter() {
+            let pair = Chain::pair(text, links, last);
+            add_chain(pair, text, links, &mut long, &mut anywhere);
+            let (longer, is_chain) = pair.longer(text, links);
+            chains.push_if(is_chain, longer);
+        }
+        drop(chains);
+        let mut chains = &mut self.chains[..];
+        for _ in 3..TOKENS_MAX {
             let mut kept = 0;
-            for at in 0..self.chains.len() {
-                let chain = self.chains[at];
-                let ((term, is_telling), (longer, is_chain)) =
-                    (chain.term(text, links), chain.longer(text, links));
-                long.push_if(is_telling, term);
-                self.chains[kept] = longer;
+            for at in 0..chains.len() {
+                add_chain(chains[at], text, links, &mut long, &mut anywhere);
+                let is_chain;
+                (chains[kept], is_chain) = chains[at].longer(text, links);
                 kept += usize::from(is_chain);
             }
-            self.chains.truncate(kept);
+            chains = &mut chains[..kept];
         }
-        for chain in &self.chains {
-            let (term, is_telling) = chain.term(text, links);
-            long.push_if(is_telling, term);
+        for &chain in &*chains {
+            add_chain(chain, text, links, &mut long, &mut anywhere);
             if let Some((term, _)) = chain.list_term(text, links) {
                 long.push(term);
             }
         }
     }
+}
+
+#[inline(always)]
+fn add_chain(
+    chain: Chain,
+    text: &[u8],
+    links: &[Link],
+    names: &mut Writer<'_, u64>,
+    others: &mut Writer<'_, u64>,
+) {
+    let (term, is_telling) = chain.term(text, links);
+    let is_name = chain.is_name(term);
+    names.push_if(is_telling & is_name, term);
+    others.push_if(is_telling & !is_name, term);
 }

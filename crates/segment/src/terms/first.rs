@@ -9,8 +9,7 @@ use super::need::{Need, Rarity};
 use super::require::Context;
 use super::rules::mix;
 use super::text::{Shape, Token, is_word, normalise_by, tokens};
-
-pub const TERM_BITS: u32 = 40;
+use crate::key::FIRST_TERM_BITS as TERM_BITS;
 
 const CHAIN: u64 = 1;
 const SAMPLE: u64 = 2;

@@ -12,10 +12,12 @@ mod hex;
 mod list;
 pub mod need;
 pub mod numbers;
+mod pending;
 pub mod recent;
 pub mod require;
 mod rules;
 mod seen;
+mod sieve;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -24,11 +26,7 @@ pub mod values;
 
 use spoor_model::{FileId, SourceId};
 
-use crate::key::{Key, Keys};
-
-/// A year has 10^10 blocks of some 10,000 terms, and a name is two neighbouring keys. That is 3 blocks whose terms
-/// only share its hash.
-pub const TERM_BITS: u32 = 46;
+use crate::key::{Key, Keys, without_tail};
 
 /// Terms below 2 to this power have a table of their own. They are of kinds that have only a million or two
 /// members, which stand so close there that a key costs a few bits instead of twenty.
@@ -39,7 +37,7 @@ pub const SOURCE_KEYS: Keys = 1 << 64..=(1 << 64 | u32::MAX as Key);
 
 #[inline(always)]
 pub fn is_short_term(term: u64) -> bool {
-    term >> SHORT_TERM_BITS == 0
+    without_tail(term) >> SHORT_TERM_BITS == 0
 }
 
 pub fn file_key(file: FileId) -> Key {

@@ -9,6 +9,7 @@ use spoor_query::text::Network;
 use super::addresses::{has_few_members, member_ranges, network_ranges};
 use super::is_short_term;
 use crate::key::{Key, Keys, Table};
+use crate::term_keys::TermKeys;
 
 /// A guess at how few blocks a lookup gives, from the shape of its text. Greater is rarer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -48,11 +49,14 @@ impl Lookup {
         }
     }
 
-    pub fn ranges(&self) -> Vec<(Table, Keys)> {
+    pub fn ranges(&self, term_keys: TermKeys) -> Vec<(Table, Keys)> {
         match *self {
             Self::Terms(first, last) => {
-                let table = if is_short_term(first) { Table::ShortTerms } else { Table::Terms };
-                vec![(table, first.into()..=last.into())]
+                let (table, term_keys) = match is_short_term(first) {
+                    true => (Table::ShortTerms, TermKeys::Short),
+                    false => (Table::Terms, term_keys),
+                };
+                term_keys.ranges(first..=last).into_iter().map(|keys| (table, keys)).collect()
             }
             Self::Numbers(first, last) => vec![(Table::Numbers, first..=last)],
             Self::ShortId(key) => vec![(Table::ShortIds, key.into()..=key.into())],

@@ -194,7 +194,7 @@ impl NumberCollector {
     fn add_field(&mut self, field: Field<'_>, text: &[u8], terms: &mut BlockTerms) {
         let [0..=b'9', ..] = field.value.bytes else {
             if let Some(hash) = value_hash(onwards(text, field.value.bytes), field.value.bytes.len()) {
-                terms.add_long(&[value_term(self.hashes.of(field.name()), hash)]);
+                terms.add_common(value_term(self.hashes.of(field.name()), hash));
             }
             return;
         };

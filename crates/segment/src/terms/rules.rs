@@ -5,8 +5,9 @@ use std::ops::RangeInclusive;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::text::{Shape, Token, runs_of};
-use super::{SHORT_TERM_BITS, TERM_BITS};
+use super::SHORT_TERM_BITS;
+use super::text::{Shape, Token};
+use crate::key::{TAIL_BITS, TERM_BITS};
 
 /// Joined tokens are indexed together, so they must be in one chunk.
 pub const JOINERS: &[u8; 6] = b".-_@\\/";
@@ -15,7 +16,7 @@ pub const DIGITS_MIN: usize = 6;
 /// No rule here tells longer tokens apart by their length.
 pub const LENGTH_JUDGED_MAX: usize = 25;
 /// For a token with a digit, and for one without.
-pub const IDENTIFIER_BYTES_MIN: [usize; 2] = [10, 16];
+const IDENTIFIER_BYTES_MIN: [usize; 2] = [10, 16];
 /// Shorter hex tokens are the groups of UUIDs and the like, whose beginnings nobody searches for.
 const HEX_HEAD_TOKEN_BYTES: usize = 13;
 
@@ -51,7 +52,7 @@ impl Shape {
         self.starts_with_digit && self.length <= 10 && (is_long_number || !self.is_hex)
     }
 
-    /// Whether it is likely rare enough that the index should say in which sections of a block it stands.
+    /// Whether it is so likely to be rare that even format 3 says in which sections of a block it stands.
     pub const fn is_identifier(self) -> bool {
         self.length >= IDENTIFIER_BYTES_MIN[!self.has_digit as usize]
     }
@@ -60,14 +61,6 @@ impl Shape {
     pub const fn has_head(self) -> bool {
         self.length >= 4 && !self.is_hex && !self.starts_with_digit || self.length >= HEX_HEAD_TOKEN_BYTES
     }
-}
-
-/// False if no token in the ASCII text with these digits and letters [`Shape::is_identifier`].
-#[inline(always)]
-pub fn may_hold_identifier(digits: u64, letters: u64) -> bool {
-    let [with_digit, without] = IDENTIFIER_BYTES_MIN.map(|length| runs_of(length, digits | letters));
-    // A token that is too short to count without its digit has one in some run of letters and digits.
-    (with_digit & !runs_of(IDENTIFIER_BYTES_MIN[0], letters)) | without != 0
 }
 
 impl Token<'_> {
@@ -187,7 +180,9 @@ pub fn term(kind: Kind, value: u64) -> u64 {
 
 #[inline(always)]
 pub fn whole_term(hash: u64) -> u64 {
-    hash >> (64 - TERM_BITS)
+    const SPARE_BITS: u32 = 64 - TERM_BITS;
+    let tail = 1 + ((hash % (1 << SPARE_BITS) * ((1 << TAIL_BITS) - 1)) >> SPARE_BITS);
+    tail << TERM_BITS | hash >> SPARE_BITS
 }
 
 /// The lowest two bits of a short term tell its kind (coarse, head or either gram), so that their table is even
@@ -204,7 +199,12 @@ pub fn noise_term() -> u64 {
 
 #[inline(always)]
 pub fn fraction_term(token: &Token<'_>) -> u64 {
-    term(Kind::Fraction, token.text().ends_with(b"z").into())
+    term_of_fractions(token.text().ends_with(b"z"))
+}
+
+#[inline(always)]
+pub fn term_of_fractions(has_zone: bool) -> u64 {
+    term(Kind::Fraction, has_zone.into())
 }
 
 /// The key of a token whose treatment is [`Treatment::ShortId`].

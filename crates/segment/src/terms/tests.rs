@@ -1,12 +1,13 @@
 //! Holds the batched, cached tokeniser to the rules applied one token and one position at a time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fearless_simd::{Level, dispatch};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use spoor_query::text::find_macs;
+use spoor_records::Sections;
 use spoor_records::vector::levels;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,25 +18,67 @@ use super::fragments::{BESIDE_DIGIT, add_bridges, add_grams};
 use super::hex::{PREFIX_BYTES, WINDOW_BYTES, hex_samples, term_of_digits, unsampled_term};
 use super::list::List;
 use super::need::Need;
-use super::recent::SECTION_BITS;
 use super::require::Context;
 use super::rules::{Treatment, fraction_term, noise_term, short_id};
 use super::text::{normalise, tokens};
 use super::unspaced::unspaced_terms;
 use super::{first, is_short_term};
+use crate::key::{long_key, without_tail};
+use crate::lists::cover::{Cover, SECTION_BITS};
+use crate::term_keys::TermKeys;
 
 #[derive(Debug, Default, PartialEq)]
 struct Terms {
-    anywhere: BTreeSet<u64>,
+    all: BTreeSet<u64>,
     short_ids: BTreeSet<u32>,
-    /// With their sections.
-    identifiers: BTreeSet<(u64, u64)>,
+    /// From the first section to the last, for those that do not stand for the whole block.
+    located: BTreeMap<u64, Sections>,
+    /// Those that something else than an identifier gave. It is not stored.
+    others: BTreeSet<u64>,
+}
+
+impl Terms {
+    fn add(&mut self, sections: Sections, terms: impl IntoIterator<Item = u64>) {
+        for term in terms {
+            self.others.insert(term);
+            self.add_identifier(sections, term);
+        }
+    }
+
+    fn add_identifier(&mut self, sections: Sections, term: u64) {
+        self.all.insert(term);
+        *self.located.entry(term).or_insert(sections) |= sections;
+    }
+
+    fn stored_in_format_3(mut self) -> Self {
+        self.located.retain(|&term, sections| {
+            *sections = Sections::between(*sections.hull().start(), *sections.hull().end());
+            sections.hull().len() <= 5 && !is_short_term(term)
+        });
+        Self { others: BTreeSet::new(), ..self }
+    }
+
+    /// As a list would hold them.
+    fn stored(mut self) -> Self {
+        self.located.retain(|&term, sections| {
+            *sections = Cover::of(*sections).sections();
+            *sections != Sections::ALL && !is_short_term(term)
+        });
+        Self { others: BTreeSet::new(), ..self }
+    }
 }
 
 type Section = Vec<Vec<u8>>;
 
 fn by_the_rules(sections: &[Section]) -> Terms {
-    with_chains(sections, |chain| chain)
+    with_chains(sections, |chain| chain).stored()
+}
+
+/// Format 3 gives sections only to identifiers, and these are exact unless they span more than five.
+fn by_the_rules_of_format_3(sections: &[Section]) -> Terms {
+    let mut terms = with_chains(sections, |chain| chain);
+    terms.located.retain(|term, _| !terms.others.contains(term));
+    terms.stored_in_format_3()
 }
 
 fn with_chains(sections: &[Section], read: fn(Chain) -> Chain) -> Terms {
@@ -45,37 +88,39 @@ fn with_chains(sections: &[Section], read: fn(Chain) -> Chain) -> Terms {
     {
         let (mut text, mut links) = (Vec::new(), Vec::new());
         let all = normalise(record, &mut text);
-        unspaced_terms(record, |term, _| _ = terms.anywhere.insert(term));
-        find_macs(record, |mac, _| _ = terms.anywhere.insert(term_of_digits(&mac.0)));
+        let here = Sections::only(section);
+        unspaced_terms(record, |term, _| terms.add(Sections::ALL, [term]));
+        find_macs(record, |mac, _| terms.add(here, [term_of_digits(&mac.0)]));
         for token in tokens(&text) {
             match token.term() {
-                _ if token.is_fraction() => terms.anywhere.insert(fraction_term(&token)),
+                _ if token.is_fraction() => terms.add(here, [fraction_term(&token)]),
                 _ if token.treatment() == Treatment::ShortId => {
-                    terms.short_ids.insert(short_id(token.hash()))
+                    _ = terms.short_ids.insert(short_id(token.hash()))
                 }
-                Some(term) if token.shape().is_identifier() && !is_short_term(term) => {
-                    terms.identifiers.insert((term, section))
-                }
-                term => term.is_some_and(|term| terms.anywhere.insert(term)),
-            };
-            terms.anywhere.extend(token.has_head().then(|| u64::from(token.head_term())));
-            terms.anywhere.extend(token.prefix_term().filter(|_| token.len() > PREFIX_BYTES));
+                Some(term) if token.shape().is_identifier() => terms.add_identifier(here, term),
+                term => terms.add(here, term),
+            }
+            terms.add(Sections::ALL, token.has_head().then(|| u64::from(token.head_term())));
+            terms.add(here, token.prefix_term().filter(|_| token.len() > PREFIX_BYTES));
             for (window, at) in token.text().windows(WINDOW_BYTES).zip(token.start as u32..) {
                 if window.iter().all(u8::is_ascii_hexdigit) && !token.is_one_window() {
-                    hex_samples(&text, &[at], |term| _ = terms.anywhere.insert(term));
+                    hex_samples(&text, &[at], |term| terms.add(here, [term]));
                 }
             }
             let (mut grams, kind) = (List::default(), if token.shape().has_digit { BESIDE_DIGIT } else { 0 });
             for at in token.start..token.end {
                 dispatch!(Level::baseline(), simd => add_grams(simd, &text, at..token.end.min(at + 7), &mut grams));
             }
-            terms.anywhere.extend(grams.iter().map(|gram| u64::from(gram | kind)));
+            terms.add(Sections::ALL, grams.iter().map(|gram| u64::from(gram | kind)));
             if let Some(link) = token.link() {
                 links.push(link);
                 for chain in chains_to_last(&text, &links).map(read) {
                     let (term, is_telling) = chain.term(&text, &links);
-                    terms.anywhere.extend(is_telling.then_some(term));
-                    terms.anywhere.extend(chain.list_term(&text, &links).map(|(term, _)| term));
+                    terms.add(
+                        if chain.is_name(term) { here } else { Sections::ALL },
+                        is_telling.then_some(term),
+                    );
+                    terms.add(here, chain.list_term(&text, &links).map(|(term, _)| term));
                 }
             }
         }
@@ -85,32 +130,36 @@ fn with_chains(sections: &[Section], read: fn(Chain) -> Chain) -> Terms {
                 add_bridges(simd, &text, at..at + 6, &mut scratch, &mut bridges);
             });
         }
-        terms.anywhere.extend(bridges.iter());
+        terms.add(Sections::ALL, bridges.to_vec());
     }
     terms
 }
 
 fn emitted(chunker: &mut Chunker, emitter: &mut Emitter, sections: &[Section]) -> Terms {
-    chunker.reset();
+    emitter.terms.has_finer_sections = true;
+    tokenised(chunker, emitter, sections).stored()
+}
+
+fn tokenised(chunker: &mut Chunker, emitter: &mut Emitter, sections: &[Section]) -> Terms {
     emitter.reset();
-    for section in sections {
+    for (at, section) in sections.iter().enumerate() {
+        if at > 0 {
+            chunker.next_section(emitter);
+        }
         section.iter().for_each(|record| chunker.add(record, emitter));
-        chunker.end_section(emitter);
     }
+    chunker.end_block(emitter);
     let found = &emitter.terms;
-    Terms {
-        anywhere: found.short.iter().map(|&term| term.into()).chain(found.long.to_vec()).collect(),
-        short_ids: found.short_ids.iter().copied().collect(),
-        identifiers: found
-            .identifiers
-            .iter()
-            .map(|entry| (entry >> SECTION_BITS, entry % (1 << SECTION_BITS)))
-            .collect(),
+    let mut terms = Terms { short_ids: found.short_ids.iter().copied().collect(), ..Terms::default() };
+    terms.add(Sections::ALL, found.short.iter().map(|&term| term.into()).chain(found.long.to_vec()));
+    for entry in found.located.iter() {
+        terms.add(Sections::only((entry % (1 << SECTION_BITS)) as u8), [entry >> SECTION_BITS]);
     }
+    terms
 }
 
 /// Records that are made of few phrases, so that chunks repeat within and between sections.
-fn random_sections(random: &mut StdRng, records_max: usize) -> Vec<Section> {
+fn random_sections(random: &mut StdRng, sections_max: i32, records_max: usize) -> Vec<Section> {
     let alphabets = ["0123456789", "0123456789abcdefABC", "abcxyzQRS", "0123tz", "a1", "aȺσΣß日本—1"]
         .map(|it| Vec::from_iter(it.chars()));
     let between: [&[u8]; 14] =
@@ -144,7 +193,7 @@ fn random_sections(random: &mut StdRng, records_max: usize) -> Vec<Section> {
     };
     let section =
         |random: &mut StdRng| (0..random.random_range(0..records_max)).map(|_| record(random)).collect();
-    (0..random.random_range(1..=1 << SECTION_BITS)).map(|_| section(random)).collect()
+    (0..random.random_range(1..=sections_max)).map(|_| section(random)).collect()
 }
 
 #[test]
@@ -154,10 +203,42 @@ fn every_instruction_set_gives_the_terms_of_the_rules_block_after_block() {
         levels().into_iter().map(|level| (Chunker::at_level(level), Emitter::default())).collect();
     // More blocks than there are epochs.
     for _ in 0..300 {
-        let sections = random_sections(&mut random, 40);
+        let sections = random_sections(&mut random, 1 << SECTION_BITS, 21);
         let expected = by_the_rules(&sections);
         for (chunker, emitter) in &mut tokenisers {
             assert_eq!(emitted(chunker, emitter, &sections), expected);
+        }
+    }
+}
+
+#[test]
+fn a_block_of_eight_sections_gets_the_sections_of_format_3() {
+    let (mut random, mut chunker, mut emitter) =
+        (StdRng::seed_from_u64(6), Chunker::default(), Emitter::default());
+    for records_max in [2, 3, 5, 40].repeat(75) {
+        let sections = random_sections(&mut random, 8, records_max);
+        let found = tokenised(&mut chunker, &mut emitter, &sections).stored_in_format_3();
+        assert_eq!(found, by_the_rules_of_format_3(&sections));
+    }
+}
+
+#[test]
+fn the_numbers_that_are_sieved_out_give_no_term_wherever_they_stand() {
+    let mut random = StdRng::seed_from_u64(2);
+    let ends = [".", ".", ".", ".", " ", " ", ":", ",", "Z,", "Z,", "Z ", "z,", "Z", "/", "-", " at ", "é"];
+    let mut tokenisers =
+        Vec::from_iter(levels().into_iter().map(|level| (Chunker::at_level(level), Emitter::default())));
+    for _ in 0..2000 {
+        let mut text = " ".repeat(random.random_range(0..600));
+        for _ in 0..random.random_range(1..12) {
+            let length = *[1, 2, 3, 3, 3, 4, 5, 6, 6, 7, 10].choose(&mut random).unwrap();
+            text.extend((0..length).map(|_| ['0', '1', '2', '9'].choose(&mut random).unwrap()));
+            text += ends.choose(&mut random).unwrap();
+        }
+        let sections = [Vec::new(), vec![text.into_bytes()]];
+        let expected = by_the_rules(&sections);
+        for (chunker, emitter) in &mut tokenisers {
+            assert_eq!(emitted(chunker, emitter, &sections), expected, "{}", sections[1][0].escape_ascii());
         }
     }
 }
@@ -170,8 +251,11 @@ fn records_and_chunks_may_be_longer_than_a_batch() {
         [vec![b"before".to_vec(), numbers(" "), numbers("."), vec![b'7'; 70_000]], vec![vec![b'7'; 70_000]]];
     let mut expected = by_the_rules(&sections);
     // The sevens are too many for samples.
-    hex_samples(&[b'7'; WINDOW_BYTES], &[0], |term| _ = expected.anywhere.remove(&term));
-    expected.anywhere.insert(unsampled_term());
+    hex_samples(&[b'7'; WINDOW_BYTES], &[0], |term| {
+        expected.all.remove(&term);
+        expected.located.remove(&term);
+    });
+    expected.add_identifier(Sections::between(0, 1), unsampled_term());
     assert_eq!(emitted(&mut Chunker::default(), &mut Emitter::default(), &sections), expected);
 }
 
@@ -180,26 +264,28 @@ fn past_its_allowance_encoded_data_gives_samples_in_place_of_grams() {
     let mut random = StdRng::seed_from_u64(2);
     let record = |_| (0..100).map(|_| random.random_range(b'a'..=b'z')).collect();
     let sections = [(0..3_000).map(record).collect()];
-    let (all, thinned) =
+    let (expected, thinned) =
         (by_the_rules(&sections), emitted(&mut Chunker::default(), &mut Emitter::default(), &sections));
-    let short_terms = |terms: &Terms| terms.anywhere.iter().filter(|&&term| is_short_term(term)).count();
-    assert!(thinned.anywhere.contains(&noise_term()) && short_terms(&thinned) < short_terms(&all) / 3);
-    assert_eq!(thinned.identifiers, all.identifiers);
+    let short_terms = |terms: &Terms| terms.all.iter().filter(|&&term| is_short_term(term)).count();
+    assert!(thinned.all.contains(&noise_term()) && short_terms(&thinned) < short_terms(&expected) / 3);
+    assert_eq!(thinned.located, expected.located);
 }
 
 /// Stored segments hold these, so a rule that changes any needs a new generation, or a matcher that asks the block's edition.
 #[test]
 fn the_terms_are_those_of_format_3() {
     let mut random = StdRng::seed_from_u64(3);
-    let mut bytes = Vec::new();
+    let (mut bytes, mut long_keys) = (Vec::new(), Vec::new());
     for _ in 0..200 {
-        let Terms { mut anywhere, short_ids, identifiers } =
-            with_chains(&random_sections(&mut random, 10), Chain::without_port);
-        anywhere.extend(identifiers.iter().map(|(term, _)| term));
-        anywhere.extend(short_ids.into_iter().map(u64::from));
-        bytes.extend(anywhere.iter().flat_map(|term| term.to_le_bytes()));
+        let Terms { all, short_ids, .. } =
+            with_chains(&random_sections(&mut random, 8, 10), Chain::without_port);
+        long_keys.extend(all.iter().flat_map(|&term| long_key(term).to_le_bytes()));
+        let mut all = BTreeSet::from_iter(all.into_iter().map(without_tail));
+        all.extend(short_ids.into_iter().map(u64::from));
+        bytes.extend(all.iter().flat_map(|term| term.to_le_bytes()));
     }
     assert_eq!(xxh3_64(&bytes), 5_299_567_435_616_554_149);
+    assert_eq!(xxh3_64(&long_keys), 18_190_793_549_944_008_082, "format 4 has other tails");
 }
 
 /// The figure is that of 0.2.0's own planner.
@@ -209,7 +295,7 @@ fn the_first_generation_is_asked_for_the_keys_that_it_always_was() {
         let sorted = |needs: &[Need]| BTreeSet::from_iter(needs.iter().map(keys));
         match need {
             Need::Anything => String::new(),
-            Need::Lookup(lookup, _) => format!("{:?}", lookup.ranges()),
+            Need::Lookup(lookup, _) => format!("{:?}", lookup.ranges(TermKeys::Short)),
             Need::All(needs) => format!("all {:?}", sorted(needs)),
             Need::Any(needs) => format!("any {:?}", sorted(needs)),
         }
@@ -242,8 +328,9 @@ fn a_chunk_that_is_cut_into_windows_loses_no_term() {
     let words = Vec::from_iter((0..200_000).flat_map(&mut token));
     let list = String::from_iter((0..60_000).map(|number| format!("{number}-"))) + "1.end";
     let sections = [vec![words, format!("start.{list}").into_bytes()]];
-    let (all, found) =
+    let (expected, found) =
         (by_the_rules(&sections), emitted(&mut Chunker::default(), &mut Emitter::default(), &sections));
-    assert!(found.anywhere.is_superset(&all.anywhere) && found.anywhere.len() < all.anywhere.len() + 200);
-    assert_eq!((found.identifiers, found.short_ids), (all.identifiers, all.short_ids));
+    assert!(found.all.is_superset(&expected.all) && found.all.len() < expected.all.len() + 200);
+    assert!(expected.located.iter().all(|(term, sections)| found.located.get(term) == Some(sections)));
+    assert_eq!(found.short_ids, expected.short_ids);
 }

@@ -62,11 +62,6 @@ impl<S: Simd> Stride<S> {
     }
 
     #[inline(always)]
-    pub fn beyond_ascii(self) -> u64 {
-        self.0.simd_ge(0x80).to_bitmask()
-    }
-
-    #[inline(always)]
     pub fn digits(self) -> u64 {
         self.within(b'0', b'9')
     }

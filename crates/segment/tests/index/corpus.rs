@@ -10,8 +10,8 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use spoor_model::{
-    CopyPolicy, Environment, FileId, FileRef, FileVersion, ObjectKind, ReadSettings, SegmentMeta, SourceId,
-    SystemClock, TimeRange, Timestamp,
+    CopyPolicy, Environment, FileId, FileRef, FileVersion, ObjectKind, ReadSettings, Reading, SegmentMeta,
+    SourceId, SystemClock, TimeRange, Timestamp,
 };
 use spoor_query::{Expr, Matcher};
 use spoor_records::{Block, Parser, ReadOptions, Record, read_file};
@@ -44,6 +44,7 @@ pub struct LogFile {
     pub file: Arc<FileRef>,
     pub text: Vec<u8>,
     pub block_bytes: usize,
+    pub reading: u16,
 }
 
 impl LogFile {
@@ -51,14 +52,15 @@ impl LogFile {
         let id = FileId(random.random());
         let version = FileVersion::new(format!("{:x}", id.0), text.len() as u64, START);
         let file = FileRef { id, source: SourceId(source), key: format!("logs/{}", id.0), version };
-        Self { file: Arc::new(file), text, block_bytes }
+        Self { file: Arc::new(file), text, block_bytes, reading: Reading::VERSION }
     }
 
     fn each_block(&self, mut visit: impl FnMut(&Block<'_>)) {
         // Copies give half of the files sidecars.
         let copy = if self.file.id.0.is_multiple_of(2) { CopyPolicy::Always } else { CopyPolicy::Auto };
         let settings = ReadSettings { copy, ..ReadSettings::default() };
-        let options = ReadOptions { block_bytes: self.block_bytes, ..Default::default() };
+        let options =
+            ReadOptions { block_bytes: self.block_bytes, reading: self.reading, ..Default::default() };
         let sink = |block: &Block<'_>| {
             visit(block);
             ControlFlow::Continue(())

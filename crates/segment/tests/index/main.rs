@@ -3,6 +3,7 @@
 mod corpus;
 mod damage;
 mod filter;
+mod formats;
 mod indicators;
 mod never_too_few;
 mod released_bytes;

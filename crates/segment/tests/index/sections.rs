@@ -14,26 +14,36 @@ use spoor_segment::{Scope, Sidecar};
 use crate::corpus::{Bucket, Line, LogFile, Texts, query, scan, seeds};
 
 const BLOCK_BYTES: usize = 12_000;
+const KINDS: u32 = 15;
 
 /// Short and long ones, alone and joined to others, as the tokeniser's caches tell them apart.
-fn indicator(number: u32) -> String {
+pub fn indicator(number: u32) -> String {
     let hash = xxhash_rust::xxh3::xxh3_128(&number.to_le_bytes());
-    match number % 6 {
+    match number % KINDS {
         0 => format!("10.9.{}.{}", number / 256, number % 256),
         1 => format!("2001:db8::{number:x}"),
         2 => format!("{hash:032x}{hash:032x}"),
         3 => format!("AKIA{:016X}", hash as u64),
         4 => format!("{:08x}-4abc-{:012x}", hash as u32, hash >> 80),
+        5 => format!("site{number}.example"),
+        6 => format!("a-very-long-name-of-a-site{number}.example.com"),
+        7 => format!("web-prod-{number:05}.corp.example.com"),
+        8 => format!("SRV{number}"),
+        9 => format!("00:1a:2b:3c:{:02x}:{:02x}", number / 256, number % 256),
+        10 => format!("00-1A-2B-3C-{:02X}-{:02X}", number / 256, number % 256),
+        11 => format!("https://host{number}.example/login/page.php"),
+        12 => format!("user{number}@example.com"),
+        13 => format!("bücher{number}.example"),
         _ => format!("élan{:012x}", hash >> 80),
     }
 }
 
 /// Low numbers are in every section, and high ones once or never.
-fn popular(texts: &mut Texts) -> String {
+pub fn popular(texts: &mut Texts) -> String {
     indicator(texts.0.random_range(0..4096) >> texts.0.random_range(0..11))
 }
 
-fn file(texts: &mut Texts, source: u32) -> LogFile {
+pub fn file(texts: &mut Texts, source: u32) -> LogFile {
     let (opening, between, closing) = texts.pick(&[("", "\n", "\n"), ("{\"Records\":[", ",", "]}")]);
     let lines: Vec<String> = (0..texts.pick(&[3, 60, 700]))
         .map(|_| {
@@ -52,7 +62,7 @@ fn file(texts: &mut Texts, source: u32) -> LogFile {
 }
 
 /// The matching lines of what the index offers, and the size of each block that was read.
-async fn hunt(
+pub async fn hunt(
     bucket: &Bucket,
     meta: &SegmentMeta,
     files: &[LogFile],
@@ -79,13 +89,18 @@ async fn hunt(
 
 #[tokio::test(start_paused = true)]
 async fn sections_hold_every_match_before_and_after_merges() {
-    let mut sizes_for_rare = Vec::new();
+    let mut sizes_for_rare = [const { Vec::new() }; KINDS as usize];
     for seed in seeds(4) {
         let (mut texts, mut bucket) = (Texts::new(seed), Bucket::new(seed));
         let mut files: Vec<LogFile> = (0..12).map(|at| file(&mut texts, at % 3)).collect();
         // One input has no sections at all.
         files[..2].iter_mut().for_each(|file| file.block_bytes = 1);
         let mut filters: Vec<Expr> = (1000..1090).map(|number| query(&indicator(number))).collect();
+        filters.extend(
+            (1010..1090)
+                .step_by(KINDS as usize)
+                .map(|number| query(&format!("domain({})", indicator(number)))),
+        );
         let rare = filters.len();
         for _ in 0..150 {
             let [a, b, c] = [(); 3].map(|()| popular(&mut texts));
@@ -108,14 +123,19 @@ async fn sections_hold_every_match_before_and_after_merges() {
                 for meta in segments {
                     let (lines, sizes) = hunt(&bucket, meta, &files, filter).await;
                     assert!(lines.into_iter().all(|line| found.insert(line)));
-                    sizes_for_rare.extend(sizes.into_iter().filter(|&bytes| at < rare && bytes > 300));
+                    sizes_for_rare[at % KINDS as usize]
+                        .extend(sizes.into_iter().filter(|&bytes| at < rare && bytes > 300));
                 }
                 assert_eq!(found, needed, "{filter:?}");
             }
         }
     }
-    let mean = sizes_for_rare.iter().sum::<u32>() as usize / sizes_for_rare.len();
-    assert!(sizes_for_rare.len() > 200 && mean < BLOCK_BYTES / 5, "{mean} in {}", sizes_for_rare.len());
+    let mean = |sizes: &[u32]| sizes.iter().sum::<u32>() as usize / sizes.len();
+    for (sizes, number) in sizes_for_rare.iter().zip(1000..) {
+        assert!(mean(sizes) < BLOCK_BYTES / 3, "{} for such as {}", mean(sizes), indicator(number));
+    }
+    let all = sizes_for_rare.concat();
+    assert!(all.len() > 200 && mean(&all) < BLOCK_BYTES / 5, "{} in {}", mean(&all), all.len());
 }
 
 /// Blocks of the usual size, which can afford the padding.

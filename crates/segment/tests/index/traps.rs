@@ -81,6 +81,8 @@ async fn stored_segments_still_answer_and_merge_only_with_their_like() {
     offers_just_the_right_blocks(&bucket, &merged).await;
     let offered = bucket.candidates(&merged, &query("203.0.113.9"), &Scope::ALL).await;
     assert!(matches!(&offered[..], [only] if only.info.records < 20), "{offered:?}");
+    let fourth = restore(&bucket, include_bytes!("format-4.segment")).await;
+    offers_just_the_right_blocks(&bucket, &fourth).await;
     let mut old = Vec::new();
     for stored in [&include_bytes!("format-1.segment")[..], include_bytes!("format-2.segment")] {
         let meta = &restore(&bucket, stored).await;
