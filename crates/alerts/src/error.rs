@@ -1,7 +1,7 @@
 //! Why a call failed.
 
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{CatalogError, CommitError};
+use spoor_catalog::{CatalogError, CommitError, SIXTH};
 use spoor_model::Timestamp;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,6 +42,10 @@ impl From<CommitError> for AlertsError {
 }
 
 impl AlertsError {
+    pub(crate) fn needs_sixth_format(what: &str) -> Self {
+        Self::Exists(format!("{what} needs format {SIXTH}: upgrade every node first"))
+    }
+
     pub fn no_rule(id: &str) -> Self {
         Self::NotFound(format!("there is no rule `{id}`"))
     }

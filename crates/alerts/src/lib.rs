@@ -45,9 +45,10 @@ pub use crate::checksums::{batch_is_corrupt, blob_is_corrupt};
 pub use crate::counting::CountingStatus;
 pub use crate::delivery::{HttpSender, Outcome, Request, Sender};
 pub use crate::destination::cursor::DeliveryState;
+pub use crate::destination::former::FormerDelivery;
 pub use crate::destination::{
-    AddedDestination, DestinationKind, DestinationStatus, NewDestination, RetryAfterScope, destination_names,
-    seal_destinations,
+    AddedDestination, DestinationKind, DestinationStatus, NewDestination, RetryAfterScope, Route,
+    destination_names, seal_destinations,
 };
 use crate::error::Result;
 pub use crate::error::{AlertsError, Failure};
@@ -62,6 +63,8 @@ pub struct Config {
     pub sender: std::sync::Arc<dyn Sender>,
     pub cluster_key: spoor_seal::ClusterKey,
     pub store_clock: StoreClock,
+    /// Where people reach the page, for the links in messages.
+    pub page_url: Option<String>,
     /// The wait after a first failure. It doubles with each further one.
     pub first_retry: Duration,
     pub longest_retry: Duration,
@@ -92,6 +95,7 @@ impl Default for Config {
             sender: std::sync::Arc::new(HttpSender::default()),
             cluster_key: Default::default(),
             store_clock: std::sync::Arc::new(|| None),
+            page_url: None,
             first_retry: Duration::from_millis(500),
             longest_retry: Duration::from_secs(15),
             save_interval: Duration::from_secs(1),
@@ -254,12 +258,12 @@ impl Alerts {
 
     /// In order of name.
     pub async fn destinations(&self) -> Result<Vec<DestinationStatus>> {
-        destination::statuses(&self.backend, &self.backend.catalog.confirmed_ledger().await?).await
+        destination::list(&self.backend, &self.rules).await
     }
 
-    /// It is sent every alert recorded from now on.
+    /// It is sent the alerts of its route that are recorded from now on.
     pub async fn add_destination(&self, new: NewDestination) -> Result<AddedDestination> {
-        destination::add(&self.backend, new).await
+        destination::add(&self.backend, &self.rules, new).await
     }
 
     /// Returns its last status, whose backlog will now never be sent.

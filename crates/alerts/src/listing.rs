@@ -12,6 +12,8 @@ use spoor_rules::Window;
 
 use crate::batch::{Counted, Entry, Place, RuleKey, Section, SectionRef, sections_of};
 use crate::destination::Stored;
+use crate::destination::former::{Former, FormerDelivery};
+use crate::destination::lane_key::LaneKey;
 use crate::error::{AlertsError, Result};
 use crate::held::Account;
 use crate::stored::Backend;
@@ -35,6 +37,12 @@ pub struct AlertFilter {
     pub without_namesakes: bool,
     pub min_level: Option<Level>,
     pub historical: Option<bool>,
+    /// Only those of this group of like alerts.
+    pub group: Option<String>,
+    /// Only those that this destination takes.
+    pub destination: Option<String>,
+    /// Only those that no destination takes, or was sent before it was removed.
+    pub unrouted: bool,
     /// Recorded at this time or later.
     pub since: Option<Timestamp>,
     /// `FIRST..LAST`, two `cursor`s or places, both included. A notification names its alerts so.
@@ -95,6 +103,18 @@ pub struct ListedAlert {
     /// By destination, as last saved. One that this alert is not for is left out.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub delivery: BTreeMap<String, DeliveryState>,
+    /// The same for destinations that have been removed.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub former_delivery: BTreeMap<String, FormerDelivery>,
+    /// No destination takes it, or has been sent it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unrouted: bool,
+    /// Like alerts share it, if their rule has `dedup`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group: Option<String>,
+    /// For how long one message stands for them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group_seconds: Option<u32>,
     pub cursor: String,
 }
 
@@ -104,11 +124,12 @@ impl Section {
         at: SectionRef,
     ) -> impl DoubleEndedIterator<Item = ListedAlert> + ExactSizeIterator {
         let unreadable = self.is_stand_in();
-        let Self { rule, source, entries } = self;
+        let Self { rule, source, entries, groups } = self;
         let (title, tags) = (Arc::<str>::from(&*rule.title), Arc::<[String]>::from(&*rule.tags));
         let author = rule.author.as_deref().map(Arc::<str>::from);
         entries.into_iter().enumerate().map(
             move |(index, Entry { id, file, record, time, raw, counted, .. })| {
+                let group = groups.0.get(index).copied().flatten();
                 let time_guessed = matches!(counted, Counted::NothingAtAGuessedTime);
                 let (counted_sources, window, times_guessed) = counted
                     .into_window()
@@ -135,6 +156,10 @@ impl Section {
                     times_guessed,
                     unreadable,
                     delivery: BTreeMap::new(),
+                    former_delivery: BTreeMap::new(),
+                    unrouted: false,
+                    group: group.map(|it| format!("{:016x}", it.key)),
+                    group_seconds: group.map(|it| it.seconds),
                     cursor: format!("{}.{index}", at.place),
                 }
             },
@@ -160,6 +185,8 @@ pub(crate) fn parse_mark(text: &str, otherwise: usize) -> Result<Mark> {
 pub(crate) struct Selection {
     filter: AlertFilter,
     rule: Option<RuleKey>,
+    destinations: Vec<Stored>,
+    former_destinations: Vec<Former>,
     /// Sources known not to be wanted. The name of any other is only in its sections, as it may have been removed.
     other_sources: BTreeSet<SourceId>,
     /// It tells who holds each name, if namesakes are left out. A source that is added while alerts are followed passes.
@@ -188,7 +215,15 @@ impl Selection {
         }
         let others = snapshot.sources().filter(|state| !filter.allows_source(&state.source.name));
         let other_sources = others.map(|state| state.source.id).collect();
+        let destinations = Stored::all(snapshot)?;
+        if let Some(name) = &filter.destination
+            && destinations.iter().all(|it| it.destination.name != *name)
+        {
+            return Err(AlertsError::NotFound(format!("there is no destination `{name}`")));
+        }
         Ok(Self {
+            destinations,
+            former_destinations: Former::all(snapshot)?,
             rule: filter.rule.as_deref().map(RuleKey::of),
             other_sources,
             names: filter.without_namesakes.then(|| snapshot.clone()),
@@ -199,7 +234,8 @@ impl Selection {
         })
     }
 
-    pub fn wants(&self, SectionRef { label, place, recorded_at, .. }: &SectionRef) -> bool {
+    pub fn wants(&self, section: &SectionRef) -> bool {
+        let SectionRef { label, place, recorded_at, .. } = section;
         label.alerts
             && (self.first.0..=self.last.0).contains(place)
             && self.rule.is_none_or(|rule| rule == label.rule)
@@ -207,6 +243,31 @@ impl Selection {
             && self.filter.min_level.is_none_or(|level| label.level >= level)
             && self.filter.historical.is_none_or(|historical| historical == label.historical)
             && self.filter.since.is_none_or(|since| *recorded_at >= since)
+            && self.filter.destination.as_ref().is_none_or(|name| self.takers(section).any(|it| it == name))
+            && !(self.filter.unrouted && self.takers(section).next().is_some())
+    }
+
+    fn takers(&self, section: &SectionRef) -> impl Iterator<Item = &String> {
+        let destinations = self.destinations.iter().map(|it| &it.destination);
+        destinations.filter(|it| LaneKey::of(section, it).is_some()).map(|it| &it.name)
+    }
+
+    fn with_delivery(&self, at: &SectionRef, entry: u64, mut alert: ListedAlert) -> ListedAlert {
+        for Stored { destination, cursor, .. } in &self.destinations {
+            let state = cursor.state_of_entries(at, entry, entry, destination);
+            alert.delivery.extend(state.map(|state| (destination.name.clone(), state)));
+        }
+        for (name, state) in
+            self.former_destinations.iter().filter_map(|it| Some((it.name(), it.state_of(at, entry)?)))
+        {
+            alert
+                .former_delivery
+                .entry(name.to_owned())
+                .and_modify(|it| *it = state.max(*it))
+                .or_insert(state);
+        }
+        let was_sent = alert.former_delivery.values().any(|it| *it == FormerDelivery::Delivered);
+        ListedAlert { unrouted: alert.delivery.is_empty() && !was_sent, ..alert }
     }
 
     pub fn sections(&self, batch: &RecordedBatch) -> Result<Vec<SectionRef>> {
@@ -224,23 +285,20 @@ impl Selection {
         holder.is_none_or(|it| at.label.source >= it.source) && self.filter.allows_source(&section.source)
     }
 
-    pub fn alerts(&self, at: SectionRef, section: Section, destinations: &[Stored]) -> Vec<ListedAlert> {
+    pub fn alerts(&self, at: SectionRef, section: Section) -> Vec<ListedAlert> {
         let holder = |name: &str| self.names.as_ref()?.holder_of(name);
         if !self.allows(&at, &section) {
             return Vec::new();
         }
-        let delivery = |entry: u64| {
-            let state = |Stored { destination, cursor, .. }: &Stored| {
-                Some((destination.name.clone(), cursor.state_of_entries(&at, entry, entry, destination)?))
-            };
-            destinations.iter().filter_map(state).collect()
-        };
         let is_wanted = |mark| (self.first..=self.last).contains(&mark) && Some(mark) != self.skipped;
         let alerts =
             section.into_alerts(at.clone()).enumerate().filter(|(index, _)| is_wanted((at.place, *index)));
         let was_anothers = |name: &String| holder(name).is_some_and(|it| at.place.batch <= it.added_after);
         let alerts = alerts.filter(|(_, alert)| !alert.counted_sources.iter().any(was_anothers));
-        let alerts = alerts.map(|(index, alert)| ListedAlert { delivery: delivery(index as u64), ..alert });
+        let alerts = alerts.map(|(index, alert)| self.with_delivery(&at, index as u64, alert));
+        let AlertFilter { group, unrouted, .. } = &self.filter;
+        let alerts =
+            alerts.filter(|it| (group.is_none() || it.group == *group) && (it.unrouted || !unrouted));
         if self.filter.newest_first { alerts.rev().collect() } else { alerts.collect() }
     }
 }
@@ -253,7 +311,6 @@ pub(crate) async fn list(
 ) -> Result<BoxStream<'static, Result<ListedAlert>>> {
     let ledger = backend.catalog.confirmed_ledger().await?;
     let selection = Arc::new(Selection::new(filter, ledger.snapshot())?);
-    let destinations = Stored::all(ledger.snapshot())?;
     let limit = selection.filter.limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX);
     let (after, through) = (selection.first.0.batch.saturating_sub(1), selection.last.0.batch);
     let (newest, no_wait) = (ledger.snapshot().alert_position(), selection.filter.no_wait);
@@ -297,7 +354,7 @@ pub(crate) async fn list(
         .map_ok(|group| stream::iter(group).map(Result::Ok))
         .try_flatten()
         .map_ok(move |(held, at, section)| {
-            stream::iter(selection.alerts(at, section, &destinations)).map(move |alert| {
+            stream::iter(selection.alerts(at, section)).map(move |alert| {
                 let _until_the_last = &held;
                 Ok(alert)
             })

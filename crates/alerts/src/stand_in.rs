@@ -59,8 +59,12 @@ impl SectionRef {
         };
         let source =
             snapshot.source(self.label.source).map_or(REMOVED, |state| &state.source.name).to_owned();
-        let section =
-            Section { rule: Arc::new(rule), source, entries: (0..self.matches).map(entry).collect() };
+        let section = Section {
+            rule: Arc::new(rule),
+            source,
+            entries: (0..self.matches).map(entry).collect(),
+            groups: Default::default(),
+        };
         Ok((self, section))
     }
 

@@ -10,6 +10,8 @@ pub struct Config {
     pub advertise: Option<String>,
     /// Nodes of one zone may fail together.
     pub zone: Option<String>,
+    /// Where people reach the page, for the links in messages. By default this node itself.
+    pub public_url: Option<String>,
     /// How much of the machine this node takes for indexing, merging and workers.
     pub cores: usize,
     /// An administrator's token that needs no catalog entry.

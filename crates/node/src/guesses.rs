@@ -43,7 +43,8 @@ fn about_fields(SourceState { source, totals, .. }: &SourceState) -> Option<Stri
 }
 
 fn about_text(SourceState { source, totals, .. }: &SourceState) -> Option<String> {
-    (totals.records_read_in_part > 0).then(|| {
+    // The others end a file that was cut short, or have been dismissed.
+    (totals.records_read_in_part > 0 && totals.files_undecoded > 0).then(|| {
         format!(
             "{} of {} records of {} could not be wholly decoded, so a search may miss what they say; \
              `spoor files` says which files, and why.",

@@ -120,7 +120,9 @@ impl RunningNode {
         let started_indexer = Arc::new(OnceLock::new());
         let started_node = Arc::new(OnceLock::new());
         let place = spoor_store::Location::parse(&index_url)?;
+        let scheme = if loopback && config.tls.is_none() { "http" } else { "https" };
         let alerting = spoor_alerts::Config {
+            page_url: Some(config.public_url.clone().unwrap_or_else(|| format!("{scheme}://{me}"))),
             cluster_key,
             store_clock: Arc::new(move || {
                 Some(Cloud::of_this_process().time_at(&place, &Default::default())?.from)

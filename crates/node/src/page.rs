@@ -15,6 +15,7 @@ pub(crate) fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "api.js",
         "app.js",
         "chart.js",
+        "destinations.js",
         "dom.js",
         "export.js",
         "faults.js",

@@ -12,7 +12,7 @@ use crate::engine::Scratch;
 use crate::routing::{Memo, Names, Routing};
 use crate::set::Tables;
 use crate::shared_engines::Engines;
-use crate::{Rule, RuleSet, Tally};
+use crate::{AlertGroup, Rule, RuleSet, Tally};
 
 /// One thread's matcher for one source.
 pub struct Detector {
@@ -32,6 +32,7 @@ pub struct Match<'a> {
     /// False for a rule that only feeds counting rules.
     pub alerts: bool,
     pub is_time_guessed: bool,
+    pub group: Option<AlertGroup>,
     /// Record these with the match, and give them to [`crate::Correlator::observe`] once it is committed.
     pub tallies: Vec<Tally>,
 }
@@ -50,7 +51,7 @@ impl Detector {
         }
     }
 
-    /// Once it knows a record's schema, it allocates nothing unless a match feeds a counting rule.
+    /// Once it knows a record's schema, it allocates nothing unless a match feeds a counting rule, or its rule has `dedup`.
     pub fn detect(&mut self, record: &Record<'_>, mut found: impl FnMut(Match<'_>)) {
         let Self { rules, source, tables, scratch, seen, memo, matched } = self;
         matched.clear();
@@ -121,8 +122,10 @@ impl RuleSet {
     ) -> Option<Match<'_>> {
         let output = &self.linked.links[index].matches;
         let tallies: Vec<_> = output.feeds.iter().flat_map(|feed| feed.tallies(&read)).collect();
-        let rule = self.rules()[index].info();
-        let matched = Match { rule, alerts: output.alerts, is_time_guessed: false, tallies };
+        let rule = &self.rules()[index];
+        let group = if output.alerts { rule.group_of_record(&read) } else { None };
+        let matched =
+            Match { rule: rule.info(), alerts: output.alerts, is_time_guessed: false, group, tallies };
         (matched.alerts || !matched.tallies.is_empty()).then_some(matched)
     }
 }

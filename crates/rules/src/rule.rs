@@ -4,9 +4,10 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use spoor_model::{Level, LogSource, RuleInfo, Timestamp};
-use spoor_query::{Computation, Expr, Test};
+use spoor_query::{Computation, Expr, Readings, Test};
 
 use crate::counting::{self, Counting};
+use crate::notifying::{AlertGroup, Dedup, Guidance};
 use crate::size::{Allowance, MAX_TOTAL_BYTES, Size, check_bytes};
 use crate::yaml::{self, Node};
 use crate::{routing, sigma};
@@ -18,7 +19,7 @@ const LEAST_BYTES: usize = 2 << 10;
 const REFUSED_REGEX_BYTES: usize = 1 << 20;
 const MAX_ID_BYTES: usize = 200;
 /// A misspelt `sources`, `window` or `expires` would otherwise change a rule in silence.
-const NATIVE_KEYS: &str = "sources query window";
+const NATIVE_KEYS: &str = "sources query window dedup runbook";
 const FILTER_KEYS: &str = "filter expires";
 const COMMON_KEYS: &str = "id name title level enabled logsource description author tags references falsepositives \
     fields status date modified related license scope taxonomy";
@@ -41,7 +42,14 @@ pub fn load_over<'a>(
     allowance: &Allowance,
     saved: impl Fn(&str) -> Option<&'a Rule>,
 ) -> Vec<Result<Rule, Refusal>> {
-    let check = |text: &str, document: &Node| check_new(text, document, saved(&id(document)?));
+    let check = |text: &str, document: &Node, body: &Body| {
+        let saved = saved(&id(document)?);
+        // In a Sigma rule of an earlier release, the key may be its author's own.
+        if saved.is_none_or(|it| it.text() != body.text) {
+            Dedup::read(document, body.counting.as_ref())?;
+        }
+        check_new(text, document, saved)
+    };
     let refuse = |reason: String| vec![Err(Refusal { rule: None, reason })];
     let text = match yaml::decode(yaml) {
         Ok(text) => text,
@@ -117,18 +125,19 @@ pub(crate) struct Body {
     /// A filter's rules; empty for all of its log source.
     pub targets: Vec<String>,
     expires: Option<Timestamp>,
+    dedup: Option<Dedup>,
 }
 
 impl Rule {
     /// Takes what `load` has come to refuse, so that a saved rule never stops at an upgrade.
     pub fn restore(text: &str, version: u32) -> Result<Self, Refusal> {
-        Ok(Self::parse(text, 0, |_, _| Ok(()), &Allowance::default())?.with_version(version))
+        Ok(Self::parse(text, 0, |_, _, _| Ok(()), &Allowance::default())?.with_version(version))
     }
 
     fn parse(
         text: &str,
         lines_before: usize,
-        check: impl Fn(&str, &Node) -> Result<(), String>,
+        check: impl Fn(&str, &Node, &Body) -> Result<(), String>,
         allowance: &Allowance,
     ) -> Result<Self, Refusal> {
         let nameless = |reason| Refusal { rule: None, reason };
@@ -141,7 +150,7 @@ impl Rule {
         let mut work = Size::default();
         let mut read = || {
             let (info, body) = (Arc::new(info(&id, &document)?), Arc::new(body(text, &document, &mut work)?));
-            check(text, &document)?;
+            check(text, &document, &body)?;
             Ok(Self { info, body, enabled: enabled(&document) != Some(false), is_inherited: false })
         };
         let rule = read().map_err(|reason: String| Refusal { rule: Some(id.clone()), reason });
@@ -243,13 +252,39 @@ impl Rule {
 
     /// A native rule's, as it is written.
     pub fn query(&self) -> Option<String> {
-        let document = yaml::parse(self.text(), 0, &Allowance::default()).ok()?;
-        Some(document.text("query").ok()??.to_owned())
+        Some(self.document()?.text("query").ok()??.to_owned())
+    }
+
+    pub fn guidance(&self) -> Guidance {
+        let document = self.document();
+        let text = |key| {
+            Some(document.as_ref()?.texts(key).ok()?.join("\n").trim().to_owned()).filter(|it| !it.is_empty())
+        };
+        Guidance { description: text("description"), runbook: text("runbook") }
+    }
+
+    pub fn has_dedup(&self) -> bool {
+        self.body.dedup.is_some()
+    }
+
+    /// A change of the level starts the groups afresh, so that a graver alert is not taken for a repeat.
+    pub(crate) fn group_of_record(&self, read: impl Fn(&str) -> Readings<Vec<String>>) -> Option<AlertGroup> {
+        self.body.dedup.as_ref()?.of_record((&self.info.id, self.info.level), read)
+    }
+
+    /// As for a record, from a counting rule's fields and their values.
+    pub(crate) fn group_of_window(&self, group: &[(String, String)]) -> Option<AlertGroup> {
+        self.body.dedup.as_ref()?.of_window((&self.info.id, self.info.level), group)
+    }
+
+    /// For what matching does not need, and so is not kept in memory twice.
+    fn document(&self) -> Option<Node> {
+        yaml::parse(self.text(), 0, &Allowance::default()).ok()
     }
 
     /// A hash of all that it says but its title.
     pub fn without_title(&self) -> Option<u64> {
-        let Node::Map(mut entries) = yaml::parse(self.text(), 0, &Allowance::default()).ok()? else {
+        let Node::Map(mut entries) = self.document()? else {
             return None;
         };
         entries.retain(|(key, _)| key != "title");
@@ -356,6 +391,7 @@ fn body(text: &str, document: &Node, work: &mut Size) -> Result<Body, String> {
         is_past_fifth_format: false,
         targets: Vec::new(),
         expires: None,
+        dedup: None,
     };
     let mut size = Size::default();
     match section {
@@ -398,6 +434,7 @@ fn body(text: &str, document: &Node, work: &mut Size) -> Result<Body, String> {
         check_bytes(counting.links_bytes())?;
         body.bytes += counting.links_bytes();
     }
+    body.dedup = Dedup::read(document, body.counting.as_ref()).unwrap_or_default();
     Ok(body)
 }
 

@@ -4,12 +4,12 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use spoor_catalog::RecordedBatch;
+use spoor_catalog::{RecordedBatch, SIXTH};
 use spoor_model::{AlertId, ObjectId, Timestamp};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::trace::{Traces, read_frame, write_frames};
-use super::{Batch, Section, SummaryEntry};
+use super::{Batch, Section, SummaryEntry, Topics};
 use crate::error::Result;
 use crate::stored::{Backend, Trailing, compute, decode, encode, pack, unpack};
 
@@ -22,6 +22,9 @@ pub(crate) struct Appendix {
     pub written_at: Option<Timestamp>,
     /// By section.
     remains: Vec<Option<Kept>>,
+    /// Likewise, from format 6 on.
+    #[serde(skip_serializing_if = "Trailing::is_default")]
+    pub(super) topics: Trailing<Vec<Option<Topics>>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,35 +61,40 @@ impl Appendix {
 
 impl Batch {
     /// By section. Matches that are only counted are too many to have any.
-    fn remains(&self, store: fn(&Remains) -> Vec<u8>) -> Result<Vec<Option<Vec<u8>>>> {
+    fn remains(&self, store: fn(&Remains) -> Vec<u8>) -> Result<(Vec<Option<Vec<u8>>>, Vec<Option<Topics>>)> {
         let mut frames = self.bytes.clone();
         let of = |listed: SummaryEntry| {
             let frame = frames.split_to(listed.bytes as usize);
             let section: Option<Section> = listed.label.alerts.then(|| unpack(&frame)).transpose()?;
-            Ok(section.map(|section| {
+            let topics = section.as_ref().map(Topics::of);
+            let remains = section.map(|section| {
                 let (ids, mut traces) = (section.entries.iter().map(|it| it.id).collect(), Traces::default());
                 traces.add(section);
                 store(&Remains { ids, traces })
-            }))
+            });
+            Ok((remains, topics))
         };
         decode::<Vec<SummaryEntry>>(&self.meta.summary)?.into_iter().map(of).collect()
     }
 
     /// Call it last.
     pub(crate) async fn with_appendix(self, backend: &Backend) -> Result<Self> {
-        self.with_appendix_of(backend, (backend.store_clock)()).await
+        self.with_appendix_of(backend, (backend.store_clock)(), backend.catalog.format() >= SIXTH).await
     }
 
+    /// A recorded batch must gain no topics, since destinations have counted their backlogs without.
     pub(super) async fn with_appendix_of(
         mut self,
         backend: &Backend,
         written_at: Option<Timestamp>,
+        has_topics: bool,
     ) -> Result<Self> {
-        let remains = if self.meta.alerts <= MATCHES_IN_CATALOG_MAX {
-            self.remains(encode)?.into_iter().map(|it| it.map(Kept::Here)).collect()
+        let (remains, topics) = if self.meta.alerts <= MATCHES_IN_CATALOG_MAX {
+            let (remains, topics) = self.remains(encode)?;
+            (remains.into_iter().map(|it| it.map(Kept::Here)).collect(), topics)
         } else {
             let batch = self.clone();
-            let frames = compute(move || batch.remains(pack)).await??;
+            let (frames, topics) = compute(move || batch.remains(pack)).await??;
             let bytes = Vec::from_iter(frames.iter().flatten().flatten().copied());
             // Nothing deletes it, so a job that is done again must not leave another.
             let (object, mut end) = (ObjectId { born: 0, random: xxh3_64(&bytes) }, 0);
@@ -95,9 +103,11 @@ impl Batch {
                 end += frame.len() as u64;
                 Kept::AmongTraces(object, end - frame.len() as u64..end)
             };
-            frames.into_iter().map(|it| it.map(&mut place)).collect()
+            (frames.into_iter().map(|it| it.map(&mut place)).collect(), topics)
         };
-        let appendix = Appendix { written_at, remains };
+        let has_topics = has_topics && self.meta.alerts > 0;
+        let appendix =
+            Appendix { written_at, remains, topics: Trailing(if has_topics { topics } else { Vec::new() }) };
         self.meta.summary =
             postcard::to_extend(&appendix, self.meta.summary).expect("plain data always encodes");
         Ok(self)

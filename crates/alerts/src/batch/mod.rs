@@ -9,6 +9,7 @@ mod recorded;
 mod reframed;
 mod revision;
 mod salvage;
+mod topics;
 mod trace;
 mod writer;
 
@@ -20,18 +21,19 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{AlertPosition, Ledger, RecordedBatch};
 use spoor_model::{AlertId, Level, ObjectId, ObjectKind, RuleInfo, SourceId, Timestamp};
-use spoor_rules::{RecordedTally, RecordedWindow, Window};
+use spoor_rules::{AlertGroup, RecordedTally, RecordedWindow, Window};
 
 pub(crate) use self::appendix::Appendix;
 pub use self::numbering::Numbering;
 pub use self::recorded::{Ceded, Claim, FormerNames, Lineage, Part, Recorded};
 pub(crate) use self::revision::{ERASED, add_appendix, erase_lines};
 pub(crate) use self::salvage::leave_traces;
+use self::topics::Topics;
 pub use self::trace::MatchedText;
 pub(crate) use self::trace::unless_damaged;
 pub use self::writer::{Batch, BatchWriter, MatchedLine};
 use crate::error::{AlertsError, Result};
-use crate::stored::{Backend, decode, unpack};
+use crate::stored::{Backend, Trailing, decode, unpack};
 
 /// How many sections or batches one reader fetches at a time.
 pub(crate) const READ_AHEAD: usize = 16;
@@ -78,6 +80,9 @@ pub(crate) struct Section {
     /// Kept here because alerts outlive their source.
     pub source: String,
     pub entries: Vec<Entry>,
+    /// By entry, as far as the last that has one.
+    #[serde(skip_serializing_if = "Trailing::is_default")]
+    pub groups: Trailing<Vec<Option<AlertGroup>>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -106,6 +111,15 @@ pub(crate) enum Counted {
 }
 
 impl Counted {
+    /// Those of a window's matches, if they are known.
+    fn sources(&self) -> &[String] {
+        match self {
+            Self::Nothing | Self::NothingAtAGuessedTime | Self::InUnknownSources(_) => &[],
+            Self::In(sources, _) | Self::AtGuessedTimes(sources, _) => sources,
+            Self::Found(found) => &found.sources,
+        }
+    }
+
     pub fn into_window(self) -> Option<RecordedWindow> {
         let (sources, window, times_guessed) = match self {
             Self::Nothing | Self::NothingAtAGuessedTime => return None,
@@ -129,6 +143,8 @@ pub(crate) struct Place {
 #[derive(Clone, Debug)]
 pub(crate) struct SectionRef {
     pub label: Label,
+    /// None before format 6.
+    pub topics: Option<Topics>,
     pub matches: u64,
     pub place: Place,
     pub recorded_at: Timestamp,
@@ -140,11 +156,13 @@ pub(crate) fn sections_of(batch: &RecordedBatch) -> Result<Vec<SectionRef>> {
     if batch.is_expired() {
         return Ok(Vec::new());
     }
-    let mut offset = 0;
+    let (entries, Trailing(appendix)): (Vec<SummaryEntry>, Trailing<Appendix>) = decode(&batch.meta.summary)?;
+    let (mut offset, mut topics) = (0, appendix.topics.0.into_iter());
     let locate = |(entry, section): (SummaryEntry, u32)| {
         offset += entry.bytes;
         SectionRef {
             label: entry.label,
+            topics: topics.next().flatten(),
             matches: entry.matches.into(),
             place: Place { batch: batch.position, section },
             recorded_at: batch.recorded_at,
@@ -152,7 +170,7 @@ pub(crate) fn sections_of(batch: &RecordedBatch) -> Result<Vec<SectionRef>> {
             bytes: offset - entry.bytes..offset,
         }
     };
-    Ok(decode::<Vec<SummaryEntry>>(&batch.meta.summary)?.into_iter().zip(0..).map(locate).collect())
+    Ok(entries.into_iter().zip(0..).map(locate).collect())
 }
 
 pub(crate) async fn batch_at(ledger: &Ledger, position: AlertPosition) -> Result<Option<RecordedBatch>> {

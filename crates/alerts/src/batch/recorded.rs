@@ -252,7 +252,7 @@ impl Recorded {
                 let found = names.filter_map(|name| by_name.get(&Lineage::name_in(source, &name)));
                 BTreeSet::from_iter(found.flatten().copied())
             };
-            let add = |Section { rule, source, entries }| {
+            let add = |Section { rule, source, entries, .. }| {
                 for of_file in entries.chunk_by(|a, b| a.file == b.file) {
                     for at in concerned(&source, &of_file[0].file) {
                         of_file.iter().for_each(|entry| all[at].add(object, &rule.id, entry, &lineages[at]));

@@ -41,7 +41,7 @@ pub(crate) async fn add_appendix(backend: &Backend, batch: RecordedBatch) -> Res
     let summary = encode(&decode::<Vec<SummaryEntry>>(&batch.meta.summary)?);
     let bare =
         Batch { meta: AlertBatchMeta { summary, ..batch.meta }, bytes, files: Vec::new(), dated: Vec::new() };
-    let meta = bare.with_appendix_of(backend, written_at).await?.meta;
+    let meta = bare.with_appendix_of(backend, written_at, false).await?.meta;
     Ok(Command::ReviseAlertBatch { position: batch.position, replaces: meta.object, meta })
 }
 

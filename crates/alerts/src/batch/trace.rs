@@ -61,7 +61,7 @@ impl Traces {
         is_whole.then_some(all).ok_or_else(|| AlertsError::Damaged("a batch is corrupt".into()))
     }
 
-    pub fn add(&mut self, Section { rule, source, entries }: Section) {
+    pub fn add(&mut self, Section { rule, source, entries, .. }: Section) {
         for of_file in entries.chunk_by(|a, b| a.file == b.file) {
             let key = (source.clone(), of_file[0].file.clone(), RuleKey::of(&rule.id));
             self.0.entry(key).or_default().extend(of_file.iter().map(|it| Trace::of(&rule.id, it)));

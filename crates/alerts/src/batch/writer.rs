@@ -9,7 +9,8 @@ use spoor_model::{
     AlertBatchMeta, AlertId, FileId, FileRef, ObjectId, RuleInfo, Source, SourceId, Timestamp,
 };
 use spoor_rules::{
-    CountedAlert, Line, Match, RecordedTally, RecordedWindow, Verdict, alert_id, in_generation, line_id,
+    AlertGroup, CountedAlert, Line, Match, RecordedTally, RecordedWindow, Verdict, alert_id, in_generation,
+    line_id,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -54,11 +55,13 @@ pub(super) struct DatedAlert {
     pub place: EntryPlace,
 }
 
+/// A label, a rule's version, and the sources that were counted. So every destination takes all of a section or none.
+type SectionKey = (Label, u32, Vec<String>);
+
 /// Takes the matches of any number of files. It compresses as it goes.
 #[derive(Default)]
 pub struct BatchWriter {
-    /// By label and rule version.
-    open: BTreeMap<(Label, u32), Section>,
+    open: BTreeMap<SectionKey, Section>,
     open_bytes: usize,
     frames: Vec<u8>,
     summary: Vec<SummaryEntry>,
@@ -103,7 +106,7 @@ fn next_place(counts: &mut HashMap<(Label, u32), usize>, key: (Label, u32)) -> E
 impl BatchWriter {
     pub fn push(&mut self, matched: Match<'_>, line: MatchedLine<'_>) {
         let MatchedLine { source, file, generation, origin, log, record, time, historical, raw } = line;
-        let Match { rule, alerts, is_time_guessed, tallies } = matched;
+        let Match { rule, alerts, is_time_guessed, group, tallies } = matched;
         let counted = if is_time_guessed { Counted::NothingAtAGuessedTime } else { Counted::Nothing };
         let tallies = Vec::from_iter(tallies.into_iter().map(|tally| RecordedTally::new(tally, generation)));
         let (key, generation) =
@@ -129,12 +132,14 @@ impl BatchWriter {
             label,
             rule,
             &source.name,
+            group,
             Entry { id, file: file.key.clone(), record, time, raw, tallies, counted },
         );
     }
 
     pub(crate) fn push_counted(&mut self, verdict: Verdict, line: Line, name: impl Fn(SourceId) -> String) {
         let alerts = !verdict.is_silent();
+        let group = verdict.alert_group.filter(|_| alerts);
         let CountedAlert { alert, window, sources, times_guessed, readings, passage } =
             verdict.with_line(line);
         let spoor_model::Alert { id, rule, source, file, record, time, historical, raw } = alert;
@@ -159,32 +164,47 @@ impl BatchWriter {
             label,
             &rule,
             &name(source),
+            group,
             Entry { id, file, record, time, raw, tallies: Vec::new(), counted },
         );
     }
 
-    fn add(&mut self, label: Label, rule: &Arc<RuleInfo>, source: &str, entry: Entry) {
+    fn add(
+        &mut self,
+        label: Label,
+        rule: &Arc<RuleInfo>,
+        source: &str,
+        group: Option<AlertGroup>,
+        entry: Entry,
+    ) {
         self.open_bytes += entry_bytes(&entry);
-        let section = self.open.entry((label, rule.version)).or_insert_with(|| Section {
+        let key =
+            (label, rule.version, if label.alerts { entry.counted.sources().to_vec() } else { Vec::new() });
+        let section = self.open.entry(key.clone()).or_insert_with(|| Section {
             rule: rule.clone(),
             source: source.to_owned(),
             entries: Vec::new(),
+            groups: Default::default(),
         });
+        if group.is_some() {
+            section.groups.0.resize(section.entries.len(), None);
+            section.groups.0.push(group);
+        }
         section.entries.push(entry);
         if section.entries.len() == SECTION_MATCHES {
-            self.close((label, rule.version));
+            self.close(key);
         } else if self.open_bytes > OPEN_BYTES {
             self.close_all();
         }
     }
 
     fn close_all(&mut self) {
-        while let Some(&key) = self.open.keys().next() {
+        while let Some(key) = self.open.keys().next().cloned() {
             self.close(key);
         }
     }
 
-    fn close(&mut self, key @ (label, _): (Label, u32)) {
+    fn close(&mut self, key @ (label, ..): SectionKey) {
         let Some(section) = self.open.remove(&key) else { return };
         let frame = pack(&section);
         self.open_bytes -= section.entries.iter().map(entry_bytes).sum::<usize>();

@@ -402,7 +402,7 @@ mod tests {
             let old = of_an_earlier_release(&[("old", &format!("query: {query}"))]);
             let loads = |head: &str| {
                 let file = crate::RuleFile { name: String::new(), text: format!("{head}{query}") };
-                super::super::load_files(&[file], &old.set)[0].1.is_ok()
+                super::super::load_files(&[file], &old.set, spoor_catalog::SIXTH)[0].1.is_ok()
             };
             assert!(loads("id: old\nquery: ") && loads("id: old\nenabled: false\nquery: "));
             assert!(

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{Catalog, Register, RegisterUpdate, Snapshot};
+use spoor_catalog::{Catalog, Register, RegisterUpdate, SIXTH, Snapshot};
 use spoor_model::{Environment, LogSource, ObjectId, RuleInfo, Seq, SourceId, Timestamp};
 use spoor_rules::{Allowance, Refusal, Rule, RuleKind, RuleSet, SavePoint};
 use spoor_store::Store;
@@ -320,17 +320,8 @@ impl RuleBook {
             Err(AlertsError::RulesLost(_)) if if_lost == IfLost::Replace => RuleSet::default(),
             read => read?,
         };
-        let (mut documents, turn) = compute(move || (load_files(&files, &saved), turn)).await?;
-        for (_, document) in
-            documents.iter_mut().filter(|_| self.0.backend.catalog.format() < spoor_catalog::SIXTH)
-        {
-            if let Ok(rule) = document
-                && rule.is_past_fifth_format()
-            {
-                let reason = spoor_rules::NEEDS_UPGRADE.into();
-                *document = Err(Refusal { rule: Some(rule.info().id.clone()), reason });
-            }
-        }
+        let format = self.0.backend.catalog.format();
+        let (documents, turn) = compute(move || (load_files(&files, &saved, format), turn)).await?;
         let rules: Vec<Rule> = documents.iter().filter_map(|(_, rule)| rule.as_ref().ok().cloned()).collect();
         if rules.len() < documents.len() {
             saving.remove.clear();
@@ -401,6 +392,9 @@ impl RuleBook {
                 };
                 let mut hints = rule.map(Rule::hints).unwrap_or_default();
                 hints.extend(edition.change_of_meaning(id));
+                let is_unknown = |name: &&String| !name.starts_with('_') && !sources.iter().any(|(it, _)| it.name == **name || it.settings.split_from.as_ref() == Some(name));
+                let unknown = rule.iter().flat_map(|it| it.sources()).filter(is_unknown);
+                hints.extend(unknown.map(|name| format!("Its `sources` has `{name}`, and no source is named so.")));
                 let mapped = sources.iter().filter(feeds).find(|(it, _)| !it.settings.field_map.is_empty());
                 if mapped.is_some() && rule.is_some_and(Rule::differs_from_its_search) {
                     hints.push(
@@ -482,7 +476,11 @@ fn shown_name(name: &str) -> String {
 }
 
 /// Every document with the name of its file. Of two rules with one ID, the later is refused.
-fn load_files(files: &[RuleFile], saved: &RuleSet) -> Vec<(String, std::result::Result<Rule, Refusal>)> {
+fn load_files(
+    files: &[RuleFile],
+    saved: &RuleSet,
+    format: u16,
+) -> Vec<(String, std::result::Result<Rule, Refusal>)> {
     let allowance = Allowance::default();
     let load = |file: &RuleFile| {
         let mut documents = spoor_rules::load_over(file.text.as_bytes(), &allowance, |id| saved.get(id));
@@ -498,6 +496,11 @@ fn load_files(files: &[RuleFile], saved: &RuleSet) -> Vec<(String, std::result::
         let Ok(id) = document.as_ref().map(|rule| rule.info().id.clone()) else { continue };
         if let Some(first) = first_seen.get(&id) {
             *document = Err(Refusal { reason: format!("a rule in {first} has the same ID"), rule: Some(id) });
+        } else if format < SIXTH && document.as_ref().is_ok_and(Rule::has_dedup) {
+            *document = Err(Refusal {
+                reason: AlertsError::needs_sixth_format("`dedup`").to_string(),
+                rule: Some(id),
+            });
         } else {
             first_seen.insert(id, file.clone());
         }

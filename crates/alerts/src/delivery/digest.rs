@@ -3,19 +3,23 @@
 //! One message covers all of a rule's waiting alerts. It gives their number, the first few, and the command
 //! that lists exactly those alerts, so every ID is accounted for however many there are.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
 use spoor_model::Level;
 
 use super::Request;
+use super::context::Context;
 use crate::ListedAlert;
+use crate::destination::Secrets;
 use crate::destination::aside::Stretch;
-use crate::destination::{Destination, Secrets};
 
 pub(super) const SAMPLES: usize = 3;
 const LISTED_IDS: usize = 50;
 const SLACK_SECTION_CHARS: usize = 3_000;
 const PAGERDUTY_SUMMARY_CHARS: usize = 1_024;
 const LINE_CHARS: usize = 1_500;
+const PROSE_CHARS: usize = 500;
 
 pub(super) struct Digest<'a> {
     pub turn: Stretch,
@@ -24,6 +28,9 @@ pub(super) struct Digest<'a> {
     pub has_text: bool,
     /// The first of the alerts. Never empty.
     pub alerts: &'a [ListedAlert],
+    /// The places of those that are no repeats within a group. Never empty.
+    pub news: &'a [usize],
+    pub context: &'a Context<'a>,
 }
 
 impl Digest<'_> {
@@ -31,14 +38,18 @@ impl Digest<'_> {
         let (ListedAlert { title, historical, .. }, level) = (&self.alerts[0], self.turn.level);
         let (kind, plural) =
             (if *historical { "historical " } else { "" }, if self.turn.alerts == 1 { "" } else { "s" });
-        format!("{level:?}: {} ({} {kind}alert{plural})", inert(title, 500), self.turn.alerts)
+        let groups = match self.news.iter().filter(|&&index| self.alerts[index].group.is_some()).count() {
+            0 | 1 => String::new(),
+            new => format!(", of at least {new} new groups"),
+        };
+        format!("{level:?}: {} ({} {kind}alert{plural}{groups})", inert(title, 500), self.turn.alerts)
     }
 
-    fn command(&self, destination: &Destination) -> String {
-        let ListedAlert { rule, historical, .. } = &self.alerts[0];
-        // The command is there to be pasted into a shell.
-        let rule = inert(rule, 300).replace('\'', r"'\''");
-        let level = match destination.min_level {
+    fn command(&self) -> String {
+        let historical = self.alerts[0].historical;
+        let destination =
+            self.context.routed_name().map_or(String::new(), |name| format!(" --destination {name}"));
+        let level = match self.context.destination.min_level {
             Level::Informational => String::new(),
             level => format!(" --min-level {level:?}").to_lowercase(),
         };
@@ -47,7 +58,31 @@ impl Digest<'_> {
             Some((first_place, _)) => format!("{first_place}..{place}"),
             None => format!("{first}..{place}.{entry}"),
         };
-        format!("spoor alerts --rule='{rule}' --historical {historical}{level} --range {range}")
+        format!("{} --historical {historical}{level}{destination} --range {range}", self.command_for_rule())
+    }
+
+    /// It is there to be pasted into a shell.
+    fn command_for_rule(&self) -> String {
+        format!("spoor alerts --rule='{}'", inert(&self.alerts[0].rule, 300).replace('\'', r"'\''"))
+    }
+
+    fn samples(&self) -> impl Iterator<Item = &ListedAlert> {
+        self.news.iter().take(SAMPLES).map(|&index| &self.alerts[index])
+    }
+
+    /// Says that this message stands for later alerts too.
+    fn repeats_of(&self, alert: &ListedAlert) -> Option<String> {
+        let until = alert.recorded_at.plus(Duration::from_secs(alert.group_seconds?.into()));
+        let (command, group) = (self.command_for_rule(), alert.group.as_ref()?);
+        Some(format!("Alerts like it bring no new message until {until}: {command} --group {group}"))
+    }
+
+    /// Their texts and addresses. No log has a say in either.
+    fn links(&self) -> impl Iterator<Item = (&str, String)> {
+        let alert = self.samples().next().and_then(|alert| self.context.link_to(alert));
+        [("Open the alert", alert), ("Runbook", self.context.runbook_url())]
+            .into_iter()
+            .filter_map(|(text, url)| Some((text, url?)))
     }
 
     fn line(&self, alert: &ListedAlert) -> String {
@@ -58,8 +93,8 @@ impl Digest<'_> {
         self.alerts.iter().take(LISTED_IDS).map(|alert| alert.id.as_str()).collect()
     }
 
-    /// Plain-text blocks, in which Slack makes no link, mention or markup of anything.
-    pub fn for_slack(&self, destination: &Destination, secrets: &Secrets) -> Request {
+    /// All but the links are plain-text blocks, in which Slack makes no link, mention or markup of anything.
+    pub fn for_slack(&self, secrets: &Secrets) -> Request {
         let section = |text: String| {
             json!({
                 "type": "section",
@@ -73,7 +108,13 @@ impl Digest<'_> {
                     window.group.iter().map(|(field, value)| format!(" {field}={value}")).collect();
                 inert(&format!(" (value {}{group})", window.value), 500)
             });
-            section(format!("{} {place} record {}{finding}\n{}", alert.time, alert.record, self.line(alert)))
+            let repeats = self.repeats_of(alert).map_or(String::new(), |text| format!("{text}\n"));
+            section(format!(
+                "{} {place} record {}{finding}\n{repeats}{}",
+                alert.time,
+                alert.record,
+                self.line(alert)
+            ))
         };
         let ListedAlert { rule, rule_version, author, .. } = &self.alerts[0];
         let author = author.as_ref().map_or(String::new(), |author| format!(", by {}", inert(author, 300)));
@@ -88,9 +129,19 @@ impl Digest<'_> {
             self.headline(),
             inert(rule, 300)
         ))];
-        blocks.extend(self.alerts.iter().take(SAMPLES).map(sample));
+        let steps = self.context.guidance.runbook.as_ref().filter(|_| self.context.runbook_url().is_none());
+        blocks.extend(self.context.guidance.description.iter().map(|text| section(prose(text))));
+        blocks.extend(steps.map(|steps| section(format!("Runbook: {}", prose(steps)))));
+        blocks.extend(self.samples().map(sample));
+        let link = |(text, url): (_, String)| format!("<{}|{text}>", escaped(&url.replace('|', "%7C")));
+        // One block for each, since a block's length is limited.
+        for link in self.links().map(link).filter(|link| link.len() <= SLACK_SECTION_CHARS) {
+            blocks.push(
+                json!({ "type": "section", "text": { "type": "mrkdwn", "text": link, "verbatim": true } }),
+            );
+        }
         blocks.push(section(format!("IDs: {}{others}", ids.join(" "))));
-        blocks.push(section(self.command(destination)));
+        blocks.push(section(self.command()));
         let text = escaped(&self.headline());
         let body = json!({
             "text": text,
@@ -104,7 +155,7 @@ impl Digest<'_> {
 
     /// PagerDuty files an event under any open incident with its key, and tells nobody. So the key is that of
     /// exactly these alerts, and only a repeat of this message shares it.
-    pub fn for_pagerduty(&self, destination: &Destination, secrets: &Secrets) -> Request {
+    pub fn for_pagerduty(&self, secrets: &Secrets) -> Request {
         let first = &self.alerts[0];
         let sample = |alert: &ListedAlert| {
             let mut window = alert.window.clone();
@@ -113,7 +164,7 @@ impl Digest<'_> {
             }
             json!({
                 "id": alert.id, "source": alert.source, "file": inert(&alert.file, 1_024), "record": alert.record,
-                "time": alert.time, "window": window, "raw": self.line(alert),
+                "time": alert.time, "window": window, "raw": self.line(alert), "repeats": self.repeats_of(alert),
             })
         };
         let body = json!({
@@ -121,6 +172,7 @@ impl Digest<'_> {
             "event_action": "trigger",
             "dedup_key": format!("spoor-{}-{}{}", first.id, self.turn.alerts, if first.unreadable { "-unreadable" } else { "" }),
             "client": "Spoor",
+            "links": Vec::from_iter(self.links().map(|(text, href)| json!({ "text": text, "href": href }))),
             "payload": {
                 "summary": inert(&self.headline(), PAGERDUTY_SUMMARY_CHARS),
                 "source": first.source,
@@ -132,10 +184,12 @@ impl Digest<'_> {
                     "rule_version": first.rule_version,
                     "author": first.author.as_ref().map(|author| inert(author, 1_024)),
                     "tags": inert(&first.tags.join(" "), 1_024),
+                    "description": self.context.guidance.description.as_deref().map(prose),
+                    "runbook": self.context.guidance.runbook.as_deref().map(prose),
                     "count": self.turn.alerts,
                     "ids": self.ids(),
-                    "all_alerts": self.command(destination),
-                    "alerts": self.alerts.iter().take(SAMPLES).map(sample).collect::<Vec<_>>(),
+                    "all_alerts": self.command(),
+                    "alerts": self.samples().map(sample).collect::<Vec<_>>(),
                 },
             },
         });
@@ -154,6 +208,11 @@ fn severity(level: Level) -> &'static str {
         Level::Medium => "warning",
         Level::Low | Level::Informational => "info",
     }
+}
+
+/// A rule's description or runbook, as one short paragraph.
+pub(super) fn prose(text: &str) -> String {
+    inert(&Vec::from_iter(text.split_whitespace().take(PROSE_CHARS)).join(" "), PROSE_CHARS)
 }
 
 /// One line of at most `most` characters, with nothing that moves a cursor or turns the text round.

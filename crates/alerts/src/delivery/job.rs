@@ -1,27 +1,38 @@
 //! One turn of one queue: find its next alerts, read them and send them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
+use spoor_catalog::SIXTH;
+use spoor_rules::Guidance;
 use tokio::sync::mpsc::UnboundedSender;
 
+use super::context::Context;
 use super::digest::{Digest, SAMPLES};
+use super::news::News;
 use super::schedule::{Allowance, Fault, Form, Queue};
-use super::turn::{Piece, Turn};
+use super::turn::{ALERTS_PER_TURN, Piece, Turn};
 use super::{Outcome, Request, Sender, webhook};
 use crate::batch::READ_AHEAD;
+use crate::destination::announced::Announced;
 use crate::destination::aside::{Mark, Stretch};
 use crate::destination::cursor::Attempt;
 use crate::destination::{Destination, Secrets};
 use crate::error::{AlertsError, Result};
-use crate::stored::Backend;
+use crate::stored::{Backend, compute};
 use crate::{DestinationKind, ListedAlert, RuleBook};
+
+/// A message goes without its rule's description rather than wait longer for the rules to be read.
+const PATIENCE_WITH_RULES: Duration = Duration::from_secs(1);
 
 pub(super) struct Job {
     pub backend: Backend,
     pub rules: RuleBook,
     pub sender: Arc<dyn Sender>,
     pub destination: Arc<Destination>,
+    pub page_url: Option<String>,
+    pub announced: Arc<Announced>,
     pub queue: Queue,
     pub from: Mark,
     /// The most alerts to send.
@@ -39,7 +50,8 @@ pub(super) struct Headway {
 }
 
 pub(super) enum Report {
-    Delivered(Turn, Form),
+    /// With the groups that its message announced.
+    Delivered(Turn, Form, Announced),
     Failed(Failed),
 }
 
@@ -51,6 +63,14 @@ pub(super) struct Failed {
     pub turn: Option<Turn>,
     /// The start of the turn, if more of it has been accepted than before.
     pub accepted: Option<Stretch>,
+}
+
+/// What all the messages of a turn share.
+struct Envelope<'a> {
+    secrets: Secrets,
+    context: Context<'a>,
+    turn: Stretch,
+    news: News,
 }
 
 impl Job {
@@ -77,16 +97,39 @@ impl Job {
 
     async fn deliver(&self) -> Result<Report> {
         let secrets = self.destination.secrets(&self.backend.cluster_key)?;
-        let (turn, alerts) = self.prepare(self.is_digest().then_some(SAMPLES as u64)).await?;
-        if !alerts[0].unreadable {
-            return Ok(self.send_all(turn, &alerts, &secrets).await);
+        let (mut turn, mut alerts) = self.prepare(self.is_digest().then_some(SAMPLES as u64)).await?;
+        if self.is_digest() && alerts[0].group.is_some() {
+            (turn, alerts) = self.prepare(Some(ALERTS_PER_TURN)).await?;
         }
-        if !self.allowance.may_stand_in {
-            return Ok(self.unsent(Fault::Unreadable, alerts[0].raw.clone()));
+        if alerts[0].unreadable {
+            if !self.allowance.may_stand_in {
+                return Ok(self.unsent(Fault::Unreadable, alerts[0].raw.clone()));
+            }
+            // A digest has read only its first few, and more may be unreadable.
+            if self.is_digest() {
+                (turn, alerts) = self.prepare(None).await?;
+            }
         }
-        // A digest has read only its first few, and more may be unreadable.
-        let (turn, alerts) = if self.is_digest() { self.prepare(None).await? } else { (turn, alerts) };
-        Ok(self.send_all(turn, &alerts, &secrets).await)
+        // A program is sent every alert, and can group them itself.
+        let news = if self.is_digest() { News::among(&alerts, &self.announced) } else { News::default() };
+        if self.is_digest() && news.alerts.is_empty() {
+            // Nothing is known of those that were not read.
+            return Ok(Report::Delivered(turn.first_pieces(turn.pieces.len()), Form::Repeats, news.groups));
+        }
+        let guidance = self.guidance(&alerts[0].rule).await.unwrap_or_default();
+        let context =
+            Context { destination: &self.destination, page_url: self.page_url.as_deref(), guidance };
+        let envelope = Envelope { secrets, context, turn: turn.stretch, news };
+        Ok(self.send_all(turn, &alerts, envelope).await)
+    }
+
+    async fn guidance(&self, rule: &str) -> Option<Guidance> {
+        let (book, snapshot) = (self.rules.clone(), self.backend.catalog.latest());
+        // It goes on if it is too slow for this message, so that the next has the rules.
+        let reading = tokio::spawn(async move { book.for_snapshot(&snapshot).await });
+        let rule =
+            tokio::time::timeout(PATIENCE_WITH_RULES, reading).await.ok()?.ok()?.ok()?.get(rule)?.clone();
+        compute(move || rule.guidance()).await.ok()
     }
 
     /// The turn's alerts are all real, or all stand-ins.
@@ -113,11 +156,17 @@ impl Job {
             section.read_or_stand_in(self.backend.without_waiting(), self.rules.clone()).await?;
         let alerts = section.into_alerts(at).take(entries.end as usize).skip(entries.start as usize);
         let history = crate::History::of(&self.backend.catalog.latest());
-        let alerts = alerts.map(|alert| ListedAlert { cursor: history.cursor_of(alert.cursor), ..alert });
+        // A Sigma rule that format 5 saved may have `dedup`, of which its nodes keep no table.
+        let has_groups = self.backend.catalog.format() >= SIXTH;
+        let alerts = alerts.map(|alert| ListedAlert {
+            cursor: history.cursor_of(alert.cursor),
+            group: alert.group.filter(|_| has_groups),
+            ..alert
+        });
         Ok(alerts.map(without_bulk).collect())
     }
 
-    async fn send_all(&self, turn: Turn, alerts: &[ListedAlert], secrets: &Secrets) -> Report {
+    async fn send_all(&self, turn: Turn, alerts: &[ListedAlert], envelope: Envelope<'_>) -> Report {
         // Stand-ins go in one message, so that no attempt counts them as sent once the real ones are back.
         let stands_in = alerts[0].unreadable;
         let per_message = if self.is_digest() || stands_in { alerts.len() } else { webhook::IDS_PER_MESSAGE };
@@ -126,7 +175,7 @@ impl Job {
         let is_wary = self.attempt.is_some() || self.queue.is_aside;
         let at_once = if is_wary { 1 } else { self.allowance.messages_at_once };
         let messages = alerts.chunks(per_message).skip(already_sent);
-        let sends = Vec::from_iter(messages.map(|alerts| self.send(alerts, turn.stretch, secrets)));
+        let sends = Vec::from_iter(messages.map(|alerts| self.send(alerts, &envelope)));
         let mut outcomes = stream::iter(already_sent..).zip(stream::iter(sends).buffered(at_once).boxed());
         let mut form = if stands_in { Form::StandIns } else { Form::Whole };
         while let Some((messages_sent, (outcome, lacks_text))) = outcomes.next().await {
@@ -147,33 +196,45 @@ impl Job {
                 turn.first_alerts(messages_sent * per_message).filter(|_| messages_sent > already_sent);
             return Report::Failed(Failed { reason, fault, attempt, turn: Some(turn), accepted });
         }
-        Report::Delivered(turn, form)
+        drop(outcomes);
+        Report::Delivered(turn, form, envelope.news.groups)
     }
 
     /// Also says whether the logs' text was left out. That follows a rejection of the whole message at once, and
     /// the whole is offered once more if it succeeds, so a receiver that was only down for a while gets the text.
-    async fn send(&self, alerts: &[ListedAlert], turn: Stretch, secrets: &Secrets) -> (Outcome, bool) {
-        let outcome = self.sender.send(self.request(alerts, true, turn, secrets)).await;
+    async fn send(&self, alerts: &[ListedAlert], envelope: &Envelope<'_>) -> (Outcome, bool) {
+        let outcome = self.sender.send(self.request(alerts, true, envelope)).await;
         let is_rejected =
             matches!(fault_of(outcome.clone(), self.destination.kind), Some((Fault::Rejected, _)));
         if !is_rejected || !self.allowance.may_leave_out_text {
             return (outcome, false);
         }
         let bare = Vec::from_iter(alerts.iter().map(without_log_text));
-        let outcome = self.sender.send(self.request(&bare, false, turn, secrets)).await;
+        let outcome = self.sender.send(self.request(&bare, false, envelope)).await;
         let is_accepted = |outcome: &Outcome| matches!(outcome, Outcome::Accepted);
         let has_text = is_accepted(&outcome)
-            && is_accepted(&self.sender.send(self.request(alerts, true, turn, secrets)).await);
+            && is_accepted(&self.sender.send(self.request(alerts, true, envelope)).await);
         (outcome, !has_text)
     }
 
-    fn request(&self, alerts: &[ListedAlert], has_text: bool, turn: Stretch, secrets: &Secrets) -> Request {
-        let digest = Digest { turn, is_of_whole_sections: !self.queue.is_aside, has_text, alerts };
+    fn request(&self, alerts: &[ListedAlert], has_text: bool, envelope: &Envelope) -> Request {
+        let Envelope { secrets, context, turn, news } = envelope;
+        let digest = Digest {
+            turn: *turn,
+            context,
+            news: &news.alerts,
+            is_of_whole_sections: !self.queue.is_aside,
+            has_text,
+            alerts,
+        };
         match self.destination.kind {
-            DestinationKind::Webhook => webhook::message(alerts, has_text, self.destination.min_level)
-                .signed(secrets, self.backend.environment.now(), self.backend.shared_time()),
-            DestinationKind::Slack => digest.for_slack(&self.destination, secrets),
-            DestinationKind::Pagerduty => digest.for_pagerduty(&self.destination, secrets),
+            DestinationKind::Webhook => webhook::message(alerts, has_text, context).signed(
+                secrets,
+                self.backend.environment.now(),
+                self.backend.shared_time(),
+            ),
+            DestinationKind::Slack => digest.for_slack(secrets),
+            DestinationKind::Pagerduty => digest.for_pagerduty(secrets),
         }
     }
 }

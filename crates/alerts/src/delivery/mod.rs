@@ -3,9 +3,11 @@
 //! The cursor moves only after the receiver has accepted a message, and is saved by compare-and-swap. Two
 //! nodes that both believe they have the duty may send something twice, but neither can make the other skip.
 
+mod context;
 mod digest;
 mod http;
 mod job;
+mod news;
 mod recheck;
 mod refusal;
 mod request;
@@ -239,6 +241,8 @@ impl<'a> Deliverer<'a> {
                 rules: self.rules.clone(),
                 sender: self.config.sender.clone(),
                 destination: self.destination.clone(),
+                page_url: self.config.page_url.clone(),
+                announced: self.cursor.announced.clone(),
                 queue,
                 from,
                 wanted,
@@ -255,7 +259,12 @@ impl<'a> Deliverer<'a> {
         self.under_way.remove(&queue);
         self.judge_duty(&report);
         match report {
-            Report::Delivered(turn, form) => self.record_delivery(queue, turn, form),
+            Report::Delivered(turn, form, groups) => {
+                if !groups.is_empty() {
+                    Arc::make_mut(&mut self.cursor.announced).merge(groups);
+                }
+                self.record_delivery(queue, turn, form);
+            }
             Report::Failed(failed) => self.record_failure(queue, failed),
         }
     }
@@ -263,7 +272,8 @@ impl<'a> Deliverer<'a> {
     fn judge_duty(&mut self, report: &Report) {
         let catalog = &self.backend.catalog;
         match report {
-            Report::Failed(Failed { fault: Fault::Unreadable, .. }) => {}
+            Report::Failed(Failed { fault: Fault::Unreadable, .. })
+            | Report::Delivered(_, Form::Repeats, _) => {}
             Report::Failed(Failed {
                 fault: Fault::Unreached | Fault::Outage | Fault::Rejected,
                 accepted: None,
@@ -296,8 +306,12 @@ impl<'a> Deliverer<'a> {
         } else {
             cursor.delivered += turn.stretch.alerts;
         }
-        cursor.last_delivered_at = Some(self.backend.environment.now());
-        self.schedule.succeeded(queue, form, has_more, Instant::now());
+        if form == Form::Repeats {
+            self.schedule.sent_nothing(queue);
+        } else {
+            cursor.last_delivered_at = Some(self.backend.environment.now());
+            self.schedule.succeeded(queue, form, has_more, Instant::now());
+        }
         cursor.last_error.take_if(|_| !self.schedule.is_failing() && cursor.aside.0.is_empty());
     }
 

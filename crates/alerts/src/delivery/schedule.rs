@@ -89,6 +89,8 @@ pub(super) enum Form {
     Whole,
     WithoutText,
     StandIns,
+    /// None was needed, since earlier messages stand for the groups of them all.
+    Repeats,
 }
 
 #[derive(Clone, Copy)]
@@ -326,6 +328,14 @@ impl Schedule {
         if !has_more {
             state.suspicion = Suspicion::None;
         }
+    }
+
+    /// The turn is done, and nothing was learnt of the receiver.
+    pub fn sent_nothing(&mut self, queue: Queue) {
+        self.in_flight -= 1;
+        self.first_in_line.take_if(|first| *first == queue);
+        let state = self.state(queue);
+        (state.is_sending, state.trouble, state.unreadable_since) = (false, None, None);
     }
 
     pub fn failed(&mut self, queue: Queue, fault: Fault, now: Instant) -> Remedy {

@@ -14,7 +14,7 @@ use crate::destination::lane_key::LaneKey;
 use crate::error::{AlertsError, Result};
 
 /// A turn that is read in full ends once it has this many alerts or sections, so that a noisy rule soon gives way.
-const ALERTS_PER_TURN: u64 = 8_000;
+pub(super) const ALERTS_PER_TURN: u64 = 8_000;
 const SECTIONS_PER_TURN: usize = 64;
 
 /// Some alerts of a section. Never none.
@@ -85,7 +85,9 @@ impl Turn {
                     None => Self::of(from, piece),
                     Some(mut turn) => {
                         turn.extend(&piece);
-                        if samples.is_none_or(|samples| found < samples) {
+                        if samples
+                            .is_none_or(|samples| found < samples && turn.pieces.len() < SECTIONS_PER_TURN)
+                        {
                             turn.pieces.push(piece);
                         }
                         turn

@@ -5,10 +5,12 @@ use base64::prelude::BASE64_STANDARD;
 use hmac::{Hmac, Mac};
 use serde_json::{Value, json};
 use sha2::Sha256;
-use spoor_model::{Level, Timestamp};
+use spoor_model::Timestamp;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::Request;
+use super::context::Context;
+use super::digest::prose;
 use crate::ListedAlert;
 use crate::destination::Secrets;
 
@@ -23,8 +25,8 @@ pub(super) struct Message {
     body: Vec<u8>,
 }
 
-/// Takes alerts of one rule. The same alerts always give the same message. Only stand-ins may be too many to list.
-pub(super) fn message(alerts: &[ListedAlert], has_text: bool, min_level: Level) -> Message {
+/// Takes alerts of one rule. The same alerts always give the same ID. Only stand-ins may be too many to list.
+pub(super) fn message(alerts: &[ListedAlert], has_text: bool, context: &Context) -> Message {
     let (first, last) = (&alerts[0], &alerts[alerts.len() - 1]);
     let ids: Vec<&str> = alerts.iter().take(IDS_PER_MESSAGE).map(|alert| alert.id.as_str()).collect();
     let mut body = json!({
@@ -33,13 +35,24 @@ pub(super) fn message(alerts: &[ListedAlert], has_text: bool, min_level: Level) 
         "data": {
             "rule": first.rule,
             "historical": first.historical,
-            "min_level": min_level,
+            "min_level": context.destination.min_level,
             "range": format!("{}..{}", first.cursor, last.cursor),
             "count": alerts.len(),
             "ids": ids,
             "alerts": [],
         },
     });
+    let optional = [
+        ("destination", context.routed_name().map(str::to_owned)),
+        ("description", context.guidance.description.as_deref().map(prose)),
+        ("runbook", context.runbook_url().or(context.guidance.runbook.as_deref().map(prose))),
+        ("url", context.link_to(first)),
+    ];
+    for (key, text) in optional {
+        if let Some(text) = text {
+            body["data"][key] = text.into();
+        }
+    }
     let mut room = MAX_BODY_BYTES.saturating_sub(body.to_string().len());
     let mut fits =
         |alert: &Value| room.checked_sub(alert.to_string().len() + 1).map(|left| room = left).is_some();

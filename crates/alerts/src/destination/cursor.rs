@@ -4,6 +4,7 @@
 //! has a *lane* with a position of its own, and every other rule is known to be up to date.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,7 @@ use spoor_catalog::{AlertPosition, Ledger};
 use spoor_model::{Level, Timestamp};
 
 use super::Destination;
+use super::announced::Announced;
 use super::aside::{Aside, Stretch};
 use super::lane_key::LaneKey;
 use super::pauses::Pauses;
@@ -34,6 +36,9 @@ pub(crate) struct Cursor {
     pub aside: Aside,
     #[serde(skip)]
     pub unreadable: Unreadable,
+    /// Shared with the turns under way.
+    #[serde(skip)]
+    pub announced: Arc<Announced>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,6 +130,12 @@ impl Cursor {
     pub fn recover(&mut self, key: LaneKey, readable: Stretch) {
         self.aside.insert(key, readable, self.delivered);
         self.unreadable.remove(key, readable);
+    }
+
+    /// With only what tells the state of each alert.
+    pub(super) fn history(&self) -> Self {
+        let Self { scanned, lanes, aside, unreadable, .. } = self.clone();
+        Self { scanned, lanes, aside, unreadable, ..Self::default() }
     }
 
     pub fn backlog(&self) -> u64 {

@@ -15,9 +15,10 @@ impl LaneKey {
     /// None if the section is not for this destination.
     pub fn of(section: &SectionRef, destination: &Destination) -> Option<Self> {
         let Label { rule, level, historical, alerts, .. } = section.label;
-        if !alerts || level < destination.min_level {
+        let is_new = section.place.batch > destination.added_after;
+        if !alerts || level < destination.min_level || !destination.route.0.takes(section, is_new) {
             None
-        } else if historical || section.place.batch > destination.added_after {
+        } else if historical || is_new {
             Some(Self { historical, rule })
         } else {
             let rule = rule.earlier();

@@ -2,34 +2,43 @@
 //!
 //! Each has two registers: its settings, which users change, and its cursor, which delivery changes.
 
+pub(crate) mod announced;
 pub(crate) mod aside;
 pub(crate) mod cursor;
+pub(crate) mod former;
 pub(crate) mod guard;
 pub(crate) mod lane_key;
 pub(crate) mod pauses;
 pub(crate) mod registers;
 mod replay;
+mod route;
 mod sealing;
 mod settings;
 pub(crate) mod unreadable;
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{Ledger, RegisterUpdate, Snapshot};
+use spoor_catalog::{Ledger, RegisterUpdate, SIXTH, Snapshot};
 use spoor_model::{Level, Seq, Timestamp};
 
 use self::cursor::Cursor;
 use self::registers::cursor_register;
 use crate::error::{AlertsError, Result};
 use crate::stored::Backend;
-use crate::{Failure, retention};
+use crate::{Failure, RuleBook, retention};
 
 pub(crate) use self::replay::replay;
+pub use self::route::Route;
 pub use self::sealing::seal_destinations;
 pub(crate) use self::settings::Destination;
 pub(crate) use self::settings::Secrets;
 pub use self::settings::{AddedDestination, DestinationKind, NewDestination, RetryAfterScope};
 
 pub(crate) const PREFIX: &str = "destinations/";
+
+/// Slack and PagerDuty get a second between any two messages.
+const NOTABLE_PAUSE: Duration = Duration::from_secs(1);
 
 pub fn destination_names(snapshot: &Snapshot) -> Vec<&str> {
     snapshot.registers(PREFIX).map(|(name, _)| &name[PREFIX.len()..]).collect()
@@ -43,6 +52,8 @@ pub struct DestinationStatus {
     /// Without its path or query.
     pub url: String,
     pub min_level: Level,
+    #[serde(flatten)]
+    pub route: Route,
     #[serde(default)]
     pub retry_after: RetryAfterScope,
     pub delivered: u64,
@@ -58,6 +69,12 @@ pub struct DestinationStatus {
     pub last_delivered_at: Option<Timestamp>,
     /// Cleared once everything that failed has been delivered.
     pub last_error: Option<Failure>,
+    /// Nothing is sent before then, since the receiver has asked for that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub paused_until: Option<Timestamp>,
+    /// On tags and sources of its route that no rule or source has. Only the list of destinations has them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
 }
 
 /// A destination as one snapshot has it.
@@ -74,8 +91,12 @@ pub(crate) fn settings_register(name: &str) -> String {
 
 impl Stored {
     pub fn find(snapshot: &Snapshot, name: &str) -> Result<Option<Self>> {
-        let registers =
-            snapshot.register(&settings_register(name)).zip(snapshot.register(&cursor_register(name)));
+        Self::read(snapshot, &settings_register(name), name)
+    }
+
+    /// `name` is that of its cursor.
+    fn read(snapshot: &Snapshot, settings: &str, name: &str) -> Result<Option<Self>> {
+        let registers = snapshot.register(settings).zip(snapshot.register(&cursor_register(name)));
         let Some((settings, cursor)) = registers else { return Ok(None) };
         Ok(Some(Self {
             destination: Destination::from_bytes(&settings.value)?,
@@ -101,13 +122,16 @@ impl Stored {
         Ok(stored)
     }
 
-    fn status(&self, now: Timestamp) -> DestinationStatus {
-        let Self { destination, cursor, .. } = self;
+    fn status(&self, backend: &Backend) -> DestinationStatus {
+        let (Self { destination, cursor, .. }, now) = (self, backend.environment.now());
+        let pauses = Some(&cursor.pauses.0).filter(|it| it.receiver == destination.receiver());
+        let pause_ends = pauses.filter(|_| cursor.last_error.is_some()).map(|it| it.noted_at.plus(it.of_all));
         DestinationStatus {
             name: destination.name.clone(),
             kind: destination.kind,
             url: destination.origin.clone(),
             min_level: destination.min_level,
+            route: destination.route.0.clone(),
             retry_after: destination.retry_after,
             delivered: cursor.delivered,
             backlog: cursor.backlog(),
@@ -116,6 +140,8 @@ impl Stored {
             unreadable: cursor.unreadable.stretches().map(|(_, stretch)| stretch.alerts).sum(),
             last_delivered_at: cursor.last_delivered_at,
             last_error: cursor.last_error.clone(),
+            paused_until: pause_ends.filter(|end| backend.shared_time().plus(NOTABLE_PAUSE) < *end),
+            warnings: Vec::new(),
         }
     }
 }
@@ -123,16 +149,35 @@ impl Stored {
 pub(crate) async fn statuses(backend: &Backend, ledger: &Ledger) -> Result<Vec<DestinationStatus>> {
     let mut statuses = Vec::new();
     for (name, _) in ledger.snapshot().registers(PREFIX) {
-        statuses
-            .push(Stored::current(ledger, &name[PREFIX.len()..]).await?.status(backend.environment.now()));
+        statuses.push(Stored::current(ledger, &name[PREFIX.len()..]).await?.status(backend));
     }
     Ok(statuses)
 }
 
-pub(crate) async fn add(backend: &Backend, new: NewDestination) -> Result<AddedDestination> {
-    let name = new.name.clone();
+/// With their warnings, unless the rules cannot be read.
+pub(crate) async fn list(backend: &Backend, book: &RuleBook) -> Result<Vec<DestinationStatus>> {
+    let ledger = backend.catalog.confirmed_ledger().await?;
+    let mut all = statuses(backend, &ledger).await?;
+    if all.iter().any(|it| !it.route.takes_all())
+        && let Ok(rules) = book.for_snapshot(ledger.snapshot()).await
+    {
+        all.iter_mut().for_each(|it| it.warnings = it.route.warnings(&rules, ledger.snapshot()));
+    }
+    Ok(all)
+}
+
+pub(crate) async fn add(backend: &Backend, book: &RuleBook, new: NewDestination) -> Result<AddedDestination> {
+    let (name, route, mut warnings) = (new.name.clone(), new.route(), Vec::new());
     loop {
         let ledger = backend.catalog.confirmed_ledger().await?;
+        if !route.takes_all() {
+            if backend.catalog.format() < SIXTH {
+                return Err(AlertsError::needs_sixth_format("routing by tag, source or highest level"));
+            }
+            let rules = book.for_snapshot(ledger.snapshot()).await?;
+            route.check_unused(&rules, ledger.snapshot()).map_err(AlertsError::Invalid)?;
+            warnings = route.warnings(&rules, ledger.snapshot());
+        }
         let earlier = Stored::find(ledger.snapshot(), &name)?;
         if earlier.is_some() && !new.replace {
             return Err(AlertsError::Exists(format!(
@@ -160,7 +205,7 @@ pub(crate) async fn add(backend: &Backend, new: NewDestination) -> Result<AddedD
             updates.push(retention::guard(ledger.snapshot())?);
         }
         if backend.transact(updates, Vec::new()).await?.is_some() {
-            return Ok(AddedDestination { name, secret });
+            return Ok(AddedDestination { name, secret, warnings });
         }
     }
 }
@@ -171,8 +216,11 @@ pub(crate) async fn remove(backend: &Backend, name: &str) -> Result<DestinationS
         let stored = Stored::current(&ledger, name).await?;
         let mut updates = registers::delete(ledger.snapshot(), name, stored.cursor_version);
         updates.push(RegisterUpdate::delete(settings_register(name), stored.version));
+        if backend.catalog.format() >= SIXTH {
+            updates.extend(former::keep(ledger.snapshot(), &stored));
+        }
         if backend.transact(updates, Vec::new()).await?.is_some() {
-            return Ok(stored.status(backend.environment.now()));
+            return Ok(stored.status(backend));
         }
     }
 }

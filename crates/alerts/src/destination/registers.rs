@@ -37,6 +37,10 @@ fn unreadable_register(name: &str) -> String {
     format!("delivery-unreadable/{name}")
 }
 
+fn announced_register(name: &str) -> String {
+    format!("delivery-groups/{name}")
+}
+
 fn parts_prefix(name: &str) -> String {
     format!("delivery-parts/{name}/")
 }
@@ -82,6 +86,9 @@ pub(super) fn read(snapshot: &Snapshot, name: &str, own: &[u8]) -> Result<Cursor
     }
     if let Some(register) = snapshot.register(&unreadable_register(name)) {
         cursor.unreadable.0 = decode::<BTreeMap<LaneKey, Vec<Stretch>>>(&register.value)?;
+    }
+    if let Some(register) = snapshot.register(&announced_register(name)) {
+        cursor.announced = decode(&register.value)?;
     }
     read_pages(snapshot, &pages_prefix(name, "aside/"), &mut cursor.aside.0, |it| it.stretch)?;
     read_pages(snapshot, &pages_prefix(name, "unreadable/"), &mut cursor.unreadable.0, |it| *it)?;
@@ -132,14 +139,17 @@ pub(crate) fn write(
         BTreeMap::from_iter(snapshot.registers(&old_pages).map(|(name, _)| (name.to_owned(), None)));
     pages.extend(paged.into_iter().map(|(name, page)| (name, Some(page))));
     let pages = pages.into_iter().filter_map(|(name, page)| update(name, page));
-    [own].into_iter().chain(update(unreadable_register(name), unreadable)).chain(parts).chain(pages).collect()
+    let announced = Some(&cursor.announced).filter(|all| !all.is_empty()).map(encode);
+    let others = [update(unreadable_register(name), unreadable), update(announced_register(name), announced)];
+    [own].into_iter().chain(others.into_iter().flatten()).chain(parts).chain(pages).collect()
 }
 
 pub(super) fn delete(snapshot: &Snapshot, name: &str, version: Seq) -> Vec<RegisterUpdate> {
     let prefixes = [parts_prefix(name), pages_prefix(name, "")];
     let parts = prefixes.iter().flat_map(|prefix| snapshot.registers(prefix));
     let parts = parts.map(|(name, it)| RegisterUpdate::delete(name, it.version));
-    let unreadable = unreadable_register(name);
-    let unreadable = snapshot.register(&unreadable).map(|it| RegisterUpdate::delete(&unreadable, it.version));
-    parts.chain(unreadable).chain([RegisterUpdate::delete(cursor_register(name), version)]).collect()
+    let others = [unreadable_register(name), announced_register(name)].into_iter();
+    let others =
+        others.filter_map(|name| Some(RegisterUpdate::delete(&name, snapshot.register(&name)?.version)));
+    parts.chain(others).chain([RegisterUpdate::delete(cursor_register(name), version)]).collect()
 }

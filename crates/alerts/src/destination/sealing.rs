@@ -75,7 +75,7 @@ fn parse<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
 fn outdated(bytes: &[u8], key: &ClusterKey) -> Option<(Destination, Secrets)> {
     if let [PLAIN, body @ ..] = bytes {
         let Plain { name, identity, kind, secrets, min_level, added_after, replays } = parse(body).ok()?;
-        let (origin, sealed, retry_after) = Default::default();
+        let (origin, sealed, retry_after, route) = Default::default();
         return Some((
             Destination {
                 name,
@@ -87,6 +87,7 @@ fn outdated(bytes: &[u8], key: &ClusterKey) -> Option<(Destination, Secrets)> {
                 added_after,
                 replays,
                 retry_after,
+                route,
             },
             secrets,
         ));

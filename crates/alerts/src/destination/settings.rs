@@ -1,6 +1,6 @@
 //! What the user says about a destination, and what is kept of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use base64::Engine;
@@ -11,7 +11,9 @@ use spoor_model::{Environment, Level, Timestamp};
 use spoor_seal::ClusterKey;
 
 use super::guard::check_url;
+use super::route::Route;
 use crate::batch::RuleKey;
+use crate::stored::Trailing;
 
 const PAGERDUTY_URL: &str = "https://events.pagerduty.com/v2/enqueue";
 const SECRET_PREFIX: &str = "whsec_";
@@ -53,6 +55,13 @@ pub struct NewDestination {
     pub secret: Option<String>,
     /// Alerts below it are not sent here.
     pub min_level: Option<Level>,
+    /// These three make its [`Route`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_level: Option<Level>,
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub tags: BTreeSet<String>,
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub sources: BTreeSet<String>,
     /// If not given, the whole destination, or as in what is being replaced.
     pub retry_after: Option<RetryAfterScope>,
     // Off by default, so that a reused name does not redirect alerts. It keeps the backlog, which was not measured.
@@ -67,6 +76,9 @@ pub struct AddedDestination {
     /// A signing secret that was made up. It is never shown again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub secret: Option<String>,
+    /// As in its status.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -86,9 +98,15 @@ pub(crate) struct Destination {
     /// Live ones from before it was added are asked for only by [`RuleKey::earlier`].
     pub replays: BTreeMap<Option<RuleKey>, AlertPosition>,
     pub retry_after: RetryAfterScope,
+    #[serde(skip_serializing_if = "Trailing::is_default")]
+    pub route: Trailing<Route>,
 }
 
 impl NewDestination {
+    pub fn route(&self) -> Route {
+        Route { tags: self.tags.clone(), sources: self.sources.clone(), max_level: self.max_level }
+    }
+
     /// The destination, and the signing secret if one had to be made up. No error repeats a secret.
     pub(super) fn settle(
         self,
@@ -98,6 +116,7 @@ impl NewDestination {
         environment: &Environment,
         shared_time: Timestamp,
     ) -> Result<(Destination, Option<String>), String> {
+        let route = self.route();
         let Self { name, kind, url, secret, min_level, retry_after, .. } = self;
         if !(1..=64).contains(&name.len())
             || !name.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_.".contains(&it))
@@ -117,11 +136,18 @@ impl NewDestination {
             added_after: position,
             replays: BTreeMap::new(),
             retry_after: RetryAfterScope::default(),
+            route: Trailing(route.clone()),
         });
         destination.retry_after = retry_after.unwrap_or(destination.retry_after);
-        if kind != destination.kind || min_level.is_some_and(|level| level != destination.min_level) {
+        route.check(destination.min_level)?;
+        let is_rerouted = !route.takes_all() && route != destination.route.0;
+        if kind != destination.kind
+            || is_rerouted
+            || min_level.is_some_and(|level| level != destination.min_level)
+        {
             return Err(
-                "the kind and the least level cannot be replaced; add another destination instead".to_owned()
+                "the kind, levels, tags and sources cannot be replaced; add another destination instead"
+                    .to_owned(),
             );
         }
         // Those that were sealed with a key that is lost must be given again.

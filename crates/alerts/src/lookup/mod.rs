@@ -17,7 +17,6 @@ pub(crate) use self::index::REGISTER;
 pub(crate) use self::indexing::run as keep_index;
 use self::run::{Key, Run, key_of};
 use crate::batch::{Place, READ_AHEAD, SectionRef, batch_at, section_at};
-use crate::destination::Stored;
 use crate::error::{AlertsError, Result};
 use crate::listing::{Selection, backwards};
 use crate::stored::Backend;
@@ -53,7 +52,7 @@ pub(crate) async fn find(
             continue;
         };
         let cursor = format!("{}.{entry}", at.place);
-        let alerts = selection.alerts(at, section, &Stored::all(ledger.snapshot())?);
+        let alerts = selection.alerts(at, section);
         if let Some(alert) = alerts.into_iter().find(|alert| alert.cursor == cursor) {
             return Ok(Some(alert));
         }

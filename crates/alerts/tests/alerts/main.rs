@@ -15,3 +15,4 @@ mod lookup;
 mod rate_limits;
 mod rejections;
 mod replay;
+mod routing;

@@ -5,11 +5,11 @@ use serde_json::{Value, json};
 
 use super::{LEVELS, ListArgs};
 use crate::client::Client;
-use crate::output::{Format, note, print_list, say};
+use crate::output::{Format, cell, note, print_list, say};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Send every alert recorded from now on to a webhook, Slack or PagerDuty
+    /// Send the alerts recorded from now on to a webhook, Slack or PagerDuty
     Add(New),
     /// List destinations with their backlog and last error
     List(ListArgs),
@@ -39,6 +39,17 @@ pub struct New {
     #[arg(long, value_parser = LEVELS, value_name = "LEVEL")]
     #[serde(skip_serializing_if = "Option::is_none")]
     min_level: Option<String>,
+    #[arg(long, value_parser = LEVELS, value_name = "LEVEL")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    max_level: Option<String>,
+    /// Only alerts of rules with this tag; may be repeated, for any of several
+    #[arg(long = "tag", value_name = "TAG")]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    tags: Vec<String>,
+    /// Only alerts from this source, or from all that fit a name such as 'aws-*'; may be repeated
+    #[arg(long = "source", value_name = "NAME")]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    sources: Vec<String>,
     /// Whether a 429 or Retry-After pauses the whole destination, the default, or only the message that got it
     #[arg(long, value_parser = ["destination", "message"], value_name = "SCOPE")]
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -51,7 +62,9 @@ pub struct New {
 pub async fn run(command: Command, client: Client) -> Result<()> {
     match command {
         Command::Add(new) => {
-            if let Value::String(secret) = &client.post(&["destinations"], &new).json().await?["secret"] {
+            let added = client.post(&["destinations"], &new).json().await?;
+            warn_about(&added);
+            if let Value::String(secret) = &added["secret"] {
                 say(secret)?;
                 note("Requests are signed with this secret. Keep it now: it is not shown again.");
             }
@@ -59,7 +72,12 @@ pub async fn run(command: Command, client: Client) -> Result<()> {
         Command::List(list) => {
             let mut destinations = client.get(&["destinations"]).list().await?;
             for destination in destinations.iter_mut().filter(|_| list.output != Format::Jsonl) {
+                warn_about(destination);
                 destination["last_error"] = destination["last_error"]["message"].clone();
+                if let Value::String(end) = &destination["paused_until"] {
+                    destination["last_error"] =
+                        format!("paused until {end}: {}", cell(&destination["last_error"])).into();
+                }
             }
             print_list(
                 list.output,
@@ -68,6 +86,9 @@ pub async fn run(command: Command, client: Client) -> Result<()> {
                     "kind",
                     "url",
                     "min_level",
+                    "max_level",
+                    "tags",
+                    "sources",
                     "delivered",
                     "backlog",
                     "withheld",
@@ -91,4 +112,10 @@ pub async fn run(command: Command, client: Client) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn warn_about(destination: &Value) {
+    for warning in destination["warnings"].as_array().into_iter().flatten() {
+        note(&format!("warning: {}: {}", cell(&destination["name"]), cell(warning)));
+    }
 }

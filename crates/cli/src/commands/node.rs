@@ -37,6 +37,9 @@ pub struct Args {
     /// This machine's availability zone or rack. Spoor then spreads its roles over zones, and recovers sooner if one is lost
     #[arg(long, env = "SPOOR_ZONE", value_parser = parse_zone, value_name = "NAME")]
     zone: Option<String>,
+    /// Where people reach the page, for the links in alerts' messages [default: this node]
+    #[arg(long, env = "SPOOR_PUBLIC_URL", value_parser = parse_web_address, value_name = "URL")]
+    public_url: Option<String>,
     /// How many cores to keep busy [default: all]
     #[arg(long, value_name = "N")]
     cores: Option<NonZeroUsize>,
@@ -145,6 +148,11 @@ fn parse_zone(name: &str) -> Result<String, &'static str> {
         .ok_or("write up to 63 letters, digits, dots, hyphens and underscores, like eu-west-1a")
 }
 
+fn parse_web_address(text: &str) -> Result<String, &'static str> {
+    let url = reqwest::Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+    url.map(String::from).ok_or("write an address like https://spoor.example.com")
+}
+
 pub fn all_cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
@@ -175,6 +183,7 @@ pub fn run(args: Args, bootstrap_token: Option<String>) -> Result<()> {
         listen: args.listen,
         advertise: args.advertise,
         zone: args.zone,
+        public_url: args.public_url,
         cores,
         bootstrap_token,
         sign_on: args.sign_on.settings(),

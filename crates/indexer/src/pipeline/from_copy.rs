@@ -99,6 +99,7 @@ fn reads_worse(Admitted { origin, replaces, .. }: &Admitted, result: &FileResult
     let (Origin::Copy(copy), Some(old), doubts) = (origin, replaces, result.findings.doubts) else {
         return false;
     };
+    let doubts = doubts.of_whole_records(old.facts.cut_short.is_some());
     let newly_doubted = if old.facts.reading.version > Reading::OF_FORMAT_4 { 0 } else { doubts.in_prose };
     copy.own_bytes.is_some()
         && (doubts.without_fields > old.facts.records_without_fields

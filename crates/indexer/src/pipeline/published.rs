@@ -49,6 +49,8 @@ pub(super) fn indexed(
         head,
         ..
     } = result;
+    let doubts = doubts
+        .of_whole_records(cut_short(&summary).or(copied.and_then(|it| it.facts.cut_short.clone())).is_some());
     let records = summary.records - item.left_out.partition_point(|number| *number < FIRST_ASIDE) as u64;
     let (log_bytes, warning) = (summary.bytes.saturating_sub(bytes_left_out), doubts.warning(&summary));
     let cut = item.past.notes_cut.then_some(cut);

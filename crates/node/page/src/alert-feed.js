@@ -81,7 +81,8 @@ export class AlertFeed {
       const next = entries[index + 1];
       if (next && next.place - place <= SKIPPED_MAX) continue;
       for await (const now of this.#list({ cursor: first.previous, limit: place - first.place + 1 })) {
-        if (alerts.has(now.id)) alerts.get(now.id).delivery = now.delivery;
+        const { delivery, former_delivery, unrouted } = now;
+        Object.assign(alerts.get(now.id) ?? {}, { delivery, former_delivery, unrouted });
       }
       first = next;
     }

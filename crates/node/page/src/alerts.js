@@ -3,7 +3,7 @@
 import { AlertFeed, lister } from "./alert-feed.js";
 import { call, list as listOf, mayPass } from "./api.js";
 import { arrange, button, fill, h, row, select, showFailure, update } from "./dom.js";
-import { count, counted, text, time } from "./format.js";
+import { count, counted, LEVELS, text, time } from "./format.js";
 import { evidence, timeOf } from "./line.js";
 import { readings } from "./readings.js";
 import { RecentAlerts } from "./recent-alerts.js";
@@ -12,7 +12,6 @@ import { watchStatus, whenNodeAnswers } from "./status.js";
 
 const PAGE_ALERTS = 200;
 const TITLES_OFFERED_MAX = 10;
-const LEVELS = ["informational", "low", "medium", "high", "critical"];
 
 /** Ties go to the newest line. @type {Record<string, [name: string, compare: (a: any, b: any) => number]>} */
 const ORDERS = {
@@ -44,7 +43,7 @@ export function alertsView(main, params, signal) {
   if (id) return showAlert(main, id, signal);
   /** @param {string} name @param {string} label */
   const box = (name, label) =>
-    h("input", { value: params.get(name) ?? "", placeholder: label, ariaLabel: label });
+    h("input", { value: params.get(name) ?? "", placeholder: label, ariaLabel: label, title: label });
   /** @param {string} name @param {string} label @param {string[][]} options */
   const choice = (name, label, options) => select(label, options, params.get(name) ?? "");
   const levels = LEVELS.slice(1).map((level) => [level, `${level} and above`]);
@@ -57,6 +56,16 @@ export function alertsView(main, params, signal) {
       ["false", "Live"],
       ["true", "Historical"],
     ]),
+    unrouted: choice("unrouted", "Routing", [
+      ["", "Any routing"],
+      ["true", "No destination"],
+    ]),
+    // Links give these, and each has a box for as long as it holds.
+    ...Object.fromEntries(
+      ["destination", "group", "range"]
+        .filter((name) => params.get(name))
+        .map((name) => [name, box(name, `Only this ${name}`)]),
+    ),
   };
   const orders = Object.entries(ORDERS).map(([key, [name]]) => [key, name]);
   const forPage = { words: box("words", "Text in title or line"), sort: choice("sort", "Order", orders) };
@@ -94,8 +103,7 @@ export function alertsView(main, params, signal) {
   const controls = [...Object.values(forNode), ...Object.values(forPage)];
   fill(main, h("div", "bar outcome filters", ...controls, total), notice, h("div", "scroll", list, end));
 
-  // A notification links to its alerts by their `range`.
-  const filter = { ...values(forNode), ...values({ range: box("range", "") }) };
+  const filter = values(forNode);
   let chosen = choiceOf(forPage.words.value.trim(), forPage.sort.value);
   let shownMax = PAGE_ALERTS;
   /** Kept, so that a row stays open while others arrive. @type {Map<string, HTMLElement>} */
@@ -116,8 +124,6 @@ export function alertsView(main, params, signal) {
   let whyEmpty;
   /** The status's counts when all that is shown was last up to date. @type {string | undefined} */
   let seen;
-  /** A token that is limited to some sources is told nothing of delivery. */
-  let knowsDelivery = false;
 
   let isChosenAnew = false;
 
@@ -140,10 +146,7 @@ export function alertsView(main, params, signal) {
     const opened = [...rows].filter(([, element]) => element.hasAttribute("open") && !isChosenAnew);
     isChosenAnew = false;
     rows = new Map(
-      shown.map((alert) => [
-        alert.id,
-        withDelivery(rows.get(alert.id) ?? alertRow(alert), alert, knowsDelivery),
-      ]),
+      shown.map((alert) => [alert.id, withDelivery(rows.get(alert.id) ?? alertRow(alert), alert)]),
     );
     opened.forEach(([id, element]) => rows.set(id, element));
     // A browser keeps its place only in a list that has been scrolled.
@@ -204,7 +207,6 @@ export function alertsView(main, params, signal) {
       it.withheld,
     ]);
     everRecorded = status?.alerts_recorded;
-    knowsDelivery ||= Boolean(delivery);
     const counts = delivery && JSON.stringify([status.alerts_recorded, delivery]);
     if (reading || silence) return;
     // The counts may be ahead of the listed states.
@@ -222,7 +224,7 @@ function showAlert(main, id, signal) {
     call(`alerts/${encodeURIComponent(id)}`, { signal }).then(
       (alert) => {
         if (!shown) fill(body, (shown = Object.assign(alertRow(alert), { open: true })));
-        withDelivery(shown, alert, false);
+        withDelivery(shown, alert);
         if (isPending(alert)) whenNodeAnswers(read, signal);
       },
       (error) => {
@@ -261,12 +263,14 @@ async function explainEmpty(state, signal) {
 /** @param {any} alert */
 const isPending = (alert) => Object.values(alert.delivery ?? {}).includes("pending");
 
-/** @param {HTMLElement} element @param {any} alert @param {boolean} isKnown whether no state means no delivery */
-function withDelivery(element, alert, isKnown) {
-  const states = Object.entries(alert.delivery ?? {});
+/** @param {HTMLElement} element @param {any} alert */
+function withDelivery(element, alert) {
+  const states = [
+    ...Object.entries(alert.delivery ?? {}).map(([name, state]) => `${name}: ${state}`),
+    ...Object.entries(alert.former_delivery ?? {}).map(([name, state]) => `${name} (removed): ${state}`),
+  ];
   const delivery =
-    states.map(([name, state]) => `${name}: ${state}`).join(", ") ||
-    (isKnown && (alert.historical ? "withheld" : "no current destination"));
+    states.join(", ") || (alert.unrouted && (alert.historical ? "withheld" : "no destination"));
   update(
     /** @type {Element} */ (element.querySelector(".delivery")),
     h("span", isPending(alert) ? "warn" : "quiet", delivery),
@@ -302,6 +306,11 @@ function alertRow(alert) {
       [
         "recorded",
         `${time(alert.recorded_at)}${alert.historical ? ", from a file that was there before its source was added" : ""}`,
+      ],
+      [
+        "group",
+        alert.group &&
+          h("a", { href: link("alerts", { rule: alert.rule, group: alert.group }) }, "alerts like it"),
       ],
       ["alert", h("a", { href: link("alerts", { id: alert.id }) }, alert.id)],
     ];

@@ -2,6 +2,7 @@
 
 import { alertsView } from "./alerts.js";
 import { call, credential, owner } from "./api.js";
+import { destinationsView } from "./destinations.js";
 import { fill, h, update } from "./dom.js";
 import { LAG_SECONDS_WORRYING } from "./faults.js";
 import { lag, time } from "./format.js";
@@ -15,7 +16,13 @@ import { keepAsking, persistently, watchStatus } from "./status.js";
 const OTHER_NODES_MAX = 3;
 /** @type {Map<string, import("./route.js").View>} */
 const VIEWS = new Map(
-  Object.entries({ search: searchView, alerts: alertsView, rules: rulesView, health: healthView }),
+  Object.entries({
+    search: searchView,
+    alerts: alertsView,
+    rules: rulesView,
+    destinations: destinationsView,
+    health: healthView,
+  }),
 );
 
 /** @param {string} selector */

@@ -172,3 +172,17 @@ export function showFailure(place) {
       fill(place, h("pre", { className: "bad", role: "alert" }, error.message));
   };
 }
+
+/**
+ * A click while the last one's work is under way does nothing, so a double click acts once.
+ * @template {unknown[]} T @param {(...given: T) => Promise<unknown>} act @param {Element} place shows a failure
+ */
+export function oneAtATime(act, place) {
+  let isBusy = false;
+  return async (/** @type {T} */ ...given) => {
+    if (isBusy) return;
+    isBusy = true;
+    await act(...given).catch(showFailure(place));
+    isBusy = false;
+  };
+}

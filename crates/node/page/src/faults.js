@@ -1,6 +1,6 @@
 // What is wrong with the cluster, each with what to do about it.
 
-import { count, counted, duration } from "./format.js";
+import { count, counted, duration, time } from "./format.js";
 
 /** A quiet source with notifications is listed only every 90 seconds. */
 export const LAG_SECONDS_WORRYING = 120;
@@ -89,12 +89,14 @@ function ofSource(source, goneFiles) {
 }
 
 /** @param {any} destination @returns {(Fault | false)[]} */
-function ofDestination({ name, backlog, unreadable, last_error }) {
+function ofDestination({ name, backlog, unreadable, last_error, paused_until }) {
   return [
     backlog > 0 &&
       last_error && [
         `${counted(backlog, "alert")} cannot be delivered to ${name}: ${last_error.message}`,
-        "Nothing is dropped, and delivery resumes by itself. A receiver that asks for a pause gets it, up to an hour; otherwise check its address and secret.",
+        paused_until
+          ? `Paused until ${time(paused_until).slice(11, 19)} UTC, as its answer asks. Nothing is dropped, and delivery resumes by itself.`
+          : "Nothing is dropped, and delivery resumes by itself. If this lasts, check its address and secret.",
       ],
     unreadable > 0 && [
       `${counted(unreadable, "alert")} cannot be read from the index's store, so ${name} has had only stand-ins.`,

@@ -1,5 +1,7 @@
 // Numbers and times for people. Times are always UTC.
 
+export const LEVELS = ["informational", "low", "medium", "high", "critical"];
+
 /** @param {number} value */
 export function count(value) {
   return value.toLocaleString("en");

@@ -206,8 +206,12 @@ export function editor(params, signal, onChange) {
     const unfed = rules.filter(
       (rule) => saving.edited.has(rule.id) && rule.kind !== "filter" && !rule.fed_by.length,
     );
+    const hints = rules
+      .filter((rule) => saving.edited.has(rule.id))
+      .flatMap(({ id, hints = [] }) => hints.map((/** @type {string} */ hint) => `${id}: ${hint}`));
     if (!failures.length)
       output.append(
+        ...hints.map((hint) => sentence("said warn", hint)),
         ...unfed.map(({ id, enabled }) =>
           sentence(
             "said warn",

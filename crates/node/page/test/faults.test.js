@@ -56,6 +56,19 @@ test("health names files that were deleted, cut short or skipped", async () => {
   await cell("b.log.gz").waitFor({ state: "detached" });
 });
 
+test("a list that is cut is one fault, which a dismissal ends", async () => {
+  const event = (/** @type {number} */ n) => ({ time: `2026-03-01T00:00:0${n}Z`, n, text: "some words" });
+  const list = JSON.stringify([1, 2, 3].map(event), null, 1);
+  land("app", { "list.json": list.slice(0, list.lastIndexOf("03-01")) });
+  spoor("status", "--wait");
+  await open("health");
+  await cell("list.json").waitFor({ timeout: 90_000 });
+  const others = page.locator(".fault", { hasNotText: "not searched, being" });
+  assert.match((await others.allInnerTexts()).join("|"), /^1 file of app could be read only in part[^|]*$/);
+  spoor("source", "dismiss", "app");
+  await others.waitFor({ state: "detached" });
+});
+
 test("a hung node is shown as hung, and one that was stopped is not", async () => {
   const other = await startNode();
   await open("health");

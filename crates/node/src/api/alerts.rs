@@ -3,9 +3,10 @@
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::{Value, json};
 use spoor_alerts::{AlertFilter, History, ListedAlert};
 use spoor_model::{Level, Timestamp};
 
@@ -22,20 +23,38 @@ const CURSOR_PURPOSE: &str = "| alerts";
 /// A longer ID, name or range gives no alert.
 const AUDITED_BYTES: usize = 256;
 
-#[derive(Default, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct AlertParams {
     rule: Option<String>,
     source: Option<String>,
     min_level: Option<Level>,
     historical: Option<bool>,
+    group: Option<String>,
+    destination: Option<String>,
+    unrouted: bool,
     since: Option<Timestamp>,
     range: Option<String>,
+    #[serde(skip_serializing)]
     cursor: Option<String>,
     newest_first: bool,
     limit: Option<u64>,
-    follow: bool,
+    pub follow: bool,
+    #[serde(skip_serializing)]
     no_wait: bool,
+}
+
+impl AlertParams {
+    pub fn as_audited(&self) -> Value {
+        let mut details = json!(self);
+        for value in details.as_object_mut().into_iter().flat_map(|fields| fields.values_mut()) {
+            if let Value::String(text) = value {
+                text.truncate(text.floor_char_boundary(AUDITED_BYTES));
+            }
+        }
+        details["is_later_page"] = self.cursor.is_some().into();
+        details
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,81 +79,14 @@ pub(super) async fn set_retention(
 }
 
 pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Params<AlertParams>) -> Reply {
-    let AlertParams {
-        rule,
-        source,
-        min_level,
-        historical,
-        since,
-        range,
-        cursor,
-        newest_first,
-        limit,
-        follow,
-        no_wait,
-    } = params;
+    let follow = params.follow;
     let too_many =
         |_| ApiError::new(StatusCode::TOO_MANY_REQUESTS, "too many clients follow the alerts on this node");
     let feed = follow.then(|| node.feeds.clone().try_acquire_owned()).transpose().map_err(too_many)?;
     // Alerts are needed most when something is broken, so their list does not wait for its record.
-    let short = |text: &Option<String>| {
-        text.as_ref().map(|text| text[..text.floor_char_boundary(AUDITED_BYTES)].to_owned())
-    };
-    let details = json!({
-        "rule": short(&rule),
-        "source": short(&source),
-        "min_level": min_level,
-        "historical": historical,
-        "since": since,
-        "range": short(&range),
-        "is_later_page": cursor.is_some(),
-        "newest_first": newest_first,
-        "limit": limit,
-        "follow": follow,
-    });
-    node.audit.note(&caller, "alerts", details)?;
-    caller.check_sources(&source)?;
-    if let Some(name) = &source {
-        check_known(&node, &caller, name).await?;
-    }
-    let rights = rights_of(&caller);
-    let sources = source.map(|source| vec![source]).or(rights.sources);
-    // An alert's place among all alerts tells how many the other sources have had.
-    let is_limited = caller.sources.is_some();
-    if is_limited && range.is_some() {
-        let message = "a token limited to some sources cannot ask for a range; ask by rule and time instead";
-        return Err(ApiError::new(StatusCode::FORBIDDEN, message));
-    }
-    let unsealed = |cursor: String| {
-        let place = if is_limited { node.searcher.unseal(&cursor, CURSOR_PURPOSE) } else { Some(cursor) };
-        place.ok_or_else(|| ApiError::invalid("the cursor is not that of an alert"))
-    };
-    let (cursor, history) = (cursor.map(unsealed).transpose()?, History::of(&node.catalog.latest(&caller)));
-    let cursor = cursor.map(|cursor| history.place_of(&cursor, newest_first)).transpose()?;
-    let range = range.map(|range| history.places_of(&range)).transpose()?;
-    let filter = AlertFilter {
-        rule,
-        sources,
-        min_level,
-        historical,
-        since,
-        range,
-        cursor,
-        newest_first,
-        follow,
-        no_wait,
-        ..rights
-    };
-    let mut memory = node.searcher.reserve(&caller.name);
-    let alerts = node
-        .alerts
-        .list_within(filter, move |bytes| memory.hold(bytes).is_ok())
-        .await?
-        .err_into::<ApiError>();
-    let shared = node.clone();
-    let readable =
-        alerts.try_filter_map(move |alert| std::future::ready(Ok(shown_to(&shared, &caller, alert))));
-    let alerts = readable.take(limit.map_or(usize::MAX, |limit| limit as usize));
+    node.audit.note(&caller, "alerts", params.as_audited())?;
+    let (alerts, shared) = (matching(&node, &caller, params).await?, node.clone());
+    let alerts = alerts.map_ok(move |alert| shown_to(&shared, &caller, alert));
     // A follower would otherwise hold up draining until its time limit.
     Ok(if follow {
         let draining = node.draining.clone();
@@ -151,16 +103,64 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
     })
 }
 
+/// Those that the caller may see, not yet made fit to be shown.
+pub(super) async fn matching(
+    node: &Node,
+    caller: &Caller,
+    params: AlertParams,
+) -> Reply<BoxStream<'static, Reply<ListedAlert>>> {
+    caller.check_sources(&params.source)?;
+    if let Some(name) = &params.source {
+        check_known(node, caller, name).await?;
+    }
+    // An alert's place among all alerts tells how many the other sources have had.
+    let (rights, is_limited) = (rights_of(caller), caller.sources.is_some());
+    if is_limited && (params.range.is_some() || params.destination.is_some() || params.unrouted) {
+        let message = "a token limited to some sources cannot ask for a range or by destination; \
+            ask by rule and time instead";
+        return Err(ApiError::new(StatusCode::FORBIDDEN, message));
+    }
+    let unsealed = |cursor: String| {
+        let place = if is_limited { node.searcher.unseal(&cursor, CURSOR_PURPOSE) } else { Some(cursor) };
+        place.ok_or_else(|| ApiError::invalid("the cursor is not that of an alert"))
+    };
+    let (cursor, history) =
+        (params.cursor.map(unsealed).transpose()?, History::of(&node.catalog.latest(caller)));
+    let filter = AlertFilter {
+        rule: params.rule,
+        sources: params.source.map(|source| vec![source]).or(rights.sources),
+        min_level: params.min_level,
+        historical: params.historical,
+        group: params.group,
+        destination: params.destination,
+        unrouted: params.unrouted,
+        since: params.since,
+        range: params.range.map(|range| history.places_of(&range)).transpose()?,
+        cursor: cursor.map(|cursor| history.place_of(&cursor, params.newest_first)).transpose()?,
+        newest_first: params.newest_first,
+        follow: params.follow,
+        no_wait: params.no_wait,
+        ..rights
+    };
+    let (mut memory, caller) = (node.searcher.reserve(&caller.name), caller.clone());
+    let alerts = node.alerts.list_within(filter, move |bytes| memory.hold(bytes).is_ok()).await?.err_into();
+    let readable = alerts.try_filter(move |alert| std::future::ready(may_see(&caller, alert)));
+    Ok(readable.take(params.limit.map_or(usize::MAX, |limit| limit as usize)).boxed())
+}
+
 pub(super) async fn show(
     State(node): Shared,
     caller: Caller,
     Path(id): Path<String>,
 ) -> Reply<Json<ListedAlert>> {
     node.audit.note(&caller, "alerts", json!({ "id": id[..id.floor_char_boundary(AUDITED_BYTES)] }))?;
-    let found = node.alerts.find(&id, rights_of(&caller)).await?;
-    // One that the caller may not see is answered as one that does not exist.
-    let shown = found.and_then(|alert| shown_to(&node, &caller, alert));
-    shown.map(Json).ok_or_else(|| ApiError::no_such("alert", &id))
+    Ok(Json(shown_to(&node, &caller, with_id(&node, &caller, &id).await?)))
+}
+
+/// One that the caller may not see is answered as one that does not exist.
+pub(super) async fn with_id(node: &Node, caller: &Caller, id: &str) -> Reply<ListedAlert> {
+    let found = node.alerts.find(id, rights_of(caller)).await?;
+    found.filter(|alert| may_see(caller, alert)).ok_or_else(|| ApiError::no_such("alert", id))
 }
 
 /// None if the alert has expired, or is not the caller's to see.
@@ -176,18 +176,16 @@ fn rights_of(caller: &Caller) -> AlertFilter {
     AlertFilter { without_namesakes: sources.is_some(), sources, ..AlertFilter::default() }
 }
 
-fn shown_to(node: &Node, caller: &Caller, alert: ListedAlert) -> Option<ListedAlert> {
-    if !may_see(caller, &alert) {
-        return None;
-    }
+fn shown_to(node: &Node, caller: &Caller, alert: ListedAlert) -> ListedAlert {
     let alert =
         ListedAlert { cursor: History::of(&node.catalog.latest(caller)).cursor_of(alert.cursor), ..alert };
     if caller.sources.is_none() {
-        return Some(alert);
+        return alert;
     }
     let cursor = node.searcher.seal(&alert.cursor, CURSOR_PURPOSE);
     // Destinations' names tell of the rest of the organisation.
-    Some(ListedAlert { cursor, delivery: Default::default(), ..alert })
+    let (delivery, former_delivery) = Default::default();
+    ListedAlert { cursor, delivery, former_delivery, unrouted: false, ..alert }
 }
 
 /// A counting rule's value and times tell of every source that it counted.

@@ -30,8 +30,7 @@ pub(super) async fn add(
     caller.require(Role::Admin)?;
     check_name("destination", &new.name)?;
     // A URL may itself be the secret.
-    let details =
-        json!({ "name": new.name, "kind": new.kind, "min_level": new.min_level, "replace": new.replace });
+    let details = json!({ "name": new.name, "kind": new.kind, "min_level": new.min_level, "route": new.route(), "replace": new.replace });
     let change = Change::record(&node, &caller, "destination.add", details).await?;
     change.make(node.alerts.add_destination(new), |_| json!({})).await.map(Json)
 }

@@ -12,7 +12,7 @@ use super::ranges::through;
 use super::recording::Passage;
 use crate::counting::{ANY_SPELLING, Counting, EMPTY_VALUE, READING, SomeReadings, plain_spelling};
 use crate::id::window_id;
-use crate::{Rule, RuleSet};
+use crate::{AlertGroup, Rule, RuleSet};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CountedAlert {
@@ -79,6 +79,8 @@ pub struct Verdict {
     pub(super) rule: Arc<RuleInfo>,
     pub(super) historical: bool,
     pub window: Window,
+    /// Of like alerts, if its rule has `dedup`.
+    pub alert_group: Option<AlertGroup>,
     pub(super) sources: Option<BTreeSet<SourceId>>,
     pub(super) times_guessed: bool,
     pub(super) readings: Option<SomeReadings>,
@@ -96,12 +98,13 @@ impl Verdict {
         passage: Option<Passage>,
     ) -> Self {
         let Finding { shown, value, first, last, sources, times_guessed, .. } = finding;
-        let group = counting.group_by.iter().cloned().chain([READING.to_owned()]).zip(key).collect();
+        let group = Vec::from_iter(counting.group_by.iter().cloned().chain([READING.to_owned()]).zip(key));
         let life = rules.life(&rule.info().id);
         Self {
             line: shown.line,
             rule: rule.info().clone(),
             historical: shown.kind == Kind::Historical,
+            alert_group: rule.group_of_window(&group),
             window: Window { group, value, time: through(first, last) },
             sources,
             times_guessed,

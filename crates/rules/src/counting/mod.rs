@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bigdecimal::BigDecimal;
-pub use parse::{from_pipeline, from_sigma};
+pub use parse::{from_pipeline, from_sigma, span};
 use serde::Serialize;
 use spoor_query::Comparison;
 use spoor_query::text::{Number, nearest_double};

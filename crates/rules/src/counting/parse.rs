@@ -14,7 +14,7 @@ use crate::yaml::Node;
 const MAX_SPAN: Duration = Duration::from_secs(366 * 24 * 3600);
 const MAX_FIELDS: usize = 100;
 
-fn span(node: &Node, key: &str) -> Result<Duration, String> {
+pub fn span(node: &Node, key: &str) -> Result<Duration, String> {
     let text = node.required_text(key)?;
     spoor_query::parse_duration(text)
         .filter(|span| (Duration::from_secs(1)..=MAX_SPAN).contains(span))

@@ -1,15 +1,15 @@
 //! `spoor alerts`.
 
-use std::time::Duration;
+mod filter;
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
-use spoor_model::{Clock, SystemClock};
 
-use super::scope::{parse_span, whole_days};
-use super::{LEVELS, ListArgs};
+use self::filter::Filter;
+use super::ListArgs;
+use super::scope::whole_days;
 use crate::client::Client;
-use crate::output::{Format, Printer, print_list, say};
+use crate::output::{Format, Printer, cell, print_list, say};
 
 #[derive(clap::Subcommand)]
 enum Command {
@@ -31,26 +31,10 @@ enum Command {
 pub struct Args {
     #[command(subcommand)]
     command: Option<Command>,
-    #[arg(long, value_name = "ID")]
-    rule: Option<String>,
-    #[arg(long, value_name = "NAME")]
-    source: Option<String>,
-    #[arg(long, value_parser = LEVELS, value_name = "LEVEL")]
-    min_level: Option<String>,
-    /// Only matches in files that were already there when their source was added, or only the others
-    #[arg(long, value_name = "BOOL")]
-    historical: Option<bool>,
-    /// Recorded at most this long ago: 90m, 12h, 30d
-    #[arg(long, value_parser = parse_span, value_name = "SPAN")]
-    since: Option<Duration>,
-    /// The alerts that a notification stands for, as it names them
-    #[arg(long, value_name = "FIRST..LAST")]
-    range: Option<String>,
-    /// Only the newest N, newest first
-    #[arg(long, value_name = "N", conflicts_with = "follow")]
-    limit: Option<u64>,
+    #[command(flatten)]
+    filter: Filter,
     /// Keep printing alerts as they are recorded
-    #[arg(long, short)]
+    #[arg(long, short, conflicts_with = "limit")]
     follow: bool,
     #[command(flatten)]
     list: ListArgs,
@@ -62,17 +46,9 @@ pub async fn run(args: Args, client: Client) -> Result<()> {
         Some(Command::Show { id, list }) => return show(&id, list.output, &client).await,
         None => {}
     }
-    let call = client
-        .get(&["alerts"])
-        .param("rule", args.rule)
-        .param("source", args.source)
-        .param("min_level", args.min_level)
-        .param("historical", args.historical)
-        .param("since", args.since.map(|span| SystemClock.now().minus(span)))
-        .param("range", args.range)
-        .param("limit", args.limit)
-        .param("newest_first", Some(args.limit.is_some()))
-        .param("follow", Some(args.follow));
+    let call = client.get(&["alerts"]).param("follow", Some(args.follow));
+    let call =
+        args.filter.params().into_iter().fold(call, |call, (name, value)| call.param(&name, Some(value)));
     let (mut alerts, mut printer) = (call.lines().await?, Printer::new(args.list.output));
     while let Some(mut alert) = alerts.next::<Value>().await? {
         if printer.format != Format::Jsonl {
@@ -112,13 +88,13 @@ async fn retention(span: Option<String>, client: &Client) -> Result<()> {
 }
 
 fn delivery(alert: &Value) -> String {
-    match alert["delivery"].as_object() {
-        Some(states) => states
-            .iter()
-            .map(|(name, state)| format!("{name}: {}", crate::output::cell(state)))
-            .collect::<Vec<_>>()
-            .join(", "),
-        None if alert["historical"] == true => "withheld".to_owned(),
-        None => String::new(),
+    let states = |key: &str, mark: &'static str| {
+        let all = alert[key].as_object().into_iter().flatten();
+        all.map(move |(name, state)| format!("{name}{mark}: {}", cell(state)))
+    };
+    match &Vec::from_iter(states("delivery", "").chain(states("former_delivery", " (removed)")))[..] {
+        [] if alert["historical"] == true => "withheld".to_owned(),
+        [] if alert["unrouted"] == true => "no destination".to_owned(),
+        all => all.join(", "),
     }
 }

@@ -1,0 +1,41 @@
+//! What destinations choose a section's alerts by.
+//!
+//! It is in the catalog, so that a backlog can be counted without reading them, and so that it stays as it was when the
+//! rule or the source changes.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Section;
+
+/// A rule could have megabytes of them, which must not reach the catalog.
+const TAGS_MAX: usize = 100;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Topics {
+    /// The line's, and all that were counted.
+    pub sources: BTreeSet<String>,
+    /// None if there are too many, and then it passes for having any.
+    tags: Option<BTreeSet<[u8; 8]>>,
+}
+
+fn hash(tag: &str) -> [u8; 8] {
+    xxh3_64(tag.to_lowercase().as_bytes()).to_le_bytes()
+}
+
+impl Topics {
+    pub(super) fn of(Section { rule, source, entries, .. }: &Section) -> Self {
+        let counted = entries.first().map(|it| it.counted.sources()).unwrap_or_default();
+        let tags = BTreeSet::from_iter(rule.tags.iter().map(|tag| hash(tag)));
+        Self {
+            sources: counted.iter().chain([source]).cloned().collect(),
+            tags: (tags.len() <= TAGS_MAX).then_some(tags),
+        }
+    }
+
+    pub fn has_tag(&self, tag: &str) -> bool {
+        self.tags.as_ref().is_none_or(|tags| tags.contains(&hash(tag)))
+    }
+}

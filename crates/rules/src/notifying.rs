@@ -1,0 +1,76 @@
+//! What a rule says about its notifications: which alerts are alike, and what their reader should know.
+//!
+//! An alert's group is settled when it is raised. Later only its text is at hand, and a row of a table has no fields
+//! without its header.
+
+use serde::{Deserialize, Serialize};
+use spoor_query::Readings;
+
+use crate::counting::{Counting, span, stable_hash, value_in_key};
+use crate::yaml::Node;
+
+const FIELDS_MAX: usize = 20;
+
+/// Alerts with one key need only one notification in so many seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AlertGroup {
+    pub key: u64,
+    pub seconds: u32,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Guidance {
+    pub description: Option<String>,
+    /// An address, or the steps themselves.
+    pub runbook: Option<String>,
+}
+
+/// A rule's `dedup`. An alert that lacks one of the fields is in no group, so a misspelt name hides nothing.
+#[derive(Debug)]
+pub(crate) struct Dedup {
+    by: Vec<String>,
+    seconds: u32,
+}
+
+impl Dedup {
+    pub fn read(document: &Node, counting: Option<&Counting>) -> Result<Option<Self>, String> {
+        let Some(section) = document.get("dedup") else { return Ok(None) };
+        document.allow_only("dedup", &["by", "for"])?;
+        let (by, seconds) = (section.texts("by")?, span(section, "for")?.as_secs() as u32);
+        if document.get("filter").is_some() {
+            return Err("a filter raises no alerts, so it takes no `dedup`".into());
+        }
+        if by.len() > FIELDS_MAX {
+            return Err(format!("`dedup` takes at most {FIELDS_MAX} fields"));
+        }
+        if let Some(field) = by.iter().find(|field| counting.is_some_and(|it| !it.group_by.contains(field))) {
+            return Err(format!(
+                "a counting rule's `dedup` takes only fields that it counts by, and `{field}` is not one"
+            ));
+        }
+        Ok(Some(Self { by, seconds }))
+    }
+
+    /// Two lines are alike only if they are so under every reading.
+    pub fn of_record(
+        &self,
+        rule: impl Serialize,
+        read: impl Fn(&str) -> Readings<Vec<String>>,
+    ) -> Option<AlertGroup> {
+        self.group(rule, |field| Some(read(field)).filter(|it| !it.under(Default::default()).is_empty()))
+    }
+
+    pub fn of_window(&self, rule: impl Serialize, group: &[(String, String)]) -> Option<AlertGroup> {
+        self.group(rule, |field| value_in_key(&group.iter().find(|(name, _)| name == field)?.1))
+    }
+
+    fn group<T: Serialize>(
+        &self,
+        rule: impl Serialize,
+        value: impl Fn(&str) -> Option<T>,
+    ) -> Option<AlertGroup> {
+        let values: Vec<_> =
+            self.by.iter().map(|field| Some((field, value(field)?))).collect::<Option<_>>()?;
+        Some(AlertGroup { key: stable_hash(&(rule, self.seconds, values)), seconds: self.seconds })
+    }
+}
