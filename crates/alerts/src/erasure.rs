@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{AlertPosition, FileEntry, Ledger, RecordedBatch, RegisterUpdate, SIXTH, Snapshot};
+use spoor_catalog::{
+    AlertPosition, Command, FileEntry, Ledger, RecordedBatch, RegisterUpdate, SIXTH, Snapshot,
+};
 use spoor_model::rotation::former_names;
 use spoor_model::{ObjectId, Seq, SourceId, TimeRange, Timestamp};
 use spoor_rules::BacktestSearch;
@@ -18,7 +20,7 @@ use tokio::time::Instant;
 use crate::batch::{ERASED, Entry, Label, batch_at, erase_lines, sections_of, unless_damaged};
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, decode, encode};
-use crate::{LineSearch, Searched};
+use crate::{LineSearch, Searched, triage};
 
 /// Each register has one dismissed text, until that has been erased.
 const PREFIX: &str = "alert-erasures/";
@@ -145,8 +147,13 @@ impl Dismissed {
             let Some(batch) = batch_at(&ledger, position).await?.filter(|it| !it.is_expired()) else {
                 continue;
             };
-            if let Some(command) = unless_damaged(erase_lines(backend, batch, is_erased).await)?.flatten() {
-                backend.catalog.commit(command).await?;
+            if let Some((command, alerts)) =
+                unless_damaged(erase_lines(backend, batch, is_erased).await)?.flatten()
+            {
+                backend
+                    .catalog
+                    .commit(Command::Together(vec![command, triage::erase_comments(backend, &alerts)]))
+                    .await?;
             }
         }
         doubt.map_or(Ok(()), |gap| Err(AlertsError::Unavailable(format!("a line may lie in a gap: {gap}"))))

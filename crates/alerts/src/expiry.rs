@@ -13,7 +13,7 @@ use crate::destination::Stored;
 use crate::error::{AlertsError, Result};
 use crate::retention::{REGISTER, guard, retention_days};
 use crate::stored::Backend;
-use crate::{DeliveryState, counting};
+use crate::{DeliveryState, counting, triage};
 
 const INTERVAL: Duration = Duration::from_secs(600);
 /// The clock is also read so long before each round, so that no short jump of it expires anything.
@@ -27,8 +27,12 @@ pub(crate) async fn run(backend: &Backend) {
         tokio::time::sleep(INTERVAL - SECOND_READING).await;
         let latest = backend.environment.now().plus(SECOND_READING);
         tokio::time::sleep(SECOND_READING).await;
+        let round = async {
+            expire(backend, latest, &mut expired_through).await?;
+            triage::forget(backend, expired_through).await
+        };
         if backend.catalog.owns(REGISTER)
-            && let Err(error) = expire(backend, latest, &mut expired_through).await
+            && let Err(error) = round.await
         {
             tracing::warn!(%error, "cannot expire alerts yet");
         }

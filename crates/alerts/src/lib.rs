@@ -18,13 +18,17 @@ mod history;
 mod line_search;
 mod listing;
 mod lookup;
+mod noise;
 mod patience;
 mod retention;
 mod revising;
+mod spans;
 mod stand_in;
 mod stopwatch;
 mod stored;
+mod triage;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::stream::BoxStream;
@@ -55,7 +59,9 @@ pub use crate::error::{AlertsError, Failure};
 pub use crate::history::History;
 pub use crate::line_search::{LineSearch, Searched};
 pub use crate::listing::{AlertFilter, ListedAlert};
+pub use crate::noise::Noise;
 use crate::stored::Backend;
+pub use crate::triage::{Reason, Status, TriageChange, TriageEvent};
 
 /// Timings, none of which bears on safety, and the way out to destinations.
 #[derive(Clone)]
@@ -114,6 +120,9 @@ impl Default for Config {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AlertsStatus {
     pub alerts_recorded: u64,
+    /// Changes whenever an alert is assigned, commented on, closed or reopened.
+    #[serde(default)]
+    pub triage_version: u64,
     pub destinations: Vec<DestinationStatus>,
     pub counting: CountingStatus,
 }
@@ -166,7 +175,11 @@ impl Alerts {
             let expiry = catalog.keep_running(retention::REGISTER, || expiry::run(&this.backend));
             let ids = catalog.keep_running(lookup::REGISTER, || lookup::keep_index(&this.backend));
             let revisions = catalog.keep_running(revising::DUTY, || revising::run(&this.backend, &search));
-            this.stopping.run_until_cancelled(async { tokio::join!(rules, expiry, ids, revisions) }).await
+            let spans = catalog.keep_running(spans::DUTY, || spans::keep_up(&this.backend));
+            let folding = catalog.keep_running(triage::DUTY, || triage::keep_folding(&this.backend));
+            this.stopping
+                .run_until_cancelled(async { tokio::join!(rules, expiry, ids, revisions, spans, folding) })
+                .await
         };
         alerts.tasks.spawn(alerts.aborting.clone().run_until_cancelled_owned(chores));
         alerts.tasks.close();
@@ -219,6 +232,19 @@ impl Alerts {
         }
     }
 
+    /// Changes all the alerts with these `cursor`s, or none, and says how many they are.
+    pub async fn triage(&self, cursors: &[String], by: &str, change: TriageChange) -> Result<usize> {
+        let alerts: BTreeSet<_> =
+            cursors.iter().map(|it| listing::parse_mark(it, 0)).collect::<Result<_>>()?;
+        let (count, event) =
+            (alerts.len(), TriageEvent { at: self.backend.environment.now(), by: by.to_owned(), change });
+        triage::record(&self.backend, alerts, event).await.map(|()| count)
+    }
+
+    pub async fn noise(&self, since: spoor_model::Timestamp) -> Result<Vec<Noise>> {
+        noise::since(&self.backend, &self.rules, since).await
+    }
+
     /// The object that the ledger names for the file that raised it.
     pub async fn batch_of(&self, alert: &ListedAlert) -> Result<Option<spoor_model::ObjectId>> {
         let position = listing::parse_mark(&alert.cursor, 0)?.0.batch;
@@ -232,6 +258,7 @@ impl Alerts {
         let ledger = self.backend.catalog.ledger();
         Ok(AlertsStatus {
             alerts_recorded: ledger.snapshot().alert_count(),
+            triage_version: triage::version_in(ledger.snapshot()),
             destinations: destination::statuses(&self.backend, &ledger).await?,
             counting: counting::status(&ledger, self.backend.environment.now()).await?,
         })

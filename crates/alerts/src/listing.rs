@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::stream::{BoxStream, TryReadyChunksError};
+use futures::stream::{BoxStream, Stream, TryReadyChunksError};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{AlertPosition, Catalog, Ledger, RecordedBatch, Snapshot};
+use spoor_catalog::{AlertPosition, Catalog, RecordedBatch, Snapshot};
 use spoor_model::{Level, SourceId, Timestamp};
 use spoor_rules::Window;
 
@@ -16,11 +16,11 @@ use crate::destination::former::{Former, FormerDelivery};
 use crate::destination::lane_key::LaneKey;
 use crate::error::{AlertsError, Result};
 use crate::held::Account;
+use crate::spans::{self, Sought};
 use crate::stored::Backend;
+use crate::triage::{Reader, Reason, State, Status, Touches, TriageEvent};
 use crate::{DeliveryState, RuleBook};
 
-/// Going backwards, the ledger is read this many batches at a time.
-const PAGE_OF_BATCHES: u64 = 512;
 /// A group is one large section, or several small ones: steady indexing leaves only a few alerts in each.
 const GROUPS_AHEAD: usize = 8;
 const SMALL_SECTIONS_IN_GROUP: usize = 8;
@@ -43,6 +43,9 @@ pub struct AlertFilter {
     pub destination: Option<String>,
     /// Only those that no destination takes, or was sent before it was removed.
     pub unrouted: bool,
+    pub status: Option<Status>,
+    /// Empty for nobody.
+    pub assignee: Option<String>,
     /// Recorded at this time or later.
     pub since: Option<Timestamp>,
     /// `FIRST..LAST`, two `cursor`s or places, both included. A notification names its alerts so.
@@ -60,6 +63,11 @@ pub struct AlertFilter {
 }
 
 impl AlertFilter {
+    fn allows_state(&self, state: &State) -> bool {
+        self.status.is_none_or(|status| status == state.status())
+            && self.assignee.as_ref().is_none_or(|name| name == state.assignee.unwrap_or_default())
+    }
+
     fn allows_source(&self, name: &str) -> bool {
         self.sources
             .as_ref()
@@ -115,6 +123,16 @@ pub struct ListedAlert {
     /// For how long one message stands for them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub group_seconds: Option<u32>,
+    /// None in a message, and if its history is lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub status: Option<Status>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<Reason>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub assignee: Option<String>,
+    /// Only if it was looked up by its ID.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub history: Vec<TriageEvent>,
     pub cursor: String,
 }
 
@@ -158,6 +176,10 @@ impl Section {
                     delivery: BTreeMap::new(),
                     former_delivery: BTreeMap::new(),
                     unrouted: false,
+                    status: None,
+                    reason: None,
+                    assignee: None,
+                    history: Vec::new(),
                     group: group.map(|it| format!("{:016x}", it.key)),
                     group_seconds: group.map(|it| it.seconds),
                     cursor: format!("{}.{index}", at.place),
@@ -270,13 +292,10 @@ impl Selection {
         ListedAlert { unrouted: alert.delivery.is_empty() && !was_sent, ..alert }
     }
 
-    pub fn sections(&self, batch: &RecordedBatch) -> Result<Vec<SectionRef>> {
-        let mut sections = sections_of(batch)?;
-        sections.retain(|section| self.wants(section));
-        if self.filter.newest_first {
-            sections.reverse();
-        }
-        Ok(sections)
+    pub fn sought(&self) -> Sought {
+        let AlertFilter { since, newest_first, .. } = self.filter;
+        let positions = self.first.0.batch..self.last.0.batch.saturating_add(1);
+        Sought { rule: self.rule, since, positions, newest_first }
     }
 
     /// What only the section itself can tell, beyond [`Self::wants`].
@@ -285,7 +304,8 @@ impl Selection {
         holder.is_none_or(|it| at.label.source >= it.source) && self.filter.allows_source(&section.source)
     }
 
-    pub fn alerts(&self, at: SectionRef, section: Section) -> Vec<ListedAlert> {
+    /// `touches` is None if the section's history is lost.
+    pub fn alerts(&self, at: SectionRef, section: Section, touches: Option<&Touches>) -> Vec<ListedAlert> {
         let holder = |name: &str| self.names.as_ref()?.holder_of(name);
         if !self.allows(&at, &section) {
             return Vec::new();
@@ -295,7 +315,15 @@ impl Selection {
             section.into_alerts(at.clone()).enumerate().filter(|(index, _)| is_wanted((at.place, *index)));
         let was_anothers = |name: &String| holder(name).is_some_and(|it| at.place.batch <= it.added_after);
         let alerts = alerts.filter(|(_, alert)| !alert.counted_sources.iter().any(was_anothers));
-        let alerts = alerts.map(|(index, alert)| self.with_delivery(&at, index as u64, alert));
+        let untouched = Touches::default();
+        let states = touches.unwrap_or(&untouched).states(at.matches);
+        let alerts = alerts.filter(|(index, _)| self.filter.allows_state(&states[*index]));
+        let alerts = alerts.map(|(index, alert)| ListedAlert {
+            status: touches.map(|_| states[index].status()),
+            reason: states[index].reason,
+            assignee: states[index].assignee.map(str::to_owned),
+            ..self.with_delivery(&at, index as u64, alert)
+        });
         let AlertFilter { group, unrouted, .. } = &self.filter;
         let alerts =
             alerts.filter(|it| (group.is_none() || it.group == *group) && (it.unrouted || !unrouted));
@@ -311,6 +339,7 @@ pub(crate) async fn list(
 ) -> Result<BoxStream<'static, Result<ListedAlert>>> {
     let ledger = backend.catalog.confirmed_ledger().await?;
     let selection = Arc::new(Selection::new(filter, ledger.snapshot())?);
+    let triage = Reader::new(&backend, ledger.snapshot())?;
     let limit = selection.filter.limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX);
     let (after, through) = (selection.first.0.batch.saturating_sub(1), selection.last.0.batch);
     let (newest, no_wait) = (ledger.snapshot().alert_position(), selection.filter.no_wait);
@@ -325,36 +354,36 @@ pub(crate) async fn list(
             of_listing.clone()
         }
     };
-    let batches = match selection.filter {
-        AlertFilter { newest_first: true, .. } => backwards(ledger, after, through),
-        AlertFilter { follow: true, .. } => following(backend.catalog.clone(), after),
-        _ => ledger.alert_batches(after).err_into().boxed(),
-    };
+    let mut sections = spans::sections(backend.clone(), ledger, selection.sought());
+    if selection.filter.follow && newest < through {
+        let later = following(backend.catalog.clone(), after.max(newest))
+            .try_take_while(move |batch| future::ok(batch.position <= through))
+            .and_then(|batch| future::ready(sections_of(&batch)))
+            .map_ok(|sections| stream::iter(sections).map(Result::Ok));
+        sections = sections.chain(later.try_flatten()).boxed();
+    }
     let picker = selection.clone();
-    Ok(batches
-        .try_take_while(move |batch| future::ok(batch.position <= through))
-        .and_then(move |batch| future::ready(picker.sections(&batch)))
-        .map_ok(|sections| stream::iter(sections).map(Result::Ok))
-        .try_flatten()
+    let sections = sections.try_filter(move |section| future::ready(picker.wants(section)));
+    Ok(with_triage(sections.boxed(), triage, selection.clone())
         .try_ready_chunks(SMALL_SECTIONS_IN_GROUP)
         .map_err(|TryReadyChunksError(_, error)| error)
-        .map_ok(|sections: Vec<SectionRef>| stream::iter(into_groups(&sections)).map(Result::Ok))
+        .map_ok(|sections: Vec<Triaged>| stream::iter(into_groups(&sections)).map(Result::Ok))
         .try_flatten()
-        .map_ok(move |group: Vec<SectionRef>| {
-            future::try_join_all(group.into_iter().map(|it| {
+        .map_ok(move |group: Vec<Triaged>| {
+            future::try_join_all(group.into_iter().map(|(it, touches)| {
                 let (backend, account) = (backend_for(it.place.batch), account.clone());
                 let reading = it.read_or_stand_in(backend, book.clone());
                 async move {
                     let (at, section) = reading.await?;
-                    Result::Ok((account.hold(&section)?, at, section))
+                    Result::Ok((account.hold(&section)?, at, section, touches))
                 }
             }))
         })
         .try_buffered(GROUPS_AHEAD)
         .map_ok(|group| stream::iter(group).map(Result::Ok))
         .try_flatten()
-        .map_ok(move |(held, at, section)| {
-            stream::iter(selection.alerts(at, section)).map(move |alert| {
+        .map_ok(move |(held, at, section, touches)| {
+            stream::iter(selection.alerts(at, section, touches.as_ref())).map(move |alert| {
                 let _until_the_last = &held;
                 Ok(alert)
             })
@@ -364,26 +393,35 @@ pub(crate) async fn list(
         .boxed())
 }
 
-fn into_groups(sections: &[SectionRef]) -> Vec<Vec<SectionRef>> {
-    sections.chunk_by(|a, b| a.is_small() && b.is_small()).map(<[_]>::to_vec).collect()
+/// A section, and its history unless that is lost.
+type Triaged = (SectionRef, Option<Touches>);
+
+/// Leaves out the sections in which no alert has the state that is wanted, so that they are never read.
+fn with_triage(
+    sections: BoxStream<'static, Result<SectionRef>>,
+    triage: Reader,
+    selection: Arc<Selection>,
+) -> impl Stream<Item = Result<Triaged>> {
+    stream::try_unfold((sections, triage, selection), async |(mut sections, mut triage, selection)| {
+        let filter = &selection.filter;
+        // An alert whose state is lost may need work, so it is listed with the open ones.
+        let needs_state = filter.status == Some(Status::Closed) || filter.assignee.is_some();
+        while let Some(section) = sections.try_next().await? {
+            let touches = match needs_state {
+                true => Some(triage.touches(section.place).await?),
+                false => triage.touches_unless_lost(section.place).await?,
+            };
+            let has_one = |it: &Touches| it.states(section.matches).iter().any(|it| filter.allows_state(it));
+            if touches.as_ref().is_none_or(has_one) {
+                return Ok(Some(((section, touches), (sections, triage, selection))));
+            }
+        }
+        Ok(None)
+    })
 }
 
-pub(crate) fn backwards(
-    ledger: Ledger,
-    after: AlertPosition,
-    through: AlertPosition,
-) -> BoxStream<'static, Result<RecordedBatch>> {
-    let newest = through.min(ledger.snapshot().alert_position());
-    let page = move |end: AlertPosition| {
-        let start = end.saturating_sub(PAGE_OF_BATCHES).max(after);
-        let batches = (start < end).then(|| ledger.alert_batches(start).take((end - start) as usize));
-        async move {
-            let Some(batches) = batches else { return Result::Ok(None) };
-            let batches: Vec<RecordedBatch> = batches.try_collect().await?;
-            Ok(Some((stream::iter(batches.into_iter().rev().map(Ok)), start)))
-        }
-    };
-    stream::try_unfold(newest, page).try_flatten().boxed()
+fn into_groups(sections: &[Triaged]) -> Vec<Vec<Triaged>> {
+    sections.chunk_by(|a, b| a.0.is_small() && b.0.is_small()).map(<[_]>::to_vec).collect()
 }
 
 fn following(catalog: Catalog, after: AlertPosition) -> BoxStream<'static, Result<RecordedBatch>> {

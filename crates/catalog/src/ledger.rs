@@ -246,7 +246,16 @@ impl Ledger {
         &self,
         after: AlertPosition,
     ) -> BoxStream<'static, Result<RecordedBatch, CatalogError>> {
-        let last = self.snapshot().alert_position();
+        self.alert_batches_through(after, AlertPosition::MAX)
+    }
+
+    /// The same, with nothing read ahead past `last`.
+    pub fn alert_batches_through(
+        &self,
+        after: AlertPosition,
+        last: AlertPosition,
+    ) -> BoxStream<'static, Result<RecordedBatch, CatalogError>> {
+        let last = last.min(self.snapshot().alert_position());
         let keys = rows::alert_batch_key(after.min(last) + 1)..rows::alert_batch_key(last + 1);
         // Positions only rise, so a reader that keeps up never needs the runs. But expiry rewrites old rows.
         let first = self.view.state.recent_rows.get(&keys.start).and_then(|(_, value)| value.as_ref());

@@ -43,6 +43,7 @@ pub(crate) fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "style.css",
         "tasks.js",
         "timeline.js",
+        "triage.js",
         "values.js"
     ];
     let files = parts.into_iter().chain([("/", include_str!("../page/src/index.html"))]);

@@ -366,6 +366,8 @@ pub enum Relation {
     EndsWith,
     /// Both are numbers, or both are times in RFC 3339.
     Order(Comparison),
+    /// They are not equal. A null or an object counts as a value here.
+    Differs,
 }
 
 /// A part of a time, as it is written in the record. `Week` is the ISO week; `Day` is the day of the month.

@@ -34,7 +34,7 @@ pub use id::{alert_id, in_generation, line_id, nth_id};
 pub use life::Lives;
 pub use notifying::{AlertGroup, Guidance};
 pub use recorded_tally::{RecordedTally, TallyReader};
-pub use rule::{Refusal, Rule, RuleKind, load, load_over, load_within, most_results};
+pub use rule::{EXCEPTION_PREFIX, Refusal, Rule, RuleKind, load, load_over, load_within, most_results};
 pub use saving::SavePoint;
 pub use set::RuleSet;
 pub use size::{Allowance, MAX_TOTAL_BYTES};

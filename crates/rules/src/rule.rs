@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use spoor_model::{Level, LogSource, RuleInfo, Timestamp};
-use spoor_query::{Computation, Expr, Readings, Test};
+use spoor_query::{Computation, Expr, Leaf, Readings, Relation, Test};
 
 use crate::counting::{self, Counting};
 use crate::notifying::{AlertGroup, Dedup, Guidance};
@@ -12,6 +12,8 @@ use crate::size::{Allowance, MAX_TOTAL_BYTES, Size, check_bytes};
 use crate::yaml::{self, Node};
 use crate::{routing, sigma};
 
+/// Of the IDs of the filters that are made from alerts.
+pub const EXCEPTION_PREFIX: &str = "exception-";
 const MAX_DOCUMENT_BYTES: usize = 8 << 20;
 /// What any rule takes, however short.
 const LEAST_BYTES: usize = 2 << 10;
@@ -263,8 +265,20 @@ impl Rule {
         Guidance { description: text("description"), runbook: text("runbook") }
     }
 
-    pub fn has_dedup(&self) -> bool {
-        self.body.dedup.is_some()
+    /// What it says that the nodes of format 5 cannot run.
+    pub fn needs_sixth_format(&self) -> Option<&'static str> {
+        let is_only = |it: &Leaf| matches!(it.test, Test::FieldRef { relation: Relation::Differs, .. });
+        let mut has_only = false;
+        self.body.expr.iter().for_each(|expr| expr.for_each_leaf(&mut |it| has_only |= is_only(it)));
+        self.body.dedup.as_ref().map(|_| "`dedup`").or(has_only.then_some("the modifier `only`"))
+    }
+
+    /// The rule of the alert that this filter was made from. It has no use without that.
+    pub fn excepted_rule(&self) -> Option<&str> {
+        match &self.body.targets[..] {
+            [target] if self.info.id.starts_with(EXCEPTION_PREFIX) => Some(target),
+            _ => None,
+        }
     }
 
     /// A change of the level starts the groups afresh, so that a graver alert is not taken for a repeat.

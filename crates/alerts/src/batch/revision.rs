@@ -1,12 +1,14 @@
 //! The two ways in which a recorded batch changes. Its alerts keep their IDs and places.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use spoor_catalog::{Command, RecordedBatch};
 use spoor_model::{AlertBatchMeta, ObjectKind};
 use spoor_rules::Window;
 
 use super::trace::{Traces, write_frames};
-use super::{Appendix, Batch, Counted, Entry, Section, SummaryEntry, sections_of};
+use super::{Appendix, Batch, Counted, Entry, Place, Section, SummaryEntry, sections_of};
 use crate::error::Result;
 use crate::stored::{Backend, decode, encode, pack};
 
@@ -46,19 +48,25 @@ pub(crate) async fn add_appendix(backend: &Backend, batch: RecordedBatch) -> Res
 }
 
 /// Stores the batch anew without these lines. Their traces stay, so that they never alert again. None if it has none.
+/// Also gives the places of the alerts among them.
 pub(crate) async fn erase_lines(
     backend: &Backend,
     batch: RecordedBatch,
     is_erased: impl Fn(&super::Label, &Entry) -> bool,
-) -> Result<Option<Command>> {
+) -> Result<Option<(Command, BTreeSet<(Place, usize)>)>> {
     let (old, mut summary) =
         (read(backend, &batch).await?, decode::<Vec<SummaryEntry>>(&batch.meta.summary)?);
-    let (mut frames, mut traces) = (Vec::new(), Traces::default());
+    let (mut frames, mut traces, mut alerts) = (Vec::new(), Traces::default(), BTreeSet::new());
     for (at, listed) in sections_of(&batch)?.iter().zip(&mut summary) {
         let (mut section, mut erased): (Section, Section) = (at.within(&old)?, at.within(&old)?);
         erased.entries.retain(|it| is_erased(&at.label, it));
         traces.add(erased);
-        section.entries.iter_mut().filter(|it| is_erased(&at.label, it)).for_each(Entry::erase);
+        for (number, entry) in
+            section.entries.iter_mut().enumerate().filter(|(_, it)| is_erased(&at.label, it))
+        {
+            entry.erase();
+            alerts.extend(at.label.alerts.then_some((at.place, number)));
+        }
         let frame = pack(&section);
         listed.bytes = frame.len() as u64;
         frames.extend(frame);
@@ -73,5 +81,5 @@ pub(crate) async fn erase_lines(
     backend.upload(ObjectKind::Alerts, object, frames.into()).await?;
     let meta = AlertBatchMeta { object, summary: encode(&(summary, Appendix::of(&batch)?)), ..batch.meta };
     let revise = Command::ReviseAlertBatch { position: batch.position, replaces, meta };
-    Ok(Some(Command::Together(vec![revise, Command::NoteAlertTraces(vec![(replaces, place)])])))
+    Ok(Some((Command::Together(vec![revise, Command::NoteAlertTraces(vec![(replaces, place)])]), alerts)))
 }

@@ -270,7 +270,9 @@ impl Edition {
 
     pub fn without(&self, ids: &BTreeSet<String>) -> Result<Self> {
         let mut next = self.clone();
-        for id in ids {
+        let is_orphan = |rule: &&Rule| rule.excepted_rule().is_some_and(|it| ids.contains(it));
+        let orphans = self.set.rules().iter().filter(is_orphan).map(|rule| &rule.info().id);
+        for id in BTreeSet::from_iter(ids.iter().chain(orphans)) {
             next.loaded.remove(id).ok_or_else(|| AlertsError::no_rule(id)).map(drop)?;
             next.retire_text(id);
         }

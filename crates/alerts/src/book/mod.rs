@@ -496,11 +496,11 @@ fn load_files(
         let Ok(id) = document.as_ref().map(|rule| rule.info().id.clone()) else { continue };
         if let Some(first) = first_seen.get(&id) {
             *document = Err(Refusal { reason: format!("a rule in {first} has the same ID"), rule: Some(id) });
-        } else if format < SIXTH && document.as_ref().is_ok_and(Rule::has_dedup) {
-            *document = Err(Refusal {
-                reason: AlertsError::needs_sixth_format("`dedup`").to_string(),
-                rule: Some(id),
-            });
+        } else if format < SIXTH
+            && let Some(what) = document.as_ref().ok().and_then(Rule::needs_sixth_format)
+        {
+            *document =
+                Err(Refusal { reason: AlertsError::needs_sixth_format(what).to_string(), rule: Some(id) });
         } else {
             first_seen.insert(id, file.clone());
         }

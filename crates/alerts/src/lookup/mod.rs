@@ -16,10 +16,12 @@ use self::index::Index;
 pub(crate) use self::index::REGISTER;
 pub(crate) use self::indexing::run as keep_index;
 use self::run::{Key, Run, key_of};
-use crate::batch::{Place, READ_AHEAD, SectionRef, batch_at, section_at};
+use crate::batch::{Place, READ_AHEAD, SectionRef, batch_at, section_at, sections_of};
 use crate::error::{AlertsError, Result};
-use crate::listing::{Selection, backwards};
+use crate::listing::Selection;
+use crate::spans::{self, Sought};
 use crate::stored::Backend;
+use crate::triage::Reader;
 use crate::{AlertFilter, ListedAlert, RuleBook};
 
 /// None only if no alert that the filter allows has this ID.
@@ -41,7 +43,8 @@ pub(crate) async fn find(
         places => places?,
     };
     let read = |section: SectionRef| section.read_or_stand_in(backend.without_waiting(), book.clone());
-    let mut sections = candidates(&ledger, &selection, places, index).map_ok(read).try_buffered(READ_AHEAD);
+    let mut sections =
+        candidates(backend, &ledger, &selection, places, index).map_ok(read).try_buffered(READ_AHEAD);
     let mut unreadable = None;
     while let Some((at, section)) = sections.try_next().await? {
         let own = section.entries.iter().position(|entry| entry.id == id).map(|entry| entry as u64);
@@ -52,9 +55,11 @@ pub(crate) async fn find(
             continue;
         };
         let cursor = format!("{}.{entry}", at.place);
-        let alerts = selection.alerts(at, section);
+        let touches = Reader::new(backend, ledger.snapshot())?.touches_unless_lost(at.place).await?;
+        let history = touches.as_ref().map(|it| it.history(entry as usize)).unwrap_or_default();
+        let alerts = selection.alerts(at, section, touches.as_ref());
         if let Some(alert) = alerts.into_iter().find(|alert| alert.cursor == cursor) {
-            return Ok(Some(alert));
+            return Ok(Some(ListedAlert { history, ..alert }));
         }
     }
     match unreadable {
@@ -78,6 +83,7 @@ async fn places_of(backend: &Backend, index: &Index, key: Key) -> Result<Vec<Pla
 
 /// The sections that the index names, then those that it does not cover, the newest first.
 fn candidates<'a>(
+    backend: &Backend,
     ledger: &'a Ledger,
     selection: &'a Selection,
     places: Vec<Place>,
@@ -85,10 +91,11 @@ fn candidates<'a>(
 ) -> BoxStream<'a, Result<SectionRef>> {
     let named = stream::iter(places).then(|place| section_at(ledger, place)).try_filter_map(future::ok);
     let unread = stream::iter(unread).then(|position| batch_at(ledger, position)).try_filter_map(future::ok);
-    let others = backwards(ledger.clone(), through, u64::MAX)
-        .chain(unread)
-        .and_then(|batch| future::ready(selection.sections(&batch)))
-        .map_ok(|sections| stream::iter(sections).map(Ok))
-        .try_flatten();
-    named.try_filter(|section| future::ready(selection.wants(section))).chain(others).boxed()
+    let uncovered = Sought { positions: through + 1..u64::MAX, newest_first: true, ..selection.sought() };
+    let unread = unread
+        .and_then(|batch| future::ready(sections_of(&batch)))
+        .map_ok(|sections| stream::iter(sections).map(Ok));
+    let all =
+        named.chain(spans::sections(backend.clone(), ledger.clone(), uncovered)).chain(unread.try_flatten());
+    all.try_filter(|section| future::ready(selection.wants(section))).boxed()
 }

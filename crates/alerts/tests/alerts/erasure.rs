@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::StreamExt;
+use object_store::ObjectStoreExt;
 use spoor_alerts::{AlertFilter, DestinationKind, Searched};
 use spoor_catalog::{Command, FileEntry, FileFacts, FileFailure, FileOutcome, PublishedFile, Succession};
 use spoor_model::{FileId, FileRef, SourceSettings, TimeRange, Timestamp};
 
 use crate::counting::{RULE, failure};
 use crate::fixture::{Cluster, Landing, Node, seconds};
+use crate::triage::comment;
 
 /// Leaves the file with the other text, and ends an order to index it again.
 async fn erase(node: &Node, key: &str, rest: &str) {
@@ -160,4 +162,29 @@ async fn a_line_that_has_moved_to_a_source_within_its_own_keeps_its_alert() {
         .await;
     dismiss(&node, &entry).await;
     assert_eq!(erased(&node).await, [true, false]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_comments_on_an_erased_line_s_alert_go_too() {
+    let cluster = Cluster::new(1);
+    let node = cluster.start("a").await;
+    node.add_rules(["id: any\nquery: user=*".to_owned()]).await;
+    node.land("a.json", &(failure("ann", 1) + &failure("hunter2", 2) + &failure("bob", 3))).await;
+    let all = node.list(AlertFilter::default()).await;
+    let cursors = Vec::from_iter(all.iter().map(|it| it.cursor.clone()));
+    node.alerts.triage(&cursors, "ada", comment("on all three")).await.unwrap();
+    node.alerts.triage(&cursors[1..2], "ada", comment("hunter2 is a password")).await.unwrap();
+    erase(&node, "a.json", &(failure("ann", 1) + &failure("bob", 3))).await;
+    let mut comments = Vec::new();
+    for alert in all {
+        let history = node.alerts.find(&alert.id, AlertFilter::default()).await.unwrap().unwrap().history;
+        comments.push(Vec::from_iter(history.into_iter().filter_map(|it| it.change.comment)).join(", "));
+    }
+    assert_eq!(comments, ["on all three", "(erased), (erased)", "on all three"]);
+    let snapshot = node.catalog.latest();
+    assert!(snapshot.register(spoor_catalog::RegisterUpdate::PURGE).is_some());
+    let blob = snapshot.registers("triage/").next().unwrap().1.blobs[0].key(spoor_model::ObjectKind::Blob);
+    let page = cluster.bucket.get(&spoor_store::object_path(&blob)).await.unwrap().bytes().await.unwrap();
+    let page = String::from_utf8_lossy(&zstd::decode_all(&page[..]).unwrap()).into_owned();
+    assert!(page.contains("on all three") && !page.contains("hunter2"));
 }

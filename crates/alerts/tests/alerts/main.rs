@@ -16,3 +16,4 @@ mod rate_limits;
 mod rejections;
 mod replay;
 mod routing;
+mod triage;

@@ -4,14 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::{Value, json};
+use spoor_model::{Clock, SystemClock};
 use spoor_node::{RuleTrial, load_rules};
 use walkdir::WalkDir;
 
 use super::ListArgs;
-use super::scope::Scope;
+use super::scope::{Scope, parse_span};
 use super::search::Shown;
 use super::source::Settings;
 use crate::client::Client;
@@ -29,9 +31,16 @@ pub enum Command {
     },
     /// List the saved rules, and the sources that feed each
     List(ListArgs),
+    /// Show how many live alerts each rule has raised, and how they were closed
+    Noise {
+        #[arg(long, value_parser = parse_span, default_value = "7d", value_name = "SPAN")]
+        since: Duration,
+        #[command(flatten)]
+        list: ListArgs,
+    },
     /// Print a saved rule
     Show { id: String },
-    /// Stop running a rule. Its alerts stay
+    /// Stop running a rule, and remove the exceptions that were made from its alerts. The alerts stay
     Remove { id: String },
     /// Run a rule file, or a folder of them, on log files. Needs no node. Exits with 0 on a match, 1 on none, and 3
     /// if some rules were refused
@@ -105,6 +114,10 @@ pub async fn run(command: Command, client: Client) -> Result<ExitCode> {
             note(&format!("{} rules; no source feeds {} of them", rules.len(), unfed.len()));
             note_missing_logsources(&unfed);
             rules.iter().for_each(note_hints);
+        }
+        Command::Noise { since, list } => {
+            let noise = client.get(&["rule-noise"]).param("since", Some(SystemClock.now().minus(since)));
+            print_list(list.output, &[], &noise.list().await?)?;
         }
         Command::Show { id } => {
             let rule = client.get(&["rules", &id]).json().await?;

@@ -23,8 +23,8 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Rights {
-    /// reader searches; author also saves rules; admin does everything
-    #[arg(long, value_parser = ["reader", "author", "admin"], default_value = "reader")]
+    /// reader searches; analyst also assigns and closes alerts; author also saves rules; admin does everything
+    #[arg(long, value_parser = ["reader", "analyst", "author", "admin"], default_value = "reader")]
     role: String,
     /// Limit it to this source, or to all that fit a name with `*`; may be repeated
     #[arg(long = "source", value_name = "NAME")]

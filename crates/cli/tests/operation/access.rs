@@ -121,6 +121,7 @@ async fn every_described_call_exists_and_needs_its_role() {
     let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
     let admin = create_token(&cluster, &["ada", "--role", "admin"]).await;
     let reader = create_token(&cluster, &["rea", "--token", &admin]).await;
+    let analyst = create_token(&cluster, &["ana", "--role", "analyst", "--token", &admin]).await;
     let author = create_token(&cluster, &["aut", "--role", "author", "--token", &admin]).await;
     let server = cluster.client(0).url();
     let (_, description) = request(server, None, "GET /api/v1/openapi.json", Value::Null).await;
@@ -142,7 +143,9 @@ async fn every_described_call_exists_and_needs_its_role() {
             }
             assert_eq!(status, 401, "{call}");
             let mut allowed = false;
-            for (role, token) in [("reader", &reader), ("author", &author), ("admin", &admin)] {
+            for (role, token) in
+                [("reader", &reader), ("analyst", &analyst), ("author", &author), ("admin", &admin)]
+            {
                 allowed |= operation["description"].as_str().unwrap().contains(role);
                 let (status, text) = request(server, Some(token), &call, body.clone()).await;
                 assert_eq!(status != 403, allowed, "{call} as {role}: {text}");

@@ -25,6 +25,7 @@ mod rolling;
 mod sealing;
 mod stored;
 mod subscription;
+mod triage;
 mod unchanged;
 mod upgrade;
 mod versions;

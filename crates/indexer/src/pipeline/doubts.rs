@@ -17,9 +17,8 @@ pub(super) struct Doubts {
     /// Those of them that are dates in prose, which format 4 took as sure.
     pub in_prose: u64,
     pub without_fields: u64,
-    /// The number of the last of those, and whether its time is a guess too.
-    last_malformed: (u64, bool),
-    last_number: u64,
+    /// The number of the last record, whether it lacks its fields, and whether its time is a guess.
+    last: (u64, bool, bool),
     past_limits: u64,
     zone: Option<TimeDoubt>,
 }
@@ -37,11 +36,9 @@ impl Doubts {
                 self.zone = Some(doubt);
             }
         }
-        self.last_number = self.last_number.max(record.number());
-        if record.lacks_fields() {
-            self.without_fields += 1;
-            self.last_malformed = self.last_malformed.max((record.number(), record.time_doubt().is_some()));
-        }
+        let lacks_fields = record.lacks_fields();
+        self.without_fields += u64::from(lacks_fields);
+        self.last = self.last.max((record.number(), lacks_fields, record.time_doubt().is_some()));
         self.past_limits += u64::from(record.is_past_limits());
     }
 
@@ -49,17 +46,16 @@ impl Doubts {
         self.guessed_times += more.guessed_times;
         self.in_prose += more.in_prose;
         self.without_fields += more.without_fields;
-        self.last_malformed = self.last_malformed.max(more.last_malformed);
-        self.last_number = self.last_number.max(more.last_number);
+        self.last = self.last.max(more.last);
         self.past_limits += more.past_limits;
         self.zone = self.zone.max(more.zone);
     }
 
     /// A record that the file's end breaks off is a gap, and no setting would give it its fields or its time.
     pub fn of_whole_records(mut self, is_cut: bool) -> Self {
-        let (number, is_guessed) = self.last_malformed;
-        if is_cut && self.without_fields > 0 && number == self.last_number {
-            self.without_fields -= 1;
+        let (number, lacks_fields, is_guessed) = self.last;
+        if is_cut {
+            self.without_fields -= u64::from(lacks_fields);
             // If others are guessed too, all of them may be, which the count must go on showing.
             self.guessed_times -= u64::from(is_guessed && self.guessed_times == 1 && number > 1);
         }

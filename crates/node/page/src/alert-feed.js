@@ -81,8 +81,15 @@ export class AlertFeed {
       const next = entries[index + 1];
       if (next && next.place - place <= SKIPPED_MAX) continue;
       for await (const now of this.#list({ cursor: first.previous, limit: place - first.place + 1 })) {
-        const { delivery, former_delivery, unrouted } = now;
-        Object.assign(alerts.get(now.id) ?? {}, { delivery, former_delivery, unrouted });
+        const { delivery, former_delivery, unrouted, status, reason, assignee } = now;
+        Object.assign(alerts.get(now.id) ?? {}, {
+          delivery,
+          former_delivery,
+          unrouted,
+          status,
+          reason,
+          assignee,
+        });
       }
       first = next;
     }

@@ -9,6 +9,7 @@ import { readings } from "./readings.js";
 import { RecentAlerts } from "./recent-alerts.js";
 import { go, link } from "./route.js";
 import { watchStatus, whenNodeAnswers } from "./status.js";
+import { bulkButton, stateOf, triagePanel } from "./triage.js";
 
 const PAGE_ALERTS = 200;
 const TITLES_OFFERED_MAX = 10;
@@ -48,6 +49,12 @@ export function alertsView(main, params, signal) {
   const choice = (name, label, options) => select(label, options, params.get(name) ?? "");
   const levels = LEVELS.slice(1).map((level) => [level, `${level} and above`]);
   const forNode = {
+    status: choice("status", "Status", [
+      ["", "Open and closed"],
+      ["open", "Open"],
+      ["closed", "Closed"],
+    ]),
+    assignee: Object.assign(box("assignee", "Assigned to"), { size: 12 }),
     rule: box("rule", "Rule ID or title"),
     source: box("source", "Source"),
     min_level: choice("min_level", "Level", [["", "Any level"], ...levels]),
@@ -101,7 +108,14 @@ export function alertsView(main, params, signal) {
     h("div"),
   ];
   const controls = [...Object.values(forNode), ...Object.values(forPage)];
-  fill(main, h("div", "bar outcome filters", ...controls, total), notice, h("div", "scroll", list, end));
+  const failure = h("div", "notice");
+  const openIds = () =>
+    feed
+      .first(shownMax)
+      .filter(({ status }) => status === "open")
+      .map(({ id }) => id);
+  const bar = h("div", "bar outcome filters", ...controls, total, bulkButton(openIds, failure));
+  fill(main, bar, notice, failure, h("div", "scroll", list, end));
 
   const filter = values(forNode);
   let chosen = choiceOf(forPage.words.value.trim(), forPage.sort.value);
@@ -130,13 +144,15 @@ export function alertsView(main, params, signal) {
   function choose() {
     isChosenAnew = true;
     seen = undefined;
-    if (wantsRecent() || feed instanceof RecentAlerts || !feed.choose(chosen, shownMax)) {
-      feeding.abort();
-      feeding = new AbortController();
-      feed = newFeed();
-      read();
-    }
+    if (wantsRecent() || feed instanceof RecentAlerts || !feed.choose(chosen, shownMax)) startAfresh();
     show();
+  }
+
+  function startAfresh() {
+    feeding.abort();
+    feeding = new AbortController();
+    feed = newFeed();
+    read();
   }
 
   function show() {
@@ -146,7 +162,7 @@ export function alertsView(main, params, signal) {
     const opened = [...rows].filter(([, element]) => element.hasAttribute("open") && !isChosenAnew);
     isChosenAnew = false;
     rows = new Map(
-      shown.map((alert) => [alert.id, withDelivery(rows.get(alert.id) ?? alertRow(alert), alert)]),
+      shown.map((alert) => [alert.id, withDelivery(rows.get(alert.id) ?? alertRow(alert, signal), alert)]),
     );
     opened.forEach(([id, element]) => rows.set(id, element));
     // A browser keeps its place only in a list that has been scrolled.
@@ -198,6 +214,14 @@ export function alertsView(main, params, signal) {
     }
   }
 
+  /** @type {number | undefined} */
+  let triageVersion;
+  function afterTriage() {
+    // A feed that keeps what it has read would not notice that an alert has left such a filter, or joined it.
+    if (feed instanceof AlertFeed && (filter.status || filter.assignee)) startAfresh();
+    else if (!reading) read();
+  }
+  addEventListener("triaged", afterTriage, { signal });
   watchStatus(({ status, silence }) => {
     // A token that is limited to some sources is not given these counts, and has to look.
     const delivery = status?.destinations?.map((/** @type {any} */ it) => [
@@ -207,8 +231,11 @@ export function alertsView(main, params, signal) {
       it.withheld,
     ]);
     everRecorded = status?.alerts_recorded;
-    const counts = delivery && JSON.stringify([status.alerts_recorded, delivery]);
+    const counts = delivery && JSON.stringify([status.alerts_recorded, status.triage_version, delivery]);
     if (reading || silence) return;
+    const isOutdated = triageVersion !== undefined && triageVersion !== status?.triage_version;
+    triageVersion = status?.triage_version;
+    if (isOutdated) return afterTriage();
     // The counts may be ahead of the listed states.
     if (!counts || counts !== seen || feed.first(shownMax).some(isPending)) read(counts);
   }, signal);
@@ -223,7 +250,7 @@ function showAlert(main, id, signal) {
   const read = () =>
     call(`alerts/${encodeURIComponent(id)}`, { signal }).then(
       (alert) => {
-        if (!shown) fill(body, (shown = Object.assign(alertRow(alert), { open: true })));
+        if (!shown) fill(body, (shown = Object.assign(alertRow(alert, signal), { open: true })));
         withDelivery(shown, alert);
         if (isPending(alert)) whenNodeAnswers(read, signal);
       },
@@ -275,11 +302,18 @@ function withDelivery(element, alert) {
     /** @type {Element} */ (element.querySelector(".delivery")),
     h("span", isPending(alert) ? "warn" : "quiet", delivery),
   );
+  return withState(element, alert);
+}
+
+/** @param {HTMLElement} element @param {any} alert */
+function withState(element, alert) {
+  update(/** @type {Element} */ (element.querySelector(".state")), stateOf(alert));
+  element.classList.toggle("closed", alert.status === "closed");
   return element;
 }
 
-/** @param {any} alert */
-function alertRow(alert) {
+/** @param {any} alert @param {AbortSignal} signal @returns {HTMLElement} */
+function alertRow(alert, signal) {
   const summary = [
     timeOf({ time: alert.time, time_guessed: alert.time_guessed || alert.times_guessed }),
     h("span", `level ${alert.level}`, alert.level),
@@ -287,8 +321,9 @@ function alertRow(alert) {
     h("span", "source", alert.source),
     h("span", "grow quiet", alert.raw.slice(0, 300)),
     h("span", "delivery"),
+    h("span", "state"),
   ];
-  return row(summary, () => {
+  const element = row(summary, () => {
     /** @type {[string, import("./dom.js").One][]} */
     const facts = [
       [
@@ -317,6 +352,11 @@ function alertRow(alert) {
     const listed = facts
       .filter(([, value]) => value)
       .flatMap(([name, value]) => [h("dt", {}, name), h("dd", {}, value)]);
-    return [h("dl", {}, ...listed), ...evidence(alert, null, alert.id)];
+    return [
+      h("dl", {}, ...listed),
+      ...evidence(alert, null, alert.id),
+      ...triagePanel(alert.id, (now) => withState(element, now), signal),
+    ];
   });
+  return element;
 }

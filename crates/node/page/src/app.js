@@ -92,11 +92,16 @@ function showSilence({ status, heard, silence }) {
 }
 
 async function showUser() {
-  const { name, person, role, sources } = await persistently(
-    () => call("whoami"),
-    new AbortController().signal,
-  );
+  const {
+    name,
+    person,
+    role,
+    sources,
+    groups = [],
+  } = await persistently(() => call("whoami"), new AbortController().signal);
   document.body.dataset.role = role;
+  // The role is the one on all their sources, and a group may give more on some.
+  document.body.dataset.triages = String([{ role }, ...groups].some((it) => it.role !== "reader"));
   const limit = sources ? `, only ${sources.join(", ")}` : "";
   Object.assign(find("#user"), {
     textContent: `${person?.name ?? name} (${role}${limit})`,

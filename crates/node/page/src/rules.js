@@ -2,7 +2,7 @@
 
 import { list, mayPass } from "./api.js";
 import { button, fill, h, moreButton, select, sentence, showFailure, table } from "./dom.js";
-import { count } from "./format.js";
+import { count, counted, time } from "./format.js";
 import { go, link } from "./route.js";
 import { drafts } from "./rule-drafts.js";
 import { editor } from "./rule-editor.js";
@@ -27,6 +27,7 @@ export function rulesView(main, params, signal) {
       ["", "All rules"],
       ["yes", "Fed by a source"],
       ["no", "Fed by none"],
+      ["noisy", "Noisiest first"],
     ],
     filter.fed,
   );
@@ -55,33 +56,54 @@ export function rulesView(main, params, signal) {
     h("div", "split", body, (params.has("id") || params.has("query")) && editor(params, signal, reload)),
   );
 
+  /** By rule, once it is known. @type {Map<string, any> | undefined} */
+  let noise;
+  let shownMax = RULES_SHOWN_MAX;
   /** @param {any[]} rules */
   function show(rules, most = RULES_SHOWN_MAX) {
+    shownMax = most;
     Object.assign(filter, { words: words.value, fed: fed.value });
     const sought = words.value.toLowerCase().split(/\s+/);
     const named = rules.filter((rule) => {
       const names = [rule.id, rule.title, ...rule.tags].join(" ").toLowerCase();
       return sought.every((word) => names.includes(word));
     });
-    const chosen = named.filter((rule) => !fed.value || (fed.value === "yes") === rule.fed_by.length > 0);
+    const chosen = named.filter(
+      (rule) => !["yes", "no"].includes(fed.value) || (fed.value === "yes") === rule.fed_by.length > 0,
+    );
+    const alertsOf = (/** @type {any} */ rule) => noise?.get(rule.id)?.alerts ?? 0;
+    if (fed.value === "noisy") chosen.sort((a, b) => alertsOf(b) - alertsOf(a));
     const rows = chosen
       .slice(0, most)
       .map((rule) => [
         h("a", { href: link("rules", { id: rule.id }) }, rule.title),
         h("span", rule.level, rule.level),
-        [feeding(rule), ...(rule.hints ?? []).map((/** @type {string} */ hint) => sentence("warn", hint))],
+        [
+          feeding(rule),
+          expiry(rule),
+          ...(rule.hints ?? []).map((/** @type {string} */ hint) => sentence("warn", hint)),
+        ],
         String(rule.version),
         h("a", { href: link("alerts", { rule: rule.id }) }, "alerts"),
+        noise && rule.kind !== "filter" && noiseOf(noise.get(rule.id)),
       ]);
     fill(total, `${count(rows.length)} of ${count(rules.length)} shown`);
     const more = chosen.length > most && moreButton("More rules", () => show(rules, most + RULES_SHOWN_MAX));
-    fill(body, table(["Rule", "Level", "Fed by", "Version", ""], rows), more);
+    fill(body, table(["Rule", "Level", "Fed by", "Version", "", noise ? "Last week" : ""], rows), more);
   }
   function reload() {
     list("rules", { signal }).then(
       (rules) => {
         words.oninput = fed.onchange = () => show(rules);
         show(rules);
+        // The list is of use without it, and a limited token is refused it.
+        list("rule-noise", { signal }).then(
+          (all) => {
+            noise = new Map(all.map((it) => [it.rule, it]));
+            show(rules, shownMax);
+          },
+          () => {},
+        );
       },
       (error) => {
         showFailure(body)(error);
@@ -99,4 +121,21 @@ function feeding({ error, enabled, fed_by, needs_logsource }) {
     ? h("span", "warn", "disabled")
     : fed_by.join(", ") ||
         h("span", "warn", needs_logsource ? "no source has this logsource setting" : "no source");
+}
+
+/** @param {{expires?: string}} rule */
+function expiry({ expires }) {
+  if (!expires) return null;
+  const [end, isOver] = [time(expires).slice(0, 16), Date.parse(expires) <= Date.now()];
+  return h("div", isOver ? "warn" : "quiet", isOver ? `expired ${end} UTC` : `an exception until ${end} UTC`);
+}
+
+/** @param {{alerts: number, true_positive: number, open: number}} [noise] */
+function noiseOf(noise) {
+  if (!noise) return h("span", "quiet", "none");
+  const closed = noise.alerts - noise.open;
+  return (
+    counted(noise.alerts, "alert") +
+    (closed ? `; ${count(noise.true_positive)} true of ${count(closed)} closed` : "")
+  );
 }

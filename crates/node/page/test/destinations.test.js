@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import { json } from "node:stream/consumers";
 import { test } from "node:test";
-import { addRules, addSource, land, open, page, press, rows, setUp, spoor } from "./rig.js";
+import { addRules, addSource, land, node, open, page, press, rows, setUp, spoor } from "./rig.js";
 
 setUp(() => {
   addRules("id: cloud\ntags: [team.cloud]\nquery: bucket\n---\nid: nobodys\nquery: door");
@@ -41,7 +41,7 @@ test("a team's destination gets a link to its alert, and the other alert is show
 
 test("a tag that is meant as every alert is refused", async () => {
   await page.getByLabel("Name").fill("everything");
-  await page.getByLabel("URL").fill("http://127.0.0.1:1/");
+  await page.getByLabel("URL").fill(node.server);
   await page.getByLabel("Only tags").fill("all");
   await press("Add");
   await page.getByText("none for every alert").waitFor();
@@ -63,10 +63,11 @@ test("a pause says until when, a removal what it drops, and the alerts what beca
   await open("destinations");
   await page.getByRole("button", { name: "Remove" }).waitFor();
   land("app", { "b.log": "second bucket\nthird bucket\n" });
-  const asked = page.waitForEvent("dialog");
+  const asked = new Promise((resolve) =>
+    page.once("dialog", (dialog) => dialog.dismiss().then(() => resolve(dialog.message()))),
+  );
   await press("Remove");
-  assert.match((await asked).message(), /2 waiting alerts will not be sent/);
-  await (await asked).dismiss();
+  assert.match(await asked, /2 waiting alerts will not be sent/);
   await open("health");
   await page.getByText(/Paused until \d\d:\d\d:\d\d UTC/).waitFor();
 

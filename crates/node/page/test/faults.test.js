@@ -59,14 +59,15 @@ test("health names files that were deleted, cut short or skipped", async () => {
 test("a list that is cut is one fault, which a dismissal ends", async () => {
   const event = (/** @type {number} */ n) => ({ time: `2026-03-01T00:00:0${n}Z`, n, text: "some words" });
   const list = JSON.stringify([1, 2, 3].map(event), null, 1);
-  land("app", { "list.json": list.slice(0, list.lastIndexOf("03-01")) });
+  addSource("lists", { "list.json": list.slice(0, list.lastIndexOf("03-01")) });
   spoor("status", "--wait");
   await open("health");
   await cell("list.json").waitFor({ timeout: 90_000 });
-  const others = page.locator(".fault", { hasNotText: "not searched, being" });
-  assert.match((await others.allInnerTexts()).join("|"), /^1 file of app could be read only in part[^|]*$/);
-  spoor("source", "dismiss", "app");
+  const others = page.locator(".fault", { hasText: "lists" });
+  assert.match((await others.allInnerTexts()).join("|"), /^1 file of lists could be read only in part[^|]*$/);
+  spoor("source", "dismiss", "lists");
   await others.waitFor({ state: "detached" });
+  spoor("source", "remove", "lists");
 });
 
 test("a hung node is shown as hung, and one that was stopped is not", async () => {

@@ -291,6 +291,34 @@ test("an author of some sources has only a reader's rights on the others", async
   assert.equal((await saved(`${text}sources: [_audit]\n`)).status, 403);
 });
 
+test("an analyst of some sources cannot change the alerts of those that they only read", async () => {
+  spoor("group", "add", "cloud", "--role", "analyst", "--source", "aws-*");
+  spoor("group", "add", "auditors", "--source", "payroll");
+  addRules("id: wire\nquery: wire");
+  for (const source of ["aws-trail", "payroll"]) land(source, { "wire.log": "2026-03-01T10:00:00Z wire\n" });
+  const session = await signOn("mixed");
+  const listed = async () =>
+    (await (await ask(session, "alerts?rule=wire")).text())
+      .trim()
+      .split("\n")
+      .map((it) => JSON.parse(it));
+  const change = { status: "closed", reason: "benign" };
+  const [own, other] = await listed();
+  for (const ids of [[other.id], [own.id, other.id]])
+    assert.equal((await ask(session, "triage", { ids, change })).status, 404);
+  assert.deepEqual(await (await ask(session, "triage", { filter: { rule: "wire" }, change })).json(), {
+    changed: 1,
+  });
+  assert.deepEqual(
+    (await listed()).map((it) => `${it.source} ${it.status}`),
+    ["aws-trail closed", "payroll open"],
+  );
+  await open("alerts", { id: own.id });
+  await press("Reopen");
+  await page.getByText("mia@example.com reopened it").waitFor();
+  spoor("rule", "remove", "wire");
+});
+
 test("a token's pattern covers its sources in searches, alerts and the status, and no others", async () => {
   const token = String(spoor("token", "create", "trails", "--source", "aws-t*")).trim();
   addRules("id: pin\nquery: pin\n");

@@ -91,6 +91,11 @@ impl Caller {
         self.person.as_ref().map_or(&self.name, |person| &person.name)
     }
 
+    /// An assignee's name, in which `me` is the caller.
+    pub fn resolve_me(&self, name: String) -> String {
+        if name == "me" { self.shown_name().to_owned() } else { name }
+    }
+
     pub fn session(&self) -> Option<&Standing> {
         if let Pass::Session(session) = &self.pass { Some(session) } else { None }
     }

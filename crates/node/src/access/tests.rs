@@ -78,6 +78,7 @@ async fn nothing_that_format_5_does_not_know_is_stored_while_it_is_in_force() {
         groups::save(&node.catalog, staff("web")).await.err(),
         node.tokens.begin_session(session_of("ada")).await.err(),
         node.tokens.create(staff("aws-*")).await.err(),
+        node.tokens.create(Grant { role: Role::Analyst, ..staff("web") }).await.err(),
     ];
     for refusal in refusals {
         assert!(refusal.unwrap().body.to_string().contains("upgrade every node"));

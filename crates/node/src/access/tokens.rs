@@ -196,6 +196,9 @@ impl Tokens {
         if grant.sources.iter().flatten().any(|name| name.contains('*')) {
             require_sixth_format(&self.catalog, "a right with a `*`")?;
         }
+        if grant.role == Role::Analyst {
+            require_sixth_format(&self.catalog, "the analyst role")?;
+        }
         if previous.as_ref().is_some_and(|(_, token)| token.revoked_at.is_none()) {
             return Err(ApiError::new(
                 StatusCode::CONFLICT,

@@ -97,6 +97,10 @@ impl Views {
         self.0.format()
     }
 
+    pub fn require_sixth_format(&self, what: &str) -> Result<(), ApiError> {
+        super::require_sixth_format(&self.0, what)
+    }
+
     pub fn members_and_leader(&self) -> Vec<Member> {
         self.0.members_and_leader()
     }

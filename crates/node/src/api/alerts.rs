@@ -7,7 +7,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use spoor_alerts::{AlertFilter, History, ListedAlert};
+use spoor_alerts::{AlertFilter, History, ListedAlert, Status};
 use spoor_model::{Level, Timestamp};
 
 use super::body::{self, Input, Params};
@@ -33,6 +33,8 @@ pub(super) struct AlertParams {
     group: Option<String>,
     destination: Option<String>,
     unrouted: bool,
+    pub status: Option<Status>,
+    assignee: Option<String>,
     since: Option<Timestamp>,
     range: Option<String>,
     #[serde(skip_serializing)]
@@ -134,6 +136,8 @@ pub(super) async fn matching(
         group: params.group,
         destination: params.destination,
         unrouted: params.unrouted,
+        status: params.status,
+        assignee: params.assignee.map(|name| caller.resolve_me(name)),
         since: params.since,
         range: params.range.map(|range| history.places_of(&range)).transpose()?,
         cursor: cursor.map(|cursor| history.place_of(&cursor, params.newest_first)).transpose()?,

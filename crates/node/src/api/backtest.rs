@@ -61,10 +61,16 @@ pub(super) async fn backtest(
     let saved = node.alerts.rules().for_snapshot(&snapshot).await?;
     let principal = caller.name.clone();
     let memory = node.searcher.reserve(&principal);
+    let shared = node.clone();
     // In one turn, since only that bounds the memory of the drafts.
     let planning = node.searcher.work_on_rules(&principal, move || {
         drop(upload);
         let (rules, chosen) = choose(saved.clone(), &test, &caller).map_err(ApiError::invalid)?;
+        // Their filters go to the other nodes.
+        let is_draft = |rule: &&Rule| saved.get(&rule.info().id).is_none_or(|it| it.text() != rule.text());
+        if let Some(what) = rules.rules().iter().filter(is_draft).find_map(Rule::needs_sixth_format) {
+            shared.catalog.require_sixth_format(what)?;
+        }
         let rule = chosen
             .first()
             .ok_or_else(|| ApiError::no_such("rule", test.id.as_deref().unwrap_or_default()))?;

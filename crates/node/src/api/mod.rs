@@ -7,6 +7,7 @@ mod body;
 mod change;
 mod destinations;
 mod drafts;
+mod exceptions;
 mod files;
 mod finish;
 mod groups;
@@ -21,6 +22,7 @@ mod sources;
 mod status;
 mod sweep;
 mod tokens;
+mod triage;
 mod values;
 
 use std::sync::Arc;
@@ -61,6 +63,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/rules/{id}", get(rules::show))
         .route("/rule-plans", post(drafts::plan_rules))
         .route("/rule-tests", post(rules::test))
+        .route("/rule-noise", get(triage::noise))
         .route("/backtests", post(backtest::backtest))
         .route("/alerts", get(alerts::list))
         .route("/alerts/{id}", get(alerts::show))
@@ -80,6 +83,8 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/sources/{name}/dismissals", post(sources::dismiss))
         .route("/rules", post(rules::add))
         .route("/rules/{id}", delete(rules::remove))
+        .route("/triage", post(triage::change))
+        .route("/alerts/{id}/exception", post(exceptions::add))
         .route("/alert-retention", post(alerts::set_retention))
         .route("/destinations", post(destinations::add))
         .route("/destinations/{name}", delete(destinations::remove))

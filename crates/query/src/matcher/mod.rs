@@ -275,7 +275,8 @@ impl Node {
             Self::Exists(field) => record.get(field).next().is_some(),
             Self::Null(field) => record.get(field).all(|value| value.kind == Kind::Null),
             Self::FieldRef { field, other, relation, case_sensitive } => {
-                let values = |path| record.get(path).chain(record.shadowed(path)).filter(has_text);
+                let counts = |value: &Value<'_>| *relation == Relation::Differs || has_text(value);
+                let values = |path| record.get(path).chain(record.shadowed(path)).filter(counts);
                 values(field).any(|value| {
                     values(other).any(|other| {
                         relates(value.bytes, *relation, other.bytes, *case_sensitive, context.buffer)
@@ -349,6 +350,7 @@ fn relates(
     };
     match relation {
         Relation::Equals => value == other,
+        Relation::Differs => value != other,
         Relation::Contains => memchr::memmem::find(value, other).is_some(),
         Relation::StartsWith => value.starts_with(other),
         Relation::EndsWith => value.ends_with(other),

@@ -29,6 +29,8 @@ struct Modifiers {
     encodings: Vec<Encoding>,
     regex_flags: String,
     all: bool,
+    /// Not of Sigma, in which one matching element of an array is enough whatever the others are.
+    only: bool,
     cased: bool,
     negated: bool,
     expand: bool,
@@ -48,7 +50,14 @@ pub fn parse(key: &str, values: &[Node], size: &mut Size) -> Result<Expr, String
         size.add(Size::of(&term)).map(|()| term)
     });
     let terms = terms.collect::<Result<Vec<_>, String>>()?;
-    let expr = if modifiers.all { Expr::all(terms) } else { Expr::any(terms) };
+    let mut expr = if modifiers.all { Expr::all(terms) } else { Expr::any(terms) };
+    if let Some(field) = field.filter(|_| modifiers.only) {
+        let (other, case_sensitive) = (field.clone(), modifiers.cased);
+        let has_two_values =
+            Expr::field(field, Test::FieldRef { other, relation: Relation::Differs, case_sensitive });
+        size.add(Size::of(&has_two_values))?;
+        expr = Expr::all([expr, has_two_values.negated()]);
+    }
     Ok(if modifiers.negated { expr.negated() } else { expr })
 }
 
@@ -75,6 +84,7 @@ impl Modifiers {
         let mut clash = false;
         match name {
             "all" => self.all = true,
+            "only" => self.only = true,
             "cased" => self.cased = true,
             "neq" => self.negated = true,
             "expand" => self.expand = true,
@@ -122,7 +132,7 @@ impl Modifiers {
             "`contains`, `startswith` and `endswith` apply only to text"
         } else if self.comparison.is_some() && !matches!(self.kind, Kind::Text | Kind::Time(_)) {
             "`lt`, `lte`, `gt` and `gte` apply only to numbers"
-        } else if !has_field && !text && self.kind != Kind::Regex {
+        } else if !has_field && (self.only || (!text && self.kind != Kind::Regex)) {
             "this modifier needs a field"
         } else {
             return Ok(());
@@ -180,7 +190,7 @@ impl Modifiers {
     fn text(&self, field: Option<&FieldPath>, text: &str) -> Result<Expr, String> {
         let implied = if field.is_some() { Relation::Equals } else { Relation::Contains };
         let (start, end) = match self.relation.unwrap_or(implied) {
-            Relation::Equals | Relation::Order(_) => (Edge::Value, Edge::Value),
+            Relation::Equals | Relation::Differs | Relation::Order(_) => (Edge::Value, Edge::Value),
             Relation::Contains => (Edge::Open, Edge::Open),
             Relation::StartsWith => (Edge::Value, Edge::Open),
             Relation::EndsWith => (Edge::Open, Edge::Value),

@@ -10,8 +10,13 @@ use crate::commands::scope::parse_span;
 
 #[derive(clap::Args, serde::Serialize)]
 pub struct Filter {
+    #[arg(long, value_parser = ["open", "closed"])]
+    status: Option<String>,
+    /// Only those assigned to this person: a name, `me`, or '' for nobody
+    #[arg(long, value_name = "USER")]
+    assignee: Option<String>,
     #[arg(long, value_name = "ID")]
-    rule: Option<String>,
+    pub rule: Option<String>,
     #[arg(long, value_name = "NAME")]
     source: Option<String>,
     #[arg(long, value_parser = LEVELS, value_name = "LEVEL")]

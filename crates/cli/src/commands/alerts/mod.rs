@@ -1,6 +1,7 @@
 //! `spoor alerts`.
 
 mod filter;
+mod triage;
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
@@ -9,7 +10,7 @@ use self::filter::Filter;
 use super::ListArgs;
 use super::scope::whole_days;
 use crate::client::Client;
-use crate::output::{Format, Printer, cell, print_list, say};
+use crate::output::{Format, Printer, cell, note, print_list, say};
 
 #[derive(clap::Subcommand)]
 enum Command {
@@ -19,6 +20,8 @@ enum Command {
         #[command(flatten)]
         list: ListArgs,
     },
+    #[command(flatten)]
+    Triage(Box<triage::Command>),
     /// Show or set how long alerts are kept. One that is not yet delivered is always kept
     Retention {
         /// Whole days or weeks, like 90d, or `forever`
@@ -44,18 +47,24 @@ pub async fn run(args: Args, client: Client) -> Result<()> {
     match args.command {
         Some(Command::Retention { span }) => return retention(span, &client).await,
         Some(Command::Show { id, list }) => return show(&id, list.output, &client).await,
+        Some(Command::Triage(command)) => return triage::run(*command, &client).await,
         None => {}
     }
     let call = client.get(&["alerts"]).param("follow", Some(args.follow));
     let call =
         args.filter.params().into_iter().fold(call, |call, (name, value)| call.param(&name, Some(value)));
     let (mut alerts, mut printer) = (call.lines().await?, Printer::new(args.list.output));
+    let mut has_none = true;
     while let Some(mut alert) = alerts.next::<Value>().await? {
+        has_none = false;
         if printer.format != Format::Jsonl {
             alert["delivery"] = delivery(&alert).into();
         }
         printer.row(
-            &["time", "level", "rule", "title", "author", "source", "file", "record", "delivery", "id"],
+            &[
+                "time", "level", "rule", "title", "author", "source", "file", "record", "delivery", "status",
+                "assignee", "id",
+            ],
             &alert,
         )?;
         if args.follow {
@@ -63,6 +72,12 @@ pub async fn run(args: Args, client: Client) -> Result<()> {
         }
     }
     printer.flush()?;
+    if let Some(rule) = args.filter.rule.filter(|_| has_none)
+        && let Ok(rules) = client.get(&["rules"]).list().await
+        && rules.iter().all(|it| it["id"] != rule)
+    {
+        note(&format!("warning: no saved rule has the ID `{rule}`; `spoor rule list` shows each title's"));
+    }
     ensure!(!args.follow, "the node has stopped");
     Ok(())
 }
@@ -73,8 +88,10 @@ async fn show(id: &str, format: Format, client: &Client) -> Result<()> {
         return Ok(print_list(format, &[], &[alert])?);
     }
     alert["delivery"] = delivery(&alert).into();
-    let fields = alert.as_object().into_iter().flatten();
-    let rows = Vec::from_iter(fields.map(|(field, value)| json!({ "field": field, "value": value })));
+    let fields = alert.as_object().into_iter().flatten().filter(|(field, _)| *field != "history");
+    let mut rows = Vec::from_iter(fields.map(|(field, value)| json!({ "field": field, "value": value })));
+    let history = alert["history"].as_array().into_iter().flatten();
+    rows.extend(history.map(|event| json!({ "field": "history", "value": triage::in_words(event) })));
     Ok(print_list(format, &["field", "value"], &rows)?)
 }
 

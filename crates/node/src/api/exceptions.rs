@@ -1,0 +1,144 @@
+//! Makes an exception from an alert: an ordinary filter that expires, with values from the alert's line.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use futures::StreamExt;
+use serde::Deserialize;
+use serde_json::{Map, Value, json};
+use spoor_alerts::{ListedAlert, RuleFile, SaveOutcome};
+use spoor_rules::EXCEPTION_PREFIX;
+use spoor_search::{ContextRequest, Event};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::alerts::with_id;
+use super::body::Input;
+use super::change::Change;
+use super::{Reply, Shared};
+use crate::access::Caller;
+use crate::error::ApiError;
+use crate::rule_scope::book_for;
+use crate::state::Node;
+
+const LONGEST: Duration = Duration::from_secs(366 * 86_400);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Asked {
+    fields: BTreeSet<String>,
+    expires: String,
+}
+
+pub(super) async fn add(
+    State(node): Shared,
+    caller: Caller,
+    Path(id): Path<String>,
+    Input(asked): Input<Asked>,
+) -> Reply<Json<Value>> {
+    caller.require_rule_changes()?;
+    let lasts = spoor_query::parse_duration(&asked.expires).filter(|lasts| *lasts <= LONGEST);
+    let lasts = lasts.ok_or_else(|| ApiError::invalid("`expires` is a length of time of up to 366d"))?;
+    if asked.fields.is_empty() {
+        return Err(ApiError::invalid(
+            "name the fields that tell this line from those that should still alert",
+        ));
+    }
+    let alert = with_id(&node, &caller, &id).await?;
+    let rules = node.alerts.rules().for_snapshot(&*node.catalog.confirmed(&caller).await?).await?;
+    let rule = rules.get(&alert.rule).ok_or_else(|| ApiError::no_such("rule", &alert.rule))?;
+    if rules.bases_of(rule).iter().any(|base| base.info().id != alert.rule) {
+        return Err(ApiError::invalid(
+            "a correlation's inputs may serve other rules too, so write their filter yourself",
+        ));
+    }
+    let values = selection(&node, &caller, &alert, &asked.fields).await?;
+    // One on other fields is another exception, and one on the same fields has another end.
+    let fields = xxh3_64(json!(asked.fields).to_string().as_bytes()) as u32;
+    let id = format!("{EXCEPTION_PREFIX}{}-{fields:08x}", alert.id);
+    // JSON is YAML too, so no value can break out of its place.
+    let text = format!(
+        "id: {id}\ntitle: {}\nauthor: {}\nexpires: {}\nfilter:\n  rules: [{}]\n  excepted: {}\n  condition: not excepted\n",
+        json!(format!(
+            "Exception to {} on {}",
+            alert.rule,
+            Vec::from_iter(asked.fields.iter().cloned()).join(", ")
+        )),
+        json!(caller.shown_name()),
+        node.environment.now().plus(lasts),
+        json!(alert.rule),
+        json!(values),
+    );
+    let replaced_end = rules.get(&id).and_then(|earlier| earlier.expires());
+    let change =
+        Change::record(&node, &caller, "rule.add", json!({ "alert": alert.id, "texts": [&text] })).await?;
+    let save = async {
+        let file = RuleFile { name: id.clone(), text: text.clone() };
+        let saved = book_for(node.alerts.rules(), &caller).add(vec![file]).await?;
+        match &saved[0].outcome {
+            SaveOutcome::Refused { reason, .. } => Err(ApiError::invalid(reason)),
+            _ => Ok(json!({ "rules": saved })),
+        }
+    };
+    change.make(save, Value::clone).await?;
+    Ok(Json(json!({ "id": id, "text": text, "replaced_end": replaced_end })))
+}
+
+/// The Sigma selection of exactly the values that the alert's line has in these fields.
+async fn selection(
+    node: &Node,
+    caller: &Caller,
+    alert: &ListedAlert,
+    names: &BTreeSet<String>,
+) -> Reply<Map<String, Value>> {
+    let (fields, snapshot) = (fields_of(node, caller, alert).await?, node.catalog.latest(caller));
+    let field_map = &caller.source_named(&snapshot, &alert.source)?.source.settings.field_map;
+    let entry = |name: &String| {
+        if name.is_empty() || name.contains('|') || field_map.keys().any(|it| it.eq_ignore_ascii_case(name)) {
+            return Err(format!("a filter would take `{name}` for something else, so write it yourself"));
+        }
+        let text = match fields.get(name) {
+            Some(Value::String(text)) => text.clone(),
+            Some(value @ (Value::Number(_) | Value::Bool(_))) => value.to_string(),
+            Some(_) => return Err(format!("`{name}` does not have one value in the alert's line")),
+            None => {
+                return Err(format!(
+                    "the alert's line has no `{name}`. It has {}",
+                    Vec::from_iter(fields.keys().cloned()).join(", ")
+                ));
+            }
+        };
+        // A `*` that an intruder logged must not become a wildcard.
+        Ok((format!("{name}|only"), text.replace('\\', r"\\").replace('*', r"\*").replace('?', r"\?").into()))
+    };
+    names.iter().map(entry).collect::<Result<_, _>>().map_err(ApiError::invalid)
+}
+
+/// From the index, since the alert's own copy of a table's row has no header.
+async fn fields_of(node: &Node, caller: &Caller, alert: &ListedAlert) -> Reply<Map<String, Value>> {
+    let request = ContextRequest {
+        source: alert.source.clone(),
+        file: alert.file.clone(),
+        record: alert.record,
+        time: Some(alert.time),
+        raw: Some(alert.raw.clone()),
+        gone: None,
+        version: None,
+        alerted_in: node.alerts.batch_of(alert).await?,
+        before: 0,
+        after: 0,
+        fields: true,
+        default_sources: caller.sources.clone(),
+        principal: caller.name.clone(),
+    };
+    let mut events = node.searcher.context(request).await?;
+    while let Some(event) = events.next().await {
+        if let Event::Line(line) = event
+            && line.raw == alert.raw
+        {
+            return Ok(line.fields.unwrap_or_default());
+        }
+    }
+    Err(ApiError::invalid("the alert's line cannot be read from its file now, so write the filter yourself"))
+}
