@@ -102,5 +102,7 @@ test("health names a plain JSON file that ends inside its list", async () => {
   utimesSync(join(folder, "trail", "a.json"), new Date(2026, 2, 1), new Date(2026, 2, 1));
   land("trail", {});
   await open("health");
-  await page.locator(".fault", { hasText: /trail.*wholly/ }).waitFor();
+  await cell("a.json").waitFor();
+  const faults = await page.locator(".fault", { hasText: "trail" }).allInnerTexts();
+  assert.match(faults.join("|"), /^1 file of trail could be read only in part[^|]*$/);
 });
