@@ -52,4 +52,5 @@ The page offered "Tags, or all", and the tag `all` got no alert.
 ## A removed destination
 
 A route cannot change, so people remove a destination and add it again, and its delivered alerts then read "no destination". The state of an alert follows from a destination's
-settings and cursor, so the removal keeps both under another name, without the secrets. A mark on each alert would have meant rewriting every batch.
+settings and cursor, so the removal keeps the settings, without the secrets, and the first 200 runs of alerts that were waiting. A mark on each alert would have meant
+rewriting every batch. The first version kept the whole cursor, which is 65 registers if 42,000 rules wait, and every node would have held a hundred of those.

@@ -12,7 +12,7 @@ use spoor_rules::Window;
 
 use crate::batch::{Counted, Entry, Place, RuleKey, Section, SectionRef, sections_of};
 use crate::destination::Stored;
-use crate::destination::former::{Former, FormerDelivery};
+use crate::destination::former::{FormerDelivery, FormerDestination};
 use crate::destination::lane_key::LaneKey;
 use crate::error::{AlertsError, Result};
 use crate::held::Account;
@@ -208,7 +208,7 @@ pub(crate) struct Selection {
     filter: AlertFilter,
     rule: Option<RuleKey>,
     destinations: Vec<Stored>,
-    former_destinations: Vec<Former>,
+    former_destinations: Vec<FormerDestination>,
     /// Sources known not to be wanted. The name of any other is only in its sections, as it may have been removed.
     other_sources: BTreeSet<SourceId>,
     /// It tells who holds each name, if namesakes are left out. A source that is added while alerts are followed passes.
@@ -245,7 +245,7 @@ impl Selection {
         }
         Ok(Self {
             destinations,
-            former_destinations: Former::all(snapshot)?,
+            former_destinations: FormerDestination::all(snapshot)?,
             rule: filter.rule.as_deref().map(RuleKey::of),
             other_sources,
             names: filter.without_namesakes.then(|| snapshot.clone()),

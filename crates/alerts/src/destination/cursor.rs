@@ -132,12 +132,6 @@ impl Cursor {
         self.unreadable.remove(key, readable);
     }
 
-    /// With only what tells the state of each alert.
-    pub(super) fn history(&self) -> Self {
-        let Self { scanned, lanes, aside, unreadable, .. } = self.clone();
-        Self { scanned, lanes, aside, unreadable, ..Self::default() }
-    }
-
     pub fn backlog(&self) -> u64 {
         self.lanes.values().map(|lane| lane.pending).chain(self.aside.stretches().map(|it| it.alerts)).sum()
     }

@@ -91,12 +91,8 @@ pub(crate) fn settings_register(name: &str) -> String {
 
 impl Stored {
     pub fn find(snapshot: &Snapshot, name: &str) -> Result<Option<Self>> {
-        Self::read(snapshot, &settings_register(name), name)
-    }
-
-    /// `name` is that of its cursor.
-    fn read(snapshot: &Snapshot, settings: &str, name: &str) -> Result<Option<Self>> {
-        let registers = snapshot.register(settings).zip(snapshot.register(&cursor_register(name)));
+        let registers =
+            snapshot.register(&settings_register(name)).zip(snapshot.register(&cursor_register(name)));
         let Some((settings, cursor)) = registers else { return Ok(None) };
         Ok(Some(Self {
             destination: Destination::from_bytes(&settings.value)?,

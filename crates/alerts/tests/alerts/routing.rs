@@ -198,6 +198,25 @@ async fn a_route_that_takes_nothing_is_refused_or_says_so() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_destination_that_is_removed_while_many_rules_wait_calls_none_of_them_delivered() {
+    let cluster = Cluster::new(6);
+    let node = cluster.start("a").await;
+    node.add_rules((0..300).map(|at| word_rule(&format!("h{at}x")))).await;
+    node.add_destination("hook", DestinationKind::Webhook).await;
+    node.land("sent.log", "h0x\n").await;
+    node.drained("hook").await;
+    node.land_in("logs", "withheld.log", "h1x\n", true).await;
+    cluster.receiver.answer(|_| Outcome::Failed { reason: "503".into(), retry_after: None });
+    node.land("dropped.log", &String::from_iter((0..300).map(|at| format!("h{at}x\n")))).await;
+    node.alerts.remove_destination("hook").await.unwrap();
+    let alerts = node.list(AlertFilter::default()).await;
+    let states = Vec::from_iter(alerts.iter().map(|it| it.former_delivery.get("hook").copied()));
+    assert_eq!(states[..2], [Some(FormerDelivery::Delivered), None]);
+    assert_eq!(states[2..202], [Some(FormerDelivery::Dropped); 200]);
+    assert_eq!(states[202..], [None; 100]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn alerts_say_what_became_of_them_at_a_destination_that_was_removed() {
     let cluster = Cluster::new(6);
     let node = cluster.start("a").await;
