@@ -244,7 +244,7 @@ async fn alerts_say_what_became_of_them_at_a_destination_that_was_removed() {
         node.alerts.remove_destination("hook").await.unwrap();
         node.add_destination("hook", DestinationKind::Webhook).await;
     }
-    assert_eq!(node.catalog.latest().registers("delivery/").count(), 101);
+    assert_eq!(node.catalog.latest().registers("former-destinations/").count(), 100);
 }
 
 #[tokio::test(start_paused = true)]
