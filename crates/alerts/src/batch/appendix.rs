@@ -16,6 +16,8 @@ use crate::stored::{Backend, Trailing, compute, decode, encode, pack, unpack};
 /// A storm's remains would hold up every commit behind them, so they get an object.
 const MATCHES_IN_CATALOG_MAX: u64 = 1_024;
 
+type BySection<T> = Vec<Option<T>>;
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Appendix {
     /// By the store's clock.
@@ -61,7 +63,7 @@ impl Appendix {
 
 impl Batch {
     /// By section. Matches that are only counted are too many to have any.
-    fn remains(&self, store: fn(&Remains) -> Vec<u8>) -> Result<(Vec<Option<Vec<u8>>>, Vec<Option<Topics>>)> {
+    fn remains(&self, store: fn(&Remains) -> Vec<u8>) -> Result<(BySection<Vec<u8>>, BySection<Topics>)> {
         let mut frames = self.bytes.clone();
         let of = |listed: SummaryEntry| {
             let frame = frames.split_to(listed.bytes as usize);

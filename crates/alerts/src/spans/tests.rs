@@ -125,7 +125,7 @@ async fn a_rare_rule_and_recent_alerts_are_listed_without_reading_every_batch() 
             store.clone(),
             transport,
             &services,
-            Member { address, cores: 1 },
+            Member::new(address, 1),
             environment.clone(),
             Default::default(),
         );
