@@ -38,7 +38,6 @@ pub use rule::{EXCEPTION_PREFIX, Refusal, Rule, RuleKind, load, load_over, load_
 pub use saving::SavePoint;
 pub use set::RuleSet;
 pub use size::{Allowance, MAX_TOTAL_BYTES};
-pub use spoor_query::NEEDS_UPGRADE;
 pub use trial::{
     BacktestSearch, CountingBacktest, Finding, FoundLine, MayHold, SearchedRow, TooLarge, Trial,
 };

@@ -241,11 +241,6 @@ impl Rule {
         }
     }
 
-    /// Whether nodes of format 5 could not run it.
-    pub fn is_past_fifth_format(&self) -> bool {
-        self.body.is_past_fifth_format
-    }
-
     /// The first `field(...)` or `text(...)` in its `query`.
     pub fn first_call(&self) -> Option<String> {
         let query = self.query().filter(|_| self.kind() != RuleKind::Sigma)?;
@@ -270,7 +265,12 @@ impl Rule {
         let is_only = |it: &Leaf| matches!(it.test, Test::FieldRef { relation: Relation::Differs, .. });
         let mut has_only = false;
         self.body.expr.iter().for_each(|expr| expr.for_each_leaf(&mut |it| has_only |= is_only(it)));
-        self.body.dedup.as_ref().map(|_| "`dedup`").or(has_only.then_some("the modifier `only`"))
+        let uses = [
+            (self.body.is_past_fifth_format, "a rule with `eval`, `parse` or a percentile"),
+            (self.body.dedup.is_some(), "`dedup`"),
+            (has_only, "the modifier `only`"),
+        ];
+        uses.into_iter().find_map(|(is_used, what)| is_used.then_some(what))
     }
 
     /// The rule of the alert that this filter was made from. It has no use without that.
