@@ -52,6 +52,16 @@ pub(crate) async fn check_is_folder(
     )))
 }
 
+/// Those that may share files with a source at this URL, in order of ID. A link can lead from a directory to any other.
+pub(crate) fn sources_near<'a>(snapshot: &'a Snapshot, url: &str) -> Vec<&'a Source> {
+    let mut near = match Abilities::of(url).is_file_system {
+        true => Vec::from_iter(snapshot.sources()),
+        false => snapshot.sources_at_or_above(url).chain(snapshot.sources_below(url)).collect(),
+    };
+    near.sort_by_key(|state| state.source.id);
+    near.into_iter().map(|state| &*state.source).collect()
+}
+
 /// Refuses a place that shares files with one of `others`.
 pub(crate) async fn check_is_apart(
     node: &Node,

@@ -16,7 +16,7 @@ use crate::kinds::keep_kinds_apart;
 use crate::node::Place;
 use crate::old_versions::OldVersions;
 use crate::pipeline::OldLogs;
-use crate::placement::{check_is_apart, check_is_folder, check_settings};
+use crate::placement::{check_is_apart, check_is_folder, check_settings, sources_near};
 use crate::{Error, Indexer, bequest, former_index};
 
 /// A source that has passed its checks, and is not added yet.
@@ -57,8 +57,9 @@ impl Indexer {
         let parent = split_from.map(|name| named(&snapshot, name)).transpose()?;
         let (narrowed, handover) = parent.and_then(|parent| narrow(parent, &settings.include)).unzip();
         settings.split_from = narrowed.as_ref().map(|parent| parent.name.clone());
-        let others =
-            sources(&snapshot).map(|it| narrowed.as_ref().filter(|new| new.id == it.id).unwrap_or(it));
+        let others = sources_near(&snapshot, &url)
+            .into_iter()
+            .map(|it| narrowed.as_ref().filter(|new| new.id == it.id).unwrap_or(it));
         check_is_apart(node, place, &settings, others.collect()).await?;
         let (baseline, indexes, unread) = match &narrowed {
             Some(parent) => {
@@ -109,7 +110,7 @@ impl Indexer {
         }
         // Of two that were added at the same moment, the later one gives way.
         let meanwhile =
-            sources(&after).filter(|other| other.id < added.id && snapshot.source(other.id).is_none());
+            after.sources_added_since(&snapshot).map(|it| &*it.source).filter(|other| other.id < added.id);
         if let Err(refusal) =
             check_is_apart(node, Place::of(&added), &added.settings, meanwhile.collect()).await
         {
@@ -172,7 +173,8 @@ impl Indexer {
         let may_gain_files = source.settings.include != settings.include
             || source.settings.exclude.iter().any(|glob| !settings.exclude.contains(glob));
         if has_moved || may_gain_files {
-            let others = sources(snapshot).filter(|other| other.id != source.id);
+            let others =
+                sources_near(snapshot, &source.url).into_iter().filter(|other| other.id != source.id);
             check_is_apart(&self.node, place, settings, others.collect()).await?;
         }
         Ok(())

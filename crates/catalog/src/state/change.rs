@@ -131,13 +131,13 @@ impl Snapshot {
         match change {
             Change::PutSource(state) => {
                 self.sources_added = self.sources_added.max(state.source.id.0);
-                self.sources.insert_mut(state.source.id, *state);
+                self.put_source(*state);
             }
             Change::PutFirstTotals(id, totals) => self.sources.get_mut(&id)?.totals = totals.into(),
             Change::PutTotals(id, totals) => {
                 self.sources.get_mut(&id)?.totals = codec::decode_grown(&totals).ok()?
             }
-            Change::RemoveSource(id) => _ = self.sources.remove_mut(&id),
+            Change::RemoveSource(id) => self.remove_source(id),
             Change::AddSegment { meta, hidden } => {
                 let hidden_since = vec![seq; hidden.len()];
                 let segment = Segment { meta, hidden, damaged: None, added: seq, added_at: at, hidden_since };

@@ -26,6 +26,7 @@ pub mod rows;
 mod segment_changes;
 mod snapshot;
 mod source;
+mod source_index;
 mod stored;
 pub(crate) mod succession;
 #[cfg(test)]

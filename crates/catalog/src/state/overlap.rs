@@ -1,9 +1,6 @@
 //! Sources that lie one within the other. A new pair must divide the files between them, but an index may have one
 //! from before in which both hold the same files.
 
-use std::collections::HashMap;
-use std::path::Path;
-
 use spoor_model::{CopyPolicy, Source, SourceId};
 use spoor_store::{Abilities, is_draft};
 
@@ -31,16 +28,10 @@ impl Snapshot {
 
     /// Goes by the URLs alone, so a pair may be on two servers.
     pub fn nestings(&self) -> Vec<Overlap<'_>> {
-        let theirs = || self.sources().filter(|state| !state.source.is_internal());
-        let mut by_place: HashMap<&Path, Vec<&SourceState>> = HashMap::new();
-        theirs().for_each(|state| by_place.entry(Path::new(&state.source.url)).or_default().push(state));
-        let mut overlaps = Vec::new();
-        for inner in theirs() {
-            let places = Path::new(&inner.source.url).ancestors();
-            let outers = places.filter_map(|place| by_place.get(place)).flatten();
-            overlaps.extend(outers.map(|&outer| Overlap { outer, inner }).filter(Overlap::is_nested));
-        }
-        overlaps
+        let pairs = self.source_index().nestings();
+        pairs
+            .filter_map(|it| Some(Overlap { outer: self.source(it.outer)?, inner: self.source(it.inner)? }))
+            .collect()
     }
 }
 
@@ -49,15 +40,6 @@ impl Overlap<'_> {
     fn is_reached_alike(&self) -> bool {
         let server = |it: &Source| (it.settings.access.endpoint.clone(), it.settings.access.profile.clone());
         server(&self.outer.source) == server(&self.inner.source)
-    }
-
-    fn is_nested(&self) -> bool {
-        let (outer, inner) = (&self.outer.source, &self.inner.source);
-        match inner.url.strip_prefix(outer.url.trim_end_matches('/')) {
-            Some("") => outer.id < inner.id,
-            Some(rest) => rest.starts_with('/'),
-            None => false,
-        }
     }
 
     /// Whether each file that lies in both belongs to one of them alone.

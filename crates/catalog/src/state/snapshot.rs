@@ -10,12 +10,15 @@ use spoor_model::{FileId, ObjectId, ObjectKind, SegmentId, SegmentMeta, Seq, Sou
 
 use super::SourceState;
 use super::segment_changes::SegmentChanges;
+use super::source_index::{LazySourceIndex, SourceIndex};
 
 /// Immutable. Successive snapshots share all that did not change, so they are cheap to derive and keep.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
     pub(super) seq: Seq,
     pub(super) sources: Map<SourceId, SourceState>,
+    #[serde(skip)]
+    pub(super) source_index: LazySourceIndex,
     pub(super) sources_added: u32,
     pub(super) segments: Map<SegmentId, Segment>,
     /// By the commit that retired them.
@@ -78,12 +81,52 @@ impl Snapshot {
         self.sources.values()
     }
 
+    pub(super) fn put_source(&mut self, state: SourceState) {
+        let is_in_place = |old: &SourceState| {
+            (&old.source.url, &old.source.name) == (&state.source.url, &state.source.name)
+        };
+        let old = self.sources.get(&state.source.id);
+        if !old.is_some_and(is_in_place) {
+            self.source_index.replace(old.map(|old| &old.source), Some(&state.source));
+        }
+        self.sources.insert_mut(state.source.id, state);
+    }
+
+    pub(super) fn remove_source(&mut self, id: SourceId) {
+        self.source_index.replace(self.sources.get(&id).map(|old| &old.source), None);
+        self.sources.remove_mut(&id);
+    }
+
+    pub(super) fn source_index(&self) -> &SourceIndex {
+        self.source_index.of(self.sources().map(|state| &state.source))
+    }
+
+    /// Those whose URL is this one, or that of a folder above it.
+    pub fn sources_at_or_above<'a>(&'a self, url: &str) -> impl Iterator<Item = &'a SourceState> {
+        self.source_index().at_or_above(url).filter_map(|source| self.source(source.id))
+    }
+
+    pub fn sources_below<'a>(&'a self, url: &str) -> impl Iterator<Item = &'a SourceState> {
+        self.source_index().below(url).filter_map(|source| self.source(source.id))
+    }
+
+    /// In order of ID.
+    pub fn sources_added_since(&self, earlier: &Self) -> impl Iterator<Item = &SourceState> + use<'_> {
+        self.sources.range(SourceId(earlier.sources_added + 1)..).map(|(_, state)| state)
+    }
+
+    pub fn source_count(&self) -> usize {
+        self.sources.size()
+    }
+
     pub fn source(&self, id: SourceId) -> Option<&SourceState> {
         self.sources.get(&id)
     }
 
     /// For a reader who may know only of these. Segments and registers are shared between sources, and stay.
     pub fn with_sources(&self, is_kept: impl Fn(&spoor_model::Source) -> bool) -> Self {
+        // Or the view might build it from its own sources, for all who share it.
+        self.source_index();
         let mut kept = self.clone();
         for state in self.sources().filter(|state| !is_kept(&state.source)) {
             kept.sources.remove_mut(&state.source.id);
@@ -92,7 +135,7 @@ impl Snapshot {
     }
 
     pub fn source_named(&self, name: &str) -> Option<&SourceState> {
-        self.sources().find(|state| state.source.name == name)
+        self.source(self.source_index().named(name)?)
     }
 
     /// The live segments, in order of ID.

@@ -279,3 +279,26 @@ async fn a_stream_that_moves_does_not_hide_a_newer_one_from_a_guard() {
         Refusal::FilesChanged(vec![FileId(3)])
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_limited_view_finds_no_hidden_source_and_hides_none_from_others() {
+    let node = Cluster::new().start("node").await;
+    for name in ["logs", "logs/inner"] {
+        node.commit(add_source(name)).await.unwrap();
+    }
+    // As one that has just been loaded, it has no index of its sources yet.
+    let whole: spoor_catalog::Snapshot =
+        postcard::from_bytes(&postcard::to_stdvec(&*node.latest()).unwrap()).unwrap();
+    let found = |it: &spoor_catalog::Snapshot| {
+        let holders = it.sources_at_or_above("s3://logs/inner/key").count();
+        (
+            it.source_named("logs").is_some(),
+            holders,
+            it.sources_below("s3://logs").count(),
+            it.nestings().len(),
+        )
+    };
+    assert_eq!(found(&whole.with_sources(|it| it.name != "logs")), (false, 1, 1, 0));
+    assert_eq!(found(&whole.with_sources(|it| it.name == "logs")), (true, 1, 0, 0));
+    assert_eq!(found(&whole), (true, 2, 1, 1));
+}

@@ -95,6 +95,7 @@ struct Discoverer {
     listing: Option<(Arc<Reconciler>, Ranges)>,
     saves: SaveSchedule,
     arrivals: Arrivals,
+    bucket_sources: Arc<Mutex<BucketSources>>,
     polling: Option<Polling>,
     pending: Pending,
     tables: Tables,
@@ -136,10 +137,11 @@ struct Discoverer {
 pub(super) async fn run(
     node: Arc<Node>,
     source: Arc<Source>,
+    bucket_sources: Arc<Mutex<BucketSources>>,
     mut orders: mpsc::UnboundedReceiver<(Order, Reply)>,
 ) {
     let (session_events, mut session) = mpsc::unbounded_channel();
-    let mut discoverer = Discoverer::new(node.clone(), source.clone());
+    let mut discoverer = Discoverer::new(node.clone(), source.clone(), bucket_sources);
     let mut companions = JoinSet::new();
     companions.spawn(session::run(
         node.clone(),
@@ -195,7 +197,7 @@ fn age_by_dates(task: &Task, source_added: Timestamp, store_time: Timestamp) -> 
     }
 }
 
-fn kind_of(source: &Source) -> Kind {
+pub(super) fn kind_of(source: &Source) -> Kind {
     match source {
         _ if source.is_internal() => Kind::Internal,
         _ if !Abilities::of(&source.url).is_file_system => Kind::Bucket,
@@ -204,7 +206,7 @@ fn kind_of(source: &Source) -> Kind {
 }
 
 impl Discoverer {
-    fn new(node: Arc<Node>, source: Arc<Source>) -> Self {
+    fn new(node: Arc<Node>, source: Arc<Source>, bucket_sources: Arc<Mutex<BucketSources>>) -> Self {
         Self {
             allowance: ALLOWANCE_UNTIL_TOLD.min(node.config.queued_files_max),
             stalls: Stalls::new(node.catalog.clone()),
@@ -213,6 +215,7 @@ impl Discoverer {
             listing: None,
             saves: SaveSchedule::new(Instant::now()),
             arrivals: Arrivals::new(Instant::now()),
+            bucket_sources,
             polling: None,
             pending: Pending::default(),
             tables: Tables::default(),
@@ -258,12 +261,8 @@ impl Discoverer {
         if self.queue_health.lock().error.is_some() {
             self.arrivals.distrust();
         }
-        if let Some((reconciler, ranges)) = &mut self.listing {
-            let snapshot = self.node.catalog.latest();
-            let buckets = snapshot.sources().filter(|state| kind_of(&state.source) == Kind::Bucket);
-            let bucket_sources = BucketSources::of(
-                buckets.map(|state| state.totals.files_indexed as f64 / reconciler.page_files() as f64),
-            );
+        if let Some((_, ranges)) = &mut self.listing {
+            let bucket_sources = *self.bucket_sources.lock();
             let pace = self.arrivals.pace(kind_of(&self.source), ranges.pages(), bucket_sources, now);
             ranges.plan(pace, self.pending.room(self.allowance), now);
             self.polling = (kind_of(&self.source) == Kind::Bucket).then(|| Polling {

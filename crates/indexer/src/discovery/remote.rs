@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use spoor_catalog::SIXTH;
 use spoor_model::{Access, FileVersion, SourceId};
-use spoor_store::{Abilities, Location, ReadError, object_path};
+use spoor_store::{Location, ReadError, object_path};
 use tokio::time::sleep;
 
 use crate::glimpse::Glimpse;
@@ -187,20 +187,15 @@ fn by_source(
     named: Option<&BTreeSet<String>>,
 ) -> (BTreeMap<SourceId, Vec<Object>>, Notified) {
     let snapshot = node.catalog.latest();
-    let buckets = snapshot.sources().filter(|state| !Abilities::of(&state.source.url).is_file_system);
-    let buckets = buckets.filter(|state| {
-        named.is_none_or(|named| spoor_model::names::rights_cover(named, &state.source.name))
-    });
-    let places: Vec<_> = buckets
-        .filter_map(|state| Some((state.source.id, Location::parse(&state.source.url).ok()?)))
-        .collect();
     let (mut within, mut notified) = (BTreeMap::<SourceId, Vec<Object>>::new(), Notified::default());
     for object in objects {
         let mut found = false;
-        for (source, key) in
-            places.iter().filter_map(|(source, place)| Some((source, key_within(place, object)?)))
-        {
-            within.entry(*source).or_default().push(Object { key: key.to_owned(), ..object.clone() });
+        let url = format!("s3://{}/{}", object.bucket, object.key);
+        for source in snapshot.sources_at_or_above(&url).map(|state| &state.source) {
+            let is_named = named.is_none_or(|named| spoor_model::names::rights_cover(named, &source.name));
+            let place = Location::parse(&source.url).ok().filter(|_| is_named);
+            let Some(key) = place.and_then(|place| key_within(&place, object)) else { continue };
+            within.entry(source.id).or_default().push(Object { key: key.to_owned(), ..object.clone() });
             found = true;
         }
         *if found { &mut notified.files } else { &mut notified.ignored } += 1;

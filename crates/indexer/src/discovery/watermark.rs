@@ -25,7 +25,7 @@ pub(super) fn of(snapshot: &Snapshot, source: &Source) -> Option<Timestamp> {
 
 /// What moves it to `time`, if that is worth a commit.
 pub(super) fn advance(snapshot: &Snapshot, source: &Source, time: Timestamp) -> Option<Command> {
-    let step = STEP.max(STEP_PER_SOURCE * snapshot.sources().count() as u32);
+    let step = STEP.max(STEP_PER_SOURCE * snapshot.source_count() as u32);
     let is_due = of(snapshot, source).is_none_or(|watermark| time.since(watermark) >= step);
     set(snapshot, source, Some(time)).filter(|_| is_due)
 }
