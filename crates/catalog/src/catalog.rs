@@ -259,6 +259,17 @@ impl Catalog {
         self.node.has_slow_link()
     }
 
+    /// The other nodes that have missed so many heartbeats. Only the leader knows of any.
+    pub fn unheard_nodes(&self, heartbeats: u32) -> std::collections::BTreeSet<NodeAddress> {
+        let Some(leader) = self.node.leader() else { return Default::default() };
+        let roster = leader.roster.lock();
+        roster
+            .unheard(heartbeats, tokio::time::Instant::now())
+            .filter(|node| **node != self.me().address)
+            .cloned()
+            .collect()
+    }
+
     /// In a large cluster, the node that this one should ask for what the leader tells everyone.
     pub fn relay(&self) -> Option<NodeAddress> {
         self.node.relay()

@@ -35,6 +35,10 @@ pub struct Config {
     pub block_bytes: usize,
     /// A job cuts a segment whenever its unsorted index reaches this size, which bounds its memory.
     pub segment_memory_bytes: usize,
+    /// A batch of new files aims at this much text, and at twice as much in a backlog. The leader's applies.
+    pub fresh_batch_work: u64,
+    /// A node takes more than two batches of new files only while each thread has less text than this. About a second's worth.
+    pub file_work_per_thread: u64,
     /// Bounds the leader's memory. Sources with a backlog share it, and count the rest of their files.
     pub queued_files_max: u64,
     /// The least that is left to one source.
@@ -94,6 +98,8 @@ impl Config {
             publish: Arc::new(|catalog, command| async move { catalog.commit(command).await }.boxed()),
             block_bytes: ReadOptions::default().block_bytes,
             segment_memory_bytes: 96 << 20,
+            fresh_batch_work: 64 << 20,
+            file_work_per_thread: 48 << 20,
             queued_files_max: 400_000,
             queued_files_min: 1_000,
             hidden_files_max: spoor_catalog::Segment::HIDDEN_FILES_IN_ALL,

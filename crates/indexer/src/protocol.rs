@@ -241,6 +241,24 @@ pub(crate) struct Lease {
     pub files: Vec<LeasedFile>,
 }
 
+/// Tells a new dispatcher of an earlier one's lease that is still being worked on. Since format 6.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub node: NodeAddress,
+    pub lane: Lane,
+    pub lease: Lease,
+}
+
+impl Claim {
+    /// A new dispatcher waits so long for them before it hands anything out.
+    pub const WAIT: Duration = Duration::from_millis(200);
+}
+
+impl Request for Claim {
+    const SERVICE: &'static str = "dispatch.claim";
+    type Reply = ();
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LeasedFile {
     pub task: Task,

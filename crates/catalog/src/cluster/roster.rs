@@ -230,6 +230,12 @@ impl Roster {
         self.nodes.values().filter(|node| now - node.heard <= SUPPORT_LAPSE).count() as u32
     }
 
+    /// Those that have missed so many heartbeats, whether or not they are still listed.
+    pub fn unheard(&self, heartbeats: u32, now: Instant) -> impl Iterator<Item = &NodeAddress> {
+        let silence = HEARTBEAT_INTERVAL * (heartbeats + 1);
+        self.nodes.iter().filter(move |(_, node)| now - node.heard > silence).map(|(address, _)| address)
+    }
+
     /// Whether another node has lately said that it is fit for work.
     pub fn has_successor_for(&self, leader: &NodeAddress, now: Instant) -> bool {
         let mut others = self.nodes.iter().filter(|(address, _)| *address != leader).map(|(_, node)| node);

@@ -11,7 +11,7 @@ use spoor_model::{Seq, Source, Timestamp};
 use spoor_store::Abilities;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
 use self::overflow_work::{OverflowEvent, OverflowWork};
 use super::backfill;
@@ -44,6 +44,8 @@ const ALLOWANCE_UNTIL_TOLD: u64 = 20_000;
 const FAILING_FOR_MAX: Duration = Duration::from_secs(8);
 /// The machines of one store agree on the time to within this.
 const DATES_DIFFER_BY: Duration = Duration::from_secs(1);
+/// Its multiples spread evenly, however many there are.
+const GOLDEN_RATIO: f64 = 0.618;
 const STALLED: &str = "the listing gets no reply";
 const REQUEST_STALLED: &str = "a request to the index or for a file gets no reply";
 
@@ -160,7 +162,9 @@ pub(super) async fn run(
         ));
     }
     discoverer.open(Duration::ZERO);
-    let mut rounds = interval(POLL);
+    // Sources that start together must not poll together, or each second's files would come in one burst.
+    let phase = POLL.mul_f64((f64::from(source.id.0) * GOLDEN_RATIO).fract());
+    let mut rounds = interval_at(Instant::now() + phase, POLL);
     rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {

@@ -19,8 +19,11 @@ use crate::task::{Outcome, Reason, Task};
 const MIB: u64 = 1 << 20;
 /// A fresh batch that is not full waits this long after the last one, which bounds segments a second.
 const GATHER: Duration = Duration::from_millis(500);
-/// Their queue, after those of the lanes.
+/// The queue of late files, after those of the lanes.
 const LATE: usize = Lane::ALL.len();
+/// One source's share, which is about a quarter of what a core does.
+const SOURCES_WORK_PER_CORE_SECOND: u64 = 12 * MIB;
+const BULK_BATCH_WORK: (u64, u64) = (128 * MIB, 512 * MIB);
 const BATCH_FILES_MAX: usize = 2_000;
 /// A larger file would keep a thread from other fresh files for too long.
 const FRESH_FILE_WORK_MAX: u64 = 1024 * MIB;
@@ -53,14 +56,6 @@ const TICKS_FOR_A_TURN: u64 = 60;
 
 impl Lane {
     pub const ALL: [Self; 2] = [Self::Fresh, Self::Bulk];
-
-    /// The least and the most work that a batch aims at.
-    fn batch_work(self) -> (u64, u64) {
-        match self {
-            Self::Fresh => (64 * MIB, 256 * MIB),
-            Self::Bulk => (128 * MIB, 512 * MIB),
-        }
-    }
 }
 
 type FileKey = (SourceId, Arc<str>);
@@ -68,7 +63,10 @@ type FileKey = (SourceId, Arc<str>);
 /// The order of a lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
-    /// Sources share by work, so a flood in one does not delay the others.
+    /// New files go in the order in which they landed, which gives the least wait for the unluckiest. But a source that
+    /// asks for more than its share of the cluster is put back in time, so a flood in one does not delay the others.
+    Due(Duration),
+    /// Sources share by work.
     Fair {
         virtual_time: u64,
     },
@@ -96,6 +94,7 @@ struct Entry {
     lane: Lane,
     is_late: bool,
     rank: Rank,
+    rank_if_late: Rank,
     takes_turns: bool,
     /// It is ready, but in no queue, since an older file of its folder is not done.
     is_behind: bool,
@@ -138,6 +137,7 @@ struct Queue {
 
 #[derive(Default)]
 pub(crate) struct LeaseQueue {
+    fresh_batch_work: u64,
     entries: BTreeMap<FileKey, Entry>,
     queues: [Queue; 3],
     turns: Turns,
@@ -151,6 +151,10 @@ pub(crate) struct LeaseQueue {
     leases: BTreeMap<LeaseId, Held>,
     virtual_time: u64,
     virtual_times: HashMap<SourceId, u64>,
+    /// By source, when its new files so far would be done at its share of the cluster.
+    busy_until: HashMap<SourceId, Duration>,
+    /// Of the members. A new dispatcher is offered files before any node has asked for work.
+    pub cores: u64,
     next_backfill: u32,
     gathering_until: [Option<Instant>; 3],
     ticks: u64,
@@ -159,8 +163,8 @@ pub(crate) struct LeaseQueue {
 }
 
 impl LeaseQueue {
-    pub fn after(commit: Seq) -> Self {
-        Self { began_after: commit, ..Self::default() }
+    pub fn after(commit: Seq, fresh_batch_work: u64) -> Self {
+        Self { began_after: commit, fresh_batch_work, ..Self::default() }
     }
 
     /// A file that is already here stays as it is: its discoverer sees which version was finished. But new lines
@@ -187,6 +191,8 @@ impl LeaseQueue {
         } else {
             (Lane::Bulk, Rank::Backfill { source: task.source, newest_first: -task.day() })
         };
+        let rank_if_late = rank;
+        let rank = if lane == Lane::Fresh { self.due(task.source, work, waited) } else { rank };
         let takes_turns = self.turns.join(&task);
         if takes_turns && task.reason == Reason::Fresh {
             self.turns_until.push_back((self.ticks + TICKS_FOR_A_TURN, key.clone()));
@@ -199,7 +205,9 @@ impl LeaseQueue {
             known_for: Duration::ZERO,
             watched_after: self.began_after,
         };
-        let late_from = self.ticks + LATE_AFTER.saturating_sub(waited).div_duration_f64(TICK) as u64;
+        // One that a failover has held up for some seconds must not go to the back just when its turn comes.
+        let late_from =
+            self.ticks + if waited < LATE_AFTER { LATE_AFTER.div_duration_f64(TICK) as u64 } else { 0 };
         let (first_tick, batch_work_max) = (self.ticks + 1, u64::MAX);
         let failed_on = Default::default();
         let entry = Entry {
@@ -212,6 +220,7 @@ impl LeaseQueue {
             lane,
             is_late: false,
             rank,
+            rank_if_late,
             takes_turns,
             is_behind: false,
         };
@@ -226,6 +235,16 @@ impl LeaseQueue {
         {
             self.enqueue(second);
         }
+    }
+
+    fn due(&mut self, source: SourceId, work: u64, waited: Duration) -> Rank {
+        let now = LATE_AFTER + TICK.mul_f64(self.ticks as f64);
+        let busy_until = self.busy_until.entry(source).or_default();
+        let due = now.saturating_sub(waited).max(*busy_until);
+        let takes = work as f64 / (SOURCES_WORK_PER_CORE_SECOND * self.cores.max(1)) as f64;
+        // What is due any later will be late by then, and must not count against the source's next files.
+        *busy_until = (due + Duration::from_secs_f64(takes)).min(now + LATE_AFTER);
+        Rank::Due(due)
     }
 
     /// False if it was not in its queue.
@@ -262,6 +281,9 @@ impl LeaseQueue {
                 return waiting[entry.lane as usize].push_back(key);
             }
             entry.is_late = entry.lane == Lane::Fresh && self.ticks >= entry.late_from;
+            if entry.is_late {
+                entry.rank = entry.rank_if_late;
+            }
             let (queue, work) = (&mut self.queues[entry.queue()], entry.file.task.work());
             queue.work += work;
             queue.files.insert((entry.rank, key), work);
@@ -281,7 +303,11 @@ impl LeaseQueue {
         if let Some(key) = self.next_probe(node, lane, threads) {
             return Some(self.grant(id, Held { probes: Some(lane), ..Held::of(vec![key], now) }));
         }
-        let (least, most) = lane.batch_work();
+        // The least and the most work that a batch aims at.
+        let (least, most) = match lane {
+            Lane::Fresh => (self.fresh_batch_work, 2 * self.fresh_batch_work),
+            Lane::Bulk => BULK_BATCH_WORK,
+        };
         let is_ready = |queue: usize| {
             let gathering = lane == Lane::Fresh && Some(now) < self.gathering_until[queue];
             self.queues[queue].work >= if gathering { least } else { 1 }
@@ -331,13 +357,12 @@ impl LeaseQueue {
         for key in &keys {
             let Some(entry) = self.entries.get_mut(key) else { continue };
             entry.is_behind = false;
-            let place = (entry.rank, key.clone());
-            let Some(work) = queue.files.remove(&place) else { continue };
+            let Some(work) = queue.files.remove(&(entry.rank, key.clone())) else { continue };
             queue.work -= work;
-            match place.0 {
+            match entry.rank_if_late {
                 Rank::Fair { virtual_time } => self.virtual_time = self.virtual_time.max(virtual_time),
                 Rank::Backfill { source, .. } => self.next_backfill = source.0.wrapping_add(1),
-                Rank::Large { .. } => {}
+                Rank::Due(_) | Rank::Large { .. } => {}
             }
         }
         if lane == Lane::Fresh {
@@ -402,16 +427,43 @@ impl LeaseQueue {
         Lease { id, files }
     }
 
+    /// Takes an earlier dispatcher's lease for one of its own, unless some of its files have gone another way since. It takes
+    /// no local file, since a lease lacks the note of its lines.
+    pub fn adopt(&mut self, lease: &Lease, now: Instant) -> bool {
+        let keys = Vec::from_iter(lease.files.iter().map(|file| (file.task.source, file.task.key.clone())));
+        let is_free = |(LeasedFile { task, .. }, key): (&LeasedFile, &FileKey)| match self.entries.get(key) {
+            _ if task.version.etag.inode().is_some() => false,
+            Some(entry) => {
+                let is_queued = self.queues[entry.queue()].files.contains_key(&(entry.rank, key.clone()));
+                entry.file.task.same_work(task)
+                    && entry.file.task.reason == task.reason
+                    && (is_queued || entry.is_behind)
+            }
+            None => !self.resting_until.contains_key(key) && !self.hanging.contains_key(&task.source),
+        };
+        if !lease.files.iter().zip(&keys).all(is_free) {
+            return false;
+        }
+        // They landed before the failover, and so before the files of their sources that wait.
+        lease.files.iter().for_each(|file| self.offer_after(file.task.clone(), LATE_AFTER - TICK));
+        for key in &keys {
+            self.dequeue(key);
+            self.entries.entry(key.clone()).and_modify(|entry| entry.is_behind = false);
+        }
+        self.leases.insert(lease.id, Held::of(keys, now));
+        true
+    }
+
     pub fn is_held(&self, id: LeaseId) -> bool {
         self.leases.contains_key(&id)
     }
 
     /// The same files under another ID. The old holder is still heard if it commits them all.
-    pub fn reissue(&mut self, old: LeaseId, id: LeaseId) -> Option<Lease> {
+    pub fn reissue(&mut self, old: LeaseId, id: LeaseId, is_silent: bool) -> Option<Lease> {
         let mut held = self.leases.remove(&old)?;
         held.earlier.push(old);
         // A holder that has missed a heartbeat may have died of one of the files.
-        if held.silent_ticks > TICKS_PER_HEARTBEAT {
+        if is_silent || held.silent_ticks > TICKS_PER_HEARTBEAT {
             self.count_loss(&held.files);
         }
         Some(self.grant(id, held))
@@ -560,6 +612,7 @@ impl LeaseQueue {
     pub fn forget_source(&mut self, source: SourceId) {
         self.entries.retain(|key, _| key.0 != source);
         self.virtual_times.remove(&source);
+        self.busy_until.remove(&source);
         self.hanging.remove(&source);
         self.turns.forget_source(source);
         self.unqueue(source);
@@ -580,6 +633,10 @@ mod tests {
     use crate::task::example;
 
     impl LeaseQueue {
+        fn usual() -> Self {
+            Self::after(0, 64 * MIB)
+        }
+
         fn lease(&mut self, lane: Lane, id: LeaseId, threads: u64, now: Instant) -> Option<Lease> {
             self.lease_to(&"node".into(), lane, id, threads, now)
         }
@@ -592,7 +649,7 @@ mod tests {
     #[test]
     fn after_an_outage_a_new_file_finds_a_free_thread_and_the_backlog_takes_all_others() {
         for was_queued in [false, true] {
-            let (mut queue, now, threads) = (LeaseQueue::default(), Instant::now(), 4);
+            let (mut queue, now, threads) = (LeaseQueue::usual(), Instant::now(), 4);
             let waited = if was_queued { Duration::ZERO } else { Duration::from_mins(5) };
             queue.offer(example(1, "historical", 64 * MIB, Reason::Historical));
             (0..100).for_each(|n| {
@@ -614,7 +671,7 @@ mod tests {
 
     #[test]
     fn a_file_goes_back_to_a_node_that_failed_it_only_if_all_did_or_no_other_asks() {
-        let (mut queue, mut now, a, b) = (LeaseQueue::default(), Instant::now(), "a".into(), "b".into());
+        let (mut queue, mut now, a, b) = (LeaseQueue::usual(), Instant::now(), "a".into(), "b".into());
         queue.offer(example(1, "log", 1, Reason::Fresh));
         let mut fails_after = |ticks, node: &NodeAddress| {
             for _ in 0..ticks {
@@ -636,7 +693,7 @@ mod tests {
 
     #[test]
     fn a_stream_of_small_files_makes_two_batches_a_second_and_the_first_waits_for_nothing() {
-        let (mut lease_queue, start, mut batches) = (LeaseQueue::default(), Instant::now(), Vec::new());
+        let (mut lease_queue, start, mut batches) = (LeaseQueue::usual(), Instant::now(), Vec::new());
         for n in 0..2_300 {
             lease_queue.offer(example(n % 50, &format!("{n}.gz"), 1_000, Reason::Fresh));
             let now = start + Duration::from_secs(n.into()) / 230;
@@ -657,7 +714,7 @@ mod tests {
 
     #[test]
     fn a_large_table_goes_to_one_job_at_a_time_in_full_batches_and_oldest_first() {
-        let (mut queue, now, mut dates) = (LeaseQueue::default(), Instant::now(), Vec::new());
+        let (mut queue, now, mut dates) = (LeaseQueue::usual(), Instant::now(), Vec::new());
         offer_table(&mut queue, 20_000, 1_000, Reason::Historical);
         for id in (0..10).map(LeaseId) {
             let lease = queue.lease(Lane::Bulk, id, 64, now).unwrap();
@@ -670,7 +727,7 @@ mod tests {
 
     #[test]
     fn a_new_file_of_a_table_waits_for_an_older_one_only_while_its_alerts_can() {
-        let (mut queue, now) = (LeaseQueue::default(), Instant::now());
+        let (mut queue, now) = (LeaseQueue::usual(), Instant::now());
         offer_table(&mut queue, 2, 200 * MIB, Reason::Fresh);
         assert_eq!(keys(&queue.lease(Lane::Fresh, LeaseId(1), 64, now).unwrap()), ["table/0000001.parquet"]);
         for tick in 1..=TICKS_FOR_A_TURN {
@@ -683,7 +740,7 @@ mod tests {
 
     #[test]
     fn a_flood_in_one_source_does_not_delay_another() {
-        let (mut lease_queue, now) = (LeaseQueue::default(), Instant::now());
+        let (mut lease_queue, now) = (LeaseQueue::usual(), Instant::now());
         (0..1_000).for_each(|n| lease_queue.offer(example(1, &format!("flood{n}"), 50 * MIB, Reason::Fresh)));
         lease_queue.lease(Lane::Fresh, LeaseId(1), 4, now).unwrap();
         lease_queue.offer(example(2, "quiet", 10, Reason::Fresh));
@@ -691,8 +748,46 @@ mod tests {
     }
 
     #[test]
+    fn a_file_behind_a_large_one_is_not_overtaken_for_long() {
+        let (mut lease_queue, now) = (LeaseQueue { cores: 48, ..LeaseQueue::usual() }, Instant::now());
+        lease_queue.offer(example(1, "large", 750 * MIB, Reason::Fresh));
+        lease_queue.offer(example(1, "behind", 60 * MIB, Reason::Fresh));
+        (0..4).for_each(|_| lease_queue.tick(now));
+        lease_queue.offer(example(2, "later", 60 * MIB, Reason::Fresh));
+        let next = |id| keys(&lease_queue.lease(Lane::Fresh, LeaseId(id), 48, now).unwrap()).concat();
+        assert_eq!([1, 2, 3].map(next), ["large", "behind", "later"]);
+    }
+
+    #[test]
+    fn an_earlier_dispatchers_lease_is_adopted_before_or_after_its_files_are_offered_but_only_once() {
+        let (mut earlier, mut lease_queue, now) = (LeaseQueue::usual(), LeaseQueue::usual(), Instant::now());
+        let [a, b] = ["a", "b"].map(|key| example(1, key, 1, Reason::Fresh));
+        [&a, &b].into_iter().for_each(|task| earlier.offer(task.clone()));
+        let lease = earlier.lease(Lane::Fresh, LeaseId(1), 1, now).unwrap();
+        lease_queue.offer(a);
+        assert!(lease_queue.adopt(&lease, now) && !lease_queue.adopt(&lease, now));
+        lease_queue.offer(b);
+        assert!(lease_queue.lease(Lane::Fresh, LeaseId(2), 1, now).is_none());
+        assert_eq!(lease_queue.finish(lease.id, vec![Outcome::Done; 2], now).len(), 2);
+    }
+
+    #[test]
+    fn an_adopted_batch_of_a_table_keeps_its_turn_and_is_not_handed_out_again() {
+        let (mut earlier, mut lease_queue, now) = (LeaseQueue::usual(), LeaseQueue::usual(), Instant::now());
+        let files =
+            ["t/a.parquet", "t/b.parquet", "t/c.parquet"].map(|key| example(1, key, 1, Reason::Fresh));
+        files[..2].iter().for_each(|task| earlier.offer(task.clone()));
+        let lease = earlier.lease(Lane::Fresh, LeaseId(1), 1, now).unwrap();
+        files.into_iter().for_each(|task| lease_queue.offer(task));
+        assert!(lease_queue.adopt(&lease, now));
+        assert!(lease_queue.lease(Lane::Fresh, LeaseId(2), 1, now).is_none());
+        lease_queue.finish(lease.id, vec![Outcome::Done; 2], now);
+        assert_eq!(keys(&lease_queue.lease(Lane::Fresh, LeaseId(3), 1, now).unwrap()), ["t/c.parquet"]);
+    }
+
+    #[test]
     fn a_file_that_changes_while_it_waits_in_a_backfill_leaves_it() {
-        let (mut lease_queue, now) = (LeaseQueue::default(), Instant::now());
+        let (mut lease_queue, now) = (LeaseQueue::usual(), Instant::now());
         lease_queue.offer(example(1, "a", 1, Reason::Historical));
         lease_queue.offer(example(1, "a", 2, Reason::Fresh));
         assert!(lease_queue.lease(Lane::Bulk, LeaseId(1), 1, now).is_none());
@@ -701,7 +796,7 @@ mod tests {
 
     #[test]
     fn a_backfill_starts_with_its_largest_files_then_takes_turns_by_source_newest_first() {
-        let (mut lease_queue, now) = (LeaseQueue::default(), Instant::now());
+        let (mut lease_queue, now) = (LeaseQueue::usual(), Instant::now());
         for (source, key, size) in [
             (1, "a/2026/01/01", 60),
             (1, "a/2026/01/02", 60),
@@ -726,7 +821,7 @@ mod tests {
 
     #[test]
     fn a_large_file_rests_between_its_versions_and_a_small_one_does_not() {
-        let (mut lease_queue, now) = (LeaseQueue::default(), Instant::now());
+        let (mut lease_queue, now) = (LeaseQueue::usual(), Instant::now());
         let mut round = |seconds, growth| {
             let now = now + Duration::from_secs(seconds);
             lease_queue.offer(example(1, "large", 48 * MIB + growth, Reason::Fresh));
@@ -741,7 +836,7 @@ mod tests {
 
     #[test]
     fn only_silence_loses_a_lease_and_only_repeated_loss_makes_a_suspect() {
-        let (mut lease_queue, now) = (LeaseQueue::default(), Instant::now());
+        let (mut lease_queue, now) = (LeaseQueue::usual(), Instant::now());
         lease_queue.offer(example(1, "a", 1, Reason::Historical));
         for (id, suspect) in [(1, false), (2, false), (3, true)] {
             assert_eq!(lease_queue.lease(Lane::Bulk, LeaseId(id), 1, now).unwrap().files[0].suspect, suspect);
@@ -756,11 +851,11 @@ mod tests {
 
     #[test]
     fn a_lease_that_was_passed_on_ends_with_whichever_holder_commits_first() {
-        let (mut lease_queue, now) = (LeaseQueue::default(), Instant::now());
+        let (mut lease_queue, now) = (LeaseQueue::usual(), Instant::now());
         lease_queue.offer(example(1, "a", 1, Reason::Historical));
         lease_queue.lease(Lane::Bulk, LeaseId(1), 1, now).unwrap();
-        lease_queue.reissue(LeaseId(1), LeaseId(2)).unwrap();
-        lease_queue.reissue(LeaseId(2), LeaseId(3)).unwrap();
+        lease_queue.reissue(LeaseId(1), LeaseId(2), false).unwrap();
+        lease_queue.reissue(LeaseId(2), LeaseId(3), false).unwrap();
         assert!(lease_queue.finish(LeaseId(2), vec![Outcome::Trouble("timed out".into())], now).is_empty());
         assert_eq!(lease_queue.finish(LeaseId(1), vec![Outcome::Done], now).len(), 1);
         assert!(!lease_queue.is_held(LeaseId(3)));
@@ -769,12 +864,12 @@ mod tests {
     #[test]
     fn passing_on_the_lease_of_a_silent_holder_counts_as_a_loss() {
         for (ticks, suspect) in [(TICKS_PER_HEARTBEAT, false), (TICKS_PER_HEARTBEAT + 1, true)] {
-            let (mut lease_queue, now) = (LeaseQueue::default(), Instant::now());
+            let (mut lease_queue, now) = (LeaseQueue::usual(), Instant::now());
             lease_queue.offer(example(1, "a", 1, Reason::Historical));
             let mut lease = lease_queue.lease(Lane::Bulk, LeaseId(0), 1, now).unwrap();
             for id in [1, 2] {
                 (0..ticks).for_each(|_| lease_queue.tick(now));
-                lease = lease_queue.reissue(lease.id, LeaseId(id)).unwrap();
+                lease = lease_queue.reissue(lease.id, LeaseId(id), false).unwrap();
             }
             assert_eq!(lease.files[0].suspect, suspect);
         }
@@ -782,7 +877,7 @@ mod tests {
 
     #[test]
     fn a_batch_that_comes_back_whole_is_leased_again_in_halves() {
-        let (mut lease_queue, now) = (LeaseQueue::default(), Instant::now());
+        let (mut lease_queue, now) = (LeaseQueue::usual(), Instant::now());
         (0..8).for_each(|n| lease_queue.offer(example(1, &n.to_string(), 1, Reason::Historical)));
         for (id, files) in [(1, 8), (2, 4), (3, 2), (4, 1), (5, 1)] {
             let lease = lease_queue.lease(Lane::Bulk, LeaseId(id), 1, now).unwrap();
@@ -793,7 +888,7 @@ mod tests {
 
     #[test]
     fn a_source_whose_reads_hang_holds_one_thread_until_a_file_is_read() {
-        let (mut lease_queue, start) = (LeaseQueue::default(), Instant::now());
+        let (mut lease_queue, start) = (LeaseQueue::usual(), Instant::now());
         (0..9).for_each(|n| lease_queue.offer(example(1, &n.to_string(), 200 * MIB, Reason::Fresh)));
         let (first, now) =
             (lease_queue.lease(Lane::Fresh, LeaseId(1), 2, start).unwrap(), start + TICK * 120);
@@ -808,7 +903,7 @@ mod tests {
 
     #[test]
     fn after_an_outage_of_all_sources_one_file_that_is_read_frees_them_all() {
-        let (mut lease_queue, start) = (LeaseQueue::default(), Instant::now());
+        let (mut lease_queue, start) = (LeaseQueue::usual(), Instant::now());
         (0..9).for_each(|n| lease_queue.offer(example(n, "a", 200 * MIB, Reason::Fresh)));
         let leases: Vec<_> =
             (0..9).filter_map(|id| lease_queue.lease(Lane::Fresh, LeaseId(id), 2, start)).collect();
@@ -826,7 +921,7 @@ mod tests {
         #![proptest_config(ProptestConfig { failure_persistence: None, rng_seed: prop::test_runner::RngSeed::Fixed(1), ..Default::default() })]
         #[test]
         fn every_file_is_reported_done_exactly_once(steps in prop::collection::vec((0..6u8, 0..400u64), 0..200)) {
-            let (mut lease_queue, mut now) = (LeaseQueue::default(), Instant::now());
+            let (mut lease_queue, mut now) = (LeaseQueue::usual(), Instant::now());
             let (mut offered, mut done, mut leases) = (Vec::new(), Vec::new(), Vec::new());
             let mut finish = |lease_queue: &mut LeaseQueue, lease: &Lease, outcome: Outcome, now| {
                 let news = lease_queue.finish(lease.id, vec![outcome; lease.files.len()], now);

@@ -1,7 +1,8 @@
 //! Which leases are taking too long, as policy with no I/O.
 //!
 //! A node whose reads hang still renews its leases. So once a lane's queue is empty, a node with a free thread
-//! is given the same files, and the ledger takes whichever commit comes first.
+//! is given the same files, and the ledger takes whichever commit comes first. New files do not wait for their deadline
+//! if their holder has fallen silent.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
@@ -26,6 +27,8 @@ struct LeaseTerm {
 
 #[derive(Default)]
 pub(super) struct Deadlines {
+    /// The nodes that the leader has not heard of lately.
+    pub silent: BTreeSet<NodeAddress>,
     running: BTreeMap<LeaseId, LeaseTerm>,
     late: BTreeMap<LeaseId, LeaseTerm>,
     /// Passed on, while their first holders are still at them.
@@ -74,11 +77,29 @@ impl Deadlines {
         self.overdue().any(|term| term.holder == *node && term.lane == lane)
     }
 
-    /// Gives `node` a late lease under a new ID, and returns the old one. The files may be slow for everyone, so
-    /// each successor gets twice as long.
-    pub fn pass_on(&mut self, lane: Lane, node: &NodeAddress, id: LeaseId, now: Instant) -> Option<LeaseId> {
-        let (old, term) =
-            self.late.extract_if(.., |_, term| term.lane == lane && term.holder != *node).next()?;
+    pub fn held_by_silent(&self, lane: Lane) -> Option<LeaseId> {
+        if lane != Lane::Fresh || self.silent.is_empty() {
+            return None;
+        }
+        let mut terms = self.running.iter();
+        terms.find(|(_, term)| term.lane == lane && self.silent.contains(&term.holder)).map(|(id, _)| *id)
+    }
+
+    /// Gives `node` a late lease under a new ID. Returns the old one, and whether its holder is silent. Files that
+    /// have used up their time may be slow for everyone, so each successor gets twice as long.
+    pub fn pass_on(
+        &mut self,
+        lane: Lane,
+        node: &NodeAddress,
+        id: LeaseId,
+        now: Instant,
+    ) -> Option<(LeaseId, bool)> {
+        let ((old, term), factor) = match self.held_by_silent(lane) {
+            Some(old) => (self.running.remove_entry(&old)?, 1),
+            None => {
+                (self.late.extract_if(.., |_, term| term.lane == lane && term.holder != *node).next()?, 2)
+            }
+        };
         let seconds = (now - term.began).as_secs();
         tracing::info!(
             from = term.holder,
@@ -86,14 +107,15 @@ impl Deadlines {
             seconds,
             "a lease is overdue, and goes to an idle node too"
         );
-        let (holder, sources) = (node.clone(), term.sources.clone());
-        self.running.insert(id, LeaseTerm { holder, lane, sources, began: now, allowed: term.allowed * 2 });
+        let (holder, sources, allowed) = (node.clone(), term.sources.clone(), term.allowed * factor);
+        self.running.insert(id, LeaseTerm { holder, sources, began: now, allowed, lane });
+        let is_silent = self.silent.contains(&term.holder);
         self.relieved.insert(old, term);
-        Some(old)
+        Some((old, is_silent))
     }
 
     pub fn has_late(&self, lane: Lane) -> bool {
-        self.late.values().any(|term| term.lane == lane)
+        self.late.values().any(|term| term.lane == lane) || self.held_by_silent(lane).is_some()
     }
 
     /// How many leases each node is working on.

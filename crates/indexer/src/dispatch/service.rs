@@ -1,14 +1,15 @@
 //! Serves the queue of leases to the cluster while this node leads.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::future::ready;
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use spoor_catalog::{Member, Snapshot};
-use spoor_model::{Environment, SourceId};
+use spoor_catalog::{Member, SIXTH, Snapshot};
+use spoor_model::{Environment, Seq, SourceId};
 use spoor_net::{NodeAddress, Services, serve, serve_stream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
@@ -17,6 +18,7 @@ use super::lease_queue::{LeaseQueue, TICK};
 use super::overdue::Deadlines;
 use super::stale_files::StaleFiles;
 use super::throughput::Throughput;
+use crate::config::Config;
 use crate::node::Node;
 use crate::protocol::glimpsed::{Glimpsed, ListGlimpsed, WATCH_GLIMPSED};
 use crate::protocol::polling::{Polling, busy_poll};
@@ -47,8 +49,13 @@ struct Dispatcher {
     queued_files_max: u64,
     queued_files_min: u64,
     polling_budget: u32,
+    /// Until then, it hears which leases are under way.
+    hands_out_from: Instant,
+    members: Arc<[Member]>,
     /// As of the last tick.
     polling_demand: u64,
+    /// The sources that have a backlog.
+    backlogs: HashSet<SourceId>,
     lease_queue: LeaseQueue,
     deadlines: Deadlines,
     discoverers: HashMap<SourceId, Discoverer>,
@@ -56,11 +63,15 @@ struct Dispatcher {
     health: BTreeMap<SourceId, (Health, Instant)>,
     /// `health` has every source that there was at this instant.
     sources_counted: Instant,
+    sources_counted_as_of: Seq,
     /// When each node was last heard, and its threads.
     nodes: HashMap<NodeAddress, (Instant, u64)>,
     threads: u64,
     /// By lane; then those with a free thread, and those that fetch ahead or are behind.
     waiters: [[VecDeque<Waiter>; 2]; 2],
+    /// They get no work. Nodes that fail together are found silent up to a heartbeat apart, and a lease that passed from one
+    /// to another would be lost twice, which makes its files suspects.
+    falling_silent: BTreeSet<NodeAddress>,
     throughput: Throughput,
 }
 
@@ -74,7 +85,13 @@ pub(crate) fn run(node: Arc<Node>, services: &Services) -> impl Future<Output = 
         let mut leader = node.catalog.leader_changes();
         let _stop = StopOnDrop(shared.clone());
         while leader.wait_for(|leader| leader.as_ref() == Some(&node.config.me)).await.is_ok() {
-            *shared.lock() = Some(Dispatcher::new(&node));
+            let mut dispatcher =
+                Dispatcher::new(&node.config, node.environment.clone(), &node.catalog.latest());
+            dispatcher.follow_members(node.catalog.members());
+            if node.catalog.has_peers() && node.catalog.format() >= SIXTH {
+                dispatcher.hands_out_from += Claim::WAIT;
+            }
+            *shared.lock() = Some(dispatcher);
             tokio::select! {
                 () = keep_time(&shared, &node) => {}
                 _ = leader.wait_for(|leader| leader.as_ref() != Some(&node.config.me)) => {}
@@ -100,8 +117,11 @@ async fn keep_time(shared: &Shared, node: &Node) {
         if let Some(dispatcher) = &mut *shared.lock() {
             let snapshot = node.catalog.latest();
             dispatcher.count_sources(&snapshot, now);
+            dispatcher.follow_members(node.catalog.members());
+            dispatcher.deadlines.silent = node.catalog.unheard_nodes(2);
+            dispatcher.falling_silent = node.catalog.unheard_nodes(1);
             if now - ticked >= TICK {
-                dispatcher.take_attendance(&node.catalog.members(), now);
+                dispatcher.take_attendance(now);
                 dispatcher.tick(now - ticked, now, |source| snapshot.source(source).is_some());
                 ticked = now;
             }
@@ -124,6 +144,7 @@ fn register(shared: &Shared, services: &Services) {
     answer(shared, services, Dispatcher::report);
     answer(shared, services, Dispatcher::heartbeat);
     answer(shared, services, Dispatcher::finish);
+    answer(shared, services, Dispatcher::claim);
     answer(shared, services, Dispatcher::overview);
     answer(shared, services, Dispatcher::pending);
     answer(shared, services, |it, report: Glimpsed<Report>, now| it.report(report.unpack(), now));
@@ -158,36 +179,49 @@ fn open_session(shared: &Shared, watch: Watch) -> impl Stream<Item = News> + use
 }
 
 impl Dispatcher {
-    fn new(node: &Node) -> Self {
-        let (now, snapshot) = (Instant::now(), node.catalog.latest());
+    fn new(config: &Config, environment: Environment, snapshot: &Snapshot) -> Self {
+        let now = Instant::now();
         Self {
-            environment: node.environment.clone(),
-            queued_files_max: node.config.queued_files_max,
-            queued_files_min: node.config.queued_files_min,
-            polling_budget: node.config.polling_budget,
-            lease_queue: LeaseQueue::after(snapshot.seq()),
+            environment,
+            queued_files_max: config.queued_files_max,
+            queued_files_min: config.queued_files_min,
+            polling_budget: config.polling_budget,
+            hands_out_from: now,
+            members: [].into(),
+            lease_queue: LeaseQueue::after(snapshot.seq(), config.fresh_batch_work),
             deadlines: Deadlines::default(),
             discoverers: HashMap::new(),
             stale_files: StaleFiles::default(),
             health: snapshot.sources().map(|state| (state.source.id, (Health::default(), now))).collect(),
             sources_counted: now,
+            sources_counted_as_of: snapshot.seq(),
             nodes: HashMap::new(),
             threads: 0,
             polling_demand: 0,
+            backlogs: HashSet::new(),
             waiters: Default::default(),
+            falling_silent: BTreeSet::new(),
             throughput: Throughput::default(),
         }
     }
 
     fn count_sources(&mut self, snapshot: &Snapshot, now: Instant) {
         let added = || (Health::of_source_added(Some(now - self.sources_counted)), now);
-        for state in snapshot.sources() {
-            self.health.entry(state.source.id).or_insert_with(added);
+        if snapshot.seq() != self.sources_counted_as_of {
+            for state in snapshot.sources() {
+                self.health.entry(state.source.id).or_insert_with(added);
+            }
         }
-        self.sources_counted = now;
+        (self.sources_counted, self.sources_counted_as_of) = (now, snapshot.seq());
     }
 
-    fn take_attendance(&mut self, members: &[Member], now: Instant) {
+    fn follow_members(&mut self, members: Arc<[Member]>) {
+        self.lease_queue.cores = members.iter().map(|member| u64::from(member.cores)).sum();
+        self.members = members;
+    }
+
+    fn take_attendance(&mut self, now: Instant) {
+        let members = &self.members;
         let is_member = |node: &NodeAddress| members.binary_search_by(|it| it.address.cmp(node)).is_ok();
         self.nodes.retain(|node, (heard, _)| now - *heard < SILENCE_MAX || is_member(node));
         self.threads = self.nodes.values().map(|(_, threads)| threads).sum();
@@ -199,12 +233,12 @@ impl Dispatcher {
         if self.lease_queue.tasks_after(None).next().is_some() {
             self.throughput.worked_for(elapsed);
         }
-        self.waiters
-            .iter_mut()
-            .flatten()
-            .for_each(|waiters| waiters.retain(|waiter| !waiter.reply.is_closed()));
+        self.waiters.iter_mut().flatten().for_each(|waiters| {
+            waiters.retain(|it| !it.reply.is_closed() && self.nodes.contains_key(&it.node))
+        });
         for (source, _) in self.health.extract_if(.., |&source, _| !exists(source)) {
             self.discoverers.remove(&source);
+            self.backlogs.remove(&source);
             self.lease_queue.forget_source(source);
         }
         self.polling_demand =
@@ -213,30 +247,58 @@ impl Dispatcher {
     }
 
     fn hand_out(&mut self, now: Instant) {
+        if now < self.hands_out_from {
+            return;
+        }
+        // They have waited longer than any in the queue.
+        if self.deadlines.held_by_silent(Lane::Fresh).is_some() {
+            self.relieve_slow_nodes(Lane::Fresh, now);
+        }
         for lane in Lane::ALL {
-            for waiters in &mut self.waiters[lane as usize] {
-                let mut passed_over = Vec::new();
-                while let Some(waiter) = waiters.pop_front() {
-                    if waiter.reply.is_closed() || !self.nodes.contains_key(&waiter.node) {
-                        continue;
-                    }
-                    let id = LeaseId(self.environment.random());
-                    let Some(lease) = self.lease_queue.lease_to(&waiter.node, lane, id, self.threads, now)
-                    else {
-                        passed_over.push(waiter);
-                        if self.lease_queue.is_choosy() {
-                            continue;
+            self.serve_waiters(
+                lane,
+                |dispatcher, node, id| {
+                    let Self { lease_queue, deadlines, threads, .. } = dispatcher;
+                    match lease_queue.lease_to(node, lane, id, *threads, now) {
+                        Some(lease) => {
+                            deadlines.start(&lease, lane, node.clone(), now);
+                            Continue(Some(lease))
                         }
-                        break;
-                    };
-                    self.deadlines.start(&lease, lane, waiter.node, now);
-                    if waiter.reply.send(lease).is_err() {
-                        self.lease_queue.finish(id, Vec::new(), now);
+                        None if lease_queue.is_choosy() => Continue(None),
+                        None => Break(()),
+                    }
+                },
+                now,
+            );
+            self.relieve_slow_nodes(lane, now);
+        }
+    }
+
+    /// Sends each node that is ready what `choose` has for it, until that has no more for any.
+    fn serve_waiters(
+        &mut self,
+        lane: Lane,
+        mut choose: impl FnMut(&mut Self, &NodeAddress, LeaseId) -> ControlFlow<(), Option<Lease>>,
+        now: Instant,
+    ) {
+        for line in 0..2 {
+            let mut at = 0;
+            while let Some(Waiter { node, reply }) = self.waiters[lane as usize][line].get(at) {
+                let is_ready = !reply.is_closed()
+                    && self.nodes.contains_key(node)
+                    && !self.falling_silent.contains(node);
+                let (node, id) = (node.clone(), LeaseId(self.environment.random()));
+                match if is_ready { choose(self, &node, id) } else { Continue(None) } {
+                    Break(()) => return,
+                    Continue(None) => at += 1,
+                    Continue(Some(lease)) => {
+                        let waiter = self.waiters[lane as usize][line].remove(at).expect("it was just found");
+                        if waiter.reply.send(lease).is_err() {
+                            self.lease_queue.finish(id, Vec::new(), now);
+                        }
                     }
                 }
-                passed_over.into_iter().rev().for_each(|waiter| waiters.push_front(waiter));
             }
-            self.relieve_slow_nodes(lane, now);
         }
     }
 
@@ -246,23 +308,19 @@ impl Dispatcher {
         }
         // A node that asked only to fetch ahead may have fallen idle since.
         let loads = self.deadlines.loads(lane);
-        for waiters in &mut self.waiters[lane as usize] {
-            let mut at = 0;
-            while let Some(Waiter { node, reply }) = waiters.get(at) {
-                let id = LeaseId(self.environment.random());
-                if !reply.is_closed()
-                    && self.nodes.get(node).is_some_and(|(_, threads)| loads.get(node) < Some(threads))
-                    && let Some(late) = self.deadlines.pass_on(lane, node, id, now)
-                    && let Some(lease) = self.lease_queue.reissue(late, id)
-                {
-                    if waiters.remove(at).is_none_or(|waiter| waiter.reply.send(lease).is_err()) {
-                        self.lease_queue.finish(id, Vec::new(), now);
-                    }
-                } else {
-                    at += 1;
-                }
-            }
+        let pass_on = |dispatcher: &mut Self, node: &NodeAddress, id| {
+            let has_room = loads.get(node) < Some(&dispatcher.nodes[node].1);
+            let late = has_room.then(|| dispatcher.deadlines.pass_on(lane, node, id, now)).flatten();
+            Continue(late.and_then(|(late, is_silent)| dispatcher.lease_queue.reissue(late, id, is_silent)))
+        };
+        self.serve_waiters(lane, pass_on, now);
+    }
+
+    fn claim(&mut self, Claim { node, lane, lease }: Claim, now: Instant) -> Option<()> {
+        if self.lease_queue.adopt(&lease, now) {
+            self.deadlines.start(&lease, lane, node, now);
         }
+        Some(())
     }
 
     fn wait(&mut self, want: Want, now: Instant) -> oneshot::Receiver<Lease> {
@@ -288,14 +346,17 @@ impl Dispatcher {
         };
         health.ages = before.updated(health.ages.after(under_way));
         self.stale_files.hear_report(watch.source, &offers, health.files_pending);
+        match health.files_pending > BACKLOG_FILES {
+            true => self.backlogs.insert(watch.source),
+            false => self.backlogs.remove(&watch.source),
+        };
         self.health.insert(watch.source, (health, now));
         // They make the other files of their folders take turns.
         offers.sort_by_key(|(task, _)| !task.is_of_deleted_object());
         offers.into_iter().for_each(|(task, waited)| self.lease_queue.offer_after(task, waited));
         self.hand_out(now);
-        let backlogs = self.health.values().filter(|(health, _)| health.files_pending > BACKLOG_FILES);
         Some(Shares {
-            allowance: (self.queued_files_max / backlogs.count().max(1) as u64).max(self.queued_files_min),
+            allowance: (self.queued_files_max / self.backlogs.len().max(1) as u64).max(self.queued_files_min),
             busy_poll: busy_poll(self.polling_demand, self.polling_budget),
         })
     }
@@ -352,5 +413,105 @@ impl Dispatcher {
     fn pending(&mut self, list: ListPending, _: Instant) -> Option<Vec<Task>> {
         let tasks = self.lease_queue.tasks_after(list.after.map(|(source, key)| (source, key.into())));
         Some(tasks.filter(|task| task.reason.redoes().is_none()).take(PENDING_PAGE).cloned().collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+
+    use super::*;
+    use crate::task::{Reason, example};
+
+    #[test]
+    fn a_file_that_failed_on_a_free_node_goes_to_a_busy_one_and_stays_if_there_is_none() {
+        for has_peer in [true, false] {
+            let config = Config::new("leader".into(), Arc::new(InMemory::new()), "s3://index".into());
+            let mut dispatcher = Dispatcher::new(&config, Environment::system(), &Snapshot::default());
+            let want = |node: &str, idle| Want { node: node.into(), threads: 1, lane: Lane::Fresh, idle };
+            let mut now = Instant::now();
+            let mut busy = has_peer.then(|| dispatcher.wait(want("busy", false), now));
+            dispatcher.lease_queue.offer_after(example(1, "new", 1, Reason::Fresh), Duration::ZERO);
+            let (mut asked, mut failures) = (dispatcher.wait(want("unable", true), now), 0);
+            while failures < 5
+                && let Ok(lease) = asked.try_recv()
+            {
+                (asked, failures) = (dispatcher.wait(want("unable", true), now), failures + 1);
+                let outcomes = vec![Outcome::Trouble("cannot read the rules".into())];
+                dispatcher.finish(Finish { lease: lease.id, outcomes }, now);
+                now += Duration::from_secs(10);
+                dispatcher.tick(TICK, now, |_| true);
+                dispatcher.hand_out(now);
+            }
+            assert_eq!(failures, if has_peer { 1 } else { 5 });
+            assert!(busy.as_mut().is_none_or(|it| it.try_recv().is_ok()));
+        }
+    }
+
+    #[test]
+    fn while_the_others_have_a_backlog_a_hung_lease_is_reported_and_then_it_is_passed_on() {
+        let config = Config::new("leader".into(), Arc::new(InMemory::new()), "s3://index".into());
+        let mut dispatcher = Dispatcher::new(&config, Environment::system(), &Snapshot::default());
+        let want = |node: &str| Want { node: node.into(), threads: 1, lane: Lane::Bulk, idle: true };
+        for key in (0..10).map(|number| number.to_string()) {
+            dispatcher.lease_queue.offer_after(example(1, &key, 1 << 30, Reason::Historical), Duration::ZERO);
+        }
+        let hung = dispatcher.wait(want("hung"), Instant::now()).try_recv().unwrap();
+        let now = Instant::now() + Duration::from_hours(1);
+        dispatcher.tick(TICK, now, |_| true);
+        for turn in 0..10 {
+            assert!(dispatcher.deadlines.complaint(SourceId(1), now).unwrap().contains("node hung"));
+            let lease = dispatcher.wait(want("sound"), now).try_recv().unwrap();
+            assert_eq!(lease.files[0].task.key == hung.files[0].task.key, turn == 9);
+            dispatcher.finish(Finish { lease: lease.id, outcomes: vec![Outcome::Done] }, now);
+        }
+        assert!(dispatcher.lease_queue.tasks_after(None).next().is_none());
+    }
+
+    /// The longest that a file waits, when one lands each tick and the first node renews its leases but ends none.
+    fn longest_wait_beside_a_hung_node(nodes: usize, threads: u64) -> Duration {
+        let config = Config::new("leader".into(), Arc::new(InMemory::new()), "s3://index".into());
+        let mut dispatcher = Dispatcher::new(&config, Environment::system(), &Snapshot::default());
+        let member = |number| Member { address: format!("node{number}"), cores: threads as u32, zone: None };
+        dispatcher.follow_members((0..nodes).map(member).collect());
+        let (mut now, mut longest) = (Instant::now(), Duration::ZERO);
+        let (mut asked, mut landed, mut hung) = (HashMap::new(), HashMap::<String, _>::new(), Vec::new());
+        for key in (0..60).map(|number| number.to_string()) {
+            for (node, hangs) in (0..nodes).map(|number| (member(number).address, number == 0)) {
+                // Like a worker, it asks again as soon as it is given a lease.
+                loop {
+                    let leases = if hangs { hung.clone() } else { Vec::new() };
+                    let idle = (leases.len() as u64) < threads;
+                    dispatcher.heartbeat(Heartbeat { node: node.clone(), leases }, now);
+                    let want = Want { node: node.clone(), threads, lane: Lane::Fresh, idle };
+                    let reply = asked.entry(node.clone()).or_insert_with(|| dispatcher.wait(want, now));
+                    let Ok(lease) = reply.try_recv() else { break };
+                    asked.remove(&node);
+                    if hangs {
+                        hung.push(lease.id);
+                    } else {
+                        lease.files.iter().for_each(|file| _ = landed.remove(&*file.task.key));
+                        let outcomes = vec![Outcome::Done; lease.files.len()];
+                        dispatcher.finish(Finish { lease: lease.id, outcomes }, now);
+                    }
+                }
+            }
+            dispatcher.lease_queue.offer_after(example(1, &key, 1, Reason::Fresh), Duration::ZERO);
+            landed.insert(key, now);
+            now += TICK;
+            dispatcher.tick(TICK, now, |_| true);
+            dispatcher.hand_out(now);
+            longest = landed.values().map(|&at| now - at).fold(longest, Duration::max);
+        }
+        assert!(!hung.is_empty());
+        longest
+    }
+
+    #[test]
+    fn the_files_of_a_hung_node_go_to_the_others() {
+        for (nodes, threads) in (2..=9).flat_map(|nodes| [1, 2, 4].map(|threads| (nodes, threads))) {
+            let wait = longest_wait_beside_a_hung_node(nodes, threads);
+            assert!(wait.as_secs() < 6, "{wait:?}: {nodes} nodes of {threads} threads");
+        }
     }
 }

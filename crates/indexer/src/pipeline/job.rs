@@ -19,7 +19,7 @@ use spoor_model::{
 use spoor_records::ReadOptions;
 use spoor_rules::RuleSet;
 use spoor_store::{ReadError, object_path, put_immutable};
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::mpsc;
 
 use super::admit::{Admitted, Turn, admit, trouble};
 use super::as_indexed;
@@ -39,6 +39,7 @@ use super::published::{duplicate, failed, indexed};
 use super::stall_detector::StallDetector;
 use super::tools::Tools;
 use super::trial::{Setup, Trial, Verdict};
+use super::workload::Slot;
 use super::{
     earlier_settings, excluded, from_copy, old_text, older_files, recut, skipped_versions, unchanged,
 };
@@ -63,7 +64,7 @@ pub(super) struct Job {
     /// The commit whose settings and rules it reads with.
     as_of: Option<Seq>,
     /// Given up once the threads are done, so that the next job starts while this one commits.
-    turn: Option<OwnedSemaphorePermit>,
+    slot: Option<Slot>,
     /// `None` if no file is to wait for a rebuild.
     lost_rows: Option<Arc<LostRows>>,
     /// By position in the lease. `None` while a file is undecided.
@@ -95,12 +96,12 @@ impl Job {
         node: Arc<Node>,
         tools: Tools,
         files: Vec<LeasedFile>,
-        turn: OwnedSemaphorePermit,
+        slot: Option<Slot>,
     ) -> Vec<Outcome> {
         let attempt =
-            |files, turn, lost_rows| Self::attempt(node.clone(), tools.clone(), files, turn, lost_rows);
+            |files, slot, lost_rows| Self::attempt(node.clone(), tools.clone(), files, slot, lost_rows);
         let lost_rows = Arc::new(LostRows::default());
-        let mut outcomes = attempt(files.clone(), Some(turn), Some(lost_rows.clone())).await;
+        let mut outcomes = attempt(files.clone(), slot, Some(lost_rows.clone())).await;
         let rebuilds = lost_rows.take();
         if rebuilds.is_empty() {
             return outcomes;
@@ -121,7 +122,7 @@ impl Job {
         node: Arc<Node>,
         tools: Tools,
         files: Vec<LeasedFile>,
-        turn: Option<OwnedSemaphorePermit>,
+        slot: Option<Slot>,
         lost_rows: Option<Arc<LostRows>>,
     ) -> Vec<Outcome> {
         let outcomes = vec![None; files.len()];
@@ -133,7 +134,7 @@ impl Job {
             node,
             tools,
             as_of: None,
-            turn,
+            slot,
             lost_rows,
             outcomes,
             parts,
@@ -453,8 +454,8 @@ impl Job {
             products,
             pool: self.tools.pool.clone(),
         };
-        let (inputs, turn) =
-            (self.tools.fetcher.start(self.to_read.iter().map(Admitted::input)), self.turn.take());
+        let (inputs, slot) =
+            (self.tools.fetcher.start(self.to_read.iter().map(Admitted::input)), self.slot.take());
         let inputs =
             inputs.into_iter().zip(&self.to_read).map(|(it, file)| it.starting_with(&file.plan.head));
         let (inputs, started) =
@@ -464,7 +465,7 @@ impl Job {
             crew::index(plan, inputs)
         };
         let index = async {
-            let _turn = turn;
+            let _slot = slot;
             pool.run_until(stall_detector.stalled(node.config.stall_limit), work).await.ok_or(())
         };
         let Ok((results, uploaded)) = tokio::try_join!(index, upload(node, receiver).map(Ok)) else {

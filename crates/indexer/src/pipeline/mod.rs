@@ -53,6 +53,7 @@ mod unzoned;
 mod whereabouts;
 mod whole_copy;
 mod worker;
+mod workload;
 
 pub(crate) use fetch::Fetcher;
 pub(crate) use filled::{digest_and_end, may_be_mapped};

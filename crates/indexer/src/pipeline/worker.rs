@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use spoor_catalog::SIXTH;
+use spoor_net::NodeAddress;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
@@ -16,14 +17,16 @@ use super::job::Job;
 use super::out_of_sight;
 use super::pool::Pool;
 use super::tools::Tools;
+use super::workload::{Slot, Taken, Workload};
 use crate::lag_relay;
 use crate::node::{Node, RETRY_PAUSE};
-use crate::protocol::{Finish, Heartbeat, Lags, Lane, Lease, LeaseId, LeasedFile, Want};
+use crate::protocol::{Claim, Finish, Heartbeat, Lags, Lane, Lease, LeaseId, LeasedFile, Want};
 use crate::task::Outcome;
 
 const HEARTBEAT: Duration = Duration::from_secs(1);
 const LEASE_PATIENCE: Duration = Want::WAIT.saturating_add(Duration::from_secs(3));
 const FINISH_PATIENCE: Duration = Duration::from_secs(5);
+const CLAIM_ATTEMPTS: u32 = 4;
 const DRAIN_PATIENCE: Duration = Duration::from_secs(10);
 /// Tiny files are bound by the store's latency, so each thread needs many of them on their way.
 const REQUESTS_PER_THREAD: usize = 128;
@@ -67,10 +70,15 @@ impl Worker {
 
     /// Renews this node's leases, and brings back the lag.
     pub async fn beat(self: Arc<Self>) {
+        let mut had_work = false;
         loop {
-            let asked = Instant::now();
-            match self.renew_and_ask().await {
+            let (asked, leases) = (Instant::now(), Vec::from_iter(self.held.lock().iter().copied()));
+            let has_work = !leases.is_empty();
+            // A `Finish` may be lost, so the leader must hear once that nothing is held.
+            had_work |= has_work;
+            match self.renew_and_ask(leases, had_work).await {
                 Some(lags) => {
+                    had_work = has_work;
                     self.node.lag.hear_lags(lags, asked);
                     sleep_until(asked + HEARTBEAT).await;
                 }
@@ -80,13 +88,10 @@ impl Worker {
     }
 
     /// Most nodes of a large cluster hold no lease, and need not trouble the leader.
-    async fn renew_and_ask(&self) -> Option<Lags> {
-        if !self.has_work()
-            && let Some(lags) = lag_relay::ask_relay(&self.node, HEARTBEAT / 2).await
-        {
+    async fn renew_and_ask(&self, leases: Vec<LeaseId>, had_work: bool) -> Option<Lags> {
+        if !had_work && let Some(lags) = lag_relay::ask_relay(&self.node, HEARTBEAT / 2).await {
             return Some(lags);
         }
-        let leases = self.held.lock().iter().copied().collect();
         self.node
             .ask_dispatcher(&Heartbeat { node: self.node.config.me.clone(), leases }, HEARTBEAT * 2)
             .await
@@ -112,27 +117,38 @@ impl Worker {
         };
         // Jobs that fetch while every thread is busy, so that no thread waits for the store.
         let ahead = threads.div_ceil(4);
-        let turns = Arc::new(Semaphore::new(threads + ahead));
+        let work_max = self.node.config.file_work_per_thread.saturating_mul(threads as u64);
+        // A second job covers the first one's waits and its last step, which has one thread.
+        let has_room = |it: &Taken| it.jobs < 2 || (it.jobs < threads + ahead && it.work < work_max);
+        let workload = Workload::default();
         // Jobs that upload and commit hold memory too.
         let jobs_max = 2 * (threads + ahead);
         let mut jobs = JoinSet::new();
         let take_leases = async {
-            while let Ok(turn) = turns.clone().acquire_owned().await {
+            loop {
+                let taken = workload.wait_for(has_room).await;
                 while jobs.try_join_next().is_some() {}
                 if jobs.len() >= jobs_max {
                     jobs.join_next().await;
                 }
-                while self.node.catalog.only_leads() || !self.node.catalog.can_use_store() {
+                let catalog = &self.node.catalog;
+                while catalog.only_leads() || !catalog.can_use_store() || catalog.has_slow_link() {
                     sleep(HEARTBEAT).await;
                 }
                 let want = Want {
                     node: self.node.config.me.clone(),
                     threads: threads as u64,
                     lane,
-                    idle: turns.available_permits() >= ahead,
+                    idle: taken.jobs < threads && taken.work < work_max,
                 };
+                let leader = catalog.leader();
                 match self.node.ask_dispatcher(&want, LEASE_PATIENCE).await {
-                    Some(Some(lease)) => drop(jobs.spawn(self.clone().run(lease, tools.clone(), turn))),
+                    Some(Some(lease)) => {
+                        let fresh = lease.files.iter().filter(|_| lane == Lane::Fresh);
+                        let slot = workload.take(fresh.map(|file| file.task.work()).sum());
+                        let claim = Claim { node: self.node.config.me.clone(), lane, lease };
+                        jobs.spawn(self.clone().run(claim, leader, tools.clone(), slot));
+                    }
                     Some(None) => {}
                     None => sleep(RETRY_PAUSE).await,
                 }
@@ -142,18 +158,49 @@ impl Worker {
         let _ = timeout(DRAIN_PATIENCE, jobs.join_all()).await;
     }
 
-    async fn run(self: Arc<Self>, mut lease: Lease, tools: Tools, turn: tokio::sync::OwnedSemaphorePermit) {
-        self.held.lock().insert(lease.id);
-        let _holding = Holding(self.clone(), lease.id);
+    async fn run(self: Arc<Self>, claim: Claim, leader: Option<NodeAddress>, tools: Tools, slot: Slot) {
+        let lease = claim.lease.id;
+        self.held.lock().insert(lease);
+        let _holding = Holding(self.clone(), lease);
+        let outcomes = tokio::select! {
+            biased;
+            // Another node is done with all of it sooner than this one with the rest.
+            () = self.until_link_is_slow() => Vec::new(),
+            outcomes = self.index(claim.lease.clone(), tools, slot) => outcomes,
+            () = self.tell_new_leaders(&claim, leader) => unreachable!(),
+        };
+        self.node.insist(&Finish { lease, outcomes }, FINISH_PATIENCE).await;
+    }
+
+    async fn index(&self, mut lease: Lease, tools: Tools, slot: Slot) -> Vec<Outcome> {
         lease.files.iter_mut().for_each(|file| file.suspect |= self.breadcrumbs.suspects(&file.task));
         let left_out = out_of_sight::outcomes(&self.node, &lease.files).await;
         let files = lease.files.into_iter().zip(&left_out);
         lease.files = files.filter_map(|(file, outcome)| outcome.is_none().then_some(file)).collect();
-        let crumb = self.breadcrumbs.leave(&lease);
-        let mut done = Job::run(self.node.clone(), tools, lease.files, turn).await.into_iter();
-        drop(crumb);
-        let outcomes = left_out.into_iter().filter_map(|outcome| outcome.or_else(|| done.next())).collect();
-        self.node.insist(&Finish { lease: lease.id, outcomes }, FINISH_PATIENCE).await;
+        let _crumb = self.breadcrumbs.leave(&lease);
+        let mut done = Job::run(self.node.clone(), tools, lease.files, Some(slot)).await.into_iter();
+        left_out.into_iter().filter_map(|outcome| outcome.or_else(|| done.next())).collect()
+    }
+
+    /// Or they would have its files indexed a second time, just when the cluster is behind.
+    async fn tell_new_leaders(&self, claim: &Claim, mut leader: Option<NodeAddress>) {
+        loop {
+            self.node.leader_replaced(leader.as_ref()).await;
+            leader = self.node.catalog.leader();
+            // A node is known to lead a moment before it dispatches.
+            for _ in (0..CLAIM_ATTEMPTS).filter(|_| leader.is_some() && self.node.catalog.format() >= SIXTH) {
+                if self.node.ask_dispatcher(claim, HEARTBEAT).await.is_some() {
+                    break;
+                }
+                sleep(Claim::WAIT / CLAIM_ATTEMPTS).await;
+            }
+        }
+    }
+
+    async fn until_link_is_slow(&self) {
+        while !self.node.catalog.has_slow_link() {
+            sleep(RETRY_PAUSE).await;
+        }
     }
 }
 
@@ -170,8 +217,7 @@ impl LoneJobs {
 
     pub async fn run(&self, file: LeasedFile) -> Outcome {
         let fetcher = Fetcher::new(REQUESTS_PER_THREAD, self.node.config.scheduler.clone());
-        let turn = Arc::new(Semaphore::new(1)).try_acquire_owned().expect("nobody else has this semaphore");
-        Job::run(self.node.clone(), Tools { pool: self.pool.0.clone(), fetcher }, vec![file], turn)
+        Job::run(self.node.clone(), Tools { pool: self.pool.0.clone(), fetcher }, vec![file], None)
             .await
             .remove(0)
     }

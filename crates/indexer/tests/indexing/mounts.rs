@@ -67,6 +67,7 @@ impl TwoViews {
             "dispatch.lease",
             "dispatch.heartbeat",
             "dispatch.finish",
+            "dispatch.claim",
             "dispatch.overview",
             "dispatch.pending.6",
         ] {
