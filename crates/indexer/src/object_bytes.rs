@@ -2,19 +2,24 @@
 
 use std::io::{self, Read};
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use spoor_catalog::Mark;
 use spoor_model::FileVersion;
 use spoor_records::text_of;
 use spoor_store::{OldVersion, ReadError, Reader, object_path};
-use tokio::sync::mpsc;
-use tokio::task::spawn_blocking;
+use tokio::sync::{mpsc, oneshot};
 use xxhash_rust::xxh3::Xxh3Default;
 
+use crate::scheduler::Scheduler;
+
 const BYTES_PER_READ: u64 = 8 << 20;
+/// As that of the threads that index new files, so that no search waits for it.
+const NICENESS: i32 = 5;
 
 pub(crate) struct Object<'a> {
+    pub scheduler: &'a Arc<dyn Scheduler>,
     pub logs: &'a Reader,
     pub key: &'a str,
     pub version: &'a FileVersion,
@@ -71,7 +76,12 @@ impl Object<'_> {
                 None => Bytes::new(),
             };
             let (sender, rest) = mpsc::channel(1);
-            let looking = spawn_blocking(move || look(&mut Chunks { chunk, rest }));
+            let (mut chunks, (seen, looking)) =
+                (Chunks { chunk, rest, scheduler: self.scheduler.clone() }, oneshot::channel());
+            let work = Box::new(move || drop(seen.send(look(&mut chunks))));
+            self.scheduler
+                .spawn("examine", NICENESS, work)
+                .map_err(|it| ReadError::Unavailable(it.to_string()))?;
             for range in ranges {
                 let Ok(room) = sender.reserve().await else { break };
                 room.send(self.read(kept, range).await?);
@@ -96,12 +106,13 @@ impl Object<'_> {
 struct Chunks {
     chunk: Bytes,
     rest: mpsc::Receiver<Bytes>,
+    scheduler: Arc<dyn Scheduler>,
 }
 
 impl Read for Chunks {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.chunk.is_empty() {
-            self.chunk = self.rest.blocking_recv().unwrap_or_default();
+            self.chunk = self.scheduler.wait(self.rest.recv()).unwrap_or_default();
         }
         (&mut self.chunk).reader().read(buffer)
     }

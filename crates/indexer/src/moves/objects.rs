@@ -89,7 +89,8 @@ pub(super) async fn has_lines_of(
     let (has_its_name, is_later) =
         (is_here && *key == lost.key, version.written_by() >= lost.version.modified);
     let logs = &node.reader(Place::of(source)).map_err(|it| ReadError::Unavailable(it.to_string()))?;
-    let (object, size) = (Object { logs, key, version }, lost.version.size);
+    let (object, size) =
+        (Object { scheduler: &node.config.scheduler, logs, key, version }, lost.version.size);
     if version.same_content(&lost.version)
         || (has_its_name && goes_on_from_kept((node, source), &object, &lost.version).await?)
     {

@@ -14,6 +14,7 @@ use super::crew::FileResult;
 use super::identity::{Context, has_two_times};
 use super::origin::Origin;
 use crate::kept_versions::{KeptVersions, had_its_turn, is_same_upload};
+use crate::node::Node;
 use crate::object_bytes::Object;
 use crate::protocol::LeasedFile;
 use crate::task::{Outcome, Reason, Task};
@@ -93,7 +94,8 @@ pub(super) async fn go_back(
         it.size > 0 && !it.same_content(current) && known.as_ref().is_none_or(|known| !it.same_content(known))
     };
     let owed = Vec::from_iter(newest_first[at..].iter().rev().filter(says_more).cloned());
-    let outgrown = if continues_own { count_outgrown((&logs, key), &owed, current).await? } else { 0 };
+    let outgrown =
+        if continues_own { count_outgrown((context.node, &logs, key), &owed, current).await? } else { 0 };
     for version in &owed[outgrown..] {
         if let Some(old) = OldVersion::of(&logs, object_path(key), version)
             && old.can_be_read().await?
@@ -121,13 +123,16 @@ fn give_turn(file: &mut Admitted, version: &FileVersion, was_deleted: bool) {
 /// How many of the first versions are each the start of the next, and so need not be indexed. A log that only grows may be
 /// uploaded faster than its versions could be indexed in turn.
 async fn count_outgrown(
-    (logs, key): (&Reader, &str),
+    (node, logs, key): (&Node, &Reader, &str),
     owed: &[FileVersion],
     current: &FileVersion,
 ) -> Result<usize, ReadError> {
+    let scheduler = &node.config.scheduler;
     let most = (BYTES_COMPARED / current.size.max(1)).clamp(1, VERSIONS_COMPARED) as usize;
     let is_outgrown = |at: usize| async move {
-        Object { logs, key, version: owed.get(at + 1).unwrap_or(current) }.goes_on_from(&owed[at]).await
+        Object { scheduler, logs, key, version: owed.get(at + 1).unwrap_or(current) }
+            .goes_on_from(&owed[at])
+            .await
     };
     let verdicts = stream::iter(0..owed.len().min(most)).map(is_outgrown).buffered(COMPARISONS_AT_ONCE);
     verdicts.try_take_while(|is| ready(Ok(*is))).try_fold(0, |count, _| ready(Ok(count + 1))).await

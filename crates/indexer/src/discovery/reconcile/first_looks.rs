@@ -92,7 +92,8 @@ impl Reconciler {
     pub async fn look_at_objects(&self, tasks: Vec<Task>) -> Vec<Task> {
         let look = |mut task: Task| async move {
             if task.version.size <= OBJECT_BYTES_MAX {
-                let object = Object { logs: &self.reader, key: &task.key, version: &task.version };
+                let scheduler = &self.node.config.scheduler;
+                let object = Object { scheduler, logs: &self.reader, key: &task.key, version: &task.version };
                 match object.examine(u64::MAX, |it| Glimpse::of_stored(it, OBJECT_TEXT_BYTES_MAX)).await {
                     Err(ReadError::Unavailable(_)) => return None,
                     seen => task.glimpse = seen.ok().flatten().flatten().map(Box::new),
