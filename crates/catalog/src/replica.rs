@@ -55,7 +55,7 @@ pub struct Replica {
     /// A read of the head that has not been sent yet, and so is fresh for anyone who joins it.
     unsent: Mutex<Option<Confirmation>>,
     confirmations: Semaphore,
-    /// By the number of sources that had been added: when the store was last asked, and showed no more.
+    /// By the number of sources that had been added: when the store was last asked, and showed no more. So the times never fall.
     without_later_sources: Mutex<BTreeMap<u32, Instant>>,
 }
 
@@ -121,7 +121,7 @@ impl Replica {
     }
 
     pub fn added_after(&self, source: SourceId) -> Option<Instant> {
-        self.without_later_sources.lock().range(..source.0).map(|(_, asked)| *asked).max()
+        self.without_later_sources.lock().range(..source.0).next_back().map(|(_, asked)| *asked)
     }
 
     pub fn confirm_in_background(self: &Arc<Self>) {
@@ -153,8 +153,10 @@ impl Replica {
             self.is_unreachable.store(matches!(outcome, Err(CatalogError::Unavailable(_))), Relaxed);
             if outcome.is_ok() {
                 let mut known = self.without_later_sources.lock();
-                let last = known.entry(self.view().state.snapshot.sources_added()).or_insert(asked);
-                *last = asked.max(*last);
+                let added = self.view().state.snapshot.sources_added();
+                let before = known.range(..=added).next_back().map_or(asked, |(_, last)| asked.max(*last));
+                known.insert(added, before);
+                known.range_mut(added..).for_each(|(_, last)| *last = before.max(*last));
             }
             if let Err(refusal @ CatalogError::OfLaterRelease { .. }) = &outcome {
                 self.outdated.send_replace(Some(refusal.clone()));

@@ -18,7 +18,7 @@ pub struct Job {
     /// Several only in a backtest, where a rule may read differently for each source.
     pub filters: Vec<Expr>,
     /// Blocks of any other source are not part of the answer.
-    pub sources: BTreeMap<SourceId, JobSource>,
+    pub sources: Arc<BTreeMap<SourceId, JobSource>>,
     /// Nor are those of other files.
     pub files: Origins,
     pub goal: Goal,
@@ -27,7 +27,7 @@ pub struct Job {
     pub tells_purposes: bool,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct JobSource {
     pub name: Arc<str>,
     pub url: String,
@@ -161,7 +161,10 @@ impl Job {
         let (expired, rest): (Vec<_>, _) =
             if rest.is_empty() { Default::default() } else { postcard::take_from_bytes(rest)? };
         job.tells_purposes = !rest.is_empty();
-        job.sources.values_mut().zip(expired).for_each(|(source, time)| source.expired = time);
+        Arc::make_mut(&mut job.sources)
+            .values_mut()
+            .zip(expired)
+            .for_each(|(source, time)| source.expired = time);
         Ok(job)
     }
 

@@ -10,7 +10,7 @@ use spoor_net::{NetError, NodeAddress, Services, Transport, call_stream};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Config;
-use crate::coordinator::Recall;
+use crate::coordinator::{KnownSources, Recall};
 use crate::filters::Filters;
 use crate::large_jobs::LargeJobs;
 use crate::outcome::{Outcome, USUAL_TABLE_BYTES};
@@ -36,6 +36,7 @@ pub struct LocalNode {
     pub pool: Arc<Pool>,
     pub recall: Option<Recall>,
     pub groups: Arc<KnownGroups>,
+    pub sources: Arc<KnownSources>,
     pub filters: Option<Filters>,
     transport: Arc<dyn Transport>,
     jobs: LargeJobs,
@@ -62,6 +63,7 @@ impl LocalNode {
             index_url: index_url.into(),
             recall,
             groups,
+            sources: Arc::default(),
             filters,
             peers,
             pool,

@@ -168,6 +168,11 @@ async fn a_nodes_workers_are_of_its_own_release_whatever_is_installed() {
         .await
         .unwrap();
     assert_eq!(scan.complete_lines().unwrap().len(), 1);
-    let worker = cluster.nodes[0].process.family()[1];
-    assert_eq!(std::fs::read_to_string(format!("/proc/{worker}/comm")).unwrap(), "spoor\n");
+    // One whose slice a hedge has done may still be starting.
+    let are_all_named = async || {
+        let (family, name) =
+            (cluster.nodes[0].process.family(), |pid| std::fs::read_to_string(format!("/proc/{pid}/comm")));
+        family.len() > 1 && family[1..].iter().all(|worker| name(worker).is_ok_and(|it| it == "spoor\n"))
+    };
+    until("the workers to have the program's name", are_all_named).await;
 }

@@ -175,7 +175,7 @@ pub fn some_sources<'de, D: serde::Deserializer<'de>>(input: D) -> Result<Option
 }
 
 /// The part of the logs that a request asks about.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Scope {
     pub time: TimeRange,
     pub sources: Option<Vec<String>>,

@@ -46,8 +46,8 @@ pub struct Coverage {
 impl Coverage {
     /// The gaps that the catalog already knows of, and those that it knew of at the first page.
     pub fn new(selection: &Selection, cursor: Option<&Cursor>) -> Self {
-        let mut coverage = Self::default();
-        for (&id, source) in &selection.sources {
+        let (mut coverage, unbackfilled) = (Self::default(), selection.snapshot.all_unbackfilled());
+        for (&id, source) in selection.sources.iter() {
             let Some(state) = selection.snapshot.source(id) else { continue };
             if let Some((time, reason)) = state.gap() {
                 coverage.add_gap(
@@ -63,11 +63,9 @@ impl Coverage {
             } else if state.dividing_since.is_some() && selection.sources.len() > 1 {
                 coverage.add_gap(id, source.time, DIVIDING);
             }
-            coverage.add_gap(
-                id,
-                selection.snapshot.unbackfilled(&state.source).intersect(source.time),
-                BACKFILL,
-            );
+            if let Some(time) = unbackfilled.get(&*source.name) {
+                coverage.add_gap(id, time.intersect(source.time), BACKFILL);
+            }
             let unrestored = state.unrestored(selection.snapshot.seq());
             coverage.add_gap(id, unrestored.intersect(selection.time), RESTORING);
             // Any other range that reaches past the retention gets a warning: every search of all time does.
@@ -179,7 +177,7 @@ impl Coverage {
                 *time = time.hull(meta.time);
             }
         }
-        for (id, source) in &selection.sources {
+        for (id, source) in selection.sources.iter() {
             let held = if selection.confined { Some(&TimeRange::ALL) } else { held.get(id) };
             // Lines that expire with their files may be all that is left.
             let asked = source.expired.filter(|_| !source.time.overlaps(rest)).unwrap_or(source.time);
@@ -196,7 +194,7 @@ impl Coverage {
 
     /// Some entries of a sweep were searched for nowhere.
     pub fn note_skipped(&mut self, selection: &Selection) {
-        for (&id, source) in &selection.sources {
+        for (&id, source) in selection.sources.iter() {
             self.add_gap(id, source.time, GapReason::SKIPPED);
         }
     }

@@ -13,6 +13,7 @@ use spoor_query::{
 };
 use spoor_segment::Plan;
 
+use super::known_sources::{JobSources, KnownSources};
 use super::repeats;
 use crate::api::Scope;
 use crate::job::{Fields, Goal, Job, JobSource, LineGoal, single_address, takes_unread};
@@ -69,13 +70,14 @@ pub struct Question {
     filter_of_source: Option<BTreeMap<SourceId, usize>>,
     pub index_url: String,
     groups: Arc<KnownGroups>,
+    known_sources: Arc<KnownSources>,
     format: u16,
 }
 
 /// What a question selects of one snapshot.
 pub struct Selection {
     pub snapshot: Arc<Snapshot>,
-    pub sources: BTreeMap<SourceId, JobSource>,
+    pub sources: JobSources,
     /// The query's range, of which retention may leave a source less.
     pub time: TimeRange,
     /// Where that ended before a cursor narrowed it.
@@ -115,6 +117,7 @@ impl Question {
             filter_of_source: None,
             index_url: local.index_url.clone(),
             groups: local.groups.clone(),
+            known_sources: local.sources.clone(),
             format: local.catalog.format(),
         }
     }
@@ -307,7 +310,7 @@ impl Question {
         }
     }
 
-    pub fn select(&self, snapshot: Arc<Snapshot>) -> Result<Selection, SearchError> {
+    fn select_sources(&self, snapshot: &Snapshot, named: &Origins) -> Result<JobSources, SearchError> {
         let mut states: Vec<&SourceState> = match &self.scope.sources {
             None => snapshot.sources().filter(|state| self.scope.is_default(&state.source.name)).collect(),
             Some(names) => {
@@ -317,16 +320,15 @@ impl Question {
                     .iter()
                     .map(
                         |name: &String| {
-                            if is_hidden(name) { Err(no_source(name)) } else { source_named(&snapshot, name) }
+                            if is_hidden(name) { Err(no_source(name)) } else { source_named(snapshot, name) }
                         },
                     )
                     .collect::<Result<_, _>>()?
             }
         };
         if states.is_empty() {
-            check_rights(&snapshot, self.scope.default_sources.as_ref())?;
+            check_rights(snapshot, self.scope.default_sources.as_ref())?;
         }
-        let [named, files] = Origins::by_source_and_by_file(&self.origins);
         states.retain(|state| named.include(&state.source.name, ""));
         if states.is_empty() && !named.are_all() {
             return Err(SearchError::NotFound(
@@ -358,8 +360,17 @@ impl Question {
             ))
         };
         let mut sources: BTreeMap<_, _> = states.into_iter().filter_map(job_source).collect();
-        repeats::divide(&snapshot, &mut sources);
+        repeats::divide(snapshot, &mut sources);
+        Ok(Arc::new(sources))
+    }
 
+    pub fn select(&self, snapshot: Arc<Snapshot>) -> Result<Selection, SearchError> {
+        let [named, files] = Origins::by_source_and_by_file(&self.origins);
+        let select = || self.select_sources(&snapshot, &named);
+        let sources = match named.are_all() && self.filter_of_source.is_none() && self.cursor.is_none() {
+            true => self.known_sources.get_or_select(&self.scope, &snapshot, select)?,
+            false => select()?,
+        };
         let (segments, lost) = self.select_segments(&snapshot, &sources);
         let mut job = Job {
             index_url: self.index_url.clone(),

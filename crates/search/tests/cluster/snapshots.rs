@@ -212,3 +212,18 @@ async fn more_lost_segments_than_can_be_listed_are_all_named_and_cost_no_request
     assert_eq!(answer.summary.stats.store_requests, 0);
     rig.search(SearchRequest { from: Some(at(1_000)), ..request(BUSY) }).await.assert_exact(&[]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_sources_that_hunts_share_follow_each_addition_and_removal() {
+    let mut rig = Rig::with_own_reads(1).await;
+    rig.publish((0..9).map(|n| vec![file(n, 20, 0..1000)]).collect()).await;
+    let (gone, searcher) = (rig.entries[0].source, &rig.nodes[0].searcher);
+    rig.search(request(BUSY)).await.assert_exact(&scan(&rig.entries, |it| it.address == BUSY));
+    rig.add_source("later").await;
+    assert!(searcher.explain(request(BUSY)).await.unwrap().sources.contains(&"later".into()));
+    rig.commit(Command::RemoveSource { id: rig.source(gone) }).await;
+    rig.search(request(BUSY))
+        .await
+        .assert_exact(&scan(&rig.entries, |it| it.address == BUSY && it.source != gone));
+    assert!(!searcher.explain(request(BUSY)).await.unwrap().sources.contains(&gone.into()));
+}
