@@ -29,6 +29,8 @@ the last row ran at once on one core of a Zen 4, at a load of about 60.
 | Generated | 9.82, 10.60, 9.09 | 10.02, 10.68, 9.12 |
 | Real | 1.76, 1.92, 1.76 | 1.75, 1.90, 1.80 |
 
+Its profile is flat. The hottest instruction, with 2.6%, is the load from the cache of chunks, on which [prefetching and other sizes](tokenising.md) had already gained nothing.
+
 ## Wider keys
 
 | Option | Verdict |
@@ -52,6 +54,8 @@ Under the fifth reading, all eight segments of the generated logs had the same b
 Which come first now differs. Any release searches both alike.
 
 A set of sections is sent as the one byte of 0.4.0 if it names only the first eight.
+
+One node of 0.4.0 and one of this release indexed 40 MB together, and each answered 36 hunts with the planted number of lines. So did 72 hunts once both were upgraded and 40 MB more had landed. That was one run.
 
 ## What it costs old segments
 
