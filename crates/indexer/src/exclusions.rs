@@ -8,7 +8,7 @@ use crate::node::Node;
 
 /// The pairs of sources between which files move. Only a node knows which server a profile leads to.
 pub(crate) fn divisions<'a>(node: &Node, snapshot: &'a Snapshot) -> Vec<Overlap<'a>> {
-    let server = |it: &SourceState| node.config.cloud.server_of(&it.source.settings.access);
+    let server = |it: &SourceState| node.config.cloud.server_of(&it.source.url, &it.source.settings.access);
     let mut pairs = snapshot.nestings();
     pairs.retain(|pair| pair.is_division() && server(pair.outer) == server(pair.inner));
     pairs

@@ -44,7 +44,7 @@ fn folder_in(url: &str, area: &str) -> Option<String> {
 }
 
 fn excluding(source: &Source, cloud: &Cloud, area: &str) -> Option<Command> {
-    let is_at_same_server = cloud.server_of(&source.settings.access) == cloud.server_of(&Default::default());
+    let is_at_same_server = cloud.share_a_server(&source.url, [&source.settings.access, &Default::default()]);
     let glob = glob_of(&folder_in(&source.url, area)?);
     if !is_at_same_server || source.settings.exclude.contains(&glob) {
         return None;

@@ -2,7 +2,7 @@
 
 use spoor_catalog::{Command, FileEntry, RegisterUpdate, Snapshot};
 use spoor_model::{FileVersion, Overwrites, Source, Timestamp};
-use spoor_store::{Location, ReadError, RefusalKind, Versions};
+use spoor_store::{Location, Provider, ReadError, RefusalKind, Versions};
 
 use crate::failure::was_unreadable;
 use crate::node::Node;
@@ -20,7 +20,10 @@ pub(crate) struct KeptVersions {
 
 impl KeptVersions {
     pub fn of(node: &Node, source: &Source) -> Option<Self> {
-        let Ok(Location::S3 { bucket, prefix }) = Location::parse(&source.url) else { return None };
+        let Ok(Location::Bucket { provider: Provider::Aws, bucket, prefix }) = Location::parse(&source.url)
+        else {
+            return None;
+        };
         let snapshot = node.catalog.latest();
         let from = snapshot.register(REGISTER).and_then(|it| postcard::from_bytes(&it.value).ok());
         // S3 dates an object to the second.

@@ -125,6 +125,7 @@ fn source_status(state: &SourceState, mut health: Health) -> SourceStatus {
         polling_dollars_per_month: health.polling.map_or(0.0, Polling::dollars_per_month),
         notifications_would_save_dollars_per_month: health
             .polling
+            .filter(|_| spoor_store::Provider::of(&state.source.url) == Some(spoor_store::Provider::Aws))
             .map_or(0.0, Polling::saved_by_notifications),
         overlap: None,
         listing_error: health.listing_error,

@@ -7,9 +7,10 @@ use std::path::{Path, PathBuf};
 
 use futures::StreamExt;
 use object_store::ObjectStoreExt;
+use spoor_catalog::SIXTH;
 use spoor_catalog::Snapshot;
 use spoor_model::{Source, SourceId, SourceSettings};
-use spoor_store::{Abilities, Location, is_draft, object_key, object_path};
+use spoor_store::{Abilities, Location, Provider, is_draft, object_key, object_path};
 use tokio::time::Instant;
 
 use crate::Error;
@@ -23,9 +24,11 @@ pub(crate) async fn check_is_folder(
     node: &Node,
     Place { url: typed, access }: Place<'_>,
 ) -> Result<(), Error> {
-    let Ok(Location::S3 { bucket, prefix }) = Location::parse(typed) else { return Ok(()) };
-    let open =
-        |prefix: &str| (node.config.open)(&format!("s3://{bucket}/{prefix}"), access).map_err(Error::invalid);
+    let Ok(Location::Bucket { provider, bucket, prefix }) = Location::parse(typed) else { return Ok(()) };
+    let open = |prefix: &str| {
+        (node.config.open)(&format!("{}://{bucket}/{prefix}", provider.scheme()), access)
+            .map_err(Error::invalid)
+    };
     if open(&prefix)?.list(None).next().await.is_some() {
         return Ok(());
     }
@@ -108,7 +111,7 @@ async fn share_files(node: &Node, outer: Files<'_>, inner: Files<'_>) -> Result<
     let lister = Lister::new(node, inner.0, inner.1).map_err(Error::Invalid)?;
     let files = lister.page("", None, Instant::now()).await.map(|page| page.files).unwrap_or_default();
     // Two servers may each have a bucket of this name, or be two ways to one.
-    if node.config.cloud.server_of(outer.0.access) != node.config.cloud.server_of(inner.0.access) {
+    if !node.config.cloud.share_a_server(outer.0.url, [outer.0.access, inner.0.access]) {
         let Some(first) = files.first() else { return Ok(false) };
         let key = Path::new(&prefix).join(&first.key);
         let there = Lister::unfiltered(node, outer.0, outer.1)
@@ -190,12 +193,22 @@ pub(crate) async fn check_settings(node: &Node, url: &str, settings: &SourceSett
             "only a source in a bucket can have a queue, region, endpoint, role or profile",
         ));
     }
+    let Some(provider) = Provider::of(url) else { return Ok(()) };
+    if provider != Provider::Aws && node.catalog.format() < SIXTH {
+        return Err(Error::Invalid(format!(
+            "a source can be in {} once every node has been upgraded",
+            provider.store_name()
+        )));
+    }
     if let Some(queue) = &settings.sqs_queue_url {
+        if provider != Provider::Aws {
+            return Err(Error::invalid("only a source in S3 can have a queue"));
+        }
         check_queue_url(queue).map_err(Error::Invalid)?;
         cloud.check_server(queue, access).map_err(Error::invalid)?;
     }
     if !access.is_default() {
-        cloud.grant(access).await.map_err(Error::invalid)?;
+        cloud.try_access(provider, access).await.map_err(Error::invalid)?;
     }
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use spoor_catalog::{Backfill, Command, CommitError, Refusal, RegisterUpdate, Snapshot};
 use spoor_model::{Source, SourceSettings, Timestamp};
-use spoor_store::Location;
+use spoor_store::{Location, Provider};
 use tokio::time::Instant;
 
 use crate::discovery::{
@@ -79,7 +79,9 @@ impl Indexer {
         let added_at = node.time_at(Place { url: &url, access: &settings.access }).from;
         former_index::exclude_found(node, &url, indexes, &mut settings).await?;
         // Kept, or each new worker would first try the wrong one.
-        if let (None, Ok(Location::S3 { bucket, .. })) = (&settings.access.region, Location::parse(&url)) {
+        if let (None, Ok(Location::Bucket { provider: Provider::Aws, bucket, .. })) =
+            (&settings.access.region, Location::parse(&url))
+        {
             settings.access.region = node.config.cloud.region_found(&bucket, &settings.access);
         }
         let add = Command::AddSource { name: name.into(), url, added_at, settings };

@@ -12,6 +12,8 @@ use crate::Timestamp;
 
 /// Releases up to 0.3.0 stored only the tag's text, so the ID follows in the same string. No HTTP header can hold this.
 const BEFORE_ID: char = '\n';
+/// No ETag has a space.
+const APPEND_BLOB: &str = "append ";
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct FileVersion {
@@ -36,6 +38,9 @@ pub enum Tag {
     Object(String),
     /// Of a file in a directory.
     File { inode: u64, modified_micros: u64, size: u64 },
+    /// Of a blob in Azure that can only be appended to. Its ETag changes with each append, and the second in which it
+    /// was created does not.
+    AppendBlob { etag: Box<str>, created: i64, size: u64 },
 }
 
 impl Tag {
@@ -47,6 +52,9 @@ impl Tag {
             Self::File { inode, modified_micros, size } => {
                 format!("\"{inode:x}-{modified_micros:x}-{size:x}\"").into()
             }
+            Self::AppendBlob { etag, created, size } => {
+                format!("{APPEND_BLOB}{created} {size} {etag}").into()
+            }
         }
     }
 
@@ -54,14 +62,22 @@ impl Tag {
         if let Self::File { inode, .. } = self { Some(*inode) } else { None }
     }
 
-    /// Whether both are of one inode, and `later` is longer. Its old bytes may have been overwritten all the same.
+    /// Whether both are of one inode or append blob, and `later` is longer. Its old bytes may have been overwritten all the same.
     pub fn has_grown_to(&self, later: &Self) -> bool {
         match (self, later) {
             (Self::File { inode, size, .. }, Self::File { inode: later_inode, size: later_size, .. }) => {
                 inode == later_inode && size < later_size
             }
+            (
+                Self::AppendBlob { created, size, .. },
+                Self::AppendBlob { created: later_created, size: later_size, .. },
+            ) => created == later_created && size < later_size,
             _ => false,
         }
+    }
+
+    pub fn is_of_append_blob(&self) -> bool {
+        matches!(self, Self::AppendBlob { .. })
     }
 
     /// S3 tags an object that was uploaded in parts as `hash-3`, and dates it by when its upload began.
@@ -78,11 +94,20 @@ impl Tag {
             Self::File { inode: number(inode)?, modified_micros: number(modified)?, size: number(size)? };
         (tag.text() == text).then_some(tag)
     }
+
+    fn of_append_blob(text: &str) -> Option<Self> {
+        let (created, rest) = text.strip_prefix(APPEND_BLOB)?.split_once(' ')?;
+        let (size, etag) = rest.split_once(' ')?;
+        Some(Self::AppendBlob { etag: etag.into(), created: created.parse().ok()?, size: size.parse().ok()? })
+    }
 }
 
 impl From<String> for Tag {
     fn from(text: String) -> Self {
-        if text.is_empty() { Self::Unknown } else { Self::of_file(&text).unwrap_or(Self::Object(text)) }
+        if text.is_empty() {
+            return Self::Unknown;
+        }
+        Self::of_file(&text).or_else(|| Self::of_append_blob(&text)).unwrap_or(Self::Object(text))
     }
 }
 
@@ -164,6 +189,7 @@ mod tests {
             ("\"9b2cf535f27731c974343645a3985328-3\"", None, true),
             ("\"2a-63f1c0ffee-0\"", Some(42), false),
             ("\"02a-63F1-0\"", None, true),
+            ("append 1772359200 7 0x8DE1", None, false),
         ] {
             let stored = postcard::to_stdvec(&(text, 7u64, Timestamp(9))).unwrap();
             let version: FileVersion = postcard::from_bytes(&stored).unwrap();

@@ -185,7 +185,7 @@ impl RunningNode {
         let upkeep_config = config.upkeep.clone();
         let directory = match Location::parse(&index_url)? {
             Location::Directory(directory) => Some(directory),
-            Location::S3 { .. } => None,
+            Location::Bucket { .. } => None,
         };
         let upkeep =
             spoor_upkeep::Config { merge_runtime: Some(merge_runtime.handle()), directory, ..config.upkeep };

@@ -44,7 +44,9 @@ impl Cloud {
     /// request, so a bucket must have answered a listing or a HEAD.
     pub fn time_at(&self, location: &Location, access: &Access) -> Option<TimeRange> {
         match location {
-            Location::S3 { bucket, .. } => self.learnt(bucket, access).clock.0.lock().map(time_by),
+            Location::Bucket { provider, bucket, .. } => {
+                self.learnt(*provider, bucket, access).clock.0.lock().map(time_by)
+            }
             // The kernel dates a new pipe as it does a file, and this needs no place to write to.
             Location::Directory(_) => {
                 let pipe = File::from(OwnedFd::from(std::io::pipe().ok()?.0));
@@ -73,10 +75,10 @@ mod tests {
         let time_at = |location: &Location| cloud.time_at(location, &access);
         let local = time_at(&Location::Directory("/".into())).unwrap().from;
         assert!((jiff::Timestamp::now().as_second() - local.seconds()).abs() < 60, "{local}");
-        let bucket = Location::S3 { bucket: "dated".into(), prefix: String::new() };
+        let bucket = Location::parse("s3://dated").unwrap();
         assert_eq!(time_at(&bucket), None);
         cloud
-            .learnt("dated", &access)
+            .learnt(crate::Provider::Aws, "dated", &access)
             .clock
             .note(&http::HeaderValue::from_static("Thu, 01 Jan 1970 01:00:00 GMT"), Instant::now());
         assert!((3_600..3_660).contains(&time_at(&bucket).unwrap().from.seconds()));
@@ -87,9 +89,8 @@ mod tests {
         let (cloud, access, asked) = (Cloud::default(), Access::default(), Instant::now());
         tokio::time::sleep(Duration::from_secs(5)).await;
         let date = http::HeaderValue::from_static("Thu, 01 Jan 1970 01:00:00 GMT");
-        cloud.learnt("dated", &access).clock.note(&date, asked);
-        let time =
-            cloud.time_at(&Location::S3 { bucket: "dated".into(), prefix: String::new() }, &access).unwrap();
+        cloud.learnt(crate::Provider::Aws, "dated", &access).clock.note(&date, asked);
+        let time = cloud.time_at(&Location::parse("s3://dated").unwrap(), &access).unwrap();
         assert_eq!((time.from.seconds(), time.to.seconds()), (3_600, 3_606));
     }
 

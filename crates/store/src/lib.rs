@@ -1,12 +1,14 @@
-//! Object storage: S3 or a directory, with hedged reads.
+//! Object storage: S3, Azure, Google Cloud or a directory, with hedged reads.
 
 mod abilities;
+mod azure;
 mod cache;
 mod clock;
 mod counters;
 mod directory;
 mod etag;
 mod fallback;
+mod google;
 mod hedge;
 mod keys;
 mod listing;
@@ -14,6 +16,7 @@ mod old_version;
 mod open;
 mod pace;
 mod probe;
+mod provider;
 mod queue;
 mod race;
 mod reader;
@@ -35,12 +38,13 @@ pub use etag::EtagCheck;
 pub use fallback::with_fallback;
 pub use hedge::{HedgePolicy, Hedger};
 pub use keys::{is_addressable, object_key, object_path};
-pub use listing::{list_folder_by_folder, pages_stop, while_pages_come};
+pub use listing::{list_folder_by_folder, pages_stop, version_of, while_pages_come};
 pub use object_store::path::Path;
 pub use old_version::OldVersion;
 pub use open::{Location, OpenError, open};
 pub use pace::Priority;
 pub use probe::{ProbeError, check_conditional_writes};
+pub use provider::Provider;
 pub use reader::{Body, ReadError, Reader};
 pub use retry::{Again, Retry};
 pub use s3::{Cloud, Grant, KeyHistory, Refusal, RefusalKind, Versions, http_client};

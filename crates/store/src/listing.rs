@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use object_store::{Error, ObjectMeta, ObjectStoreExt, Result};
+use spoor_model::{FileVersion, Timestamp};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{ReadError, Store, object_path};
@@ -14,6 +15,12 @@ type Listing = BoxStream<'static, Result<ObjectMeta>>;
 
 tokio::task_local! {
     static LAST_PAGE: Cell<Instant>;
+}
+
+/// As a listing or a HEAD gives it, without any ID.
+pub fn version_of(meta: &ObjectMeta) -> FileVersion {
+    let modified = Timestamp(meta.last_modified.timestamp_nanos_opt().unwrap_or_default());
+    FileVersion::new(meta.e_tag.as_deref().unwrap_or_default(), meta.size, modified)
 }
 
 pub(crate) fn note_page() {

@@ -2,19 +2,21 @@
 
 use std::fmt;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use object_store::prefix::PrefixStore;
 use spoor_model::Access;
 
 use crate::directory::Directory;
 use crate::s3::AccessPoint;
-use crate::{Cloud, Refusal, Store, object_path};
+use crate::{Cloud, Provider, Refusal, Store, object_path};
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
-    #[error("`{0}` is neither s3://bucket/prefix nor a directory")]
+    #[error("`{0}` is neither s3://bucket/prefix, az://container/prefix, gs://bucket/prefix nor a directory")]
     BadUrl(String),
+    #[error("Google Cloud Storage can hold logs, but no index or backup: use s3://, az:// or a directory")]
+    OnlyForLogs,
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error("cannot open the directory {}: {cause}", path.display())]
@@ -27,7 +29,8 @@ pub enum OpenError {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Location {
     /// `bucket` may be an access point's ARN. `prefix` has no slash at its end, and may be empty. It starts with one if the keys do.
-    S3 {
+    Bucket {
+        provider: Provider,
         bucket: String,
         prefix: String,
     },
@@ -37,22 +40,14 @@ pub enum Location {
 impl Location {
     pub fn parse(url: &str) -> Result<Self, OpenError> {
         let bad_url = || OpenError::BadUrl(url.to_owned());
-        match url.split_once("://") {
-            Some(("s3", rest)) => {
-                if let Some((bucket, prefix)) = AccessPoint::split(rest) {
-                    return Ok(Self::S3 { bucket, prefix: prefix.trim_end_matches('/').to_owned() });
-                }
-                let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-                // The name becomes part of a request's host or path.
-                let is_plain = |it: char| it.is_ascii_alphanumeric() || "-._:".contains(it);
-                if !bucket.starts_with(char::is_alphanumeric) || !bucket.chars().all(is_plain) {
-                    return Err(bad_url());
-                }
-                Ok(Self::S3 { bucket: bucket.to_owned(), prefix: prefix.trim_end_matches('/').to_owned() })
+        match (Provider::of(url), url.split_once("://")) {
+            (Some(provider), Some((_, rest))) => {
+                let (bucket, prefix) = split_bucket(provider, rest).ok_or_else(bad_url)?;
+                Ok(Self::Bucket { provider, bucket, prefix: prefix.trim_end_matches('/').to_owned() })
             }
-            Some(("file", path)) => Self::parse(path),
-            Some(_) => Err(bad_url()),
-            None => {
+            (_, Some(("file", path))) => Self::parse(path),
+            (_, Some(_)) => Err(bad_url()),
+            (_, None) => {
                 let path = std::fs::canonicalize(url).or_else(|_| std::path::absolute(url));
                 path.map(Self::Directory).map_err(|_| bad_url())
             }
@@ -62,8 +57,9 @@ impl Location {
     /// Spoor names an index's keys itself and starts none with a slash, so `s3://b//a` is where `s3://b/a` is.
     pub fn of_index(url: &str) -> Result<Self, OpenError> {
         Ok(match Self::parse(url)? {
-            Self::S3 { bucket, prefix } => {
-                Self::S3 { bucket, prefix: prefix.trim_start_matches('/').to_owned() }
+            Self::Bucket { provider: Provider::Google, .. } => return Err(OpenError::OnlyForLogs),
+            Self::Bucket { provider, bucket, prefix } => {
+                Self::Bucket { provider, bucket, prefix: prefix.trim_start_matches('/').to_owned() }
             }
             directory => directory,
         })
@@ -81,17 +77,37 @@ impl Location {
     }
 }
 
+/// The bucket's name and the prefix, from what follows a URL's scheme.
+fn split_bucket(provider: Provider, rest: &str) -> Option<(String, &str)> {
+    if let (Provider::Aws, point @ Some(_)) = (provider, AccessPoint::split(rest)) {
+        return point;
+    }
+    let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+    let (name, others) = match provider {
+        Provider::Aws => (bucket, "-._:"),
+        // Azure's own containers, such as `$logs`. None has a dot, so a host is not taken for one.
+        Provider::Azure => (bucket.strip_prefix('$').unwrap_or(bucket), "-"),
+        Provider::Google => (bucket, "-._"),
+    };
+    // The name becomes part of a request's host or path.
+    let is_plain = |it: char| it.is_ascii_alphanumeric() || others.contains(it);
+    (name.starts_with(char::is_alphanumeric) && name.chars().all(is_plain))
+        .then(|| (bucket.to_owned(), prefix))
+}
+
 impl fmt::Display for Location {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::S3 { bucket, prefix } if prefix.is_empty() => write!(f, "s3://{bucket}"),
-            Self::S3 { bucket, prefix } => write!(f, "s3://{bucket}/{prefix}"),
+            Self::Bucket { provider, bucket, prefix } => {
+                let slash = if prefix.is_empty() { "" } else { "/" };
+                write!(f, "{}://{bucket}{slash}{prefix}", provider.scheme())
+            }
             Self::Directory(path) => write!(f, "{}", path.display()),
         }
     }
 }
 
-/// Opens an index area: `s3://bucket/prefix`, with the process's own settings, or an existing directory. It makes no request.
+/// Opens an index area: a place in a bucket, with the process's own settings, or an existing directory. It makes no request.
 pub fn open(url: &str) -> Result<Store, OpenError> {
     Cloud::of_this_process().open(&Location::of_index(url)?.to_string(), &Access::default())
 }
@@ -99,18 +115,26 @@ pub fn open(url: &str) -> Result<Store, OpenError> {
 impl Cloud {
     /// As [`open`], with a source's settings.
     pub fn open(self: &Arc<Self>, url: &str, access: &Access) -> Result<Store, OpenError> {
-        let (bucket, prefix) = match Location::parse(url)? {
+        let (provider, bucket, prefix) = match Location::parse(url)? {
             Location::Directory(path) => return Ok(Arc::new(Directory::open(path)?)),
-            Location::S3 { bucket, prefix } => (bucket, prefix),
+            Location::Bucket { provider, bucket, prefix } => (provider, bucket, prefix),
         };
-        check_kind_of_bucket(&bucket)?;
-        self.check_has_credentials(access)?;
-        let (whole, ranges) = self.bucket(&bucket, &prefix, access, true)?;
+        provider.check_access(access)?;
+        let (whole, ranges): (Store, _) = match provider {
+            Provider::Aws => {
+                check_kind_of_bucket(&bucket)?;
+                self.check_has_credentials(access)?;
+                let (whole, ranges) = self.bucket(&bucket, &prefix, access, true)?;
+                (Arc::new(whole), ranges)
+            }
+            Provider::Azure => (Arc::new(self.container(&bucket, access)?), Weak::new()),
+            Provider::Google => (Arc::new(self.google_bucket(&bucket, access)?), Weak::new()),
+        };
         let store: Store = match prefix.as_str() {
-            "" => Arc::new(whole),
+            "" => whole,
             prefix => Arc::new(PrefixStore::new(whole, object_path(prefix))),
         };
-        self.learnt(&bucket, access).traffic.clone().attach_with(&store, ranges);
+        self.learnt(provider, &bucket, access).traffic.clone().attach_with(&store, ranges);
         Ok(store)
     }
 
@@ -140,7 +164,19 @@ mod tests {
         assert_eq!(Location::parse("s3://logs/a/b/").unwrap().to_string(), "s3://logs/a/b");
         assert_eq!(Location::parse("s3://logs/").unwrap().to_string(), "s3://logs");
         assert_eq!(Location::parse("file:///no/such").unwrap().to_string(), "/no/such");
-        for url in ["", "s3://", "s3://../a", "s3://a?b/c", "gs://logs", "https://example.com/logs"] {
+        for url in ["az://$logs/blob", "az://insights-logs/resourceId=/A", "gs://logs_1.example.com"] {
+            assert_eq!(Location::parse(url).unwrap().to_string(), url);
+        }
+        assert!(matches!(Location::of_index("gs://index"), Err(OpenError::OnlyForLogs)));
+        for url in [
+            "",
+            "s3://",
+            "s3://../a",
+            "s3://a?b/c",
+            "az://a.blob.core.windows.net/b",
+            "gs://a:b",
+            "https://example.com/logs",
+        ] {
             assert!(Location::parse(url).is_err(), "{url}");
         }
     }
@@ -172,7 +208,7 @@ mod tests {
         let point = "s3://arn:aws:s3:us-west-2:123456789012:accesspoint:logs";
         let folder = "s3://arn:aws:s3:us-west-2:123456789012:accesspoint/logs/a/b/";
         assert_eq!(within(point, folder).as_deref(), Some("a/b"));
-        assert!(matches!(Location::parse(folder), Ok(Location::S3 { prefix, .. }) if prefix == "a/b"));
+        assert!(matches!(Location::parse(folder), Ok(Location::Bucket { prefix, .. }) if prefix == "a/b"));
         assert_eq!((within("s3://b/x", "s3://b//x"), within("s3://b//x", "s3://b/x/index")), (None, None));
         assert_eq!(within("s3://b", "s3://b/x//y").as_deref(), Some("x//y"));
         assert_eq!(Location::of_index("s3://b//x/").unwrap().to_string(), "s3://b/x");

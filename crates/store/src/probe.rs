@@ -1,5 +1,6 @@
 //! Proves that a store honours conditional writes, on which every commit rests.
 
+use futures::{TryFutureExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{Error, ObjectStoreExt, PutMode, UpdateVersion};
 
@@ -42,7 +43,10 @@ async fn probe(store: &Store) -> Result<(), ProbeError> {
             Err(error) => Err(error.into()),
         };
     let stale = UpdateVersion { e_tag: Some(format!("\"{:032x}\"", 0)), version: None };
+    // Only a listing shows an account of Azure that is refused.
+    let mut listing = store.list(Some(&"cluster".into()));
     tokio::try_join!(
+        listing.try_next().err_into(),
         must_refuse(PutMode::Create, "If-None-Match"),
         must_refuse(PutMode::Update(stale), "If-Match")
     )?;

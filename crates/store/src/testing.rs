@@ -1,5 +1,6 @@
 //! A store that misbehaves from a seed, on `tokio::time`, for tests and simulations.
 
+mod append_blobs;
 mod hashed;
 mod versioned;
 
@@ -25,6 +26,7 @@ use spoor_model::{Clock, Timestamp};
 
 use crate::Store;
 
+pub use append_blobs::AppendBlobs;
 pub use hashed::HashedStore;
 pub use versioned::VersionedStore;
 

@@ -25,7 +25,7 @@ const SEARCH_MEMORY_PER_CORE: u64 = 512 << 20;
     Only a node that listens on loopback starts without it."
 )]
 pub struct Args {
-    /// Where the index lives: s3://bucket/prefix or a directory
+    /// Where the index lives: s3://bucket/prefix, az://container/prefix or a directory
     #[arg(long, env = "SPOOR_INDEX", value_name = "URL")]
     index: String,
     /// For clients and other nodes alike

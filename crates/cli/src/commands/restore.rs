@@ -74,8 +74,7 @@ impl Args {
 pub async fn run(args: Args) -> Result<ExitCode> {
     let (backup, index) = (Location::of_index(&args.url)?, Location::of_index(&args.index)?);
     let (cloud, access) = (Cloud::of_this_process(), args.access.to_access());
-    let is_on_another_server = matches!(backup, Location::S3 { .. })
-        && cloud.server_of(&access) != cloud.server_of(&Default::default());
+    let is_on_another_server = !cloud.share_a_server(&args.url, [&access, &Default::default()]);
     let is_apart = is_on_another_server || backup.prefix_of(&index).or(index.prefix_of(&backup)).is_none();
     ensure!(is_apart, "the index must lie apart from its backup");
     let source = (backup.to_string(), cloud.open(&backup.to_string(), &access)?);

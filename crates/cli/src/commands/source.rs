@@ -15,7 +15,7 @@ pub enum Command {
     /// Index every file under a URL, now and from now on
     Add {
         name: String,
-        /// s3://bucket/prefix or a directory
+        /// s3://bucket/prefix, az://container/prefix, gs://bucket/prefix or a directory
         url: String,
         #[command(flatten)]
         settings: Box<Settings>,
@@ -130,7 +130,7 @@ pub struct Settings {
     /// The bucket's region [default: found by asking]
     #[arg(long)]
     region: Option<String>,
-    /// Another S3 server than the node's own; the node must know it, as from SPOOR_SOURCE_ENDPOINTS
+    /// Another Azure account or S3 server than the node's own; the node must know a server, as from SPOOR_SOURCE_ENDPOINTS
     #[arg(long, value_name = "URL")]
     endpoint: Option<String>,
     /// A role to assume for the bucket and the queue
@@ -252,7 +252,7 @@ fn pairs<'a>(pairs: impl Iterator<Item = &'a str>) -> Result<Map<String, Value>>
 /// The node has another working directory.
 pub fn absolute(url: &str) -> Result<String> {
     Ok(match Location::parse(url)? {
-        Location::S3 { .. } => url.to_owned(),
+        Location::Bucket { .. } => url.to_owned(),
         directory => directory.to_string(),
     })
 }

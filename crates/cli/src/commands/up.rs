@@ -17,7 +17,7 @@ use crate::output::{note, say};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Added as a source: s3://bucket/prefix or a directory
+    /// Added as a source: s3://bucket/prefix, az://container/prefix, gs://bucket/prefix or a directory
     logs: Option<String>,
     /// Where the index lives
     #[arg(long, env = "SPOOR_INDEX", default_value = ".spoor", value_name = "URL")]

@@ -5,6 +5,7 @@ mod backfill;
 mod buckets;
 mod cases;
 mod changes;
+mod clouds;
 mod commands;
 mod computed;
 mod detection;

@@ -47,7 +47,8 @@ pub(crate) fn begun_by_change(
     source: &Source,
     new: Option<&SourceSettings>,
 ) -> Vec<Command> {
-    let (old, server) = (&source.settings, |it: &SourceSettings| node.config.cloud.server_of(&it.access));
+    let (old, server) =
+        (&source.settings, |it: &SourceSettings| node.config.cloud.server_of(&source.url, &it.access));
     let gains = new.is_some_and(|new| takes_more(old, new) || server(old) != server(new));
     let gives_up = new.is_none_or(|new| takes_more(new, old) || server(old) != server(new));
     let pairs = divisions(node, snapshot).into_iter().map(|pair| in_order_of_preference(&pair));

@@ -15,7 +15,9 @@ use object_store::ObjectStoreExt;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{Command, CommitError, RegisterChange, RegisterUpdate, Snapshot};
 use spoor_model::{ObjectId, ObjectKind, Source, SourceSettings, Timestamp};
-use spoor_store::{Abilities, Location, ReadError, Reader, RefusalKind, object_path, put_immutable};
+use spoor_store::{
+    Abilities, Location, Provider, ReadError, Reader, RefusalKind, object_path, put_immutable,
+};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -248,7 +250,8 @@ pub(crate) fn inherit_baseline(snapshot: &Snapshot, name: &str, parent: &str) ->
 
 /// An upload that begins later is dated after the baseline's time, and one that has ended was there before the source.
 async fn note_uploads(node: &Node, place: Place<'_>) -> Result<Option<(ObjectId, u64)>, Error> {
-    let (true, Ok(Location::S3 { bucket, prefix })) = (node.config.lists_uploads, Location::parse(place.url))
+    let (true, Ok(Location::Bucket { provider: Provider::Aws, bucket, prefix })) =
+        (node.config.lists_uploads, Location::parse(place.url))
     else {
         return Ok(None);
     };
@@ -387,15 +390,19 @@ pub(super) async fn put_blob(node: &Node, bytes: Bytes) -> Result<ObjectId, Erro
 
 /// A time that the clock which dates the source's files has reached.
 async fn store_time(node: &Node, place: Place<'_>) -> Result<Timestamp, Error> {
-    let in_bucket = |url| matches!(Location::parse(url), Ok(Location::S3 { .. }));
-    if !in_bucket(place.url) {
+    let provider = Provider::of(place.url);
+    if provider.is_none() {
         return Ok(node.time_at(place).from);
     }
     // Sources are only ever read, so the index area is dated instead. The collector removes the blob.
     let path = object_path(&put_blob(node, Bytes::new()).await?.key(ObjectKind::Blob));
     let written =
         ListedFile::from(node.config.index.head(&path).await.map_err(Error::unavailable)?).version.modified;
-    Ok(if in_bucket(&node.config.index_url) { written } else { written.minus(SIGNATURE_SKEW_MAX) })
+    Ok(if Provider::of(&node.config.index_url) == provider {
+        written
+    } else {
+        written.minus(SIGNATURE_SKEW_MAX)
+    })
 }
 
 #[cfg(test)]

@@ -304,7 +304,8 @@ impl Discoverer {
 
     fn save_ranges(&mut self, sources: u32, now: Instant) {
         // A directory costs nothing to list.
-        let Some((reconciler, ranges)) = self.listing.as_ref().filter(|_| self.source.url.starts_with("s3:"))
+        let Some((reconciler, ranges)) =
+            self.listing.as_ref().filter(|_| !Abilities::of(&self.source.url).is_file_system)
         else {
             return;
         };

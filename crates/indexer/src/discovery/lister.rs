@@ -37,7 +37,7 @@ pub(crate) struct Lister {
     store: Store,
     hedger: Hedger,
     /// Only AWS is known to list rightly from any key.
-    is_at_aws: bool,
+    starts_at_any_key: bool,
     bucket_page_files: usize,
     /// A directory store lists in no order, and cannot start in the middle.
     walker: Option<Arc<Walker>>,
@@ -117,7 +117,7 @@ impl Lister {
         let location = locate(url)?;
         let (cloud, own) = (&node.config.cloud, Default::default());
         let index_area = location.prefix_of(&locate(&node.config.index_url)?).map(|prefix| prefix + "/");
-        let index_area = index_area.filter(|_| cloud.server_of(access) == cloud.server_of(&own));
+        let index_area = index_area.filter(|_| cloud.share_a_server(url, [access, &own]));
         if index_area.as_deref() == Some("/") {
             return Err(format!("{location} is the index area itself"));
         }
@@ -134,10 +134,10 @@ impl Lister {
                     drafts,
                 )))
             }
-            Location::S3 { .. } => None,
+            Location::Bucket { .. } => None,
         };
         let excluded = Exclusions::by(filter);
-        let is_at_aws = cloud.server_of(access).is_none();
+        let starts_at_any_key = cloud.lists_rightly_from_any_key(url, access);
         let root = if let Location::Directory(root) = location { Some(root) } else { None };
         let globs = (settings.include.clone(), settings.exclude.clone());
         Ok(Self {
@@ -145,7 +145,7 @@ impl Lister {
             own_objects: Some(OwnObjects::new(store.clone(), root)),
             store,
             hedger: Hedger::default(),
-            is_at_aws,
+            starts_at_any_key,
             bucket_page_files: node.config.bucket_page_files,
             walker,
             index_area,
@@ -269,7 +269,7 @@ impl Lister {
     async fn bucket_page(&self, after: &str, through: Option<&str>) -> object_store::Result<Page> {
         let list = |after: &str| match after {
             "" => self.store.list(None),
-            _ if self.is_at_aws => self.store.list_with_offset(None, &object_path(after)),
+            _ if self.starts_at_any_key => self.store.list_with_offset(None, &object_path(after)),
             _ => list_folder_by_folder(&self.store, after, through),
         };
         let (mut listing, mut page, mut jumped) = (list(after), Page::default(), false);

@@ -8,7 +8,7 @@ use object_store::ObjectMeta;
 use serde::{Deserialize, Serialize};
 use spoor_model::{FileVersion, Tag, Timestamp};
 use spoor_net::NodeAddress;
-use spoor_store::{is_addressable, object_key};
+use spoor_store::{is_addressable, object_key, version_of};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::views::{FolderId, prevails};
@@ -82,8 +82,7 @@ impl ListedFile {
 
 impl From<ObjectMeta> for ListedFile {
     fn from(meta: ObjectMeta) -> Self {
-        let modified = Timestamp(meta.last_modified.timestamp_nanos_opt().unwrap_or_default());
-        let version = FileVersion::new(meta.e_tag.unwrap_or_default(), meta.size, modified);
+        let version = version_of(&meta);
         let (key, landed_by) = (object_key(&meta.location), uploaded_by(&version));
         let obstacle =
             (!is_addressable(&key)).then(|| "no URL can name a key with a `.` or `..` folder".into());

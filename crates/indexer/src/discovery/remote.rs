@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use spoor_catalog::SIXTH;
 use spoor_model::{Access, FileVersion, SourceId};
-use spoor_store::{Location, ReadError, object_path};
+use spoor_store::{Location, Provider, ReadError, object_path};
 use tokio::time::sleep;
 
 use crate::glimpse::Glimpse;
@@ -130,21 +130,23 @@ async fn believed(
     let counts = !matches!(sender, Sender::Anyone) && !created.is_empty();
     let own =
         snapshot.source(source).filter(|_| counts).map(|it| (&it.source, Location::parse(&it.source.url)));
-    let Some((own, Ok(Location::S3 { bucket, .. }))) = own else { return Ok(Vec::new()) };
-    let (mut elsewhere, server) = (Vec::new(), cloud.server_of(&own.settings.access));
+    let Some((own, Ok(Location::Bucket { provider: Provider::Aws, bucket, .. }))) = own else {
+        return Ok(Vec::new());
+    };
+    let (mut elsewhere, server) = (Vec::new(), cloud.server_of(&own.url, &own.settings.access));
     for other in snapshot.sources().map(|state| &state.source) {
         let access = &other.settings.access;
         if *access != own.settings.access
             && !elsewhere.contains(&access)
-            && matches!(Location::parse(&other.url), Ok(Location::S3 { bucket: it, .. }) if it == bucket)
-            && cloud.server_of(access) != server
+            && matches!(Location::parse(&other.url), Ok(Location::Bucket { provider: Provider::Aws, bucket: it, .. }) if it == bucket)
+            && cloud.server_of(&own.url, access) != server
         {
             elsewhere.push(access);
         }
     }
     match sender {
         _ if elsewhere.is_empty() => return Ok(created),
-        Sender::Queue(access) if cloud.server_of(access) != server => return Ok(Vec::new()),
+        Sender::Queue(access) if cloud.server_of(&own.url, access) != server => return Ok(Vec::new()),
         _ => {}
     }
     let elsewhere = &elsewhere;
@@ -205,10 +207,12 @@ fn by_source(
 
 fn key_within<'a>(place: &Location, object: &'a Object) -> Option<&'a str> {
     match place {
-        Location::S3 { bucket, prefix } if **bucket == *object.bucket => match prefix.as_str() {
-            "" => Some(&object.key),
-            prefix => object.key.strip_prefix(prefix)?.strip_prefix('/'),
-        },
+        Location::Bucket { provider: Provider::Aws, bucket, prefix } if **bucket == *object.bucket => {
+            match prefix.as_str() {
+                "" => Some(&object.key),
+                prefix => object.key.strip_prefix(prefix)?.strip_prefix('/'),
+            }
+        }
         _ => None,
     }
 }

@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use object_store::ObjectStoreExt;
 use spoor_catalog::{FileEntry, FileOutcome, Ledger, Mark, Overlap};
 use spoor_model::{
     CopyPolicy, FileId, FileRef, FileVersion, ReadSettings, Reading, Source, SourceId, Timestamp,
 };
 use spoor_records::{Numbering, ReadOptions};
-use spoor_store::ReadError;
+use spoor_store::{ReadError, object_path, version_of};
 
 use super::filled::{is_filled_further, may_be_mapped};
 use super::folder::{Folder, Stat};
@@ -367,7 +368,7 @@ fn check_redone(
     Ok(())
 }
 
-/// An old version of a local log can still be read after it has grown, and that read would prove nothing. So the
+/// An old version of a local log or an append blob can still be read after it has grown, and that read would prove nothing. So the
 /// version to read is the present one.
 async fn check_version(
     node: &Node,
@@ -384,6 +385,18 @@ async fn check_version(
     if !is_needed(item) {
         return Err(Outcome::Done);
     }
+    let is_held = |item: &Item| {
+        !is_rechecked
+            && entry.is_some_and(|it| it.facts.unfinished && it.file.version.same_content(&item.file.version))
+    };
+    if item.file.version.etag.is_of_append_blob() {
+        look_at_append_blob(node, leased, item, entry).await?;
+        return match (is_needed(item), item.is_open && is_held(item)) {
+            (false, _) => Err(Outcome::Done),
+            (true, true) => Err(Outcome::Unfinished),
+            (true, false) => Ok(()),
+        };
+    }
     let Some(folder) = folder else { return Ok(()) };
     let (key, path) = (item.file.key.clone(), folder.root.join(&item.file.key));
     let now = match tokio::task::spawn_blocking(move || folder.stat(&key).map_err(explain))
@@ -395,10 +408,6 @@ async fn check_version(
         Err(ReadError::Denied(_)) => return Ok(()),
         Err(ReadError::Missing) => return Err(Outcome::Stale),
         Err(error) => return Err(trouble(error)),
-    };
-    let is_held = |item: &Item| {
-        !is_rechecked
-            && entry.is_some_and(|it| it.facts.unfinished && it.file.version.same_content(&item.file.version))
     };
     if !now.version.same_content(&item.file.version) {
         if is_held(item) {
@@ -425,6 +434,41 @@ async fn check_version(
     item.is_open =
         !is_still(leased, &now, has_waited, folder_time, node.config.writer_patience_for(&item.source));
     if item.is_open && is_held(item) { Err(Outcome::Unfinished) } else { Ok(()) }
+}
+
+/// Gives the item the blob's present version, and says whether its writer may be in the middle of a record.
+async fn look_at_append_blob(
+    node: &Node,
+    leased: &LeasedFile,
+    item: &mut Item,
+    entry: Option<&FileEntry>,
+) -> Result<(), Outcome> {
+    let (source, listed) = (item.source.clone(), &leased.task.version);
+    let (place, patience) = (Place::of(&source), node.config.writer_patience_for(&source));
+    // That spares a backfill one request for each blob.
+    if item.historical && entry.is_none() && source.added_at.since(listed.written_by()) >= patience {
+        return Ok(());
+    }
+    let logs = node.reader(place).map_err(trouble)?;
+    let now = match logs.store().head(&object_path(&item.file.key)).await.map_err(ReadError::from) {
+        Ok(meta) => version_of(&meta),
+        // Reading it will give the cause.
+        Err(ReadError::Denied(_)) => listed.clone(),
+        Err(ReadError::Missing) => return Err(Outcome::Stale),
+        Err(error) => return Err(trouble(error)),
+    };
+    if now.same_content(listed) {
+        item.is_open = leased.known_for.max(node.time_at(place).from.since(now.written_by())) < patience;
+    } else if !listed.etag.has_grown_to(&now.etag) || (item.historical && entry.is_some()) {
+        return Err(Outcome::Stale);
+    } else {
+        item.is_open = true;
+        // What was added is not historical, and is offered by the next listing.
+        if !item.historical {
+            Arc::make_mut(&mut item.file).version = now;
+        }
+    }
+    Ok(())
 }
 
 /// A file's date may come from any clock, so it must be seen to stand still. Only a backfill's old files are believed,

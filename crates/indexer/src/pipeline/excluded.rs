@@ -37,7 +37,7 @@ pub(super) async fn new_tag(tools: &Tools, file: &Admitted) -> Result<Option<Ame
         }
         _ => return Ok(None),
     };
-    if etag == known.etag {
+    if etag == known.etag || known.etag.has_grown_to(&etag) {
         return Ok(None);
     }
     let version = FileVersion::new(etag.clone(), known.size, known.modified);

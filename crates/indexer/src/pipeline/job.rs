@@ -172,9 +172,9 @@ impl Job {
                 Err(outcome) => self.outcomes[position] = Some(outcome),
             }
         }
-        // A local log is read as it is by now, and its last lines may have landed after another rule was saved.
-        if self.to_read.iter().any(|it| it.folder.is_some() && it.item.file.version != it.leased.task.version)
-        {
+        let grows = |it: &Admitted| it.folder.is_some() || it.item.file.version.etag.is_of_append_blob();
+        // A log that grows is read as it is by now, and its last lines may have landed after another rule was saved.
+        if self.to_read.iter().any(|it| grows(it) && it.item.file.version != it.leased.task.version) {
             let snapshot = self.node.catalog.confirmed().await.map_err(trouble)?;
             rules = self.node.rules.for_snapshot(&snapshot).await.map_err(trouble)?;
         }
@@ -477,8 +477,13 @@ impl Job {
     }
 
     /// Publishes what was read, unless a file that failed midway has spoilt it.
-    async fn conclude(&mut self, results: ReadResults, mut uploaded: Uploaded) -> Result<(), Outcome> {
+    async fn conclude(&mut self, mut results: ReadResults, mut uploaded: Uploaded) -> Result<(), Outcome> {
         assert_eq!(results.files.len(), self.to_read.len(), "each file that was read has a result");
+        for (admitted, result) in self.to_read.iter().zip(&mut results.files) {
+            if was_made_anew(admitted, result) {
+                (result.read, results.spoiled) = (Err(Fault::Store(ReadError::Changed)), true);
+            }
+        }
         if self.keep_readings(&results.files) {
             return Ok(());
         }
@@ -914,4 +919,15 @@ async fn upload(node: &Node, mut products: mpsc::Receiver<Product>) -> Result<Up
     }
     drop(uploads);
     Ok(Uploaded { numbering: Some(numbering), ..uploaded })
+}
+
+/// An append blob's old version is read from any longer blob with its creation time. So when it is indexed again, only the
+/// bytes show whether they are the ones whose lines they are about to replace.
+fn was_made_anew(Admitted { item, origin, replaces, .. }: &Admitted, result: &FileResult) -> bool {
+    let is_in_doubt = item.is_redone && origin.is_current() && item.file.version.etag.is_of_append_blob();
+    let Some(entry) = replaces.as_ref().filter(|_| is_in_doubt && result.read.is_ok()) else { return false };
+    match entry.facts.digest {
+        Some(digest) => result.digest != Some(digest),
+        None => entry.facts.stream.as_ref().is_some_and(|stream| stream.mark != result.mark),
+    }
 }

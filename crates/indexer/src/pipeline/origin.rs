@@ -40,7 +40,7 @@ impl Origin {
         // Also for a directory, where it shows that this node has it.
         let reader = node.reader(place)?;
         Ok(match Location::parse(place.url)? {
-            Location::S3 { .. } => Self::Bucket(reader),
+            Location::Bucket { .. } => Self::Bucket(reader),
             Location::Directory(root) => Self::Directory(root.into()),
         })
     }

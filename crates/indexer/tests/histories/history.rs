@@ -75,7 +75,22 @@ pub struct History {
 impl History {
     /// Consecutive seeds go through every scene with every kind of line.
     pub fn of(seed: u64) -> Self {
-        let (scenes, mut random) = (Scene::all(), SmallRng::seed_from_u64(seed));
+        Self::among(&Scene::all(), seed)
+    }
+
+    /// In a bucket, where a log mostly grows, and one other thing happens to it.
+    pub fn of_growth(seed: u64) -> Self {
+        let scene = |other: &Operation| Scene {
+            name: format!("appended {other:?}"),
+            is_bucket: true,
+            has_stalls: false,
+            operations: vec![Append, Append, Append, *other],
+        };
+        Self::among(&Vec::from_iter([Append, Mirror, Twins].iter().chain(&REWRITES).map(scene)), seed)
+    }
+
+    fn among(scenes: &[Scene], seed: u64) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
         let scene = scenes[seed as usize % scenes.len()].clone();
         let kind = KINDS[seed as usize / scenes.len() % KINDS.len()];
         let steps =

@@ -12,7 +12,7 @@ use flate2::write::GzEncoder;
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use spoor_model::BlockInfo;
-use spoor_store::testing::VersionedStore;
+use spoor_store::testing::{AppendBlobs, VersionedStore};
 use spoor_store::{OldVersion, Store, object_path};
 
 use crate::writer::{File, Files};
@@ -43,6 +43,10 @@ impl Logs {
         fs::create_dir(directory.path("")).unwrap();
         let url = fs::canonicalize(directory.path("")).unwrap().to_str().unwrap().to_owned();
         Self { store: spoor_store::open(&url).unwrap(), url, directory: Some(directory), files: Files::new() }
+    }
+
+    pub fn of_append_blobs() -> Self {
+        Self { store: Arc::new(AppendBlobs::default()), ..Self::new(true, false) }
     }
 
     pub async fn change_to(&mut self, files: &Files) {

@@ -44,7 +44,12 @@ struct Played {
 }
 
 async fn play(history: History, keeps_versions: bool) -> Played {
-    let (mut logs, mut judge) = (Logs::new(history.scene.is_bucket, keeps_versions), Judge::default());
+    let logs = Logs::new(history.scene.is_bucket, keeps_versions);
+    play_in(logs, history, keeps_versions).await
+}
+
+async fn play_in(mut logs: Logs, history: History, keeps_versions: bool) -> Played {
+    let mut judge = Judge::default();
     let mut spoor = Spoor::start(&logs).await;
     for (at, look) in history.looks.iter().enumerate() {
         logs.change_to(&look.files).await;
@@ -65,15 +70,18 @@ async fn play(history: History, keeps_versions: bool) -> Played {
     Played { history, score, faults: judge.into_faults() }
 }
 
-fn chosen_histories() -> impl Iterator<Item = History> {
-    let seeds = std::env::var("SPOOR_HISTORY_SEEDS").map_or(SEEDS_IN_CI, |seeds| {
+fn chosen_seeds(usual: Range<u64>) -> Range<u64> {
+    std::env::var("SPOOR_HISTORY_SEEDS").map_or(usual, |seeds| {
         let number = |text: &str| text.parse::<u64>().expect("a seed, or a range such as 1000..3000");
         seeds
             .split_once("..")
             .map_or_else(|| number(&seeds)..number(&seeds) + 1, |(from, to)| number(from)..number(to))
-    });
+    })
+}
+
+fn chosen_histories() -> impl Iterator<Item = History> {
     let only = std::env::var("SPOOR_HISTORY_ONLY").unwrap_or_default();
-    seeds.map(History::of).filter(move |history| {
+    chosen_seeds(SEEDS_IN_CI).map(History::of).filter(move |history| {
         let title = title(history);
         only.split_whitespace().all(|word| title.split_whitespace().any(|it| it == word))
     })
@@ -97,6 +105,17 @@ async fn a_bucket_that_keeps_versions_has_no_gap_either() {
     if !histories.is_empty() || !are_chosen {
         play_all(histories.into_iter(), true, None).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_same_holds_for_append_blobs() {
+    let run = |seed| tokio::spawn(play_in(Logs::of_append_blobs(), History::of_growth(seed), false));
+    let played = stream::iter(chosen_seeds(0..90)).map(run).buffered(SEEDS_AT_ONCE).map(Result::unwrap);
+    let failed: Vec<_> = played.filter(|it| std::future::ready(!it.faults.is_empty())).collect().await;
+    for Played { history, faults, .. } in &failed {
+        println!("seed {}, {}: {faults:?}\n{history}", history.seed, title(history));
+    }
+    assert_eq!(failed.len(), 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -81,7 +81,7 @@ impl Cluster {
         config.threads = 2;
         config.writer_patience = Duration::from_secs(1);
         config.open = Arc::new(move |url, _| match Location::parse(url)? {
-            Location::S3 { prefix, .. } => {
+            Location::Bucket { prefix, .. } => {
                 Ok(Arc::new(PrefixStore::new(bucket.clone(), object_path(&prefix))))
             }
             Location::Directory(_) => spoor_store::open(url),

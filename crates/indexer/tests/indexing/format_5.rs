@@ -36,6 +36,15 @@ async fn files_are_indexed_without_the_calls_that_a_leader_of_the_last_release_l
     assert_eq!(cluster.files_indexed().await, 1);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn no_source_is_added_that_a_node_of_the_last_release_could_not_open() {
+    let cluster = in_format_5().await;
+    for url in ["az://logs", "gs://logs"] {
+        let refusal = cluster.node().indexer.add_source("logs", url, Default::default()).await.unwrap_err();
+        assert!(refusal.to_string().contains("once every node has been upgraded"), "{refusal}");
+    }
+}
+
 async fn entry(cluster: &Cluster, source: SourceId, key: &str) -> FileEntry {
     cluster.node().catalog.confirmed_ledger().await.unwrap().file(source, key).await.unwrap().unwrap()
 }

@@ -31,7 +31,10 @@ impl Setup {
     pub fn command(&self) -> Command {
         let mut command = Command::new(&self.spoor);
         for (name, _) in std::env::vars_os() {
-            if ["AWS_", "SPOOR_"].iter().any(|prefix| name.to_string_lossy().starts_with(prefix)) {
+            if ["AWS_", "AZURE_", "IDENTITY_", "GOOGLE_", "GCE_", "SPOOR_"]
+                .iter()
+                .any(|prefix| name.to_string_lossy().starts_with(prefix))
+            {
                 command.env_remove(name);
             }
         }

@@ -1,5 +1,6 @@
 //! Starts real `spoor` processes on this machine and uses them as a user would.
 
+mod azurite;
 mod client;
 mod cluster;
 mod cores;
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 
+pub use azurite::Azurite;
 pub(crate) use client::send;
 pub use client::{Answer, Client, Line, Refused, SearchStats, Summary};
 pub use cluster::{Cluster, Node, STORE_AUTHORITY, Setup};

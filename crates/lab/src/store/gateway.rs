@@ -7,9 +7,12 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{anyhow, bail, ensure};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use http_body_util::{BodyExt, StreamBody};
+use http_body_util::{BodyExt, Full, StreamBody};
 use hyper::body::{Frame, Incoming};
 use hyper::{Method, Request, Response, StatusCode};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioExecutor;
 use jiff::fmt::rfc2822::DateTimePrinter;
 use parking_lot::RwLock;
 use s3s::Body;
@@ -35,6 +38,7 @@ pub struct Gateway {
     counters: Counters,
     meter: Meter,
     bandwidth: Option<Arc<Bandwidth>>,
+    upstream: Option<(String, Client<HttpConnector, Full<Bytes>>)>,
 }
 
 impl Gateway {
@@ -51,6 +55,7 @@ impl Gateway {
             counters: Counters::default(),
             meter: Meter::default(),
             bandwidth: args.bandwidth.map(|bytes| Arc::new(Bandwidth::new(bytes))),
+            upstream: args.upstream.map(|url| (url, Client::builder(TokioExecutor::new()).build_http())),
         })
     }
 
@@ -81,7 +86,8 @@ impl Gateway {
             return answer.map_or_else(refusal, |answer| Ok(Response::new(answer.into())));
         }
         let target = Target::of(&head);
-        let request = match request::unsign(&mut head, body) {
+        let body = if self.upstream.is_some() { Ok(body) } else { request::unsign(&mut head, body) };
+        let request = match body {
             Ok(body) => Request::from_parts(head, body),
             Err(error) => return refusal(error),
         };
@@ -167,7 +173,7 @@ impl Gateway {
         &self,
         target: &Target,
         limits: Limits,
-        request: Request<Bytes>,
+        mut request: Request<Bytes>,
     ) -> anyhow::Result<Response<Body>> {
         let key = key_of(&target.name);
         let has_copy = || !target.kind.writes() && self.shards.disk.meta(&target.name).is_some();
@@ -179,6 +185,10 @@ impl Gateway {
         }
         if !self.meter.admits(Instant::now().into_std(), target, limits) {
             return s3_error(StatusCode::SERVICE_UNAVAILABLE, "SlowDown");
+        }
+        if let Some((url, client)) = &self.upstream {
+            *request.uri_mut() = format!("{url}{}", request.uri()).try_into()?;
+            return Ok(client.request(request.map(Full::new)).await?.map(Body::from));
         }
         self.s3.call(request.map(Body::from)).await.map_err(|error| anyhow!("{error:?}"))
     }

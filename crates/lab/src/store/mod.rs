@@ -69,6 +69,9 @@ pub struct Args {
     /// Date new objects and replies so far ahead of this machine's clock; behind, if negative
     #[arg(long, default_value_t = 0, allow_negative_numbers = true, value_name = "SECONDS")]
     pub clock_ahead: i64,
+    /// Hold nothing, and put the latency, faults and counters before this other server, such as Azurite
+    #[arg(long, value_name = "URL", conflicts_with_all = ["shards", "preload"])]
+    pub upstream: Option<String>,
     #[command(flatten)]
     pub faults: Faults,
 }
@@ -88,6 +91,7 @@ impl Args {
             tls_key: None,
             tls_authority: None,
             clock_ahead: 0,
+            upstream: None,
             faults: Faults::default(),
         }
     }

@@ -37,7 +37,9 @@ pub struct Target {
 impl Target {
     pub fn of(request: &Parts) -> Target {
         let path = decode(request.uri.path().trim_start_matches('/'));
-        let is_object = path.split_once('/').is_some_and(|(_, key)| !key.is_empty());
+        // A path of Azure's emulator has the account before the container.
+        let is_container = request.uri.query().is_some_and(|query| query.starts_with("restype=container"));
+        let is_object = !is_container && path.split_once('/').is_some_and(|(_, key)| !key.is_empty());
         let kind = match request.method {
             Method::GET if is_object => Kind::Get,
             Method::GET => Kind::List,

@@ -106,16 +106,16 @@ async fn open(
     if !url.contains("://") && !url.starts_with('/') {
         return Err(ApiError::invalid("give the backup's directory by its absolute path"));
     }
-    let place = Location::of_index(url).map_err(ApiError::invalid)?;
+    let (place, cloud) = (Location::of_index(url).map_err(ApiError::invalid)?, Cloud::of_this_process());
     let index = Location::parse(&node.index_url).map_err(ApiError::invalid)?;
     if index.prefix_of(&place).or(place.prefix_of(&index)).is_some()
-        && share_a_server(access, &Access::default())
+        && cloud.share_a_server(url, [access, &Access::default()])
     {
         return Err(ApiError::invalid("a backup must lie apart from the index, best in another bucket"));
     }
     for state in node.catalog.whole(caller)?.confirmed().await?.sources() {
         if Location::parse(&state.source.url).is_ok_and(|logs| place.prefix_of(&logs).is_some())
-            && share_a_server(access, &state.source.settings.access)
+            && cloud.share_a_server(url, [access, &state.source.settings.access])
         {
             return Err(ApiError::invalid(format!("source `{}` reads its logs there", state.source.name)));
         }
@@ -127,11 +127,6 @@ async fn open(
     Ok((url, session.await?.checking(crate::restore::CHECKS)))
 }
 
-/// Buckets of one name on two servers are two places.
-fn share_a_server(one: &Access, other: &Access) -> bool {
-    Cloud::of_this_process().server_of(one) == Cloud::of_this_process().server_of(other)
-}
-
 async fn run(
     node: &Arc<Node>,
     caller: &Caller,
@@ -139,7 +134,7 @@ async fn run(
     session: Session,
 ) -> Reply<Report> {
     // It holds the audit log, which readers of a source around it must not see. Elsewhere its marker keeps it out.
-    if share_a_server(access, &Access::default()) {
+    if Cloud::of_this_process().share_a_server(url, [access, &Access::default()]) {
         spoor_indexer::exclude_former_index(node.catalog.whole(caller)?, &Cloud::of_this_process(), url)
             .await?;
     }

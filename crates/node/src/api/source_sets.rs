@@ -33,8 +33,9 @@ pub(super) async fn add(State(node): Shared, caller: Caller, Input(whole): Input
     let url = Location::parse(&whole.url).map_err(ApiError::invalid)?.to_string();
     let snapshot = node.catalog.confirmed(&caller).await?;
     let cloud = Cloud::of_this_process();
-    let server = cloud.server_of(&whole.settings.access);
-    let is_there = |it: &Source| it.url == url && cloud.server_of(&it.settings.access) == server;
+    let is_there = |it: &Source| {
+        it.url == url && cloud.share_a_server(&url, [&it.settings.access, &whole.settings.access])
+    };
     let existing = |it: &PlannedSource| snapshot.source_named(&it.name).filter(|it| is_there(&it.source));
     let new = |PlannedSource { name, settings }| NewSource { name, url: url.clone(), settings };
     let missing = Vec::from_iter(kinds.into_iter().filter(|it| existing(it).is_none()));

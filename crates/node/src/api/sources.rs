@@ -266,11 +266,15 @@ impl NewSource {
 /// Names two mistakes that a listing would report less clearly.
 fn check_url(url: &str) -> Reply<()> {
     match Location::parse(url).map_err(ApiError::invalid)? {
-        Location::S3 { prefix, .. } if prefix.contains("Signature=") => Err(ApiError::invalid(
-            "a signed URL is no source: give s3://bucket/prefix, and the node its credentials",
-        )),
+        Location::Bucket { prefix, .. }
+            if ["Signature=", "&sig=", "?sig="].iter().any(|it| prefix.contains(it)) =>
+        {
+            Err(ApiError::invalid(
+                "a signed URL is no source: give s3://bucket/prefix, and the node its credentials",
+            ))
+        }
         Location::Directory(path) if url.contains('@') && !path.exists() => {
-            Err(ApiError::invalid(format!("`{url}` is neither s3://bucket/prefix nor a directory")))
+            Err(ApiError::invalid(spoor_store::OpenError::BadUrl(url.into())))
         }
         _ => Ok(()),
     }

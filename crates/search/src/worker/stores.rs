@@ -7,8 +7,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use spoor_model::Access;
 use spoor_store::{
-    Abilities, Cloud, HedgePolicy, Hedger, Location, Path, Priority, RangeCache, ReadCounters, ReadTotals,
-    Reader, Store, Window, keep_connections_ready, object_path,
+    Abilities, Cloud, HedgePolicy, Hedger, Location, Path, Priority, Provider, RangeCache, ReadCounters,
+    ReadTotals, Reader, Store, Window, keep_connections_ready, object_path,
 };
 
 use crate::protocol::{Lane, Terms};
@@ -190,9 +190,9 @@ impl Reads<'_> {
 
     /// Sources in one bucket share a client, since each new one costs a worker milliseconds.
     fn open_source(&self, source_url: &str, access: &Access) -> Result<OpenSource, String> {
-        let (url, prefix) = match source_url.starts_with("s3://").then(|| Location::parse(source_url)) {
-            Some(Ok(Location::S3 { bucket, prefix })) if !prefix.is_empty() => {
-                (format!("s3://{bucket}"), prefix + "/")
+        let (url, prefix) = match Provider::of(source_url).map(|_| Location::parse(source_url)) {
+            Some(Ok(Location::Bucket { provider, bucket, prefix })) if !prefix.is_empty() => {
+                (format!("{}://{bucket}", provider.scheme()), prefix + "/")
             }
             _ => (source_url.into(), String::new()),
         };

@@ -11,6 +11,7 @@ use tokio::net::UnixStream;
 
 use super::renewed::Fetched;
 use super::{Cloud, Grant, Refusal};
+use crate::Provider;
 
 const BUFFER_BYTES: usize = 1 << 10;
 
@@ -32,9 +33,9 @@ impl Line {
         Ok(serde_json::from_str(&line)?)
     }
 
-    pub async fn ask(&mut self, access: &Access, was_refused: bool) -> Fetched<Grant> {
+    pub async fn ask(&mut self, provider: Provider, access: &Access, was_refused: bool) -> Fetched<Grant> {
         let gone = |_| Refusal::passing("the worker's node has gone");
-        self.send(&(access, was_refused)).await.map_err(gone)?;
+        self.send(&(provider, access, was_refused)).await.map_err(gone)?;
         self.receive().await.map_err(gone)?
     }
 }
@@ -44,8 +45,8 @@ impl Cloud {
     pub async fn lend(self: Arc<Self>, stream: UnixStream) -> io::Result<()> {
         let mut line = Line::new(stream);
         loop {
-            let (access, was_refused): (Access, bool) = line.receive().await?;
-            let grants = self.grants(&access);
+            let (provider, access, was_refused): (Provider, Access, bool) = line.receive().await?;
+            let grants = self.grants(provider, &access);
             if was_refused {
                 grants.discard();
             }

@@ -7,7 +7,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3Builder, AwsCredentialProvider};
+use object_store::azure::AzureCredential;
 use object_store::client::HttpRequest;
+use object_store::gcp::GcpCredential;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use spoor_model::Access;
@@ -19,16 +21,18 @@ use super::overtake::Silences;
 use super::profile::Profile;
 use super::refusal::SESSION_ENDED;
 use super::renewed::{Fetched, Renewed};
+use super::secret::{Secret, Tokens};
 use super::sign::{Signer, SigningClock};
 use super::sts::{Keys, Proof, Sts};
+use crate::Provider;
 use crate::clock::BucketClock;
 use crate::traffic::Traffic;
 
 // Off by default, so that a node never asks a metadata address unbidden. It spares long-lived keys, which was not
 // measured. Turn it on where the machine, task or pod has a role. See journal/accounts.md.
-const INSTANCE_CREDENTIALS: &str = "SPOOR_INSTANCE_CREDENTIALS";
+pub(crate) const INSTANCE_CREDENTIALS: &str = "SPOOR_INSTANCE_CREDENTIALS";
 // Empty by default, because whoever adds a source could have signed requests sent to any host. It gains only reach,
-// so nothing was measured. Name in it each further S3 or SQS server that sources use. See journal/accounts.md.
+// so nothing was measured. Name in it each further server that sources use. See journal/accounts.md.
 const SOURCE_ENDPOINTS: &str = "SPOOR_SOURCE_ENDPOINTS";
 const THE_NODE: &str = "the node";
 pub(super) const DEFAULT_REGION: &str = "us-east-1";
@@ -38,15 +42,17 @@ const PROFILE_DEPTH_MAX: usize = 8;
 
 static OF_THIS_PROCESS: OnceLock<Arc<Cloud>> = OnceLock::new();
 
-/// One process's settings for AWS, its credentials, and what it has learnt of each bucket.
+/// One process's settings for the clouds, its credentials, and what it has learnt of each bucket.
 #[derive(Default)]
 pub struct Cloud {
     variables: HashMap<String, String>,
     trusts_loopback: AtomicBool,
     /// In a worker, where all grants come from.
     node: Option<tokio::sync::Mutex<Line>>,
-    grants: Mutex<HashMap<Access, Renewed<Grant>>>,
+    grants: Mutex<HashMap<(Provider, Access), Renewed<Grant>>>,
     pub(super) machine_roles: Mutex<HashMap<&'static str, AwsCredentialProvider>>,
+    pub(crate) azure_tokens: Tokens<AzureCredential>,
+    pub(crate) google_tokens: Tokens<GcpCredential>,
     buckets: Mutex<HashMap<ServerAndName, Arc<Learnt>>>,
     pub(super) silences: Silences,
 }
@@ -67,6 +73,8 @@ pub struct Grant {
     pub who: String,
     /// None for unsigned requests.
     keys: Option<Keys>,
+    /// What Azure and Google take instead.
+    pub(super) secret: Option<Secret>,
     /// None for AWS itself.
     pub(super) endpoint: Option<String>,
     pub(super) variant: Variant,
@@ -82,6 +90,7 @@ pub struct Grant {
 #[derive(Clone)]
 pub(super) struct Grants {
     pub cloud: Arc<Cloud>,
+    pub provider: Provider,
     pub access: Access,
     renewed: Renewed<Grant>,
 }
@@ -119,6 +128,14 @@ pub(super) fn is_region(name: &str) -> bool {
 }
 
 impl Grant {
+    /// With how long it is good for.
+    pub(crate) fn outside_aws(endpoint: String, secret: Option<Secret>) -> (Self, Duration) {
+        let (keys, region, signer, clock) = Default::default();
+        let variant = Variant { fips: false, dual_stack: false };
+        let (who, endpoint) = (THE_NODE.into(), Some(endpoint));
+        (Self { who, keys, secret, endpoint, variant, region, signer, clock }, KEYS_GOOD_FOR)
+    }
+
     pub async fn sign(&self, request: &mut HttpRequest, service: &str, region: &str) -> Result<(), Refusal> {
         let Some(keys) = &self.keys else { return Ok(()) };
         self.signer.sign(request, keys, (service, region), self.clock.now()).await
@@ -128,11 +145,13 @@ impl Grant {
 impl Grants {
     pub async fn current(&self) -> Fetched<Arc<Grant>> {
         let fetch = |was_refused| {
-            let Self { cloud, access, .. } = self.clone();
+            let Self { cloud, provider, access, .. } = self.clone();
             async move {
-                match &cloud.node {
-                    Some(node) => node.lock().await.ask(&access, was_refused).await,
-                    None => cloud.fetch(&access).await,
+                match (&cloud.node, provider) {
+                    (Some(node), _) => node.lock().await.ask(provider, &access, was_refused).await,
+                    (None, Provider::Aws) => cloud.fetch(&access).await,
+                    (None, Provider::Azure) => cloud.azure_grant(&access, was_refused).await,
+                    (None, Provider::Google) => cloud.google_grant(&access, was_refused).await,
                 }
             }
         };
@@ -166,9 +185,17 @@ impl Cloud {
         self.trusts_loopback.store(true, Relaxed);
     }
 
+    /// For AWS.
     pub async fn grant(self: &Arc<Self>, access: &Access) -> Result<Arc<Grant>, Refusal> {
         check_access(access)?;
-        Ok(self.grants(access).current().await?.0)
+        Ok(self.grants(Provider::Aws, access).current().await?.0)
+    }
+
+    /// Refuses a source's settings if they are of no use in its cloud, or bring no credentials.
+    pub async fn try_access(self: &Arc<Self>, provider: Provider, access: &Access) -> Result<(), Refusal> {
+        provider.check_access(access)?;
+        check_access(access)?;
+        self.grants(provider, access).current().await.map(drop)
     }
 
     /// For a refusal by a service other than S3, so that the next request has new credentials or the server's time.
@@ -181,19 +208,39 @@ impl Cloud {
     ) {
         grant.clock.learn_from_refusal(reply, grant.clock.now());
         if SESSION_ENDED.iter().any(|code| text.contains(code)) {
-            self.grants(access).discard();
+            self.grants(Provider::Aws, access).discard();
         }
     }
 
     /// The region that a bucket has named, if requests went to another at first.
     pub fn region_found(&self, bucket: &str, access: &Access) -> Option<String> {
-        self.learnt(bucket, access).region.lock().clone()
+        self.learnt(Provider::Aws, bucket, access).region.lock().clone()
     }
 
     /// The server that a source's buckets are on, or None for AWS. Equal names on two servers are two buckets.
-    pub fn server_of(&self, access: &Access) -> Option<String> {
-        let profile = self.profile_of(access).ok().flatten();
-        origin_of(self.endpoint(access, profile.as_ref())?).ok().filter(|origin| !is_aws(origin))
+    pub fn server_of(&self, url: &str, access: &Access) -> Option<String> {
+        self.server(Provider::of(url)?, access)
+    }
+
+    /// Whether both lead to one place under this URL.
+    pub fn share_a_server(&self, url: &str, [one, other]: [&Access; 2]) -> bool {
+        self.server_of(url, one) == self.server_of(url, other)
+    }
+
+    fn server(&self, provider: Provider, access: &Access) -> Option<String> {
+        match provider {
+            Provider::Aws => {
+                let profile = self.profile_of(access).ok().flatten();
+                origin_of(self.endpoint(access, profile.as_ref())?).ok().filter(|origin| !is_aws(origin))
+            }
+            Provider::Azure => self.azure_account(access).ok().map(|account| account.url),
+            Provider::Google => self.google_endpoint(access).ok(),
+        }
+    }
+
+    /// Of the servers that speak S3, only AWS's are known to.
+    pub fn lists_rightly_from_any_key(&self, url: &str, access: &Access) -> bool {
+        Provider::of(url) != Some(Provider::Aws) || self.server_of(url, access).is_none()
     }
 
     /// Whoever may add a source must not thereby choose who gets the node's signed requests and session token.
@@ -201,17 +248,19 @@ impl Cloud {
     pub fn check_server(&self, url: &str, access: &Access) -> Result<(), Refusal> {
         let (origin, profile) = (origin_of(url)?, self.profile_of(access)?);
         let own = ["AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL_SQS", "AWS_ENDPOINT"];
-        let listed = self.variable(SOURCE_ENDPOINTS).unwrap_or_default().split([',', ' ']);
-        let mut named = (own.iter().filter_map(|name| self.variable(name)).chain(listed))
+        let mut named = (own.iter().filter_map(|name| self.variable(name)))
             .chain(profile.as_ref().and_then(Profile::s3_endpoint));
         let is_trusted = is_aws(&origin)
-            || is_loopback(&origin) && self.trusts_loopback.load(Relaxed)
+            || self.is_allowed_server(&origin)
             || named.any(|url| origin_of(url).is_ok_and(|named| named == origin));
-        is_trusted.then_some(()).ok_or_else(|| {
-            Refusal::lasting(format!(
-                "the node sends no credentials to {origin}: add that to {SOURCE_ENDPOINTS} on every node"
-            ))
-        })
+        is_trusted.then_some(()).ok_or_else(|| untrusted(&origin))
+    }
+
+    /// Whether a source of any cloud may name it.
+    pub(crate) fn is_allowed_server(&self, origin: &str) -> bool {
+        let mut listed = self.variable(SOURCE_ENDPOINTS).unwrap_or_default().split([',', ' ']);
+        is_loopback(origin) && self.trusts_loopback.load(Relaxed)
+            || listed.any(|url| origin_of(url).is_ok_and(|listed| listed == origin))
     }
 
     /// Without credentials a client would ask the cloud's metadata address, even with another endpoint set, so
@@ -224,16 +273,16 @@ impl Cloud {
         has_some.then_some(()).ok_or_else(no_credentials)
     }
 
-    pub(super) fn grants(self: &Arc<Self>, access: &Access) -> Grants {
+    pub(super) fn grants(self: &Arc<Self>, provider: Provider, access: &Access) -> Grants {
         // One session of a role serves its buckets in all of AWS's regions.
         let region = access.region.clone().filter(|_| access.endpoint.is_some());
         let access = Access { region, requester_pays: false, ..access.clone() };
-        let renewed = self.grants.lock().entry(access.clone()).or_default().clone();
-        Grants { cloud: self.clone(), access, renewed }
+        let renewed = self.grants.lock().entry((provider, access.clone())).or_default().clone();
+        Grants { cloud: self.clone(), provider, access, renewed }
     }
 
-    pub(crate) fn learnt(&self, bucket: &str, access: &Access) -> Arc<Learnt> {
-        let key = (self.server_of(access), bucket.to_owned());
+    pub(crate) fn learnt(&self, provider: Provider, bucket: &str, access: &Access) -> Arc<Learnt> {
+        let key = (self.server(provider, access), bucket.to_owned());
         let new = || {
             Arc::new(Learnt {
                 traffic: Arc::new(Traffic::of_a_bucket()),
@@ -255,11 +304,11 @@ impl Cloud {
         known.fold(AmazonS3Builder::new(), |builder, (key, value)| builder.with_config(key, value))
     }
 
-    pub(super) fn variable(&self, name: &str) -> Option<&str> {
+    pub(crate) fn variable(&self, name: &str) -> Option<&str> {
         self.variables.get(name).map(String::as_str).filter(|value| !value.is_empty())
     }
 
-    pub(super) fn is_on(&self, name: &str) -> bool {
+    pub(crate) fn is_on(&self, name: &str) -> bool {
         self.variable(name).is_some_and(|value| value.eq_ignore_ascii_case("true"))
     }
 
@@ -355,7 +404,7 @@ impl Cloud {
             identity = assume(sts()?, role, identity.proof(access.external_id.as_deref())?).await?;
         }
         let (Identity { who, keys, good_for }, (signer, clock)) = (identity, Default::default());
-        Ok((Grant { who, keys, endpoint, variant, region, signer, clock }, good_for))
+        Ok((Grant { who, keys, secret: None, endpoint, variant, region, signer, clock }, good_for))
     }
 
     async fn own_identity(&self) -> Result<Identity, Refusal> {
@@ -452,6 +501,12 @@ fn keys_in<'a>(setting: impl Fn(&str) -> Option<&'a str>) -> Option<Keys> {
         session_token: setting("aws_session_token").map(str::to_owned),
         expiration: None,
     })
+}
+
+pub(crate) fn untrusted(origin: &str) -> Refusal {
+    Refusal::lasting(format!(
+        "the node sends no credentials to {origin}: add that to {SOURCE_ENDPOINTS} on every node"
+    ))
 }
 
 fn no_credentials() -> Refusal {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::Refusal;
 
 /// `scheme://host[:port]` in lower case and without a default port, so that equal places compare equal.
-pub(super) fn origin_of(url: &str) -> Result<String, Refusal> {
+pub(crate) fn origin_of(url: &str) -> Result<String, Refusal> {
     let bad = || {
         Refusal::lasting("an endpoint is a URL like https://minio.example.com:9000, with no user or query")
     };

@@ -12,10 +12,10 @@ use crate::keys::{mark, unmark};
 
 const MARK_IN_URLS: &str = "%EF%B7%90";
 /// What a signature needs escaped.
-pub(super) const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
-pub(super) const RESERVED_IN_PATHS: &AsciiSet = &RESERVED.remove(b'/');
+pub(crate) const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
+pub(crate) const RESERVED_IN_PATHS: &AsciiSet = &RESERVED.remove(b'/');
 
-pub(super) fn respell(text: &str, reserved: &'static AsciiSet) -> String {
+pub(crate) fn respell(text: &str, reserved: &'static AsciiSet) -> String {
     utf8_percent_encode(text, reserved).to_string()
 }
 

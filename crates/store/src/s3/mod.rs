@@ -1,7 +1,8 @@
 //! S3 as it is: accounts, regions, throttling and its reasons for refusing.
 //!
 //! `object_store` makes the requests and reads the replies, except those for `ranges`. Between them and the network,
-//! `service` addresses, signs and sends them, with what `cloud` grants.
+//! `service` addresses, signs and sends them, with what `cloud` grants. Requests to Azure and Google take the same way,
+//! and `crate::azure` and `crate::google` have only what differs.
 
 mod access_point;
 mod broker;
@@ -17,6 +18,7 @@ mod profile;
 mod ranges;
 mod refusal;
 mod renewed;
+mod secret;
 mod service;
 mod sign;
 mod silence;
@@ -28,9 +30,14 @@ mod versions;
 pub(crate) use access_point::AccessPoint;
 pub use client::http_client;
 pub use cloud::{Cloud, Grant};
+pub(crate) use cloud::{INSTANCE_CREDENTIALS, untrusted};
+pub(crate) use endpoint::origin_of;
+pub(crate) use marks::{RESERVED, RESERVED_IN_PATHS, respell};
 pub(crate) use ranges::Ranges;
 pub(crate) use refusal::causes;
 pub use refusal::{Refusal, RefusalKind};
-pub(crate) use service::Cold;
+pub(crate) use renewed::Fetched;
+pub(crate) use secret::{Secret, TokenConnector, token_from};
+pub(crate) use service::{Cold, no_retries};
 pub(crate) use silence::Sending;
 pub use versions::{KeyHistory, Versions};

@@ -100,7 +100,7 @@ impl RefusalKind {
     }
 }
 
-/// What AWS says in an error's body. The rest is left out: it can repeat the request's session token.
+/// What a cloud says in an error's body. The rest is left out: it can repeat the request's session token.
 #[derive(Debug, Default, Deserialize)]
 #[serde(default, rename_all = "PascalCase")]
 pub(super) struct Complaint {
@@ -129,16 +129,21 @@ impl Complaint {
 
     pub fn blames_the_token(&self) -> bool {
         SESSION_ENDED.contains(&&*self.code)
+            || matches!(
+                (self.status.as_u16(), &*self.code),
+                (401, "InvalidAuthenticationInfo" | "AuthenticationRequired")
+            )
     }
 
     /// KMS's quota shows as a 400. So do a disabled key and a wrong region, which last.
     fn kind(&self) -> RefusalKind {
         match (self.status.as_u16(), &*self.code) {
-            (429, _) | (_, "RequestLimitExceeded") => RefusalKind::Throttled,
+            (429, _) | (_, "RequestLimitExceeded" | "ServerBusy") => RefusalKind::Throttled,
             (_, code) if code.starts_with("SlowDown") || code.contains("Throttl") => RefusalKind::Throttled,
             (503, _) => RefusalKind::Busy,
-            (_, "InvalidObjectState") => RefusalKind::Archived,
-            (501, _) => RefusalKind::Lasting,
+            (_, "InvalidObjectState" | "BlobArchived" | "BlobBeingRehydrated") => RefusalKind::Archived,
+            (501, _) | (_, "BlobUsesCustomerSpecifiedEncryption") => RefusalKind::Lasting,
+            (_, "PublicAccessNotPermitted" | "UserProjectMissing") => RefusalKind::Misconfigured,
             (408 | 409 | 500.., _) => RefusalKind::Passing,
             (_, "RequestTimeout" | "IncompleteBody" | "RequestTimeTooSkewed") => RefusalKind::Passing,
             (_, "KMS.KMSInternalException" | "KMS.DependencyTimeoutException") => RefusalKind::Passing,
@@ -146,7 +151,9 @@ impl Complaint {
             _ if self.blames_the_token() => RefusalKind::Passing,
             // A gateway's page. The store names what it refuses.
             (_, "") => RefusalKind::Passing,
-            (_, code) if code == "AccessDenied" || code.starts_with("KMS.") => RefusalKind::Lasting,
+            // A role in Azure can have conditions on a blob's path, as a policy can on an object's.
+            (_, "AccessDenied" | "AuthorizationPermissionMismatch") => RefusalKind::Lasting,
+            (_, code) if code.starts_with("KMS.") => RefusalKind::Lasting,
             (300..=399 | 401 | 403 | 404, _) => RefusalKind::Misconfigured,
             (
                 _,
@@ -203,9 +210,15 @@ impl Complaint {
     }
 
     pub fn refusal(&self, deed: &Deed) -> Refusal {
-        let message = &self.message[..self.message.floor_char_boundary(MESSAGE_BYTES_MAX)];
+        self.refusal_with(self.advice(deed).as_deref())
+    }
+
+    pub fn refusal_with(&self, advice: Option<&str>) -> Refusal {
+        // Azure goes on with the request's ID and time, which would make each refusal a new one.
+        let message = self.message.split("\nRequestId:").next().unwrap_or_default();
+        let message = &message[..message.floor_char_boundary(MESSAGE_BYTES_MAX)];
         let head = format!("{} {}", self.status.as_u16(), self.code);
-        let parts = [head.trim_end(), message.trim_end_matches('.'), &self.advice(deed).unwrap_or_default()];
+        let parts = [head.trim_end(), message.trim_end_matches('.'), advice.unwrap_or_default()];
         Refusal::new(self.kind(), Vec::from_iter(parts.into_iter().filter(|it| !it.is_empty())).join(". "))
     }
 }

@@ -14,7 +14,7 @@ use super::Refusal;
 const REST: Duration = Duration::from_secs(1);
 
 /// With how long it is good for.
-pub(super) type Fetched<T> = Result<(T, Duration), Refusal>;
+pub(crate) type Fetched<T> = Result<(T, Duration), Refusal>;
 
 /// It is fetched again from the middle of its life, in the background, and serves to its end if that fails.
 pub(super) struct Renewed<T>(Arc<Mutex<State<T>>>);

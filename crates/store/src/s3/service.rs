@@ -11,8 +11,8 @@ use http::header::{CONTENT_LENGTH, DATE, ETAG, HOST, RANGE, USER_AGENT};
 use http::{HeaderMap, HeaderValue, Method, Uri};
 use hyper_util::client::proxy::matcher::Matcher;
 use object_store::aws::{AmazonS3, AmazonS3ConfigKey, AwsCredential};
-use object_store::client::{HttpClient, HttpError, HttpRequest, HttpResponse, HttpService};
-use object_store::{RetryConfig, StaticCredentialProvider};
+use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
+use object_store::{ClientOptions, RetryConfig, StaticCredentialProvider};
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
 use quick_xml::events::Event;
@@ -30,7 +30,7 @@ use super::silence::{send_unmetered, until_stalled};
 use super::{AccessPoint, Cloud, Grant, Refusal, http_client};
 use crate::keys::mark;
 use crate::traffic::SentOnce;
-use crate::{OpenError, Retry};
+use crate::{OpenError, Provider, Retry, azure, google};
 
 /// Only a last resort: requests are timed by their progress.
 const LONGEST_PROXIED: Duration = Duration::from_secs(86_400);
@@ -38,14 +38,15 @@ const LONGEST_PROXIED: Duration = Duration::from_secs(86_400);
 const REPEATED_BYTES_MAX: usize = 64 << 10;
 /// The host, the agent, the payer, and four for the signature.
 const OWN_HEADERS: usize = 7;
-const CHARGED_CLASSES: [&str; 3] = ["STANDARD_IA", "ONEZONE_IA", "GLACIER_IR"];
+const CHARGED_CLASSES: [&str; 6] =
+    ["STANDARD_IA", "ONEZONE_IA", "GLACIER_IR", "NEARLINE", "COLDLINE", "ARCHIVE"];
 
 /// Marks a reply from a storage class that charges for each byte read.
 #[derive(Clone)]
 pub(crate) struct Cold;
 
 #[derive(Clone)]
-pub(super) struct Service {
+pub(crate) struct Service {
     bucket: String,
     access_point: Option<AccessPoint>,
     grants: Grants,
@@ -55,7 +56,7 @@ pub(super) struct Service {
     /// As the source or its ARN gives it.
     region: Option<String>,
     route: Arc<Mutex<Option<Arc<Route>>>>,
-    pub keeps_connections_ready: Arc<AtomicBool>,
+    pub(super) keeps_connections_ready: Arc<AtomicBool>,
 }
 
 /// The way to the bucket at an endpoint or in a region.
@@ -105,6 +106,11 @@ impl Route {
     }
 }
 
+/// For the library, since requests are sent again here.
+pub(crate) fn no_retries() -> RetryConfig {
+    RetryConfig { max_retries: 0, ..RetryConfig::default() }
+}
+
 impl Cloud {
     /// Paths for it come from [`crate::object_path`], and will start with `prefix`. It makes no request.
     pub(crate) fn bucket(
@@ -114,7 +120,7 @@ impl Cloud {
         access: &Access,
         retries: bool,
     ) -> Result<(AmazonS3, Weak<Ranges>), OpenError> {
-        let ranges = Ranges::new(self.service(name, access, retries)?, prefix);
+        let ranges = Ranges::new(self.service(Provider::Aws, name, access, retries)?, prefix);
         let nobody = AwsCredential { key_id: String::new(), secret_key: String::new(), token: None };
         let builder = match mark(prefix) == prefix {
             true => self.builder(),
@@ -133,17 +139,24 @@ impl Cloud {
             .with_s3_express(false)
             .with_credentials(Arc::new(StaticCredentialProvider::new(nobody)))
             .with_skip_signature(true)
-            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            .with_retry(no_retries())
             .with_http_connector(Connector(ranges));
         Ok((builder.build()?, shortcut))
     }
 
     /// For requests that the library cannot make. Their paths start at the bucket.
     pub(super) fn client(self: &Arc<Self>, bucket: &str, access: &Access) -> Result<HttpClient, Refusal> {
-        self.service(bucket, access, true).map(HttpClient::new)
+        self.service(Provider::Aws, bucket, access, true).map(HttpClient::new)
     }
 
-    fn service(self: &Arc<Self>, name: &str, access: &Access, retries: bool) -> Result<Service, Refusal> {
+    /// Outside AWS, the paths that it is given start with the bucket's name.
+    pub(crate) fn service(
+        self: &Arc<Self>,
+        provider: Provider,
+        name: &str,
+        access: &Access,
+        retries: bool,
+    ) -> Result<Service, Refusal> {
         let access_point = AccessPoint::parse(name)?;
         if let (Some(point), Some(given)) = (&access_point, &access.region)
             && point.region != *given
@@ -152,8 +165,8 @@ impl Cloud {
         }
         Ok(Service {
             bucket: name.to_owned(),
-            grants: self.grants(access),
-            learnt: self.learnt(name, access),
+            grants: self.grants(provider, access),
+            learnt: self.learnt(provider, name, access),
             retries,
             // The variable is `Access::requester_pays` for every bucket, and off by default for the same reason.
             requester_pays: access.requester_pays
@@ -171,7 +184,13 @@ impl Cloud {
 
 impl fmt::Debug for Service {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "s3://{}", self.bucket)
+        write!(f, "{}://{}", self.grants.provider.scheme(), self.bucket)
+    }
+}
+
+impl HttpConnector for Service {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
     }
 }
 
@@ -190,7 +209,10 @@ impl HttpService for Service {
 }
 
 fn is_listing(request: &HttpRequest) -> bool {
-    request.uri().query().is_some_and(|query| query.split('&').any(|pair| pair == "list-type=2"))
+    request
+        .uri()
+        .query()
+        .is_some_and(|query| query.split('&').any(|pair| matches!(pair, "list-type=2" | "comp=list")))
 }
 
 fn names_a_version(request: &HttpRequest) -> bool {
@@ -204,7 +226,7 @@ fn lists(request: &HttpRequest, what: &str) -> bool {
 
 /// The library takes any XML, such as a gateway's page, for a listing of nothing.
 pub(super) fn holds_a_listing(body: &[u8]) -> bool {
-    has_root(body, &["ListBucketResult", "ListObjectsV2Result"])
+    has_root(body, &["ListBucketResult", "ListObjectsV2Result", "EnumerationResults"])
 }
 
 /// The library takes any reply with an ETag for one, and web servers give that to their pages too.
@@ -241,8 +263,9 @@ impl Service {
 
     fn not_from_the_store(&self, status: http::StatusCode) -> Refusal {
         Refusal::passing(format!(
-            "{} for {self:?}, but not as S3 answers. Check the endpoint, and any gateway before it",
-            status.as_u16()
+            "{} for {self:?}, but not as {} answers. Check the endpoint, and any gateway before it",
+            status.as_u16(),
+            self.grants.provider.store_name()
         ))
     }
 
@@ -270,7 +293,7 @@ impl Service {
     }
 
     /// What only says how things stand, such as NoSuchKey and 412, is left for the library to read.
-    pub async fn send(&self, request: &HttpRequest) -> Result<HttpResponse, Refusal> {
+    pub(super) async fn send(&self, request: &HttpRequest) -> Result<HttpResponse, Refusal> {
         let (grant, _) = self.grants.current().await.map_err(Refusal::of_the_setup)?;
         let (mut has_moved, mut has_set_clock) = (false, false);
         loop {
@@ -285,7 +308,14 @@ impl Service {
                 return Err(self.not_from_the_store(response.status()));
             }
             if matches!(response.status().as_u16(), 200..300 | 304 | 412 | 416) {
-                let class = response.headers().get("x-amz-storage-class");
+                let class = match self.grants.provider {
+                    Provider::Aws => response.headers().get("x-amz-storage-class"),
+                    Provider::Google => response.headers().get("x-goog-storage-class"),
+                    Provider::Azure => {
+                        azure::note_append_blob(&mut response);
+                        None
+                    }
+                };
                 if class.is_some_and(|class| CHARGED_CLASSES.iter().any(|charged| class == charged)) {
                     response.extensions_mut().insert(Cold);
                 }
@@ -294,10 +324,16 @@ impl Service {
             }
             let (head, body) = response.into_parts();
             let complaint = Complaint::read(head.status, body).await;
-            if head.status == 404 && complaint.code != "NoSuchBucket" {
+            if complaint.code == "BlobAlreadyExists" {
+                return Ok(HttpResponse::from_parts(head, complaint.code.into()));
+            }
+            if head.status == 404 && !matches!(&*complaint.code, "NoSuchBucket" | "ContainerNotFound") {
                 let is_missing = match *request.method() {
                     Method::HEAD => Box::pin(self.ask_with_get(request)).await? == 404,
-                    _ => matches!(&*complaint.code, "NoSuchKey" | "NoSuchVersion") && !is_listing(request),
+                    _ => {
+                        matches!(&*complaint.code, "NoSuchKey" | "NoSuchVersion" | "BlobNotFound")
+                            && !is_listing(request)
+                    }
                 };
                 return match is_missing {
                     true => Ok(HttpResponse::from_parts(head, complaint.code.into())),
@@ -326,7 +362,12 @@ impl Service {
                     if complaint.blames_the_token() {
                         self.grants.discard();
                     }
-                    return Err(complaint.refusal(&self.deed(request, &grant)));
+                    return Err(match self.grants.provider {
+                        Provider::Aws => complaint.refusal(&self.deed(request, &grant)),
+                        Provider::Azure => complaint
+                            .refusal_with(azure::advice(&complaint.code, !request.method().is_safe())),
+                        Provider::Google => complaint.refusal_with(google::advice(&complaint.code)),
+                    });
                 }
             }
         }
@@ -353,7 +394,8 @@ impl Service {
     ) -> Result<HttpResponse, Refusal> {
         let (route, mut target) =
             (self.route(grant, region).map_err(Refusal::of_the_setup)?, unmark_target(made.uri()));
-        if is_listing(made) {
+        let provider = self.grants.provider;
+        if provider == Provider::Aws && is_listing(made) {
             // XML cannot hold every character that a key can.
             target += "&encoding-type=url";
         }
@@ -369,10 +411,18 @@ impl Service {
         headers.extend(made.headers().iter().map(|(name, value)| (name.clone(), value.clone())));
         headers.insert(HOST, route.host.clone());
         headers.insert(USER_AGENT, HeaderValue::from_static(AGENT));
-        if self.requester_pays {
+        if provider == Provider::Aws && self.requester_pays {
             headers.insert("x-amz-request-payer", HeaderValue::from_static("requester"));
         }
-        grant.sign(&mut request, "s3", region).await?;
+        match provider {
+            Provider::Aws => grant.sign(&mut request, "s3", region).await?,
+            Provider::Azure => {
+                azure::sign(&mut request, grant.secret.as_ref()).map_err(Refusal::of_the_setup)?
+            }
+            Provider::Google => {
+                google::sign(&mut request, grant.secret.as_ref()).map_err(Refusal::of_the_setup)?
+            }
+        }
         route.send(request).await.map_err(|error| Refusal::unreachable(&route.base.to_string(), &error))
     }
 
@@ -400,12 +450,13 @@ impl Service {
         if let Some(point) = &self.access_point {
             return point.url(grant.endpoint.as_deref(), grant.variant);
         }
-        let (Grants { cloud, access, .. }, bucket) = (&self.grants, &self.bucket);
+        let (Grants { cloud, provider, access, .. }, bucket) = (&self.grants, &self.bucket);
         // Off by default, because a bucket's name in the host needs DNS and a certificate for it. It gains only
         // access, so nothing was measured. Turn it on for a server that takes no bucket in the path.
         // journal/accounts.md covers addressing, but not this switch.
         let host_names_bucket = cloud.is_on("AWS_VIRTUAL_HOSTED_STYLE_REQUEST");
         Ok(match &grant.endpoint {
+            Some(endpoint) if *provider != Provider::Aws => endpoint.clone(),
             Some(endpoint) if host_names_bucket && access.endpoint.is_none() => endpoint.clone(),
             Some(endpoint) => format!("{endpoint}/{bucket}"),
             None if grant.variant.fips && bucket.contains('.') => {
@@ -463,8 +514,9 @@ mod tests {
         let own = [("AWS_SKIP_SIGNATURE", "true"), ("AWS_REGION", "us-east-2")];
         let cloud = Cloud::new(own.iter().chain(variables).copied());
         cloud.open(url, access)?;
-        let Location::S3 { bucket, .. } = Location::parse(url)? else { unreachable!() };
-        let (service, grant) = (cloud.service(&bucket, access, false)?, cloud.grant(access).await?);
+        let Location::Bucket { bucket, .. } = Location::parse(url)? else { unreachable!() };
+        let (service, grant) =
+            (cloud.service(Provider::Aws, &bucket, access, false)?, cloud.grant(access).await?);
         let region = service.region(&grant);
         Ok(format!("{} {region}", service.base_url(&grant, &region)?))
     }

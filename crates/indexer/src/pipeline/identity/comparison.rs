@@ -119,7 +119,7 @@ impl Comparison<'_> {
         if let Some(at) = self.position(|it| subject.is_redone && Some(&it.entry) == subject.own) {
             self.give(at, Gift::Whole(u64::MAX));
         }
-        self.plan.can_change = subject.folder.is_some() || self.found.has_kin;
+        self.plan.can_change = subject.is_likely_to_grow() || self.found.has_kin;
         if !subject.origin.is_current() || !self.plan.can_change {
             return Ok(Outcome::Index);
         }
@@ -583,10 +583,11 @@ impl Comparison<'_> {
     /// Whether the text that it has gone on with was another file's, and may have been other events of the same instant.
     fn may_only_repeat_own_text(&self) -> bool {
         let inode = self.file.version.etag.inode();
-        self.subject.source.settings.overwrites == Overwrites::Keep
-            && self.plan.continued().is_some_and(|it| {
-                !has_two_times(it.stated()) && (inode.is_none() || inode != it.file.version.etag.inode())
-            })
+        self.plan.continued().is_some_and(|it| {
+            self.subject.overwrites_of(it) == Overwrites::Keep
+                && !has_two_times(it.stated())
+                && (inode.is_none() || inode != it.file.version.etag.inode())
+        })
     }
 
     fn has_sample_of(&self, earlier: &Earlier) -> bool {
@@ -622,7 +623,7 @@ impl Comparison<'_> {
                 || self.text.is_some_and(|text| text.bytes != self.file.version.size),
             is_packed_form: self.is_exactly(earlier) && self.may_pack(earlier),
             is_put_back: earlier.is_put_back_as(&self.subject.file),
-            overwrites: self.subject.source.settings.overwrites,
+            overwrites: self.subject.overwrites_of(&earlier.entry),
         }
     }
 
@@ -1083,7 +1084,7 @@ impl Comparison<'_> {
     }
 
     async fn into_plan(mut self) -> Result<Plan, ReadError> {
-        let Subject { file, source, own, folder, is_redone, .. } = self.subject;
+        let Subject { file, source, own, is_redone, .. } = self.subject;
         // No listing will tell these that their files have another text now. The catalog sees to the subject's own.
         let is_stale = |it: &Earlier| {
             let is_given_up =
@@ -1134,7 +1135,7 @@ impl Comparison<'_> {
         let has_changed = own.is_some_and(|own| {
             !own.file.version.same_content(&file.version) && (has_text(own) || own.facts.generation > 0)
         });
-        let is_plain_and_local = folder.is_some() && uncompressed(&file.key) == file.key;
+        let is_plain_and_live = self.subject.is_likely_to_grow() && uncompressed(&file.key) == file.key;
         let Found { clues, absent, absent_clues, is_inode_new, .. } = self.found;
         let continues_own = self.plan.continues_own || *is_redone;
         Ok(Plan {
@@ -1142,7 +1143,7 @@ impl Comparison<'_> {
             absent,
             absent_clues,
             is_inode_new,
-            needs_copy: self.plan.needs_copy || has_changed || is_plain_and_local,
+            needs_copy: self.plan.needs_copy || has_changed || is_plain_and_live,
             generation: own
                 .filter(|_| continues_own)
                 .map_or(next_generation(*own), |own| own.facts.generation),

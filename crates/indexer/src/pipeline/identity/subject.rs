@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use spoor_catalog::{FileEntry, Ledger, Overlap};
-use spoor_model::{FileRef, FileVersion, Source};
-use spoor_store::ReadError;
+use spoor_model::rotation::split;
+use spoor_model::{FileRef, FileVersion, Overwrites, Source};
+use spoor_store::{Abilities, ReadError};
 
 use crate::exclusions::Exclusions;
 use crate::node::Node;
@@ -64,7 +65,31 @@ impl Seen {
     }
 }
 
+/// Azure begins another blob each hour.
+const BLOB_ENDED_AFTER: Duration = Duration::from_hours(1);
+
 impl Subject<'_> {
+    /// Its cloud writes it, and only ever adds records. Its name has its hour, so it is no next log that says the same.
+    fn is_hourly_log(&self) -> bool {
+        Abilities::of(&self.source.url).hourly_log_name == Some(split(&self.file.key).1)
+    }
+
+    pub(super) fn is_likely_to_grow(&self) -> bool {
+        let version = &self.file.version;
+        let has_ended = self.source.added_at.since(version.modified) >= BLOB_ENDED_AFTER;
+        self.folder.is_some() || (!has_ended && (version.etag.is_of_append_blob() || self.is_hourly_log()))
+    }
+
+    /// How its lines are compared with those of `earlier`. Where its store shows the two to be one log, equal lines are one.
+    pub(super) fn overwrites_of(&self, earlier: &FileEntry) -> Overwrites {
+        let (then, now) = (&earlier.file.version.etag, &self.file.version.etag);
+        let is_one_log = self.is_hourly_log() || (then.is_of_append_blob() && then.has_grown_to(now));
+        match self.source.settings.overwrites {
+            Overwrites::Keep if is_one_log && earlier.name() == self.file.key => Overwrites::Merge,
+            set => set,
+        }
+    }
+
     /// `None` if decoding panics. It will again when the file is indexed, which blames the file.
     pub(super) async fn read<T: Send + 'static>(
         &self,

@@ -1,0 +1,201 @@
+//! Logs, an index and a backup in Azurite.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use futures::{StreamExt, TryStreamExt};
+use object_store::ObjectStoreExt;
+use spoor_lab::harness::Azurite;
+use spoor_lab::store::{self, Faults, Server};
+use spoor_store::object_path;
+
+use super::{
+    assert_finds, gzip, lines, pass_on, serve, start_azurite, start_azurite_with_versions, start_user,
+};
+use crate::user::eventually;
+
+/// It fails at random.
+async fn failing_server_before(upstream: &str, scratch: &std::path::Path) -> Server {
+    let faults =
+        Faults { error_rate: 0.05, truncate_rate: 0.05, lost_reply_rate: 0.05, seed: 1, ..Faults::default() };
+    let local = store::Args::local(scratch.join("front"));
+    Server::start(store::Args { upstream: Some(upstream.into()), faults, ..local }).await.unwrap()
+}
+
+/// Methods, each with a folder.
+type YetToFail = Arc<Mutex<BTreeSet<(&'static str, &'static str)>>>;
+
+/// The first such request that succeeds is told that it has failed. Chance alone may spare a whole kind of request.
+async fn fail_once_each(
+    State((origin, yet_to_fail)): State<(String, YetToFail)>,
+    request: Request,
+) -> Response {
+    let (method, path) = (request.method().clone(), request.uri().path().to_owned());
+    let reply = pass_on(&origin, request).await;
+    let is_this = |(wanted, folder): &(&str, &str)| method == *wanted && path.contains(folder);
+    if reply.status().is_success() && yet_to_fail.lock().unwrap().extract_if(.., is_this).count() > 0 {
+        return StatusCode::INTERNAL_SERVER_ERROR.into_response();
+    }
+    reply
+}
+
+/// With 5,000 lines, so many of them in blobs of their own.
+async fn account_with_logs(scratch: &std::path::Path, small_blobs: u32) -> Azurite {
+    let azure = start_azurite(scratch).await;
+    let logs = &azure.container("logs").unwrap();
+    let put = |n| async move {
+        let key = format!("resourceId=/A//y=2026/ b&c+%41?#é {n}/PT1H.json");
+        logs.put(&object_path(&key), lines(n..n + 1).into()).await.unwrap();
+    };
+    futures::stream::iter(0..small_blobs).for_each_concurrent(16, put).await;
+    logs.put(&"resourceId=/large.gz".into(), gzip(&lines(small_blobs..5_000)).into()).await.unwrap();
+    logs.put(&"resourceId=/empty".into(), "".into()).await.unwrap();
+    azure
+}
+
+/// The index is elsewhere, since on a busy machine the catalog's reads would time out behind these in Azurite's one thread.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_AZURITE"]
+async fn odd_names_are_found_across_pages_in_an_account_that_fails() {
+    let scratch = tempfile::tempdir().unwrap();
+    let azure = account_with_logs(scratch.path(), 1_100).await;
+    let front = failing_server_before(&azure.origin, scratch.path()).await;
+    let user = start_user(None, None, &Azurite::variables(&front.endpoint())).await;
+    user.ok(&["source", "add", "logs", "az://logs/resourceId="]).await;
+    user.cluster.wait_until_indexed().await.unwrap();
+    assert_finds(&user, 0..5_000).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_AZURITE"]
+async fn logs_index_and_backup_are_exact_in_an_account_that_fails() {
+    let scratch = tempfile::tempdir().unwrap();
+    let azure = account_with_logs(scratch.path(), 30).await;
+    let areas =
+        ["/index/spoor/", "/index/backup/", "/index/restored/"].map(|area| [("GET", area), ("PUT", area)]);
+    let yet_to_fail =
+        YetToFail::new(Mutex::new(areas.into_iter().flatten().chain([("GET", "/logs/")]).collect()));
+    let proxy =
+        axum::Router::new().fallback(fail_once_each).with_state((azure.origin.clone(), yet_to_fail.clone()));
+    let (proxy, _proxy) = serve(proxy).await;
+    let front = failing_server_before(&proxy, scratch.path()).await;
+    let variables = Azurite::variables(&front.endpoint());
+    let user = start_user(Some("az://index/spoor"), None, &variables).await;
+    user.ok(&["source", "add", "logs", "az://logs/resourceId="]).await;
+    user.cluster.wait_until_indexed().await.unwrap();
+    assert_finds(&user, 0..5_000).await;
+
+    user.ok(&["backup", "az://index/backup", "--segments=all"]).await;
+    user.cluster.nodes[0].process.terminate().await.unwrap();
+    let index = azure.container("index").unwrap();
+    let area = || index.list(Some(&"spoor".into())).map_ok(|blob| blob.location).boxed();
+    assert!(index.delete_stream(area()).try_collect::<Vec<_>>().await.unwrap().len() > 3);
+    assert_eq!(area().count().await, 0);
+    let mut restore = tokio::process::Command::from(user.cluster.setup.command());
+    restore.args(["restore", "az://index/backup", "--index=az://index/restored", "--keep-tokens"]);
+    let restored = restore.envs(variables.clone()).output().await.unwrap();
+    assert!(restored.status.success(), "{restored:?}");
+    let user = start_user(Some("az://index/restored"), None, &variables).await;
+    user.cluster.wait_until_indexed().await.unwrap();
+    assert_finds(&user, 0..5_000).await;
+
+    assert_eq!(*yet_to_fail.lock().unwrap(), BTreeSet::new());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_AZURITE"]
+async fn an_archived_blob_is_a_gap_until_it_is_back_and_a_missing_container_is_named() {
+    let scratch = tempfile::tempdir().unwrap();
+    let azure = start_azurite(scratch.path()).await;
+    let set_tier =
+        async |tier| azure.put("logs/a?comp=tier", &[("x-ms-access-tier", tier)], "".into()).await.unwrap();
+    azure.container("logs").unwrap().put(&"a".into(), lines(0..10).into()).await.unwrap();
+    set_tier("Archive").await;
+    let user = start_user(None, None, &Azurite::variables(&azure.origin)).await;
+    let refusal = user.run(&["source", "add", "logs", "az://spoorlab/logs"]).await.err;
+    assert!(refusal.contains("ContainerNotFound") && refusal.contains("az://CONTAINER"), "{refusal}");
+    user.ok(&["source", "add", "logs", "az://logs"]).await;
+    let again = ["source", "add", "again", "az://logs", &format!("--endpoint={}/spoorlab/", azure.origin)];
+    assert_eq!(user.run(&again).await.code, 2);
+
+    eventually("a failure", async || user.run(&["files", "--state=failed"]).await.out.contains("archived"))
+        .await;
+    assert_eq!(user.cluster.client(0).search("event").await.unwrap().summary.status, "partial");
+    set_tier("Hot").await;
+    user.cluster.wait_until_indexed().await.unwrap();
+    assert_finds(&user, 0..10).await;
+}
+
+/// Network Watcher keeps its flow logs so: each minute it puts more records before the closing brackets.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_AZURITE"]
+async fn a_block_blob_that_gains_records_inside_its_brackets_shows_and_judges_each_once() {
+    let scratch = tempfile::tempdir().unwrap();
+    let azure = start_azurite(scratch.path()).await;
+    let user = start_user(None, None, &Azurite::variables(&azure.origin)).await;
+    user.add_rules("id: flow\ntitle: Flow\nquery: 203.0.113.9\n").await;
+    user.ok(&["source", "add", "flows", "az://logs"]).await;
+    let record = |minute: u32| {
+        let tuple =
+            format!("{},10.0.0.4,203.0.113.9,4000{minute},443,6,O,B,NX,0,0,0,0", 1_772_359_200 + minute * 60);
+        let flows = format!(
+            r#"{{"flows":[{{"aclID":"1","flowGroups":[{{"rule":"Out","flowTuples":["{tuple}"]}}]}}]}}"#
+        );
+        format!(
+            r#"{{"time":"2026-03-01T10:0{minute}:59Z","flowLogVersion":4,"category":"FlowLogFlowEvent","flowRecords":{flows}}}"#
+        )
+    };
+    for minutes in 1..=4 {
+        let document = format!(r#"{{"records":[{}]}}"#, Vec::from_iter((0..minutes).map(record)).join(","));
+        azure.container("logs").unwrap().put(&"h=10/PT1H.json".into(), document.into()).await.unwrap();
+        user.cluster.wait_until_indexed().await.unwrap();
+        assert_eq!(user.search(&["203.0.113.9"]).await.len(), minutes as usize);
+        assert_eq!(user.json(&["alerts"]).await.len(), minutes as usize);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_AZURITE"]
+async fn an_account_that_keeps_versions_has_no_gap_after_an_overwrite_or_a_deletion() {
+    let scratch = tempfile::tempdir().unwrap();
+    let azure = start_azurite_with_versions(scratch.path()).await;
+    let logs = azure.container("logs").unwrap();
+    logs.put(&"deleted.gz".into(), gzip(&lines(0..100)).into()).await.unwrap();
+    logs.put(&"export.gz".into(), gzip(&lines(100..200)).into()).await.unwrap();
+    let user = start_user(None, None, &Azurite::variables(&azure.origin)).await;
+    user.ok(&["source", "add", "logs", "az://logs"]).await;
+    user.cluster.wait_until_indexed().await.unwrap();
+    logs.delete(&"deleted.gz".into()).await.unwrap();
+    logs.put(&"export.gz".into(), gzip(&lines(150..300)).into()).await.unwrap();
+    user.cluster.wait_until_indexed().await.unwrap();
+    assert_finds(&user, 0..300).await;
+}
+
+/// Azurite has no such accounts, so a proxy adds the element that they are known by.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_AZURITE"]
+async fn a_hierarchical_namespace_is_refused_for_logs_and_for_a_new_index() {
+    let scratch = tempfile::tempdir().unwrap();
+    let azure = start_azurite(scratch.path()).await;
+    azure.container("logs").unwrap().put(&"a".into(), lines(0..1).into()).await.unwrap();
+    let origin = azure.origin.clone();
+    let (proxy, _proxy) = serve(axum::Router::new().fallback(async move |request| {
+        let (head, body) = pass_on(&origin, request).await.into_parts();
+        let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+        let marked = str::from_utf8(&body)
+            .map(|it| it.replace("<BlobType>", "<ResourceType>file</ResourceType><BlobType>"));
+        (head, marked.map_or(body.clone(), Into::into))
+    }))
+    .await;
+    let variables = Azurite::variables(&proxy);
+    let user = start_user(None, None, &variables).await;
+    assert!(user.run(&["source", "add", "logs", "az://logs"]).await.err.contains("hierarchical namespace"));
+    let mut node = user.cluster.setup.command();
+    let node = node.envs(variables).args(["node", "--index=az://index/spoor", "--listen=127.0.0.1:0"]);
+    let node = spoor_lab::harness::Process::spawn(node, &user.path("refused.log")).unwrap();
+    eventually("the node to end", async || !node.is_running()).await;
+    assert!(node.log_tail().contains("hierarchical namespace"), "{}", node.log_tail());
+}

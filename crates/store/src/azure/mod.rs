@@ -1,0 +1,12 @@
+//! Azure Blob Storage, as far as it differs from S3.
+//!
+//! Its requests take the same way as those to S3, and so are paced, hedged, retried and counted alike.
+//! journal/other-clouds.md says why it is built so.
+
+mod account;
+mod container;
+mod listing;
+mod protocol;
+
+pub(crate) use container::require_version;
+pub(crate) use protocol::{advice, note_append_blob, sign};
