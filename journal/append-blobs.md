@@ -9,7 +9,8 @@ The tag of an append blob has its ETag, size and creation time. A range is serve
 and the indexer asks for the present one first. That HEAD also says, by the store's clock, whether the writer has stood still. Old blobs of a backfill are spared it.
 
 A local log that grows keeps its inode, which shows that equal lines of two versions are the same lines. An append blob that has grown under one creation time counts likewise,
-whatever its name. Otherwise a first version of one line would be shown twice.
+whatever its name. Otherwise a first version of one line could be shown twice.
+The seeded histories of changing files also run on such blobs, all with one creation time, and passed 270 seeds.
 
 **Today each version is indexed whole.** The next three sections are of a design that reads only the tail. It is built in `74140635`, with its measurements, and was left out:
 it changes what a file's ID means, on which the promise that no commit drops a line rests, and it saves fetching only where the account keeps versions.

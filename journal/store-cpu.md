@@ -37,6 +37,18 @@ Each connection has buffers of its own, and a thread has hundreds. Half of the a
 [connections](connections.md) had rejected writing requests ourselves because that would be a second client. It is not: it replaced `hyper`'s for every direct request.
 Only requests through a proxy take `reqwest`. The lean GET shares signing, refusals, retries and counting with all others, and a test holds it to the library's requests and outcomes.
 
+## Each change by itself
+
+[One thread](../experiments/store-cpu/README.md) makes 20,000 reads over TLS, 150 at a time, with no hedges. Three rounds in turn, at `opt-level=2` without link-time optimisation,
+on an AMD EPYC at a load of 75. The figures are µs of that thread's CPU for a read.
+
+| | 4 KiB | 32 KiB |
+|---|--:|--:|
+| `hyper` and the library | 83, 89, 89 | 105, 116, 115 |
+| Our connection, with fewer allocations | 59, 60, 62 | 74, 73, 74 |
+| And past the library | 46, 49, 51 | 55, 60, 60 |
+| And counted and [ranked](small-hunts-first.md) as a hunt's | 48, 49, 49 | 60, 62, 60 |
+
 ## What is left
 
 - The kernel's 43 µs include the loopback's delivery to the store. Fewer requests are the main way to lower them.
