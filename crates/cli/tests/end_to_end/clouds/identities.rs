@@ -204,11 +204,12 @@ async fn only_azures_word_about_a_blob_is_a_denial() {
     logs.put(&"secret".into(), lines(10..20).into()).await.unwrap();
     let (origin, code) = (azure.origin.clone(), Arc::new(Mutex::new("")));
     let refusal = code.clone();
-    let answer = async move |request: Request| match { *refusal.lock().unwrap() } {
-        code if !code.is_empty() && request.uri().path().ends_with("/secret") => {
-            (StatusCode::FORBIDDEN, format!("<Error><Code>{code}</Code></Error>")).into_response()
+    let answer = async move |request: Request| {
+        let code = *refusal.lock().unwrap();
+        if code.is_empty() || !request.uri().path().ends_with("/secret") {
+            return pass_on(&origin, request).await;
         }
-        _ => pass_on(&origin, request).await,
+        (StatusCode::FORBIDDEN, format!("<Error><Code>{code}</Code></Error>")).into_response()
     };
     let (proxy, _proxy) = serve(axum::Router::new().fallback(answer)).await;
     let store = Cloud::new(Azurite::variables(&proxy)).open("az://logs", &Default::default()).unwrap();
