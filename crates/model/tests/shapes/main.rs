@@ -16,7 +16,8 @@ use std::path::{Path, PathBuf};
 use self::source::Shapes;
 
 /// What these serialise is for clients, stores or tests, and no node reads it.
-const NOT_FOR_NODES: [&str; 6] = ["cli", "lab", "loggen", "simulation", "node/src/api", "store/src/s3"];
+const NOT_FOR_NODES: [&str; 7] =
+    ["cli", "lab", "loggen", "simulation", "node/src/api", "store/src/azure", "store/src/s3"];
 
 const ADVICE: &str = "\
 A node of the last release must read all that this one stores or sends while its format is in force, and this one must
