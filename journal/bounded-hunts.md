@@ -35,4 +35,17 @@ Keepers are asked beside the routers and not before them, so waiting for one hol
 ## What still grows
 
 A segment whose keys take over 2 MiB is probed until its filter is built, so a keeper that falls behind costs each hunt those few. A keeper that answers pings while its reads hang is not replaced, and its new segments are probed.
-Such probes do not count towards a hunt's lane, up to 320 of them.
+Such probes do not count towards a hunt's lane, up to 320 of them. A hunt hedges at most a fifth of its reads on each node, plus eight. `stats.requests` gives the causes that the trace needed a patch for.
+
+## Thousands of sources
+
+With 2,011 sources, a profile of absent hunts showed 9 ms in the age of each source, which took time quadratic in their number, 8 ms in selecting them, and 2 ms in looking up their backfills.
+The age is now one lookup, hunts with the same scope share their sources' records while those are unchanged, and backfills are read in one pass.
+
+| CPU of the coordinator for an absent hunt, less what it uses idle; 300 hunts a run | 11 sources | 2,011 |
+|---|--:|--:|
+| Before, at a load of 90 on 32 cores, ms | 12.5 | 32.3 |
+| After, with the catalog's index of sources too, at a load of 190 to 245 | 10.6 | 26.9, 24.4 |
+
+The runs were not alternated and the load differs, so this shows only that sources still cost a hunt about 15 ms. **It still walks them all**: for the lag, the gaps and the warnings, and to encode and decode the job.
+A job that names a shared list of sources would take a new call between nodes.

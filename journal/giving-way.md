@@ -39,3 +39,12 @@ The wait grew by 0.8 ms for each request of a node, which looked like the pacer'
 processor, which on one machine costs only 70 ms.
 
 **The twelve machines gained much less than this imitation of them**: 2.5 s became 2.1. Their links between nodes and between the store's shards lose packets too, and a hedge goes to the same shard.
+
+## Who has the processor during a large hunt
+
+Each thread's `schedstat` was read every 80 ms through one run of `spoor-lab peak` on three nodes. The machine had a load of 86 on 32 cores, so only the ratios count.
+While a node's large-hunt threads had work, they ran on 0.53 cores, fresh indexing on 0.76, the main runtime on 0.35, and scans and sweeps on 0.08, down from 0.27.
+So scans do give way, and a large hunt now competes with indexing, whose niceness is only one step higher. Threads of niceness 0 for as long as large hunts take under half of the time would avoid the trade-off above. That is not built.
+
+In a profile of an idle cluster, 92% of such a hunt's CPU was on the large-hunt threads and 5% on the coordinator's. The first hunt on cold connections sent 836 hedges for 4,850 reads, and later ones 25 to 68.
+Since then no read is hedged while others wait for a connection.
