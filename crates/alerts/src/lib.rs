@@ -44,7 +44,9 @@ pub use crate::batch::{
     Batch, BatchWriter, Ceded, Claim, FormerNames, Lineage, MatchedLine, MatchedText, Numbering, Part,
     Recorded,
 };
-pub use crate::book::{IndexingLag, ListedRule, RuleBook, RuleFile, SaveOutcome, SavedRule, Saving};
+pub use crate::book::{
+    Folder, IndexingLag, ListedRule, RuleBook, RuleFile, SaveOutcome, SavedRule, Saving, SyncPlan,
+};
 pub use crate::checksums::{batch_is_corrupt, blob_is_corrupt};
 pub use crate::counting::CountingStatus;
 pub use crate::delivery::{HttpSender, Outcome, Request, Sender};

@@ -165,7 +165,7 @@ impl Linked {
     }
 
     /// What another rule reads of this one.
-    fn output(&mut self, index: usize) -> &mut Output {
+    pub fn output(&mut self, index: usize) -> &mut Output {
         let links = &mut self.links[index];
         if self.rules[index].body.counting.is_some() { &mut links.findings } else { &mut links.matches }
     }

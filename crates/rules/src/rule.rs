@@ -21,8 +21,8 @@ const LEAST_BYTES: usize = 2 << 10;
 const REFUSED_REGEX_BYTES: usize = 1 << 20;
 const MAX_ID_BYTES: usize = 200;
 /// A misspelt `sources`, `window` or `expires` would otherwise change a rule in silence.
-const NATIVE_KEYS: &str = "sources query window dedup runbook";
-const FILTER_KEYS: &str = "filter expires";
+const NATIVE_KEYS: &str = "sources query window dedup runbook tests";
+const FILTER_KEYS: &str = "filter expires tests";
 const COMMON_KEYS: &str = "id name title level enabled logsource description author tags references falsepositives \
     fields status date modified related license scope taxonomy";
 const LOGSOURCE_KEYS: [&str; 4] = ["product", "category", "service", "definition"];
@@ -292,7 +292,7 @@ impl Rule {
     }
 
     /// For what matching does not need, and so is not kept in memory twice.
-    fn document(&self) -> Option<Node> {
+    pub(crate) fn document(&self) -> Option<Node> {
         yaml::parse(self.text(), 0, &Allowance::default()).ok()
     }
 

@@ -32,6 +32,8 @@ pub(super) struct Edition {
     /// Oldest first.
     pub saves: Vec<Save>,
     pub earlier_texts: EarlierTexts,
+    /// The folder that each synced rule came from, since format 6. It outlasts a change by hand, but not a removal.
+    pub origins: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,12 +65,12 @@ impl Edition {
         type Pages = BTreeMap<String, Page>;
         let all = |pages: &Pages| BTreeSet::from_iter(pages.keys().cloned());
         // Format 4 has the first three, 0.3.0 the first two, and earlier releases only the pages, which are all inherited.
-        let (pages, inherited, before_calls, Trailing((lives, saves, Trailing(earlier_texts)))): (
-            Pages,
-            BTreeSet<String>,
-            _,
-            _,
-        ) = unpack(bytes)
+        let (
+            pages,
+            inherited,
+            before_calls,
+            Trailing((lives, saves, Trailing(earlier_texts), Trailing(origins))),
+        ): (Pages, BTreeSet<String>, _, _) = unpack(bytes)
             .or_else(|_| {
                 unpack(bytes).map(|(pages, inherited)| {
                     (Pages::clone(&pages), inherited, all(&pages), Trailing::default())
@@ -87,7 +89,8 @@ impl Edition {
         };
         let loaded = pages.par_iter().filter_map(load).collect();
         let edition =
-            Self { pages, loaded, set: RuleSet::default(), before_calls, saves, earlier_texts }.compiled();
+            Self { pages, loaded, set: RuleSet::default(), before_calls, saves, earlier_texts, origins }
+                .compiled();
         Ok(Self { set: edition.set.with_lives(&lives), ..edition })
     }
 
@@ -98,6 +101,7 @@ impl Edition {
             BTreeSet::from_iter(inherited.map(|rule| &rule.info().id)),
             &self.before_calls,
             (self.set.lives(), &self.saves, &self.earlier_texts),
+            &self.origins,
         ))
     }
 
@@ -119,7 +123,30 @@ impl Edition {
         }
     }
 
-    fn compiled(self) -> Self {
+    /// Compile afterwards.
+    pub fn put(&mut self, rule: &Rule, version: u32, now: Timestamp) {
+        let id = &rule.info().id;
+        self.retire_text(id);
+        self.pages.insert(id.clone(), Page { version, saved_at: now, text: Some(rule.text().to_owned()) });
+        let old = self.loaded.get(id).and_then(|old| old.as_ref().ok());
+        self.loaded.insert(id.clone(), Ok(rule.with_version(version).replacing(old)));
+        self.before_calls.remove(id);
+    }
+
+    /// False if there is no such rule. Compile afterwards.
+    pub fn take_out(&mut self, id: &str) -> bool {
+        self.retire_text(id);
+        self.origins.remove(id);
+        self.loaded.remove(id).is_some()
+    }
+
+    /// The IDs of the exceptions that were made from the alerts of these rules.
+    pub fn exceptions_of(&self, is_wanted: impl Fn(&str) -> bool) -> impl Iterator<Item = &String> {
+        let is_theirs = move |rule: &&Rule| rule.excepted_rule().is_some_and(&is_wanted);
+        self.set.rules().iter().filter(is_theirs).map(|rule| &rule.info().id)
+    }
+
+    pub fn compiled(self) -> Self {
         Self { set: RuleSet::compile(self.loaded.values().flatten().cloned()), ..self }
     }
 
@@ -143,16 +170,8 @@ impl Edition {
             let mut changed = BTreeMap::new();
             for (index, (rule, outcome)) in rules.iter().zip(&outcomes).enumerate() {
                 if let SaveOutcome::Added { version } | SaveOutcome::Updated { version, .. } = *outcome {
-                    let id = &rule.info().id;
-                    next.retire_text(id);
-                    next.pages.insert(
-                        id.clone(),
-                        Page { version, saved_at: now, text: Some(rule.text().to_owned()) },
-                    );
-                    let old = self.loaded.get(id).and_then(|old| old.as_ref().ok());
-                    next.loaded.insert(id.clone(), Ok(rule.with_version(version).replacing(old)));
-                    next.before_calls.remove(id);
-                    changed.insert(id.as_str(), index);
+                    next.put(rule, version, now);
+                    changed.insert(rule.info().id.as_str(), index);
                 }
             }
             if changed.is_empty() {
@@ -170,7 +189,7 @@ impl Edition {
     }
 
     /// Every node holds all rules in memory. One that makes them no larger can always be saved.
-    fn refuse_past_the_total(&self, rules: &[Rule], outcomes: &mut [SaveOutcome]) {
+    pub fn refuse_past_the_total(&self, rules: &[Rule], outcomes: &mut [SaveOutcome]) {
         let mut total: usize = self.loaded.values().flatten().map(Rule::bytes).sum();
         for (rule, outcome) in rules.iter().zip(outcomes) {
             let (SaveOutcome::Added { .. } | SaveOutcome::Updated { .. }) = outcome else { continue };
@@ -187,7 +206,7 @@ impl Edition {
         }
     }
 
-    fn outcome_of(&self, rule: &Rule, saving: &Saving) -> SaveOutcome {
+    pub fn outcome_of(&self, rule: &Rule, saving: &Saving) -> SaveOutcome {
         let id = &rule.info().id;
         let title = || self.loaded[id].as_ref().map_or(id, |old| &old.info().title).clone();
         let edited = saving.versions.get(id);
@@ -270,11 +289,10 @@ impl Edition {
 
     pub fn without(&self, ids: &BTreeSet<String>) -> Result<Self> {
         let mut next = self.clone();
-        let is_orphan = |rule: &&Rule| rule.excepted_rule().is_some_and(|it| ids.contains(it));
-        let orphans = self.set.rules().iter().filter(is_orphan).map(|rule| &rule.info().id);
-        for id in BTreeSet::from_iter(ids.iter().chain(orphans)) {
-            next.loaded.remove(id).ok_or_else(|| AlertsError::no_rule(id)).map(drop)?;
-            next.retire_text(id);
+        for id in BTreeSet::from_iter(ids.iter().chain(self.exceptions_of(|id| ids.contains(id)))) {
+            if !next.take_out(id) {
+                return Err(AlertsError::no_rule(id));
+            }
         }
         let next = next.compiled();
         match self.broken_by(&next) {

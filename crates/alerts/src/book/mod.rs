@@ -5,6 +5,7 @@ mod earlier;
 mod edition;
 mod history;
 mod save;
+mod sync;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use self::edition::Edition;
 pub use self::edition::SaveOutcome;
 pub(crate) use self::history::Period;
 pub(crate) use self::save::{Ending, KeptRules, RuleVersions, SavePlace};
+pub use self::sync::{Folder, SyncPlan};
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, compute, decode, encode};
 use crate::{FormerNames, Lineage, Numbering, Recorded};
@@ -40,6 +42,16 @@ pub struct RuleFile {
     #[serde(default)]
     pub name: String,
     pub text: String,
+}
+
+impl RuleFile {
+    /// As a [`SavedRule`] has it.
+    pub fn shown_name(&self) -> String {
+        match self.name.ceil_char_boundary(self.name.len().saturating_sub(SHOWN_NAME_BYTES)) {
+            0 => self.name.clone(),
+            start => format!("…{}", &self.name[start..]),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +113,9 @@ pub struct ListedRule {
     /// What its query probably does not mean, though it runs.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub hints: Vec<String>,
+    /// The folder that it is synced from.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<String>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -362,6 +377,11 @@ impl RuleBook {
         text.ok_or_else(|| AlertsError::no_rule(id))
     }
 
+    /// The folder that a rule is synced from.
+    pub async fn origin(&self, snapshot: &Snapshot, id: &str) -> Result<Option<String>> {
+        Ok(self.edition(snapshot).await?.1.origins.get(id).cloned())
+    }
+
     /// That of any version, also of a removed rule. None if it is not kept.
     pub async fn text_of_version(&self, id: &str, version: u32) -> Result<Option<String>> {
         let (_, edition) = self.edition(&*self.0.backend.catalog.confirmed().await?).await?;
@@ -411,6 +431,7 @@ impl RuleBook {
                     expires: rule.and_then(Rule::expires),
                     logsource: rule.map(|rule| rule.logsource().clone()).unwrap_or_default(),
                     saved_at: page.saved_at,
+ origin: edition.origins.get(id).cloned(),
                     fed_by: sources.iter().filter(feeds).map(|(source, _)| source.name.clone()).collect(),
                     needs_logsource: rule.is_some_and(|rule| edition.set.needs_logsource(rule)),
                     error: edition.problem(id).map(|refusal| refusal.reason.clone()),
@@ -468,13 +489,6 @@ fn unreadable(id: &str, version: u32) -> RuleInfo {
     }
 }
 
-fn shown_name(name: &str) -> String {
-    match name.ceil_char_boundary(name.len().saturating_sub(SHOWN_NAME_BYTES)) {
-        0 => name.to_owned(),
-        start => format!("…{}", &name[start..]),
-    }
-}
-
 /// Every document with the name of its file. Of two rules with one ID, the later is refused.
 fn load_files(
     files: &[RuleFile],
@@ -487,7 +501,7 @@ fn load_files(
         if documents.is_empty() {
             documents.push(Err(Refusal { rule: None, reason: "the file holds no rule".to_owned() }));
         }
-        documents.into_iter().map(|document| (shown_name(&file.name), document)).collect::<Vec<_>>()
+        documents.into_iter().map(|document| (file.shown_name(), document)).collect::<Vec<_>>()
     };
     // One after another, or every thread would pass the allowance's check before any has spent of it.
     let mut documents: Vec<_> = files.iter().flat_map(load).collect();

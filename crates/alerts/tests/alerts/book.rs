@@ -1,10 +1,11 @@
 //! Saving, versioning and removing rules.
 
 use std::path::Path;
+use std::sync::Arc;
 
-use spoor_alerts::{AlertsError, RuleBook, SaveOutcome};
+use spoor_alerts::{AlertsError, Folder, RuleBook, RuleFile, SaveOutcome};
 
-use crate::fixture::{Cluster, word_rule};
+use crate::fixture::{Cluster, seconds, word_rule};
 
 const BASE: &str = "id: base\nname: logon\ntitle: Logon\nlogsource: {product: okta}\ndetection: {it: {a: 1}, condition: it}\n";
 const MANY: &str = "id: many\ntitle: Many\ncorrelation: {type: event_count, rules: [logon], timespan: 5m, condition: {gte: 3}}\n";
@@ -147,4 +148,70 @@ async fn a_rule_that_nodes_of_format_5_cannot_read_waits_for_format_6() {
             }
         }
     }
+}
+
+fn folder(origin: &str, ids: &[&str]) -> Arc<Folder> {
+    let files = ids.iter().map(|id| RuleFile { name: format!("{id}.yml"), text: word_rule(id) }).collect();
+    Arc::new(Folder { origin: origin.into(), files, adopt: false })
+}
+
+async fn sync(book: &RuleBook, folder: Arc<Folder>) {
+    let plan = book.sync(folder.clone(), None).await.unwrap();
+    book.sync(folder, Some(plan.id)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sync_whose_node_dies_is_whole_or_absent_and_spares_another_folders() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for step in 0..20 {
+        let cluster = Cluster::new(step);
+        let (survivor, victim) = (cluster.start("a").await, cluster.start("b").await);
+        sync(victim.alerts.rules(), folder("cloud", &["kept", "old"])).await;
+        let cut_short = async {
+            tokio::select! {
+                () = sync(victim.alerts.rules(), folder("cloud", &["kept", "new"])) => {}
+                () = seconds(0.03 * step as f64) => {}
+            }
+            cluster.kill(&victim);
+        };
+        tokio::join!(cut_short, sync(survivor.alerts.rules(), folder("web", &["web"])));
+        let rules = survivor.alerts.rules().list().await.unwrap();
+        outcomes.insert(Vec::from_iter(rules.iter().map(|rule| &*rule.info.id)).join(" "));
+    }
+    assert_eq!(Vec::from_iter(outcomes), ["kept new web", "kept old web"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_plan_that_was_shown_is_carried_out() {
+    let node = Cluster::new(8).start("a").await;
+    let book = node.alerts.rules();
+    let shown = book.sync(folder("cloud", &["one"]), None).await.unwrap();
+    sync(book, folder("cloud", &["two"])).await;
+    assert!(matches!(
+        book.sync(folder("cloud", &["one"]), Some(shown.id)).await,
+        Err(AlertsError::Exists(_))
+    ));
+    assert_eq!(book.list().await.unwrap()[0].info.id, "two");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sync_needs_format_6_and_another_node_reads_its_origins_and_the_texts_that_it_removed() {
+    let mut cluster = Cluster::new(9);
+    cluster.catalog_config.latest_format = spoor_catalog::FIFTH;
+    let old = cluster.start("a").await;
+    let refusal = old.alerts.rules().sync(folder("cloud", &["one"]), None).await.unwrap_err().to_string();
+    assert!(refusal.contains("needs format 6"), "{refusal}");
+    let node = cluster.upgrade(&old).await;
+    sync(node.alerts.rules(), folder("cloud", &["one"])).await;
+    let shown = node.alerts.rules().sync(folder("cloud", &["two"]), None).await.unwrap();
+    node.add_rules(["id: one\nquery: edited".into()]).await;
+    assert!(node.alerts.rules().sync(folder("cloud", &["two"]), Some(shown.id)).await.is_err());
+    sync(node.alerts.rules(), folder("cloud", &["two"])).await;
+    let other = cluster.start("b").await;
+    let rules = other.alerts.rules().list().await.unwrap();
+    assert_eq!(
+        Vec::from_iter(rules.iter().map(|it| (&*it.info.id, it.origin.as_deref()))),
+        [("two", Some("cloud"))]
+    );
+    assert!(other.alerts.rules().text_of_version("one", 2).await.unwrap().unwrap().contains("edited"));
 }

@@ -25,6 +25,7 @@ mod reading;
 mod real_logs;
 mod rule_limits;
 mod rule_plans;
+mod rule_syncs;
 mod rule_trials;
 mod spellings;
 mod subsearches;

@@ -111,7 +111,12 @@ export function editor(params, signal, onChange) {
         [text.value, text.disabled] = [rule.text, false];
         baseline = text.value;
         const matched = params.get("matched") ?? rule.version;
-        fill(output, Number(matched) !== rule.version && earlierText(rule, Number(matched), signal));
+        const synced = `This rule comes from ${rule.origin}. The next sync undoes what you change here.`;
+        fill(
+          output,
+          Number(matched) !== rule.version && earlierText(rule, Number(matched), signal),
+          rule.origin && h("div", "said warn", synced),
+        );
         showTop();
       },
       (error) => {

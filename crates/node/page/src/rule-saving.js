@@ -3,7 +3,7 @@
 import { call, list, Refusal } from "./api.js";
 
 /** @typedef {{ids: string[], silenced: string[], unsilenced: string[], doubled: string[][], unmapped?: string[]}} Plan */
-/** @typedef {{id: string, version: number, text: string}} Saved */
+/** @typedef {{id: string, version: number, text: string, origin?: string}} Saved */
 
 /** @param {string[]} texts @param {string[]} [remove] @returns {Promise<Plan>} */
 export const planOf = (texts, remove) => call("rule-plans", { body: { texts, remove } });

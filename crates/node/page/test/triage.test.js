@@ -1,8 +1,22 @@
 // A shift's work on alerts, at a laptop's size.
 
 import assert from "node:assert/strict";
+import { mkdirSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
-import { addRules, addSource, jsonLines, land, open, page, press, rows, setUp, spoor } from "./rig.js";
+import {
+  addRules,
+  addSource,
+  folder,
+  jsonLines,
+  land,
+  open,
+  page,
+  press,
+  rows,
+  setUp,
+  spoor,
+} from "./rig.js";
 
 const login = (/** @type {string} */ user) => ({ result: "failed", user });
 const alerts = (/** @type {string[]} */ ...options) =>
@@ -91,4 +105,12 @@ test("a typed comment outlasts a reload and is added once, and an alert can be u
 test("on a phone the comment has room", async () => {
   await page.setViewportSize({ width: 375, height: 700 });
   assert.ok((await page.getByLabel("Comment").boundingBox()).width > 180);
+});
+
+test("the editor warns that a sync will undo a change", async () => {
+  mkdirSync(join(folder, "synced"));
+  writeFileSync(join(folder, "synced", "a.yml"), "id: synced\nquery: nothing\n");
+  spoor("rule", "sync", join(folder, "synced"), "--origin", "acme/rules");
+  await open("rules", { id: "synced" });
+  await page.getByText("This rule comes from acme/rules.").waitFor();
 });

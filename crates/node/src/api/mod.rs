@@ -14,6 +14,7 @@ mod groups;
 mod list_end;
 mod metrics;
 mod queries;
+mod rule_syncs;
 mod rules;
 mod search;
 mod sessions;
@@ -82,6 +83,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/sources/{name}/reindex", post(sources::reindex))
         .route("/sources/{name}/dismissals", post(sources::dismiss))
         .route("/rules", post(rules::add))
+        .route("/rule-syncs", post(rule_syncs::sync))
         .route("/rules/{id}", delete(rules::remove))
         .route("/triage", post(triage::change))
         .route("/alerts/{id}/exception", post(exceptions::add))

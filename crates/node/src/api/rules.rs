@@ -90,7 +90,11 @@ pub(super) async fn show(
     ) {
         return Err(absent());
     }
-    Ok(Json(json!({ "id": id, "text": text, "version": version })))
+    let mut rule = json!({ "id": id, "text": text, "version": version });
+    if let Some(origin) = book.origin(&node.catalog.latest(&caller), &id).await? {
+        rule["origin"] = origin.into();
+    }
+    Ok(Json(rule))
 }
 
 pub(super) async fn add(

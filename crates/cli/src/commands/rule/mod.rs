@@ -1,17 +1,23 @@
 //! `spoor rule`.
 
+mod files;
+mod origin;
+mod samples;
+mod sync;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use spoor_model::{Clock, SystemClock};
 use spoor_node::{RuleTrial, load_rules};
-use walkdir::WalkDir;
+use spoor_rules::RuleSet;
 
+use self::files::{files_under, read_text, rule_files};
 use super::ListArgs;
 use super::scope::{Scope, parse_span};
 use super::search::Shown;
@@ -29,6 +35,8 @@ pub enum Command {
         #[arg(long)]
         replace_lost: bool,
     },
+    /// Add, change and remove rules in one commit, until those that came from a folder equal it
+    Sync(sync::Args),
     /// List the saved rules, and the sources that feed each
     List(ListArgs),
     /// Show how many live alerts each rule has raised, and how they were closed
@@ -42,14 +50,13 @@ pub enum Command {
     Show { id: String },
     /// Stop running a rule, and remove the exceptions that were made from its alerts. The alerts stay
     Remove { id: String },
-    /// Run a rule file, or a folder of them, on log files. Needs no node. Exits with 0 on a match, 1 on none, and 3
-    /// if some rules were refused
+    /// Run a rule file, or a folder of them, on log files or else on their own samples. Needs no node. Exits with 1 if
+    /// the logs have no match or a sample fails, and 3 if some rules were refused
     Test {
         rule: PathBuf,
-        #[arg(required = true)]
         logs: Vec<PathBuf>,
         /// The source that the files count as coming from [default: the first that the rule names]
-        #[arg(long, value_name = "NAME")]
+        #[arg(long, value_name = "NAME", requires = "logs")]
         source: Option<String>,
         #[command(flatten)]
         settings: Box<Settings>,
@@ -80,6 +87,7 @@ pub enum Command {
 pub async fn run(command: Command, client: Client) -> Result<ExitCode> {
     match command {
         Command::Add { paths, replace_lost } => return add(&paths, replace_lost, &client).await,
+        Command::Sync(args) => sync::run(args, &client).await?,
         Command::Test { rule, logs, source, settings, list } => {
             return test(&rule, &logs, source, &settings, &list);
         }
@@ -106,9 +114,9 @@ pub async fn run(command: Command, client: Client) -> Result<ExitCode> {
         Command::List(list) => {
             let rules = client.get(&["rules"]).list().await?;
             let mut columns = vec!["id", "version", "enabled", "level", "fed_by", "title", "error"];
-            if rules.iter().any(|rule| rule["expires"].is_string()) {
-                columns.push("expires");
-            }
+            columns.extend(
+                ["expires", "origin"].iter().filter(|key| rules.iter().any(|rule| rule[*key].is_string())),
+            );
             print_list(list.output, &columns, &rules)?;
             let unfed = Vec::from_iter(rules.iter().filter(|rule| is_unfed(rule)));
             note(&format!("{} rules; no source feeds {} of them", rules.len(), unfed.len()));
@@ -177,6 +185,12 @@ async fn add(paths: &[PathBuf], replace_lost: bool, client: &Client) -> Result<E
     say(&counts.iter().map(|(status, count)| format!("{count} {status}")).collect::<Vec<_>>().join(", "))?;
     note_side_effects(&plan);
     remove_retitled(&plan, &outcomes, client).await;
+    note_on_saved(&outcomes, client).await?;
+    Ok(if refused > 0 { EXIT_PARTIAL.into() } else { ExitCode::SUCCESS })
+}
+
+/// Says which of the rules cannot fire, or may not say what was meant.
+async fn note_on_saved(outcomes: &[Value], client: &Client) -> Result<()> {
     let ids: BTreeSet<_> = outcomes.iter().map(|outcome| cell(&outcome["id"])).collect();
     let rules = client.get(&["rules"]).list().await?;
     let offered = || rules.iter().filter(|rule| ids.contains(&cell(&rule["id"])));
@@ -186,7 +200,7 @@ async fn add(paths: &[PathBuf], replace_lost: bool, client: &Client) -> Result<E
         note(&format!("No source feeds {} of them yet; `spoor rule list` shows which.", unfed.len()));
         note_missing_logsources(&unfed);
     }
-    Ok(if refused > 0 { EXIT_PARTIAL.into() } else { ExitCode::SUCCESS })
+    Ok(())
 }
 
 fn note_side_effects(plan: &Value) {
@@ -272,7 +286,19 @@ fn test(
         }
     }
     ensure!(!rules.is_empty(), "every rule was refused");
-    let mut trial = RuleTrial::new(rules, source, serde_json::from_value(settings.to_json()?)?)?;
+    let settings = serde_json::from_value(settings.to_json()?)?;
+    if logs.is_empty() {
+        let set = RuleSet::compile(rules.clone());
+        for refusal in set.refusals() {
+            is_any_refused = true;
+            note(&format!("refused {}: {refusal}", refusal.rule.as_deref().unwrap_or_default()));
+        }
+        if !samples::all_pass(&set, &rules, &settings) {
+            return Ok(ExitCode::FAILURE);
+        }
+        return Ok(if is_any_refused { EXIT_PARTIAL.into() } else { ExitCode::SUCCESS });
+    }
+    let mut trial = RuleTrial::new(rules, source, settings)?;
     let (mut printer, mut matches, mut printed) = (Printer::new(list.output), 0, Ok(()));
     let mut show = |found: Value| {
         matches += 1;
@@ -301,50 +327,4 @@ fn test(
         return Ok(EXIT_PARTIAL.into());
     }
     Ok(if matches == 0 { EXIT_NO_MATCH.into() } else { ExitCode::SUCCESS })
-}
-
-fn rule_files(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
-    let is_yaml = |path: &Path| {
-        path.extension()
-            .is_some_and(|end| end.eq_ignore_ascii_case("yml") || end.eq_ignore_ascii_case("yaml"))
-    };
-    let files = files_under(paths, |path, is_hidden| !is_hidden && is_yaml(path))?;
-    ensure!(!files.is_empty(), "there are no .yml or .yaml files there");
-    Ok(files)
-}
-
-/// The files that are named, and the wanted ones in the folders that are. `wanted` is told if one is hidden there.
-fn files_under(paths: &[PathBuf], wanted: impl Fn(&Path, bool) -> bool) -> Result<Vec<PathBuf>> {
-    let mut files = Vec::new();
-    for path in paths {
-        let is_hidden = |entry: &Path| {
-            entry
-                .strip_prefix(path)
-                .is_ok_and(|it| it.iter().any(|name| name.as_encoded_bytes().starts_with(b".")))
-        };
-        for entry in WalkDir::new(path).follow_links(true).sort_by_file_name() {
-            // Editors keep their locks as hidden links that lead nowhere.
-            if entry
-                .as_ref()
-                .is_err_and(|error| error.path().is_some_and(|it| is_hidden(it) && !wanted(it, true)))
-            {
-                continue;
-            }
-            // The error's text already holds its cause, which would otherwise be printed twice.
-            let entry = entry.map_err(|error| anyhow!("{error}"))?;
-            if !entry.file_type().is_dir()
-                && (entry.depth() == 0 || wanted(entry.path(), is_hidden(entry.path())))
-            {
-                files.push(entry.into_path());
-            }
-        }
-    }
-    Ok(files)
-}
-
-fn read_text(path: &Path) -> Result<String> {
-    let bytes = std::fs::read(path)?;
-    let (text, _, malformed) = encoding_rs::UTF_8.decode(&bytes);
-    ensure!(!malformed, "it is neither UTF-8 nor UTF-16");
-    Ok(text.into_owned())
 }
