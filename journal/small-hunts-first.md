@@ -35,6 +35,20 @@ It is a little bolder, so large hunts on other nodes give way too, as [scans do]
 With that, the order by rank matters less. Without it, the flood slows all else 5.1 times and not 3.7, and at a limit of 100 with a burst of 0.1 s the longest wait is 3.0 s and not 0.76.
 Forty small hunts at once take 1.21 and 1.34 times their requests, on one process and on three, against 1.18 and 1.31 before.
 
+On a real node at a limit of 100, two small hunts then took 0.41 and 1.43 s (load 220), where they took up to 4.3 and 5.7 s in two runs without ranks. The test that found the problem starts
+the large hunt 3 s before, and its first 256 reads count as a small hunt's. Simulated 30 times:
+
+| One process at 100 | Median; longest | A burst's requests: 12 processes at 300; 1 at 20 |
+|---|--:|--:|
+| As above | 0.38; 1.99 | |
+| A hunt that has proved large tries again at the other rate | 0.34; 1.96 | |
+| A small hunt's pauses after refusals do not grow | 0.44; 3.49 | |
+| **The small hunts' rate stays at 25 a second or more** | **0.36; 1.14** | 1.67; 1.34 |
+| At 50 or more | 0.39; 0.73 | 1.81; 1.67 |
+
+So both of my first guesses were wrong: the rate had been cut to a few reads a second. With one rate for all, those bursts take 1.58 and 1.24 times their requests.
+The least rate also takes the first column of the table above to 0.30; 0.72, and leaves the others as they are.
+
 **The aim was twice the wait alone. It is met at the median from a limit of 500, and missed in the tail and at 100.** A refused read costs a round trip, and at 100
 the reads need 0.2 s of the whole limit once a large hunt has used up the burst. Only leaving part of the limit unused would avoid both.
 

@@ -72,8 +72,9 @@ pub(crate) struct Temper {
 impl Temper {
     pub const NORMAL: Self =
         Self { top_rate: 1_000.0, least_rate: 2.0, gain: 0.12, lone_gain: 0.1, most_trust: 2_048 };
-    /// Only a little bolder: at 0.25, a flood of small hunts would leave a tenth of the bucket to all else.
-    pub const SMALL_HUNTS: Self = Self { gain: 0.16, ..Self::NORMAL };
+    /// Only a little bolder: at 0.25, a flood of small hunts would leave a tenth of the bucket to all else. The least rate
+    /// keeps a large hunt's first reads, which count as a small one's, from leaving the next hunt a trickle.
+    pub const SMALL_HUNTS: Self = Self { gain: 0.16, least_rate: 25.0, ..Self::NORMAL };
     pub const BACKGROUND: Self =
         Self { top_rate: 500.0, least_rate: 0.5, gain: 0.03, lone_gain: 0.07, most_trust: 0 };
 }

@@ -333,6 +333,23 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn the_first_reads_of_a_large_hunt_do_not_slow_the_next_small_one() {
+        let mut waits = Vec::new();
+        for seed in 0..30 {
+            let (bucket, traffic) =
+                (Bucket { burst_seconds: 1.0, ..Bucket::new(100.0) }, Traffic::of_a_bucket());
+            bucket.state.lock().2 = StdRng::seed_from_u64(seed);
+            let (large, small) = (ReadCounters::of_a_hunt(), ReadCounters::of_a_hunt());
+            let small =
+                sleep(Duration::from_millis(1_000 + 100 * seed)).then(|()| bucket.time(&traffic, &small, 20));
+            waits.push(tokio::join!(bucket.time(&traffic, &large, 700), small).1);
+        }
+        waits.sort_by(f64::total_cmp);
+        println!("a small hunt takes {:.2} s, and at most {:.2}", waits[15], waits[29]);
+        assert!(waits[15] < 0.6 && waits[29] < 1.5);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_burst_of_small_hunts_takes_few_more_requests() {
         for (processes, limit) in [(1, 200.0), (3, 300.0)] {
             let mut requests = Vec::new();
