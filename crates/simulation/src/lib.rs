@@ -4,8 +4,10 @@ mod link;
 mod lockstep;
 mod process;
 mod samples;
+mod workers;
 
 pub use link::{Lie, Link, Traffic};
 pub use lockstep::Lockstep;
 pub use process::{Process, Status};
 pub use samples::Samples;
+pub use workers::WorkerTasks;

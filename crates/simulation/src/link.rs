@@ -96,6 +96,7 @@ impl Link {
 
     async fn exchange<T>(&self, request: impl Future<Output = T>) -> T {
         self.process.step().await;
+        self.process.delay_if_slow().await;
         let reply = request.await;
         self.process.step().await;
         reply
@@ -107,13 +108,14 @@ impl Link {
             .flatten()
             .boxed()
     }
-}
 
-async fn transfer(bytes: u64) {
-    // Timers count whole milliseconds, so a shorter wait would be rounded up.
-    let time = Duration::from_millis((bytes as f64 / BYTES_PER_SECOND * 1e3).round() as u64);
-    if !time.is_zero() {
-        tokio::time::sleep(time).await;
+    pub async fn transfer(&self, bytes: u64) {
+        self.process.carry_if_slow(bytes).await;
+        // Timers count whole milliseconds, so a shorter wait would be rounded up.
+        let time = Duration::from_millis((bytes as f64 / BYTES_PER_SECOND * 1e3).round() as u64);
+        if !time.is_zero() {
+            tokio::time::sleep(time).await;
+        }
     }
 }
 
@@ -137,7 +139,7 @@ impl ObjectStore for Link {
             let bytes = payload.content_length() as u64;
             self.traffic.lock().puts += 1;
             self.traffic.lock().bytes_written += bytes;
-            transfer(bytes).await;
+            self.transfer(bytes).await;
             self.store.put_opts(location, payload, options).await
         })
         .await
@@ -161,7 +163,7 @@ impl ObjectStore for Link {
             }
             let bytes = if has_body { reply.range.end - reply.range.start } else { 0 };
             self.traffic.lock().bytes_read += bytes;
-            transfer(bytes).await;
+            self.transfer(bytes).await;
             Ok(GetResult { meta: redate(reply.meta), ..reply })
         })
         .await

@@ -11,6 +11,11 @@ use spoor_model::Environment;
 use spoor_net::{Frames, NetError, NodeAddress, Transport};
 use tokio::sync::watch;
 
+/// Of all that the process sends.
+const SLOW_LINK_DELAY: Duration = Duration::from_millis(200);
+/// 100 Mbit/s.
+const SLOW_LINK_BYTES_PER_MS: u64 = 12_500;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Status {
     #[default]
@@ -27,6 +32,9 @@ pub struct Process {
     fate: Mutex<Option<(u64, Status)>>,
     /// The share of calls that are lost or delayed, on the way out and on the way back alike.
     message_fault_rate: Mutex<f64>,
+    has_slow_link: Mutex<bool>,
+    /// Transfers take turns on a slow link.
+    link: tokio::sync::Mutex<()>,
 }
 
 impl Process {
@@ -46,6 +54,24 @@ impl Process {
 
     pub fn set_message_fault_rate(&self, rate: f64) {
         *self.message_fault_rate.lock() = rate;
+    }
+
+    /// To its peers and the store alike.
+    pub fn set_slow_link(&self, is_slow: bool) {
+        *self.has_slow_link.lock() = is_slow;
+    }
+
+    pub(crate) async fn delay_if_slow(&self) {
+        if *self.has_slow_link.lock() {
+            tokio::time::sleep(SLOW_LINK_DELAY).await;
+        }
+    }
+
+    pub(crate) async fn carry_if_slow(&self, bytes: u64) {
+        for _ in (0..bytes / SLOW_LINK_BYTES_PER_MS).take_while(|_| *self.has_slow_link.lock()) {
+            let _turn = self.link.lock().await;
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
     }
 
     pub async fn wait_for(&self, condition: impl Fn(Status) -> bool) {
@@ -104,6 +130,7 @@ impl Transport for Wire {
         let (request_strays, reply_is_lost) = (unlucky(), unlucky());
         let delay = Duration::from_millis(dice.random() % MESSAGE_DELAY_MAX_MS);
         let mut frames = self.network.open(node, service, request);
+        let peer = callee.clone().filter(|callee| !Arc::ptr_eq(callee, &caller));
         let awake = move || {
             let callee = callee.clone();
             async move {
@@ -114,6 +141,9 @@ impl Transport for Wire {
         };
         let call = async move {
             caller.step().await;
+            if peer.is_some() {
+                caller.delay_if_slow().await;
+            }
             if request_strays {
                 // The caller gives up on it, but it arrives all the same, perhaps after its retry.
                 tokio::spawn(async move {
@@ -125,8 +155,11 @@ impl Transport for Wire {
             }
             awake().await;
             let arrive = move |frame| {
-                let (caller, awake) = (caller.clone(), awake());
+                let (caller, peer, awake) = (caller.clone(), peer.clone(), awake());
                 async move {
+                    if let Some(peer) = peer {
+                        peer.delay_if_slow().await;
+                    }
                     awake.await;
                     caller.step().await;
                     if reply_is_lost { connection_lost() } else { frame }

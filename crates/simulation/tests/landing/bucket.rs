@@ -1,4 +1,7 @@
 //! A bucket of logs whose old keys are computed, so that it can have a billion.
+//!
+//! Computing takes no simulated time. So that a file can be large, it is one gzipped line and then zeros, and reading it
+//! holds the node's cores for as long as indexing a real file of that size would.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -12,14 +15,23 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use object_store::memory::InMemory;
 use object_store::{
-    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt,
-    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    CopyOptions, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use parking_lot::Mutex;
 use spoor_model::Timestamp;
 use spoor_simulation::Link;
 use spoor_store::{Path, Store};
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
+pub const COMPRESSION: u64 = 8;
+/// What searches leave of a core with all Sigma rules. The peak then takes half of the cores.
+const LOG_BYTES_PER_CORE_MS: u64 = 45_000;
+/// Nodes that begin a file within this time of each other are taken to index a stripe each.
+const TOGETHER: Duration = Duration::from_millis(300);
+/// Only a discoverer that notes the lines of a waiting object reads more at once.
+const INDEXERS_RANGE_BYTES: u64 = 2 << 20;
 const PAGE: usize = 1_000;
 /// On top of a read's latency.
 const LISTING_TIME: Duration = Duration::from_millis(75);
@@ -32,6 +44,8 @@ pub struct Bucket {
     old: OldKeys,
     pub contents: Store,
     landed: Mutex<BTreeMap<String, ObjectMeta>>,
+    /// When nodes began to read each large file.
+    readings: Mutex<BTreeMap<Path, Vec<Instant>>>,
     pub listings: AtomicU64,
 }
 
@@ -46,6 +60,7 @@ impl Bucket {
             old,
             contents: Arc::new(InMemory::new()),
             landed: Mutex::default(),
+            readings: Mutex::default(),
             listings: 0.into(),
         })
     }
@@ -54,10 +69,15 @@ impl Bucket {
         Self::new((0, |_| unreachable!()))
     }
 
-    pub async fn land(&self, key: &str, text: String, now: Timestamp) {
-        let size = text.len() as u64;
-        let put = self.contents.put(&key.into(), text.into()).await.unwrap();
+    pub async fn land(&self, key: &str, bytes: Vec<u8>, zeros: u64, now: Timestamp) {
+        let size = bytes.len() as u64 + zeros;
+        let put = self.contents.put(&key.into(), bytes.into()).await.unwrap();
         self.landed.lock().insert(key.into(), meta(key, now, size, put.e_tag));
+    }
+
+    fn nodes_sharing(&self, file: &Path, began: Instant) -> u64 {
+        let is_with_it = |other: &&Instant| began.max(**other) - began.min(**other) < TOGETHER;
+        self.readings.lock().get(file).map_or(1, |it| it.iter().filter(is_with_it).count().max(1) as u64)
     }
 
     fn page(&self, after: &str) -> Vec<ObjectMeta> {
@@ -82,7 +102,48 @@ impl Bucket {
 
 /// One node's way to it. A listing ends after a page, which is all that Spoor reads of one.
 #[derive(Debug)]
-pub struct Client(pub Arc<Bucket>, pub Link);
+pub struct Client(pub Arc<Bucket>, pub Link, pub Arc<Cores>);
+
+#[derive(Debug)]
+pub struct Cores {
+    free: Semaphore,
+    /// A file keeps no more threads busy than there are, however many of its ranges are under way.
+    threads: Mutex<BTreeMap<Path, Arc<Semaphore>>>,
+    began: Mutex<BTreeMap<Path, Instant>>,
+}
+
+impl Cores {
+    pub const COUNT: usize = 4;
+
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self {
+            free: Semaphore::new(Self::COUNT),
+            threads: Mutex::default(),
+            began: Mutex::default(),
+        })
+    }
+
+    /// False for a retry, or a stripe that it takes over.
+    fn begin(&self, file: &Path) -> bool {
+        *self.began.lock().entry(file.clone()).or_insert_with(Instant::now) == Instant::now()
+    }
+
+    fn began(&self, file: &Path) -> Instant {
+        self.began.lock().get(file).copied().unwrap_or_else(Instant::now)
+    }
+
+    async fn index(&self, file: &Path, stored_bytes: u64) {
+        let all = || Semaphore::new(Self::COUNT).into();
+        let threads = self.threads.lock().entry(file.clone()).or_insert_with(all).clone();
+        let (_thread, mut left) =
+            (threads.acquire().await, stored_bytes * COMPRESSION / LOG_BYTES_PER_CORE_MS);
+        while left > 0 {
+            let (_core, slice) = (self.free.acquire().await, left.min(20));
+            tokio::time::sleep(Duration::from_millis(slice)).await;
+            left -= slice;
+        }
+    }
+}
 
 impl fmt::Display for Client {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -93,8 +154,26 @@ impl fmt::Display for Client {
 #[async_trait]
 impl ObjectStore for Client {
     async fn get_opts(&self, key: &Path, options: GetOptions) -> Result<GetResult> {
-        let reply = self.1.get_opts(key, options).await?;
-        Ok(GetResult { meta: self.0.landed.lock()[key.as_ref()].clone(), ..reply })
+        let meta = || self.0.landed.lock()[key.as_ref()].clone();
+        if key.extension() != Some("gz") || options.head {
+            let reply = self.1.get_opts(key, options).await?;
+            return Ok(GetResult { meta: meta(), ..reply });
+        }
+        let range = options.range.as_ref().map_or(0..meta().size, |it| it.as_range(meta().size).unwrap());
+        let is_glimpse = range.end - range.start > INDEXERS_RANGE_BYTES;
+        if range.start == 0 && !is_glimpse && self.2.begin(key) {
+            self.0.readings.lock().entry(key.clone()).or_default().push(Instant::now());
+        }
+        let reply = self.1.get_opts(key, GetOptions { range: None, ..options }).await?;
+        self.1.transfer(range.end - range.start).await;
+        // Each node inflates all of it, which is an eighth of the work. To hash its lines is as much again.
+        let (bytes, nodes) = (range.end - range.start, self.0.nodes_sharing(key, self.2.began(key)));
+        self.2.index(key, bytes / 8 + if is_glimpse { bytes / 8 } else { bytes * 7 / 8 / nodes }).await;
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        let line = self.0.contents.get(key).await?.bytes().await?;
+        bytes.iter_mut().zip(line.iter().skip(range.start as usize)).for_each(|(to, from)| *to = *from);
+        let payload = GetResultPayload::Stream(stream::iter([Ok(bytes.into())]).boxed());
+        Ok(GetResult { meta: meta(), range, payload, ..reply })
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {

@@ -14,15 +14,19 @@ use spoor_indexer::{Config, Indexer};
 use spoor_model::{Clock, Environment, SourceSettings, Timestamp};
 use spoor_net::Services;
 use spoor_net::memory::Network;
-use spoor_simulation::{Link, Lockstep, Process, Samples, Status};
+use spoor_search::{Opener, OwnReads, Searcher};
+use spoor_simulation::{Link, Lockstep, Process, Samples, Status, WorkerTasks};
 use spoor_store::Store;
 use tokio::time::{Instant, sleep};
 
-use crate::bucket::{Bucket, Client};
+use crate::bucket::{Bucket, COMPRESSION, Client, Cores};
 
 /// 2026-05-28, 20:26:40.
 pub const START: Timestamp = Timestamp::from_seconds(1_780_000_000);
+/// Nodes are dealt out to them in turn.
+pub const ZONES: usize = 3;
 const WORD: &str = "canary";
+const INDEX: &str = "s3://index";
 
 struct SimulatedClock(Instant);
 
@@ -53,6 +57,7 @@ pub struct Node {
     pub links: Vec<Link>,
     pub catalog: Catalog,
     pub indexer: Indexer,
+    pub searcher: Searcher,
     alerts: Alerts,
 }
 
@@ -100,11 +105,11 @@ impl Cluster {
         // Nothing is sent there: the webhook takes every request.
         let url = Some("http://localhost/alerts".into());
         alerts
-            .add_destination(NewDestination { name: "hook".into(), url, ..Default::default() })
+            .add_destination(NewDestination { name: "pager".into(), url, ..Default::default() })
             .await
             .unwrap();
         let add = |number| {
-            let (name, url) = (format!("s{number}"), format!("s3://{number}/logs"));
+            let (name, url) = (format!("s{number}"), format!("s3://logs{number}"));
             let settings = SourceSettings { retention_days: Some(1), ..Default::default() };
             catalog.commit(Command::AddSource { name, url, added_at: START, settings })
         };
@@ -122,7 +127,8 @@ impl Cluster {
             process.transport(self.network.join(&address, services.clone()), find, environment.clone());
         let mut links = vec![Link::new(self.index.clone(), process.clone(), seed)];
         let index: Store = Arc::new(links[0].clone());
-        let me = Member::new(address.clone(), 4);
+        let zone = Some(format!("zone{}", self.nodes.len() % ZONES));
+        let (me, cores) = (Member { zone, ..Member::new(&address, Cores::COUNT as u32) }, Cores::new());
         let catalog = Catalog::start(
             index.clone(),
             transport.clone(),
@@ -137,15 +143,28 @@ impl Cluster {
         let client = |(number, bucket): (usize, &Arc<Bucket>)| {
             let link = Link::new(bucket.contents.clone(), process.clone(), self.dice.random());
             links.push(link.clone());
-            (format!("s3://{number}/logs"), Arc::new(Client(bucket.clone(), link)) as Store)
+            (format!("s3://logs{number}"), Arc::new(Client(bucket.clone(), link, cores.clone())) as Store)
         };
-        let clients = BTreeMap::from_iter(self.buckets.iter().enumerate().map(client));
+        let mut clients = BTreeMap::from_iter(self.buckets.iter().enumerate().map(client));
+        clients.insert(INDEX.into(), index.clone());
+        let stores = clients.clone();
+        let opener: Opener = Arc::new(move |url, _| Ok(stores[url].clone()));
+        let threads = [(); 2].map(|()| vec![tokio::runtime::Handle::current()]);
+        let own_reads = Some(OwnReads { opener: opener.clone(), threads });
+        let searcher = Searcher::start(
+            catalog.clone(),
+            transport.clone(),
+            &services,
+            INDEX,
+            Arc::new(WorkerTasks(opener.clone())),
+            spoor_search::Config { own_reads, ..Default::default() },
+        );
         let mut config = Config {
-            threads: 4,
+            threads: Cores::COUNT,
             scheduler: Arc::new(Lockstep),
             open: Arc::new(move |url, _| Ok(clients[url].clone())),
             cloud: Arc::default(),
-            ..Config::new(address.clone(), index, "s3://index".into())
+            ..Config::new(address.clone(), index, INDEX.into())
         };
         (self.configure)(&mut config);
         let indexer = Indexer::start(
@@ -156,7 +175,7 @@ impl Cluster {
             environment,
             config,
         );
-        self.nodes.push(Node { address, process, links, catalog, indexer, alerts });
+        self.nodes.push(Node { address, process, links, catalog, indexer, searcher, alerts });
     }
 
     pub fn kill(&self, number: usize) {
@@ -168,12 +187,28 @@ impl Cluster {
         self.network.leave(&node.address);
     }
 
+    /// The next file's number and its only line.
+    fn next_file(&self) -> (usize, String) {
+        let (mut landed, now) = (self.landed.lock(), self.clock.now());
+        let number = landed.len();
+        landed.push(Instant::now());
+        (number, format!("{now} {WORD} {} {number}\n", address_in(number)))
+    }
+
     /// Its key is `prefix` and a rising number.
     pub async fn land(&self, bucket: usize, prefix: &str) {
-        let (number, now) = (self.landed.lock().len(), self.clock.now());
-        self.landed.lock().push(Instant::now());
-        let text = format!("{now} {WORD} {number}\n");
-        self.buckets[bucket].land(&format!("{prefix}{number:06}.log"), text, now).await;
+        let (number, text) = self.next_file();
+        self.buckets[bucket]
+            .land(&format!("{prefix}{number:06}.log"), text.into(), 0, self.clock.now())
+            .await;
+    }
+
+    pub async fn land_large(&self, bucket: usize, log_bytes: u64) {
+        let (number, text) = self.next_file();
+        let mut gzip = flate2::write::GzEncoder::new(Vec::new(), Default::default());
+        std::io::Write::write_all(&mut gzip, text.as_bytes()).unwrap();
+        let (key, bytes) = (format!("file-b{number:06}.log.gz"), gzip.finish().unwrap());
+        self.buckets[bucket].land(&key, bytes, log_bytes / COMPRESSION, self.clock.now()).await;
     }
 
     /// Ten a second, in buckets chosen at random.
@@ -184,7 +219,7 @@ impl Cluster {
         }
     }
 
-    /// Of the files that have landed since then, once all have alerted.
+    /// Of the files that have landed since then, in that order, once all have alerted.
     pub async fn waits(&self, since: Instant) -> Samples {
         let (landed, deadline) = (self.landed.lock().clone(), Instant::now() + Duration::from_mins(1));
         while self.webhook.0.lock().len() < landed.len() {
@@ -196,11 +231,16 @@ impl Cluster {
         assert_eq!(alerts.len(), landed.len());
         let delivered = self.webhook.0.lock();
         let waits = alerts.iter().filter_map(|alert| {
-            let landed = landed[alert.raw.rsplit(' ').next().unwrap().parse::<usize>().unwrap()];
-            (landed >= since).then(|| delivered[&alert.id.to_string()] - landed)
+            let number: usize = alert.raw.rsplit(' ').next().unwrap().parse().unwrap();
+            (landed[number] >= since).then(|| (number, delivered[&alert.id.to_string()] - landed[number]))
         });
-        Samples(waits.collect())
+        Samples(BTreeMap::from_iter(waits).into_values().collect())
     }
+}
+
+/// Only the file of this number has it.
+pub fn address_in(file: usize) -> String {
+    format!("10.7.{}.{}", file / 256, file % 256)
 }
 
 /// The runtime is never dropped, since threads in lockstep wait for it.

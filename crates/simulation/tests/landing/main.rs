@@ -1,8 +1,9 @@
 //! How long a file takes from landing to its delivered alert, on simulated time, with S3's latency and 1% errors.
-//! Computing takes no time here, so these are the waits of the protocols alone. `--nocapture` shows the figures.
+//! Outside `peak`, computing takes no time, so these are the waits of the protocols alone. `--nocapture` shows the figures.
 
 mod bucket;
 mod cluster;
+mod peak;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;

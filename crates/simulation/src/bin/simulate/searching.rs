@@ -5,18 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt};
+use futures::StreamExt;
 use spoor_catalog::Catalog;
 use spoor_model::TimeRange;
 use spoor_net::{Services, Transport};
 use spoor_search::{
-    Config, Event, GapCode, Lane, Launched, Launcher, Line, Opener, OwnReads, Process, SearchError,
-    SearchRequest, Searcher, Uncovered, serve_worker,
+    Config, Event, GapCode, Line, Opener, OwnReads, SearchError, SearchRequest, Searcher, Uncovered,
 };
+use spoor_simulation::WorkerTasks;
 use spoor_store::Store;
 use tokio::time::Instant;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::excuses::{Objects, Outage};
 use crate::history::{History, Versions};
@@ -40,27 +38,6 @@ pub fn start(
     // Merges and routers come so soon here that few segments are left to filters.
     let config = Config { own_reads, filtered_segments_min: 1, ..Config::default() };
     Searcher::start(catalog, transport, services, INDEX_URL, Arc::new(WorkerTasks(opener)), config)
-}
-
-struct WorkerTasks(Opener);
-
-struct WorkerTask {
-    _task: AbortOnDropHandle<()>,
-}
-
-impl Process for WorkerTask {
-    fn wants_processor(&self) -> bool {
-        false
-    }
-}
-
-impl Launcher for WorkerTasks {
-    fn launch(&self, _: Lane) -> BoxFuture<'static, std::io::Result<Launched>> {
-        let (ours, theirs) = tokio::io::duplex(1 << 16);
-        let _task = AbortOnDropHandle::new(tokio::spawn(serve_worker(Box::new(theirs), self.0.clone())));
-        std::future::ready(Ok(Launched { stream: Box::new(ours), process: Box::new(WorkerTask { _task }) }))
-            .boxed()
-    }
 }
 
 #[derive(Default)]
