@@ -37,7 +37,8 @@ pub struct Config {
     pub segment_memory_bytes: usize,
     /// A batch of new files aims at this much text, and at twice as much in a backlog. The leader's applies.
     pub fresh_batch_work: u64,
-    /// A node takes more than two batches of new files only while each thread has less text than this. About a second's worth.
+    /// About a second's worth of text. A new file gets a thread for each so many bytes, on several nodes if need be. A node
+    /// takes more than two batches only while each thread has less.
     pub file_work_per_thread: u64,
     /// Bounds the leader's memory. Sources with a backlog share it, and count the rest of their files.
     pub queued_files_max: u64,

@@ -105,6 +105,7 @@ impl Indexer {
         let Self { node, draining, stopped, worker, working } = &indexer;
         lag_relay::offer(node, services);
         views::offer(services);
+        worker.offer_stripes(services);
         moves::lines::offer(services);
         let loops =
             Loops { node: node.clone(), services: services.clone(), stopped: stopped.token().clone() };

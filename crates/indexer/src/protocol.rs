@@ -241,6 +241,23 @@ pub(crate) struct Lease {
     pub files: Vec<LeasedFile>,
 }
 
+/// On one node.
+pub(crate) const THREADS_PER_FILE_MAX: usize = 8;
+
+/// Asks for nodes that have time to index stripes of a lease's only file. Since format 6.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindPartners {
+    pub lease: LeaseId,
+    /// Threads, in all and on the holder.
+    pub wanted: u64,
+    pub own: u64,
+}
+
+impl Request for FindPartners {
+    const SERVICE: &'static str = "dispatch.partners";
+    type Reply = Vec<NodeAddress>;
+}
+
 /// Tells a new dispatcher of an earlier one's lease that is still being worked on. Since format 6.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Claim {

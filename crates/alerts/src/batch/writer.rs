@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
 use spoor_model::{
     AlertBatchMeta, AlertId, FileId, FileRef, ObjectId, RuleInfo, Source, SourceId, Timestamp,
 };
@@ -46,7 +47,7 @@ pub struct MatchedLine<'a> {
 pub(super) type EntryPlace = ((Label, u32), usize);
 
 /// An alert whose ID is that of the first of its log's equal lines.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct DatedAlert {
     pub log: u64,
     pub time: Timestamp,
@@ -71,7 +72,7 @@ pub struct BatchWriter {
 }
 
 /// Upload `bytes` as `meta.object`, of kind `Alerts`, then commit `meta`. The bytes do not depend on the ID.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Batch {
     pub meta: AlertBatchMeta,
     pub bytes: Bytes,

@@ -26,7 +26,7 @@ const SOURCES_WORK_PER_CORE_SECOND: u64 = 12 * MIB;
 const BULK_BATCH_WORK: (u64, u64) = (128 * MIB, 512 * MIB);
 const BATCH_FILES_MAX: usize = 2_000;
 /// A larger file would keep a thread from other fresh files for too long.
-const FRESH_FILE_WORK_MAX: u64 = 1024 * MIB;
+const FRESH_FILE_WORK_MAX: u64 = 2048 * MIB;
 /// Files this large start first, so that a backfill does not end with one of them running alone.
 const LARGE_FILE_WORK: u64 = 256 * MIB;
 /// Counted in ticks rather than time, so that a dispatcher that was itself paused blames nobody.
@@ -452,6 +452,14 @@ impl LeaseQueue {
         }
         self.leases.insert(lease.id, Held::of(keys, now));
         true
+    }
+
+    /// Whether its only file is worth several nodes' time, which a late one is not. Nor may a suspect crash them all.
+    pub fn may_be_shared(&self, id: LeaseId) -> bool {
+        let Some([key]) = self.leases.get(&id).map(|held| &held.files[..]) else { return false };
+        self.entries.get(key).is_some_and(|it| {
+            it.lane == Lane::Fresh && !it.is_late && !it.file.suspect && it.file.troubles == 0
+        })
     }
 
     pub fn is_held(&self, id: LeaseId) -> bool {

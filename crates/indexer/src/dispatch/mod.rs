@@ -2,6 +2,7 @@
 
 mod lease_queue;
 mod overdue;
+mod partners;
 mod service;
 mod stale_files;
 mod throughput;

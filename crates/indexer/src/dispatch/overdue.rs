@@ -21,8 +21,18 @@ struct LeaseTerm {
     holder: NodeAddress,
     lane: Lane,
     sources: BTreeSet<SourceId>,
+    /// Of the holder and its partners together.
+    work: u64,
+    partners: Vec<NodeAddress>,
     began: Instant,
     allowed: Duration,
+}
+
+/// What a node is working on.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Load {
+    pub leases: u64,
+    pub work: u64,
 }
 
 #[derive(Default)]
@@ -37,10 +47,13 @@ pub(super) struct Deadlines {
 
 impl Deadlines {
     pub fn start(&mut self, lease: &Lease, lane: Lane, holder: NodeAddress, now: Instant) {
-        let work: f64 = lease.files.iter().map(|file| file.task.work() as f64).sum();
-        let allowed = ALLOWANCE + Duration::from_secs_f64(work / SLOW_WORK_PER_SECOND);
+        let work = lease.files.iter().map(|file| file.task.work()).fold(0, u64::saturating_add);
+        let allowed = ALLOWANCE + Duration::from_secs_f64(work as f64 / SLOW_WORK_PER_SECOND);
         let sources = lease.files.iter().map(|file| file.task.source).collect();
-        self.running.insert(lease.id, LeaseTerm { holder, lane, sources, began: now, allowed });
+        self.running.insert(
+            lease.id,
+            LeaseTerm { holder, lane, sources, work, partners: Vec::new(), began: now, allowed },
+        );
     }
 
     pub fn tick(
@@ -108,7 +121,8 @@ impl Deadlines {
             "a lease is overdue, and goes to an idle node too"
         );
         let (holder, sources, allowed) = (node.clone(), term.sources.clone(), term.allowed * factor);
-        self.running.insert(id, LeaseTerm { holder, sources, began: now, allowed, lane });
+        self.running
+            .insert(id, LeaseTerm { holder, sources, partners: Vec::new(), began: now, allowed, ..term });
         let is_silent = self.silent.contains(&term.holder);
         self.relieved.insert(old, term);
         Some((old, is_silent))
@@ -118,11 +132,23 @@ impl Deadlines {
         self.late.values().any(|term| term.lane == lane) || self.held_by_silent(lane).is_some()
     }
 
-    /// How many leases each node is working on.
-    pub fn loads(&self, lane: Lane) -> HashMap<NodeAddress, u64> {
-        let mut loads = HashMap::new();
+    pub fn note_partners(&mut self, id: LeaseId, partners: Vec<NodeAddress>) {
+        self.running.entry(id).and_modify(|term| term.partners = partners);
+    }
+
+    /// Nodes with nothing to do are left out.
+    pub fn loads(&self, lane: Lane) -> HashMap<NodeAddress, Load> {
+        let share_of = |term: &LeaseTerm| term.work / (1 + term.partners.len() as u64);
+        let mut loads = HashMap::<_, Load>::new();
         for term in self.running.values().chain(self.overdue()).filter(|term| term.lane == lane) {
-            *loads.entry(term.holder.clone()).or_default() += 1;
+            let load = loads.entry(term.holder.clone()).or_default();
+            (load.leases, load.work) = (load.leases + 1, load.work.saturating_add(share_of(term)));
+        }
+        // Only as work, and until the deadline. Or a holder that hangs would keep its partners from relieving it.
+        for term in self.running.values().filter(|term| term.lane == lane) {
+            term.partners
+                .iter()
+                .for_each(|node| loads.entry(node.clone()).or_default().work += share_of(term));
         }
         loads
     }
@@ -137,5 +163,20 @@ impl Deadlines {
             (now - term.began).as_secs(),
             term.allowed.as_secs().max(1),
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lease_takes_no_thread_of_its_holders_partners() {
+        let (mut deadlines, partners) = (Deadlines::default(), vec!["partner".to_owned()]);
+        let lease = Lease { id: LeaseId(1), files: Vec::new() };
+        deadlines.start(&lease, Lane::Fresh, "holder".into(), Instant::now());
+        deadlines.note_partners(lease.id, partners);
+        let loads = deadlines.loads(Lane::Fresh);
+        assert_eq!((loads["holder"].leases, loads["partner"].leases), (1, 0));
     }
 }

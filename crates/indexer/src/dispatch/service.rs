@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::lease_queue::{LeaseQueue, TICK};
 use super::overdue::Deadlines;
+use super::partners::{self, Candidate};
 use super::stale_files::StaleFiles;
 use super::throughput::Throughput;
 use crate::config::Config;
@@ -145,6 +146,7 @@ fn register(shared: &Shared, services: &Services) {
     answer(shared, services, Dispatcher::heartbeat);
     answer(shared, services, Dispatcher::finish);
     answer(shared, services, Dispatcher::claim);
+    answer(shared, services, Dispatcher::find_partners);
     answer(shared, services, Dispatcher::overview);
     answer(shared, services, Dispatcher::pending);
     answer(shared, services, |it, report: Glimpsed<Report>, now| it.report(report.unpack(), now));
@@ -309,7 +311,7 @@ impl Dispatcher {
         // A node that asked only to fetch ahead may have fallen idle since.
         let loads = self.deadlines.loads(lane);
         let pass_on = |dispatcher: &mut Self, node: &NodeAddress, id| {
-            let has_room = loads.get(node) < Some(&dispatcher.nodes[node].1);
+            let has_room = loads.get(node).is_none_or(|load| load.leases < dispatcher.nodes[node].1);
             let late = has_room.then(|| dispatcher.deadlines.pass_on(lane, node, id, now)).flatten();
             Continue(late.and_then(|(late, is_silent)| dispatcher.lease_queue.reissue(late, id, is_silent)))
         };
@@ -321,6 +323,40 @@ impl Dispatcher {
             self.deadlines.start(&lease, lane, node, now);
         }
         Some(())
+    }
+
+    fn find_partners(
+        &mut self,
+        FindPartners { lease, wanted, own }: FindPartners,
+        _: Instant,
+    ) -> Option<Vec<NodeAddress>> {
+        let holder = self.deadlines.holder(lease).filter(|_| self.lease_queue.may_be_shared(lease))?;
+        let loads = self.deadlines.loads(Lane::Fresh);
+        let is_fit = |node: &&NodeAddress| {
+            *node != holder
+                && !self.falling_silent.contains(*node)
+                && !self.deadlines.is_behind(node, Lane::Fresh)
+        };
+        let nodes = self.members.iter().filter(|member| member.cores > 0).map(|member| &member.address);
+        let candidates = nodes.filter(is_fit).filter_map(|node| {
+            let work = loads.get(node).map_or(0, |load| load.work);
+            Some(Candidate { node, threads: self.nodes.get(node)?.1, work })
+        });
+        let partners = partners::choose(wanted, own, candidates.collect());
+        self.deadlines.note_partners(lease, partners.clone());
+        self.put_least_loaded_first();
+        Some(partners)
+    }
+
+    /// A batch gets all its node's idle threads, so a large file is quickest if others go elsewhere meanwhile. Otherwise
+    /// nodes take turns, which does better, since a load does not show how much of it is done already.
+    fn put_least_loaded_first(&mut self) {
+        let loads = self.deadlines.loads(Lane::Fresh);
+        let work_per_thread =
+            |waiter: &Waiter| Some(loads.get(&waiter.node)?.work / self.nodes.get(&waiter.node)?.1.max(1));
+        for waiters in &mut self.waiters[Lane::Fresh as usize] {
+            waiters.make_contiguous().sort_by_cached_key(work_per_thread);
+        }
     }
 
     fn wait(&mut self, want: Want, now: Instant) -> oneshot::Receiver<Lease> {
@@ -469,7 +505,7 @@ mod tests {
     }
 
     /// The longest that a file waits, when one lands each tick and the first node renews its leases but ends none.
-    fn longest_wait_beside_a_hung_node(nodes: usize, threads: u64) -> Duration {
+    fn longest_wait_beside_a_hung_node(nodes: usize, threads: u64, is_shared: bool) -> Duration {
         let config = Config::new("leader".into(), Arc::new(InMemory::new()), "s3://index".into());
         let mut dispatcher = Dispatcher::new(&config, Environment::system(), &Snapshot::default());
         let member = |number| Member { address: format!("node{number}"), cores: threads as u32, zone: None };
@@ -487,6 +523,10 @@ mod tests {
                     let reply = asked.entry(node.clone()).or_insert_with(|| dispatcher.wait(want, now));
                     let Ok(lease) = reply.try_recv() else { break };
                     asked.remove(&node);
+                    if is_shared {
+                        dispatcher
+                            .find_partners(FindPartners { lease: lease.id, wanted: 16, own: threads }, now);
+                    }
                     if hangs {
                         hung.push(lease.id);
                     } else {
@@ -508,10 +548,15 @@ mod tests {
     }
 
     #[test]
-    fn the_files_of_a_hung_node_go_to_the_others() {
-        for (nodes, threads) in (2..=9).flat_map(|nodes| [1, 2, 4].map(|threads| (nodes, threads))) {
-            let wait = longest_wait_beside_a_hung_node(nodes, threads);
-            assert!(wait.as_secs() < 6, "{wait:?}: {nodes} nodes of {threads} threads");
+    fn the_files_of_a_hung_node_go_to_the_others_whether_or_not_those_are_its_partners() {
+        for is_shared in [false, true] {
+            for (nodes, threads) in (2..=9).flat_map(|nodes| [1, 2, 4].map(|threads| (nodes, threads))) {
+                let wait = longest_wait_beside_a_hung_node(nodes, threads, is_shared);
+                assert!(
+                    wait.as_secs() < 6,
+                    "{wait:?}: {nodes} nodes of {threads} threads, shared: {is_shared}"
+                );
+            }
         }
     }
 }

@@ -10,6 +10,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
 use spoor_alerts::Batch;
 use spoor_catalog::Mark;
 use spoor_model::{Environment, LogSource, ObjectId, Seq, SourceId, TimeRange, Timestamp, VersionId};
@@ -18,6 +19,7 @@ use spoor_rules::RuleSet;
 use spoor_segment::{BuiltSegment, build_segment};
 use spoor_store::ReadError;
 use tokio::sync::mpsc;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::admit::Item;
 use super::as_indexed;
@@ -28,8 +30,9 @@ use super::pass::{Findings, Pass};
 use super::pending_blocks::PendingBlocks;
 use super::pool::Pool;
 use super::stall_detector::StallDetector;
+use crate::protocol::THREADS_PER_FILE_MAX;
 
-const HELPERS_MAX: usize = 7;
+const HELPERS_MAX: usize = THREADS_PER_FILE_MAX - 1;
 const WAITING_BYTES_MAX: usize = 6 << 20;
 /// A helper's tables cost more than it saves on less than this.
 const BYTES_BEFORE_HELP: u64 = 4 << 20;
@@ -38,6 +41,17 @@ const MOST_BYTES_READ_IN_VAIN: u64 = 64 << 20;
 /// Each takes about twice the size at which segments are cut.
 const BUILDS_AT_ONCE: usize = 2;
 const ALERT_MEMORY_BYTES: usize = 24 << 20;
+
+/// Which blocks of each file to index.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Stripe {
+    pub nth: u64,
+    pub of: u64,
+}
+
+impl Stripe {
+    pub const WHOLE: Self = Self { nth: 0, of: 1 };
+}
 
 pub(super) enum Product {
     Segment(BuiltSegment),
@@ -72,6 +86,8 @@ pub(super) struct FileResult {
     /// Likewise, if it is no Parquet.
     pub first_line: Option<Sample>,
     pub digest: Option<u64>,
+    /// Of their sizes, and of which have copies.
+    pub blocks_hash: u64,
     pub version_id: Option<VersionId>,
     /// Some block has no copy.
     pub in_place: bool,
@@ -91,6 +107,7 @@ pub(super) struct ReadResults {
 pub(super) struct Plan {
     pub items: Vec<Arc<Item>>,
     pub rules: RuleSet,
+    pub stripe: Stripe,
     pub options: ReadOptions,
     pub segment_memory_bytes: usize,
     pub environment: Environment,
@@ -126,6 +143,7 @@ pub(super) fn index(plan: Plan, inputs: Vec<FileInput>) -> ReadResults {
         read: Ok(FileSummary::default()),
         time: TimeRange::EMPTY,
         digest: None,
+        blocks_hash: 0,
         version_id: None,
         in_place: false,
         starts_in_place: false,
@@ -230,7 +248,11 @@ impl Crew {
         let stops = item.past.marks.iter().map(|mark| mark.bytes).chain([HEAD_BYTES]);
         let (mut text, offset) = (Marker::stopping_at(stops), Cell::new(0));
         let (is_in_preamble, mut preamble_lines) = (Cell::new(true), 0);
+        let (mut blocks_hash, Stripe { nth, of }) = (0, self.plan.stripe);
         let mut sink = |block: &Block<'_>| {
+            let (is_ours, is_our_first) = (blocks % of == nth, blocks == nth);
+            let shape = [block.bytes().len(), block.record_count(), block.is_copied().into()];
+            blocks_hash = xxh3_64_with_seed(shape.map(usize::to_le_bytes).as_flattened(), blocks_hash);
             is_in_preamble.set(false);
             blocks += 1;
             records += block.record_count() as u64;
@@ -244,8 +266,8 @@ impl Crew {
             }
             *bytes_read += block.bytes().len() as u64;
             // The reader learns of ambiguous dates only from blocks that it indexes itself.
-            let is_alone = blocks == 1 || *bytes_read < BYTES_BEFORE_HELP;
-            if is_alone || !self.pass_on((at, offset.get()), block) {
+            let is_alone = is_our_first || *bytes_read < BYTES_BEFORE_HELP;
+            if is_ours && (is_alone || !self.pass_on((at, offset.get()), block)) {
                 self.index_block((at, offset.get()), block, pass);
             }
             let wasted = self.plan.products.is_closed() || self.state.lock().results.files[at].read.is_err();
@@ -298,7 +320,8 @@ impl Crew {
         results.spoiled |= read.is_err() && blocks > 0;
         (results.files[at].digest, results.files[at].in_place) = (input.digest(), in_place);
         (results.files[at].mark, results.files[at].head) = (text.mark_before_fill(), text.head());
-        results.files[at].version_id = file.version.id.clone();
+        (results.files[at].version_id, results.files[at].blocks_hash) =
+            (file.version.id.clone(), blocks_hash);
         if results.files[at].read.is_ok() {
             results.files[at].read = read;
         }

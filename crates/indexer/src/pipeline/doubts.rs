@@ -1,5 +1,6 @@
 //! What was guessed or given up on in reading a file's records, which the user must be told.
 
+use serde::{Deserialize, Serialize};
 use spoor_catalog::Undecoded;
 use spoor_records::{FileSummary, Record, TimeDoubt};
 
@@ -11,7 +12,7 @@ pub(super) fn broken_end(summary: &FileSummary) -> Option<String> {
     summary.ends_in_list.then_some(ENDS_IN_LIST).or(in_record).map(String::from)
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Doubts {
     pub guessed_times: u64,
     /// Those of them that are dates in prose, which format 4 took as sure.
@@ -20,6 +21,7 @@ pub(super) struct Doubts {
     /// The number of the last record, whether it lacks its fields, and whether its time is a guess.
     last: (u64, bool, bool),
     past_limits: u64,
+    #[serde(skip)]
     zone: Option<TimeDoubt>,
 }
 
@@ -62,6 +64,10 @@ impl Doubts {
         self
     }
 
+    pub fn about_zone(&self) -> Option<String> {
+        self.zone.map(|doubt| doubt.to_string())
+    }
+
     /// The records that may say more than can be found.
     pub fn read_in_part(&self, summary: &FileSummary) -> u64 {
         (self.past_limits + summary.garbled_records + u64::from(summary.ends_in_list)).min(summary.records)
@@ -82,7 +88,7 @@ impl Doubts {
     /// Goes on from what reading the file had to say.
     pub fn warning(&self, summary: &FileSummary) -> Option<String> {
         let of_reading = summary.warning.clone();
-        let zone = self.zone.map(|doubt| doubt.to_string());
+        let zone = self.about_zone();
         let Self { guessed_times, without_fields, .. } = self;
         let times = (*guessed_times > 0)
             .then(|| format!("{guessed_times} of its records have a guessed time; set the source's time_field or time_format"));

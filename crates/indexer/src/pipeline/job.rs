@@ -4,26 +4,21 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use spoor_alerts::{Numbering, RuleBook};
 use spoor_catalog::{
     Amend, Amendment, Command, CommitError, FileEntry, FileOutcome, Kept, Ledger, Original, PublishedFile,
     Refusal, Snapshot,
 };
 use spoor_model::rotation::former_names;
-use spoor_model::{
-    AlertBatchMeta, FileId, FileRef, ObjectId, ObjectKind, Reading, SegmentMeta, Seq, SourceId,
-};
-use spoor_records::ReadOptions;
+use spoor_model::{FileId, FileRef, Reading, SegmentMeta, Seq, SourceId};
 use spoor_rules::RuleSet;
-use spoor_store::{ReadError, object_path, put_immutable};
-use tokio::sync::mpsc;
+use spoor_store::ReadError;
 
 use super::admit::{Admitted, Turn, admit, trouble};
-use super::as_indexed;
-use super::crew::{self, Fault, FileResult, Plan, Product, ReadResults};
+use super::assignment::{Assignment, FileToRead, Uploaded};
+use super::crew::{Fault, FileResult, ReadResults, Stripe};
 use super::folder::Folder;
 use super::from_gap::use_old_versions_of_gaps;
 use super::from_old_version::use_old_versions;
@@ -36,20 +31,19 @@ use super::old_logs::OldLogs;
 use super::origin::Origin;
 use super::past::Review;
 use super::published::{duplicate, failed, indexed};
-use super::stall_detector::StallDetector;
 use super::tools::Tools;
 use super::trial::{Setup, Trial, Verdict};
 use super::workload::Slot;
 use super::{
-    earlier_settings, excluded, from_copy, old_text, older_files, recut, skipped_versions, unchanged,
+    as_indexed, earlier_settings, excluded, from_copy, old_text, older_files, recut, skipped_versions,
+    stripes, unchanged,
 };
 use crate::exclusions::divisions;
 use crate::failure::{CRASHES, Failure};
 use crate::node::Node;
-use crate::protocol::LeasedFile;
+use crate::protocol::{LeaseId, LeasedFile};
 use crate::task::{Outcome, Reason, Task};
 
-const UPLOADS_AT_ONCE: usize = 2;
 const LISTINGS_AT_ONCE: usize = 32;
 /// Each local one keeps a file open.
 const COMPARISONS_AT_ONCE: usize = 16;
@@ -63,6 +57,9 @@ pub(super) struct Job {
     tools: Tools,
     /// The commit whose settings and rules it reads with.
     as_of: Option<Seq>,
+    rules_version: Option<Seq>,
+    /// Its lease, if that has one file, which has not been read yet.
+    may_share: Option<LeaseId>,
     /// Given up once the threads are done, so that the next job starts while this one commits.
     slot: Option<Slot>,
     /// `None` if no file is to wait for a rebuild.
@@ -82,26 +79,18 @@ pub(super) struct Job {
     amendments: BTreeMap<SourceId, Vec<(usize, Amendment, Outcome)>>,
 }
 
-#[derive(Default)]
-struct Uploaded {
-    segments: Vec<SegmentMeta>,
-    alerts: Vec<AlertBatchMeta>,
-    alerts_of: HashMap<FileId, Vec<ObjectId>>,
-    numbering: Option<Numbering>,
-}
-
 impl Job {
     /// One outcome for each file.
     pub async fn run(
         node: Arc<Node>,
         tools: Tools,
         files: Vec<LeasedFile>,
-        slot: Option<Slot>,
+        held: Option<(LeaseId, Slot)>,
     ) -> Vec<Outcome> {
         let attempt =
-            |files, slot, lost_rows| Self::attempt(node.clone(), tools.clone(), files, slot, lost_rows);
+            |files, held, lost_rows| Self::attempt(node.clone(), tools.clone(), files, held, lost_rows);
         let lost_rows = Arc::new(LostRows::default());
-        let mut outcomes = attempt(files.clone(), slot, Some(lost_rows.clone())).await;
+        let mut outcomes = attempt(files.clone(), held, Some(lost_rows.clone())).await;
         let rebuilds = lost_rows.take();
         if rebuilds.is_empty() {
             return outcomes;
@@ -122,10 +111,10 @@ impl Job {
         node: Arc<Node>,
         tools: Tools,
         files: Vec<LeasedFile>,
-        slot: Option<Slot>,
+        held: Option<(LeaseId, Slot)>,
         lost_rows: Option<Arc<LostRows>>,
     ) -> Vec<Outcome> {
-        let outcomes = vec![None; files.len()];
+        let (outcomes, (lease, slot)) = (vec![None; files.len()], held.unzip());
         let tasks = files.iter().map(|it| &it.task).enumerate();
         let parts = tasks.filter(|(_, it)| it.takes_turns());
         let parts = parts.map(|(position, task)| (position, task.clone())).collect();
@@ -134,6 +123,8 @@ impl Job {
             node,
             tools,
             as_of: None,
+            rules_version: None,
+            may_share: lease.filter(|_| files.len() == 1),
             slot,
             lost_rows,
             outcomes,
@@ -159,7 +150,8 @@ impl Job {
     async fn work(&mut self, files: Vec<LeasedFile>) -> Result<(), Outcome> {
         // Confirmed after the files were seen, so it has every rule that was saved before they landed.
         let ledger = self.node.catalog.confirmed_ledger().await.map_err(trouble)?;
-        self.as_of = Some(ledger.snapshot().seq());
+        (self.as_of, self.rules_version) =
+            (Some(ledger.snapshot().seq()), RuleBook::version_in(ledger.snapshot()));
         let mut rules = self.node.rules.for_snapshot(ledger.snapshot()).await.map_err(trouble)?;
         for (position, admitted) in admit(&self.node, &ledger, files).await.into_iter().enumerate() {
             match admitted {
@@ -440,40 +432,18 @@ impl Job {
         if self.to_read.is_empty() {
             return Ok(Some(Default::default()));
         }
-        let (node, catalog) = (&self.node, self.node.catalog.clone());
-        let (products, receiver) = mpsc::channel(1);
-        let (stall_detector, pool) = (StallDetector::default(), &self.tools.pool);
-        let plan = Plan {
-            stall_detector: stall_detector.clone(),
-            items: self.to_read.iter().map(|admitted| admitted.item.clone()).collect(),
-            rules,
-            options: ReadOptions { block_bytes: node.config.block_bytes, ..Default::default() },
-            segment_memory_bytes: node.config.segment_memory_bytes,
-            environment: node.environment.clone(),
-            born: Box::new(move || catalog.latest().seq()),
-            products,
-            pool: self.tools.pool.clone(),
-        };
-        let (inputs, slot) =
-            (self.tools.fetcher.start(self.to_read.iter().map(Admitted::input)), self.slot.take());
-        let inputs =
-            inputs.into_iter().zip(&self.to_read).map(|(it, file)| it.starting_with(&file.plan.head));
-        let (inputs, started) =
-            (inputs.map(|it| it.watched_by(&stall_detector)).collect(), stall_detector.clone());
-        let work = move || {
-            started.beat();
-            crew::index(plan, inputs)
-        };
-        let index = async {
-            let _slot = slot;
-            pool.run_until(stall_detector.stalled(node.config.stall_limit), work).await.ok_or(())
-        };
-        let Ok((results, uploaded)) = tokio::try_join!(index, upload(node, receiver).map(Ok)) else {
-            return Ok(None);
-        };
-        let uploaded = uploaded.map_err(|error| trouble(format!("cannot write to the index: {error}")))?;
-        let explained = !results.spoiled || results.files.iter().any(|file| file.read.is_err());
-        Ok(explained.then_some((results, uploaded)))
+        let (node, tools) = (&*self.node, &self.tools);
+        let files = self.to_read.iter().map(FileToRead::of).collect();
+        let whole = Assignment { files, rules, stripe: Stripe::WHOLE };
+        // Only the first reading is shared. Whatever goes wrong with it, one node alone then finds out.
+        if let ([file], Some(lease), Some(as_of)) = (&self.to_read[..], self.may_share.take(), self.as_of)
+            && let Some(request) = stripes::StripeRequest::of(file, as_of, self.rules_version)
+            && let partners @ [_, ..] = &stripes::partners(node, lease, &file.leased.task).await[..]
+            && let Some(output) = request.read_with(partners, node, tools, &whole, self.slot.take()).await
+        {
+            return Ok(Some(output));
+        }
+        whole.run(node, tools, self.slot.take()).await
     }
 
     /// Publishes what was read, unless a file that failed midway has spoilt it.
@@ -874,51 +844,6 @@ fn judge(fault: Fault, troubles: u8) -> Result<Failure, Outcome> {
         }
         Fault::Store(error) => Err(trouble(error)),
     }
-}
-
-async fn upload(node: &Node, mut products: mpsc::Receiver<Product>) -> Result<Uploaded, String> {
-    let put = |key: String, bytes: Bytes| async move {
-        put_immutable(&node.config.index, &object_path(&key), bytes).await.map_err(|error| error.to_string())
-    };
-    let upload = |mut product| async move {
-        match &mut product {
-            Product::Segment(segment) => {
-                let objects = segment.objects.drain(..);
-                try_join_all(objects.map(|(id, bytes)| put(id.key(ObjectKind::Segment), bytes))).await?;
-            }
-            Product::Alerts(batch) => {
-                put(batch.meta.object.key(ObjectKind::Alerts), std::mem::take(&mut batch.bytes)).await?
-            }
-        }
-        Ok::<_, String>(product)
-    };
-    let mut numbering = node.rules.numbering();
-    let numbered = stream::try_unfold((&mut products, &mut numbering), |(products, numbering)| async move {
-        let product = match products.recv().await {
-            Some(Product::Alerts(batch)) => {
-                let batch = numbering.number(batch).await;
-                Some(Product::Alerts(batch.map_err(|error| error.to_string())?))
-            }
-            other => other,
-        };
-        Ok(product.map(|product| (product, (products, numbering))))
-    });
-    let mut uploads = numbered.map_ok(upload).try_buffer_unordered(UPLOADS_AT_ONCE).boxed();
-    let mut uploaded = Uploaded::default();
-    while let Some(product) = uploads.try_next().await? {
-        match product {
-            Product::Segment(segment) => uploaded.segments.push(segment.meta),
-            Product::Alerts(batch) => {
-                batch
-                    .files
-                    .iter()
-                    .for_each(|&file| uploaded.alerts_of.entry(file).or_default().push(batch.meta.object));
-                uploaded.alerts.push(batch.meta);
-            }
-        }
-    }
-    drop(uploads);
-    Ok(Uploaded { numbering: Some(numbering), ..uploaded })
 }
 
 /// An append blob's old version is read from any longer blob with its creation time. So when it is indexed again, only the

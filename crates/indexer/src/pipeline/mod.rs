@@ -5,6 +5,7 @@
 
 mod admit;
 mod as_indexed;
+mod assignment;
 mod breadcrumbs;
 mod crew;
 mod decoding;
@@ -46,6 +47,7 @@ mod skipped_versions;
 mod splice;
 mod stall_detector;
 mod strays;
+mod stripes;
 mod tools;
 mod trial;
 mod unchanged;

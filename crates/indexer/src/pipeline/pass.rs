@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::OnceLock;
 
+use serde::{Deserialize, Serialize};
 use spoor_alerts::{BatchWriter, Claim, MatchedLine};
 use spoor_model::{SourceId, TimeRange, Timestamp};
 use spoor_records::{Block, Parser, RawRecord};
@@ -22,6 +23,7 @@ use super::strays;
 pub static BEFORE_EACH_BLOCK: OnceLock<fn(&str)> = OnceLock::new();
 
 /// What a block has shown about its file.
+#[derive(Serialize, Deserialize)]
 pub(super) struct Findings {
     pub doubts: Doubts,
     /// Of the records that state their own time.
@@ -34,9 +36,11 @@ pub(super) struct Findings {
     pub bytes_left_out: u64,
     pub sum: RecordSum,
     pub matched: BTreeSet<u32>,
-    /// Each with its line's number.
+    /// Each with its line's number. A file with no past has none.
+    #[serde(skip)]
     pub claims: Vec<(Claim, u64)>,
     /// The print of a line that makes each.
+    #[serde(skip)]
     pub claimants: HashMap<Claim, Print>,
     /// Sums of a hash of each record's place and format: of all, and of those that had been judged.
     pub cut: u64,

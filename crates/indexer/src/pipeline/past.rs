@@ -1,5 +1,6 @@
 //! Which of a version's matches are new, so that each line of a log is judged once.
 
+use serde::{Deserialize, Serialize};
 use spoor_alerts::{Claim, Recorded};
 use spoor_catalog::Mark;
 use spoor_model::{FIRST_ASIDE, TimeRange, Timestamp};
@@ -63,6 +64,22 @@ pub(super) struct Past {
     pub log: Option<String>,
 }
 
+/// All that matters of the past of a file whose every line is new.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct NoPast {
+    notes_cut: bool,
+    generation: u32,
+    origin: Option<(String, u32)>,
+    undated_origin: Option<(String, u32)>,
+    log: Option<String>,
+}
+
+impl From<NoPast> for Past {
+    fn from(NoPast { notes_cut, generation, origin, undated_origin, log }: NoPast) -> Self {
+        Self { notes_cut, generation, origin, undated_origin, log, ..Self::default() }
+    }
+}
+
 /// A record that is to be judged.
 pub(super) struct Line<'a> {
     pub number: u64,
@@ -79,6 +96,42 @@ pub(super) fn rule_hash(rule: &str) -> u32 {
 }
 
 impl Past {
+    /// It names every field, so that a new one must be thought of here.
+    pub fn if_none(&self) -> Option<NoPast> {
+        match *self {
+            Self {
+                old_bytes: 0,
+                old_asides: 0,
+                ref taken,
+                review: Review::None,
+                historical_bytes: 0,
+                expired_before: None,
+                expired: None,
+                older_reading: None,
+                notes_cut,
+                generation,
+                ref origin,
+                ref undated_origin,
+                ref log,
+                // These bear only on old or expired lines.
+                marks: _,
+                renewed: _,
+                cut: _,
+                old_cuts: _,
+                newer_rules: _,
+                recorded: _,
+                changed_rules: _,
+                has_new_settings: _,
+                unfounded: _,
+                matched: _,
+            } if taken.is_empty() => {
+                let (origin, undated_origin, log) = (origin.clone(), undated_origin.clone(), log.clone());
+                Some(NoPast { notes_cut, generation, origin, undated_origin, log })
+            }
+            _ => None,
+        }
+    }
+
     /// How many bytes of a record at this offset in the text have been judged.
     #[inline]
     pub fn old_part(&self, number: u64, offset: u64, length: usize) -> usize {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use spoor_catalog::SIXTH;
-use spoor_net::NodeAddress;
+use spoor_net::{NodeAddress, Services, serve_stream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
@@ -16,6 +16,7 @@ use super::fetch::Fetcher;
 use super::job::Job;
 use super::out_of_sight;
 use super::pool::Pool;
+use super::stripes::{self, STRIPE, StripeRequest};
 use super::tools::Tools;
 use super::workload::{Slot, Taken, Workload};
 use crate::lag_relay;
@@ -36,6 +37,8 @@ pub(crate) struct Worker {
     node: Arc<Node>,
     breadcrumbs: Breadcrumbs,
     held: Mutex<BTreeSet<LeaseId>>,
+    /// While the fresh lane takes work.
+    for_stripes: Mutex<Option<(Tools, Workload)>>,
 }
 
 /// A lease is renewed for as long as this lives.
@@ -61,7 +64,27 @@ impl Worker {
             breadcrumbs: Breadcrumbs::open(node.config.breadcrumbs.clone()),
             node,
             held: Mutex::default(),
+            for_stripes: Mutex::default(),
         })
+    }
+
+    /// Lets other nodes share their large files with this one.
+    pub fn offer_stripes(self: &Arc<Self>, services: &Services) {
+        let worker = Arc::downgrade(self);
+        let index = move |request: StripeRequest| {
+            let worker = worker.upgrade();
+            async move {
+                let worker = worker?;
+                let (tools, workload) = worker.for_stripes.lock().clone()?;
+                let slot = workload.take(request.work());
+                tokio::select! {
+                    biased;
+                    () = worker.until_link_is_slow() => None,
+                    indexed = request.serve(&worker.node, &tools, slot) => indexed,
+                }
+            }
+        };
+        services.register(STRIPE, serve_stream(move |request| stripes::replies(index(request))));
     }
 
     pub fn has_work(&self) -> bool {
@@ -121,6 +144,9 @@ impl Worker {
         // A second job covers the first one's waits and its last step, which has one thread.
         let has_room = |it: &Taken| it.jobs < 2 || (it.jobs < threads + ahead && it.work < work_max);
         let workload = Workload::default();
+        if lane == Lane::Fresh {
+            *self.for_stripes.lock() = Some((tools.clone(), workload.clone()));
+        }
         // Jobs that upload and commit hold memory too.
         let jobs_max = 2 * (threads + ahead);
         let mut jobs = JoinSet::new();
@@ -155,6 +181,7 @@ impl Worker {
             }
         };
         draining.run_until_cancelled(take_leases).await;
+        self.for_stripes.lock().take();
         let _ = timeout(DRAIN_PATIENCE, jobs.join_all()).await;
     }
 
@@ -178,7 +205,8 @@ impl Worker {
         let files = lease.files.into_iter().zip(&left_out);
         lease.files = files.filter_map(|(file, outcome)| outcome.is_none().then_some(file)).collect();
         let _crumb = self.breadcrumbs.leave(&lease);
-        let mut done = Job::run(self.node.clone(), tools, lease.files, Some(slot)).await.into_iter();
+        let mut done =
+            Job::run(self.node.clone(), tools, lease.files, Some((lease.id, slot))).await.into_iter();
         left_out.into_iter().filter_map(|outcome| outcome.or_else(|| done.next())).collect()
     }
 

@@ -31,6 +31,14 @@ impl Workload {
     }
 }
 
+impl Slot {
+    /// Gives more of the same weight.
+    pub fn copier(&self) -> impl Fn() -> Self + use<> {
+        let (of, work) = (self.of.clone(), self.work);
+        move || of.take(work)
+    }
+}
+
 impl Drop for Slot {
     fn drop(&mut self) {
         self.of.0.send_modify(|taken| *taken = Taken { jobs: taken.jobs - 1, work: taken.work - self.work });

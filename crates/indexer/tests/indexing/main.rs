@@ -44,6 +44,7 @@ mod sources;
 mod split_copies;
 mod splitting;
 mod streams;
+mod stripes;
 mod tables;
 mod untraced;
 mod upgrades;

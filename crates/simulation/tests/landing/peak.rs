@@ -91,7 +91,8 @@ async fn hunt(cluster: &Cluster, node: usize, file: usize) -> Duration {
     let (began, request) = (Instant::now(), SearchRequest { query: address_in(file), ..Default::default() });
     let events: Vec<_> = cluster.nodes[node].searcher.search(request).await.unwrap().collect().await;
     assert_eq!(events.iter().filter(|event| matches!(event, Event::Line(_))).count(), 1);
-    assert!(matches!(events.last(), Some(Event::Summary(summary)) if summary.uncovered.is_empty()));
+    let last = events.last();
+    assert!(matches!(last, Some(Event::Summary(summary)) if summary.uncovered.is_empty()), "{last:?}");
     began.elapsed()
 }
 

@@ -1,10 +1,11 @@
 //! The sum of the hashes of a text's records. It takes eight bytes, and shows that a new version has all of them in a row, where
 //! the index has no copy to compare.
 
+use serde::{Deserialize, Serialize};
 use spoor_catalog::FileEntry;
 use xxhash_rust::xxh3::xxh3_64;
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordSum(u64);
 
 impl RecordSum {

@@ -25,6 +25,8 @@ pub fn config(world: &Arc<World>, address: &str, store: &Store) -> Config {
         // To all nodes but one a source is large, so they cut it into ranges, save those and go on from each other's.
         bucket_page_files: if address == "node2" { 1_000 } else { 5 },
         block_bytes: BLOCK_BYTES,
+        // These share out in stripes every new object that they are leased alone.
+        file_work_per_thread: if matches!(address, "node0" | "node3") { 1 } else { 1 << 20 },
         scheduler: Arc::new(Lockstep),
         publish: Arc::new(move |catalog, command| publish(world.clone(), catalog, command).boxed()),
         open: Arc::new(move |url, _| Ok(open(&logs, url))),
