@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
+use spoor_catalog::Backfill;
 use spoor_search::{Event, SearchRequest};
 use spoor_simulation::{Samples, Status};
 use tokio::time::{Instant, sleep};
@@ -100,6 +101,10 @@ async fn hunt(cluster: &Cluster, node: usize, file: usize) -> Duration {
 async fn run(seed: u64, victim: Victim, fault: Fault) -> (Vec<Duration>, Vec<Duration>) {
     let buckets = Vec::from_iter((0..48).map(|_| Bucket::empty()));
     let cluster = &Cluster::start(seed, NODES, buckets, |_| {}).await;
+    // As `source add` records of an empty bucket. Otherwise a new discoverer takes the files that it inherits for old ones.
+    let no_backfill =
+        |number| cluster.nodes[0].catalog.commit(Backfill::NONE.set(&format!("s{number}"), None));
+    try_join_all((0..cluster.buckets.len()).map(no_backfill)).await.unwrap();
     join_all((0..HUNTED_FILES).map(|bucket| cluster.land(bucket, "file-a"))).await;
     land_for(cluster, 4).await;
     let since = Instant::now();
