@@ -14,7 +14,7 @@ A large file is one line and then zeros. Reading it holds the node's four cores,
 The figures are of each megabyte that lands from then until 10 s after the fault, which is far harsher than an hour's p99.
 
 That speed is assumed, and so is that inflating is an eighth of the work. The model finds causes and compares designs. It does not measure machines.
-Each figure is of one run of one seed. Two runs of the same seed differed by 0.4 s.
+Each figure is of one run of one seed. Runs of nearly the same code differed by up to 1.1 s.
 
 | p99, s | Before | Without stripes | With them | At 74140635 |
 |---|--:|--:|--:|--:|
@@ -22,7 +22,7 @@ Each figure is of one run of one seed. Two runs of the same seed differed by 0.4
 | Killed | 19.6, 17.1 | 16.2, 7.9 | 14.0, 6.7 | 8.7, 8.6 |
 | Paused | 20.1, 14.2 | 13.3, 7.7 | 12.0, 8.3 | 8.3, 6.8 |
 | Cut off from its peers | 21.1, 14.6 | 13.5, 7.7 | 9.4, 7.8 | 9.4, 6.9 |
-| A slow link | 20.9, 14.9 | 9.8 | 13.0 | 6.6, 5.2 |
+| A slow link | 20.9, 14.9 | 9.8 | 13.0, 8.2 | 6.6, 5.2 |
 | Its zone goes silent | 26.9 | 16.9 | 17.3 | 9.5, 8.2 |
 
 The fault befalls the leader, and then the node that was fetching the most. "Before" has the changes to dispatch switched off, but has zones and the rule on slow links. No hunt took over 0.7 s, so none waits for a failover.
