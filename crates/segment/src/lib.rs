@@ -32,4 +32,7 @@ pub use merge::{MAX_BLOCKS, MergeInput, MergePlan, extract_files};
 pub use output::Written as MergeOutput;
 pub use plan::Plan;
 pub use read::{End, FEW_BLOCKS, Scope, SegmentReader, Sightings, Zone};
-pub use router::{Excerpt, FilterSize, KeyFilter, Named, Router, RouterPart, RouterPlan, SoughtKeys};
+pub use router::{
+    Excerpt, FilterSize, KeyFilter, Named, Router, RouterPart, RouterPlan, SoughtKeys, WidePart, WidePlan,
+    WideTask,
+};

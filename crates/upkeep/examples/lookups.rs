@@ -4,13 +4,14 @@
 //! Logs land at a third of the peak, and at the peak for a quarter of an hour each day, when lookups are counted.
 //!
 //! `cargo run --release -p spoor-upkeep --example lookups -- PETABYTES PEAK_MB_PER_SECOND SEGMENTS_PER_SECOND DAYS`, and
-//! after those, to try other policies, `MERGE_FAN_IN ROUTER_FAN_IN SETTLING_SECONDS`.
+//! after those, to try other policies, `FORMAT MERGE_FAN_IN ROUTER_FAN_IN CLASS_RATIO SETTLING_SECONDS`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use spoor_catalog::SIXTH;
 use spoor_model::{ObjectId, SegmentId, SegmentMeta, SourceId, TimeRange, Timestamp};
 use spoor_upkeep::policy::{Candidate, Merge, Policy};
 use spoor_upkeep::router_policy::{Built, RouterPolicy, Routing};
@@ -27,13 +28,14 @@ const FILTERED_INDEX_BYTES_MAX: u64 = 128 << 20;
 
 #[derive(Default)]
 struct Index {
+    format: u16,
     merging: Policy,
     routing: RouterPolicy,
     ids: u64,
     /// With the second of its commit.
     segments: BTreeMap<SegmentId, (SegmentMeta, f64)>,
     routers: BTreeMap<ObjectId, (Vec<SegmentId>, u64)>,
-    /// They and their members are only counted.
+    /// Narrow ones that are final. They and their members are only counted.
     full_routers: usize,
     /// Each with the second at which it ends.
     merges: Vec<(Merge, f64)>,
@@ -71,6 +73,20 @@ impl Index {
         self.segments.insert(meta.id, (meta, now));
     }
 
+    /// Wide routers of a sixth of the estate, each of two members that stand for thousands.
+    fn add_earlier(&mut self, mut bytes: u64, estate_bytes: u64) {
+        while bytes > 0 {
+            let (size, second) = (bytes.min(estate_bytes / 6 * 15 / 16), -(bytes as f64) / 1e9);
+            let members = [0.0, 1.0].map(|later| {
+                self.add(TimeRange { from: at(second), to: at(second + later + 1.0) }, size / 2, 4, -DAY);
+                ObjectId { born: self.ids, random: 0 }
+            });
+            let id = self.id();
+            self.routers.insert(id, (members.into(), size));
+            bytes -= size;
+        }
+    }
+
     /// One segment in 200 is up to six hours late.
     fn land(&mut self, random: &mut StdRng, segments: f64, mean_bytes: f64, now: f64, step: f64) {
         for _ in 0..(segments + random.random::<f64>()) as u64 {
@@ -94,7 +110,7 @@ impl Index {
         for (routing, bytes, _) in Vec::from_iter(self.routings.extract_if(.., |(.., end)| *end <= now)) {
             self.routers.retain(|id, _| !routing.replaces.contains(id));
             self.routed += bytes as f64;
-            if bytes >= self.routing.full_bytes || routing.members.len() > 512 {
+            if self.format < SIXTH && (bytes >= self.routing.full_bytes || routing.members.len() > 512) {
                 self.full_routers += 1;
                 routing.members.iter().for_each(|id| _ = self.segments.remove(id));
             } else if bytes > 0 {
@@ -120,10 +136,15 @@ impl Index {
         }
         let busy = self.routings.iter().flat_map(|(it, ..)| it.members.iter().chain(&it.replaces).copied());
         let busy = BTreeSet::from_iter(busy);
-        let built =
-            self.routers.iter().map(|(&id, (members, bytes))| Built { id, members, log_bytes: *bytes });
+        let is_wide = self.format >= SIXTH;
+        let built = self.routers.iter().map(|(&id, (members, bytes))| Built {
+            id,
+            members,
+            log_bytes: *bytes,
+            is_wide,
+        });
         let built = Vec::from_iter(built);
-        for routing in self.routing.plan(&segments, &built, |id| busy.contains(&id), at(now)) {
+        for routing in self.routing.plan(self.format, &segments, &built, |id| busy.contains(&id), at(now)) {
             let bytes: u64 = routing.members.iter().map(|id| self.segments[id].0.log_bytes).sum();
             let keys = bytes as f64 * KEY_SHARE;
             let of_one_slot = keys.min(768e6).max(2.0 * keys / slots);
@@ -142,10 +163,8 @@ impl Index {
             small.iter().filter(|(meta, added)| now < added + 0.1 + key_bytes(meta) / KEY_BYTES_PER_SECOND);
         let (late, rest) = (late.count(), self.full_routers + self.routers.len() + large.len());
         let filter_bytes = small.iter().map(|(meta, _)| key_bytes(meta) / 3.0).sum::<f64>() as usize;
-        let (full, others) = (self.full_routers, self.routers.len());
         [
-            full,
-            others,
+            self.full_routers + self.routers.len(),
             large.len(),
             small.len(),
             late,
@@ -156,9 +175,8 @@ impl Index {
     }
 }
 
-const ROWS: [&str; 8] = [
-    "full routers",
-    "other routers",
+const ROWS: [&str; 7] = [
+    "routers",
     "large loose segments",
     "small loose segments",
     "  with no filter yet",
@@ -175,12 +193,16 @@ fn main() {
         );
     };
     let (peak, mut random) = (peak_megabytes * 1e6, StdRng::seed_from_u64(1));
-    let earlier = petabytes * 1e15 - days * DAY * peak / 6.0;
-    let full_routers = (earlier / RouterPolicy::default().full_bytes as f64) as usize;
-    let mut index = Index { full_routers, ..Index::default() };
-    if let [merge_fan_in, router_fan_in, settling] = *policies {
+    let mut index = Index { format: SIXTH, ..Index::default() };
+    if let [format, merge_fan_in, router_fan_in, class_ratio, settling] = *policies {
         (index.merging.fan_in, index.routing.fan_in) = (merge_fan_in as usize, router_fan_in as usize);
+        (index.format, index.routing.class_ratio) = (format as u16, class_ratio as u64);
         index.routing.settling = Duration::from_secs_f64(settling);
+    }
+    let earlier = (petabytes * 1e15 - days * DAY * peak / 6.0) as u64;
+    match index.format {
+        SIXTH.. => index.add_earlier(earlier, (petabytes * 1e15) as u64),
+        _ => index.full_routers = (earlier / index.routing.full_bytes) as usize,
     }
     let (mut now, mut counts) = (0.0, Vec::new());
     while now < days * DAY {

@@ -27,7 +27,9 @@ async fn damaged_input(
     error: &anyhow::Error,
 ) -> Option<(SegmentId, String)> {
     match error.downcast_ref()? {
-        SegmentError::Corrupt { segment, cause } => Some((*segment, cause.clone())),
+        SegmentError::Corrupt { segment, cause } if inputs.iter().any(|it| it.id == *segment) => {
+            Some((*segment, cause.clone()))
+        }
         SegmentError::Read(ReadError::Missing) => {
             for meta in inputs {
                 for object in &meta.objects {

@@ -9,6 +9,7 @@ mod planner;
 pub mod policy;
 mod retention;
 mod router_builder;
+mod router_drafts;
 pub mod router_policy;
 mod slots;
 mod task;
@@ -31,6 +32,8 @@ pub struct Config {
     pub routers: router_policy::RouterPolicy,
     /// How much index one machine takes of a large merge.
     pub merge_task_bytes: u64,
+    /// A router of more objects than this commits them as it goes, so that they do not count as abandoned.
+    pub router_draft_objects: usize,
     /// Where merge tasks compute. The current runtime if unset.
     pub merge_runtime: Option<Handle>,
     /// How long retired segments stay, even unpinned. A cursor lasts this long.
@@ -47,6 +50,7 @@ impl Default for Config {
             policy: policy::Policy::default(),
             routers: router_policy::RouterPolicy::default(),
             merge_task_bytes: 256 << 20,
+            router_draft_objects: 4096,
             merge_runtime: None,
             retired_grace: Duration::from_secs(15 * 60),
             orphan_age: Duration::from_secs(6 * 3600),
@@ -73,9 +77,9 @@ impl Config {
     }
 
     /// Work under way counts too, since its inputs are still as they were.
-    pub fn debt(&self, snapshot: &Snapshot, now: Timestamp) -> Debt {
+    pub fn debt(&self, snapshot: &Snapshot, format: u16, now: Timestamp) -> Debt {
         let merges = self.policy.plan_snapshot(snapshot, |_| false, now);
-        let routings = self.routers.plan_snapshot(snapshot, |_| false, now);
+        let routings = self.routers.plan_snapshot(snapshot, format, |_| false, now);
         let due =
             merges.iter().map(|merge| &merge.inputs).chain(routings.iter().map(|routing| &routing.members));
         Debt {
@@ -113,6 +117,7 @@ impl Upkeep {
             Arc::new(Context { catalog, store, transport, environment, config, slots: Default::default() });
         task::register::<task::MergeTask>(&context, services);
         task::register::<task::RouterTask>(&context, services);
+        task::register::<spoor_segment::WideTask>(&context, services);
         let mut duties = JoinSet::new();
         duties.spawn(context.clone().keep_running(planner::REGISTER, merger::run));
         duties.spawn(context.clone().keep_running(planner::REGISTER, router_builder::run));

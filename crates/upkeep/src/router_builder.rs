@@ -7,14 +7,15 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
-use spoor_catalog::{Command, RegisterChange, RegisterUpdate, Snapshot};
-use spoor_model::{ObjectId, SegmentMeta};
-use spoor_segment::{Router, RouterPlan};
+use spoor_catalog::{Command, RegisterChange, RegisterUpdate, SIXTH, Snapshot};
+use spoor_model::{ObjectId, SegmentMeta, Seq};
+use spoor_segment::{Router, RouterPlan, SegmentError, WidePlan};
 
 use crate::planner::{self, Role};
-use crate::router_policy::{Routing, routers_in};
+use crate::router_drafts::{self, Draft};
+use crate::router_policy::Routing;
 use crate::slots::{self, Lane};
-use crate::task::{self, RouterTask};
+use crate::task::{self, RouterTask, Task};
 use crate::{Context, failure};
 
 const PLAN_INTERVAL: Duration = Duration::from_secs(1);
@@ -42,7 +43,12 @@ pub(crate) async fn run(context: Arc<Context>) {
             continue;
         }
         let (snapshot, now) = (context.catalog.latest(), context.environment.now());
-        let routings = context.config.routers.plan_snapshot(&snapshot, |id| busy.contains(&id), now);
+        if role == Role::Planner {
+            router_drafts::drop_abandoned(&context, &snapshot, |id| busy.contains(&id));
+        }
+        // After the snapshot, so that it is at least that of any segment.
+        let format = context.catalog.format();
+        let routings = context.config.routers.plan_snapshot(&snapshot, format, |id| busy.contains(&id), now);
         if routings.is_empty() || (role == Role::Successor && !planner::claim(&context.catalog).await) {
             continue;
         }
@@ -50,37 +56,56 @@ pub(crate) async fn run(context: Arc<Context>) {
         let room = (slots::capacity(&context.catalog) + 1).saturating_sub(running.len());
         for routing in routings.into_iter().take(room) {
             busy.extend(routing.members.iter().chain(&routing.replaces));
-            running.push(carry_out(&context, snapshot.clone(), routing));
+            running.push(carry_out(&context, snapshot.clone(), format, routing));
         }
     }
 }
 
-async fn carry_out(context: &Context, snapshot: Arc<Snapshot>, routing: Routing) -> Routing {
-    // Members may be merged away meanwhile, and the router is still of use for the rest.
-    let pin = context.catalog.pin(&snapshot);
+async fn carry_out(context: &Context, snapshot: Arc<Snapshot>, format: u16, routing: Routing) -> Routing {
     let members: Vec<_> =
         routing.members.iter().filter_map(|id| snapshot.segment(*id)).map(|it| it.meta.clone()).collect();
-    let built = build_and_commit(context, &snapshot, &members, &routing.replaces).await;
+    let replaced = Vec::from_iter(routing.replaces.iter().filter_map(|&id| {
+        let register = snapshot.register(&Router::register_name(id))?;
+        Router::decode(&register.value, &register.blobs)
+    }));
+    let routed = BTreeSet::from_iter(replaced.iter().filter(|it| it.is_wide()).flat_map(|it| &it.members));
+    let to_read = Vec::from_iter(members.iter().filter(|it| !routed.contains(&it.id)).cloned());
+    // Members may be merged away meanwhile, and the router is still of use for the rest. A merge of routers alone can
+    // take hours, and needs no pin: nothing else replaces them.
+    let pin = (!to_read.is_empty()).then(|| context.catalog.pin(&snapshot));
+    let built = async {
+        let new = match members.is_empty() {
+            true => None,
+            false if format < SIXTH => Some((build_narrow(context, &members, &snapshot).await?, None)),
+            false => Some(build_wide(context, &members, &replaced, &snapshot).await?),
+        };
+        commit(context, new, &routing.replaces).await
+    };
+    let built = built.await;
     drop(pin);
-    if let Err(error) = built {
-        tracing::warn!(members = members.len(), error = format!("{error:#}"), "a router was not built");
-        failure::report_and_pause(context, &members, &error).await;
+    match built {
+        Ok(()) => log_routing(&members, &replaced),
+        Err(error) => {
+            tracing::warn!(members = members.len(), error = format!("{error:#}"), "a router was not built");
+            if let Some(SegmentError::Corrupt { segment: router, .. }) = error.downcast_ref()
+                && routing.replaces.contains(router)
+                && commit(context, None, &[*router]).await.is_ok()
+            {
+                tracing::warn!(%router, "a damaged router is dropped, and will be built again");
+            }
+            failure::report_and_pause(context, &to_read, &error).await;
+        }
     }
     routing
 }
 
-async fn build_and_commit(
-    context: &Context,
-    snapshot: &Snapshot,
-    members: &[Arc<SegmentMeta>],
-    replaces: &[ObjectId],
-) -> Result<()> {
+/// The new router comes with the version of its draft, if it had one.
+async fn commit(context: &Context, new: Option<(Router, Option<Seq>)>, replaces: &[ObjectId]) -> Result<()> {
     let mut registers = Vec::new();
-    if !members.is_empty() {
-        let router = build(context, members, snapshot).await?;
+    if let Some((router, expected)) = new {
         let ((value, blobs), name) = (router.encode(), Router::register_name(router.id()));
         let change = RegisterChange::Set { value: value.into(), blobs };
-        registers.push(RegisterUpdate { name, expected: None, change });
+        registers.push(RegisterUpdate { name, expected, change });
     }
     // One that a search has found damaged meanwhile is gone already.
     let latest = context.catalog.latest();
@@ -88,38 +113,71 @@ async fn build_and_commit(
         registers.extend(latest.register(&name).map(|old| RegisterUpdate::delete(name, old.version)));
     }
     context.catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await?;
-    log_routing(snapshot, members, replaces);
     Ok(())
 }
 
-/// `before` is the snapshot that it was planned from.
-fn log_routing(before: &Snapshot, members: &[Arc<SegmentMeta>], replaces: &[ObjectId]) {
-    let gains_nothing = |old: &Router| {
-        replaces == [old.id()] && members.iter().all(|member| old.members.contains(&member.id))
-    };
-    let (segments, replaced) = (members.len(), replaces.len());
-    if replaces.is_empty() {
-        tracing::debug!(segments, "built a router for segments that had none");
-    } else if members.is_empty() {
-        tracing::info!("dropped a router, as few of its segments are left");
-    } else if routers_in(before).iter().any(gains_nothing) {
-        tracing::info!(segments, "built a router again, as most of its segments are gone");
-    } else {
-        tracing::info!(
-            segments,
-            replaced,
-            "built a router in place of smaller ones, as their class was full"
-        );
+fn log_routing(members: &[Arc<SegmentMeta>], replaced: &[Router]) {
+    let segments = members.len();
+    match replaced {
+        [] => tracing::debug!(segments, "built a router for segments that had none"),
+        _ if members.is_empty() => tracing::info!("dropped a router, as few of its segments are left"),
+        [old] if members.iter().all(|member| old.members.contains(&member.id)) => {
+            tracing::info!(
+                segments,
+                "built a router again, as it was narrow or most of its segments are gone"
+            )
+        }
+        _ => tracing::debug!(segments, replaced = replaced.len(), "built a router in place of smaller ones"),
     }
 }
 
-async fn build(context: &Context, members: &[Arc<SegmentMeta>], snapshot: &Snapshot) -> Result<Router> {
+async fn build_narrow(
+    context: &Context,
+    members: &[Arc<SegmentMeta>],
+    snapshot: &Snapshot,
+) -> Result<Router> {
     let members = members.iter().map(|meta| SegmentMeta::clone(meta)).collect();
-    let task_bytes = context.config.merge_task_bytes;
-    let plan = Arc::new(RouterPlan::new(members, task_bytes * INPUT_PER_OUTPUT, snapshot.seq())?);
-    let lane = if plan.input_bytes() > task_bytes { Lane::Large } else { Lane::Small };
-    let run = |part| task::run(context, lane, RouterTask { plan: plan.clone(), part });
-    // The largest router has tens of thousands of tasks, and merges need slots too.
+    let task_bytes = context.config.merge_task_bytes * INPUT_PER_OUTPUT;
+    let plan = Arc::new(RouterPlan::new(members, task_bytes, snapshot.seq())?);
+    let tasks = (0..plan.tasks()).map(|part| RouterTask { plan: plan.clone(), part });
+    Ok(plan.finish(run_all(context, plan.input_bytes(), tasks).await?))
+}
+
+/// Also gives the version of its draft.
+async fn build_wide(
+    context: &Context,
+    members: &[Arc<SegmentMeta>],
+    routers: &[Router],
+    snapshot: &Snapshot,
+) -> Result<(Router, Option<Seq>)> {
+    let (metas, estate_segments) = (members.iter().map(|meta| &**meta), snapshot.segments().count());
+    let task_bytes = context.config.merge_task_bytes * INPUT_PER_OUTPUT;
+    let name = ObjectId::new(&context.environment, snapshot.seq());
+    let mut plan = WidePlan::new(metas, routers, estate_segments, task_bytes, name)?;
+    let prepared = run_all(context, plan.input_bytes(), plan.preparations().into_iter()).await?;
+    plan.prepared(prepared);
+    let (mut draft, mut parts) = (Draft::of(members[0].id), Vec::new());
+    loop {
+        let born = context.catalog.latest().seq();
+        let numbers = (parts.len()..plan.tasks()).take(context.config.router_draft_objects);
+        parts.extend(
+            run_all(context, plan.input_bytes(), numbers.map(|at| plan.task(at).born_at(born))).await?,
+        );
+        if parts.len() == plan.tasks() {
+            return Ok((plan.finish(&parts), draft.version()));
+        }
+        draft.save(context, parts.iter().map(|part| part.object()).collect()).await?;
+    }
+}
+
+/// `input_bytes` is the size of the whole router's keys.
+async fn run_all<T: Task>(
+    context: &Context,
+    input_bytes: u64,
+    tasks: impl Iterator<Item = T>,
+) -> Result<Vec<T::Output>> {
+    let lane = if input_bytes > context.config.merge_task_bytes { Lane::Large } else { Lane::Small };
+    // The largest router has a quarter of a million tasks, and merges need slots too.
     let at_once = slots::capacity(&context.catalog).div_ceil(2).max(1);
-    Ok(plan.finish(stream::iter(0..plan.tasks()).map(run).buffered(at_once).try_collect().await?))
+    stream::iter(tasks).map(|task| task::run(context, lane, task)).buffered(at_once).try_collect().await
 }

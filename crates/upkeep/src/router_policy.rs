@@ -1,13 +1,16 @@
 //! Which routers to build and which to drop: a pure function of catalog records and the time.
 //!
 //! A hunt makes one request for each router and each segment outside one. Those *lookups* are sorted into classes
-//! by size, and eight of a class become one router. So a hunt's requests grow with the logarithm of the logs, up to
-//! the largest router. Young, late and finished segments all follow this one rule.
+//! by size, and those of a class become one router. So a hunt's requests grow with the logarithm of the logs, up to the
+//! largest routers, of which there are only a few. Young, late and finished segments all follow this one rule.
+//!
+//! Format 5 has only narrow routers, which are built from their members. That is dearer, so it waits for eight of a class.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use spoor_catalog::Snapshot;
+use spoor_catalog::{SIXTH, Snapshot};
 use spoor_model::{ObjectId, SegmentId, Timestamp};
 use spoor_segment::Router;
 
@@ -15,9 +18,12 @@ use crate::policy::Candidate;
 
 #[derive(Clone, Debug)]
 pub struct RouterPolicy {
-    /// This many lookups of a class become one, and each class is this many times as large as the last.
+    /// Fewer lookups than this are left alone. Under format 5 that holds for each class, and is the classes' ratio too.
     pub fan_in: usize,
-    /// A router over this much of logs is not joined to others, which bounds the work of building one again.
+    /// Each class is this many times as large as the last. More saves hunts a few requests, and writes each key more often.
+    pub class_ratio: u64,
+    /// No more logs than about this are routed from their segments at once, which bounds the work of one build. It is also
+    /// the size of the largest routers, until the estate is [`LARGEST_ROUTERS`] times as large.
     pub full_bytes: u64,
     /// A smaller segment counts as this large, so that tiny ones do not each have a class of their own.
     pub least_bytes: u64,
@@ -27,12 +33,20 @@ pub struct RouterPolicy {
 
 impl Default for RouterPolicy {
     fn default() -> Self {
-        Self { fan_in: 8, full_bytes: 1400 << 40, least_bytes: 64 << 20, settling: Duration::from_secs(10) }
+        Self {
+            fan_in: 8,
+            class_ratio: 8,
+            full_bytes: 1400 << 40,
+            least_bytes: 64 << 20,
+            settling: Duration::from_secs(10),
+        }
     }
 }
 
 /// A router is built again once only one part in this many of its logs is in live segments.
 const WASTE_RATIO: u64 = 4;
+/// No router grows past one part in this many of the estate, since it is stored twice while it is rewritten.
+const LARGEST_ROUTERS: u64 = 6;
 
 /// What the policy needs to know of a router.
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +54,7 @@ pub struct Built<'a> {
     pub id: ObjectId,
     pub members: &'a [SegmentId],
     pub log_bytes: u64,
+    pub is_wide: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -55,6 +70,8 @@ struct Lookup<'a> {
     router: Option<ObjectId>,
     members: Vec<Candidate<'a>>,
     bytes: u64,
+    /// Its keys can be had without reading its members.
+    is_wide: bool,
 }
 
 pub fn routers_in(snapshot: &Snapshot) -> Vec<Router> {
@@ -66,6 +83,7 @@ impl RouterPolicy {
     pub(crate) fn plan_snapshot(
         &self,
         snapshot: &Snapshot,
+        format: u16,
         busy: impl Fn(ObjectId) -> bool,
         now: Timestamp,
     ) -> Vec<Routing> {
@@ -73,34 +91,40 @@ impl RouterPolicy {
         let sound = snapshot.segments().filter(|segment| segment.damaged.is_none());
         let segments: Vec<_> = sound.map(|segment| Candidate::of(segment, snapshot)).collect();
         let routers = routers_in(snapshot);
-        let routers =
-            routers.iter().map(|it| Built { id: it.id(), members: &it.members, log_bytes: it.log_bytes });
-        self.plan(&segments, &Vec::from_iter(routers), busy, now)
+        let built = routers.iter().map(|it| Built {
+            id: it.id(),
+            members: &it.members,
+            log_bytes: it.log_bytes,
+            is_wide: it.is_wide(),
+        });
+        self.plan(format, &segments, &Vec::from_iter(built), busy, now)
     }
 
     /// Routings with nothing in common, the smallest first. They leave out the routers and segments that are `busy`.
     pub fn plan(
         &self,
+        format: u16,
         segments: &[Candidate],
         routers: &[Built],
         busy: impl Fn(ObjectId) -> bool,
         now: Timestamp,
     ) -> Vec<Routing> {
         let mut loose: BTreeMap<_, _> = segments.iter().map(|segment| (segment.meta.id, *segment)).collect();
-        let (mut routings, mut lookups) = (Vec::new(), Vec::new());
+        let (mut groups, mut lookups) = (Vec::new(), Vec::new());
         for router in routers {
             let members: Vec<_> = router.members.iter().filter_map(|member| loose.remove(member)).collect();
             let live_bytes: u64 = members.iter().map(|member| member.meta.log_bytes).sum();
-            let lookup = self.lookup(Some(router.id), members, router.log_bytes);
+            let mut lookup = self.lookup(Some(router), members);
             if busy(router.id) {
                 continue;
             } else if lookup.members.len() < 2 || live_bytes * WASTE_RATIO < router.log_bytes {
-                let mut routing = Routing::of(&[lookup]);
-                if routing.members.len() < self.fan_in {
-                    routing.members.clear();
+                if lookup.members.len() < self.fan_in {
+                    (lookup.members, lookup.bytes) = Default::default();
                 }
-                routings.push(routing);
-            } else if lookup.bytes < self.full_bytes && lookup.members.len() <= Router::MEMBERS_MAX / 2 {
+                groups.push(vec![lookup]);
+            } else if format >= SIXTH && !router.is_wide {
+                groups.push(vec![lookup]);
+            } else {
                 lookups.push(lookup);
             }
         }
@@ -108,46 +132,109 @@ impl RouterPolicy {
         let has_settled = |added_at: Timestamp| now.since(added_at).max(added_at.since(now)) >= self.settling;
         let ripe =
             loose.into_values().filter(|segment| !busy(segment.meta.id) && has_settled(segment.added_at));
-        lookups.extend(ripe.map(|segment| self.lookup(None, vec![segment], 0)));
+        lookups.extend(ripe.map(|segment| self.lookup(None, vec![segment])));
 
-        let class = |lookup: &Lookup| {
-            let steps_below_full =
-                (self.full_bytes.saturating_sub(1) / lookup.bytes).checked_ilog(self.fan_in as u64);
-            (std::cmp::Reverse(steps_below_full), lookup.members[0].kind())
-        };
-        // Neighbours in time are wanted by the same hunts, and expire together.
-        lookups.sort_by_cached_key(|it| (class(it), it.members[0].meta.time.to, it.members[0].meta.id));
-        for mut alike in lookups.chunk_by(|a, b| class(a) == class(b)) {
-            while alike.len() >= self.fan_in {
-                let group;
-                (group, alike) = alike.split_at(self.room_for(alike));
-                routings.push(Routing::of(group));
+        if format < SIXTH {
+            groups.extend(self.narrow_groups(lookups));
+        } else {
+            let bytes_of = |is_counted: &dyn Fn(SegmentId) -> bool| {
+                segments.iter().filter(|it| is_counted(it.meta.id)).map(|it| self.bytes_of(it)).sum::<u64>()
+            };
+            groups.extend(self.wide_groups(lookups, bytes_of(&|_| true)));
+            // Each takes all the slots that routers may have. Side by side, they would only all end late.
+            let is_large = |bytes: u64| bytes > self.full_bytes / 2;
+            let mut has_one = is_large(bytes_of(&busy));
+            groups.retain(|group| {
+                !is_large(group.iter().map(|it| it.bytes).sum()) || !std::mem::replace(&mut has_one, true)
+            });
+        }
+        groups.iter().map(|group| Routing::of(group)).collect()
+    }
+
+    fn bytes_of(&self, segment: &Candidate) -> u64 {
+        segment.meta.log_bytes.max(self.least_bytes).max(1)
+    }
+
+    fn lookup<'a>(&self, router: Option<&Built>, members: Vec<Candidate<'a>>) -> Lookup<'a> {
+        let bytes: u64 = members.iter().map(|member| self.bytes_of(member)).sum();
+        Lookup {
+            router: router.map(|it| it.id),
+            bytes: bytes.max(router.map_or(0, |it| it.log_bytes)),
+            is_wide: router.is_some_and(|it| it.is_wide),
+            members,
+        }
+    }
+
+    /// Any two of a class become one, as long as that is not too large.
+    fn wide_groups<'a>(&self, mut lookups: Vec<Lookup<'a>>, estate_bytes: u64) -> Vec<Vec<Lookup<'a>>> {
+        let mut counts = BTreeMap::<_, usize>::new();
+        lookups.iter().for_each(|it| *counts.entry(it.members[0].kind()).or_default() += 1);
+        lookups.retain(|it| counts[&it.members[0].kind()] >= self.fan_in);
+        let largest_bytes = self.full_bytes.max(estate_bytes / LARGEST_ROUTERS);
+        let mut groups = Vec::new();
+        for mut alike in classes(lookups, largest_bytes, self.class_ratio) {
+            while !alike.is_empty() {
+                let (mut all, mut unrouted) = (Size::default(), Size::default());
+                let fits = |lookup: &&Lookup| {
+                    let had_room = unrouted.bytes < self.full_bytes;
+                    all.add(lookup);
+                    if !lookup.is_wide {
+                        unrouted.add(lookup);
+                    }
+                    let is_small = all.bytes <= largest_bytes && all.members <= Router::WIDE_MEMBERS_MAX;
+                    is_small && had_room && unrouted.members <= Router::MEMBERS_MAX
+                };
+                let count = alike.iter().take_while(fits).count().max(1);
+                groups.extend(Some(Vec::from_iter(alike.drain(..count))).filter(|group| group.len() > 1));
             }
         }
-        routings
+        groups
     }
 
-    fn lookup<'a>(
-        &self,
-        router: Option<ObjectId>,
-        members: Vec<Candidate<'a>>,
-        built_for: u64,
-    ) -> Lookup<'a> {
-        let bytes: u64 =
-            members.iter().map(|member| member.meta.log_bytes.max(self.least_bytes).max(1)).sum();
-        Lookup { router, members, bytes: bytes.max(built_for) }
+    /// Eight of a class become one. Taking all that has piled up saves a later build.
+    fn narrow_groups<'a>(&self, mut lookups: Vec<Lookup<'a>>) -> Vec<Vec<Lookup<'a>>> {
+        let is_final =
+            |it: &Lookup| it.bytes >= self.full_bytes || it.members.len() > Router::MEMBERS_MAX / 2;
+        lookups.retain(|it| it.router.is_none() || !is_final(it));
+        let mut groups = Vec::new();
+        for mut alike in classes(lookups, self.full_bytes, self.fan_in as u64) {
+            while alike.len() >= self.fan_in {
+                let mut all = Size::default();
+                let fits = |lookup: &&Lookup| {
+                    let had_room = all.bytes < self.full_bytes;
+                    all.add(lookup);
+                    had_room && all.members <= Router::MEMBERS_MAX
+                };
+                let count = alike.iter().take_while(fits).count().max(2);
+                groups.push(alike.drain(..count).collect());
+            }
+        }
+        groups
     }
+}
 
-    /// How many of the first lookups one router takes: at least two. Taking all that has piled up saves a later build.
-    fn room_for(&self, lookups: &[Lookup]) -> usize {
-        let (mut bytes, mut members) = (0, 0);
-        let fits = |lookup: &&Lookup| {
-            let had_room = bytes < self.full_bytes;
-            (bytes, members) = (bytes + lookup.bytes, members + lookup.members.len());
-            had_room && members <= Router::MEMBERS_MAX
-        };
-        lookups.iter().take_while(fits).count().max(2)
+#[derive(Default)]
+struct Size {
+    bytes: u64,
+    members: usize,
+}
+
+impl Size {
+    fn add(&mut self, lookup: &Lookup) {
+        (self.bytes, self.members) = (self.bytes + lookup.bytes, self.members + lookup.members.len());
     }
+}
+
+/// The lookups of each class and kind, the smallest class first.
+fn classes(mut lookups: Vec<Lookup>, largest_bytes: u64, ratio: u64) -> impl Iterator<Item = Vec<Lookup>> {
+    // Neighbours in time are wanted by the same hunts, and expire together.
+    lookups.sort_by_cached_key(|it| it.members.iter().map(|it| (it.meta.time.to, it.meta.id)).min());
+    let mut classes = BTreeMap::<_, Vec<_>>::new();
+    for lookup in lookups {
+        let steps_below_largest = (largest_bytes.saturating_sub(1) / lookup.bytes).checked_ilog(ratio);
+        classes.entry((Reverse(steps_below_largest), lookup.members[0].kind())).or_default().push(lookup);
+    }
+    classes.into_values()
 }
 
 impl Routing {

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use spoor_model::Environment;
 use spoor_net::{NodeAddress, Services, call_stream, serve_stream};
-use spoor_segment::{MergeOutput, MergePlan, RouterPart, RouterPlan, SegmentError};
+use spoor_segment::{MergeOutput, MergePlan, RouterPart, RouterPlan, SegmentError, WidePart, WideTask};
 use spoor_store::{Priority, ReadError, Reader};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -70,6 +70,19 @@ impl Task for RouterTask {
 
     async fn run(self, reader: Reader, environment: Environment) -> Result<RouterPart, SegmentError> {
         self.plan.run(self.part, &reader, &environment).await
+    }
+}
+
+impl Task for WideTask {
+    const SERVICE: &str = "router.2";
+    type Output = WidePart;
+
+    async fn run(self, reader: Reader, _: Environment) -> Result<WidePart, SegmentError> {
+        self.upload(&reader).await
+    }
+
+    fn prepare_to_repeat(&mut self, environment: &Environment) {
+        self.rename(environment);
     }
 }
 

@@ -1,4 +1,4 @@
-//! Merging on several nodes, with a real catalog. Times are simulated.
+//! Merging and routing on several nodes, with a real catalog. Times are simulated.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::join_all;
+use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
-use spoor_catalog::{Catalog, Command, FileOutcome, Member, PublishedFile};
+use spoor_catalog::{Catalog, Command, FIFTH, FileOutcome, Member, PublishedFile, SIXTH};
 use spoor_model::{
     Environment, FileId, FileRef, FileVersion, ObjectId, ObjectKind, SourceId, SystemClock, TimeRange,
     Timestamp,
@@ -17,9 +18,11 @@ use spoor_model::{
 use spoor_net::memory::Network;
 use spoor_net::{Services, Transport};
 use spoor_records::{Block, Parser, read_file};
-use spoor_segment::{Builder, build_segment};
+use spoor_segment::{Builder, Router, build_segment};
 use spoor_store::testing::{Faults, FaultyStore};
 use spoor_store::{Store, object_path, put_immutable};
+use spoor_upkeep::policy::Policy;
+use spoor_upkeep::router_policy::routers_in;
 use spoor_upkeep::{Config, Upkeep};
 use tokio::time::sleep;
 
@@ -34,6 +37,7 @@ struct Cluster {
     bucket: Store,
     network: Network,
     environment: Environment,
+    format: u16,
 }
 
 struct Node {
@@ -45,8 +49,13 @@ struct Node {
 impl Cluster {
     /// Its first node has published enough segments for one merge, and does no upkeep.
     async fn with_merge_due() -> (Self, Node) {
+        Self::in_format(SIXTH).await
+    }
+
+    async fn in_format(format: u16) -> (Self, Node) {
         let environment = Environment::seeded(1, Arc::new(SystemClock));
-        let cluster = Self { bucket: Arc::new(InMemory::new()), network: Network::default(), environment };
+        let cluster =
+            Self { bucket: Arc::new(InMemory::new()), network: Network::default(), environment, format };
         let node = cluster.join("first").await;
         let (name, url, added_at) = ("logs".into(), "s3://logs".into(), Timestamp(0));
         let source = Command::AddSource { name, url, added_at, settings: Default::default() };
@@ -63,7 +72,7 @@ impl Cluster {
         let (bucket, environment) = (self.bucket.clone(), self.environment.clone());
         let before_step =
             |node: &str, name: &str| assert!(!(name.starts_with("merg") && BROKEN.get() == node));
-        let config = spoor_catalog::Config { before_step, ..Default::default() };
+        let config = spoor_catalog::Config { before_step, latest_format: self.format, ..Default::default() };
         let catalog = Catalog::start(bucket, transport.clone(), &services, me, environment, config);
         Node { catalog: catalog.await.unwrap(), services, transport }
     }
@@ -173,4 +182,101 @@ async fn the_objects_of_a_merge_of_many_tasks_have_mostly_consecutive_names() {
     let objects = cluster.merged_once(&first.catalog).await;
     let breaks = objects.windows(2).filter(|pair| pair[1].random != pair[0].random.wrapping_add(1)).count();
     assert!(objects.len() > 48 && breaks < objects.len() / 5, "{breaks} of {}", objects.len());
+}
+
+/// Every segment is final, so none is merged.
+fn only_routing() -> Config {
+    let mut config =
+        Config { policy: Policy { tier_bytes: [1; 4], ..Policy::default() }, ..Config::default() };
+    config.routers.settling = Duration::ZERO;
+    config
+}
+
+/// Waits until there is just one router, of all the segments, and no draft.
+async fn sole_router(catalog: &Catalog, is_wanted: impl Fn(&Router) -> bool) -> Router {
+    for _ in 0..3600 {
+        let snapshot = catalog.latest();
+        if let [router] = &routers_in(&snapshot)[..]
+            && router.members.len() == snapshot.segment_count()
+            && snapshot.registers(Router::REGISTERS).count() == 1
+            && is_wanted(router)
+        {
+            return router.clone();
+        }
+        sleep(Duration::from_secs(1)).await;
+    }
+    panic!("{:?}", routers_in(&catalog.latest()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn routers_are_narrow_until_format_6_and_are_then_replaced() {
+    let (mut cluster, old) = Cluster::in_format(FIFTH).await;
+    cluster.format = SIXTH;
+    let new = cluster.join("new").await;
+    let (upkeep, _upkeep) = (cluster.upkeep(&old, only_routing()), cluster.upkeep(&new, only_routing()));
+    let narrow = sole_router(&new.catalog, |_| true).await;
+    sleep(Duration::from_secs(100)).await;
+    assert!(!narrow.is_wide() && routers_in(&new.catalog.latest()) == [narrow]);
+    drop(upkeep);
+    old.catalog.abort();
+    cluster.network.leave("first");
+    sole_router(&new.catalog, Router::is_wide).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_router_grows_without_reading_its_members_and_is_built_again_if_it_is_found_damaged() {
+    for is_damaged in [false, true] {
+        let (cluster, node) = Cluster::with_merge_due().await;
+        let _upkeep = cluster.upkeep(&node, only_routing());
+        let first = sole_router(&node.catalog, Router::is_wide).await;
+        let lost = match is_damaged {
+            true => vec![first.id().key(ObjectKind::Blob)],
+            false => first.members.iter().map(|id| id.key(ObjectKind::Segment)).collect(),
+        };
+        for key in lost {
+            cluster.bucket.delete(&object_path(&key)).await.unwrap();
+        }
+        let mut more = Vec::new();
+        for number in SEGMENTS..2 * SEGMENTS {
+            more.push(cluster.index(number).await);
+        }
+        join_all(more.into_iter().map(|it| node.catalog.commit(it))).await;
+        // An index with few lookups is left alone, so there must be more.
+        let is_joined = || routers_in(&node.catalog.latest()).iter().all(|it| it.id() != first.id());
+        for number in 2 * SEGMENTS.. {
+            sleep(Duration::from_secs(60)).await;
+            if is_joined() {
+                break;
+            }
+            assert!(number < 3 * SEGMENTS);
+            node.catalog.commit(cluster.index(number).await).await.unwrap();
+        }
+        sleep(Duration::from_secs(120)).await;
+        let snapshot = node.catalog.latest();
+        let routed = BTreeSet::from_iter(routers_in(&snapshot).into_iter().flat_map(|it| it.members));
+        assert!(first.members.iter().all(|id| routed.contains(id)));
+        assert!(snapshot.segments().all(|segment| segment.damaged.is_none()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_router_that_takes_longer_than_uploads_may_wait_is_finished_and_a_dead_planners_draft_is_dropped() {
+    let (cluster, first) = Cluster::with_merge_due().await;
+    let orphan_age = Duration::from_secs(60);
+    let config = Config { merge_task_bytes: 1000, router_draft_objects: 2, orphan_age, ..only_routing() };
+    let upkeep = cluster.upkeep(&first, config.clone());
+    while first.catalog.latest().registers(Router::REGISTERS).count() == 0 {
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert_eq!(routers_in(&first.catalog.latest()), []);
+    let second = cluster.join("second").await;
+    let (_upkeep, started) = (cluster.upkeep(&second, config), tokio::time::Instant::now());
+    drop(upkeep);
+    first.catalog.abort();
+    cluster.network.leave("first");
+    let router = sole_router(&second.catalog, Router::is_wide).await;
+    assert!(started.elapsed() > 3 * orphan_age);
+    for object in router.encode().1 {
+        cluster.bucket.head(&object_path(&object.key(ObjectKind::Blob))).await.unwrap();
+    }
 }

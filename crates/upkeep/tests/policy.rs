@@ -6,6 +6,7 @@ use std::time::Duration;
 use proptest::prelude::*;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use spoor_catalog::{FIFTH, SIXTH};
 use spoor_model::{ObjectId, SegmentId, SegmentMeta, SourceId, TimeRange, Timestamp};
 use spoor_segment::MAX_BLOCKS;
 use spoor_upkeep::policy::{Candidate, Merge, Policy};
@@ -202,12 +203,16 @@ fn waste_is_reclaimed_once() {
 }
 
 fn route(segments: &[SegmentMeta], routers: &[Built], age_seconds: u64) -> Vec<Routing> {
+    route_in(FIFTH, segments, routers, age_seconds)
+}
+
+fn route_in(format: u16, segments: &[SegmentMeta], routers: &[Built], age_seconds: u64) -> Vec<Routing> {
     let added_at = NOW.minus(Duration::from_secs(age_seconds));
     let candidates: Vec<_> = segments
         .iter()
         .map(|meta| Candidate { meta, hidden_files: 0, added_at, is_internal: false })
         .collect();
-    RouterPolicy::default().plan(&candidates, routers, |_| false, NOW)
+    RouterPolicy::default().plan(format, &candidates, routers, |_| false, NOW)
 }
 
 #[test]
@@ -215,11 +220,13 @@ fn segments_are_routed_once_they_are_many_and_settled_and_each_generation_apart(
     let of_format =
         |id: u64| SegmentMeta { layout: vec![2 + id as u8 % 2], ..segment(id, 0, 60, 1 << 30, 1) };
     let segments: Vec<_> = (0..16).map(of_format).collect();
-    assert_eq!(route(&segments, &[], 1), []);
-    assert_eq!(route(&segments[..14], &[], 60), []);
     let parities =
         |routing: &Routing| BTreeSet::from_iter(routing.members.iter().map(|id| id.born % 2)).len();
-    assert_eq!(Vec::from_iter(route(&segments, &[], 60).iter().map(parities)), [1, 1]);
+    for format in [FIFTH, SIXTH] {
+        assert_eq!(route_in(format, &segments, &[], 1), []);
+        assert_eq!(route_in(format, &segments[..14], &[], 60), []);
+        assert_eq!(Vec::from_iter(route_in(format, &segments, &[], 60).iter().map(parities)), [1, 1]);
+    }
 }
 
 #[test]
@@ -233,12 +240,43 @@ fn a_year_that_was_never_routed_is_routed_in_one_pass() {
 fn a_router_is_built_again_when_most_of_it_has_expired_and_dropped_with_its_last_members() {
     let segments: Vec<_> = (0..100).map(|id| segment(id, 0, 60, 1 << 40, 4)).collect();
     let members: Vec<_> = segments.iter().map(|meta| meta.id).collect();
-    let router = Built { id: ObjectId { born: 0, random: 7 }, members: &members, log_bytes: 100 << 40 };
-    let replaced_by =
-        |members: &[SegmentId]| vec![Routing { members: members.to_vec(), replaces: vec![router.id] }];
-    assert_eq!(route(&segments[70..], &[router], 60), []);
-    assert_eq!(route(&segments[80..], &[router], 60), replaced_by(&members[80..]));
-    assert_eq!(route(&segments[99..], &[router], 60), replaced_by(&[]));
+    for format in [FIFTH, SIXTH] {
+        let (id, is_wide) = (ObjectId { born: 0, random: 7 }, format == SIXTH);
+        let router = Built { id, members: &members, log_bytes: 100 << 40, is_wide };
+        let replaced_by =
+            |members: &[SegmentId]| vec![Routing { members: members.to_vec(), replaces: vec![id] }];
+        assert_eq!(route_in(format, &segments[70..], &[router], 60), []);
+        assert_eq!(route_in(format, &segments[80..], &[router], 60), replaced_by(&members[80..]));
+        assert_eq!(route_in(format, &segments[99..], &[router], 60), replaced_by(&[]));
+    }
+}
+
+#[test]
+fn an_estates_narrow_routers_become_a_few_wide_ones_one_at_a_time_and_each_member_is_read_once() {
+    let segments = Vec::from_iter((0..38_000).map(|id| segment(id, 0, id as i64 * 2500, 2900 << 30, 4)));
+    let ids = Vec::from_iter(segments.iter().map(|meta| meta.id));
+    // The last were never routed.
+    let narrow =
+        ids[..36_000].chunks(500).zip(0..).map(|(members, random)| (random, (members.to_vec(), false)));
+    let (mut routers, mut read, mut written) = (BTreeMap::from_iter(narrow), 0, 0);
+    for random in 100.. {
+        let built = Vec::from_iter(routers.iter().map(|(&random, &(ref members, is_wide))| Built {
+            id: ObjectId { born: 0, random },
+            log_bytes: members.len() as u64 * (2900 << 30),
+            members,
+            is_wide,
+        }));
+        let routings = route_in(SIXTH, &segments, &built, 60);
+        let Some(Routing { members, replaces }) = routings.first() else { break };
+        assert!(routings.iter().filter(|it| it.members.len() > 250).count() <= 1);
+        let replaced = replaces.iter().map(|id| routers.remove(&id.random).unwrap());
+        let unread = members.len() - replaced.filter(|it| it.1).map(|it| it.0.len()).sum::<usize>();
+        assert!(unread <= 1024 && members.len() <= 38_000 / 6);
+        (read, written) = (read + unread, written + members.len());
+        routers.insert(random, (members.clone(), true));
+    }
+    assert!(routers.values().all(|(_, is_wide)| *is_wide) && routers.len() <= 8, "{}", routers.len());
+    assert!(read == 38_000 && written <= 3 * 38_000, "{read} {written}");
 }
 
 const STEP_SECONDS: i64 = 20;
@@ -249,6 +287,8 @@ const MERGE_BYTES_PER_SECOND: u64 = 200_000_000;
 const MERGE_TASKS: u64 = 56;
 /// 7 were measured.
 const LAYOUT_BYTES_PER_OBJECT: usize = 8;
+
+const FORMATS: [u16; 2] = [FIFTH, SIXTH];
 
 struct Simulated {
     meta: SegmentMeta,
@@ -264,9 +304,8 @@ struct Year {
     ids: u64,
     bytes_landed: u64,
     bytes_rewritten: u64,
-    /// The members of each, and their size.
-    routers: BTreeMap<ObjectId, (Vec<SegmentId>, u64)>,
-    bytes_routed: u64,
+    /// Under each of [`FORMATS`]: the members of each, and their size.
+    routers: [BTreeMap<ObjectId, (Vec<SegmentId>, u64)>; 2],
 }
 
 impl Year {
@@ -299,7 +338,8 @@ impl Year {
     }
 
     /// Builds the routers that are due, and gives the lookups of a hunt just before.
-    fn route(&mut self, now: i64) -> usize {
+    fn route(&mut self, format: u16, now: i64) -> usize {
+        let (routers, is_wide) = (&mut self.routers[usize::from(format - FIFTH)], format == SIXTH);
         let live = || self.finished.iter().chain(self.open.values());
         let candidates: Vec<_> = live()
             .map(|it| Candidate {
@@ -309,23 +349,22 @@ impl Year {
                 is_internal: false,
             })
             .collect();
-        let built: Vec<_> = self
-            .routers
+        let built: Vec<_> = routers
             .iter()
-            .map(|(&id, (members, log_bytes))| Built { id, members, log_bytes: *log_bytes })
+            .map(|(&id, (members, log_bytes))| Built { id, members, log_bytes: *log_bytes, is_wide })
             .collect();
         let sizes: HashMap<_, _> = live().map(|it| (it.meta.id, it.meta.log_bytes)).collect();
         let live_members = |router: &Built| router.members.iter().filter(|id| sizes.contains_key(id)).count();
         let lookups =
             sizes.len() - built.iter().map(|router| live_members(router).saturating_sub(1)).sum::<usize>();
         for routing in
-            RouterPolicy::default().plan(&candidates, &built, |_| false, Timestamp::from_seconds(now))
+            RouterPolicy::default().plan(format, &candidates, &built, |_| false, Timestamp::from_seconds(now))
         {
-            self.routers.retain(|id, _| !routing.replaces.contains(id));
+            routers.retain(|id, _| !routing.replaces.contains(id));
             let bytes = routing.members.iter().map(|id| sizes[id]).sum();
-            (self.ids, self.bytes_routed) = (self.ids + 1, self.bytes_routed + bytes);
+            self.ids += 1;
             if bytes > 0 {
-                self.routers.insert(ObjectId { born: self.ids, random: 0 }, (routing.members, bytes));
+                routers.insert(ObjectId { born: self.ids, random: 0 }, (routing.members, bytes));
             }
         }
         lookups
@@ -390,7 +429,7 @@ fn a_year_with_bursts_an_outage_and_a_backfill_stays_within_bounds() {
         let waiting = year.merge(&mut credit, now);
         // Routing at every step would make the test slow, so that is done for a few steps of each day.
         if now % DAY < 100 {
-            let before = year.route(now);
+            let before = FORMATS.map(|format| year.route(format, now));
             lookups.extend((now % DAY >= 60 && waiting == 0).then_some(before));
         }
         if now >= outage.end && waiting == 0 {
@@ -429,10 +468,15 @@ fn a_year_with_bursts_an_outage_and_a_backfill_stays_within_bounds() {
         map_bytes as f64 / 1e6,
         year.bytes_rewritten as f64 / year.bytes_landed as f64,
     );
-    lookups.sort_unstable();
-    let lookups_max = lookups[lookups.len() - 1];
-    println!("a hunt makes {} lookups at the median and {lookups_max} at most", lookups[lookups.len() / 2]);
-    assert!(lookups_max <= 100);
+    for (at, most) in [100, 60].into_iter().enumerate() {
+        lookups.sort_unstable_by_key(|it| it[at]);
+        let [median, greatest] = [lookups.len() / 2, lookups.len() - 1].map(|rank| lookups[rank][at]);
+        println!(
+            "format {}: a hunt makes {median} lookups at the median and {greatest} at most",
+            FORMATS[at]
+        );
+        assert!(greatest <= most);
+    }
     assert!(year.bytes_landed >= 11_000_000_000_000_000);
     assert_eq!(live().map(|segment| segment.meta.log_bytes).sum::<u64>(), year.bytes_landed);
     assert!(live_max <= 5000);

@@ -248,7 +248,7 @@ pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
         router_bytes,
         index_bytes: segments().map(|segment| segment.meta.index_bytes).sum::<u64>() + router_bytes,
         merge_debt: if sees_index {
-            node.upkeep.debt(&snapshot, node.environment.now())
+            node.upkeep.debt(&snapshot, node.catalog.format(), node.environment.now())
         } else {
             Default::default()
         },

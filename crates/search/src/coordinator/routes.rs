@@ -75,7 +75,14 @@ impl Routes {
             let plans = named.plans_of(position);
             (!plans.is_empty()).then_some((id, Some(plans)))
         };
-        let targets: Vec<Target> = members.iter().filter_map(target).collect();
+        let targets: Vec<Target> = match named.members().zip(group.router.as_ref()) {
+            // A router has thousands of members, and names a few.
+            Some((positions, router)) => {
+                let wanted = |at| members.binary_search_by_key(router.members.get(at)?, |it| it.id).ok();
+                positions.filter_map(wanted).filter_map(|at| target(&members[at])).collect()
+            }
+            None => members.iter().filter_map(target).collect(),
+        };
         let ruled_out = members.len() - targets.len();
         (targets, ruled_out)
     }

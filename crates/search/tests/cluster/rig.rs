@@ -279,9 +279,21 @@ impl Rig {
     }
 
     pub async fn route(&self, members: &[SegmentMeta]) -> Router {
+        self.route_as(true, members).await
+    }
+
+    pub async fn route_as(&self, is_wide: bool, members: &[SegmentMeta]) -> Router {
         let reader = Reader::from(Arc::new(PrefixStore::new(self.bucket.clone(), "index")) as Store);
-        let plan = RouterPlan::new(members.to_vec(), u64::MAX, self.nodes[0].catalog.latest().seq()).unwrap();
-        let router = plan.finish(vec![plan.run(0, &reader, &self.environment).await.unwrap()]);
+        let born = self.nodes[0].catalog.latest().seq();
+        let router = if is_wide {
+            let name = spoor_model::ObjectId::new(&self.environment, born);
+            let plan = spoor_segment::WidePlan::new(members, &[], 0, u64::MAX, name).unwrap();
+            let part = plan.task(0).upload(&reader).await.unwrap();
+            plan.finish(&[part])
+        } else {
+            let plan = RouterPlan::new(members.to_vec(), u64::MAX, born).unwrap();
+            plan.finish(vec![plan.run(0, &reader, &self.environment).await.unwrap()])
+        };
         let ((value, blobs), name) = (router.encode(), Router::register_name(router.id()));
         let change = RegisterChange::Set { value: value.into(), blobs };
         let registers = vec![RegisterUpdate { name, expected: None, change }];

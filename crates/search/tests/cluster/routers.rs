@@ -6,7 +6,7 @@ use object_store::ObjectStoreExt;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
-use spoor_catalog::Command;
+use spoor_catalog::{Command, RegisterUpdate};
 use spoor_model::{ObjectKind, SegmentMeta};
 use spoor_search::*;
 use spoor_segment::Router;
@@ -38,8 +38,8 @@ pub async fn sweep(rig: &Rig, indicators: Vec<String>, tuning: Tuning) -> Answer
 async fn a_hunt_asks_each_router_and_then_only_the_segments_named() {
     let mut rig = Rig::new(2).await;
     let metas = publish(&mut rig, 0..200).await;
-    for group in metas[..192].chunks(64) {
-        rig.route(group).await;
+    for (group, is_wide) in metas[..192].chunks(64).zip([false, true, true]) {
+        rig.route_as(is_wide, group).await;
     }
     sleep(Duration::from_secs(1)).await;
     rig.faulty.set_faults(Faults::default());
@@ -59,6 +59,23 @@ async fn a_hunt_asks_each_router_and_then_only_the_segments_named() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_network_or_a_short_number_is_routed_and_a_draft_is_passed_over() {
+    let mut rig = Rig::new(2).await;
+    let metas = publish(&mut rig, 0..100).await;
+    rig.route(&metas).await;
+    let registers = vec![RegisterUpdate::set("router/draft", None, vec![0, 1, 2])];
+    rig.commit(Command::Transact { registers, alerts: Vec::new() }).await;
+    sleep(Duration::from_secs(1)).await;
+    rig.faulty.set_faults(Faults::default());
+    for absent in ["10.0.2.0/24", "2001:db8::/64", "71830011"] {
+        let stats = rig.search(request(absent)).await.summary.stats;
+        assert!(stats.segments == 100 && stats.store_requests <= 3, "{absent}: {stats:?}");
+    }
+    let expected = scan(&rig.entries, |entry| entry.address.starts_with("10.0.1."));
+    rig.search(request("10.0.1.0/24")).await.assert_exact(&expected);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_sweep_probes_a_segment_only_for_the_indicators_that_it_may_hold() {
     let mut rig = Rig::new(2).await;
     let metas = publish(&mut rig, 0..100).await;
@@ -73,10 +90,10 @@ async fn a_sweep_probes_a_segment_only_for_the_indicators_that_it_may_hold() {
 
 #[tokio::test(start_paused = true)]
 async fn a_damaged_or_missing_router_is_no_gap_and_is_dropped() {
-    for is_missing in [false, true] {
+    for (is_missing, is_wide) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut rig = Rig::new(1).await;
         let metas = publish(&mut rig, 0..20).await;
-        let path = path_of(&rig.route(&metas).await);
+        let path = path_of(&rig.route_as(is_wide, &metas).await);
         match is_missing {
             true => rig.bucket.delete(&path).await.unwrap(),
             false => drop(rig.bucket.put(&path, vec![0; 4096].into()).await.unwrap()),
@@ -116,7 +133,9 @@ async fn answers_are_the_same_through_merges_replacements_retention_and_damage()
             }
             rig.network.isolate(&rig.nodes[1].address);
             match random.random_range(0..8) {
-                0..3 => routers.push(rig.route(&live[..random.random_range(2..live.len())]).await),
+                kind @ 0..3 => {
+                    routers.push(rig.route_as(kind > 0, &live[..random.random_range(2..live.len())]).await)
+                }
                 3 if live.len() > 10
                     && rig.nodes[0].catalog.latest().segments().all(|it| it.hidden.is_empty()) =>
                 {

@@ -7,22 +7,54 @@ use spoor_model::ObjectId;
 use spoor_store::Reader;
 
 use super::page::{PAGE_BYTES, find};
-use super::position::{Position, locate};
+use super::position::{Line, Position, locate};
 use super::route::{Answers, Members, Route};
+use super::wide::{self, Band};
 use super::{Router, RouterPart};
 use crate::table::{Extent, Fetcher};
 use crate::{Generation, Plan, SegmentError};
 
-/// As much of a router's record as some plans need. The whole can be a third of a megabyte.
+/// Past so many members named in all, a plan that names many stands for every member. That bounds a sweep's answer.
+const NAMED_MAX: usize = 1 << 20;
+const MANY_MEMBERS: u32 = 256;
+
+/// As much of a router's record as some plans need. The whole can be some megabytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Excerpt {
     id: ObjectId,
-    generation: Generation,
+    form: Form,
     members: u32,
     /// How many of those the query would otherwise probe.
     wanted: usize,
     all_parts: u32,
     parts: BTreeMap<u32, RouterPart>,
+}
+
+/// The first two have the bytes of a [`Generation`], which is what format 5 sends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Form {
+    NarrowOfFirst,
+    Narrow,
+    Wide(Generation, Vec<Band>),
+}
+
+impl Form {
+    fn of(router: &Router) -> Self {
+        match (&router.wide, router.generation) {
+            (Some(wide), generation) => Self::Wide(generation, wide.bands.clone()),
+            (None, Generation::First) => Self::NarrowOfFirst,
+            (None, Generation::Current) => Self::Narrow,
+        }
+    }
+
+    fn route(&self, plan: &Plan, wanted: usize) -> Option<Route> {
+        let line = match self {
+            Self::NarrowOfFirst => Line::narrow(Generation::First),
+            Self::Narrow => Line::narrow(Generation::Current),
+            Self::Wide(generation, _) => Line::wide(*generation),
+        };
+        Route::new(plan, line, wanted)
+    }
 }
 
 /// The plans that each member must be probed for. A member that is named for none holds no match.
@@ -38,6 +70,11 @@ impl Named {
     pub fn plans_of(&self, member: usize) -> Vec<u32> {
         self.by_member.get(&member).into_iter().flatten().chain(&self.everywhere).copied().collect()
     }
+
+    /// Those that have any, rising. None if all do.
+    pub fn members(&self) -> Option<impl Iterator<Item = usize>> {
+        self.everywhere.is_empty().then(|| self.by_member.keys().copied())
+    }
 }
 
 impl Router {
@@ -48,31 +85,30 @@ impl Router {
 
     /// For just these plans. None unless the router narrows each of them.
     pub fn excerpt(&self, plans: &[Plan], wanted: usize) -> Option<Excerpt> {
-        let mut keys = Vec::new();
+        let (form, mut keys) = (Form::of(self), Vec::new());
         for plan in plans {
-            Route::new(plan, self.generation, wanted)?.all_keys(&mut keys);
+            form.route(plan, wanted)?.all_keys(&mut keys);
         }
         Some(self.with_parts(keys.into_iter().map(|key| locate(key, self.objects.len() as u32).0), wanted))
     }
 
     fn with_parts(&self, parts: impl Iterator<Item = u32>, wanted: usize) -> Excerpt {
-        let part = |at: u32| RouterPart { object: self.objects[at as usize], pages: self.pages[at as usize] };
         Excerpt {
             id: self.id(),
-            generation: self.generation,
+            form: Form::of(self),
             members: self.members.len() as u32,
             wanted,
             all_parts: self.objects.len() as u32,
-            parts: parts.map(|at| (at, part(at))).collect(),
+            parts: parts.map(|at| (at, self.part(at))).collect(),
         }
     }
 }
 
 impl Excerpt {
-    /// One round trip, or two if a plan's rarest key is in many members and it has others.
+    /// One round trip, or two if a plan's rarest key is in many members and it has others. A wide router can take
+    /// [more](wide::find) for such a key.
     pub async fn ask(&self, reader: &Reader, plans: &[Plan]) -> Result<Named, SegmentError> {
-        let routes: Vec<_> =
-            plans.iter().map(|plan| Route::new(plan, self.generation, self.wanted)).collect();
+        let routes: Vec<_> = plans.iter().map(|plan| self.form.route(plan, self.wanted)).collect();
         let (fetcher, mut answers) = (Fetcher::of_blobs(reader.clone()), Answers::default());
         let (mut first, mut further) = (Vec::new(), Vec::new());
         routes.iter().flatten().for_each(|route| route.first_keys(&mut first));
@@ -80,11 +116,13 @@ impl Excerpt {
         routes.iter().flatten().for_each(|route| route.further_keys(&answers, &mut further));
         self.look_up(&fetcher, further, &mut answers).await?;
 
-        let mut named = Named::default();
+        let (mut named, mut total) = (Named::default(), 0);
         for (plan, route) in (0..).zip(routes) {
-            match route.and_then(|route| route.members(&answers)) {
+            let members = route.and_then(|route| route.members(&answers));
+            match members.filter(|members| total < NAMED_MAX || members.len() < MANY_MEMBERS) {
                 None => named.everywhere.push(plan),
                 Some(members) => {
+                    total += members.len() as usize;
                     members.iter().for_each(|at| named.by_member.entry(at).or_default().push(plan))
                 }
             }
@@ -101,14 +139,20 @@ impl Excerpt {
     ) -> Result<(), SegmentError> {
         keys.sort_unstable();
         keys.dedup();
+        keys.retain(|&key| self.parts.contains_key(&locate(key, self.all_parts).0));
+        answers.extend(keys.iter().map(|&key| (key, Members::default())));
+        let mut add = |key, member| answers.entry(key).or_default().add(member);
+        if let Form::Wide(_, bands) = &self.form {
+            let router = wide::Stored { id: self.id, bands, all_parts: self.all_parts, parts: &self.parts };
+            return wide::find(fetcher, router, &keys, add).await;
+        }
         let place = |key: Position| {
             let (part, in_part) = locate(key, self.all_parts);
-            let RouterPart { object, pages } = *self.parts.get(&part)?;
+            let RouterPart { object, pages } = self.parts[&part];
             let (page, in_page) = locate(in_part, pages);
-            Some((key, (object, u64::from(page) * PAGE_BYTES as u64), in_page))
+            (key, (object, u64::from(page) * PAGE_BYTES as u64), in_page)
         };
-        let places: Vec<_> = keys.into_iter().filter_map(place).collect();
-        answers.extend(places.iter().map(|&(key, ..)| (key, Members::default())));
+        let places: Vec<_> = keys.into_iter().map(place).collect();
         let pages: Vec<_> = places.chunk_by(|(_, a, _), (_, b, _)| a == b).collect();
         let extent =
             |(object, start)| Extent { segment: self.id, object, range: start..start + PAGE_BYTES as u64 };
@@ -116,8 +160,7 @@ impl Excerpt {
         let read = fetcher.read_each(&extents, |index, page| {
             let wanted = pages[index];
             let in_page = Vec::from_iter(wanted.iter().map(|&(.., position)| position));
-            let add = |at: usize, member| answers.entry(wanted[at].0).or_default().add(member);
-            find(&page, wanted[0].1, self.members, &in_page, add)
+            find(&page, wanted[0].1, self.members, &in_page, |at, member| add(wanted[at].0, member))
         });
         read.await
     }

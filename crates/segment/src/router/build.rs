@@ -1,23 +1,17 @@
-//! Builds a router from the keys of its members. It decodes no list and reads no heap.
+//! Builds a narrow router from the keys of its members.
 
-use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use spoor_model::{Environment, ObjectId, ObjectKind, SegmentMeta, Seq};
 use spoor_store::{Reader, object_path, put_immutable};
 
+use super::keys::{KeyCursor, fill_all};
 use super::page::{PAGE_BYTES, PageWriter, Pair, pair_position};
-use super::position::{ROUTED_TABLES, Stretch, locate, routed_key_bytes};
+use super::position::{NARROW_TABLES, Stretch, key_bytes, locate};
 use super::{Router, RouterPart};
 use crate::build::sort_in_pieces;
-use crate::codec::entries::EntryReader;
-use crate::table::{Layout, Scan, Tables};
+use crate::table::{Layout, Tables};
 use crate::{Generation, SegmentError};
 
-/// Shared by all members.
-const READ_BYTES_TOTAL: u64 = 96 << 20;
-const READ_BYTES_MIN: u64 = 64 << 10;
-const READ_BYTES_MAX: u64 = 8 << 20;
-const READS_AT_ONCE: usize = 64;
 /// A part is sorted in stretches of about this much input: enough keys to size its pages by, and a few
 /// milliseconds of work.
 const STRETCH_BYTES: u64 = 2 << 20;
@@ -39,7 +33,7 @@ impl RouterPlan {
         let (generation, mut input_bytes) = (Generation::of(&members[0]), 0);
         for meta in &members {
             assert_eq!(Generation::of(meta), generation, "a key means nothing in another generation");
-            input_bytes += routed_key_bytes(&Layout::decode(meta)?);
+            input_bytes += key_bytes(&Layout::decode(meta)?, &NARROW_TABLES);
         }
         let parts = input_bytes.div_ceil(task_bytes).max(1) as u32;
         Ok(Self { members, generation, input_bytes, parts, born })
@@ -91,18 +85,10 @@ impl RouterPlan {
     fn cursors<'a>(&self, members: &'a [Tables], part: u32) -> Vec<Cursor<'a>> {
         let cursor = |tables: &'a Tables, member, table| {
             let stretch = Stretch::of(&tables.layout, table);
-            // In proportion to its size, so that all run dry together.
-            let share = tables.layout.stream_bytes(table) as f64 / self.input_bytes.max(1) as f64;
-            Cursor {
-                scan: tables.scan(table, stretch.keys(part, self.parts)).without_heaps(),
-                read_bytes: ((READ_BYTES_TOTAL as f64 * share) as u64).clamp(READ_BYTES_MIN, READ_BYTES_MAX),
-                frame: EntryReader::default(),
-                taken: 0,
-                stretch,
-                member,
-            }
+            let keys = KeyCursor::new(tables, table, stretch.keys(part, self.parts), self.input_bytes);
+            Cursor { keys, stretch, member }
         };
-        let of_member = |(tables, member)| ROUTED_TABLES.map(|table| cursor(tables, member, table));
+        let of_member = |(tables, member)| NARROW_TABLES.map(|table| cursor(tables, member, table));
         members.iter().zip(0..).flat_map(of_member).collect()
     }
 
@@ -115,6 +101,7 @@ impl RouterPlan {
             log_bytes: self.members.iter().map(|meta| meta.log_bytes).sum(),
             pages: parts.iter().map(|part| part.pages).collect(),
             objects: parts.iter().map(|part| part.object).collect(),
+            wide: None,
         }
     }
 }
@@ -138,11 +125,7 @@ impl Span {
 
 /// The keys of one table of one member.
 struct Cursor<'a> {
-    scan: Scan<'a>,
-    read_bytes: u64,
-    frame: EntryReader,
-    /// How many of the frame's keys.
-    taken: usize,
+    keys: KeyCursor<'a>,
     stretch: Stretch,
     member: u64,
 }
@@ -150,21 +133,15 @@ struct Cursor<'a> {
 impl Cursor<'_> {
     /// Adds its keys in the span. False if it must be filled to find the rest.
     fn take(&mut self, span: Span, pairs: &mut Vec<Pair>) -> Result<bool, SegmentError> {
-        loop {
-            for &key in &self.frame.keys()[self.taken..] {
-                let (part, in_part) = locate(self.stretch.position(key), span.parts);
-                let (index, in_stretch) = locate(in_part, 1 << span.bits);
-                if (part, index) > (span.part, span.index) {
-                    return Ok(true);
-                } else if part == span.part {
-                    pairs.push(in_stretch | self.member);
-                }
-                self.taken += 1;
+        self.keys.take_while(|key| {
+            let (part, in_part) = locate(self.stretch.position(key), span.parts);
+            let (index, in_stretch) = locate(in_part, 1 << span.bits);
+            let is_due = (part, index) <= (span.part, span.index);
+            if is_due && part == span.part {
+                pairs.push(in_stretch | self.member);
             }
-            let Some((frame, _)) = self.scan.pop() else { return Ok(self.scan.has_ended()) };
-            self.frame.open(&frame).map_err(|malformed| malformed.of(self.scan.tables.meta.id))?;
-            self.taken = 0;
-        }
+            is_due
+        })
     }
 }
 
@@ -172,9 +149,7 @@ async fn gather(cursors: &mut [Cursor<'_>], span: Span, pairs: &mut Vec<Pair>) -
     for at in 0..cursors.len() {
         while !cursors[at].take(span, pairs)? {
             // Keys are spread evenly, so the others are about to run dry too.
-            let fills: Vec<_> =
-                cursors.iter_mut().map(|cursor| cursor.scan.fill(cursor.read_bytes)).collect();
-            stream::iter(fills).buffer_unordered(READS_AT_ONCE).try_collect::<()>().await?;
+            fill_all(cursors.iter_mut().map(|cursor| cursor.keys.fill()).collect()).await?;
         }
     }
     Ok(())

@@ -7,9 +7,10 @@ use spoor_model::SegmentMeta;
 use spoor_store::Reader;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::position::{Position, ROUTED_TABLES, Stretch, locate, routed_key_bytes};
+use super::position::{Line, Position, Stretch, WIDE_TABLES, key_bytes, locate};
 use super::route::Route;
 use crate::codec::entries::EntryReader;
+use crate::key::Key;
 use crate::table::{Layout, Tables};
 use crate::{Generation, Plan, SegmentError};
 
@@ -51,7 +52,7 @@ impl SoughtKeys {
             return None;
         }
         let (generation, mut keys) = (Generation::Current, Vec::new());
-        let routes = plans.iter().map(|plan| Route::of_need(plan.need(generation), generation));
+        let routes = plans.iter().map(|plan| Route::of_need(plan.need(generation), Line::OF_FILTERS));
         let route = Route::Any(routes.collect::<Option<_>>()?);
         route.all_keys(&mut keys);
         (keys.len() <= SOUGHT_KEYS_MAX).then_some(Self { generation, route })
@@ -60,7 +61,7 @@ impl SoughtKeys {
 
 impl FilterSize {
     pub fn of(meta: &SegmentMeta) -> Result<Self, SegmentError> {
-        let read_bytes = routed_key_bytes(&Layout::decode(meta)?);
+        let read_bytes = key_bytes(&Layout::decode(meta)?, &WIDE_TABLES);
         let memory_bytes =
             (read_bytes / TABLE_BYTES_PER_FILTER_BYTE + 1).next_multiple_of(size_of::<Block>() as u64);
         Ok(Self { memory_bytes, read_bytes })
@@ -74,10 +75,10 @@ impl KeyFilter {
         let mut filter =
             Self { generation: Generation::of(meta), blocks: vec![Block::default(); count].into() };
         let (mut tables, mut entries) = (Tables::new(reader, meta)?, EntryReader::default());
-        tables.hold_streams_if_within(&ROUTED_TABLES, READ_BYTES).await?;
-        for table in ROUTED_TABLES {
+        tables.hold_streams_if_within(&WIDE_TABLES, READ_BYTES).await?;
+        for table in WIDE_TABLES {
             let stretch = Stretch::of(&tables.layout, table);
-            let mut scan = tables.scan(table, stretch.keys(0, 1)).without_heaps();
+            let mut scan = tables.scan(table, 0..=Key::MAX).without_heaps();
             while !scan.has_ended() {
                 scan.fill(READ_BYTES).await?;
                 while let Some((frame, _)) = scan.pop() {

@@ -1,16 +1,19 @@
-//! A router says which of some hundreds of segments may hold a key, in one small request.
+//! A router says which of up to some thousands of segments may hold a key, in one small request.
 //!
 //! It is derived from its members, which never change, and says nothing of any other segment. So one that is
 //! out of date, missing or damaged costs requests and never a line.
 //!
-//! `position` spreads the exact keys of all tables over one line, and `page` codes a stretch of it.
+//! `position` spreads the exact keys of all tables over one line. `page` and `build` make the *narrow* routers of format 5,
+//! and `wide` those of format 6.
 
 mod ask;
 mod build;
 mod filter;
+mod keys;
 mod page;
 mod position;
 mod route;
+mod wide;
 
 pub use ask::{Excerpt, Named};
 pub use build::RouterPlan;
@@ -18,9 +21,14 @@ pub use filter::{FilterSize, KeyFilter, SoughtKeys};
 use serde::{Deserialize, Serialize};
 use spoor_model::{ObjectId, SegmentId};
 
+pub use wide::{WidePart, WidePlan, WideTask};
+
 use crate::Generation;
+use wide::Band;
 
 const VERSION: u8 = 1;
+const WIDE_VERSION: u8 = 2;
+/// Of a narrow router.
 const MEMBER_BITS: u32 = 10;
 
 /// What the catalog knows of a router.
@@ -35,6 +43,17 @@ pub struct Router {
     /// Blobs, which share the line of positions equally. The register names them apart from its value.
     #[serde(skip)]
     objects: Vec<ObjectId>,
+    /// It follows the rest in the register's value.
+    #[serde(skip)]
+    wide: Option<Wide>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Wide {
+    /// The members are in their order.
+    bands: Vec<Band>,
+    /// Of all objects, with their heaps.
+    bytes: u64,
 }
 
 /// What one task of a [`RouterPlan`] wrote.
@@ -46,6 +65,7 @@ pub struct RouterPart {
 
 impl Router {
     pub const MEMBERS_MAX: usize = 1 << MEMBER_BITS;
+    pub const WIDE_MEMBERS_MAX: usize = 1 << wide::MEMBER_BITS;
     /// Each router is a register whose name starts with this.
     pub const REGISTERS: &str = "router/";
 
@@ -57,19 +77,42 @@ impl Router {
         format!("{}{id}", Self::REGISTERS)
     }
 
+    pub fn is_wide(&self) -> bool {
+        self.wide.is_some()
+    }
+
     pub fn bytes(&self) -> u64 {
-        self.pages.iter().map(|&pages| u64::from(pages) * page::PAGE_BYTES as u64).sum()
+        let of_pages = || self.pages.iter().map(|&pages| u64::from(pages) * page::PAGE_BYTES as u64).sum();
+        self.wide.as_ref().map_or_else(of_pages, |wide| wide.bytes)
+    }
+
+    fn part(&self, at: u32) -> RouterPart {
+        RouterPart { object: self.objects[at as usize], pages: self.pages[at as usize] }
     }
 
     /// The register's value and blobs.
     pub fn encode(&self) -> (Vec<u8>, Vec<ObjectId>) {
-        (postcard::to_extend(self, vec![VERSION]).expect("a vector takes anything"), self.objects.clone())
+        let value = match &self.wide {
+            None => postcard::to_extend(self, vec![VERSION]),
+            Some(wide) => postcard::to_extend(&(self, wide), vec![WIDE_VERSION]),
+        };
+        (value.expect("a vector takes anything"), self.objects.clone())
     }
 
-    /// None if it is not of this version, which leaves its members to be routed afresh.
+    /// None if it is of no known version, which leaves its members to be routed afresh.
     pub fn decode(value: &[u8], blobs: &[ObjectId]) -> Option<Self> {
-        let router: Self = postcard::from_bytes(value.strip_prefix(&[VERSION])?).ok()?;
-        let is_whole = router.pages.len() == blobs.len() && !blobs.is_empty();
-        is_whole.then(|| Self { objects: blobs.to_vec(), ..router })
+        let (router, wide): (Self, Option<Wide>) = match value.split_first()? {
+            (&VERSION, rest) => (postcard::from_bytes(rest).ok()?, None),
+            (&WIDE_VERSION, rest) => {
+                postcard::from_bytes(rest).map(|(router, wide)| (router, Some(wide))).ok()?
+            }
+            _ => return None,
+        };
+        let is_whole = router.pages.len() == blobs.len()
+            && !blobs.is_empty()
+            && wide
+                .iter()
+                .all(|it| Band::hold(&it.bands, router.members.len()) && !router.pages.contains(&0));
+        is_whole.then(|| Self { objects: blobs.to_vec(), wide, ..router })
     }
 }

@@ -3,30 +3,36 @@
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use super::Router;
-use super::position::{Position, ROUTED_TABLES, Stretch};
-use crate::term_keys::TermKeys;
+use super::position::{Line, Position, Stretch, is_scattered};
+use crate::Plan;
 use crate::terms::need::{Lookup, Need};
-use crate::{Generation, Plan};
 
 /// A name is a range of two keys. Anything much wider is not exact.
 const KEYS_IN_A_RANGE_MAX: u128 = 4;
+/// The /24s of a /16, or the /64s of a /56. Each is a request.
+const NETWORKS_IN_A_RANGE_MAX: u128 = 256;
 /// With this few members left, probing them is quicker than asking the router for further keys first.
 const FEW_MEMBERS: u32 = 4;
 
-#[derive(Clone, Copy, Default)]
-pub struct Members([u64; Router::MEMBERS_MAX / 64]);
+/// A bit for each, up to the last.
+#[derive(Clone, Default)]
+pub struct Members(Vec<u64>);
 
 impl Members {
     pub fn add(&mut self, member: u32) {
-        self.0[member as usize / 64] |= 1 << (member % 64);
+        let word = member as usize / 64;
+        self.0.resize(self.0.len().max(word + 1), 0);
+        self.0[word] |= 1 << (member % 64);
     }
 
-    fn join(self, other: Self, how: fn(u64, u64) -> u64) -> Self {
-        Self(std::array::from_fn(|at| how(self.0[at], other.0[at])))
+    fn join(mut self, other: Self, how: fn(u64, u64) -> u64) -> Self {
+        self.0.resize(self.0.len().max(other.0.len()), 0);
+        let theirs = other.0.into_iter().chain(std::iter::repeat(0));
+        self.0.iter_mut().zip(theirs).for_each(|(word, other)| *word = how(*word, other));
+        self
     }
 
-    fn len(&self) -> u32 {
+    pub fn len(&self) -> u32 {
         self.0.iter().map(|word| word.count_ones()).sum()
     }
 
@@ -50,20 +56,20 @@ pub enum Route {
 
 impl Route {
     /// None if a router cannot narrow the plan, or only with more requests than probing `members` segments takes.
-    pub fn new(plan: &Plan, generation: Generation, members: usize) -> Option<Self> {
-        let need = plan.need(generation);
-        let route = Self::of_need(need, generation)?;
+    pub fn new(plan: &Plan, line: Line, members: usize) -> Option<Self> {
+        let need = plan.need(line.generation);
+        let route = Self::of_need(need, line)?;
         let (mut keys, mut lookups) = (Vec::new(), Vec::new());
         route.first_keys(&mut keys);
         need.first_lookups(&mut lookups);
         (keys.len() <= members * lookups.len()).then_some(route)
     }
 
-    pub fn of_need(need: &Need, generation: Generation) -> Option<Self> {
-        let of_need = |need| Self::of_need(need, generation);
+    pub fn of_need(need: &Need, line: Line) -> Option<Self> {
+        let of_need = |need| Self::of_need(need, line);
         match need {
             Need::Anything => None,
-            Need::Lookup(lookup, _) => Self::of_lookup(lookup, generation),
+            Need::Lookup(lookup, _) => Self::of_lookup(lookup, line),
             Need::Any(needs) => needs.iter().map(of_need).collect::<Option<_>>().map(Self::Any),
             Need::All(needs) => Some(Vec::from_iter(needs.iter().filter_map(of_need)))
                 .filter(|all| !all.is_empty())
@@ -71,13 +77,16 @@ impl Route {
         }
     }
 
-    fn of_lookup(lookup: &Lookup, generation: Generation) -> Option<Self> {
+    fn of_lookup(lookup: &Lookup, line: Line) -> Option<Self> {
         let mut routes = Vec::new();
-        for (table, keys) in lookup.ranges(TermKeys::Short) {
-            if !ROUTED_TABLES.contains(&table) || keys.end() - keys.start() >= KEYS_IN_A_RANGE_MAX {
+        for (table, keys) in lookup.ranges(line.term_keys) {
+            let most = if is_scattered(table) { NETWORKS_IN_A_RANGE_MAX } else { KEYS_IN_A_RANGE_MAX };
+            if !line.tables.contains(&table) || keys.end() - keys.start() >= most {
                 return None;
             }
-            routes.extend(keys.map(|key| Self::Key(Stretch::new(generation, table).position(key))));
+            routes.extend(
+                keys.map(|key| Self::Key(Stretch::new(line.generation, line.term_keys, table).position(key))),
+            );
         }
         Some(Self::Any(routes))
     }
@@ -124,7 +133,7 @@ impl Route {
     /// None for all, which is also what a key stands for until it has been asked for.
     pub fn members(&self, answers: &Answers) -> Option<Members> {
         match self {
-            Self::Key(position) => answers.get(position).copied(),
+            Self::Key(position) => answers.get(position).cloned(),
             Self::All(routes) => routes
                 .iter()
                 .filter_map(|route| route.members(answers))

@@ -172,7 +172,7 @@ impl Bucket {
 }
 
 /// As another machine receives it.
-fn sent<T: serde::Serialize + serde::de::DeserializeOwned>(value: &T) -> T {
+pub fn sent<T: serde::Serialize + serde::de::DeserializeOwned>(value: &T) -> T {
     postcard::from_bytes(&postcard::to_stdvec(value).unwrap()).unwrap()
 }
 

@@ -12,3 +12,4 @@ mod router;
 mod sections;
 mod sightings;
 mod traps;
+mod wide_router;

@@ -17,7 +17,7 @@ pub async fn route(bucket: &Bucket, members: &[SegmentMeta], task_bytes: u64) ->
     Router::decode(&value, &blobs).unwrap()
 }
 
-async fn ask(bucket: &Bucket, router: &Router, plans: &[Plan]) -> Result<Named, SegmentError> {
+pub async fn ask(bucket: &Bucket, router: &Router, plans: &[Plan]) -> Result<Named, SegmentError> {
     router.whole(router.members.len()).ask(&bucket.reader, plans).await
 }
 
@@ -73,7 +73,7 @@ pub fn token(member: u64, number: u64) -> String {
 }
 
 /// Enough keys that a part is sorted in several stretches.
-async fn many_keys(texts: &mut Texts, bucket: &mut Bucket, keys: u64) -> Vec<SegmentMeta> {
+pub async fn many_keys(texts: &mut Texts, bucket: &mut Bucket, keys: u64) -> Vec<SegmentMeta> {
     let mut members = Vec::new();
     for member in 0..8 {
         let text: String = (0..keys).map(|number| token(member, number) + "\n").collect();

@@ -99,8 +99,11 @@ async fn stored_segments_still_answer_and_merge_only_with_their_like() {
     let (router, hash) = (route(&bucket, &old, 1 << 30).await, hash_and_long_token().0);
     let plans =
         [&hash, "10.0.0.1", "domain(login.com)", "привет", "10.0.0.99"].map(|text| Plan::new(&query(text)));
-    let named = router.excerpt(&plans, 2).unwrap().ask(&bucket.reader, &plans).await.unwrap();
-    assert_eq!([0, 1].map(|member| named.plans_of(member)), [[0, 1, 2, 3]; 2]);
+    let wide = crate::wide_router::of(&old).build(&bucket, &mut Texts::new(1)).await.unwrap();
+    for router in [router, wide] {
+        let named = router.excerpt(&plans, 2).unwrap().ask(&bucket.reader, &plans).await.unwrap();
+        assert_eq!([0, 1].map(|member| named.plans_of(member)), [[0, 1, 2, 3]; 2]);
+    }
 }
 
 async fn restore(bucket: &Bucket, stored: &'static [u8]) -> SegmentMeta {

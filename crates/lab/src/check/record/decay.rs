@@ -25,7 +25,7 @@ impl Session {
 
     pub(super) async fn damage_router(&self, mut random: SmallRng) -> object_store::Result<()> {
         let mut objects: Vec<_> = self.index.list(Some(&BLOBS.into())).try_collect().await?;
-        objects.retain(|object| object.size.is_multiple_of(ROUTER_PAGE_BYTES as u64));
+        objects.retain(|object| object.size >= ROUTER_PAGE_BYTES as u64);
         let Ok(object) = objects.choose_weighted(&mut random, |object| object.size) else { return Ok(()) };
         let bytes = self.read(object).await?;
         if !is_router(object, &bytes) {

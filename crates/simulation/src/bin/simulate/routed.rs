@@ -30,6 +30,6 @@ pub async fn check_routers(world: &World, node: &Node, snapshot: &Snapshot) -> R
             ensure!(blocks.is_empty() || named.contains(&number), "a router hides the lines of {user}");
         }
     }
-    world.note("routers checked", router.id());
+    world.note(if router.is_wide() { "wide routers checked" } else { "narrow routers checked" }, router.id());
     Ok(())
 }

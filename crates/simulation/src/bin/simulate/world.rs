@@ -327,6 +327,7 @@ fn upkeep_config() -> spoor_upkeep::Config {
         policy: Policy { fan_in: 3, fan_in_max: 6, ..Policy::default() },
         routers: RouterPolicy { fan_in: 2, settling: Duration::ZERO, ..RouterPolicy::default() },
         merge_task_bytes: 8 << 10,
+        router_draft_objects: 1,
         retired_grace: Duration::from_secs(1),
         orphan_age: ORPHAN_AGE,
         ..Default::default()
