@@ -55,7 +55,10 @@ def search(query: str, **more: object) -> tuple[list[str], int]:
 def report(name: str, made: list[int]) -> None:
     made.sort()
     p50, p99 = (made[int(len(made) * share)] for share in (0.5, 0.99))
-    print(f"{name:22} {len(made):5} hunts: mean {sum(made) / len(made):8.1f}, p50 {p50}, p99 {p99}, most {made[-1]}", flush=True)
+    print(
+        f"{name:22} {len(made):5} hunts: mean {sum(made) / len(made):8.1f}, p50 {p50}, p99 {p99}, most {made[-1]}",
+        flush=True,
+    )
 
 
 def hunts(hits: int, count: int) -> None:
@@ -77,7 +80,17 @@ is_new = not directory.exists()
 serve = ["store", "--dir", str(directory), "--listen", f"127.0.0.1:{port + 1}", "--latency", "none"]
 store = subprocess.Popen([programs / "spoor-lab", *serve, "--preload", f"logs={corpus}"])
 time.sleep(8)
-serve = ["node", "--index", "s3://index", "--listen", f"127.0.0.1:{port}", "--retired-grace", "5s", "--cores", "6"]
+serve = [
+    "node",
+    "--index",
+    "s3://index",
+    "--listen",
+    f"127.0.0.1:{port}",
+    "--retired-grace",
+    "5s",
+    "--cores",
+    "6",
+]
 sizes = [f"--scale-down={SCALE_DOWN}", f"--segment-bytes={SCALE_DOWN * 10_000}"]
 node = subprocess.Popen([programs / "spoor", *serve, *sizes], env=os.environ | keys)
 try:

@@ -61,7 +61,7 @@ async fn every_member_with_a_match_is_named_after_any_merges_of_routers() {
         let (mut texts, mut bucket, mut values) = (Texts::new(seed), Bucket::new(seed), Vec::new());
         // Some have the short keys of format 3, and the merged one has both kinds.
         let file = |at: u32| LogFile {
-            reading: if at % 3 == 0 { Reading::OF_FORMAT_5 } else { Reading::VERSION },
+            reading: if at.is_multiple_of(3) { Reading::OF_FORMAT_5 } else { Reading::VERSION },
             ..texts.file(at % 3, 1 + at as usize * 3, &mut values)
         };
         let files = Vec::from_iter((0..14).map(file));

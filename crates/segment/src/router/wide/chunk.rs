@@ -120,7 +120,7 @@ impl ChunkWriter {
         let (width, mut last) = (rice_width(band, span, entries), band.fingerprint(span.first));
         bits.put_gamma(entries as u32 + 1);
         let mut start = 0;
-        dispatch!(Level::new(), _ => for skipped in common.iter().cloned().chain([pairs.len()..0]) {
+        dispatch!(Level::new(), _ => for skipped in common.iter().cloned().chain(std::iter::once(pairs.len()..pairs.len())) {
             for &pair in &pairs[mem::replace(&mut start, skipped.end)..skipped.start] {
                 let fingerprint = band.fingerprint(pair);
                 bits.put_rice((fingerprint - mem::replace(&mut last, fingerprint)).into(), width);

@@ -7,14 +7,17 @@ use object_store::memory::InMemory;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use spoor_model::{ObjectId, ObjectKind};
+use spoor_model::{ObjectId, ObjectKind, SegmentMeta};
 use spoor_store::{Reader, Store, object_path, put_immutable};
 
 use super::input::{Gathered, Input, InputCursor};
 use super::page::ObjectWriter;
 use super::*;
 use crate::router::RouterPart;
+use crate::router::position::Line;
+use crate::router::route::Route;
 use crate::table::Fetcher;
+use crate::{Generation, Plan};
 
 const ID: ObjectId = ObjectId { born: 1, random: 2 };
 
@@ -134,4 +137,25 @@ fn shares_cover_a_span_and_each_holds_the_positions_that_are_said_to_be_in_it() 
             );
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_key_is_found_where_its_tail_puts_it_in_the_next_part() {
+    let (meta, object): (SegmentMeta, &[u8]) =
+        postcard::from_bytes(include_bytes!("../../../tests/index/format-3.segment")).unwrap();
+    let store: Store = Arc::new(InMemory::new());
+    put_immutable(&store, &object_path(&meta.id.key(ObjectKind::Segment)), object.into()).await.unwrap();
+    let (plan, mut keys) = (Plan::new(&spoor_query::parse("привет").unwrap().filter), Vec::new());
+    Route::new(&plan, Line::wide(Generation::Current), 9).unwrap().all_keys(&mut keys);
+    let (long, short) = (keys[0], keys[0] >> 18 << 18);
+    let part_of = |key, parts| Span::ALL.share_with(key, parts);
+    let parts = (0..=u32::MAX).rev().find(|&parts| part_of(long, parts) != part_of(short, parts)).unwrap();
+
+    let whole = WidePlan::new([&meta], &[], usize::MAX, u64::MAX, ID).unwrap().task(0);
+    let (task, reader) = (WideTask { part: part_of(long, parts), parts, ..whole }, Reader::from(store));
+    let stored = [(task.part, task.upload(&reader).await.unwrap().part)].into();
+    let (router, mut is_named) =
+        (Stored { id: ID, bands: &task.bands, all_parts: parts, parts: &stored }, false);
+    find(&Fetcher::of_blobs(reader), router, &[long], |_, _| is_named = true).await.unwrap();
+    assert!(is_named);
 }
