@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use spoor_model::{FileId, SegmentId, SegmentMeta, Timestamp};
 use spoor_store::Reading;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Stats;
 use crate::large_jobs::LargeJob;
@@ -61,6 +62,13 @@ pub struct Terms {
     pub read_down_to: Option<Timestamp>,
     /// Blocks that a piece finds are handed back unread, for the coordinator to weigh against the scan limit.
     pub is_near_scan_limit: bool,
+}
+
+impl Terms {
+    /// The same for all slices of a query, and for equal queries.
+    pub fn query(&self) -> u64 {
+        xxh3_64(&self.job)
+    }
 }
 
 /// One slice. An attempt at it gives a whole outcome or nothing.

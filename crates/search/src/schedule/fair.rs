@@ -17,7 +17,8 @@ pub struct Limits {
 #[derive(Debug, PartialEq, Eq)]
 pub struct QueueFull;
 
-/// A free slot goes to the waiting principal that holds the fewest, and among equals to the longest wait.
+/// A free slot goes to the waiting principal that holds the fewest, within it to the query that holds the fewest, and among
+/// equals to the longest wait. One program sends hunts of every size, and its small ones must not wait for its large ones.
 #[derive(Clone)]
 pub struct FairQueue(Arc<Mutex<State>>);
 
@@ -32,7 +33,23 @@ struct State {
 #[derive(Default)]
 struct Principal {
     held: usize,
+    waiting: usize,
+    queries: BTreeMap<u64, Query>,
+}
+
+#[derive(Default)]
+struct Query {
+    held: usize,
     waiting: BTreeMap<u64, Waiter>,
+}
+
+impl Principal {
+    /// The arrival of the entry whose turn it is, and its query.
+    fn next(&self) -> Option<(u64, u64)> {
+        let firsts =
+            self.queries.iter().filter_map(|(id, it)| Some((it.held, *it.waiting.keys().next()?, *id)));
+        firsts.min().map(|(_, arrival, query)| (arrival, query))
+    }
 }
 
 struct Waiter {
@@ -44,6 +61,7 @@ struct Waiter {
 pub struct Slot {
     queue: FairQueue,
     principal: Arc<str>,
+    query: u64,
     arrival: u64,
     slots: usize,
 }
@@ -60,15 +78,16 @@ impl FairQueue {
     }
 
     pub async fn enter(&self, principal: &str) -> Result<Slot, QueueFull> {
-        self.enter_for(principal, 1).await
+        self.enter_for((principal, 0), 1).await
     }
 
     /// Takes several slots as one. It needs only the first to be free, so small entries cannot starve it.
-    pub async fn enter_for(&self, principal: &str, slots: usize) -> Result<Slot, QueueFull> {
+    /// `query` is any number that tells the principal's queries apart.
+    pub async fn enter_for(&self, (principal, query): (&str, u64), slots: usize) -> Result<Slot, QueueFull> {
         let (sender, receiver) = oneshot::channel();
         let principal: Arc<str> = principal.into();
-        let arrival = self.0.lock().join(&principal, Waiter { slots, sender })?;
-        let slot = Slot { queue: self.clone(), principal, arrival, slots };
+        let arrival = self.0.lock().join(&principal, query, Waiter { slots, sender })?;
+        let slot = Slot { queue: self.clone(), principal, query, arrival, slots };
         receiver.await.map_err(|_| QueueFull)?;
         Ok(slot)
     }
@@ -90,7 +109,7 @@ impl FairQueue {
     }
 
     pub fn waiting(&self) -> usize {
-        self.0.lock().principals.values().map(|principal| principal.waiting.len()).sum()
+        self.0.lock().principals.values().map(|principal| principal.waiting).sum()
     }
 }
 
@@ -100,32 +119,51 @@ impl Slot {
         let state = self.queue.0.lock();
         state.principals.iter().any(|(name, principal)| {
             let freed = if *name == self.principal { self.slots } else { 0 };
-            !principal.waiting.is_empty() && principal.held - freed < state.limits.slots_per_principal
+            principal.waiting > 0 && principal.held - freed < state.limits.slots_per_principal
         })
     }
 }
 
 impl State {
-    fn join(&mut self, name: &Arc<str>, waiter: Waiter) -> Result<u64, QueueFull> {
+    fn join(&mut self, name: &Arc<str>, query: u64, waiter: Waiter) -> Result<u64, QueueFull> {
         let principal = self.principals.entry(name.clone()).or_default();
-        if principal.waiting.len() >= self.limits.waiting_per_principal {
+        if principal.waiting >= self.limits.waiting_per_principal {
             return Err(QueueFull);
         }
         self.arrivals += 1;
-        principal.waiting.insert(self.arrivals, waiter);
+        principal.waiting += 1;
+        principal.queries.entry(query).or_default().waiting.insert(self.arrivals, waiter);
         self.grant();
         Ok(self.arrivals)
     }
 
     fn leave(&mut self, slot: &Slot) {
         let Some(principal) = self.principals.get_mut(&slot.principal) else { return };
-        if principal.waiting.remove(&slot.arrival).is_none() {
-            principal.held -= slot.slots;
-            self.held -= slot.slots;
-            self.holders -= 1;
+        let Some(query) = principal.queries.get_mut(&slot.query) else { return };
+        let given_back = match query.waiting.remove(&slot.arrival) {
+            Some(_) => {
+                principal.waiting -= 1;
+                0
+            }
+            None => {
+                self.holders -= 1;
+                slot.slots
+            }
+        };
+        self.take_back(slot, given_back);
+    }
+
+    fn take_back(&mut self, from: &Slot, slots: usize) {
+        let principal = self.principals.get_mut(&from.principal).expect("it has an entry");
+        let query = principal.queries.get_mut(&from.query).expect("it has an entry");
+        for held in [&mut query.held, &mut principal.held, &mut self.held] {
+            *held -= slots;
         }
-        if principal.held == 0 && principal.waiting.is_empty() {
-            self.principals.remove(&slot.principal);
+        if query.held == 0 && query.waiting.is_empty() {
+            principal.queries.remove(&from.query);
+        }
+        if principal.queries.is_empty() {
+            self.principals.remove(&from.principal);
         }
         self.grant();
     }
@@ -133,15 +171,16 @@ impl State {
     fn grant(&mut self) {
         while self.held < self.limits.slots {
             let next = (self.principals.values_mut())
-                .filter(|principal| principal.held < self.limits.slots_per_principal)
-                .filter_map(|principal| {
-                    Some(((principal.held, *principal.waiting.keys().next()?), principal))
-                })
+                .filter(|principal| principal.waiting > 0 && principal.held < self.limits.slots_per_principal)
+                .filter_map(|principal| Some(((principal.held, principal.next()?), principal)))
                 .min_by_key(|(turn, _)| *turn);
-            let Some((_, principal)) = next else { break };
-            let Some((_, Waiter { slots, sender })) = principal.waiting.pop_first() else { break };
-            principal.held += slots;
-            self.held += slots;
+            let Some(((_, (arrival, query)), principal)) = next else { break };
+            let query = principal.queries.get_mut(&query).expect("it was just found");
+            let Waiter { slots, sender } = query.waiting.remove(&arrival).expect("it was just found");
+            for held in [&mut query.held, &mut principal.held, &mut self.held] {
+                *held += slots;
+            }
+            principal.waiting -= 1;
             self.holders += 1;
             // If the waiter is just leaving, its `Slot` gives these back.
             _ = sender.send(());
@@ -158,10 +197,8 @@ impl Slot {
     pub fn shrink_to(&mut self, slots: usize) {
         let spare = self.slots.saturating_sub(slots.max(1));
         if spare > 0 {
-            let mut state = self.queue.0.lock();
-            state.principals.get_mut(&self.principal).expect("it holds slots").held -= spare;
-            (state.held, self.slots) = (state.held - spare, self.slots - spare);
-            state.grant();
+            self.slots -= spare;
+            self.queue.0.lock().take_back(self, spare);
         }
     }
 }
@@ -194,9 +231,22 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_principals_new_query_goes_before_its_own_that_holds_slots() {
+        let queue = queue(2, 2);
+        let enter = |query| queue.enter_for(("program", query), 1).boxed();
+        let (first, second) = (enter(1).await, enter(1).await);
+        let (mut busy, mut new) = (enter(1), enter(2));
+        assert!(poll!(&mut busy).is_pending() && poll!(&mut new).is_pending());
+        drop(first);
+        assert!(poll!(&mut busy).is_pending() && poll!(&mut new).is_ready());
+        drop((second, busy, new));
+        assert!(queue.0.lock().principals.is_empty());
+    }
+
+    #[tokio::test]
     async fn a_large_entry_keeps_others_waiting_until_it_shrinks() {
         let queue = queue(4, 4);
-        let mut large = queue.enter_for("a", 5).await.unwrap();
+        let mut large = queue.enter_for(("a", 0), 5).await.unwrap();
         let mut small = queue.enter("b").boxed();
         large.shrink_to(4);
         assert!(poll!(&mut small).is_pending());

@@ -86,11 +86,11 @@ impl Line {
 
     /// Waiting is progress only behind slices that progress. Against a store that hangs, queued hedges
     /// would otherwise keep each other's slices from ever being given up.
-    async fn wait_for(&self, principal: &str, slots: usize, vitals: &Vitals) -> Result<Slot, QueueFull> {
+    async fn wait_for(&self, terms: &Terms, slots: usize, vitals: &Vitals) -> Result<Slot, QueueFull> {
         if self.slots.holders() == 0 {
             self.note_progress();
         }
-        let mut entered = pin!(self.slots.enter_for(principal, slots));
+        let mut entered = pin!(self.slots.enter_for((&terms.principal, terms.query()), slots));
         loop {
             vitals.set_queued(self.last_progress.lock().elapsed() < QUEUE_STUCK_AFTER);
             if let Ok(entered) = timeout(QUEUE_STUCK_AFTER / 5, &mut entered).await {
@@ -147,7 +147,7 @@ impl Pool {
         let _memory = match task.appetite().max(if is_huge { self.memory_bytes } else { 0 }).div_ceil(1 << 20)
         {
             0 => None,
-            mebibytes => match self.memory.wait_for(&task.terms.principal, mebibytes, &vitals).await {
+            mebibytes => match self.memory.wait_for(&task.terms, mebibytes, &vitals).await {
                 Ok(memory) => Some(memory),
                 Err(QueueFull) => return refused(),
             },
@@ -159,7 +159,7 @@ impl Pool {
             self.right_of_way.lock().note_hunt();
             requests_at_once(&task).max(if resident.is_some() { 1 } else { self.least_requests })
         };
-        let Ok(slot) = self.lane(lane).line.wait_for(&task.terms.principal, slots, &vitals).await else {
+        let Ok(slot) = self.lane(lane).line.wait_for(&task.terms, slots, &vitals).await else {
             return refused();
         };
         let _precedence = (lane == Lane::Large).then(|| self.giving_way.precedence());

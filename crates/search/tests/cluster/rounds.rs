@@ -1,5 +1,6 @@
 //! How many rounds of reads a hunt takes over a routed year, on a store whose every read takes the same time.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use spoor_model::ObjectKind;
@@ -8,7 +9,7 @@ use spoor_segment::Router;
 use spoor_store::testing::{Broken, Faults, Verb};
 use tokio::time::sleep;
 
-use crate::logs::{BUSY, file, scan};
+use crate::logs::{BUSY, at, file, scan};
 use crate::rig::{Rig, request};
 
 const READ: Duration = Duration::from_millis(30);
@@ -95,4 +96,25 @@ async fn a_late_store_costs_a_hunt_few_hedges_whatever_its_node_has_saved() {
     let stats = rig.search(request("10.0.1.7")).await.summary.stats;
     let hedges = stats.requests.hedges;
     assert!(hedges > 0 && hedges <= 8 + (stats.store_requests - hedges) / 5, "{stats:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_hunt_does_not_wait_for_a_larger_one_of_the_same_caller() {
+    let (rig, _) = year(1, 4000, 2).await;
+    // Each has segments of its own, so that none finds the index in the cache.
+    let hunt = async |segments: Range<i64>| {
+        let (from, to) = (segments.start * 100, segments.end * 100);
+        let answer =
+            rig.search(SearchRequest { from: Some(at(from)), to: Some(at(to)), ..request(BUSY) }).await;
+        answer.assert_exact(&scan(&rig.entries, |it| it.address == BUSY && (from..to).contains(&it.second)));
+        answer.summary.stats.elapsed_seconds
+    };
+    let alone = hunt(0..400).await;
+    let later = async {
+        sleep(2 * READ).await;
+        hunt(400..800).await
+    };
+    let (larger, beside) = tokio::join!(hunt(800..4000), later);
+    println!("{alone:.2} s alone, and {beside:.2} beside one that took {larger:.2}");
+    assert!(beside < 1.75 * alone && larger < 8.0 * alone);
 }
