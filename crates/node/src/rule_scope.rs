@@ -1,13 +1,15 @@
 //! What a caller may know of the saved rules. To a limited token, a rule that names another source does not exist.
 
 use spoor_alerts::RuleBook;
-use spoor_rules::{Rule, RuleSet};
+use spoor_rules::{EXCEPTION_PREFIX, Rule, RuleSet};
 
 use crate::access::{AUDIT_SOURCE, Caller, Role};
 
 pub(crate) fn visible<'a>(rules: &'a RuleSet, caller: &Caller, id: &str) -> Option<&'a Rule> {
     let may_read = |source: &str| caller.sources.is_none() || caller.may_read(source);
-    rules.get(id).filter(|rule| !rules.names_other_source(rule, &may_read))
+    // It has values of a line of any source.
+    let is_exception = caller.sources.is_some() && id.starts_with(EXCEPTION_PREFIX);
+    rules.get(id).filter(|rule| !is_exception && !rules.names_other_source(rule, &may_read))
 }
 
 /// A rule that does not run has no known sources, so it is hidden too.

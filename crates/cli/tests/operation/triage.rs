@@ -114,3 +114,27 @@ async fn an_exception_excuses_only_its_rule_and_exact_values_until_it_expires() 
     cluster.run(&["rule", "remove", "delete"]).await.unwrap();
     assert_eq!(json_lines(&cluster, &["rule", "list"]).await.len(), 1, "they go with their rule");
 }
+
+#[tokio::test]
+async fn an_exception_shows_a_limited_token_nothing_of_another_sources_line() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    add_rules(&cluster, "id: wire\nquery: wire").await;
+    add_log(&cluster, "web", "fine\n").await;
+    add_log(&cluster, "payroll", "{\"action\":\"wire\",\"user\":\"hidden.person\"}\n").await;
+    cluster.wait_until_indexed().await.unwrap();
+    let alert = json_lines(&cluster, &["alerts"]).await.remove(0);
+    let except = ["alerts", "except", alert["id"].as_str().unwrap(), "--field=user", "--expires=2d"];
+    cluster.run(&except).await.unwrap();
+    let rules = json_lines(&cluster, &["rule", "list"]).await;
+    let exception = rules.iter().map(|it| it["id"].as_str().unwrap()).find(|it| *it != "wire").unwrap();
+    let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
+    let limited = create_token(&cluster, &["web", "--source=web", "--token", &admin]).await;
+    for (path, secret) in [("rules".to_owned(), exception), (format!("rules/{exception}"), "hidden.person")] {
+        for (token, sees_it) in [(&admin, true), (&limited, false)] {
+            let call = format!("GET /api/v1/{path}");
+            let (_, text) = request(cluster.client(0).url(), Some(token), &call, Value::Null).await;
+            assert_eq!(text.contains(secret), sees_it, "{text}");
+        }
+    }
+}
