@@ -37,6 +37,9 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [proof-for-local-files](proof-for-local-files.md) | Only proof ends an unread version of a local file |
 | [proof-for-unread-objects](proof-for-unread-objects.md) | The same for objects, and versions that are told apart by their IDs |
 | [backfills-and-order](backfills-and-order.md) | Why a backfill is a gap, and why a table's files are read in the order of writing |
+| [editions](editions.md) | The layers of `records`, and where old readings live |
+| [csv-and-syslog](csv-and-syslog.md) | Our parsers against csv-core and syslog_loose |
+| [indexing-under-rules](indexing-under-rules.md) | Plans for each schema, and other savings under all Sigma rules |
 | [splits](splits.md) | Handing a kind's files over to its new source |
 | [organisations](organisations.md) | A source for each kind of AWS log; `@source` and `@file`; files that are no logs |
 | [reindexing](reindexing.md) | Indexing 730 million files again, without a second alert; lost, repeated and expired files |
@@ -53,6 +56,8 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [line-cpu](line-cpu.md) | Where a hunted line's CPU goes, its floor, and designs that are not built |
 | [shared-reads](shared-reads.md) | A ledger read that hung held up every later reader |
 | [sections](sections.md) | Making one hit cheap, within 3% |
+| [line-bytes](line-bytes.md) | The inflater's four lanes, and what a byte of index buys a hunted line |
+| [segment-format-4](segment-format-4.md) | Finer sections and keys of 50 bits, beside segments of 0.4.0 |
 | [index-at-size](index-at-size.md) | What had to change at three million blocks |
 | [router](router.md) | A year in forty requests, against merging on |
 | [damage](damage.md) | Telling a damaged index from a bad read, confining it, and rebuilding it newest first |
@@ -77,6 +82,9 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [directory-store](directory-store.md) | Compare-and-swap on a directory |
 | [throttling](throttling.md) | A bucket's limit, shared by thousands of processes that do not talk |
 | [connections](connections.md) | Connections that S3 closes, and the CPU of one small read |
+| [store-cpu](store-cpu.md), [store-waits](store-waits.md) | The CPU that moves a hunted line's bytes; waiting less for the store |
+| [small-hunts-first](small-hunts-first.md) | Who goes first at a bucket that throttles, and a cap on each hunt's hedges |
+| [views-of-the-catalog](views-of-the-catalog.md) | What a handler may see of the catalog |
 | [accounts](accounts.md) | Roles, regions and endpoints for each source |
 
 | Search | |
@@ -100,6 +108,11 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [search-hedging](search-hedging.md) | Slices, stragglers and relays |
 | [search-load](search-load.md) | The rounds of a hunt over a year, and bursts of hunts |
 | [search-overload](search-overload.md) | Admitting hunts, and pacing scans beside them |
+| [hunt-rounds](hunt-rounds.md) | Taking the waiting out of a hunt |
+| [fresh-segments](fresh-segments.md), [bounded-hunts](bounded-hunts.md) | Keepers' filters of the newest segments; a hunt's work that does not grow with the load |
+| [slow-nodes](slow-nodes.md), [giving-way](giving-way.md) | Pings and slow links; scans that wait for large hunts |
+| [slots-between-hunts](slots-between-hunts.md) | Why the p99 was hunts that waited for a larger one |
+| [computed-fields](computed-fields.md), [pivots](pivots.md) | `parse` and `eval`; subsearches that are bound before planning |
 | [repeated-hunts](repeated-hunts.md) | Remembering hunts without giving a stale answer |
 | [access](access.md) | One port, the audit log, and what is safe by default |
 | [audit-order](audit-order.md) | Storing an audit record before its search or change |
@@ -123,6 +136,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [alert-delivery](alert-delivery.md) | Delivery when one rule matches a million lines |
 | [throttled-delivery](throttled-delivery.md) | Learning a receiver's limit |
 | [unreadable-alerts](unreadable-alerts.md) | Giving up no batch of alerts |
+| [routing-alerts](routing-alerts.md), [triage](triage.md), [listing-alerts](listing-alerts.md) | Routes and dedup; assigning and closing; finding a period's alerts |
 | [alert-ids](alert-ids.md) | Finding an alert by its ID |
 | [landing-under-faults](landing-under-faults.md) | Where an alert's time goes under each fault, and after an outage |
 
