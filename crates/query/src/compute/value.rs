@@ -6,7 +6,7 @@ use std::cmp::Ordering;
 use spoor_model::Timestamp;
 use spoor_records::Kind;
 
-use crate::text::{Address, Number, fold_char, parse_address};
+use crate::text::{Address, Number, fold_char, host_of_endpoint, parse_address};
 
 /// A byte that is not UTF-8 stands in text as this private character plus its value, and is turned back on the way
 /// out. So `\S+` passes over it, and names in other encodings stay apart.
@@ -152,7 +152,8 @@ impl<'a> Value<'a> {
     }
 
     pub fn address(&self) -> Option<Address> {
-        parse_address(self.text()?.as_bytes())
+        let text = self.text()?;
+        parse_address(text.as_bytes()).or_else(|| parse_address(host_of_endpoint(text.as_bytes(), |_| true)?))
     }
 
     pub fn truth(&self) -> Option<bool> {

@@ -277,7 +277,7 @@ fn passes_varying(
     subject.passes_any(checks, record)
         || subject.spellings.one_passes(|| match variation {
             Variation::Port => {
-                let host = host_of_endpoint(text, record);
+                let host = host_of_endpoint(text, |found| found.counts_in(record));
                 let mut bare = host.into_iter().chain(dotted_end_of_mapped(host.unwrap_or(text)));
                 bare.any(|it| subject.other_passes_any(it, checks, record))
             }

@@ -107,7 +107,7 @@ pub fn parse_address(text: &[u8]) -> Option<Address> {
 }
 
 /// The address in a text that is just that with brackets, a port or both. tcpdump parts a port by a dot, and BIND by `#`.
-pub(crate) fn host_of_endpoint<'a>(text: &'a [u8], record: &Record<'_>) -> Option<&'a [u8]> {
+pub(crate) fn host_of_endpoint(text: &[u8], counts: impl Fn(&Found) -> bool) -> Option<&[u8]> {
     let digits = text.iter().rev().take(5).take_while(|byte| byte.is_ascii_digit()).count();
     let host = match &text[..text.len() - digits] {
         [b'[', host @ .., b']'] if digits == 0 => host,
@@ -116,7 +116,7 @@ pub(crate) fn host_of_endpoint<'a>(text: &'a [u8], record: &Record<'_>) -> Optio
     };
     // The index has keys only for what is found in free text.
     let address = parse_address(host)?;
-    any_address(text, |found| found.address == address && found.counts_in(record)).then_some(host)
+    any_address(text, |found| found.address == address && counts(&found)).then_some(host)
 }
 
 /// The `10.1.2.3` of a text that is just `::ffff:10.1.2.3`, which is how a socket of both families names an IPv4 peer.

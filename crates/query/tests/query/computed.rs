@@ -79,6 +79,8 @@ fn each_function_gives_what_the_manual_says() {
         (r#"ip("2001:0DB8:0:0:0:0:0:1")"#, json!("2001:db8::1")),
         (r#"network("2001:db8:1:2::1", 24, 48)"#, json!("2001:db8:1::/48")),
         (r#"cidrmatch("8.0.0.0/8", ips) AND isprivate(ips) AND NOT isprivate("8.8.8.8")"#, json!(true)),
+        (r#"cidrmatch("10.0.0.0/8", "10.1.2.3:443") AND isprivate("[fd00::1]:53")"#, json!(true)),
+        (r#"concat(ip("10.1.2.3#53"), " ", network("10.1.2.3.443", 24))"#, json!("10.1.2.3 10.1.2.0/24")),
         (r#"concat(@source, "/", @file, ":", @record)"#, json!("web/eu/a.log:1")),
     ] {
         check(&format!("| eval x = {formula} | fields x"), LINE, json!([{ "x": expected }]));

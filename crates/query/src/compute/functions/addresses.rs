@@ -1,4 +1,4 @@
-//! Functions of IP addresses. Each needs the whole value to be one.
+//! Functions of IP addresses. Each needs the whole value to be one, perhaps with a port.
 
 use std::net::IpAddr;
 
