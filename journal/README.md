@@ -60,6 +60,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [segment-format-4](segment-format-4.md) | Finer sections and keys of 50 bits, beside segments of 0.4.0 |
 | [index-at-size](index-at-size.md) | What had to change at three million blocks |
 | [router](router.md) | A year in forty requests, against merging on |
+| [wide-routers](wide-routers.md) | A few routers for any estate |
 | [damage](damage.md) | Telling a damaged index from a bad read, confining it, and rebuilding it newest first |
 | [merge-policy](merge-policy.md) | Which segments to merge, and deleting without trusting a clock |
 
@@ -85,6 +86,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [store-cpu](store-cpu.md), [store-waits](store-waits.md) | The CPU that moves a hunted line's bytes; waiting less for the store |
 | [small-hunts-first](small-hunts-first.md) | Who goes first at a bucket that throttles, and a cap on each hunt's hedges |
 | [views-of-the-catalog](views-of-the-catalog.md) | What a handler may see of the catalog |
+| [other-clouds](other-clouds.md), [append-blobs](append-blobs.md) | Azure and Google Cloud, with one way for all requests; blobs that grow |
 | [accounts](accounts.md) | Roles, regions and endpoints for each source |
 
 | Search | |
@@ -137,6 +139,8 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [throttled-delivery](throttled-delivery.md) | Learning a receiver's limit |
 | [unreadable-alerts](unreadable-alerts.md) | Giving up no batch of alerts |
 | [routing-alerts](routing-alerts.md), [triage](triage.md), [listing-alerts](listing-alerts.md) | Routes and dedup; assigning and closing; finding a period's alerts |
+| [rules-from-git](rules-from-git.md) | Syncing a folder of rules, and samples |
+| [alerts-at-the-peak](alerts-at-the-peak.md), [large-estate](large-estate.md) | Dispatch, stripes, zones and slow links; an earlier build on 36 machines |
 | [alert-ids](alert-ids.md) | Finding an alert by its ID |
 | [landing-under-faults](landing-under-faults.md) | Where an alert's time goes under each fault, and after an outage |
 

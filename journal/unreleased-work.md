@@ -5,10 +5,10 @@ the tree of `51c1bb43`, so that bugs are fixed before anything is added. `git di
 
 | Kind | What it holds | In the tree |
 |---|---|---|
-| Features | Azure and Google Cloud, single sign-on, watched lists, triage, routing of alerts, rules from git, subsearches, computed fields, summaries, detached searches, MCP, cold storage, zones, a Helm chart | No |
-| Speed | Fewer round trips in a hunt, finer sections, segment groups, a new inflater, large files on several nodes, counting's pages, a ledger for 10 billion files | No |
-| Renames, layers and guides | | No |
-| Fixes of its own features | | No |
+| Features | Azure and Google Cloud, single sign-on, watched lists, triage, routing of alerts, rules from git, subsearches, computed fields, summaries, detached searches, MCP, cold storage, zones, a Helm chart | All but watched lists, summaries, detached searches, MCP and cold storage |
+| Speed | Fewer round trips in a hunt, finer sections, segment groups, a new inflater, large files on several nodes, counting's pages, a ledger for 10 billion files | All but counting's pages and that ledger |
+| Renames, layers and guides | | The layers of `records` |
+| Fixes of its own features | | With those features |
 | Two audit tests that waited for the store's recovery | | No: [the system was wrong](bugs/audit_refuses_after_the_outage.md) |
 | Fixes of bugs that `51c1bb43` has | See below | Carried over or written anew, each with its entry in [bugs/](bugs). [Known issues](../docs/known-issues.md) has any that stands |
 
