@@ -754,8 +754,8 @@ part of the processor with the others' builds, so T says little. They now have s
 |---|---|---|
 | D | System | All 68 lay in the one fault in which a follower's reads of the index hung. A step of delivery counted as failed after 20 s, and the duty was declined after 20 s of failures. The manual said 40 s, but discovery already declined after 20 |
 | L | System | A leader that finds no way to a member for 30 s left the member list and went on leading, so every status named no leader. It did so in 20 statuses of `peers`, under a fault for which the judge does not ask. The earlier 13, under a follower's fault, fit that path but were not repeated |
-| U | System and recorder | `/files` for one source was refused if the discoverer of any source with a waiting file could not be called: 218 of 1,853 listings in `peers`. The judge allows a gap only with its row. No such violation came again, so that the earlier gaps were true is inferred |
-| X | Probably as U | It did not come again |
+| U | System and recorder | `/files` for one source was refused if the discoverer of any source with a waiting file could not be called: 218 of 1,853 listings in `peers`. The judge allows a gap only with its row. No such violation came again in these runs. The next section has a second cause |
+| X | System | It came again later: see the next section |
 | W | System, by reading | When a failure ends, its gap keeps its old end until a later commit narrows it, about a second later. It did not come again, and the judge still objects to it |
 | A | System, new | A search that was refused for its sources got its 404 before its audit record was stored. Every other answer came after its own |
 | G | System, new | An object that was fetched whole and then grew, before the fetch was committed, stayed a failed file. P130 allows that only if it was never fetched |
@@ -787,3 +787,36 @@ missed at first, because it changed a request that was sent while its source was
 
 05c9497b, in the lab's check, its drills and the simulation, only makes them stricter. It had no test, and the check still let a backfill's gap last
 in a source with a deleted or damaged file. It now has one, which failed on that.
+
+## With the fast hunt, routing and triage
+
+By the same model. Each plan ran once, with routers, two or three at a time on 32 cores that others loaded. Verdicts are as first given.
+
+| Commit | Plan | Seed | Load, mean / top | Checks | Violations |
+|---|---|--:|--:|--:|---|
+| 35941e3a | kills, with directories and sign-on | 120201 | 167 / 286 | 154,973 | 3 X |
+| 35941e3a | stops, with directories | 120202 | 128 / 286 | 306,072 | 84 T |
+| 35941e3a | hangs, with sign-on | 120203 | 139 / 286 | 310,775 | 67 T |
+| 26ef5409 | kills, with directories, sign-on and triage | 120301 | 220 / 303 | 160,282 | None |
+| 26ef5409 | peers, with directories and triage | 120302 | 213 / 303 | 541,500 | 11 U, 2 T |
+| 26ef5409 | `scripts/check-upgrade` from the real 0.4.0, calm and under faults | 120303 | about 200 | | None |
+| f30b38ba with wide routers | kills, with directories, sign-on and triage | 120401 | 58 / 115 | 151,936 | None |
+| f30b38ba with wide routers | store, for 130 s, with triage | 120402 | 57 / 115 | 147,655 | 1 J |
+
+No saved line or alert was lost or doubled, and no answer came before its audit record. A, F and O did not come again. The wide routers were those of 806308c7, taken before it was on main.
+No run had stripes, zones, Azure or Google Cloud. The record does not show whether a keeper's filter was used.
+
+| | Whose | Cause and evidence |
+|---|---|---|
+| X | System | A version of a local export was indexed just after the leader's pause, and a second later became a failed file too. That had ended by itself 70 s on. The code was not traced |
+| U | Judge, mended | A file of `aged` grew while a longer retention was about to read it again. For 2 s it was cut, rightly, since its expired lines were not back yet. The judge allowed that only for an overwrite. It now allows it with its row, until a later version is saved |
+| J | Judge, mended | A new check wanted some alert to be muted, but all nine messages had shown only new groups. It now refuses a group that is paged twice with no fault, and that history passes |
+| T | Not judged | In `stops` and `hangs` the machine ran out of memory twice, and the recorder's own uploads took 5 to 12 s. In `peers` two answers took 47 and 72 s |
+
+D is not fixed: a test of the product wants a hang of 23 s to move no duty. So `hangs` fails whenever the delivering node's reads of the index hang, and its limit of 25 s was left as it is.
+S is mended in part: the last wait took 7 to 56 s.
+
+G was answered by narrowing the manual, from "before any of its bytes were fetched" to "before it is indexed or its lines are noted". The judge follows that, which is **looser**: it only counts such gaps,
+unless the upload had overwritten another and was fetched 2 s before it grew. Those were not seen again.
+
+Tampering was caught in all 12 new changes about routing and triage, and in the five of `--expired` after the mend of U. The one that mutes groups needs a history with muted alerts, and was missed in 120402. Nobody else has read the changes of these two sections.

@@ -46,3 +46,13 @@ Read by a model that had written none of these changes: every hunk of a test tha
 | page, `sign-on.test.js` | The right behaviour changed | A group that is added again revives no session (P137). Three more spoilt tokens |
 | cli, `spellings.rs` | As strict | The old lines have their old expectations. Only the new `::ffff:` lines differ with quotes and without |
 | alerts, `expiry.rs`; indexer, `cluster.rs`, `mounts.rs`, `ousted.rs`, `unlisted.rs` | Adapted | |
+| cli, `audit.rs`: a search while its record waits | The right behaviour changed | The search now runs meanwhile. The test holds five kinds of answer, the list of queries and the metrics to the record. The independent check agrees |
+| search, `faults.rs`: stopped workers | A looser ratio, and stricter bounds | It wants 0.8 of the hedges' time, not half, since hedges now take 1.4 s and not 10. Both times now have a limit, and equal ones still fail |
+| search, `faults.rs`: the slow link; `answers.rs`: relays | As strict | One turns routing off, to have something to share out. The other counts slices and not pings |
+| alerts, `model.rs`, `spellings.rs`; cli, `access.rs`, `rolling.rs`; page, `health.test.js`; model, `imports.rs` | Stricter | More cases, every worker, the exact text, and four circles fewer |
+| segment, `terms/tests.rs`, `sections.rs` | As strict | Sections are compared as they are stored. The hash of format 3 and the mean size's limit are unchanged |
+| search, `routers.rs`, `rig.rs`; upkeep, `policy.rs`; indexer, `dispatch/service.rs` | Stricter, but for one thing | Both kinds of router, and partners. Search's other tests now build only wide routers |
+| records, `splice.rs` | Gone with its code | |
+| query, `errors.rs`, `ambiguity.rs` | The right behaviour changed | `median` and `eval` exist |
+| model, `shapes/main.rs` | As strict | It leaves out what is sent to Azure, as it does for S3 |
+| The others, up to c33e34b7 | Adapted | Of the tests inside `src`, only those in files named `tests.rs` were read, and the names of the rest compared |
