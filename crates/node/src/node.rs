@@ -138,7 +138,8 @@ impl RunningNode {
         indexing.restoring = restoring.clone();
         indexing.block_bytes = config.block_bytes.unwrap_or(indexing.block_bytes);
         indexing.segment_memory_bytes = indexing.segment_memory_bytes.div_ceil(config.scale_down);
-        indexing.fresh_batch_work = indexing.fresh_batch_work.div_ceil(config.scale_down as u64);
+        // Each file counts for 32 KiB, so with less, tiny ones would take a commit each.
+        indexing.fresh_batch_work = (indexing.fresh_batch_work / config.scale_down as u64).max(2 << 20);
         indexing.polling_budget = config.polling_budget.unwrap_or(indexing.polling_budget);
         indexing.lists_uploads = true;
         indexing.trial_command = Some(vec![config.program.clone().into(), "trial".into()]);

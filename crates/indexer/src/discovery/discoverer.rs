@@ -162,8 +162,9 @@ pub(super) async fn run(
         ));
     }
     discoverer.open(Duration::ZERO);
-    // Sources that start together must not poll together, or each second's files would come in one burst.
+    // Buckets that start together must not poll together, or each second's files would come in one burst.
     let phase = POLL.mul_f64((f64::from(source.id.0) * GOLDEN_RATIO).fract());
+    let phase = if kind_of(&source) == Kind::Bucket { phase } else { Duration::ZERO };
     let mut rounds = interval_at(Instant::now() + phase, POLL);
     rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
