@@ -71,7 +71,7 @@ and a node that has missed one heartbeat gets no lease. Nodes that die together 
 - A file went to the back of the queue 10 s after it had landed, which after a lost zone was just when its turn came: 21 s. It now has 10 s in the queue. And adopted files counted as just landed, which put their sources back: 19 s.
 - A striped lease counted as one of each partner's. A holder that could not write so kept its only peer from ever relieving it. One seed of the simulation in over a hundred showed that.
 - The slow link's first real run gained nothing. The lab did not slow the connection that a node opens while it starts, so on three nodes half of its pings were quick.
-- Staggering the polls of directories too broke a test of a nested pair in 29 runs of 40. A line came and went between two of the inner source's listings, which until then had fallen together with the outer one's. Only buckets are staggered.
+- Staggering the polls of directories too broke a test of a nested pair in 29 runs of 40. A line came and went between two of the inner source's listings, which until then had fallen together with the outer one's. Only buckets are staggered. That left 1 in 60, so the test now waits until the inner source has seen the line.
 
 ## What is left
 

@@ -445,6 +445,9 @@ async fn the_inner_source_of_an_earlier_releases_pair_reads_a_log_no_further_tha
 async fn remove_outer_source_that_is_behind(is_rotated: bool) {
     let pair = OldPair::new().await;
     pair.hold_inner().await;
+    // A line that comes and goes between two of its listings leaves no trace.
+    let waiting = async || pair.cluster.node().indexer.pending_files_of(|name| name == "web").await.unwrap();
+    eventually(async || !waiting().await.is_empty()).await;
     pair.held.send_replace("logs");
     if is_rotated {
         fs::write(pair.path(".next"), log(3..4)).unwrap();
