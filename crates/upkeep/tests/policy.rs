@@ -412,7 +412,7 @@ fn a_year_with_bursts_an_outage_and_a_backfill_stays_within_bounds() {
     let (mut year, mut random, mut credit) = (Year::default(), StdRng::seed_from_u64(1), [0; 2]);
     let (outage, backfill) = (100 * DAY..101 * DAY, 200 * DAY..210 * DAY);
     let (mut drained_at, mut live_max, mut live_after_outage) = (None, 0, 0);
-    let mut lookups = Vec::new();
+    let (mut lookups, mut wide_routers_max) = (Vec::new(), 0);
     for now in (0..365 * DAY).step_by(STEP_SECONDS as usize) {
         let files = FILES_PER_SECOND * STEP_SECONDS as f64;
         // For an hour each week, ten times the files and three times the bytes.
@@ -431,6 +431,9 @@ fn a_year_with_bursts_an_outage_and_a_backfill_stays_within_bounds() {
         if now % DAY < 100 {
             let before = FORMATS.map(|format| year.route(format, now));
             lookups.extend((now % DAY >= 60 && waiting == 0).then_some(before));
+            if now % DAY >= 60 && waiting == 0 {
+                wide_routers_max = wide_routers_max.max(year.routers[1].len());
+            }
         }
         if now >= outage.end && waiting == 0 {
             drained_at.get_or_insert(now);
@@ -468,15 +471,18 @@ fn a_year_with_bursts_an_outage_and_a_backfill_stays_within_bounds() {
         map_bytes as f64 / 1e6,
         year.bytes_rewritten as f64 / year.bytes_landed as f64,
     );
-    for (at, most) in [100, 60].into_iter().enumerate() {
+    for at in 0..FORMATS.len() {
         lookups.sort_unstable_by_key(|it| it[at]);
         let [median, greatest] = [lookups.len() / 2, lookups.len() - 1].map(|rank| lookups[rank][at]);
         println!(
             "format {}: a hunt makes {median} lookups at the median and {greatest} at most",
             FORMATS[at]
         );
-        assert!(greatest <= most);
+        assert!(greatest <= 100);
     }
+    // The other lookups are mostly segments too young to be routed.
+    println!("at most {wide_routers_max} wide routers");
+    assert!(wide_routers_max <= 20);
     assert!(year.bytes_landed >= 11_000_000_000_000_000);
     assert_eq!(live().map(|segment| segment.meta.log_bytes).sum::<u64>(), year.bytes_landed);
     assert!(live_max <= 5000);
