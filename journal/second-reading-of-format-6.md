@@ -56,3 +56,10 @@ Read by a model that had written none of these changes: every hunk of a test tha
 | query, `errors.rs`, `ambiguity.rs` | The right behaviour changed | `median` and `eval` exist |
 | model, `shapes/main.rs` | As strict | It leaves out what is sent to Azure, as it does for S3 |
 | The others, up to c33e34b7 | Adapted | Of the tests inside `src`, only those in files named `tests.rs` were read, and the names of the rest compared |
+
+## Two late changes
+
+| Change | Verdict of a model that did not write it |
+|---|---|
+| `a_year_with_bursts_an_outage_and_a_backfill_stays_within_bounds` allows wide routers 100 lookups, where its first version guessed 60 and saw 80 | As strict as in 0.4.0, whose bound is 100. It also bounds the routers at 20. It shows no gain in the worst case, which young segments set |
+| `remove_outer_source_that_is_behind` waits until the inner source has listed the line | Its demands are the same. Without the wait it sometimes tested a line that came and went between two listings, which the README names as a limit |

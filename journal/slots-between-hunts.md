@@ -20,3 +20,19 @@ within one. All the lab's hunts have one principal, as all those of a program th
 
 On simulated time, a hunt of 400 segments takes 0.22 s alone. Beside one of 3,200 it took 0.44 s, and now takes 0.34. The larger one takes 1.24 s either way
 (`a_large_hunt_does_not_wait_for_a_larger_one_of_the_same_caller`).
+
+## On real processes
+
+Five nodes of four cores at the peak, 2,040 hunts a run, in turn. The candidate differs from f30b38ba only by this change.
+
+| Three runs | f30b38ba | With the change |
+|---|--:|--:|
+| Seconds for which the machine's processors waited for their host | 666, 518, 387 | 374, 298, 170 |
+| All hunts: p99, s | 1.71, 1.75, 1.39 | 1.40, 1.34, 1.24 |
+| 1,000 lines: p50, s | 0.66, 0.60, 0.59 | 0.57, 0.54, 0.48 |
+| The same: the second slowest of 102, s | 1.78, 2.01, 1.62 | 1.73, 1.40, 1.39 |
+
+**That shows no gain.** The host was busy, and less so in each later run. The two runs that it disturbed alike had p99s of 1.39 and 1.40 s. The change stays for what the simulation shows.
+
+It also shows that the queue is only part of the tail. The nodes were 90% busy, and a hunt of 10,000 lines needs 5.6 CPU-seconds, so two that meet keep all 20 cores for over half a second even if indexing stands still.
+With 23 such hunts among 2,040, they were over 1% of this run, and the p99 could not be below their least wait. What is left is the CPU of a line, 0.56 ms, and the share that indexing keeps meanwhile.
