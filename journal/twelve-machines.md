@@ -40,3 +40,13 @@ The 1.26 million were our patch's fault: it also took fresh segments of 20 MB, w
 ## Not run
 
 Indexing and scans from 16 machines to 1,000, one query on 5,000 workers, alerts on machines of one vCPU, and a store near saturation.
+
+## The questions for 0.5.0
+
+Five nodes on one machine take all of Harborline's hunts on 20 cores, so there a hunt of 10,000 lines is bound by CPU, and that sets the p99. The target is for 48 cores. One machine cannot say:
+
+1. Where does a hunt's wait go at the true size, and which machines finish last, and why? [The table](where-time-goes.md) has the answer.
+2. What do the p99 and the alerts' delay come to at 1 GB a second, beside 0.4.0?
+3. What do a killed, paused or slowed machine and a leader that is cut off cost on real links?
+
+Twelve nodes of four cores are the size that the targets name. Each has the store's gateway on four further cores, with a copy of the year's logs, since the links between these machines are far narrower than those to S3.

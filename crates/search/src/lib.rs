@@ -30,6 +30,7 @@ mod schedule;
 mod seal;
 mod searcher;
 mod segment_groups;
+mod timeline;
 mod worker;
 
 pub use api::{

@@ -7,16 +7,16 @@ use std::time::Duration;
 use futures::StreamExt;
 use spoor_net::NodeAddress;
 use tokio::sync::mpsc;
-use tokio::time::{Interval, MissedTickBehavior, interval_at, sleep};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::Stats;
 use crate::local_node::LocalNode;
 use crate::outcome::{Cause, Outcome};
 use crate::protocol::{Lane, Reply, Task, Terms, Vitals};
 use crate::schedule::hedging::{Action, AttemptId, Kind, Role, SliceId, Watch};
 use crate::schedule::placement::{Assignment, Neighbours, Reads};
 use crate::schedule::second_opinions::SecondOpinions;
+use crate::{Stats, timeline};
 
 const TICK: Duration = Duration::from_millis(10);
 /// Workers die for many reasons. A slice that kills this many is taken to be the cause.
@@ -51,6 +51,7 @@ pub struct Settled {
 
 struct Slice {
     task: Arc<Task>,
+    launched: Instant,
     attempts: Vec<Attempt>,
     tried: Vec<NodeAddress>,
     crashes: u32,
@@ -83,7 +84,7 @@ impl Scatter {
     /// `vitals` is kept up to date for this scatter's own parent.
     pub fn new(local: Arc<LocalNode>, role: Role, hedging: bool, vitals: Vitals) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
-        let mut ticks = interval_at(tokio::time::Instant::now() + TICK, TICK);
+        let mut ticks = interval_at(Instant::now() + TICK, TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (neighbours, mut watch) = (local.neighbours(), Watch::new(role, hedging, local.config.patience));
         watch.own_delay = local.peers.usual_round_trip();
@@ -116,8 +117,14 @@ impl Scatter {
         self.watch.is_hunt = task.terms.lane != Lane::Background;
         self.watch.add(id, kind, task.weight() / task.workers as u64);
         self.spent.slices += u64::from(task.workers == 1);
-        let slice =
-            Slice { task: Arc::new(task), attempts: Vec::new(), tried: Vec::new(), crashes: 0, refusals: 0 };
+        let slice = Slice {
+            task: Arc::new(task),
+            launched: Instant::now(),
+            attempts: Vec::new(),
+            tried: Vec::new(),
+            crashes: 0,
+            refusals: 0,
+        };
         self.slices.insert(id, slice);
         self.attempt(id);
         id
@@ -238,6 +245,7 @@ impl Scatter {
                 slice.attempts[index].spent = spent;
                 self.workers.extend(workers);
                 let (winner, is_direct) = (&slice.attempts[index].assignment, slice.task.workers == 1);
+                timeline::settled(&slice.task, slice.launched, &winner.node, slice.tried.len(), spent);
                 if is_direct && outcome.done.store_failures == 0 {
                     self.second_opinions.hear(&winner.node, &mut outcome.next, self.neighbours.group_size());
                 }

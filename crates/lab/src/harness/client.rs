@@ -47,6 +47,7 @@ pub struct SearchStats {
     pub store_requests: u64,
     pub index_bytes: u64,
     pub raw_bytes: u64,
+    pub elapsed_seconds: f64,
 }
 
 #[derive(Debug)]

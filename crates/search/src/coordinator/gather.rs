@@ -44,7 +44,7 @@ pub struct Gather {
     question: Arc<Question>,
     pub selection: Selection,
     _pin: Pin,
-    terms: Terms,
+    pub terms: Terms,
     scatter: Scatter,
     /// It has been taken from there, and is yet to be handed on.
     settled: Option<Settled>,

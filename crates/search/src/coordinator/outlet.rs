@@ -15,7 +15,7 @@ use crate::admission::Ticket;
 use crate::metrics::Counters;
 use crate::protocol::Lane;
 use crate::running::Listing;
-use crate::{Event, GapCode, Hold, Progress, QueryState, SearchError, Stats};
+use crate::{Event, GapCode, Hold, Progress, QueryState, SearchError, Stats, timeline};
 
 /// Dropping it cancels the query. Not reading it holds the query back.
 pub type Events = BoxStream<'static, Event>;
@@ -188,6 +188,7 @@ impl Outlet {
                     let partial = summary.uncovered.iter().any(|gap| gap.code != GapCode::Limit);
                     *(if partial { &mut totals.partial } else { &mut totals.complete }) += 1;
                     self.spent = summary.stats;
+                    timeline::released(summary.stats);
                     if let Some(cover) = &self.cover {
                         let elapsed_seconds = cover.started.elapsed().as_secs_f64();
                         summary.stats = Stats { elapsed_seconds, withheld: true, ..Stats::default() };

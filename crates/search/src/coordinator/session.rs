@@ -21,7 +21,7 @@ use crate::outcome::{Cause, Outcome, Unread};
 use crate::position::{Cursor, Position};
 use crate::protocol::Lane;
 use crate::schedule::pace::Demand;
-use crate::{Event, Progress, SearchError, Stats, Status, Summary};
+use crate::{Event, Progress, SearchError, Stats, Status, Summary, timeline};
 
 const OF_FORMAT_5: &str = "An upgrade is under way. Until its last node is replaced, logs are read as 0.4.0 reads them, which finds less.";
 const MOST_TRIES: u32 = 3;
@@ -256,6 +256,7 @@ impl<'a> Session<'a> {
     /// Also cancels whatever is still under way.
     pub fn summary(self, cursor: Option<String>) -> Summary {
         let stats = self.stats();
+        timeline::answered(&self.gather.terms, self.sent, stats);
         let uncovered = self.coverage.list(&self.gather.selection);
         let status = if uncovered.is_empty() { Status::Complete } else { Status::Partial };
         let selection = &self.gather.selection;

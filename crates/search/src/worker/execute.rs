@@ -21,6 +21,7 @@ use crate::piece::{FEW_BLOCKS, MOST_FAILURES, Piece, Work};
 use crate::protocol::{Lane, Task};
 use crate::schedule::fair::Slot;
 use crate::schedule::pace::SLICE_OUTPUT_BYTES;
+use crate::timeline::SliceTimes;
 
 /// Lookups, or batches of blocks. The node sees to it that all hunts together do not make too many requests.
 const AT_ONCE: usize = 128;
@@ -136,6 +137,7 @@ impl<'a> Execution<'a> {
         let allowance = &AtomicUsize::new(self.allowance());
         let (mut running, mut under_way) = (FuturesUnordered::new(), BTreeMap::new());
         let (mut numbers, at_once) = (0u32.., errands_at_once(task));
+        let mut times = SliceTimes::start(task);
         while !self.is_full() {
             while under_way.len() < at_once
                 && let Some((errand, number)) = self.waiting.pop_front().zip(numbers.next())
@@ -145,6 +147,9 @@ impl<'a> Execution<'a> {
             }
             let Some((number, brought)) = running.next().await else { break };
             under_way.remove(&number);
+            if let (Some(times), Brought::Found(..)) = (&mut times, &brought) {
+                times.note_lookup();
+            }
             match brought {
                 Brought::Found(_, Ok(found)) => self.take_in(*found)?,
                 Brought::Found(piece, Err(error)) => fail(&mut self.outcome, piece.clone(), error.into()),

@@ -21,7 +21,7 @@ use crate::protocol::{Lane, Order, Reply, Task, Terms, Vitals};
 use crate::schedule::fair::{FairQueue, Limits, QueueFull, Slot};
 use crate::schedule::giving_way::GivingWay;
 use crate::schedule::right_of_way::RightOfWay;
-use crate::{Config, Stats};
+use crate::{Config, Stats, timeline};
 
 /// Beyond this, the slice itself may be what blocks its workers, as a read of a slow disk does.
 const MOST_REPLACEMENTS: u64 = 2;
@@ -159,9 +159,11 @@ impl Pool {
             self.right_of_way.lock().note_hunt();
             requests_at_once(&task).max(if resident.is_some() { 1 } else { self.least_requests })
         };
+        let asked = Instant::now();
         let Ok(slot) = self.lane(lane).line.wait_for(&task.terms, slots, &vitals).await else {
             return refused();
         };
+        timeline::got_slots(&task, asked);
         let _precedence = (lane == Lane::Large).then(|| self.giving_way.precedence());
         if let Some(resident) = resident {
             vitals.set_queued(false);
