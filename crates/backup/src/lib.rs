@@ -4,7 +4,7 @@
 //! objects under the same keys, and a *manifest* that holds the head. The manifest is replaced last, by
 //! compare-and-swap, and nothing that it names is ever overwritten: a backup that is cut short changes no earlier one.
 //!
-//! Nothing here knows what registers, blobs or rows mean. All are copied, but for routers and for the segments that can
+//! Nothing here knows what registers, blobs or rows mean. All are copied, but for routers, jobs' answers and the segments that can
 //! be rebuilt from log files, so whatever a feature stores is backed up without its doing anything.
 
 mod changes;

@@ -305,7 +305,7 @@ impl Session {
     fn needed(&self, snapshot: &Snapshot, with_copies: &BTreeSet<SegmentId>) -> Vec<Item> {
         let takes_all = self.manifest.segments == Segments::All;
         let segments = snapshot.segments().filter(|it| takes_all || with_copies.contains(&it.meta.id));
-        let blobs = if takes_all { snapshot.live_objects(ObjectKind::Blob) } else { snapshot.vital_blobs() };
+        let blobs = if takes_all { snapshot.lasting_blobs() } else { snapshot.vital_blobs() };
         let segments = segments.filter(|it| !it.is_lost()).map(|it| Item::Segment(it.meta.clone()));
         segments.chain(Item::blobs(snapshot, blobs)).collect()
     }

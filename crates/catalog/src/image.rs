@@ -89,6 +89,10 @@ impl Snapshot {
     /// The register that makes an index a *trial*. It has no value.
     pub const TRIAL: &str = "trial";
 
+    /// What the registers of detached searches start with. No backup has their answers, and a restore drops them: their
+    /// lines and their owners' rights may have been given up since.
+    pub const JOBS: &str = "jobs/";
+
     /// The register of [`Self::other_areas`], in JSON.
     pub const OTHER_AREAS: &str = "former-indexes";
 
@@ -177,6 +181,7 @@ impl Revival {
                 snapshot.give_up_unless(kind, will_have);
             }
         }
+        ledger.snapshot().registers(Snapshot::JOBS).for_each(|(name, _)| snapshot.remove_register(name));
         snapshot.forget_retired();
         Ok(Self { ledger, index, snapshot })
     }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures::TryStreamExt;
-use reqwest::header::RETRY_AFTER;
+use reqwest::header::{ACCEPT, RETRY_AFTER};
 use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
 use serde_json::Value;
 use spoor_node::END_MARK;
@@ -112,6 +112,12 @@ impl Client {
         self.call(Method::DELETE, path)
     }
 
+    /// Sends one message of the Model Context Protocol.
+    pub fn mcp(&self, message: &Value) -> Call {
+        let request = self.call_from_root(Method::POST, &["mcp"]).0;
+        Call(request.header(ACCEPT, "application/json, text/event-stream").json(message), self.clone())
+    }
+
     pub async fn needs_token(&self) -> Result<bool> {
         Ok(self.get(&["whoami"]).0.send().await?.status() == reqwest::StatusCode::UNAUTHORIZED)
     }
@@ -137,12 +143,12 @@ impl Client {
     }
 
     fn call(&self, method: Method, path: &[&str]) -> Call {
+        self.call_from_root(method, &[&["api", "v1"], path].concat())
+    }
+
+    fn call_from_root(&self, method: Method, path: &[&str]) -> Call {
         let mut url = self.server.clone();
-        url.path_segments_mut()
-            .expect("checked when connecting")
-            .pop_if_empty()
-            .extend(["api", "v1"])
-            .extend(path);
+        url.path_segments_mut().expect("checked when connecting").pop_if_empty().extend(path);
         let request = self.http.request(method, url);
         let request = match &self.token {
             Some(token) => request.bearer_auth(token),

@@ -13,8 +13,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 use commands::{
-    alerts, backup, catalog, demo, destination, group, node, query, restore, rule, search, session, source,
-    status, sweep, token, up,
+    alerts, backup, catalog, demo, destination, group, node, query, restore, rule, saved, search, session,
+    source, status, sweep, token, up,
 };
 
 use crate::client::Connection;
@@ -53,9 +53,14 @@ enum Command {
     Context(search::ContextArgs),
     /// Count, first seen, last seen and sources for each indicator in a file
     Sweep(sweep::Args),
-    /// List or cancel running queries
+    /// List or cancel running queries, and get the answers of detached ones
     #[command(subcommand)]
     Query(query::Command),
+    /// Save, list, run or remove the searches that the team keeps
+    #[command(subcommand)]
+    Saved(saved::Command),
+    /// Give a language model read-only tools, by MCP on standard input and output
+    Mcp,
     /// Show lag, files, nodes and delivery
     Status(status::Args),
     /// List log files and their state
@@ -142,6 +147,10 @@ fn run(Cli { mut connection, command }: Cli) -> Result<ExitCode> {
         Command::Restore(args) => return block_on(restore::run(args)),
         Command::TakeOver => block_on(backup::take_over(client()?))?,
         Command::Source(command) => block_on(source::run(command, client()?))?,
+        Command::Mcp => {
+            let client = client()?;
+            block_on(spoor_node::serve_mcp_on_stdio(move |message| client.mcp(&message).json()))?
+        }
         Command::Explain(args) => block_on(search::explain(args, client()?))?,
         Command::Status(args) => block_on(status::run(args, client()?))?,
         Command::Files(args) => block_on(status::files(args, client()?))?,
@@ -158,6 +167,7 @@ fn run(Cli { mut connection, command }: Cli) -> Result<ExitCode> {
         Command::Context(args) => return block_on(search::context(args, client()?)),
         Command::Sweep(args) => return block_on(sweep::run(args, client()?)),
         Command::Query(command) => return block_on(query::run(command, client()?)),
+        Command::Saved(command) => return block_on(saved::run(command, client()?)),
         Command::Rule(command) => return block_on(rule::run(command, client()?)),
     }
     Ok(ExitCode::SUCCESS)

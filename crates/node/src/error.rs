@@ -53,6 +53,15 @@ impl ApiError {
         }
     }
 
+    pub fn message(&self) -> &str {
+        self.body["error"].as_str().unwrap_or_default()
+    }
+
+    /// The same request may succeed later.
+    pub fn is_passing(&self) -> bool {
+        matches!(self.status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE)
+    }
+
     pub fn no_such(kind: &str, name: &str) -> Self {
         Self::new(StatusCode::NOT_FOUND, format!("there is no {kind} named `{name}`"))
     }
@@ -62,9 +71,7 @@ impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let hint = match self.status {
             StatusCode::UNAUTHORIZED => Some([(header::WWW_AUTHENTICATE, "Bearer")]),
-            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
-                Some([(header::RETRY_AFTER, "1")])
-            }
+            _ if self.is_passing() => Some([(header::RETRY_AFTER, "1")]),
             _ => None,
         };
         (self.status, hint, Json(self.body)).into_response()

@@ -24,10 +24,12 @@ use crate::access::{Tokens, Views};
 use crate::area::open_index;
 use crate::audit::{Audit, follow_index, former_index};
 use crate::identity::{self, Identity};
+use crate::jobs::Jobs;
 use crate::older_lines::line_search;
+use crate::saved_searches::SavedSearches;
 use crate::server::{Server, descriptors};
 use crate::state::Node;
-use crate::{Config, api};
+use crate::{Config, api, job_runner};
 
 /// An eighth of the memory that a node is advised to have.
 const COUNTING_BYTES_PER_CORE: usize = 256 << 20;
@@ -200,6 +202,8 @@ impl RunningNode {
             searcher,
             indexer,
             alerts,
+            jobs: Jobs::new(catalog.clone(), environment.clone()),
+            saved_searches: SavedSearches::of(catalog.clone()),
             tokens,
             provider,
             audit,
@@ -213,6 +217,7 @@ impl RunningNode {
             feeds: Arc::new(Semaphore::new(descriptors() / 4)),
         });
         started_node.get_or_init(|| Arc::downgrade(&node));
+        job_runner::start(node.clone(), catalog.clone());
         server.open(api::router(node.clone()));
         tracing::info!(%listening, advertised = me, index = index_url, "node started");
         Ok(Self { catalog, node, server, upkeep, merge_runtime, hunt_threads })

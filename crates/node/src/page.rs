@@ -36,6 +36,7 @@ pub(crate) fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "rule-editor.js",
         "rule-saving.js",
         "rules.js",
+        "saved-searches.js",
         "scope.js",
         "search.js",
         "sign-in.js",

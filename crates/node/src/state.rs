@@ -12,6 +12,8 @@ use tokio_util::sync::CancellationToken;
 use crate::access::provider::Provider;
 use crate::access::{Tokens, Views};
 use crate::audit::Audit;
+use crate::jobs::Jobs;
+use crate::saved_searches::SavedSearches;
 
 /// What request handlers work with.
 pub(crate) struct Node {
@@ -19,6 +21,8 @@ pub(crate) struct Node {
     pub searcher: Searcher,
     pub indexer: Indexer,
     pub alerts: Alerts,
+    pub jobs: Jobs,
+    pub saved_searches: SavedSearches,
     pub tokens: Arc<Tokens>,
     pub provider: Option<Provider>,
     pub audit: Audit,

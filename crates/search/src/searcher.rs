@@ -170,6 +170,14 @@ impl Searcher {
         Ok(stream::iter(rejected).map(Event::Rejected).chain(events).boxed())
     }
 
+    /// Refuses what a search would refuse before it reads anything.
+    pub async fn check(&self, mut request: SearchRequest) -> Result<(), SearchError> {
+        self.assume_values(&mut request).await?;
+        let question = self.question(request).await?.0;
+        let selection = question.select(self.local.catalog.confirmed().await?)?;
+        question.check_limit(&selection, self.local.neighbours().cores)
+    }
+
     pub async fn explain(&self, mut request: SearchRequest) -> Result<Explanation, SearchError> {
         self.assume_values(&mut request).await?;
         let as_written = match request.bindings.is_empty() {

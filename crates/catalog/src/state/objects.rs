@@ -27,8 +27,17 @@ impl Snapshot {
 
     /// Those that cannot be made again.
     pub fn vital_blobs(&self) -> BTreeSet<ObjectId> {
-        let vital = self.registers("").filter(|(name, _)| !name.starts_with(ROUTER_REGISTERS));
-        vital.flat_map(|(_, register)| register.blobs.iter().copied()).collect()
+        self.blobs_outside(&[ROUTER_REGISTERS, Self::JOBS])
+    }
+
+    /// Those that a restored index can use.
+    pub fn lasting_blobs(&self) -> BTreeSet<ObjectId> {
+        self.blobs_outside(&[Self::JOBS])
+    }
+
+    fn blobs_outside(&self, prefixes: &[&str]) -> BTreeSet<ObjectId> {
+        let others = self.registers("").filter(|(name, _)| !prefixes.iter().any(|it| name.starts_with(it)));
+        others.flat_map(|(_, register)| register.blobs.iter().copied()).collect()
     }
 
     /// Whether an object that nothing names must be kept all the same.

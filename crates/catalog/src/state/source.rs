@@ -363,6 +363,12 @@ impl From<SourceState> for StoredSource {
 }
 
 impl SourceState {
+    /// The last commit that dismissed lines of it, changed its settings or had it indexed again. An answer from before
+    /// may have lines that have been given up since. Only indexing again clears the mark of a dismissal.
+    pub fn last_intervention(&self) -> Seq {
+        self.revised.max(self.reindexing.erased.unwrap_or_default())
+    }
+
     pub fn must_reindex(&self, entry: &FileEntry) -> bool {
         matches!(entry.outcome, FileOutcome::Indexed { .. })
             && entry.time().to > self.retained_from

@@ -11,6 +11,7 @@ pub mod node;
 pub mod query;
 pub mod restore;
 pub mod rule;
+pub mod saved;
 mod scope;
 pub mod search;
 pub mod session;

@@ -9,7 +9,7 @@ use spoor_search::Explanation;
 
 use super::scope::Scope;
 use crate::client::Client;
-use crate::output::{Format, bytes, say, say_json, scan_cost, show_answer};
+use crate::output::{Format, bytes, cell, note, say, say_json, scan_cost, show_answer};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,6 +23,9 @@ pub struct Args {
     /// Go on where a limited search stopped, in the same snapshot
     #[arg(long, allow_hyphen_values = true)]
     cursor: Option<String>,
+    /// Leave it running on the cluster, and print an ID for `spoor query result`
+    #[arg(long, conflicts_with_all = ["cursor", "stats", "output"])]
+    detach: bool,
     #[command(flatten)]
     shown: Shown,
 }
@@ -75,6 +78,13 @@ pub struct ContextArgs {
 pub async fn run(args: Args, client: Client) -> Result<ExitCode> {
     let request =
         args.scope.apply(json!({ "query": args.query, "limit": args.limit, "cursor": args.cursor }));
+    if args.detach {
+        let job = client.post(&["jobs"], &request).json().await?;
+        let id = cell(&job["id"]);
+        note(&format!("`spoor query result {id}` gives the answer, for the next 24 hours."));
+        say(&id)?;
+        return Ok(ExitCode::SUCCESS);
+    }
     show_answer(
         client
             .post(&["search"], &request)

@@ -14,6 +14,9 @@ pub enum Command {
         name: String,
         #[command(flatten)]
         rights: Rights,
+        /// It stops working after this long: 12h, 30d [default: never]
+        #[arg(long, value_name = "SPAN")]
+        expires: Option<String>,
     },
     /// List tokens, without their secrets
     List(ListArgs),
@@ -43,8 +46,13 @@ pub fn note_warnings(reply: &Value) {
 
 pub async fn run(command: Command, client: Client) -> Result<()> {
     match command {
-        Command::Create { name, rights } => {
-            let created = client.post(&["tokens"], &rights.of(&name)).json().await?;
+        Command::Create { name, rights, expires } => {
+            let mut token = rights.of(&name);
+            // A node of an earlier release refuses even an empty one.
+            if let Some(expires) = expires {
+                token["expires"] = expires.into();
+            }
+            let created = client.post(&["tokens"], &token).json().await?;
             say(&cell(&created["token"]))?;
             note_warnings(&created);
             note("Keep it now: it is not shown again.");

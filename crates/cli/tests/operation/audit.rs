@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use futures::future::join_all;
 use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
 use spoor_lab::harness::{Cluster, Setup, wait_for};
@@ -10,6 +11,7 @@ use spoor_lab::store::Faults;
 use tokio::io::AsyncWriteExt;
 
 use crate::access::create_token;
+use crate::mcp::tool_call;
 use crate::stored::Site;
 use crate::{add_log, add_rules, request, setup};
 
@@ -319,6 +321,39 @@ async fn no_byte_count_or_error_of_a_search_leaves_before_its_record_is_stored()
     assert_eq!(wait_for("the audit log to recover", PATIENCE, answered).await.unwrap().rows.len(), 1);
     assert_eq!(Vec::from_iter(ask().await.iter().map(|(status, _)| *status)), [200, 200, 200, 422, 200]);
     assert_ne!(spent().await, spent_before);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_document_stored_answer_or_tool_gives_anything_before_its_record_is_stored() {
+    let site = Site::new().await;
+    let cluster = site.start().await;
+    site.put("web/a.log", "2026-03-01T00:00:00Z user=ann\n".to_owned()).await;
+    cluster.add_source("web", "s3://site/web").await.unwrap();
+    cluster.wait_until_indexed().await.unwrap();
+    let id = cluster.run(&["search", "ann", "--detach"]).await.unwrap().trim().to_owned();
+    cluster.run(&["query", "result", &id]).await.unwrap();
+    site.set_faults(Faults { error_rate: 1.0, only: Some("site/index/audit/".into()), ..Faults::default() })
+        .await;
+    let (server, result) = (cluster.client(0).url(), format!("GET /api/v1/jobs/{id}/result"));
+    let calls = [
+        ("POST /api/v1/search.json", json!({ "query": "ann" })),
+        ("POST /api/v1/sweep.json", json!({ "indicators": ["ann"] })),
+        ("POST /api/v1/jobs", json!({ "query": "/a.n/", "max_scan_bytes": 1 })),
+        (&result, Value::Null),
+    ];
+    let tools = [
+        ("hunt", json!({ "query": "ann", "sources": ["nothing"] })),
+        ("sweep", json!({ "indicators": ["ann"] })),
+        ("fields", json!({ "source": "web" })),
+    ];
+    let ask = async |(call, body)| request(server, None, call, body).await.1;
+    let call = async |(tool, arguments)| {
+        tool_call(server, tool, arguments).send().await.unwrap().text().await.unwrap()
+    };
+    let (answers, results) = tokio::join!(join_all(calls.map(ask)), join_all(tools.map(call)));
+    for reply in answers.iter().chain(&results) {
+        assert!(reply.contains("the audit log cannot be written"), "{reply}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -122,3 +122,20 @@ async fn queries_are_listed_and_cancelled_or_refused_while_the_store_hangs() {
     ];
     tokio::time::timeout(PATIENCE, futures::future::join_all(calls.map(check))).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_token_expires_on_every_node_and_gives_up_its_name() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 2).await.unwrap();
+    let admin = create_token(&cluster, &["ada", "--role=admin", "--expires=30d"]).await;
+    let brief = create_token(&cluster, &["ci", "--expires=2s", "--token", &admin]).await;
+    let url = format!("{}/api/v1/alerts?follow=true", cluster.client(0).url());
+    let feed =
+        async { http().build()?.get(url).bearer_auth(&brief).send().await?.error_for_status()?.text().await };
+    tokio::time::timeout(PATIENCE, feed).await.unwrap().unwrap_err();
+    let (status, reply) =
+        request(cluster.client(1).url(), Some(&brief), "GET /api/v1/rules", Value::Null).await;
+    assert!(status == 401 && reply.contains("expired"), "{reply}");
+    create_token(&cluster, &["ci", "--token", &admin]).await;
+    assert!(cluster.run(&["token", "create", "never", "--expires=0s", "--token", &admin]).await.is_err());
+}

@@ -5,6 +5,7 @@ mod formulas;
 mod logrotate;
 mod mirrors;
 mod parquet;
+mod programs;
 mod python;
 mod rolling;
 mod trial;

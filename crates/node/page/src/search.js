@@ -15,6 +15,7 @@ import { queryBox } from "./query-box.js";
 import { asQuery, narrow } from "./query-text.js";
 import { Results, TABLE_ROWS_MAX } from "./results.js";
 import { go, link } from "./route.js";
+import { saveButton, savedSearches } from "./saved-searches.js";
 import { requestScope, scopeControls } from "./scope.js";
 import { showFields } from "./values.js";
 
@@ -40,7 +41,8 @@ export function searchView(main, params, signal) {
     event.key === "Enter" && event.target instanceof HTMLInputElement ? submit() : undefined;
   if (!query) {
     const lost = "This link's text was too long to travel with it. Paste it again.";
-    fill(main, bar, box.reading, state.long ? h("div", "empty warn", lost) : h("div", "empty", KEYS));
+    const advice = state.long ? h("div", "empty warn", lost) : h("div", "empty", KEYS);
+    fill(main, bar, box.reading, advice, savedSearches(signal));
     return box.input.focus();
   }
 
@@ -92,7 +94,7 @@ export function searchView(main, params, signal) {
   }
   const unsaved = h("span", "warn");
   const save = () => saveAsRule().catch((error) => fill(unsaved, error.message));
-  if (!isSweep) actions.append(button("Save as rule", save), unsaved);
+  if (!isSweep) actions.append(saveButton(here), button("Save as rule", save), unsaved);
   fill(
     main,
     bar,

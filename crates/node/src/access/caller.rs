@@ -11,6 +11,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use serde::{Deserialize, Serialize};
 use spoor_catalog::{Proviso, Snapshot, SourceState};
 
 use super::sessions::Standing;
@@ -19,7 +20,8 @@ use super::{AUDIT_SOURCE, Grant, Person, Role, Tokens, groups, origin};
 use crate::error::ApiError;
 use crate::names::rights_cover;
 
-#[derive(Clone)]
+/// A job stores one.
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Caller {
     /// Its role is the one that the caller has on all of its sources.
     grant: Grant,
@@ -28,6 +30,9 @@ pub(crate) struct Caller {
     pub person: Option<Person>,
     pub pass: Pass,
     pub address: SocketAddr,
+    /// What acts for the caller, for the audit log: MCP, or a job.
+    #[serde(skip)]
+    pub via: Option<String>,
 }
 
 impl Deref for Caller {
@@ -72,7 +77,7 @@ impl Caller {
             None => tokens.grant_of(secret_in(&head).ok_or_else(token_needed)?.trim()).await?,
         };
         let address = *head.extensions.get().expect("the server notes each request's peer");
-        let mut caller = Self { grant, groups: Vec::new(), person: None, pass, address };
+        let mut caller = Self { grant, groups: Vec::new(), person: None, pass, address, via: None };
         if let Pass::Session(session) = &caller.pass {
             (caller.groups, caller.person) = (session.groups.clone(), Some(session.person.clone()));
         }
@@ -83,7 +88,24 @@ impl Caller {
     /// Someone whom the provider has named, and who has no rights yet. It is for the audit log.
     pub fn signing_on(person: Person, address: SocketAddr) -> Self {
         let grant = Grant { name: person.unique_name(), role: Role::Reader, sources: Some(BTreeSet::new()) };
-        Self { grant, groups: Vec::new(), person: Some(person), pass: Pass::SigningOn, address }
+        Self { grant, groups: Vec::new(), person: Some(person), pass: Pass::SigningOn, address, via: None }
+    }
+
+    pub fn via(self, agent: &str) -> Self {
+        Self { via: Some(agent.to_owned()), ..self }
+    }
+
+    /// What a job or a saved search belongs to. A token's name is not enough, since it is free again once the token has ended.
+    pub fn identity(&self) -> String {
+        match &self.pass {
+            Pass::Stored { created_at, .. } => format!("{} of {created_at}", self.name),
+            _ => self.name.clone(),
+        }
+    }
+
+    /// What others search for is as secret as the audit log.
+    pub fn sees_others_searches(&self) -> bool {
+        self.role == Role::Admin && self.sources.is_none()
     }
 
     /// As people know the caller.
@@ -112,7 +134,7 @@ impl Caller {
     /// What must still hold when a change of this caller's is committed.
     pub fn proviso(&self) -> Option<Proviso> {
         match &self.pass {
-            Pass::Stored(proviso) => Some(proviso.clone()),
+            Pass::Stored { proviso, .. } => Some(proviso.clone()),
             Pass::Session(session) => Some(session.rights.clone()),
             Pass::Open | Pass::Bootstrap | Pass::SigningOn => None,
         }

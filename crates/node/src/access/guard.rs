@@ -46,7 +46,7 @@ pub(crate) async fn confirmed(
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    if matches!(caller.pass, Pass::Stored(_) | Pass::Session(_)) {
+    if matches!(caller.pass, Pass::Stored { .. } | Pass::Session(_)) {
         tokens.confirm_soon(&caller.pass).await?;
     }
     Ok(next.run(request).await)

@@ -18,6 +18,7 @@ mod views;
 use axum::http::StatusCode;
 pub(crate) use caller::Caller;
 pub(crate) use grant::{Grant, Role};
+pub(crate) use origin::is_of_other_origin;
 pub(crate) use person::Person;
 use spoor_catalog::{Catalog, SIXTH};
 pub(crate) use tokens::{Tokens, revoked_in, valid_hashes, valid_in};
@@ -28,7 +29,7 @@ use crate::error::ApiError;
 pub(crate) const AUDIT_SOURCE: &str = "_audit";
 
 /// A node of format 5 knows no session, and would neither honour a pattern nor take a source's name from a group.
-fn require_sixth_format(catalog: &Catalog, what: &str) -> Result<(), ApiError> {
+pub(crate) fn require_sixth_format(catalog: &Catalog, what: &str) -> Result<(), ApiError> {
     if catalog.format() >= SIXTH {
         return Ok(());
     }

@@ -8,12 +8,22 @@ use axum::http::uri::Authority;
 /// Whether a browser sent this for a page that is not this node's own, or through a name that an
 /// outsider could have pointed at the loopback address.
 pub(super) fn is_foreign(request: &Parts) -> bool {
-    let header = |name| request.headers.get(name).map(|value| value.to_str().unwrap_or_default());
-    let host = header("host").or(request.uri.authority().map(Authority::as_str)).unwrap_or("localhost");
-    let other_origin = header("origin")
-        .is_some_and(|origin| origin.split_once("://").is_none_or(|(_, named)| named != host));
-    let other_site = header("sec-fetch-site").is_some_and(|site| !matches!(site, "same-origin" | "none"));
-    other_origin || other_site || !host.parse().is_ok_and(|host| is_loopback(&host))
+    let other_site =
+        header(request, "sec-fetch-site").is_some_and(|site| !matches!(site, "same-origin" | "none"));
+    is_of_other_origin(request) || other_site || !host(request).parse().is_ok_and(|host| is_loopback(&host))
+}
+
+pub(crate) fn is_of_other_origin(request: &Parts) -> bool {
+    header(request, "origin")
+        .is_some_and(|origin| origin.split_once("://").is_none_or(|(_, named)| named != host(request)))
+}
+
+fn header<'a>(request: &'a Parts, name: &str) -> Option<&'a str> {
+    request.headers.get(name).map(|value| value.to_str().unwrap_or_default())
+}
+
+fn host(request: &Parts) -> &str {
+    header(request, "host").or(request.uri.authority().map(Authority::as_str)).unwrap_or("localhost")
 }
 
 fn is_loopback(authority: &Authority) -> bool {

@@ -31,6 +31,7 @@ pub(crate) struct Session {
 }
 
 /// A session with its groups, as they were when a request began.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Standing {
     pub person: Person,
     pub groups: Vec<Grant>,

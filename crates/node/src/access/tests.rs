@@ -6,15 +6,17 @@ use std::time::Duration;
 use futures::future::join_all;
 use object_store::memory::InMemory;
 use spoor_catalog::{Catalog, Config, FIFTH, Member, Proviso, latest_format};
-use spoor_model::Environment;
+use spoor_model::{Environment, Timestamp};
 use spoor_net::Services;
 use spoor_net::memory::Network;
 use spoor_store::Store;
 use spoor_store::testing::{Faults, FaultyStore};
 
 use super::sessions::{self, Session};
-use super::{Grant, Person, Role, Tokens, groups};
+use super::{Caller, Grant, Person, Role, Tokens, groups};
 use crate::error::ApiError;
+use crate::jobs::Jobs;
+use crate::saved_searches::SavedSearches;
 
 struct Node {
     catalog: Catalog,
@@ -74,16 +76,21 @@ async fn is_let_in(node: &Node, secret: &str) -> bool {
 #[tokio::test(start_paused = true)]
 async fn nothing_that_format_5_does_not_know_is_stored_while_it_is_in_force() {
     let node = start(1, FIFTH).await.0.remove(0);
+    let caller = Caller::signing_on(session_of("ada").person, ([127, 0, 0, 1], 1).into());
+    let search = serde_json::from_str(r#"{"name": "all", "query": "*"}"#).unwrap();
     let refusals = [
         groups::save(&node.catalog, staff("web")).await.err(),
         node.tokens.begin_session(session_of("ada")).await.err(),
-        node.tokens.create(staff("aws-*")).await.err(),
-        node.tokens.create(Grant { role: Role::Analyst, ..staff("web") }).await.err(),
+        node.tokens.create(staff("aws-*"), None).await.err(),
+        node.tokens.create(Grant { role: Role::Analyst, ..staff("web") }, None).await.err(),
+        node.tokens.create(staff("web"), Some(Timestamp::MAX)).await.err(),
+        Jobs::new(node.catalog.clone(), Environment::system()).add(&caller, Default::default()).await.err(),
+        SavedSearches::of(node.catalog.clone()).save(&caller, search).await.err(),
     ];
     for refusal in refusals {
         assert!(refusal.unwrap().body.to_string().contains("upgrade every node"));
     }
-    node.tokens.create(staff("web")).await.unwrap();
+    node.tokens.create(staff("web"), None).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

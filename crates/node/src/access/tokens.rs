@@ -27,6 +27,9 @@ struct Stored {
     sha256: String,
     created_at: Timestamp,
     revoked_at: Option<Timestamp>,
+    /// Since format 6.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    expires_at: Option<Timestamp>,
 }
 
 #[derive(Serialize)]
@@ -35,10 +38,11 @@ pub(crate) struct Listed {
     grant: Grant,
     created_at: Timestamp,
     revoked_at: Option<Timestamp>,
+    expires_at: Option<Timestamp>,
 }
 
 /// What let a caller in.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Pass {
     /// No token was needed.
     Open,
@@ -46,7 +50,11 @@ pub(crate) enum Pass {
     /// The provider's word, which is good for beginning a session and nothing else.
     SigningOn,
     /// A token's register changes only when it loses a source, is revoked, or is made anew after that.
-    Stored(Proviso),
+    Stored {
+        proviso: Proviso,
+        created_at: Timestamp,
+        expires_at: Option<Timestamp>,
+    },
     Session(Arc<Standing>),
 }
 
@@ -116,7 +124,8 @@ impl Tokens {
                 return Some((grant, Pass::Session(Arc::new(standing))));
             }
             let (version, token) = stored(snapshot, name)?;
-            let pass = Pass::Stored(Proviso { register: format!("{PREFIX}{name}"), version });
+            let proviso = Proviso { register: format!("{PREFIX}{name}"), version };
+            let pass = Pass::Stored { proviso, created_at: token.created_at, expires_at: token.expires_at };
             (token.sha256 == hash && token.revoked_at.is_none()).then_some((token.grant, pass))
         };
         let (grant, pass) = match valid(&self.catalog.latest()) {
@@ -151,7 +160,12 @@ impl Tokens {
     pub fn check(&self, pass: &Pass) -> Result<(), ApiError> {
         match pass {
             Pass::Open if self.required() => Err(token_needed()),
-            Pass::Stored(proviso) if !proviso.holds_in(&self.catalog.latest()) => Err(unknown_or_revoked()),
+            Pass::Stored { expires_at: Some(end), .. } if *end <= self.environment.now() => {
+                Err(ApiError::new(StatusCode::UNAUTHORIZED, format!("the token expired at {end}")))
+            }
+            Pass::Stored { proviso, .. } if !proviso.holds_in(&self.catalog.latest()) => {
+                Err(unknown_or_revoked())
+            }
             Pass::Session(it)
                 if it.expires_at <= self.environment.now() || !it.own.holds_in(&self.catalog.latest()) =>
             {
@@ -171,6 +185,7 @@ impl Tokens {
         while self.check(pass).is_ok() {
             let left = match pass {
                 Pass::Session(session) => session.expires_at.since(self.environment.now()),
+                Pass::Stored { expires_at: Some(end), .. } => end.since(self.environment.now()),
                 _ => Duration::MAX,
             };
             if let Ok(changed) = tokio::time::timeout(left, changes.changed()).await {
@@ -180,7 +195,7 @@ impl Tokens {
     }
 
     /// Gives the secret, which is not kept.
-    pub async fn create(&self, grant: Grant) -> Result<String, ApiError> {
+    pub async fn create(&self, grant: Grant, expires_at: Option<Timestamp>) -> Result<String, ApiError> {
         if [BOOTSTRAP, LOCAL].contains(&&*grant.name) {
             let name = &grant.name;
             return Err(ApiError::invalid(format!(
@@ -199,15 +214,20 @@ impl Tokens {
         if grant.role == Role::Analyst {
             require_sixth_format(&self.catalog, "the analyst role")?;
         }
-        if previous.as_ref().is_some_and(|(_, token)| token.revoked_at.is_none()) {
+        if expires_at.is_some() {
+            require_sixth_format(&self.catalog, "a token that expires")?;
+        }
+        let now = self.environment.now();
+        let stands =
+            |token: &Stored| token.revoked_at.is_none() && token.expires_at.is_none_or(|end| now < end);
+        if previous.as_ref().is_some_and(|(_, token)| stands(token)) {
             return Err(ApiError::new(
                 StatusCode::CONFLICT,
                 format!("there is already a token named `{}`", grant.name),
             ));
         }
         let secret = new_secret(&grant.name, &self.environment);
-        let token =
-            Stored { grant, sha256: sha256(&secret), created_at: self.environment.now(), revoked_at: None };
+        let token = Stored { grant, sha256: sha256(&secret), created_at: now, revoked_at: None, expires_at };
         self.save(&token, previous.map(|(version, _)| version)).await?;
         Ok(secret)
     }
@@ -260,9 +280,10 @@ fn all_in(snapshot: &Snapshot) -> impl Iterator<Item = Stored> {
 }
 
 fn listed(snapshot: &Snapshot) -> impl Iterator<Item = Listed> {
-    all_in(snapshot).map(|Stored { grant, created_at, revoked_at, .. }| Listed {
+    all_in(snapshot).map(|Stored { grant, created_at, expires_at, revoked_at, .. }| Listed {
         grant,
         created_at,
+        expires_at,
         revoked_at,
     })
 }

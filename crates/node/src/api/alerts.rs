@@ -180,7 +180,7 @@ fn rights_of(caller: &Caller) -> AlertFilter {
     AlertFilter { without_namesakes: sources.is_some(), sources, ..AlertFilter::default() }
 }
 
-fn shown_to(node: &Node, caller: &Caller, alert: ListedAlert) -> ListedAlert {
+pub(super) fn shown_to(node: &Node, caller: &Caller, alert: ListedAlert) -> ListedAlert {
     let alert =
         ListedAlert { cursor: History::of(&node.catalog.latest(caller)).cursor_of(alert.cursor), ..alert };
     if caller.sources.is_none() {

@@ -17,13 +17,14 @@ use spoor_rules::{CountingBacktest, Rule, RuleKind, RuleSet, SearchedRow};
 use spoor_search::{Cost, Event, GapReason, Reservation, SearchError, SearchRequest, Status, Summary};
 
 use super::body::{Params, Queued};
-use super::finish::{Asked, Finisher};
-use super::search::{Paging, on_behalf_of};
+use super::search::Paging;
 use super::{Reply, Shared};
 use crate::access::Caller;
 use crate::error::ApiError;
+use crate::finish::{Asked, Finisher};
 use crate::rule_scope;
 use crate::rule_trial::{describe, load_drafts, with_drafts, within};
+use crate::searches::on_behalf_of;
 use crate::state::Node;
 
 const DOUBTS_MAX: usize = 10;
@@ -138,7 +139,7 @@ pub(super) async fn backtest(
         }
         event
     });
-    Ok(finisher.finish(Asked::Matches, events.boxed()))
+    Ok(super::body::events(finisher.finish(Asked::Matches, events.boxed())))
 }
 
 /// What to search for. Making it can take seconds.

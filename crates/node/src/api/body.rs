@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use spoor_search::{Reservation, SearchError};
+use spoor_search::{Events, Reservation, SearchError};
 use tokio::time::timeout;
 
 use super::values;
@@ -165,6 +165,15 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Params<T> {
 
 pub(super) fn list<T: Serialize + Send + 'static>(items: Vec<T>) -> Response {
     lines(stream::iter(items).map(Ok))
+}
+
+pub(super) fn events(events: Events) -> Response {
+    lines(events.map(Ok))
+}
+
+/// Each chunk holds whole lines.
+pub(super) fn encoded_lines(chunks: impl Stream<Item = Bytes> + Send + 'static) -> Response {
+    ([(CONTENT_TYPE, JSON_LINES)], Body::from_stream(chunks.map(io::Result::Ok))).into_response()
 }
 
 /// An error breaks off the response, so that a list cut short cannot look whole.

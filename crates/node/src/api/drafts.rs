@@ -11,11 +11,11 @@ use spoor_rules::{Allowance, Rule, RuleKind, RuleSet};
 use spoor_search::{SearchError, SearchRequest};
 
 use super::body::{Input, Queued};
-use super::search::on_behalf_of;
 use super::{Reply, Shared};
 use crate::access::Caller;
 use crate::error::ApiError;
 use crate::rule_trial::check_number;
+use crate::searches::on_behalf_of;
 
 #[derive(Serialize)]
 pub(super) struct Outlined {

@@ -9,13 +9,15 @@ mod destinations;
 mod drafts;
 mod exceptions;
 mod files;
-mod finish;
 mod groups;
+mod jobs;
 mod list_end;
+mod mcp;
 mod metrics;
 mod queries;
 mod rule_syncs;
 mod rules;
+mod saved_searches;
 mod search;
 mod sessions;
 mod source_sets;
@@ -25,6 +27,7 @@ mod sweep;
 mod tokens;
 mod triage;
 mod values;
+mod whole;
 
 use std::sync::Arc;
 
@@ -37,6 +40,7 @@ use axum::response::Response;
 use axum::routing::{delete, get, post};
 
 pub use self::list_end::END_MARK;
+pub use self::mcp::serve_mcp_on_stdio;
 use crate::access::guard;
 use crate::error::ApiError;
 use crate::state::Node;
@@ -50,12 +54,18 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
     let confirmed = || from_fn_with_state(node.tokens.clone(), guard::confirmed);
     let reading = Router::new()
         .route("/search", post(search::search))
+        .route("/search.json", post(search::whole))
         .route("/explain", post(search::explain))
         .route("/outline", post(drafts::outline))
         .route("/sweep", post(sweep::sweep))
+        .route("/sweep.json", post(sweep::whole))
         .route("/sweep-lists", post(sweep::read_list))
         .route("/context", post(search::context))
         .route("/queries", get(queries::list))
+        .route("/jobs", get(jobs::list))
+        .route("/jobs/{id}", get(jobs::show))
+        .route("/jobs/{id}/result", get(jobs::result))
+        .route("/saved-searches", get(saved_searches::list))
         .route("/status", get(status::status).route_layer(confirmed()))
         .route("/files", get(files::list))
         .route("/sources", get(sources::list))
@@ -77,6 +87,10 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route_layer(from_fn_with_state(node.clone(), body::charge_answer));
     let changing = Router::new()
         .route("/queries/{id}", delete(queries::cancel))
+        .route("/jobs", post(jobs::add))
+        .route("/jobs/{id}", delete(jobs::remove))
+        .route("/saved-searches", post(saved_searches::add))
+        .route("/saved-searches/{name}", delete(saved_searches::remove))
         .route("/sources", post(sources::add))
         .route("/source-sets", post(source_sets::add))
         .route("/sources/{name}", delete(sources::remove).patch(sources::update))
@@ -113,6 +127,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         );
     Router::new()
         .nest("/api/v1", api.route_layer(map_request(refuse_unreadable_names)))
+        .route("/mcp", post(mcp::serve).route_layer(reads.clone()))
         .route("/metrics", get(metrics::metrics).route_layer(confirmed()).route_layer(reads))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(status::ready))

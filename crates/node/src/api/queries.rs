@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use spoor_search::Queries;
 
 use super::{Reply, Shared, body};
-use crate::access::{Caller, Role};
+use crate::access::Caller;
 use crate::error::ApiError;
 
 pub(super) async fn list(State(node): Shared, caller: Caller) -> Reply {
@@ -37,7 +37,6 @@ pub(super) async fn cancel(
     }
 }
 
-/// What others search for is as secret as the audit log.
 fn only_user(caller: &Caller) -> Option<String> {
-    (caller.role < Role::Admin || caller.sources.is_some()).then(|| caller.name.clone())
+    (!caller.sees_others_searches()).then(|| caller.name.clone())
 }

@@ -19,11 +19,12 @@ use tokio_util::sync::CancellationToken;
 
 use super::body::{self, Params, Queued};
 use super::change::Change;
-use super::search::on_behalf_of;
 use super::{Reply, Shared};
 use crate::access::{Caller, Role};
 use crate::error::ApiError;
 use crate::rule_trial::{load_drafts, with_drafts};
+use crate::searches::on_behalf_of;
+use crate::state::Node;
 use crate::{RuleTrial, rule_scope};
 
 /// A test returns this many matches and counts the rest.
@@ -55,11 +56,15 @@ pub(super) struct Test {
 }
 
 pub(super) async fn list(State(node): Shared, caller: Caller) -> Reply {
+    Ok(body::list(visible(&node, &caller).await?))
+}
+
+pub(super) async fn visible(node: &Node, caller: &Caller) -> Reply<Vec<spoor_alerts::ListedRule>> {
     let mut rules = node.alerts.rules().list().await?;
-    let set = node.alerts.rules().for_snapshot(&node.catalog.latest(&caller)).await?;
-    rules.retain(|rule| !rule_scope::is_hidden(&set, &caller, &rule.info.id));
+    let set = node.alerts.rules().for_snapshot(&node.catalog.latest(caller)).await?;
+    rules.retain(|rule| !rule_scope::is_hidden(&set, caller, &rule.info.id));
     rules.iter_mut().for_each(|rule| rule.fed_by.retain(|source| caller.may_read(source)));
-    Ok(body::list(rules))
+    Ok(rules)
 }
 
 #[derive(Deserialize)]

@@ -5,11 +5,13 @@ use axum::extract::State;
 use serde_json::json;
 use spoor_search::{ContextRequest, Explanation, SearchRequest};
 
-use super::body::{Input, Params};
-use super::finish::{Asked, Finisher};
+use super::body::{self, Input, Params};
+use super::whole::document;
 use super::{Reply, Shared};
 use crate::access::Caller;
 use crate::error::ApiError;
+use crate::finish::{Asked, Finisher};
+use crate::searches::{self, on_behalf_of};
 
 /// Not in the body, where the nodes of an earlier release would refuse it.
 #[derive(serde::Deserialize)]
@@ -25,24 +27,17 @@ pub(super) async fn search(
     Input(mut request): Input<SearchRequest>,
 ) -> Reply {
     request.is_from_relative = paging.relative_from;
-    let details = json!({
-        // A longer one is refused.
-        "query": request.query[..request.query.floor_char_boundary(spoor_query::MAX_QUERY_BYTES)],
-        "from": request.from,
-        "to": request.to,
-        "sources": request.sources,
-        "limit": request.limit,
-        "is_later_page": request.cursor.is_some(),
-    });
-    let search = async |hold| {
-        node.catalog.expand_sources(&caller, &mut request.sources).await?;
-        let finisher = Finisher::new(&node, &caller, request.sources.as_deref());
-        let request = on_behalf_of(&caller, request)?;
-        let events = node.searcher.search(SearchRequest { hold, ..request.clone() }).await;
-        Ok((finisher, events.map_err(ApiError::in_query(&request.query))?, request))
-    };
-    let (finisher, events, request) = node.audit.begin(&caller, "search", details).beside(search).await?;
-    Ok(finisher.finish(Asked::Query(request.into()), events))
+    Ok(body::events(searches::search(&node, &caller, request).await?))
+}
+
+pub(super) async fn whole(
+    State(node): Shared,
+    caller: Caller,
+    Params(paging): Params<Paging>,
+    Input(mut request): Input<SearchRequest>,
+) -> Reply {
+    request.is_from_relative = paging.relative_from;
+    document(searches::search(&node, &caller, request).await?, node.searcher.reserve(&caller.name)).await
 }
 
 pub(super) async fn explain(
@@ -91,10 +86,5 @@ pub(super) async fn context(
     let request =
         ContextRequest { principal: caller.name.clone(), default_sources: caller.sources.clone(), ..request };
     let events = node.searcher.context(request).await?;
-    Ok(finisher.finish(Asked::Neighbours, events))
-}
-
-pub(super) fn on_behalf_of(caller: &Caller, request: SearchRequest) -> Reply<SearchRequest> {
-    caller.check_sources(request.sources.iter().flatten())?;
-    Ok(SearchRequest { principal: caller.name.clone(), default_sources: caller.sources.clone(), ..request })
+    Ok(body::events(finisher.finish(Asked::Neighbours, events)))
 }

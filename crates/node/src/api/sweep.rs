@@ -6,11 +6,12 @@ use serde_json::json;
 use spoor_query::{Indicator, IndicatorList, Rejected};
 use spoor_search::SweepRequest;
 
-use super::body::{Input, Queued, json_within};
-use super::finish::{Asked, Finisher};
+use super::body::{self, Input, Queued, json_within};
+use super::whole::document;
 use super::{Reply, Shared};
 use crate::access::Caller;
 use crate::error::ApiError;
+use crate::searches;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -20,34 +21,12 @@ pub(super) struct List {
     columns: Vec<String>,
 }
 
-pub(super) async fn sweep(
-    State(node): Shared,
-    caller: Caller,
-    Input(mut request): Input<SweepRequest>,
-) -> Reply {
-    let lines = request.list.iter().flat_map(|list| list.lines());
-    let entries = request.indicators.iter().map(String::as_str).chain(lines);
-    let details = json!({
-        "count": entries.count(),
-        "indicators": request.indicators,
-        "list": request.list,
-        "columns": request.columns,
-        "from": request.from,
-        "to": request.to,
-        "sources": request.sources,
-    });
-    let sweep = async |hold| {
-        node.catalog.expand_sources(&caller, &mut request.sources).await?;
-        caller.check_sources(request.sources.iter().flatten())?;
-        let finisher = Finisher::new(&node, &caller, request.sources.as_deref());
-        let (principal, default_sources) = (caller.name.clone(), caller.sources.clone());
-        Ok((
-            finisher,
-            node.searcher.sweep(SweepRequest { principal, default_sources, hold, ..request }).await?,
-        ))
-    };
-    let (finisher, events) = node.audit.begin(&caller, "sweep", details).beside(sweep).await?;
-    Ok(finisher.finish(Asked::Matches, events))
+pub(super) async fn sweep(State(node): Shared, caller: Caller, Input(request): Input<SweepRequest>) -> Reply {
+    Ok(body::events(searches::sweep(&node, &caller, request).await?))
+}
+
+pub(super) async fn whole(State(node): Shared, caller: Caller, Input(request): Input<SweepRequest>) -> Reply {
+    document(searches::sweep(&node, &caller, request).await?, node.searcher.reserve(&caller.name)).await
 }
 
 #[derive(Serialize)]

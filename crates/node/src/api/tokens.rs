@@ -1,7 +1,11 @@
 //! Creating, listing and revoking tokens.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::{Path, State};
+use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::body::{self, Input};
@@ -11,6 +15,8 @@ use crate::access::{AUDIT_SOURCE, Caller, Grant, Role, SOURCE_PATTERNS_MAX};
 use crate::error::ApiError;
 use crate::names::covers;
 use crate::state::Node;
+
+const LIFE_MAX: Duration = Duration::from_hours(100 * 366 * 24);
 
 /// `holder` is "token" or "group". A pattern may fit no source yet, but a plain name that is none is a mistake.
 /// Gives a warning for each such pattern.
@@ -62,17 +68,35 @@ pub(super) async fn list(State(node): Shared, caller: Caller) -> Reply {
     Ok(body::list(node.tokens.list().await?))
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct NewToken {
+    name: String,
+    role: Role,
+    sources: Option<BTreeSet<String>>,
+    expires: Option<String>,
+}
+
+fn life(text: &str) -> Reply<Duration> {
+    let life = spoor_query::parse_duration(text).filter(|it| !it.is_zero() && *it <= LIFE_MAX);
+    life.ok_or_else(|| ApiError::invalid("`expires` is a length of time like 12h or 30d, of up to 100 years"))
+}
+
 pub(super) async fn create(
     State(node): Shared,
     caller: Caller,
-    Input(grant): Input<Grant>,
+    Input(NewToken { name, role, sources, expires }): Input<NewToken>,
 ) -> Reply<Json<Value>> {
     caller.require(Role::Admin)?;
+    let grant = Grant { name, role, sources };
+    let expires_at = expires.as_deref().map(life).transpose()?.map(|life| node.environment.now().plus(life));
     check_name("token", &grant.name)?;
     let warnings = check_rights(&node, &caller, "token", &grant).await?;
-    let change = Change::record(&node, &caller, "token.create", json!(grant)).await?;
-    let secret = change.make(node.tokens.create(grant.clone()), |_| json!({})).await?;
-    Ok(Json(json!({ "name": grant.name, "token": secret, "warnings": warnings })))
+    let mut details = json!(grant);
+    details["expires_at"] = json!(expires_at);
+    let change = Change::record(&node, &caller, "token.create", details).await?;
+    let secret = change.make(node.tokens.create(grant.clone(), expires_at), |_| json!({})).await?;
+    Ok(Json(json!({ "name": grant.name, "token": secret, "expires_at": expires_at, "warnings": warnings })))
 }
 
 pub(super) async fn revoke(

@@ -169,6 +169,9 @@ impl Audit {
         if let Some(person) = &caller.person {
             (head["issuer"], head["subject"]) = (json!(person.issuer), json!(person.subject));
         }
+        if let Some(agent) = &caller.via {
+            head["via"] = json!(agent);
+        }
         head
     }
 }

@@ -51,6 +51,9 @@ pub struct SearchRequest {
     /// For searches that make one answer. The caller has confirmed it, and pins it.
     #[serde(skip)]
     pub snapshot: Option<Arc<Snapshot>>,
+    /// For an answer that is kept: these sources are searched as if their retention had moved on to these times.
+    #[serde(skip)]
+    pub not_before: BTreeMap<SourceId, Timestamp>,
     #[serde(skip)]
     pub hold: Hold,
     /// Who asks. Overload is shared fairly between principals.
@@ -180,6 +183,8 @@ pub struct Scope {
     pub time: TimeRange,
     pub sources: Option<Vec<String>>,
     pub default_sources: Option<BTreeSet<String>>,
+    /// As in a search.
+    pub not_before: BTreeMap<SourceId, Timestamp>,
 }
 
 impl Scope {
@@ -193,7 +198,7 @@ impl Scope {
         if time.from > time.to {
             return Err(SearchError::Invalid(format!("`from` ({}) is after `to` ({})", time.from, time.to)));
         }
-        Ok(Self { time, sources, default_sources })
+        Ok(Self { time, sources, default_sources, not_before: BTreeMap::new() })
     }
 
     pub fn is_default(&self, source: &str) -> bool {

@@ -143,6 +143,7 @@ impl Question {
         let from =
             if request.is_from_relative { first_from.or(request.from) } else { first_from.max(request.from) };
         let scope = Scope::new(from, request.to, request.sources, request.default_sources)?;
+        let scope = Scope { not_before: request.not_before, ..scope };
         let (filters, filter_of_source) = match (request.filters, query.filter.clone().or_as_written()) {
             (None, filter) => (vec![filter], None),
             (Some(by_source), filter) => distinct_filters(by_source, &filter)?,
@@ -258,11 +259,12 @@ impl Question {
         });
         let (sources, default_sources) =
             (Some(vec![request.source.clone()]), request.default_sources.clone());
+        let scope = Scope { time, sources, default_sources, not_before: BTreeMap::new() };
         Self {
             text: "(surrounding lines)".into(),
             filters: vec![Expr::TRUE],
             plans: [Plan::new(&Expr::TRUE)].into(),
-            ..Self::new(local, Scope { time, sources, default_sources }, goal, request.principal.clone())
+            ..Self::new(local, scope, goal, request.principal.clone())
         }
     }
 
@@ -339,11 +341,15 @@ impl Question {
             let source = &state.source;
             let filter =
                 self.filter_of_source.as_ref().map_or(Some(0), |filters| filters.get(&source.id).copied())?;
-            let time = self.scope.time.intersect(TimeRange { from: state.retained_from, to: Timestamp::MAX });
+            let bound = self
+                .scope
+                .not_before
+                .get(&source.id)
+                .map_or(state.retained_from, |it| state.retained_from.max(*it));
+            let time = self.scope.time.intersect(TimeRange { from: bound, to: Timestamp::MAX });
             let only_guesses = state.only_guesses_before.map(|to| time.intersect(TimeRange { to, ..time }));
             // A range that ends before the bound is a gap as a whole, unless it is only what is left of a longer one.
-            let expired =
-                self.scope.time.intersect(TimeRange { from: Timestamp::MIN, to: state.retained_from });
+            let expired = self.scope.time.intersect(TimeRange { from: Timestamp::MIN, to: bound });
             let has_expired = !expired.is_empty() && (!time.is_empty() || self.cursor.is_some());
             Some((
                 source.id,

@@ -2,13 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use axum::response::Response;
 use futures::StreamExt;
 use spoor_indexer::Lag;
 use spoor_model::SourceId;
 use spoor_search::{Event, Events, SearchRequest};
 
-use super::body;
 use crate::access::Caller;
 use crate::guesses;
 use crate::hints::hinted;
@@ -18,7 +16,7 @@ const NO_SOURCE: &str =
     "There is no source yet, so nothing was searched. Add one with `spoor source add NAME URL`.";
 
 /// What an answer is to.
-pub(super) enum Asked {
+pub(crate) enum Asked {
     /// A query as the caller wrote it, which may thus get hints.
     Query(Box<SearchRequest>),
     /// A sweep or a backtest.
@@ -29,7 +27,7 @@ pub(super) enum Asked {
 
 /// Make it before the query takes its snapshot: a file that is committed while the query runs lowers the lag, but
 /// is not in the answer.
-pub(super) struct Finisher<'a> {
+pub(crate) struct Finisher<'a> {
     node: &'a Node,
     caller: &'a Caller,
     /// None for the caller's usual sources.
@@ -45,8 +43,8 @@ impl<'a> Finisher<'a> {
         Self { node, caller, named: named.map(<[String]>::to_vec), known, lag }
     }
 
-    /// Streams the events of a query that has its snapshot.
-    pub fn finish(self, asked: Asked, events: Events) -> Response {
+    /// For the events of a query that has its snapshot.
+    pub fn finish(self, asked: Asked, events: Events) -> Events {
         let Self { node, caller, named, known, lag } = self;
         // Confirming the snapshot may have brought sources of which the node had not heard.
         let sources = searched(node, caller, named.as_deref());
@@ -61,13 +59,14 @@ impl<'a> Finisher<'a> {
             Asked::Matches => noted(events),
             Asked::Neighbours => events,
         };
-        body::lines(events.map(move |mut event| {
+        let finished = events.map(move |mut event| {
             if let Event::Summary(summary) = &mut event {
                 (summary.lag_seconds, summary.late_lag_seconds) = (lag.seconds, lag.late_seconds);
                 summary.warnings.extend(has_no_source.then(|| NO_SOURCE.to_owned()));
             }
-            Ok(event)
-        }))
+            event
+        });
+        finished.boxed()
     }
 }
 

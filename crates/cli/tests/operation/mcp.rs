@@ -1,0 +1,88 @@
+//! A language model is told all that the command line is. `real_tools/programs.rs` tries the official client.
+
+use serde_json::{Value, json};
+use spoor_lab::harness::Cluster;
+
+use crate::access::create_token;
+use crate::{add_log, http, setup};
+
+pub fn tool_call(server: &str, tool: &str, arguments: Value) -> reqwest::RequestBuilder {
+    let params = json!({ "name": tool, "arguments": arguments });
+    (http().tls_certs_only([]).build().unwrap().post(format!("{server}/mcp")))
+        .header("accept", "application/json, text/event-stream")
+        .json(&json!({ "jsonrpc": "2.0", "id": 1, "method": "tools/call", "params": params }))
+}
+
+async fn call(cluster: &Cluster, tool: &str, arguments: Value) -> Value {
+    let reply = tool_call(cluster.client(0).url(), tool, arguments).send().await.unwrap();
+    let mut reply: Value = reply.json().await.unwrap();
+    assert!(reply["result"]["structuredContent"].is_object(), "{reply}");
+    reply["result"]["structuredContent"].take()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gaps_warnings_and_hints_are_those_of_a_search() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    add_log(&cluster, "web", "{\"time\": \"2026-03-01T00:00:00Z\", \"username\": \"ann\"}\n").await;
+    add_log(&cluster, "undated", "no time here\n").await;
+    let broken = scratch.path().join("broken");
+    std::fs::create_dir(&broken).unwrap();
+    std::fs::write(broken.join("a.gz"), [0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 3, 0xff, 0xff, 0xff, 0xff])
+        .unwrap();
+    cluster.add_source("broken", broken.to_str().unwrap()).await.unwrap();
+    cluster.wait_until_indexed().await.unwrap();
+    for (source, query, told) in [
+        ("web", "usrname=ann", "hints"),
+        ("web", "username in (search ann | fields usrname)", "warnings"),
+        ("undated", "here", "warnings"),
+        ("broken", "ann", "uncovered"),
+    ] {
+        let request = json!({ "query": query, "sources": [source] });
+        let document = cluster.client(0).post("search.json", &request).await.unwrap();
+        let summary = serde_json::from_slice::<Value>(&document).unwrap()["summary"].take();
+        assert!(summary[told].as_array().is_some_and(|it| !it.is_empty()), "{summary}");
+        let answer = call(&cluster, "hunt", request).await;
+        assert_eq!(answer["status"], summary["status"]);
+        let list = |of: &Value, name: &str| of[name].as_array().cloned().unwrap_or_default();
+        assert_eq!(list(&answer, "uncovered"), list(&summary, "uncovered"));
+        for remark in [list(&summary, "hints"), list(&summary, "warnings")].concat() {
+            let is_it = |note: &Value| note.as_str().unwrap().ends_with(remark.as_str().unwrap());
+            assert!(list(&answer, "notes").iter().any(is_it), "{remark} is not in {answer}");
+        }
+    }
+    assert_eq!(call(&cluster, "sweep", json!({ "indicators": ["10.1.2.3"] })).await["status"], "partial");
+    assert_eq!(call(&cluster, "fields", json!({ "source": "broken" })).await["status"], "partial");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_lines_are_paged_with_the_usual_limit() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    add_log(&cluster, "web", &format!("2026-03-01T00:00:00Z found {}\n", "x ".repeat(1000)).repeat(50)).await;
+    cluster.wait_until_indexed().await.unwrap();
+    let (mut records, mut cursor) = (Vec::new(), Value::Null);
+    loop {
+        let mut page =
+            call(&cluster, "hunt", json!({ "query": "found", "from": "9000d", "cursor": cursor })).await;
+        records.extend(page["results"].as_array().unwrap().iter().map(|it| it["record"].as_u64().unwrap()));
+        cursor = page["cursor"].take();
+        if cursor.is_null() {
+            break assert_eq!(page["status"], "complete");
+        }
+    }
+    assert_eq!(records, Vec::from_iter((1..=50).rev()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_origin_and_an_unknown_tool_are_refused_as_the_protocol_asks() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    let (token, server) = (create_token(&cluster, &["ada", "--role=admin"]).await, cluster.client(0).url());
+    for (origin, status) in [("https://elsewhere.example", 403), (server, 200)] {
+        let call = tool_call(server, "sources", json!({})).bearer_auth(&token).header("origin", origin);
+        assert_eq!(call.send().await.unwrap().status(), status);
+    }
+    let reply = tool_call(server, "nothing", json!({})).bearer_auth(&token).send().await.unwrap();
+    assert_eq!(reply.json::<Value>().await.unwrap()["error"]["code"], -32602);
+}

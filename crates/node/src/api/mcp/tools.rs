@@ -1,0 +1,221 @@
+//! What each tool does.
+
+use futures::{StreamExt, TryStreamExt};
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use spoor_model::RuleInfo;
+use spoor_query::Pipeline;
+use spoor_search::{Event, Events, SearchRequest, Summary, SweepRequest};
+
+use super::arguments::{Alerts, Fields, Hunt, Moment, Rules, Sources, Sweep, time_of};
+use super::fields::FieldTally;
+use super::sized::SizedAnswer;
+use crate::access::Caller;
+use crate::api::alerts::{AlertParams, matching, shown_to};
+use crate::api::{self, Reply};
+use crate::error::ApiError;
+use crate::names::fits;
+use crate::searches;
+use crate::state::Node;
+
+const USUAL_LIMIT: u64 = 20;
+const LIMIT_MAX: u64 = 500;
+const SAMPLED_LINES: u64 = 200;
+
+/// None if there is no such tool.
+pub(super) async fn call(node: &Node, caller: &Caller, tool: &str, arguments: Value) -> Option<Reply<Value>> {
+    let answer = async {
+        let answer = match tool {
+            "hunt" => hunt(node, caller, read(arguments)?).await,
+            "sweep" => sweep(node, caller, read(arguments)?).await,
+            "fields" => fields(node, caller, read(arguments)?).await,
+            "alerts" => alerts(node, caller, read(arguments)?).await,
+            "rules" => rules(node, caller, read(arguments)?).await,
+            "sources" => sources(node, caller, read(arguments)?).await,
+            _ => return Ok(None),
+        };
+        answer.map(|it| Some(it.finish()))
+    };
+    answer.await.transpose()
+}
+
+fn read<T: DeserializeOwned>(arguments: Value) -> Reply<T> {
+    serde_json::from_value(arguments).map_err(ApiError::invalid)
+}
+
+fn checked_limit(limit: Option<u64>) -> Reply<u64> {
+    let limit = Some(limit.unwrap_or(USUAL_LIMIT)).filter(|limit| (1..=LIMIT_MAX).contains(limit));
+    limit.ok_or_else(|| ApiError::invalid(format!("`limit` is 1 to {LIMIT_MAX}")))
+}
+
+/// An empty list would search nothing, and look like an all-clear.
+fn not_empty<T>(name: &str, list: Option<Vec<T>>) -> Reply<Option<Vec<T>>> {
+    match list {
+        Some(list) if list.is_empty() => Err(ApiError::invalid(format!("`{name}` is empty"))),
+        list => Ok(list),
+    }
+}
+
+async fn until_summary(mut events: Events, mut take: impl FnMut(Event)) -> Reply<Summary> {
+    while let Some(event) = events.next().await {
+        match event {
+            Event::Summary(summary) => return Ok(summary),
+            Event::Error { error } => return Err(ApiError::unavailable(error)),
+            other => take(other),
+        }
+    }
+    Err(ApiError::unavailable("the search was cut short"))
+}
+
+async fn hunt(node: &Node, caller: &Caller, hunt: Hunt) -> Reply<SizedAnswer> {
+    let mut request = SearchRequest {
+        query: hunt.query,
+        is_from_relative: hunt.from.as_ref().is_some_and(Moment::is_relative),
+        from: time_of(hunt.from, node.environment.now())?,
+        to: time_of(hunt.to, node.environment.now())?,
+        sources: not_empty("sources", hunt.sources)?,
+        limit: Some(checked_limit(hunt.limit)?),
+        cursor: hunt.cursor,
+        ..SearchRequest::default()
+    };
+    let has_pages =
+        !gives_table(node, caller, &request, |it| matches!(it, Pipeline::Aggregate { .. })).await?;
+    loop {
+        let (mut answer, mut shown) = (SizedAnswer::with_lists(&["results"]), 0);
+        let take = |event| match event {
+            Event::Line(line) => shown += u64::from(answer.add("results", json!(line))),
+            Event::Row { values } => shown += u64::from(answer.add("results", values.into())),
+            _ => {}
+        };
+        let summary = until_summary(searches::search(node, caller, request.clone()).await?, take).await?;
+        if !(answer.is_full() && has_pages && shown > 0) {
+            answer.conclude(summary);
+            return Ok(answer);
+        }
+        // Only a search that ends at the last line which fits gives the cursor for the next.
+        request.limit = Some(shown);
+    }
+}
+
+/// False for a query that cannot be read, which the search refuses once it has its audit record.
+async fn gives_table(
+    node: &Node,
+    caller: &Caller,
+    request: &SearchRequest,
+    is_table: fn(&Pipeline) -> bool,
+) -> Reply<bool> {
+    let request = SearchRequest { principal: caller.name.clone(), ..request.clone() };
+    Ok(node.searcher.read_query(&request, spoor_query::parse).await?.is_ok_and(|it| is_table(&it.pipeline)))
+}
+
+async fn sweep(node: &Node, caller: &Caller, sweep: Sweep) -> Reply<SizedAnswer> {
+    let request = SweepRequest {
+        indicators: not_empty("indicators", Some(sweep.indicators))?.unwrap_or_default(),
+        from: time_of(sweep.from, node.environment.now())?,
+        to: time_of(sweep.to, node.environment.now())?,
+        sources: not_empty("sources", sweep.sources)?,
+        ..SweepRequest::default()
+    };
+    let mut answer = SizedAnswer::with_lists(&["seen", "not_searched"]);
+    let (mut seen, mut not_seen, mut not_searched) = (0, 0, Vec::new());
+    let take = |event| match event {
+        Event::Indicator(report) if report.count == 0 => not_seen += 1,
+        Event::Indicator(report) => {
+            seen += 1;
+            answer.add("seen", json!(report));
+        }
+        Event::Rejected(item) => not_searched.push(json!({ "indicator": item.text, "reason": item.reason })),
+        Event::Skipped { indicator, reason, .. } => {
+            not_searched.push(json!({ "indicator": indicator, "reason": reason }))
+        }
+        _ => {}
+    };
+    let summary = until_summary(searches::sweep(node, caller, request).await?, take).await?;
+    answer.set("totals", json!({ "seen": seen, "not_seen": not_seen, "not_searched": not_searched.len() }));
+    if !not_searched.is_empty() {
+        answer.partial("Nothing is known of the indicators in `not_searched`.");
+    }
+    not_searched.into_iter().for_each(|entry| _ = answer.add("not_searched", entry));
+    answer.conclude(summary);
+    Ok(answer)
+}
+
+async fn fields(node: &Node, caller: &Caller, Fields { source, filter }: Fields) -> Reply<SizedAnswer> {
+    let (query, sources) = (filter.unwrap_or_else(|| "*".into()), Some(vec![source]));
+    let request = SearchRequest {
+        query,
+        sources,
+        limit: Some(SAMPLED_LINES),
+        fields: true,
+        ..SearchRequest::default()
+    };
+    if gives_table(node, caller, &request, |it| !it.columns().is_empty()).await? {
+        return Err(ApiError::invalid("`filter` must give lines, and not a table"));
+    }
+    let (mut tally, mut are_all_read) = (FieldTally::default(), true);
+    let take = |event| {
+        if let Event::Line(line) = event {
+            are_all_read &= !line.fields_cut;
+            tally.add(line.fields.unwrap_or_default());
+        }
+    };
+    let mut summary = until_summary(searches::search(node, caller, request).await?, take).await?;
+    let mut answer = SizedAnswer::with_lists(&["fields"]);
+    answer.set("lines_read", summary.lines.into());
+    tally.commonest_first().for_each(|field| _ = answer.add("fields", field));
+    if summary.cursor.take().is_some() || !are_all_read {
+        answer.cut("This is a sample of the newest lines. Others may have other fields; give a `filter` to see them.");
+    }
+    answer.conclude(summary);
+    Ok(answer)
+}
+
+async fn alerts(node: &Node, caller: &Caller, asked: Alerts) -> Reply<SizedAnswer> {
+    let Alerts { rule, source, min_level, status, since, limit, cursor } = asked;
+    let (limit, since) = (checked_limit(limit)?, time_of(since, node.environment.now())?);
+    let params = json!({
+        "rule": rule, "source": source, "min_level": min_level, "status": status,
+        "since": since, "cursor": cursor, "newest_first": true,
+    });
+    let params: AlertParams = read(params)?;
+    node.audit.note(caller, "alerts", params.as_audited())?;
+    let mut alerts = matching(node, caller, params).await?;
+    let (mut answer, mut shown, mut last) = (SizedAnswer::with_lists(&["alerts"]), 0, Value::Null);
+    while let Some(alert) = alerts.try_next().await? {
+        let mut alert = json!(shown_to(node, caller, alert));
+        let cursor = alert.as_object_mut().and_then(|members| members.shift_remove("cursor"));
+        if shown == limit || !answer.add("alerts", alert) {
+            answer.cut("There are older alerts. Ask again with `cursor` for them.");
+            answer.set("cursor", last);
+            break;
+        }
+        (shown, last) = (shown + 1, cursor.unwrap_or_default());
+    }
+    Ok(answer)
+}
+
+async fn rules(node: &Node, caller: &Caller, Rules { text }: Rules) -> Reply<SizedAnswer> {
+    let (text, mut answer) = (text.unwrap_or_default().to_lowercase(), SizedAnswer::with_lists(&["rules"]));
+    for rule in api::rules::visible(node, caller).await? {
+        let RuleInfo { id, title, level, tags, .. } = &*rule.info;
+        if [id, title].into_iter().chain(tags).any(|it| it.to_lowercase().contains(&text)) {
+            // Or its silence would pass for an all-clear.
+            let can_fire = rule.enabled && rule.error.is_none() && !rule.fed_by.is_empty();
+            answer.add("rules", json!({ "id": id, "title": title, "level": level, "can_fire": can_fire }));
+        }
+    }
+    Ok(answer)
+}
+
+async fn sources(node: &Node, caller: &Caller, Sources { name }: Sources) -> Reply<SizedAnswer> {
+    let (snapshot, mut answer) =
+        (node.catalog.confirmed(caller).await?, SizedAnswer::with_lists(&["sources"]));
+    for state in caller.default_sources(&snapshot) {
+        if name.as_ref().is_none_or(|pattern| fits(pattern, &state.source.name)) {
+            let (name, totals) = (&state.source.name, &state.totals);
+            answer
+                .add("sources", json!({ "name": name, "lines": totals.records, "bytes": totals.log_bytes }));
+        }
+    }
+    Ok(answer)
+}

@@ -1,0 +1,147 @@
+//! What is stored of a detached search, and when its answer may be shown. No I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use spoor_catalog::{Snapshot, SourceState};
+use spoor_model::{Seq, SourceId, TimeRange, Timestamp};
+use spoor_search::{GapCode, GapReason, SearchRequest, Uncovered};
+
+use crate::access::Caller;
+use crate::names::fits;
+
+const KEPT_FOR: Duration = Duration::from_hours(24);
+const EXPIRING: GapReason =
+    GapReason::fixed(GapCode::Expired, "past the source's retention before this job expires");
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Job {
+    pub request: SearchRequest,
+    /// It runs with these rights, and only while they stand.
+    pub caller: Caller,
+    pub created_at: Timestamp,
+    /// Those begun since it last had an outcome.
+    pub attempts: u32,
+    /// Of the latest attempt.
+    pub node: Option<String>,
+    pub outcome: Option<Outcome>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    Answered(Basis),
+    Failed(String),
+}
+
+/// What an answer was made from. It does not list the sources, since there may be thousands and every node holds every job.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Basis {
+    /// The snapshot's commit.
+    as_of: Seq,
+    /// Sources are numbered as they are added, so the count up to this one changes only when one is removed.
+    newest_source: Option<SourceId>,
+    sources: usize,
+}
+
+#[derive(PartialEq)]
+pub(crate) enum Progress<'a> {
+    Running,
+    Done,
+    Failed(&'a str),
+}
+
+/// What one attempt searches.
+pub(crate) struct Extent {
+    pub basis: Basis,
+    pub names: Vec<String>,
+    pub not_before: BTreeMap<SourceId, Timestamp>,
+    pub left_out: Vec<Uncovered>,
+}
+
+impl Job {
+    pub fn new(request: SearchRequest, caller: Caller, created_at: Timestamp) -> Self {
+        Self { request, caller, created_at, attempts: 0, node: None, outcome: None }
+    }
+
+    pub fn expires_at(&self) -> Timestamp {
+        self.created_at.plus(KEPT_FOR)
+    }
+
+    /// An answer with lines that have since been given up is never shown. The job runs again instead.
+    pub fn progress(&self, snapshot: &Snapshot) -> Progress<'_> {
+        match &self.outcome {
+            Some(Outcome::Answered(basis)) if self.stands(basis, snapshot) => Progress::Done,
+            Some(Outcome::Failed(error)) => Progress::Failed(error),
+            _ => Progress::Running,
+        }
+    }
+
+    fn stands(&self, basis: &Basis, snapshot: &Snapshot) -> bool {
+        // A source that has divided a folder may have taken its files from one that was searched.
+        let dividing = snapshot.sources().filter(|it| it.has_divided);
+        self.searched(basis, snapshot).count() == basis.sources
+            && self.searched(basis, snapshot).chain(dividing).all(|it| it.last_intervention() <= basis.as_of)
+    }
+
+    /// An answer made with unlimited rights has statistics that tell of other sources.
+    pub(super) fn may_be_read_by(&self, reader: &Caller, snapshot: &Snapshot) -> bool {
+        let Some(Outcome::Answered(basis)) = &self.outcome else { return false };
+        self.searched(basis, snapshot).all(|it| reader.may_read(&it.source.name))
+            && (reader.sources.is_none() || self.caller.sources.is_some())
+    }
+
+    fn searched<'a>(
+        &'a self,
+        basis: &'a Basis,
+        snapshot: &'a Snapshot,
+    ) -> impl Iterator<Item = &'a SourceState> {
+        snapshot
+            .sources()
+            .filter(|it| Some(it.source.id) <= basis.newest_source && self.searches(&it.source.name))
+    }
+
+    fn searches(&self, source: &str) -> bool {
+        let is_usual = self.caller.sees_by_default(source);
+        let names_it = |name: &String| name == source || (is_usual && fits(name, source));
+        self.request.sources.as_ref().map_or(is_usual, |names| names.iter().any(names_it))
+    }
+
+    /// A count cannot shed a line later. So lines that will expire while the answer is kept are left out at once.
+    pub fn extent(&self, snapshot: &Snapshot) -> Extent {
+        let searched = Vec::from_iter(snapshot.sources().filter(|it| self.searches(&it.source.name)));
+        let newest_source = searched.iter().map(|it| it.source.id).max();
+        let basis = Basis { as_of: snapshot.seq(), newest_source, sources: searched.len() };
+        let from = self.request.from.unwrap_or(Timestamp::MIN);
+        let expiring = BTreeMap::from_iter(searched.iter().filter_map(|it| {
+            let time = TimeRange { from: it.retained_from.max(from), to: it.bound_at(self.expires_at()) };
+            (!time.is_empty()).then_some((it.source.id, time))
+        }));
+        // Segments are shared, so their times would tell a limited caller of other sources.
+        let with_lines = self.caller.sources.is_none().then(|| with_lines(snapshot, &expiring));
+        let gap = |state: &&SourceState| {
+            let (id, to) = (state.source.id, self.request.to.unwrap_or(Timestamp::MAX));
+            // A line that expires with its file may be dated earlier than the bound.
+            let time = TimeRange { from, to: expiring.get(&id)?.to.min(to) };
+            with_lines
+                .as_ref()
+                .is_none_or(|it| it.contains(&id))
+                .then(|| EXPIRING.over(&state.source.name, time))
+        };
+        let not_before = expiring.iter().map(|(id, time)| (*id, time.to)).collect();
+        let names = searched.iter().map(|it| it.source.name.clone()).collect();
+        Extent { basis, names, not_before, left_out: searched.iter().filter_map(gap).collect() }
+    }
+}
+
+/// The sources that may have lines in their range.
+fn with_lines(snapshot: &Snapshot, times: &BTreeMap<SourceId, TimeRange>) -> BTreeSet<SourceId> {
+    let ranges = BTreeSet::from_iter(times.values().map(|time| (time.from, time.to)));
+    let is_near = |time: TimeRange| ranges.iter().any(|&(from, to)| time.overlaps(TimeRange { from, to }));
+    let near = snapshot.segments().map(|it| &it.meta).filter(|meta| is_near(meta.time));
+    near.flat_map(|meta| {
+        meta.sources.iter().filter(|id| times.get(id).is_some_and(|it| it.overlaps(meta.time)))
+    })
+    .copied()
+    .collect()
+}
