@@ -9,11 +9,13 @@ shift 2
 listen=${LISTEN:-0.0.0.0}
 true_year_gb=11000000
 warm_up_seconds=8
+# A rehearsal of the large estate lowers these.
+estate_segments=${ESTATE_SEGMENTS:-38000} estate_accounts=${ESTATE_ACCOUNTS:-182}
 
-# STORE:PORT,... NODE:PORT,... GIGABYTES SEED. Each store also takes the port after its own.
+# STORE:PORT,... NODE:PORT,... GIGABYTES SEED [VARIETY]. Each store also takes the port after its own.
 step_configure() {
     {
-        echo "store_list=$1 node_list=$2 gigabytes=$3 seed=$4"
+        echo "store_list=$1 node_list=$2 gigabytes=$3 seed=$4 variety=${5:-3000}"
         echo "made_at=$(date +%s) secret=$(openssl rand -hex 24)"
     } >"$kit/settings"
     local address host names=()
@@ -42,12 +44,33 @@ step_generate() {
 
 # NUMBER LOGS OBJECTS. Starts a shard, and in front of it the process that clients reach. Both keep running.
 step_store() {
-    local port=${stores[$1]#*:} address shards=()
-    for address in "${stores[@]}"; do shards+=("--shards=${address%:*}:$((${address#*:} + 1))"); done
-    local both=(store "${shards[@]}" --preload "logs=$2" --latency none)
-    "$kit/spoor-lab" "${both[@]}" --dir "$3/shard" --listen "$listen:$((port + 1))" --shard "$1" &
-    "$kit/spoor-lab" "${both[@]}" --dir "$3/front" --listen "$listen:$port" \
-        --tls-cert "$kit/store.pem" --tls-key "$kit/store.key" &
+    local address shards=()
+    for address in "${stores[@]}"; do shards+=("${address%:*}:$((${address#*:} + 1))"); done
+    address=$(IFS=,; echo "${shards[*]}")
+    step_shard "$1" "$address" "$3" "$2"
+    step_gateway "$1" "$address" "$3" "$2"
+}
+
+# NUMBER SHARD:PORT,... OBJECTS LOGS. It only lists the logs.
+step_shard() {
+    local shards
+    IFS=, read -ra shards <<<"$2"
+    "$kit/spoor-lab" store --shards "$2" --latency none --dir "$3/shard" --listen "$listen:${shards[$1]#*:}" \
+        --preload "logs=$4" --shard "$1" &
+}
+
+# NUMBER SHARD:PORT,... OBJECTS LOGS
+step_gateway() {
+    "$kit/spoor-lab" store --shards "$2" --latency none --dir "$3/front" --listen "$listen:${stores[$1]#*:}" \
+        --preload "logs=$4" --tls-cert "$kit/store.pem" --tls-key "$kit/store.key" &
+}
+
+# NUMBER BUILD. That gateway copies the segments and routers as they stand, and prints how many objects each were.
+step_copy_index() {
+    local folder
+    for folder in segments blobs; do
+        curl --silent --show-error --fail-with-body --data "index-$2/$folder/" "http://${stores[$1]}/_lab/copies"
+    done
 }
 
 # FIELDS of the stores' faults, such as '"latency":"s3","error_rate":0.01'.
@@ -62,7 +85,7 @@ step_faults() {
 step_node() {
     export AWS_ENDPOINT_URL=https://${stores[$1 % ${#stores[@]}]} SSL_CERT_FILE=$kit/root.pem
     exec "$kit/$2/spoor" node --index "s3://index-$2" --listen "$listen:${nodes[$1]#*:}" --advertise "${nodes[$1]}" \
-        --cores 4 --allow-plain-http --retired-grace 2m "${@:3}"
+        --cores "${CORES:-4}" --allow-plain-http --retired-grace 2m "${@:3}"
 }
 
 # NUMBER BUILD. The same with every size scaled down: for indexing the year, and for hunts with nothing landing.
@@ -118,18 +141,53 @@ step_peak() {
     step_hunt "$@" --warm-up $warm_up_seconds --scans 2 --scan-days 182 --sweeps 1
 }
 
+# NUMBER BUILD [OPTION...]. A node of the large estate. Each third of the list is a zone.
+step_estate_node() {
+    step_node "$@" --zone "zone-$(($1 * 3 / ${#nodes[@]}))"
+}
+
+# NUMBER BUILD. The same for indexing its three years, so far scaled down that each block is a finished segment.
+step_estate_year_node() {
+    local segment_bytes=$((gigabytes * 1000000000 / estate_segments)) true_segment_bytes=$((2800 << 30))
+    step_estate_node "$@" --block-bytes $((segment_bytes * 16 / 17)) --segment-bytes $((true_segment_bytes * 4 / 5)) \
+        --scale-down $((true_segment_bytes * 20 / 21 / segment_bytes))
+}
+
+# BUILD THIS_HOST:PORT. Adds the sources that files will land in.
+step_estate_prepare() {
+    step_estate_land "$1" 99 1 1 "$2"
+}
+
+# As `land`, in all those sources and with a notification for each file.
+step_estate_land() {
+    step_land "$@" --accounts "$estate_accounts" --notify --file-size "${FILE_SIZE:-10MB}" --status-every 3600
+}
+
+# RUN SECONDS HUNTS_PER_SECOND BURST [OPTION...]. Hunts with a token of their own, four fifths of them first-time.
+step_estate_hunt() {
+    local token
+    token=$(api tokens --json "{\"name\":\"run-$1\",\"role\":\"analyst\"}" |
+        python3 -c 'import json, sys; print(json.load(sys.stdin)["token"])')
+    SPOOR_TOKEN=$token load "$1" "$2" "${corpus[@]}" --warm-up $warm_up_seconds --new-share 0.8 --status-every 5 \
+        --hunts-per-second "$3" --burst "$4" --stores "http://${store_list//,/,http://}" "${@:5}"
+}
+
+api() {
+    curl --silent --show-error --fail-with-body --oauth2-bearer "$secret" "$SPOOR_SERVER/api/v1/$1" "${@:2}"
+}
+
 load() {
     "$kit/spoor-lab" load --servers "http://${node_list//,/,http://}" --run "$1" --seconds "$2" "${@:3}"
 }
 
 if [ "$step" != configure ]; then
-    declare store_list node_list gigabytes seed made_at secret
+    declare store_list node_list gigabytes seed variety made_at secret
     # shellcheck source=/dev/null
     . "$kit/settings"
     IFS=, read -ra stores <<<"$store_list"
     IFS=, read -ra nodes <<<"$node_list"
     sources=(sysmon cloudtrail zeek okta endpoint flow firewall web syslog dns dhcp)
-    corpus=(--size "${gigabytes}GB" --seed "$seed" --variety 3000 --compression gzip:3 "${sources[@]/#/--source=}")
+    corpus=(--size "${gigabytes}GB" --seed "$seed" --variety "$variety" --compression gzip:3 "${sources[@]/#/--source=}")
     export AWS_ACCESS_KEY_ID=any AWS_SECRET_ACCESS_KEY=any AWS_REGION=us-east-1 NO_PROXY='*' no_proxy='*'
     export SPOOR_CLUSTER_KEY=key-$secret SPOOR_TOKEN=$secret SPOOR_SERVER=http://${nodes[0]}
 fi

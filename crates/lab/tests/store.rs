@@ -260,7 +260,15 @@ async fn a_forwarder_reads_its_own_copy_and_asks_a_shard_for_the_rest() {
     let (store, large) = (client(&forwarder), vec![7; 5 << 20]);
     store.put(&object_path("large"), large.clone().into()).await.unwrap();
     assert_eq!(read(&store, "large").await.unwrap(), large);
+    let written = store.put(&object_path("year/a b"), "old".into()).await.unwrap();
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    for lacking in ["1\n", "0\n"] {
+        let copying = http.post(format!("{}/_lab/copies", forwarder.endpoint())).body("bucket/year/");
+        assert_eq!(copying.send().await.unwrap().text().await.unwrap(), lacking);
+    }
     drop(shard);
+    assert_eq!(read(&store, "year/a b").await.unwrap(), b"old");
+    assert_eq!(store.head(&object_path("year/a b")).await.unwrap().e_tag, written.e_tag);
     assert_eq!(read(&store, "copied").await.unwrap(), b"here");
     assert!(read(&store, "large").await.is_err());
 }

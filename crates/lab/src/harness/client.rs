@@ -48,6 +48,22 @@ pub struct SearchStats {
     pub index_bytes: u64,
     pub raw_bytes: u64,
     pub elapsed_seconds: f64,
+    #[serde(default)]
+    pub requests: Purposes,
+}
+
+/// What the store requests were for. 0.4.0 does not say.
+#[derive(Clone, Copy, Debug, Default, Deserialize, serde::Serialize)]
+#[serde(default)]
+pub struct Purposes {
+    pub routers: u64,
+    pub probes: u64,
+    pub false_probes: u64,
+    pub loose_probes: u64,
+    pub block_table: u64,
+    pub logs: u64,
+    pub hedges: u64,
+    pub other: u64,
 }
 
 #[derive(Debug)]

@@ -5,6 +5,7 @@ use futures::future::try_join_all;
 use super::{Faults, Stats};
 
 // No bucket's name can start with an underscore.
+pub(super) const COPIES_PATH: &str = "/_lab/copies";
 pub(super) const FAULTS_PATH: &str = "/_lab/faults";
 pub(super) const STATS_PATH: &str = "/_lab/stats";
 

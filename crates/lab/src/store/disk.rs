@@ -114,9 +114,7 @@ impl Disk {
         let (mut file, mut meta) = self.stage(chunks)?;
         // As on S3, the same bytes get another ETag if they come in parts.
         meta.hash ^= parts as u128;
-        let mut trailer = postcard::to_stdvec(&(name, meta)).map_err(io::Error::other)?;
-        trailer.extend((trailer.len() as u32).to_le_bytes());
-        file.write_all(&trailer)?;
+        file.write_all(&trailer(name, meta)?)?;
         file.as_file().sync_data()?;
 
         let _exclusive = self.lock(name).write();
@@ -127,6 +125,16 @@ impl Disk {
         let synced = File::open(&self.directory).and_then(|directory| directory.sync_all());
         self.objects.write().insert(name.into(), Object { meta, preloaded_from: None });
         synced.map(|()| Ok(meta))
+    }
+
+    /// Keeps another process's object with its ETag and time. It is not synced, since the original is.
+    pub fn write_copy(&self, name: &str, meta: Meta, bytes: Bytes) -> io::Result<()> {
+        let (mut file, _) = self.stage([Ok(bytes)].into_iter())?;
+        file.write_all(&trailer(name, meta)?)?;
+        let _exclusive = self.lock(name).write();
+        file.persist(self.path(name))?;
+        self.objects.write().insert(name.into(), Object { meta, preloaded_from: None });
+        Ok(())
     }
 
     /// Writes a file that is no object yet, and goes when it is dropped.
@@ -193,6 +201,12 @@ pub fn read_chunk(file: &File, span: &mut Range<u64>, wait: Wait) -> io::Result<
     }
     span.start += chunk.len() as u64;
     Ok(chunk.into())
+}
+
+fn trailer(name: &str, meta: Meta) -> io::Result<Vec<u8>> {
+    let mut trailer = postcard::to_stdvec(&(name, meta)).map_err(io::Error::other)?;
+    trailer.extend((trailer.len() as u32).to_le_bytes());
+    Ok(trailer)
 }
 
 fn read_trailer(path: &Path) -> anyhow::Result<(String, Meta)> {

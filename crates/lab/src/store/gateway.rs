@@ -19,9 +19,10 @@ use s3s::Body;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use tokio::time::Instant;
 
-use super::admin::{FAULTS_PATH, STATS_PATH};
+use super::admin::{COPIES_PATH, FAULTS_PATH, STATS_PATH};
 use super::api::Api;
 use super::bandwidth::Bandwidth;
+use super::copies::copy_from_shards;
 use super::counters::{Counters, SharedTally};
 use super::disk::Disk;
 use super::faults::{ConnectionFate, Failure, Fate, Faults, Refusal};
@@ -116,7 +117,10 @@ impl Gateway {
                 *self.faults.write() = serde_json::from_slice(&body)?;
                 Ok(Bytes::new())
             }
-            _ => bail!("use GET {STATS_PATH}, or GET or PUT {FAULTS_PATH}"),
+            (&Method::POST, COPIES_PATH) => {
+                Ok(format!("{}\n", copy_from_shards(&self.shards, str::from_utf8(&body)?).await?).into())
+            }
+            _ => bail!("use GET {STATS_PATH}, GET or PUT {FAULTS_PATH}, or POST {COPIES_PATH}"),
         }
     }
 

@@ -7,6 +7,7 @@ mod admin;
 mod api;
 mod bandwidth;
 mod connections;
+mod copies;
 mod counters;
 mod disk;
 mod faults;
