@@ -146,22 +146,23 @@ impl Landing {
         bytes: Vec<u8>,
     ) -> anyhow::Result<((String, String), Instant)> {
         let path = spoor_store::object_path(&format!("{folder}/{key}"));
+        let size = bytes.len();
         let put = self.store.put(&path, bytes.into()).await.with_context(|| format!("landing {path}"))?;
         let landed = Instant::now();
         if self.args.notify {
-            self.notify(run, path.as_ref(), put.e_tag).await?;
+            self.notify(run, path.as_ref(), size, put.e_tag).await?;
         }
         Ok(((source_name(folder), key), landed))
     }
 
     /// Like a topic, it tries until a node has taken the event.
-    async fn notify(&self, run: &Run, path: &str, etag: Option<String>) -> anyhow::Result<()> {
+    async fn notify(&self, run: &Run, path: &str, size: usize, etag: Option<String>) -> anyhow::Result<()> {
         let url = format!("{}/{path}", self.args.land.as_deref().unwrap_or_default());
         let (bucket, key) = url.trim_start_matches("s3://").split_once('/').context("no bucket is named")?;
         let event = &json!({ "Records": [{
             "eventName": "ObjectCreated:Put",
             "eventTime": Timestamp::now(),
-            "s3": { "bucket": { "name": bucket }, "object": { "key": key, "eTag": etag } },
+            "s3": { "bucket": { "name": bucket }, "object": { "key": key, "size": size, "eTag": etag } },
         }] });
         let post = || async {
             Ok(run.nodes.call(|node| async move { node.post("notifications", event).await }).await.ok())
