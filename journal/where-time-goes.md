@@ -1,0 +1,47 @@
+# Where a hunt's time goes
+
+## How it is measured
+
+Twelve machines have four cores each for Spoor. 64 GB of logs stand for the year, in 3,700 segments, and 1 GB a second lands under all Sigma rules. Beside ten first-time hunts a second, with bursts of 40, run two scans and a sweep.
+That is the full load, but not the full data: [a scaled-down year](../docs/lab.md#peak) has a true year's segments, and its large hunts make about two thirds of the requests.
+
+The machines are virtual and talk through tunnels, which are slower than a real network. The store's gateway has four further cores on each, with a copy of the year's logs. The index lies on six other machines.
+
+Nodes log each slice's times, with the kernel's count of how long its thread ran and waited for a core (`search/src/timeline.rs`). The rest of a thread's time is sleep, which is waiting for the store.
+[`timeline.py`](../experiments/twelve-machines/README.md) joins those with the client's waits and with samples of each node's threads. The logging was on in every figure here.
+
+**The limit** is the [model](stand-in-store.md#the-floors) of the store's latency alone: routers, page, row and log bytes, one after the other, each hedged early, beside the audit's write and check.
+CPU is not the limit. 10,000 lines take 5.3 CPU-seconds, which is 0.11 s on 48 cores and could overlap the reads. Their 450 MB are 38 MB a machine, or 0.03 s at 10 Gbit/s. Nodes use no disk.
+
+## At 7ae9fe6d
+
+One run, of which the first 105 s count: 1,223 hunts, every answer right. **The p50 was 0.23 s and the p99 1.03 s**, against limits of 0.15 and 0.35.
+Times are milliseconds from a hunt's start, at the median of the hunts. Small hunts stay on one machine, so they have the typical one and the slowest 1%.
+
+| Lines found | 0 | 20 | 1,000 | 10,000 | 10,000, with nothing else running |
+|---|--:|--:|--:|--:|--:|
+| Hunts | 495 | 426 | 56 | 8 | 10 |
+| **The client's wait; its p99, or the slowest** | **167; 548** | **277; 863** | **655; 1,150** | **1,109; 1,694** | **826; 1,048** |
+| The limit | 106 | 193 | 254 | 281 | 281 |
+| Routers answered | 65; 400 | 73; 328 | 87 | 80 | 66 |
+| Pages and rows read: half of the machines, 90%, the last | 118; 455 | 217; 713 | 355, 497, 602 | 539, 703, 712 | 346, 507, 562 |
+| Logs read and matched: the same | | 268; 859 | 424, 586, 640 | 695, 955, 1,059 | 438, 612, 801 |
+| Answered and audited | 149; 543 | 269; 859 | 641 | 1,082 | 810 |
+| Slices' time up to the 90%: computing | 3% | 6% | 16% | 38% | 40% |
+| Waiting for a core | 4% | 6% | 18% | 34% | 5% |
+| Waiting for the store | 78% | 78% | 59% | 23% | 48% |
+| Sending, and for small hunts waiting for the snapshot to be confirmed | 15% | 10% | 5% | 4% | 7% |
+| Waiting for slots or a hedge; on disk | 0% | 0% | 1% | 1% | 1% |
+| Why the last slice was last: the store | | | 64% | 12% | 40% |
+| Waiting for a core | | | 16% | 38% | 0% |
+| More computing | | | 2% | 25% | 40% |
+| A stall, or a late start | | | 18% | 25% | 20% |
+
+- **The largest hunts do not get the machines.** While one runs, the cores are 87% busy, and it has 21% of that. Indexing has 39%, scans and the sweep 20%, and merges 8%.
+- **The tail is that of uneven shares.** Even alone, the last machine ends 360 ms after the median one, with 72% of the cores idle. About 75 slices lie on 48 threads, so some have two and some one. One slower machine was last in four hunts of ten.
+- **Hunts of 1,000 lines wait for the store**, in three steps whose slowest read is hedged only after three medians. The nodes opened 1,200 connections a second.
+
+## The rest of that run
+
+After 105 s the nodes, which run with true sizes, began to merge the scaled-down year's small segments. That swamped the stand-in, whose replies were then far later than planned, and the p99 of the whole run was 6.1 s, with alerts at 15 to 20 s.
+A true year owes no such merge, so we left those seconds out, and later runs keep the year from being merged. It does show what a store that is slow for everyone costs: an absent hunt's requests rose from 18 to 96.
