@@ -47,6 +47,7 @@
 | P35, P42 | Stronger: a stand-in has its alert's ID | [It had another](bugs/stand_in_has_another_id.md) |
 | P123 | Narrower in backup.md, though not in the list: some alerts get other IDs after a restore | [Not all were mended](bugs/restore_still_changes_some_ids.md) |
 | P130 | New, and stronger than P111: only proof ends an unread version. The price is a gap for some objects that only grew | [proof-for-unread-objects](proof-for-unread-objects.md) |
+| P130 | For a time it allowed that gap for objects that had been fetched too. It no longer does | As above |
 | P131 | New: a backfill is a gap | [backfills-and-order](backfills-and-order.md) |
 | P35, P129 | Narrower: an alert loses its text when its line is erased | Otherwise an erased secret stayed in the alerts |
 | P45 | Stronger: a replay also sends the live alerts from before the destination | Nothing else could deliver them |

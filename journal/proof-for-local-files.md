@@ -110,3 +110,21 @@ If the first discoverer had settled that version, or had died before it was note
 | **Send the whole note, under new names for three calls** | Built, for format 6. By calculation it is up to 750 bytes for a local file, which the leader holds while that is queued. Objects are offered without one |
 
 A late note now also fills in a bare offer. Each cause has a test in `local_proofs.rs` that failed before, and that still leaves a gap when one line differs.
+
+## A version that is committed late
+
+A job reads a version, which is then overwritten, and its commit is held up. The discoverer finds the lines nowhere. The promise check saw such a version listed as indexed and as failed for 70 s, until the duty that
+looks for moved lines came round. The two commits can come in either order, and each order has a test in `vanishing/late.rs`.
+
+| Order | Fix |
+|---|---|
+| The version is committed during the search, and the gap after it | Under format 6 the gap's commit is refused if the key has another entry than the search saw. That is asked only until the entry has changed once, since no job with the lost version can commit after that. Otherwise a busy log might never get its gap |
+| The gap comes first, and is true then | The job searches for the gaps that were recorded under its files' names while it ran, before it reports that it is done |
+
+Letting the gap refuse the late commit would be simpler, and would throw away the only copy of the lines.
+
+## The lag that jumped
+
+The lag of a log that is rotated by number jumped to the source's age when indexing was behind. A renamed old generation is offered with its old date, and the listing bounds its age by the listing before.
+That bound was not in the offer. When a client asked for the pending files, the leader handed its offers back, and one that the discoverer no longer knew was aged by its date.
+The offer now carries the bounded time. `an_old_generation_that_is_renamed_again_while_it_waits_does_not_raise_the_lag_to_its_age` failed before. The four jumps of the promise check fit this path, but were not replayed.

@@ -67,3 +67,21 @@ Beside it stood another: an event for a deleted key was dropped if the ledger ha
 The ETags of the stand-in store and of the simulation are no MD5s, so both now meet a gap for each upload of a growing log that was noted and not read.
 Both allow one for each such ETag, and for no upload that is known to have been read. Neither lets it excuse a line.
 The lab now demands a failed row for a gap that lasts. The simulation demands that each saved file which is not visible has a gap of its own.
+
+## An object that was fetched, and not committed
+
+The promise check found an object that a node had fetched whole, and that stayed a gap although it had only grown. At first the promise was narrowed to fit. Two tests now show the cause (`vanishing/late.rs`).
+A job's commit is refused, or its lease passes on, or it reads its batch again. By then the object has grown, and what the job had fetched was thrown away. The discoverer's own look comes only after 2 s for a key's first version.
+
+| Option | Why or why not |
+|---|---|
+| Let the discoverer fetch every new object at once | It doubles the requests, and still loses the race to a quick writer |
+| Hash the lines of every object as it is indexed | Every file would pay for a rare case |
+| Tell only the mark of the text, which indexing has anyway | Free, but a JSON list that gains records does not start with its old text, and a job that only compared the object has no mark. Kept for old and large objects |
+| **Keep the fetched bytes until the job ends, and hash the lines of what it did not commit** | Built. It holds at most 128 MiB in each lane, and copies nothing |
+
+The job tells the discoverer, which notes that like its own look. If the gap has been recorded already, it is written again with the note, and the search for moved lines ends it.
+The job does not wait for the answer, or one source whose discoverer is stuck would take every thread.
+
+One case has no proof: every node that fetched the version dies before it has told, and the ETag is no MD5 of bytes that the next version starts with. Spoor then has a size and an opaque tag, which are the same whether the object grew or was replaced.
+`an_unfetched_gzip_or_kms_object_is_a_gap_whether_it_grows_or_is_replaced_by_a_longer_one` runs both histories.

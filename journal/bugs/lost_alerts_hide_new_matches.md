@@ -33,6 +33,7 @@ Both parts of a divided log list the batches from before the division. If a newe
 The parts are put in a fixed order, and each leaves those before it one match for each equal line. A part takes its newest matches first, since the fewest others list them.
 So parts that are indexed again at once, on different nodes, agree without waiting for each other. A part that cannot be read counts as having one of each line of its times, which can record a match twice but loses none.
 
-Parts are looked for under the names that the log has had, and their rotated forms. Two parts that have *both* moved to unrelated names do not find each other, since only a reading of the whole ledger would show them.
+Parts are looked for under the names that the log has had, and their rotated forms. A part that has itself moved to an unrelated name reads its source's whole ledger, since the others may have moved too.
+A clue for each log would be cheaper, but no existing row has one, and a clue leads to only 16 streams. The reading takes about a second for each million files, and is made only when such a part's matches are judged again.
 
 **Cost.** Only a file that has matches and was divided or renamed pays: one range of the ledger for each name, and the blocks of other parts at its matched times. For undated lines that is every part.

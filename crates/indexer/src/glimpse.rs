@@ -20,6 +20,9 @@ const PARTS_MAX: usize = 1_024;
 const LINES_MAX: usize = 16 << 20;
 const LINE_BYTES: usize = 16 << 20;
 const READ_BYTES: usize = 64 << 10;
+/// Of a larger object, or one with more text, no lines are noted.
+pub(crate) const OBJECT_BYTES_MAX: u64 = 64 << 20;
+const OBJECT_TEXT_BYTES_MAX: u64 = 1 << 30;
 /// Format 5 noted only samples of a text that was longer, or had so many runs.
 const FIFTH_WHOLE_BYTES: u64 = 64 << 10;
 const FIFTH_RUNS_MAX: usize = 192;
@@ -147,10 +150,20 @@ impl Glimpse {
         Self { lines: u64::MAX, sixth: Some(Sixth::default()), ..Self::default() }.with_bytes(bytes)
     }
 
-    /// `None` unless it has text, and less than `most`.
-    pub fn of_stored(stored: &mut dyn Read, most: u64) -> Option<Self> {
-        let mut text = text_of(stored).ok()?.take(most);
-        Self::of(&mut text, 0).ok().filter(|_| (1..most).contains(&text.limit()))
+    /// `None` unless it has text, and not too much.
+    pub fn of_object(stored: &mut dyn Read) -> Option<Self> {
+        let mut text = text_of(stored).ok()?.take(OBJECT_TEXT_BYTES_MAX);
+        Self::of(&mut text, 0).ok().filter(|_| (1..OBJECT_TEXT_BYTES_MAX).contains(&text.limit()))
+    }
+
+    pub fn has_lines(&self) -> bool {
+        self.lines < u64::MAX
+    }
+
+    /// Of two that were taken of one version.
+    pub fn tells_more_than(&self, other: Option<&Self>) -> bool {
+        let worth = |it: &Self| (it.has_lines(), it.bytes().is_some());
+        Some(worth(self)) > other.map(worth)
     }
 
     /// Any text that has these bytes at `from` has all of it too.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use spoor_alerts::RuleBook;
 use spoor_catalog::{Catalog, FileEntry, FileOutcome, SIXTH};
 use spoor_model::{Environment, Source, SourceId, SourceSettings, TimeRange};
@@ -19,7 +19,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::discovery::{self, Order, Sender};
 use crate::node::{Node, Place};
-use crate::pipeline::Worker;
+use crate::pipeline::{AfterJob, Worker};
 use crate::placement::{check_is_folder, check_settings, overlap_notes};
 use crate::protocol::glimpsed::{Glimpsed, ListGlimpsed};
 use crate::protocol::{ListPending, Overview, ShowOverview};
@@ -34,6 +34,13 @@ const LOOKUPS_AT_ONCE: usize = 32;
 const STATUS_PATIENCE: Duration = Duration::from_secs(1);
 /// Outlasts a failover.
 const PATIENCE: Duration = Duration::from_secs(15);
+
+const AFTER_JOB: AfterJob = AfterJob {
+    note_fetched: |node, tasks| {
+        discovery::order(node, tasks[0].source, Order::note(tasks, SIXTH)).map(drop).boxed()
+    },
+    end_gaps: |node, tasks, began| moves::search_after_commit(node, tasks, began).map(drop).boxed(),
+};
 
 /// Dropping the last clone stops it, as [`Self::abort`] does.
 #[derive(Clone)]
@@ -90,7 +97,13 @@ impl Indexer {
             views,
         });
         let (draining, stopped) = (CancellationToken::new(), Arc::new(CancellationToken::new().drop_guard()));
-        Self { worker: Worker::new(node.clone()), node, draining, stopped, working: TaskTracker::new() }
+        Self {
+            worker: Worker::new(node.clone(), AFTER_JOB),
+            node,
+            draining,
+            stopped,
+            working: TaskTracker::new(),
+        }
     }
 
     pub fn start(

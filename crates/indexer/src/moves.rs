@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use spoor_catalog::{Amend, Command, CommitError, FileEntry, FileOutcome, Ledger, SourceState};
 use spoor_model::rotation::{follows, log_name, split};
-use spoor_model::{FileId, FileRef, SourceId};
+use spoor_model::{FileId, FileRef, Seq, SourceId};
 use spoor_store::Abilities;
 use tokio::time::{Instant, sleep};
 
@@ -50,7 +50,7 @@ pub(crate) async fn run(node: Arc<Node>) {
         let began = Instant::now();
         if node.catalog.owns(DUTY)
             && let ledger = node.catalog.ledger()
-            && let Ok(lost) = lost_files(&ledger).await
+            && let Ok(lost) = lost_files(&ledger, |_| true).await
         {
             let before = std::mem::replace(&mut known, lost.iter().map(|it| it.file.id).collect());
             progress.unlike.retain(|(lost, _)| known.contains(lost));
@@ -78,12 +78,22 @@ pub(crate) async fn run(node: Arc<Node>) {
 
 pub(crate) async fn search_now(node: &Node) -> Result<(), Error> {
     let ledger = node.catalog.ledger();
-    search(node, &ledger, lost_files(&ledger).await?, &mut Progress::default()).await
+    search(node, &ledger, lost_files(&ledger, |_| true).await?, &mut Progress::default()).await
 }
 
-async fn lost_files(ledger: &Ledger) -> Result<Vec<FileEntry>, Error> {
+/// For a job that began at commit `began` and has committed these local files. They may have been taken for lost
+/// meanwhile.
+pub(crate) async fn search_after_commit(node: &Node, done: Vec<Task>, began: Seq) -> Result<(), Error> {
+    let names = BTreeSet::from_iter(done.iter().map(|it| (it.source, &*it.key)));
+    let (ledger, sources) = (node.catalog.ledger(), BTreeSet::from_iter(names.iter().map(|it| it.0)));
+    let mut lost = lost_files(&ledger, |source| sources.contains(&source)).await?;
+    lost.retain(|it| it.seq > began && names.contains(&(it.file.source, it.name())));
+    if lost.is_empty() { Ok(()) } else { search(node, &ledger, lost, &mut Progress::default()).await }
+}
+
+async fn lost_files(ledger: &Ledger, is_wanted: impl Fn(SourceId) -> bool) -> Result<Vec<FileEntry>, Error> {
     let mut lost = Vec::new();
-    for state in Vec::from_iter(ledger.snapshot().sources()) {
+    for state in Vec::from_iter(ledger.snapshot().sources().filter(|it| is_wanted(it.source.id))) {
         let mut entries = ledger.troubled_files(state.source.id);
         while state.totals.files_failed > 0
             && let Some(entry) = entries.try_next().await?

@@ -16,7 +16,7 @@ use crate::scheduler::Scheduler;
 
 const BYTES_PER_READ: u64 = 8 << 20;
 /// As that of the threads that index new files, so that no search waits for it.
-const NICENESS: i32 = 5;
+pub(crate) const NICENESS: i32 = 5;
 
 pub(crate) struct Object<'a> {
     pub scheduler: &'a Arc<dyn Scheduler>,

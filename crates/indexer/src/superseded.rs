@@ -6,7 +6,7 @@ use spoor_model::{FileRef, FileVersion};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Stored, so it must not change.
-fn hash_of(key: &str, version: &FileVersion) -> u64 {
+pub(crate) fn hash_of(key: &str, version: &FileVersion) -> u64 {
     xxh3_64_with_seed(key.as_bytes(), xxh3_64_with_seed(version.etag.text().as_bytes(), version.size))
 }
 

@@ -176,6 +176,11 @@ pub enum Command {
         replaces: ObjectId,
         meta: AlertBatchMeta,
     },
+    /// From format 6 on. Does nothing, and is refused unless these keys have these entries. The refusal names no file.
+    RequireEntries {
+        source: SourceId,
+        files: Vec<(String, Option<FileId>)>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -34,7 +34,7 @@ use crate::age::{Age, UNKNOWN};
 use crate::node::{Node, Place, RETRY_PAUSE};
 use crate::protocol::polling::Polling;
 use crate::protocol::{Ages, Found, Health, LATE_AFTER, Offer};
-use crate::task::{Reason, Task};
+use crate::task::{Outcome, Reason, Task};
 
 const OFFERS_PER_REPORT: usize = 10_000;
 const INHERITED_KEYS_PER_ROUND: usize = 1_000;
@@ -497,6 +497,9 @@ impl Discoverer {
             SessionEvent::News(news) => {
                 let stale = news.into_iter().filter_map(|(task, outcome)| {
                     let key = task.key.clone();
+                    if let (Outcome::Done, Some((reconciler, _))) = (&outcome, &self.listing) {
+                        reconciler.note_done(&task);
+                    }
                     self.pending.hear(task, outcome, now).then(|| key.to_string())
                 });
                 let stale: Vec<_> = stale.collect();
@@ -537,6 +540,7 @@ impl Discoverer {
                 self.on_order(Order::Note(tasks), reply, now)
             }
             Order::Note(mut tasks) => {
+                tasks.iter().for_each(|task| self.pending.note_glimpse(task));
                 tasks.retain(|task| !self.pending.knows_version(task));
                 self.inherit(tasks, now);
                 self.answer_once_noted(reply);
@@ -664,7 +668,7 @@ impl Discoverer {
             Event::Marked => {}
             Event::Glimpsed(tasks) => {
                 self.is_glimpsing = false;
-                tasks.into_iter().for_each(|task| self.pending.note_glimpse(task));
+                tasks.iter().for_each(|task| self.pending.note_look(task));
             }
             Event::Untraced(Ok(tasks), reply) => self.note_untraced(tasks, reply),
             Event::Untraced(Err(cause), reply) => drop(reply.send(Err(cause))),
@@ -802,7 +806,7 @@ impl Discoverer {
         let is_just_upgraded = watermark::of(&self.node.catalog.latest(), &self.source).is_none();
         let source_age = self.node.catalog.added_within(self.source.id);
         let mut has_overwrites = false;
-        for task in missing.tasks {
+        for mut task in missing.tasks {
             // If it was only renamed, that shows once its heir is indexed.
             let has_heir =
                 task.is_of_deleted_object() && !self.pending.knows(&task) && self.pending.has_heir_of(&task);
@@ -824,6 +828,10 @@ impl Discoverer {
             }
             if let Some(listed) = landed_since.max(self.all_listed_at.filter(|_| fresh)) {
                 age = age.min(now - listed);
+            }
+            // An offer that comes back is aged by this alone, and a renamed file may be dated long before it began to wait.
+            if age != UNKNOWN {
+                task.waits_from = task.waits_from.max(store_time.from.minus(age));
             }
             let has_room = (if fresh { room.fresh } else { room.backfill }) > 0
                 || (self.has_just_landed(&task, store_time.to)

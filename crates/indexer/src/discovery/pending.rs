@@ -265,18 +265,32 @@ impl Pending {
                 && it.task.version.size > 0
                 && !it.stale
                 && !it.was_looked_at
-                && it.task.glimpse.is_none()
+                && it.task.glimpse.as_ref().is_none_or(|it| !it.has_lines())
                 && (now - it.entered >= GLIMPSE_AFTER || is_changing(&it.task))
         };
         self.entries.values().filter(is_due).take(most).map(|it| it.task.clone()).collect()
     }
 
-    pub fn note_glimpse(&mut self, task: Task) {
-        let waiting = self.entries.get_mut(&task.key).filter(|it| it.task.same_work(&task));
-        if let Some(entry) = waiting.or(self.ousted.get_mut(&version_key(&task)).map(|it| &mut it.entry)) {
-            // So that it is noted again.
-            self.last_serial += 1;
-            (entry.task.glimpse, entry.was_looked_at, entry.serial) = (task.glimpse, true, self.last_serial);
+    pub fn note_look(&mut self, task: &Task) {
+        if let Some(entry) = self.entries.get_mut(&task.key).filter(|it| it.task.same_work(task)) {
+            entry.was_looked_at = true;
+        }
+        self.note_glimpse(task);
+    }
+
+    /// Takes what has been seen of an object, wherever its version is known here.
+    pub fn note_glimpse(&mut self, task: &Task) {
+        let Some(glimpse) = task.glimpse.as_ref().filter(|_| task.version.etag.inode().is_none()) else {
+            return;
+        };
+        let gone =
+            self.vanished.get_mut(&task.key).into_iter().chain(self.ousted.get_mut(&version_key(task)));
+        for entry in self.entries.get_mut(&task.key).into_iter().chain(gone.map(|it| &mut it.entry)) {
+            if entry.task.same_work(task) && glimpse.tells_more_than(entry.task.glimpse.as_deref()) {
+                // So that it is noted again.
+                self.last_serial += 1;
+                (entry.task.glimpse, entry.serial) = (Some(glimpse.clone()), self.last_serial);
+            }
         }
     }
 
@@ -424,6 +438,18 @@ impl Pending {
     }
 
     pub fn recorded(&mut self, Lost { task, is_ousted, .. }: &Lost) {
+        let gone = if *is_ousted {
+            self.ousted.get_mut(&version_key(task))
+        } else {
+            self.vanished.get_mut(&task.key)
+        };
+        let is_better_known =
+            |it: &&mut Vanished| task.version.etag.inode().is_none() && it.entry.task.glimpse != task.glimpse;
+        // Its lines were told of while it was being recorded.
+        if let Some(gone) = gone.filter(is_better_known) {
+            gone.is_being_recorded = false;
+            return;
+        }
         if self.settled.len() >= SETTLED_MAX {
             self.settled.clear();
         }

@@ -14,9 +14,9 @@ use parking_lot::Mutex;
 use spoor_alerts::RuleBook;
 use spoor_catalog::{
     Amend, Amendment, Command, CommitError, FileEntry, FileFacts, FileFailure, FileOutcome, Ledger,
-    PublishedFile, Register,
+    PublishedFile, Register, RestorationStep,
 };
-use spoor_model::{FileId, FileRef, FileVersion, Source, SourceId, Tag, Timestamp};
+use spoor_model::{FileId, FileRef, FileVersion, Seq, Source, SourceId, Tag, Timestamp};
 use spoor_store::{Abilities, ReadError, Reader, is_addressable, object_path};
 use tokio::time::{Instant, timeout};
 
@@ -78,6 +78,8 @@ pub(super) struct Reconciler {
     views: Arc<Views>,
     /// The fingerprints of the files that were last hidden under each key.
     hidden: Mutex<HashMap<String, Vec<u64>>>,
+    /// The expired entries of excluded files that have had their turn to be brought back, with the commit before it.
+    tried: Mutex<HashMap<FileId, Seq>>,
     /// One file may have waited under several names, and only the ledger tells that it has its gap already.
     recording: tokio::sync::Mutex<()>,
     /// Every wait goes through this, but for listings, which the lister watches.
@@ -143,6 +145,7 @@ impl Reconciler {
             end_of_history: Mutex::new(mark),
             views: node.views(&source.url),
             hidden: Default::default(),
+            tried: Default::default(),
             recording: Default::default(),
             mapped: Arc::new(MappedLogs::new(source.url.clone().into())),
             node,
@@ -182,6 +185,13 @@ impl Reconciler {
         let Some(mark) = self.end_of_history.lock().take() else { return };
         if self.commit(mark.clone()).await.is_err() {
             *self.end_of_history.lock() = Some(mark);
+        }
+    }
+
+    /// An excluded file that has changed keeps its entry, so only this keeps listings from offering it again.
+    pub fn note_done(&self, task: &Task) {
+        if let Some(id) = task.rechecks.filter(|_| self.lister.excludes(&task.key)) {
+            self.tried.lock().insert(id, task.found_by);
         }
     }
 
@@ -497,6 +507,9 @@ impl Reconciler {
         let mut entries = ledger.entries(self.source.id, keys);
         let (mut given_up, mut excluded) = (Vec::new(), Vec::new());
         let state = ledger.snapshot().source(self.source.id);
+        if state.is_none_or(|it| it.restoration_step() != Some(RestorationStep::Reading)) {
+            *self.tried.lock() = HashMap::new();
+        }
         let mut pairs: Vec<Pair> = files.into_iter().map(|file| (file, None)).collect();
         let (mut at, mut amendments) = (0, Vec::new());
         while let Some(entry) = self.stalls.watch(entries.try_next()).await.map_err(text)? {
@@ -523,7 +536,10 @@ impl Reconciler {
                 && !entry.is_displaced()
                 && self.lister.excludes(key)
                 && takers.find(key).is_none();
-            if may_return && state.is_some_and(|it| it.is_restoring(&entry)) {
+            let was_tried = |since| self.tried.lock().get(&entry.file.id).is_some_and(|it| *it >= since);
+            if may_return
+                && state.is_some_and(|it| it.is_restoring(&entry) && !was_tried(it.bound_moved_back))
+            {
                 excluded.push(entry.clone());
             }
             let is_only_unseen = |change: &Amend| match change {

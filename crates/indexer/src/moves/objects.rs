@@ -13,6 +13,7 @@ use crate::glimpse::{Finder, Glimpse};
 use crate::kept_versions::KeptVersions;
 use crate::node::{Node, Place};
 use crate::object_bytes::Object;
+use crate::pipeline::Marker;
 use crate::{Error, superseded};
 
 pub(crate) struct Lost {
@@ -113,6 +114,9 @@ pub(super) async fn has_lines_of(
     }
     let Some(glimpse) = glimpse.clone().filter(|_| is_namesake) else { return Ok(false) };
     let search = move |stored: &mut dyn Read| {
+        if let Some(start) = glimpse.bytes() {
+            return Marker::stopping_at([start.bytes]).read(stored).has_passed(start);
+        }
         let shares = text_of(stored).map(|mut it| Finder::of(vec![glimpse.clone()]).shares_of(&mut it));
         glimpse.is_in(shares.unwrap_or_default().values())
     };

@@ -107,6 +107,12 @@ impl Assignment {
         let Ok((results, uploaded)) = tokio::try_join!(index, upload(node, products).map(Ok)) else {
             return Ok(None);
         };
+        for (file, result) in self.files.iter().zip(&results.files) {
+            let is_whole = result.read.as_ref().is_ok_and(|it| it.unreadable.is_none() && !it.is_unfinished);
+            if is_whole && result.digest.is_some() && result.mark.bytes > 0 {
+                fetcher.fetched.note_text(&file.item.file, result.mark);
+            }
+        }
         let uploaded = Uploaded {
             unnumbered: alerts,
             ..uploaded.map_err(|error| trouble(format!("cannot write to the index: {error}")))?

@@ -15,36 +15,53 @@ use super::marks::Marker;
 use super::origin::Origin;
 use super::tools::Tools;
 
-/// `None` unless the file starts with its entry's text, and cannot be read under its entry's tag.
-pub(super) async fn new_tag(tools: &Tools, file: &Admitted) -> Result<Option<Amend>, ReadError> {
+pub(super) enum Text {
+    /// Reading it will tell.
+    Unchecked,
+    /// The file starts with its entry's text, and cannot be read under its entry's tag.
+    Same(Amend),
+    Other,
+}
+
+pub(super) async fn compare(tools: &Tools, file: &Admitted) -> Result<Text, ReadError> {
     let is_there = |it: &&FileEntry| !it.facts.gone && !it.is_displaced();
-    let Some(entry) = file.replaces.as_ref().filter(is_there) else { return Ok(None) };
+    let Some(entry) = file.replaces.as_ref().filter(is_there) else { return Ok(Text::Unchecked) };
     let (key, known) = (entry.file.key.clone(), &entry.file.version);
-    let (etag, identity) = match (&file.origin, file.folder.clone()) {
+    let (etag, size, identity) = match (&file.origin, file.folder.clone()) {
         (Origin::Bucket(logs), _) => {
             let now = logs.store().head(&object_path(&key)).await?;
-            (now.e_tag.unwrap_or_default().into(), None)
+            (now.e_tag.unwrap_or_default().into(), now.size, None)
         }
         (_, Some(folder)) => {
             let now = tokio::task::spawn_blocking(move || folder.stat(&key)).await;
             let now = now.map_err(|error| ReadError::Unavailable(error.to_string()))?.map_err(explain)?;
-            let Tag::File { inode, modified_micros, .. } = now.version.etag else { return Ok(None) };
-            // Reading allows for growth, and a live log would never keep a new tag.
-            if known.etag.has_grown_to(&now.version.etag) {
-                return Ok(None);
-            }
-            (Tag::File { inode, modified_micros, size: known.size }, Some(now.identity))
+            (now.version.etag, now.version.size, Some(now.identity))
         }
-        _ => return Ok(None),
+        _ => return Ok(Text::Unchecked),
     };
-    if etag == known.etag || known.etag.has_grown_to(&etag) {
-        return Ok(None);
+    // Reading allows for growth, and a live log would never keep a new tag.
+    let has_grown = known.etag.has_grown_to(&etag);
+    if etag == known.etag || (has_grown && file.item.is_redone) {
+        return Ok(Text::Unchecked);
+    } else if size < known.size {
+        return Ok(Text::Other);
     }
+    let etag = match etag {
+        _ if has_grown => known.etag.clone(),
+        Tag::File { inode, modified_micros, .. } if identity.is_some() => {
+            Tag::File { inode, modified_micros, size: known.size }
+        }
+        other => other,
+    };
+    let can_tell = entry.facts.digest.is_some() || entry.facts.stream.is_some();
     let version = FileVersion::new(etag.clone(), known.size, known.modified);
     let start = Arc::new(FileRef { version, ..entry.file.clone() });
     let (input, entry) = (tools.fetcher.start([(file.origin.clone(), start)]).remove(0), entry.clone());
-    let has_text = tools.pool.run(move || has_text_of(&entry, input)).await.transpose()?;
-    Ok((has_text == Some(true)).then_some(Amend::Retag { etag, identity }))
+    Ok(match tools.pool.run(move || has_text_of(&entry, input)).await.transpose()? {
+        Some(true) if !has_grown => Text::Same(Amend::Retag { etag, identity }),
+        Some(false) if !has_grown || can_tell => Text::Other,
+        _ => Text::Unchecked,
+    })
 }
 
 fn has_text_of(FileEntry { facts, .. }: &FileEntry, mut input: FileInput) -> Result<bool, ReadError> {

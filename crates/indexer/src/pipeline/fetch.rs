@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::download::{Download, Fetching};
+use super::fetched::Fetched;
 use super::index_copy::IndexCopy;
 use super::input::FileInput;
 use super::origin::Origin;
@@ -41,11 +42,13 @@ type Parts = Box<dyn Iterator<Item = (u64, BoxFuture<'static, Result<Body, ReadE
 pub(crate) struct Fetcher {
     requests: Arc<Semaphore>,
     scheduler: Arc<dyn Scheduler>,
+    /// The job's own.
+    pub(super) fetched: Arc<Fetched>,
 }
 
 impl Fetcher {
     pub fn new(requests: usize, scheduler: Arc<dyn Scheduler>) -> Self {
-        Self { requests: Arc::new(Semaphore::new(requests)), scheduler }
+        Self { requests: Arc::new(Semaphore::new(requests)), scheduler, fetched: Arc::default() }
     }
 
     /// The inputs must be read, or dropped, in order.
@@ -62,7 +65,12 @@ impl Fetcher {
             Origin::Directory(root) => FileInput::local(root, file),
             Origin::Bucket(reader) | Origin::Skipped(reader) => {
                 let (timed_out, wanted) = (timeouts.entry(file.source).or_default().clone(), file.clone());
-                let read = move |range| fetch_current(reader.clone(), wanted.clone(), range);
+                let fetched = self.fetched.clone();
+                let read = move |range: Range<u64>| {
+                    let (fetched, file, start) = (fetched.clone(), wanted.clone(), range.start);
+                    fetch_current(reader.clone(), file.clone(), range)
+                        .inspect_ok(move |body| fetched.keep(&file, start, &body.bytes))
+                };
                 download(ranges_of(file.version.size, timed_out, read), file)
             }
             Origin::OldVersion(old) => {

@@ -237,12 +237,16 @@ impl Job {
     async fn retag_excluded(&mut self) {
         let is_excluded = |it: &mut Admitted| it.exclusions.contain(&it.leased.task.key);
         let (files, tools) = (Vec::from_iter(self.to_read.extract_if(.., is_excluded)), &self.tools);
-        let look = |file: Admitted| async move { (excluded::new_tag(tools, &file).await, file) };
+        let look = |file: Admitted| async move { (excluded::compare(tools, &file).await, file) };
         for (found, file) in
             stream::iter(files).map(look).buffered(COMPARISONS_AT_ONCE).collect::<Vec<_>>().await
         {
             match found {
-                Ok(Some(retag)) => self.amend(&file, retag, Outcome::Again),
+                Ok(excluded::Text::Same(retag)) => self.amend(&file, retag, Outcome::Again),
+                // None of its expired lines can come back, and none of its new ones is wanted.
+                Ok(excluded::Text::Other) if !file.item.is_redone && file.leased.task.rechecks.is_some() => {
+                    self.outcomes[file.position] = Some(Outcome::Done)
+                }
                 Err(error @ ReadError::Unavailable(_)) => self.outcomes[file.position] = Some(trouble(error)),
                 // Reading it will give the cause.
                 _ => self.to_read.push(file),

@@ -11,7 +11,7 @@ const READ_BYTES: usize = 256 << 10;
 
 /// Takes a text in pieces, and notes its marks at given lengths.
 #[derive(Default)]
-pub(super) struct Marker {
+pub(crate) struct Marker {
     hash: Box<Xxh3Default>,
     bytes: u64,
     /// The longest first.

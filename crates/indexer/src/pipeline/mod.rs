@@ -14,6 +14,7 @@ mod download;
 mod earlier_settings;
 mod excluded;
 mod fetch;
+mod fetched;
 mod filled;
 mod first_look;
 mod folder;
@@ -65,7 +66,7 @@ pub(crate) use identity::{clue_of_name, clues_of_removed, names_from_outside};
 pub(crate) use index_copy::lines_of;
 pub(crate) use input::FileInput;
 pub(crate) use local::open;
-pub(crate) use marks::head;
+pub(crate) use marks::{Marker, head};
 pub(crate) use old_logs::{OldLogs, has_drafts_name};
 pub(crate) use older_files::{fingerprint as older_file_fingerprint, text_prints_of};
 pub(crate) use origin::Origin;
@@ -76,4 +77,4 @@ pub use trial::trial_main;
 pub(crate) use whereabouts::{
     Holder, Sought, begins_with, is_read_as_file, is_read_as_version, look_for, shares_of_version,
 };
-pub(crate) use worker::{LoneJobs, Worker};
+pub(crate) use worker::{AfterJob, LoneJobs, Worker};

@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use spoor_catalog::SIXTH;
+use spoor_model::Seq;
 use spoor_net::{NodeAddress, Services, serve_stream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -13,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::breadcrumbs::Breadcrumbs;
 use super::fetch::Fetcher;
+use super::fetched::{Tell, Teller};
 use super::job::Job;
 use super::out_of_sight;
 use super::pool::Pool;
@@ -22,7 +25,7 @@ use super::workload::{Slot, Taken, Workload};
 use crate::lag_relay;
 use crate::node::{Node, RETRY_PAUSE};
 use crate::protocol::{Claim, Finish, Heartbeat, Lags, Lane, Lease, LeaseId, LeasedFile, Want};
-use crate::task::Outcome;
+use crate::task::{Outcome, Task};
 
 const HEARTBEAT: Duration = Duration::from_secs(1);
 const LEASE_PATIENCE: Duration = Want::WAIT.saturating_add(Duration::from_secs(3));
@@ -33,8 +36,17 @@ const DRAIN_PATIENCE: Duration = Duration::from_secs(10);
 const REQUESTS_PER_THREAD: usize = 128;
 const REQUESTS_MAX: usize = 768;
 
+/// What follows a job, in the parts of the indexer that are built on this one. Neither can fail it.
+pub(crate) struct AfterJob {
+    /// Takes the objects that it has fetched and not committed, with their glimpses.
+    pub note_fetched: Tell,
+    /// Takes the new local files that are done, and the last commit before the job.
+    pub end_gaps: fn(&Node, Vec<Task>, Seq) -> BoxFuture<'_, ()>,
+}
+
 pub(crate) struct Worker {
     node: Arc<Node>,
+    after_job: AfterJob,
     breadcrumbs: Breadcrumbs,
     held: Mutex<BTreeSet<LeaseId>>,
     /// While the fresh lane takes work.
@@ -59,10 +71,11 @@ impl Drop for CloseOnDrop {
 }
 
 impl Worker {
-    pub fn new(node: Arc<Node>) -> Arc<Self> {
+    pub fn new(node: Arc<Node>, after_job: AfterJob) -> Arc<Self> {
         Arc::new(Self {
             breadcrumbs: Breadcrumbs::open(node.config.breadcrumbs.clone()),
             node,
+            after_job,
             held: Mutex::default(),
             for_stripes: Mutex::default(),
         })
@@ -143,7 +156,8 @@ impl Worker {
         let work_max = self.node.config.file_work_per_thread.saturating_mul(threads as u64);
         // A second job covers the first one's waits and its last step, which has one thread.
         let has_room = |it: &Taken| it.jobs < 2 || (it.jobs < threads + ahead && it.work < work_max);
-        let workload = Workload::default();
+        let (workload, teller) =
+            (Workload::default(), Arc::new(Teller::new(self.node.clone(), self.after_job.note_fetched)));
         if lane == Lane::Fresh {
             *self.for_stripes.lock() = Some((tools.clone(), workload.clone()));
         }
@@ -173,7 +187,7 @@ impl Worker {
                         let fresh = lease.files.iter().filter(|_| lane == Lane::Fresh);
                         let slot = workload.take(fresh.map(|file| file.task.work()).sum());
                         let claim = Claim { node: self.node.config.me.clone(), lane, lease };
-                        jobs.spawn(self.clone().run(claim, leader, tools.clone(), slot));
+                        jobs.spawn(self.clone().run(claim, leader, tools.clone(), slot, teller.clone()));
                     }
                     Some(None) => {}
                     None => sleep(RETRY_PAUSE).await,
@@ -185,8 +199,17 @@ impl Worker {
         let _ = timeout(DRAIN_PATIENCE, jobs.join_all()).await;
     }
 
-    async fn run(self: Arc<Self>, claim: Claim, leader: Option<NodeAddress>, tools: Tools, slot: Slot) {
-        let lease = claim.lease.id;
+    async fn run(
+        self: Arc<Self>,
+        claim: Claim,
+        leader: Option<NodeAddress>,
+        mut tools: Tools,
+        slot: Slot,
+        teller: Arc<Teller>,
+    ) {
+        let (lease, fetched) = (claim.lease.id, teller.watch(&claim.lease.files));
+        tools.fetcher.fetched = fetched.clone();
+        let began = self.node.catalog.latest().seq();
         self.held.lock().insert(lease);
         let _holding = Holding(self.clone(), lease);
         let outcomes = tokio::select! {
@@ -196,6 +219,11 @@ impl Worker {
             outcomes = self.index(claim.lease.clone(), tools, slot) => outcomes,
             () = self.tell_new_leaders(&claim, leader) => unreachable!(),
         };
+        teller.tell(&fetched, &outcomes);
+        let done = claim.lease.files.into_iter().zip(&outcomes).filter(|(_, it)| **it == Outcome::Done);
+        let is_local = |it: &Task| it.version.etag.inode().is_some() && it.reason.redoes().is_none();
+        (self.after_job.end_gaps)(&self.node, done.map(|(it, _)| it.task).filter(is_local).collect(), began)
+            .await;
         self.node.insist(&Finish { lease, outcomes }, FINISH_PATIENCE).await;
     }
 

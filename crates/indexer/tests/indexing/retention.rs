@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use futures::{FutureExt, TryStreamExt};
 use object_store::ObjectStoreExt;
-use spoor_catalog::{Command, FileFacts, FileOutcome, Original, RegisterUpdate, RetentionClock};
+use spoor_catalog::{
+    Command, CommitError, FileFacts, FileOutcome, Original, Refusal, RegisterUpdate, RetentionClock,
+};
 use spoor_model::{CopyPolicy, Environment, SourceId, SourceSettings, TimeRange, Timestamp};
 
 use crate::cluster::{Cluster, LOGS, eventually};
@@ -376,4 +378,53 @@ async fn a_leader_whose_clock_is_fast_brings_back_all_of_a_longer_retention() {
     let source = indexer.add_source("logs", LOGS, keeping(1)).await.unwrap().id;
     indexer.update_source("logs", keeping(3)).await.unwrap();
     assert!(cluster.node().catalog.latest().source(source).unwrap().searchable_from() < wanted);
+}
+
+/// Another file cannot be committed, so the lines are still being brought back.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_excluded_file_that_has_changed_since_it_expired_does_not_stay_pending() {
+    let check = async |is_local: bool| {
+        let is_refused = Arc::new(AtomicBool::new(false));
+        let own = is_refused.clone();
+        let site = Site::without_source(|config| {
+            config.publish = Arc::new(move |catalog, command| match own.load(SeqCst) {
+                true => {
+                    std::future::ready(Err(CommitError::Refused(Refusal::Lapsed("a test".into())))).boxed()
+                }
+                false => async move { catalog.commit(command).await }.boxed(),
+            })
+        })
+        .await;
+        let (cluster, indexer) = (&site.cluster, &site.cluster.node().indexer);
+        let write = async |key: &str, text: String| {
+            std::fs::write(site.path(key), &text).unwrap();
+            cluster.put(key, text).await;
+        };
+        let changes = [("x/shorter", "new\n".into()), ("x/longer", "other text\n".repeat(9))];
+        for key in ["stuck", "x/shorter", "x/longer"] {
+            write(key, format!("{} {key}\n", days_ago(20))).await;
+        }
+        let source =
+            if is_local { site.add_source(Default::default()).await } else { cluster.add_source().await }.id;
+        cluster.settle().await;
+        let excluding = |days| SourceSettings { exclude: vec!["x/*".into()], ..keeping(days) };
+        indexer.update_source("logs", excluding(7)).await.unwrap();
+        cluster.node().catalog.commit(Command::Retain { source, from: days_ago(7) }).await.unwrap();
+        eventually(async || totals(cluster).await.files_indexed == 0).await;
+        for (key, text) in changes {
+            write(key, text).await;
+        }
+        is_refused.store(true, SeqCst);
+        indexer.update_source("logs", excluding(90)).await.unwrap();
+        let pending = async || indexer.status().await.files_pending();
+        eventually(async || pending().await == 1).await;
+        for _ in 0..5 {
+            // It lists the source, and cannot end.
+            assert!(tokio::time::timeout(Duration::from_millis(500), indexer.settle()).await.is_err());
+            assert_eq!(pending().await, 1, "local: {is_local}");
+        }
+        is_refused.store(false, SeqCst);
+        assert_eq!(totals(cluster).await.files_indexed, 1);
+    };
+    tokio::join!(check(false), check(true));
 }

@@ -12,6 +12,8 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, eventually, gzip};
+use crate::finding::land;
+use crate::vanishing::ousted::until_noted;
 
 /// Between the first line that waits and the last write to its log.
 const WAIT: Duration = Duration::from_secs(4);
@@ -178,4 +180,26 @@ async fn a_rotation_does_not_lower_the_lag_of_lines_that_wait() {
         eventually(async || status().await.sources[0].oldest_pending_seconds.is_none()).await;
     };
     join_all(ROTATIONS.map(rotate)).await;
+}
+
+/// A client that lists the pending files hands the leader's offers back to their discoverer.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_generation_that_is_renamed_again_while_it_waits_does_not_raise_the_lag_to_its_age() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = |number: u32| folder.path().join(format!("app.log.{number}"));
+    fs::write(path(1), "the first\n").unwrap();
+    let mut cluster = stopped_after_indexing(folder.path()).await;
+    cluster.add_node(|config| config.threads = 0).await;
+    sleep(WAIT).await;
+    let listed = Instant::now();
+    cluster.settle().await;
+    for number in 2..=3 {
+        fs::rename(path(number - 1), path(number)).unwrap();
+        until_pending(&cluster, &format!("app.log.{number}")).await;
+    }
+    land(&path(2), "the next generation\n");
+    until_noted(&cluster, "the next generation\n").await;
+    cluster.node().indexer.pending_files().await.unwrap();
+    let lag = cluster.node().indexer.status().await.lag().seconds.unwrap();
+    assert!(lag < listed.elapsed().as_secs_f64() + TOLERANCE_SECONDS, "{lag} after {:?}", listed.elapsed());
 }

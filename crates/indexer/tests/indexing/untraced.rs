@@ -7,8 +7,10 @@ use spoor_alerts::RuleFile;
 use spoor_model::{SourceId, TimeRange, Timestamp};
 
 use crate::cluster::Cluster;
+use crate::finding::land;
 use crate::format_5::{in_format_5, replace_node};
 use crate::rereading::with_copies;
+use crate::streams::Site;
 
 const WIDER: &str = "id: evil\nquery: evil OR worse";
 
@@ -146,4 +148,31 @@ async fn an_upgrade_records_what_only_its_reading_finds_and_none_of_the_lost_ale
     cluster.settle().await;
     assert_eq!(cluster.alerts().await, [("a.log".into(), 2, true)]);
     assert_eq!(alerts_after_reindex(&cluster, source).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn equal_lines_in_parts_that_all_have_unrelated_names_have_a_match_each() {
+    let site = Site::without_source(|_| {}).await;
+    let (source, cluster) = (site.add_source(Default::default()).await.id, &site.cluster);
+    let text = |seconds: std::ops::Range<i64>| {
+        String::from_iter(seconds.map(|it| if it % 10 == 2 { line(2, "worse") } else { line(it, "fine") }))
+    };
+    for end in [10, 20] {
+        std::fs::write(site.path("app.log"), text(0..end)).unwrap();
+        cluster.settle().await;
+        save(cluster, WIDER).await;
+    }
+    land(&site.path("app.log"), text(8..20));
+    cluster.settle().await;
+    land(&site.path("app.log.1"), text(0..8));
+    cluster.settle().await;
+    for (from, to) in [("app.log.1", "first"), ("app.log", "second")] {
+        std::fs::rename(site.path(from), site.path(to)).unwrap();
+        cluster.settle().await;
+    }
+    assert_eq!(Vec::from_iter(cluster.ledger().await), [("first".into(), Ok(8)), ("second".into(), Ok(12))]);
+    assert_eq!(cluster.node().catalog.latest().alert_count(), 1);
+    for _ in 0..2 {
+        assert_eq!(alerts_after_reindex(cluster, source).await, 2);
+    }
 }

@@ -1,5 +1,6 @@
 //! Files that leave their names while they wait. Only those whose lines are lost are gaps.
 
+mod late;
 mod local_proofs;
 pub mod ousted;
 mod overflow;

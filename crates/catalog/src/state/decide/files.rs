@@ -40,6 +40,18 @@ impl Draft<'_> {
         Ok(entries.collect::<Result<_, _>>()?)
     }
 
+    pub(super) fn require_entries(
+        &self,
+        source: SourceId,
+        files: &[(String, Option<FileId>)],
+    ) -> Result<(), Stop> {
+        let entries = self.entries(files.iter().map(|(key, _)| (source, key.as_str())))?;
+        match entries.iter().map(|it| Some(it.as_ref()?.file.id)).eq(files.iter().map(|(_, id)| *id)) {
+            true => Ok(()),
+            false => Err(Refusal::FilesChanged(Vec::new()).into()),
+        }
+    }
+
     pub(super) fn publish(
         &mut self,
         files: &[PublishedFile],

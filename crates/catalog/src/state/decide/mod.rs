@@ -257,6 +257,7 @@ impl<'a> Draft<'a> {
                 return self.change_source(*id, |state, seq| state.set(settings.clone(), seq, now));
             }
             Command::RequireSettings { id, settings } => return Ok(self.require_settings(*id, settings)?),
+            Command::RequireEntries { source, files } => return self.require_entries(*source, files),
             Command::MoveSource { id, url, settings } => {
                 return self.change_source(*id, |state, seq| {
                     let source = Arc::make_mut(&mut state.source);

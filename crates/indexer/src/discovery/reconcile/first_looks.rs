@@ -15,7 +15,7 @@ use tokio::task::spawn_blocking;
 
 use super::{Reconciler, text};
 use crate::discovery::page::ListedFile;
-use crate::glimpse::Glimpse;
+use crate::glimpse::{Glimpse, OBJECT_BYTES_MAX};
 use crate::node::Node;
 use crate::object_bytes::Object;
 use crate::pipeline::{FirstLook, Known, Sighted, old_end};
@@ -30,8 +30,6 @@ const NEW_BYTES_PER_PAGE: u64 = 1 << 30;
 const OLD_BYTES_PER_PAGE: u64 = 64 << 20;
 /// Another node must answer in time.
 const NEW_BYTES_ELSEWHERE: u64 = 128 << 20;
-const OBJECT_BYTES_MAX: u64 = 64 << 20;
-const OBJECT_TEXT_BYTES_MAX: u64 = 1 << 30;
 const OBJECTS_AT_ONCE: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -94,7 +92,7 @@ impl Reconciler {
             if task.version.size <= OBJECT_BYTES_MAX {
                 let scheduler = &self.node.config.scheduler;
                 let object = Object { scheduler, logs: &self.reader, key: &task.key, version: &task.version };
-                match object.examine(u64::MAX, |it| Glimpse::of_stored(it, OBJECT_TEXT_BYTES_MAX)).await {
+                match object.examine(u64::MAX, Glimpse::of_object).await {
                     Err(ReadError::Unavailable(_)) => return None,
                     seen => task.glimpse = seen.ok().flatten().flatten().map(Box::new),
                 }

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use spoor_catalog::{
-    Command, FileEntry, FileFailure, FileOutcome, KnownBy, Ledger, PublishedFile, Succession, displaced_key,
+    Command, CommitError, FileEntry, FileFacts, FileFailure, FileOutcome, KnownBy, Ledger, PublishedFile,
+    Refusal, SIXTH, Succession, displaced_key,
 };
 use spoor_model::{FileId, FileRef, Overwrites, Source, SourceId, Tag};
 use spoor_net::Services;
@@ -35,8 +36,8 @@ enum Fate {
     AccountedFor,
     /// That file has its lines, and so must be read or be a gap itself. It may be the same one, which has come back.
     InTwin(Task),
-    /// With the gap that it is, unless its lines are found elsewhere.
-    Unknown(Task, Box<PublishedFile>),
+    /// With the gap that it is, unless its lines are found elsewhere, and its key's entry.
+    Unknown(Task, Box<PublishedFile>, Option<FileId>),
 }
 
 /// The same whoever records it, so that one loss makes one entry.
@@ -115,33 +116,66 @@ impl Reconciler {
         let _turn = if self.is_local() { Some(self.recording.lock().await) } else { None };
         let mut successors = Successors::default();
         for lost in lost.chunks(AMENDMENTS_PER_COMMIT).filter(|_| !self.source.is_internal()) {
-            let ledger = self.ledger().await?;
-            self.hand_to_takers(&ledger, lost).await?;
-            let fates = stream::iter(lost.to_vec()).map(|lost| self.fate_of(&ledger, lost));
-            let (mut tasks, mut gaps) = (Vec::new(), HashMap::new());
-            for fate in fates.buffered(REQUESTS_AT_ONCE).try_collect::<Vec<_>>().await? {
-                match fate {
-                    Fate::AccountedFor => {}
-                    Fate::InTwin(twin) => successors.twins.push(twin),
-                    Fate::Unknown(task, gap) => {
-                        gaps.insert(fingerprint(&task.key, &task.version), *gap);
-                        tasks.push(task);
-                    }
+            let mut first_entries = HashMap::new();
+            loop {
+                let Some(command) = self.gaps_of(lost, &mut first_entries, &mut successors).await? else {
+                    break;
+                };
+                match self.stalls.watch(self.node.catalog.commit(command)).await {
+                    Ok(_) => break,
+                    Err(CommitError::Refused(Refusal::FilesChanged(files))) if files.is_empty() => {}
+                    Err(error) => return Err(text(error)),
                 }
-            }
-            if self.is_local() {
-                let (open, holders) = self.not_in_folders(tasks).await?;
-                self.note_holders(&ledger, holders, &mut successors).await?;
-                tasks = self.not_in_index(open).await?;
-            }
-            let files =
-                Vec::from_iter(tasks.iter().filter_map(|it| gaps.remove(&fingerprint(&it.key, &it.version))));
-            if !files.is_empty() {
-                let publish = Command::Publish { files, segments: Vec::new(), alerts: Vec::new() };
-                self.stalls.watch(self.node.catalog.commit(publish)).await.map_err(text)?;
             }
         }
         Ok(successors)
+    }
+
+    /// A job that read one before it went may commit it during the search, so the command is refused if its key has another
+    /// entry by then. Such a job can replace only the first entry that was seen here, so no busy log is searched for ever.
+    async fn gaps_of(
+        &self,
+        lost: &[Lost],
+        first_entries: &mut HashMap<Arc<str>, Option<FileId>>,
+        successors: &mut Successors,
+    ) -> Result<Option<Command>, String> {
+        let ledger = self.ledger().await?;
+        self.hand_to_takers(&ledger, lost).await?;
+        let fates = stream::iter(lost.to_vec()).map(|lost| self.fate_of(&ledger, lost));
+        let (mut tasks, mut gaps) = (Vec::new(), HashMap::new());
+        for fate in fates.buffered(REQUESTS_AT_ONCE).try_collect::<Vec<_>>().await? {
+            match fate {
+                Fate::AccountedFor => {}
+                Fate::InTwin(twin) => successors.twins.push(twin),
+                Fate::Unknown(task, gap, entry) => {
+                    first_entries.entry(task.key.clone()).or_insert(entry);
+                    gaps.insert(fingerprint(&task.key, &task.version), (*gap, entry));
+                    tasks.push(task);
+                }
+            }
+        }
+        if self.is_local() {
+            let (open, holders) = self.not_in_folders(tasks).await?;
+            self.note_holders(&ledger, holders, successors).await?;
+            tasks = self.not_in_index(open).await?;
+        }
+        let (mut files, mut required) = (Vec::new(), BTreeMap::new());
+        for Task { key, version, .. } in tasks {
+            let Some((gap, entry)) = gaps.remove(&fingerprint(&key, &version)) else { continue };
+            files.push(gap);
+            required.extend((first_entries[&key] == entry).then(|| (key.to_string(), entry)));
+        }
+        if files.is_empty() {
+            return Ok(None);
+        }
+        let publish = Command::Publish { files, segments: Vec::new(), alerts: Vec::new() };
+        let require =
+            Command::RequireEntries { source: self.source.id, files: required.into_iter().collect() };
+        Ok(Some(if self.node.catalog.format() >= SIXTH {
+            Command::Together(vec![require, publish])
+        } else {
+            publish
+        }))
     }
 
     /// What waited here when another source took its key is that one's to account for.
@@ -318,10 +352,14 @@ impl Reconciler {
         let entry_of =
             async |key: &str| self.stalls.watch(ledger.file(self.source.id, key)).await.map_err(text);
         let entry = entry_of(key).await?;
-        if entry.as_ref().is_some_and(|it| accounts_for(it, &task))
-            || entry_of(&displaced_entry(&task).1).await?.is_some()
-        {
-            return Ok(Fate::AccountedFor);
+        let entry_id = entry.as_ref().map(|it| it.file.id);
+        let account = match entry.clone().filter(|it| accounts_for(it, &task)) {
+            None => entry_of(&displaced_entry(&task).1).await?,
+            own => own,
+        };
+        if let Some(account) = account {
+            let gap = self.gap_with_glimpse(&task, &account);
+            return Ok(gap.map_or(Fate::AccountedFor, |gap| Fate::Unknown(task, gap.into(), entry_id)));
         }
         let present = self.current_version(key.to_string()).await?.map(|it| it.version);
         let is_overwritten = is_ousted
@@ -342,6 +380,11 @@ impl Reconciler {
         if is_overwritten && !self.is_local() {
             let of = |version| FileRef { id: FileId(0), source: task.source, key: key.to_string(), version };
             let glimpse = task.glimpse.as_deref().cloned();
+            // The proof may be all that is ever fetched of the present version, so its own lines are noted first.
+            let is_unread = |now: &_| entry.as_ref().is_none_or(|it| !it.file.version.same_content(now));
+            let unread = present.iter().filter(|now| glimpse.is_some() && is_unread(now));
+            let unread = unread.map(|now| Task::of(of(now.clone()), Reason::Fresh)).collect();
+            let seen = self.look_at_objects(unread).await.pop().and_then(|it| it.glimpse);
             let lost = objects::Lost { file: of(version.clone()), glimpse, was_overwritten: true };
             match objects::whereabouts(&self.node, ledger, &self.source, &lost, present)
                 .await
@@ -350,13 +393,36 @@ impl Reconciler {
                 Whereabouts::InLedger => return Ok(Fate::AccountedFor),
                 Whereabouts::InPresent(now) => {
                     let found_by = ledger.snapshot().seq();
-                    return Ok(Fate::InTwin(Task { found_by, ..Task::of(of(now), Reason::Fresh) }));
+                    return Ok(Fate::InTwin(Task {
+                        found_by,
+                        glimpse: seen,
+                        ..Task::of(of(now), Reason::Fresh)
+                    }));
                 }
                 Whereabouts::Unknown => {}
             }
         }
         let gap = self.gap_of(&task, entry, is_overwritten);
-        Ok(Fate::Unknown(task, gap.into()))
+        Ok(Fate::Unknown(task, gap.into(), entry_id))
+    }
+
+    /// For an object whose lines are told of only once it is a gap. The search for moved lines goes on from there.
+    fn gap_with_glimpse(&self, task: &Task, old: &FileEntry) -> Option<PublishedFile> {
+        let is_its_gap =
+            !self.is_local() && old.went_unread() && old.file.version.same_content(&task.version);
+        let glimpse = task
+            .glimpse
+            .as_ref()
+            .filter(|it| is_its_gap && it.tells_more_than(Glimpse::of_entry(old).as_ref()))?;
+        let checksums = glimpse.as_checksums(self.node.catalog.format());
+        Some(PublishedFile {
+            file: FileRef { id: old.file.id.again(self.node.environment.random()), ..old.file.clone() },
+            replaces: Some(old.file.id),
+            outcome: old.outcome.clone(),
+            facts: FileFacts { checksums, read_as_of: None, ..old.facts.clone() },
+            alerts: Vec::new(),
+            log: None,
+        })
     }
 
     fn gap_of(&self, task: &Task, entry: Option<FileEntry>, is_overwritten: bool) -> PublishedFile {

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use futures::TryStreamExt;
 use spoor_alerts::{Ceded, Claim, Lineage, Part};
-use spoor_catalog::{CatalogError, FileEntry};
+use spoor_catalog::{CatalogError, FileEntry, SourceState, Stream};
 use spoor_model::rotation::{former_names, split, uncompressed};
 use spoor_model::{BlockInfo, FIRST_ASIDE, Reading, TimeRange};
 use spoor_store::ReadError;
@@ -107,10 +107,18 @@ fn gift_of<'a>(plan: &'a Plan, entry: &FileEntry) -> Option<&'a Gift> {
 /// The entries that may be parts of its log and come before it, in their order. A new version comes after all.
 async fn earlier_parts(context: &Context<'_>, plan: &Plan) -> Result<Vec<FileEntry>, CatalogError> {
     let redone = plan.givers.iter().find(|it| matches!(it.gift, Gift::Whole(u64::MAX))).map(|it| &it.entry);
+    let is_stranger = |other: &FileEntry| {
+        let shares_no_name =
+            |it: &Stream| it.alerted_as.iter().all(|name| !plan.lineage.names.contains(name));
+        let is_of_its_source = |it: &SourceState| it.source.name == plan.lineage.source;
+        context.ledger.snapshot().source(other.file.source).is_some_and(is_of_its_source)
+            && other.facts.stream.as_ref().is_some_and(shares_no_name)
+    };
     let is_earlier = |other: &FileEntry| {
         let finds = |own: &FileEntry| keys_of_parts(other).iter().any(|it| it.contains(&own.file.key));
         other.records() > 0
             && !other.alerts.is_empty()
+            && !is_stranger(other)
             && !matches!(gift_of(plan, other), Some(Gift::Whole(_) | Gift::Matches(_)))
             // One that cannot find this part leaves it nothing.
             && redone.is_none_or(|own| rank(other) < rank(own) || !finds(own))
@@ -132,12 +140,14 @@ fn rank(entry: &FileEntry) -> (bool, u64, String) {
     (entry.facts.stream.as_ref().is_none_or(|it| !it.is_rest), entry.stream_id(), entry.file.key.clone())
 }
 
-/// Where its log's other parts are looked for: under the names that it has had, and their rotated forms.
+/// Where its log's other parts are looked for: under the names that it has had, and their rotated forms. A part that has
+/// itself left those looks everywhere, since the others may have too. Only that takes a reading of its source's whole ledger.
 fn keys_of_parts(entry: &FileEntry) -> Vec<Range<String>> {
     let Some(stream) = &entry.facts.stream else { return Vec::new() };
     let names = stream.alerted_as.iter().chain(&stream.first_name).map(String::as_str);
     let names = BTreeSet::from_iter(names.chain([entry.name()]));
-    if !stream.is_rest && stream.log == stream.id && names.len() == 1 {
+    let is_part = stream.is_rest || stream.log != stream.id;
+    if !is_part && names.len() == 1 {
         return Vec::new();
     }
     let stem = |key| {
@@ -146,8 +156,10 @@ fn keys_of_parts(entry: &FileEntry) -> Vec<Range<String>> {
         &key[..key.len() - extension.map_or(0, |(_, it)| it.len() + 1)]
     };
     // What follows is punctuation, or the mark of a displaced entry. Both sort before a slash.
-    BTreeSet::from_iter(names.into_iter().map(stem))
-        .into_iter()
-        .map(|it| it.into()..format!("{it}/"))
-        .collect()
+    let stems = BTreeSet::from_iter(names.into_iter().map(stem));
+    let ranges = Vec::from_iter(stems.into_iter().map(|it| String::from(it)..format!("{it}/")));
+    match is_part && ranges.iter().any(|it| !it.contains(&entry.file.key)) {
+        true => Vec::from([String::new()..char::MAX.into()]),
+        false => ranges,
+    }
 }
