@@ -13,8 +13,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 use commands::{
-    alerts, backup, catalog, demo, destination, group, node, query, restore, rule, saved, search, session,
-    source, status, sweep, token, up,
+    alerts, backup, catalog, cold_storage, demo, destination, group, node, query, restore, rule, saved,
+    search, session, source, status, sweep, token, up,
 };
 
 use crate::client::Connection;
@@ -90,6 +90,8 @@ enum Command {
     Session(session::Command),
     /// Copy all that the logs cannot give back to another bucket, while the nodes run
     Backup(backup::Args),
+    /// Move the old part of the index to a cheaper storage class, or show how much is in each
+    ColdStorage(cold_storage::Args),
     /// Make an index from a backup, with no node
     Restore(restore::Args),
     /// Let a trial copy of an index send its alerts and read its queues
@@ -145,6 +147,7 @@ fn run(Cli { mut connection, command }: Cli) -> Result<ExitCode> {
         Command::Demo(args) => block_on(demo::run(args, &connection))?,
         Command::Catalog(command) => block_on(catalog::run(command))?,
         Command::Restore(args) => return block_on(restore::run(args)),
+        Command::ColdStorage(args) => block_on(cold_storage::run(args, client()?))?,
         Command::TakeOver => block_on(backup::take_over(client()?))?,
         Command::Source(command) => block_on(source::run(command, client()?))?,
         Command::Mcp => {

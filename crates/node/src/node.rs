@@ -185,13 +185,17 @@ impl RunningNode {
         let searcher =
             Searcher::start(catalog.clone(), transport.clone(), &services, &index_url, workers, search);
         let merge_runtime = SideRuntime::new("merge", config.cores, MERGE_NICENESS)?;
-        let upkeep_config = config.upkeep.clone();
+        let storage_classes = Cloud::of_this_process().storage_classes(&index_url)?;
+        let upkeep_config = spoor_upkeep::Config { storage_classes, ..config.upkeep };
         let directory = match Location::parse(&index_url)? {
             Location::Directory(directory) => Some(directory),
             Location::Bucket { .. } => None,
         };
-        let upkeep =
-            spoor_upkeep::Config { merge_runtime: Some(merge_runtime.handle()), directory, ..config.upkeep };
+        let upkeep = spoor_upkeep::Config {
+            merge_runtime: Some(merge_runtime.handle()),
+            directory,
+            ..upkeep_config.clone()
+        };
         let upkeep =
             Upkeep::start(catalog.clone(), store.clone(), transport, &services, environment.clone(), upkeep);
         let audit = Audit::start(catalog.clone(), store.clone(), &index_url, environment.clone());

@@ -3,6 +3,7 @@
 mod abilities;
 mod azure;
 mod cache;
+mod classes;
 mod clock;
 mod counters;
 mod directory;
@@ -31,6 +32,7 @@ use std::sync::Arc;
 
 pub use abilities::Abilities;
 pub use cache::RangeCache;
+pub use classes::{StorageClass, StorageClasses, check_moves, move_to_class};
 pub use clock::store_time;
 pub use counters::{ReadCounters, ReadTotals};
 pub use directory::{directory_e_tag, is_draft, is_staged, remove_staged_files, without_draft_suffix};

@@ -504,3 +504,29 @@ async fn reads_that_queue_for_a_connection_are_not_hedged_but_a_lone_one_is() {
         assert_eq!(reader.totals().hedges > 0, is_hedged, "{reads}");
     }
 }
+
+#[tokio::test]
+async fn a_move_to_another_class_keeps_the_encryption_and_can_fail_inside_a_200() {
+    let sent = Arc::new(Mutex::new(String::new()));
+    let seen = sent.clone();
+    let endpoint = server(move |request| {
+        *seen.lock() += request;
+        (200, String::new(), "<Error><Code>SlowDown</Code></Error>")
+    })
+    .await;
+    let cloud = Cloud::new([
+        ("AWS_ENDPOINT_URL", &*endpoint),
+        ("AWS_ACCESS_KEY_ID", "id"),
+        ("AWS_SECRET_ACCESS_KEY", "secret"),
+        ("AWS_SERVER_SIDE_ENCRYPTION", "aws:kms"),
+        ("AWS_SSE_KMS_KEY_ID", "key"),
+    ]);
+    let classes = cloud.storage_classes("s3://b/an index").unwrap().unwrap();
+    let error = classes.request_move(&object_path("a"), "GLACIER_IR").await.unwrap_err();
+    assert_eq!(RefusalKind::of(&error), RefusalKind::Throttled, "{error}");
+    let sent = sent.lock();
+    assert_eq!(sent.matches("PUT /b/an%20index/a ").count(), 1, "{sent}");
+    assert_eq!(header(&sent, "x-amz-copy-source"), Some("b/an%20index/a"));
+    assert_eq!(header(&sent, "x-amz-storage-class"), Some("GLACIER_IR"));
+    assert_eq!(header(&sent, "x-amz-server-side-encryption-aws-kms-key-id"), Some("key"));
+}

@@ -123,6 +123,7 @@ impl Index {
     fn start_work(&mut self, slots: f64, now: f64) {
         let segments = Vec::from_iter(self.segments.values().map(|(meta, added)| Candidate {
             added_at: at(*added),
+            is_cold: false,
             is_internal: false,
             hidden_files: 0,
             meta,

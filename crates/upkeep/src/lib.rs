@@ -1,10 +1,14 @@
-//! Merging, routing, retention and collection of unused objects.
+//! Merging, routing, retention, cold storage and collection of unused objects.
 //!
 //! Each is a duty that one node takes on. Two may do so for a moment; the catalog refuses the loser.
 
+mod class_records;
+pub mod cold_storage;
 mod collector;
 mod failure;
+mod holding;
 mod merger;
+mod mover;
 mod planner;
 pub mod policy;
 mod retention;
@@ -22,7 +26,7 @@ use std::time::Duration;
 use spoor_catalog::{Catalog, Snapshot};
 use spoor_model::{Environment, Timestamp};
 use spoor_net::{Services, Transport};
-use spoor_store::Store;
+use spoor_store::{StorageClasses, Store};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
@@ -42,6 +46,8 @@ pub struct Config {
     pub orphan_age: Duration,
     /// The index area, if it is a directory. A crash leaves half-written files there that no listing shows.
     pub directory: Option<PathBuf>,
+    /// Those of the index area, if its store has any.
+    pub storage_classes: Option<Arc<dyn StorageClasses>>,
 }
 
 impl Default for Config {
@@ -55,6 +61,7 @@ impl Default for Config {
             retired_grace: Duration::from_secs(15 * 60),
             orphan_age: Duration::from_secs(6 * 3600),
             directory: None,
+            storage_classes: None,
         }
     }
 }
@@ -122,6 +129,7 @@ impl Upkeep {
         duties.spawn(context.clone().keep_running(planner::REGISTER, merger::run));
         duties.spawn(context.clone().keep_running(planner::REGISTER, router_builder::run));
         duties.spawn(context.clone().keep_running("retention", retention::run));
+        duties.spawn(context.clone().keep_running(mover::DUTY, mover::run));
         duties.spawn(context.keep_running("collector", collector::run));
         Self { _duties: duties }
     }

@@ -10,6 +10,8 @@ use spoor_catalog::{Segment, Snapshot};
 use spoor_model::{SegmentId, SegmentMeta, SourceId, TimeRange, Timestamp};
 use spoor_segment::{Generation, MAX_BLOCKS};
 
+use crate::class_records::is_cold;
+
 const TIERS: usize = 4;
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -40,6 +42,10 @@ impl Default for Policy {
 
 /// A segment is rewritten alone once about this share of it can no longer be found.
 const WASTE_MAX: f64 = 0.25;
+/// A cold class charges for a least time, which costs as much as 16 to 18 days in the usual one. So a segment is not
+/// moved this soon before it is rewritten. Nor is a cold one rewritten this soon before it expires whole, since reading
+/// it costs as much as keeping it for months.
+const SOON: Duration = Duration::from_hours(21 * 24);
 /// A tier that holds this many times `fan_in` is merged however far apart its segments lie.
 const CROWDING: usize = 3;
 /// The fewest segments that are worth a merge.
@@ -59,6 +65,8 @@ pub struct Candidate<'a> {
     pub added_at: Timestamp,
     /// It holds only the audit log.
     pub is_internal: bool,
+    /// It is in a storage class that charges for each byte read.
+    pub is_cold: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -141,6 +149,18 @@ impl Policy {
         kinds.flat_map(|kind| [(kind, false), (kind, true)]).flat_map(of_kind).chain(cleanups).collect()
     }
 
+    /// Whether the segment is final, and retention will not have it rewritten soon.
+    pub fn leaves_alone(
+        &self,
+        candidate: &Candidate,
+        retained_from: impl Fn(SourceId) -> Timestamp,
+        now: Timestamp,
+    ) -> bool {
+        self.tier(candidate.meta) == TIERS
+            && !candidate.meta.holds_strays()
+            && !candidate.is_wasteful(|source| retained_from(source).plus(SOON), now.plus(SOON))
+    }
+
     fn plan_kind(
         &self,
         candidates: &[Candidate],
@@ -151,7 +171,7 @@ impl Policy {
         let mut tiers: [Vec<Candidate>; TIERS + 1] = Default::default();
         let (mut cleanups, mut strays) = (Vec::new(), Vec::new());
         for candidate in candidates {
-            if candidate.waste(&retained_from, now) >= WASTE_MAX {
+            if candidate.is_wasteful(&retained_from, now) {
                 cleanups.push(Merge::of(&[*candidate], candidate.meta.level, Reason::ExpiredOrReplacedLines));
             } else if candidate.meta.holds_strays() {
                 strays.push(*candidate);
@@ -328,6 +348,7 @@ impl<'a> Candidate<'a> {
             hidden_files: segment.hidden.len(),
             added_at: segment.added_at,
             is_internal: segment.meta.sources.iter().all(is_internal),
+            is_cold: is_cold(snapshot, segment.meta.id),
         }
     }
 
@@ -347,16 +368,28 @@ impl<'a> Candidate<'a> {
         self.meta.time.to.min(self.added_at)
     }
 
-    /// An estimate of the share that no query can return any more.
-    fn waste(&self, retained_from: impl Fn(SourceId) -> Timestamp, now: Timestamp) -> f64 {
+    /// Whether so much of it can no longer be found that it is worth rewriting. Dropping all of it reads next to nothing.
+    fn is_wasteful(&self, retained_from: impl Fn(SourceId) -> Timestamp, now: Timestamp) -> bool {
+        let expired = self.expired_share(&retained_from, now);
+        let hidden = self.hidden_files as f64 / self.meta.files.max(1) as f64;
+        if !self.is_cold {
+            return expired + hidden >= WASTE_MAX;
+        }
+        hidden >= 1.0 || expired >= if self.expires_soon(retained_from) { 1.0 } else { WASTE_MAX }
+    }
+
+    pub(crate) fn expires_soon(&self, retained_from: impl Fn(SourceId) -> Timestamp) -> bool {
+        self.meta.sources.iter().all(|source| retained_from(*source).plus(SOON) >= self.meta.time.to)
+    }
+
+    /// An estimate.
+    fn expired_share(&self, retained_from: impl Fn(SourceId) -> Timestamp, now: Timestamp) -> f64 {
         let TimeRange { from, to } = self.meta.time;
         let expired = |source: &SourceId| match retained_from(*source) {
             bound if bound >= to => 1.0,
             // What had expired when the segment was written is not in it, whatever its time range says.
             bound => bound.since(from).min(now.since(self.added_at)).div_duration_f64(to.since(from)),
         };
-        let sources =
-            self.meta.sources.iter().map(expired).sum::<f64>() / self.meta.sources.len().max(1) as f64;
-        sources + self.hidden_files as f64 / self.meta.files.max(1) as f64
+        self.meta.sources.iter().map(expired).sum::<f64>() / self.meta.sources.len().max(1) as f64
     }
 }

@@ -14,7 +14,8 @@ use spoor_catalog::{SIXTH, Snapshot};
 use spoor_model::{ObjectId, SegmentId, Timestamp};
 use spoor_segment::Router;
 
-use crate::policy::Candidate;
+use crate::class_records::is_cold;
+use crate::policy::{Candidate, retained_from};
 
 #[derive(Clone, Debug)]
 pub struct RouterPolicy {
@@ -97,7 +98,31 @@ impl RouterPolicy {
             log_bytes: it.log_bytes,
             is_wide: it.is_wide(),
         });
-        self.plan(format, &segments, &Vec::from_iter(built), busy, now)
+        // Reading a cold router would cost far more than it does to keep for its last days.
+        let is_ending = |router: &&Router| {
+            let live = Vec::from_iter(router.members.iter().filter_map(|id| snapshot.segment(*id)));
+            let expires =
+                |it| Candidate::of(it, snapshot).expires_soon(|source| retained_from(snapshot, source));
+            live.len() >= self.fan_in && live.into_iter().all(expires)
+        };
+        let cold = routers.iter().filter(|it| is_cold(snapshot, it.id()));
+        let ending = Vec::from_iter(cold.filter(is_ending).map(Router::id));
+        self.plan(format, &segments, &Vec::from_iter(built), |id| busy(id) || ending.contains(&id), now)
+    }
+
+    /// For each wide router, given as the size of its logs and the time of its oldest, whether it has no room for the next.
+    pub fn have_stopped_growing(&self, routers: &[(u64, Timestamp)], estate_bytes: u64) -> Vec<bool> {
+        let largest_bytes = self.largest_bytes(estate_bytes);
+        let has_stopped = |&(bytes, start): &(u64, Timestamp)| {
+            let later = routers.iter().filter(|(_, other)| *other > start).map(|(bytes, _)| *bytes);
+            let next_bytes = later.fold(largest_bytes / self.class_ratio, u64::max);
+            bytes > largest_bytes / 2 && bytes.saturating_add(next_bytes) > largest_bytes
+        };
+        routers.iter().map(has_stopped).collect()
+    }
+
+    fn largest_bytes(&self, estate_bytes: u64) -> u64 {
+        self.full_bytes.max(estate_bytes / LARGEST_ROUTERS)
     }
 
     /// Routings with nothing in common, the smallest first. They leave out the routers and segments that are `busy`.
@@ -170,7 +195,7 @@ impl RouterPolicy {
         let mut counts = BTreeMap::<_, usize>::new();
         lookups.iter().for_each(|it| *counts.entry(it.members[0].kind()).or_default() += 1);
         lookups.retain(|it| counts[&it.members[0].kind()] >= self.fan_in);
-        let largest_bytes = self.full_bytes.max(estate_bytes / LARGEST_ROUTERS);
+        let largest_bytes = self.largest_bytes(estate_bytes);
         let mut groups = Vec::new();
         for mut alike in classes(lookups, largest_bytes, self.class_ratio) {
             while !alike.is_empty() {

@@ -10,7 +10,9 @@ use futures::TryStreamExt;
 use futures::future::join_all;
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
-use spoor_catalog::{Catalog, Command, FIFTH, FileOutcome, Member, PublishedFile, SIXTH};
+use spoor_catalog::{
+    Catalog, Command, FIFTH, FileOutcome, Member, PublishedFile, RegisterChange, RegisterUpdate, SIXTH,
+};
 use spoor_model::{
     Environment, FileId, FileRef, FileVersion, ObjectId, ObjectKind, SourceId, SystemClock, TimeRange,
     Timestamp,
@@ -21,6 +23,7 @@ use spoor_records::{Block, Parser, read_file};
 use spoor_segment::{Builder, Router, build_segment};
 use spoor_store::testing::{Faults, FaultyStore};
 use spoor_store::{Store, object_path, put_immutable};
+use spoor_upkeep::cold_storage::Setting;
 use spoor_upkeep::policy::Policy;
 use spoor_upkeep::router_policy::routers_in;
 use spoor_upkeep::{Config, Upkeep};
@@ -279,4 +282,36 @@ async fn a_router_that_takes_longer_than_uploads_may_wait_is_finished_and_a_dead
     for object in router.encode().1 {
         cluster.bucket.head(&object_path(&object.key(ObjectKind::Blob))).await.unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_router_is_not_built_again_for_the_last_days_of_its_members() {
+    let (cluster, node) = Cluster::with_merge_due().await;
+    let (catalog, upkeep) = (&node.catalog, cluster.upkeep(&node, only_routing()));
+    let mut router = sole_router(catalog, Router::is_wide).await;
+    drop(upkeep);
+    let write =
+        async |registers| catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await.unwrap();
+    let expire_in = async |days: i64| {
+        let from = Timestamp::from_seconds(-days * 86_400);
+        catalog.commit(Command::Retain { source: SourceId(1), from }).await.unwrap();
+    };
+    let is_due = || only_routing().debt(&catalog.latest(), SIXTH, Timestamp(0)).segments > 0;
+
+    // As if nine tenths of its members were gone.
+    router.log_bytes *= 10;
+    let ((value, blobs), name) = (router.encode(), Router::register_name(router.id()));
+    let expected = catalog.latest().register(&name).map(|it| it.version);
+    write(vec![RegisterUpdate {
+        name,
+        expected,
+        change: RegisterChange::Set { value: value.into(), blobs },
+    }])
+    .await;
+    expire_in(30).await;
+    let record = RegisterUpdate::set(format!("cold/{}", router.id()), None, "{}");
+    write(vec![Setting::default().update(&catalog.latest()), record]).await;
+    assert!(is_due());
+    expire_in(10).await;
+    assert!(!is_due());
 }

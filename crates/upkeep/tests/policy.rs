@@ -9,6 +9,8 @@ use rand::{RngExt, SeedableRng};
 use spoor_catalog::{FIFTH, SIXTH};
 use spoor_model::{ObjectId, SegmentId, SegmentMeta, SourceId, TimeRange, Timestamp};
 use spoor_segment::MAX_BLOCKS;
+use spoor_store::StorageClass;
+use spoor_upkeep::cold_storage::{ClassRecord, Setting, Standing};
 use spoor_upkeep::policy::{Candidate, Merge, Policy};
 use spoor_upkeep::router_policy::{Built, RouterPolicy, Routing};
 
@@ -35,8 +37,10 @@ fn segment(id: u64, from: i64, to: i64, log_bytes: u64, level: u8) -> SegmentMet
 
 fn plan(segments: &[SegmentMeta], hidden_files: usize, retained_from: Timestamp) -> Vec<Merge> {
     let added_at = NOW.minus(Duration::from_secs(60));
-    let candidates: Vec<_> =
-        segments.iter().map(|meta| Candidate { meta, hidden_files, added_at, is_internal: false }).collect();
+    let candidates: Vec<_> = segments
+        .iter()
+        .map(|meta| Candidate { meta, hidden_files, added_at, is_cold: false, is_internal: false })
+        .collect();
     Policy::default().plan(&candidates, true, |_| retained_from, NOW)
 }
 
@@ -131,6 +135,7 @@ fn a_burst_is_merged_once_when_it_ends_but_a_trickle_or_a_long_flood_does_not_wa
                 meta,
                 hidden_files: 0,
                 added_at: added_at(meta.id.born),
+                is_cold: false,
                 is_internal: false,
             })
             .collect();
@@ -170,6 +175,7 @@ fn in_a_large_index_fresh_segments_do_not_wait_by_the_hundred() {
             meta,
             hidden_files: 0,
             added_at: NOW,
+            is_cold: false,
             is_internal: false,
         });
         Policy::default().plan(&Vec::from_iter(candidates), true, |_| Timestamp::MIN, NOW).len()
@@ -184,6 +190,7 @@ fn the_audit_log_is_merged_apart() {
         meta,
         hidden_files: 0,
         added_at: NOW,
+        is_cold: false,
         is_internal: meta.id.born % 2 == 1,
     });
     let merges = Policy::default().plan(&Vec::from_iter(candidates), true, |_| Timestamp::MIN, NOW);
@@ -210,7 +217,7 @@ fn route_in(format: u16, segments: &[SegmentMeta], routers: &[Built], age_second
     let added_at = NOW.minus(Duration::from_secs(age_seconds));
     let candidates: Vec<_> = segments
         .iter()
-        .map(|meta| Candidate { meta, hidden_files: 0, added_at, is_internal: false })
+        .map(|meta| Candidate { meta, hidden_files: 0, added_at, is_cold: false, is_internal: false })
         .collect();
     RouterPolicy::default().plan(format, &candidates, routers, |_| false, NOW)
 }
@@ -346,6 +353,7 @@ impl Year {
                 meta: &it.meta,
                 hidden_files: 0,
                 added_at: it.added_at,
+                is_cold: false,
                 is_internal: false,
             })
             .collect();
@@ -379,6 +387,7 @@ impl Year {
                 meta: &open.meta,
                 hidden_files: 0,
                 added_at: open.added_at,
+                is_cold: false,
                 is_internal: false,
             })
             .collect();
@@ -502,4 +511,90 @@ fn hidden_files_stay_bounded_when_each_final_segment_has_too_few_to_count_as_was
     assert_eq!(plan(&segments, 3_000, Timestamp::MIN), []);
     let left = segments.len() - plan(&segments, 10_000, Timestamp::MIN).len();
     assert_eq!(left, spoor_catalog::Segment::HIDDEN_FILES_IN_ALL / 10_000);
+}
+
+fn old_candidate(meta: &SegmentMeta, hidden_files: usize, is_cold: bool) -> Candidate<'_> {
+    Candidate { meta, hidden_files, added_at: meta.time.to, is_internal: false, is_cold }
+}
+
+/// Of two sources, over day 100.
+fn old_segment(level: u8) -> SegmentMeta {
+    SegmentMeta {
+        sources: vec![SourceId(0), SourceId(1)],
+        ..segment(1, 100 * DAY, 101 * DAY, 1 << 30, level)
+    }
+}
+
+/// Each source keeps its lines from that hour of day 100 on.
+fn bounds(hours: [i64; 2]) -> impl Fn(SourceId) -> Timestamp {
+    move |SourceId(source)| Timestamp::from_seconds(100 * DAY + hours[source as usize] * 3_600)
+}
+
+#[test]
+fn a_cold_segment_is_not_read_for_a_rewrite_just_before_all_of_it_goes() {
+    const LONG_AGO: i64 = -2_000;
+    let meta = old_segment(4);
+    for (hours, hidden_files, if_hot, if_cold) in [
+        ([12, 12], 0, true, false),
+        ([24, 23], 0, true, false),
+        ([24, 24], 0, true, true),
+        // Expired lines are not kept for the sake of a source with a far longer retention.
+        ([24, LONG_AGO], 0, true, true),
+        ([LONG_AGO; 2], 7, true, false),
+        ([LONG_AGO; 2], 8, true, true),
+    ] {
+        let is_rewritten = [false, true].map(|is_cold| {
+            let candidates = [old_candidate(&meta, hidden_files, is_cold)];
+            !Policy::default().plan(&candidates, true, bounds(hours), NOW).is_empty()
+        });
+        assert_eq!(is_rewritten, [if_hot, if_cold], "{hours:?}, {hidden_files} hidden");
+    }
+}
+
+#[test]
+fn a_segment_is_left_alone_only_if_it_is_final_and_outlasts_a_cold_class_s_least_charge() {
+    for (level, days_left, expected) in [(4, 22, true), (3, 22, false), (4, 20, false)] {
+        let meta = old_segment(level);
+        let is_left = Policy::default().leaves_alone(
+            &old_candidate(&meta, 0, false),
+            bounds([-24 * days_left; 2]),
+            NOW,
+        );
+        assert_eq!(is_left, expected, "level {level}, {days_left} days");
+    }
+}
+
+#[test]
+fn a_segment_waits_for_its_router_for_as_long_again() {
+    let is_time =
+        |days: u64, is_routed| Setting::default().is_time(Duration::from_hours(24 * days), is_routed);
+    assert_eq!([6, 7].map(|days| is_time(days, true)), [false, true]);
+    assert_eq!([13, 14].map(|days| is_time(days, false)), [false, true]);
+}
+
+#[test]
+fn a_change_of_class_waits_for_the_least_time_if_it_is_to_a_colder_one_and_spares_what_expires_soon() {
+    let classes = [StorageClass::new("hot", 0), StorageClass::new("cool", 30), StorageClass::new("cold", 90)];
+    for (days_in_cool, is_finished, expires_soon, expected) in [
+        (1, true, false, [true, false, false]),
+        (30, true, false, [true, false, true]),
+        (30, false, false, [true, false, false]),
+        (30, false, true, [false; 3]),
+    ] {
+        let since = NOW.minus(Duration::from_hours(24 * days_in_cool));
+        let record = Some(ClassRecord { class: "cool".into(), since, bytes: 1 });
+        let standing = Standing { record, is_finished, expires_soon };
+        assert_eq!(classes.map(|wanted| standing.is_due(&classes, wanted, NOW)), expected, "{standing:?}");
+    }
+}
+
+#[test]
+fn a_router_has_stopped_growing_once_it_has_no_room_for_a_later_one() {
+    let stopped = |terabytes: &[u64], estate_terabytes: u64| {
+        let routers = (0..).zip(terabytes).map(|(day, it)| (it << 40, Timestamp::from_seconds(day * DAY)));
+        RouterPolicy::default().have_stopped_growing(&Vec::from_iter(routers), estate_terabytes << 40)
+    };
+    assert_eq!(stopped(&[1_100, 1_300, 1_100, 200, 20], 4_000), [true, true, false, false, false]);
+    assert_eq!(stopped(&[1_300], 1_300), [true]);
+    assert_eq!(stopped(&[16_000, 1_300], 100_000), [true, false]);
 }

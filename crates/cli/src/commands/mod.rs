@@ -3,6 +3,7 @@
 pub mod alerts;
 pub mod backup;
 pub mod catalog;
+pub mod cold_storage;
 pub mod demo;
 pub mod destination;
 pub mod group;

@@ -6,6 +6,7 @@ mod buckets;
 mod cases;
 mod changes;
 mod clouds;
+mod cold_storage;
 mod commands;
 mod computed;
 mod detection;

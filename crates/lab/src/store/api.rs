@@ -15,7 +15,7 @@ use tempfile::TempPath;
 
 use super::disk::{Disk, Wait, read_chunk};
 use super::listing::{Query, position_after, siblings, spell_in_listing};
-use super::object::Meta;
+use super::object::{ColdClass, Meta};
 use super::request::{decode, key_of};
 use super::shards::Shards;
 
@@ -48,10 +48,17 @@ impl Api {
         name: String,
         chunks: impl Iterator<Item = io::Result<Bytes>> + Send + 'static,
         parts: usize,
+        class: Option<StorageClass>,
         conditions: Conditions,
     ) -> S3Result<Meta> {
-        self.on_disk(move |disk| disk.write(&name, chunks, parts, |current| conditions.check_write(current)))
-            .await?
+        let class = match class.as_ref().map(StorageClass::as_str) {
+            None | Some("STANDARD") => None,
+            Some(name) => Some(ColdClass::named(name).ok_or_else(|| s3_error!(InvalidStorageClass))?),
+        };
+        self.on_disk(move |disk| {
+            disk.write(&name, chunks, parts, class, |current| conditions.check_write(current))
+        })
+        .await?
     }
 }
 
@@ -87,6 +94,10 @@ fn holds(condition: &ETagCondition, meta: Meta) -> bool {
 
 fn etag(meta: Meta) -> Option<ETag> {
     Some(ETag::Strong(meta.etag()))
+}
+
+fn class(meta: Meta) -> Option<StorageClass> {
+    meta.class.map(|ColdClass(name)| StorageClass::from_static(name))
 }
 
 /// In whole seconds, as on S3.
@@ -133,6 +144,7 @@ fn get(disk: &Disk, input: &GetObjectInput, wait: Wait) -> io::Result<S3Result<G
         body: Some(StreamingBlob::wrap(futures::stream::iter([Ok(first)]).chain(later))),
         content_length: Some((span.end - span.start) as i64),
         content_range: input.range.map(|_| format!("bytes {}-{}/{}", span.start, span.end - 1, meta.size)),
+        storage_class: class(meta),
         e_tag: etag(meta),
         last_modified: modified(meta),
         ..Default::default()
@@ -167,6 +179,7 @@ impl S3 for Api {
         Conditions { if_match, if_none_match }.check_read(meta)?;
         Ok(S3Response::new(HeadObjectOutput {
             content_length: Some(meta.size as i64),
+            storage_class: class(meta),
             e_tag: etag(meta),
             last_modified: modified(meta),
             ..Default::default()
@@ -174,9 +187,11 @@ impl S3 for Api {
     }
 
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
-        let PutObjectInput { bucket, key, body, if_match, if_none_match, .. } = request.input;
+        let PutObjectInput { bucket, key, body, if_match, if_none_match, storage_class, .. } = request.input;
         let conditions = Conditions { if_match, if_none_match };
-        let meta = self.write(format!("{bucket}/{key}"), chunks_of(body).await?, 0, conditions).await?;
+        let meta = self
+            .write(format!("{bucket}/{key}"), chunks_of(body).await?, 0, storage_class, conditions)
+            .await?;
         Ok(S3Response::new(PutObjectOutput { e_tag: etag(meta), ..Default::default() }))
     }
 
@@ -198,7 +213,9 @@ impl S3 for Api {
         }
         let bytes = BodyExt::collect(source.into_body()).await.map_err(internal)?.to_bytes();
         let name = format!("{}/{}", input.bucket, input.key);
-        let meta = self.write(name, std::iter::once(Ok(bytes)), 0, Conditions::default()).await?;
+        let meta = self
+            .write(name, std::iter::once(Ok(bytes)), 0, input.storage_class, Conditions::default())
+            .await?;
         let result =
             CopyObjectResult { e_tag: etag(meta), last_modified: modified(meta), ..Default::default() };
         Ok(S3Response::new(CopyObjectOutput { copy_object_result: Some(result), ..Default::default() }))
@@ -328,7 +345,7 @@ impl S3 for Api {
         let parts = chosen.len();
         let chunks = chosen.into_iter().map(|(path, _)| std::fs::read(&*path).map(Bytes::from));
         let meta = self
-            .write(format!("{bucket}/{key}"), chunks, parts, Conditions { if_match, if_none_match })
+            .write(format!("{bucket}/{key}"), chunks, parts, None, Conditions { if_match, if_none_match })
             .await?;
         self.uploads.lock().remove(&upload_id);
         Ok(S3Response::new(CompleteMultipartUploadOutput {

@@ -19,6 +19,11 @@ pub struct Tally {
     pub connections: u64,
     pub bytes_in: u64,
     pub bytes_out: u64,
+    /// Reads of objects in a cold storage class.
+    #[serde(default)]
+    pub cold_requests: u64,
+    #[serde(default)]
+    pub cold_bytes: u64,
     /// How much later than planned the replies began, in all. It shows when the store itself is being measured.
     pub late_micros: u64,
 }
@@ -37,6 +42,8 @@ impl Tally {
             connections: operation(self.connections, other.connections),
             bytes_in: operation(self.bytes_in, other.bytes_in),
             bytes_out: operation(self.bytes_out, other.bytes_out),
+            cold_requests: operation(self.cold_requests, other.cold_requests),
+            cold_bytes: operation(self.cold_bytes, other.cold_bytes),
             late_micros: operation(self.late_micros, other.late_micros),
         }
     }

@@ -20,7 +20,7 @@ use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128};
 
 use super::listing::{self, Page, Query};
-use super::object::{Meta, Object};
+use super::object::{ColdClass, Meta, Object};
 
 const READ_CHUNK: u64 = 512 << 10;
 
@@ -79,8 +79,12 @@ impl Disk {
             let key = entry.path().strip_prefix(directory)?.to_str().context("a file name is not UTF-8")?;
             if entry.file_type().is_file() && wanted(key) {
                 let (size, modified) = (entry.metadata()?.len(), entry.metadata()?.modified()?);
-                let meta =
-                    Meta { size, modified, hash: xxh3_128(&postcard::to_stdvec(&(key, size, modified))?) };
+                let meta = Meta {
+                    size,
+                    modified,
+                    class: None,
+                    hash: xxh3_128(&postcard::to_stdvec(&(key, size, modified))?),
+                };
                 let object = Object { meta, preloaded_from: Some(entry.path().into()) };
                 self.objects.write().entry(format!("{bucket}/{key}")).or_insert(object);
             }
@@ -109,11 +113,13 @@ impl Disk {
         name: &str,
         chunks: impl Iterator<Item = io::Result<Bytes>>,
         parts: usize,
+        class: Option<ColdClass>,
         check: impl FnOnce(Option<Meta>) -> Result<(), Refusal>,
     ) -> io::Result<Result<Meta, Refusal>> {
         let (mut file, mut meta) = self.stage(chunks)?;
         // As on S3, the same bytes get another ETag if they come in parts.
         meta.hash ^= parts as u128;
+        meta.class = class;
         file.write_all(&trailer(name, meta)?)?;
         file.as_file().sync_data()?;
 
@@ -155,6 +161,7 @@ impl Disk {
             Meta {
                 size,
                 hash: hasher.digest128(),
+                class: None,
                 modified: SystemTime::UNIX_EPOCH + self.now().as_duration().unsigned_abs(),
             },
         ))

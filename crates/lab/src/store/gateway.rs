@@ -28,7 +28,7 @@ use super::disk::Disk;
 use super::faults::{ConnectionFate, Failure, Fate, Faults, Refusal};
 use super::meter::{self, Demand, Limits, Meter};
 use super::pause_until;
-use super::request::{self, Target, key_of};
+use super::request::{self, Kind, Target, key_of};
 use super::shards::{CALL_PATH, FORWARDED, Shards};
 
 pub struct Gateway {
@@ -154,7 +154,13 @@ impl Gateway {
                 s3_error(StatusCode::BAD_REQUEST, "KMS.DisabledException")
             }
             _ => self.route(&target, fate.limits, request).await.inspect(|response| {
-                tally.lock().throttled += u64::from(response.status() == StatusCode::SERVICE_UNAVAILABLE);
+                let mut tally = tally.lock();
+                tally.throttled += u64::from(response.status() == StatusCode::SERVICE_UNAVAILABLE);
+                if response.headers().contains_key("x-amz-storage-class") {
+                    tally.cold_requests += 1;
+                    tally.cold_bytes +=
+                        content_length(response).filter(|_| target.kind == Kind::Get).unwrap_or(0);
+                }
             }),
         };
         pause_until(arrived + fate.delay).await;

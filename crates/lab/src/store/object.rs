@@ -10,6 +10,18 @@ pub struct Meta {
     pub size: u64,
     pub hash: u128,
     pub modified: SystemTime,
+    /// Kept only in memory.
+    #[serde(skip)]
+    pub class: Option<ColdClass>,
+}
+
+#[derive(Clone, Copy)]
+pub struct ColdClass(pub &'static str);
+
+impl ColdClass {
+    pub fn named(name: &str) -> Option<Self> {
+        ["STANDARD_IA", "GLACIER_IR"].into_iter().find(|known| *known == name).map(Self)
+    }
 }
 
 impl Meta {

@@ -5,6 +5,7 @@ mod backtest;
 mod backups;
 mod body;
 mod change;
+mod cold_storage;
 mod destinations;
 mod drafts;
 mod exceptions;
@@ -79,6 +80,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/alerts", get(alerts::list))
         .route("/alerts/{id}", get(alerts::show))
         .route("/alert-retention", get(alerts::retention))
+        .route("/cold-storage", get(cold_storage::show))
         .route("/destinations", get(destinations::list))
         .route("/tokens", get(tokens::list))
         .route("/groups", get(groups::list))
@@ -105,6 +107,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/destinations", post(destinations::add))
         .route("/destinations/{name}", delete(destinations::remove))
         .route("/destinations/{name}/replay", post(destinations::replay))
+        .route("/cold-storage", post(cold_storage::set))
         .route("/backups", post(backups::create))
         .route("/take-over", post(backups::take_over))
         .route("/groups", post(groups::add))

@@ -19,6 +19,7 @@ use spoor_model::{Access, Tag};
 
 use super::listing::read_page;
 use super::protocol::{check_api_version, tag_of};
+use super::tiers::Tiers;
 use crate::s3::{RESERVED, RESERVED_IN_PATHS, no_retries, respell};
 use crate::{Cloud, OpenError, Provider, Refusal, object_key};
 
@@ -54,7 +55,7 @@ impl Cloud {
     }
 }
 
-fn failed(error: impl std::error::Error + Send + Sync + 'static) -> Error {
+pub(super) fn failed(error: impl std::error::Error + Send + Sync + 'static) -> Error {
     Error::Generic { store: STORE, source: error.into() }
 }
 
@@ -76,6 +77,11 @@ pub(crate) fn require_version(
 }
 
 impl Container {
+    /// `folder` is empty, or ends in a slash.
+    pub fn tiers(self, folder: String) -> Tiers {
+        Tiers { client: self.client, folder: format!("/{}/{folder}", self.name) }
+    }
+
     /// `target` follows the container's name.
     async fn send(&self, method: Method, target: &str) -> Result<HttpResponse> {
         let request = http::Request::builder().method(method).uri(format!("/{}{target}", self.name));

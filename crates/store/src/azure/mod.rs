@@ -7,6 +7,7 @@ mod account;
 mod container;
 mod listing;
 mod protocol;
+mod tiers;
 
 pub(crate) use container::require_version;
 pub(crate) use protocol::{advice, note_append_blob, sign};

@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use http::header::{CONTENT_LENGTH, DATE, ETAG, HOST, RANGE, USER_AGENT};
 use http::{HeaderMap, HeaderValue, Method, Uri};
 use hyper_util::client::proxy::matcher::Matcher;
-use object_store::aws::{AmazonS3, AmazonS3ConfigKey, AwsCredential};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
 use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
 use object_store::{ClientOptions, RetryConfig, StaticCredentialProvider};
 use parking_lot::Mutex;
@@ -121,17 +121,22 @@ impl Cloud {
         retries: bool,
     ) -> Result<(AmazonS3, Weak<Ranges>), OpenError> {
         let ranges = Ranges::new(self.service(Provider::Aws, name, access, retries)?, prefix);
-        let nobody = AwsCredential { key_id: String::new(), secret_key: String::new(), token: None };
         let builder = match mark(prefix) == prefix {
-            true => self.builder(),
+            true => self.client_builder(name),
             // A batch names its keys in its body, under checksums, where marks cannot be taken out.
-            false => self.builder().with_disable_bulk_delete(true),
+            false => self.client_builder(name).with_disable_bulk_delete(true),
         };
         // Only the library knows the headers with which a key of the customer's own is sent.
         let own_key =
             "aws_sse_customer_key_base64".parse().ok().and_then(|key| builder.get_config_value(&key));
         let shortcut = if own_key.is_some() { Weak::new() } else { Arc::downgrade(&ranges) };
-        let builder = builder
+        Ok((builder.with_http_connector(Connector(ranges)).build()?, shortcut))
+    }
+
+    /// It needs a connector, which addresses and signs.
+    pub(super) fn client_builder(&self, name: &str) -> AmazonS3Builder {
+        let nobody = AwsCredential { key_id: String::new(), secret_key: String::new(), token: None };
+        self.builder()
             .with_bucket_name(name)
             // Where the library thinks that it sends to, and says so in its errors.
             .with_config(AmazonS3ConfigKey::S3Endpoint, format!("s3://{}", name.replace([':', '/'], "-")))
@@ -140,8 +145,6 @@ impl Cloud {
             .with_credentials(Arc::new(StaticCredentialProvider::new(nobody)))
             .with_skip_signature(true)
             .with_retry(no_retries())
-            .with_http_connector(Connector(ranges));
-        Ok((builder.build()?, shortcut))
     }
 
     /// For requests that the library cannot make. Their paths start at the bucket.
@@ -274,6 +277,11 @@ impl Service {
         let asked = tokio::time::Instant::now();
         let (mut head, body) = self.send(request).await?.into_parts();
         let body = body.bytes().await.map_err(|error| Refusal::unreachable(&format!("{self:?}"), &error))?;
+        // A copy that takes long is answered before it ends, and so can fail inside a 200.
+        if request.method() == Method::PUT && head.status.is_success() && has_root(&body, &["Error"]) {
+            let complaint = Complaint::read(http::StatusCode::INTERNAL_SERVER_ERROR, body.into()).await;
+            return Err(complaint.refusal_with(None));
+        }
         let is_foreign = || match *request.method() {
             Method::PUT => !is_a_receipt(&body),
             _ => is_listing(request) && !holds_a_listing(&body),

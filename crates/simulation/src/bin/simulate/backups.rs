@@ -198,5 +198,8 @@ pub async fn check_restored(
     for key in batches.try_collect::<Vec<_>>().await?.into_iter().chain(ledger.named_objects()) {
         world.bucket.head(&key).await.with_context(|| format!("{key} is only in the backup"))?;
     }
+    if world.has_cold_storage {
+        crate::cold::check(world, snapshot).await?;
+    }
     Ok(())
 }

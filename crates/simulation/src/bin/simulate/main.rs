@@ -5,6 +5,7 @@
 
 mod backups;
 mod chores;
+mod cold;
 mod copies;
 mod crews;
 mod determinism;
@@ -61,6 +62,9 @@ struct Options {
     /// Instead overwrites, rebuilds, dismisses and changes the retention, while the store gives false answers.
     #[arg(long, conflicts_with_all = ["plant", "doom", "restore"])]
     chores: bool,
+    /// Makes small segments final, and moves them and their routers to a cold storage class.
+    #[arg(long, conflicts_with = "chores")]
+    cold: bool,
     /// Prints every event.
     #[arg(long)]
     trace: bool,
@@ -73,9 +77,9 @@ fn main() -> anyhow::Result<ExitCode> {
 }
 
 async fn run(
-    Options { seed, plant, doom, relapse, restore, chores, trace, .. }: Options,
+    Options { seed, plant, doom, relapse, restore, chores, cold, trace, .. }: Options,
 ) -> anyhow::Result<String> {
-    let world = world::World::new(seed, plant, trace);
+    let world = world::World::new(seed, plant, cold, trace);
     let mut violation = world.violation.subscribe();
     let play = async {
         if chores {
@@ -109,7 +113,7 @@ fn run_one(options: Options) -> anyhow::Result<usize> {
 }
 
 fn run_many(
-    Options { seed, count, plant, doom, relapse, restore, chores, .. }: Options,
+    Options { seed, count, plant, doom, relapse, restore, chores, cold, .. }: Options,
 ) -> anyhow::Result<usize> {
     let (program, seeds) = (std::env::current_exe()?, seed..seed + count);
     let plant =
@@ -123,6 +127,7 @@ fn run_many(
             .args(relapse.then_some("--relapse"))
             .args(restore.then_some("--restore"))
             .args(chores.then_some("--chores"))
+            .args(cold.then_some("--cold"))
             .status()
     };
     let statuses: Vec<_> = seeds.into_par_iter().map(run).collect::<Result<_, _>>()?;

@@ -18,7 +18,7 @@ use crate::displacing::Heads;
 use crate::logs::{FileName, RULES, START, Version, overwrites, source_name, source_url};
 use crate::workload::{every_file, every_line};
 use crate::world::{Machine, Node, World};
-use crate::{crews, half_broken, nemesis, searching};
+use crate::{cold, crews, half_broken, nemesis, searching};
 
 const EPISODES: usize = 10;
 /// The last is removed midway.
@@ -38,6 +38,9 @@ pub async fn play(world: &Arc<World>, (doom, relapse): (Option<String>, bool), r
         Heads::collect(&world.bucket, Environment::seeded(world.below(u64::MAX), machines[0].clock.clone()))
             .await?;
     set_up(&first).await?;
+    if world.has_cold_storage {
+        cold::turn_on(&first).await?;
+    }
     drop(first);
     // So that no replica is still without the rules.
     sleep(Duration::from_secs(3)).await;
@@ -202,6 +205,9 @@ async fn settled(world: &World, node: &Node, windows_have_closed: bool) -> Resul
             listing.map_ok(|object| ObjectId::from_key(object.location.as_ref())).try_collect().await?;
         let named: BTreeSet<_> = named.into_iter().map(Some).collect();
         ensure!(stored == named, "{} {kind:?} objects are stored and {} named", stored.len(), named.len());
+    }
+    if world.has_cold_storage {
+        cold::check(world, snapshot).await?;
     }
     Ok(())
 }

@@ -44,6 +44,7 @@ pub struct World {
     pub is_restored: AtomicBool,
     /// The run writes and judges logs that the history knows nothing of.
     pub has_own_logs: AtomicBool,
+    pub has_cold_storage: bool,
     pub network: Network,
     pub plant: Option<Plant>,
     pub history: Mutex<History>,
@@ -94,13 +95,14 @@ impl Clock for SkewedClock {
 }
 
 impl World {
-    pub fn new(seed: u64, plant: Option<Plant>, trace: bool) -> Arc<Self> {
+    pub fn new(seed: u64, plant: Option<Plant>, has_cold_storage: bool, trace: bool) -> Arc<Self> {
         let began = Instant::now();
         Arc::new(Self {
             bucket: Arc::new(InMemory::new()),
             backup_bucket: Arc::new(InMemory::new()),
             is_restored: false.into(),
             has_own_logs: false.into(),
+            has_cold_storage,
             network: Network::default(),
             plant,
             history: Mutex::default(),
@@ -231,7 +233,10 @@ impl World {
             transport.clone(),
             &services,
             environment.clone(),
-            upkeep_config(),
+            match self.has_cold_storage {
+                true => crate::cold::configure(upkeep_config(), Arc::new(machine.link.clone())),
+                false => upkeep_config(),
+            },
         );
         let sender = Arc::new(Receiver { world: self.clone(), process: machine.process.clone() });
         let config = spoor_alerts::Config { sender, ..crate::crews::config(self.seed) };
