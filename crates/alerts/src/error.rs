@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{CatalogError, CommitError, SIXTH};
+use spoor_lists::ListsError;
 use spoor_model::Timestamp;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -38,6 +39,15 @@ impl From<CatalogError> for AlertsError {
 impl From<CommitError> for AlertsError {
     fn from(error: CommitError) -> Self {
         Self::Unavailable(error.to_string())
+    }
+}
+
+impl From<ListsError> for AlertsError {
+    fn from(error: ListsError) -> Self {
+        match error {
+            ListsError::Unavailable(_) | ListsError::Damaged(_) => Self::Unavailable(error.to_string()),
+            _ => Self::Invalid(error.to_string()),
+        }
     }
 }
 

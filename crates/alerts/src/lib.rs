@@ -15,6 +15,7 @@ mod error;
 mod expiry;
 mod held;
 mod history;
+mod hunting;
 mod line_search;
 mod listing;
 mod lookup;
@@ -179,8 +180,11 @@ impl Alerts {
             let revisions = catalog.keep_running(revising::DUTY, || revising::run(&this.backend, &search));
             let spans = catalog.keep_running(spans::DUTY, || spans::keep_up(&this.backend));
             let folding = catalog.keep_running(triage::DUTY, || triage::keep_folding(&this.backend));
+            let lists = hunting::expire_entries(&this.backend, this.rules.lists());
             this.stopping
-                .run_until_cancelled(async { tokio::join!(rules, expiry, ids, revisions, spans, folding) })
+                .run_until_cancelled(async {
+                    tokio::join!(rules, expiry, ids, revisions, spans, folding, lists)
+                })
                 .await
         };
         alerts.tasks.spawn(alerts.aborting.clone().run_until_cancelled_owned(chores));

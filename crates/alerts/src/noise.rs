@@ -31,7 +31,7 @@ pub struct Noise {
 /// Of the live alerts of the present rules, the noisiest first.
 pub(crate) async fn since(backend: &Backend, book: &RuleBook, since: Timestamp) -> Result<Vec<Noise>> {
     let ledger = backend.catalog.confirmed_ledger().await?;
-    let rules = book.for_snapshot(ledger.snapshot()).await?;
+    let rules = book.as_written(ledger.snapshot()).await?;
     let (mut triage, mut by_rule) = (Reader::new(backend, ledger.snapshot())?, BTreeMap::<_, Noise>::new());
     let sought = Sought { rule: None, since: Some(since), positions: 0..u64::MAX, newest_first: false };
     let mut sections = spans::sections(backend.clone(), ledger, sought);

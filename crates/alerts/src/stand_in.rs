@@ -31,7 +31,7 @@ impl SectionRef {
         };
         tracing::error!(%error, alerts = self.matches, "the evidence of some alerts cannot be read");
         let snapshot = backend.catalog.latest();
-        let rules = match book.for_snapshot(&snapshot).await {
+        let rules = match book.as_written(&snapshot).await {
             Err(AlertsError::RulesLost(_)) => Default::default(),
             rules => rules?,
         };

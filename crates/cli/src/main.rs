@@ -13,7 +13,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 use commands::{
-    alerts, backup, catalog, cold_storage, demo, destination, group, node, query, restore, rule, saved,
+    alerts, backup, catalog, cold_storage, demo, destination, group, list, node, query, restore, rule, saved,
     search, session, source, status, sweep, token, up,
 };
 
@@ -68,6 +68,9 @@ enum Command {
     /// Add, list, remove, test or backtest detection rules
     #[command(subcommand)]
     Rule(rule::Command),
+    /// Store lists of indicators and tables, and watch them
+    #[command(subcommand)]
+    List(list::Command),
     /// List recorded alerts
     Alerts(alerts::Args),
     /// Say where alerts are sent
@@ -171,6 +174,7 @@ fn run(Cli { mut connection, command }: Cli) -> Result<ExitCode> {
         Command::Sweep(args) => return block_on(sweep::run(args, client()?)),
         Command::Query(command) => return block_on(query::run(command, client()?)),
         Command::Saved(command) => return block_on(saved::run(command, client()?)),
+        Command::List(command) => return block_on(list::run(command, client()?)),
         Command::Rule(command) => return block_on(rule::run(command, client()?)),
     }
     Ok(ExitCode::SUCCESS)

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use spoor_alerts::AlertsError;
 use spoor_catalog::{CatalogError, CommitError, Refusal};
+use spoor_lists::ListsError;
 use spoor_search::SearchError;
 
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
@@ -115,6 +116,16 @@ impl From<AlertsError> for ApiError {
             AlertsError::Damaged(_) | AlertsError::RulesLost(_) => StatusCode::INTERNAL_SERVER_ERROR,
         };
         Self::new(status, error)
+    }
+}
+
+impl From<ListsError> for ApiError {
+    fn from(error: ListsError) -> Self {
+        match error {
+            ListsError::Doubtful(_) => Self::new(StatusCode::CONFLICT, error),
+            ListsError::TooLarge(_) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, error),
+            other => SearchError::from(other).into(),
+        }
     }
 }
 

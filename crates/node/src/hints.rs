@@ -149,7 +149,9 @@ impl FollowUp {
         if self.request.from.is_some() && self.request.from == self.request.to {
             return vec![EMPTY_RANGE.to_owned()];
         }
-        let habits = self.searcher.read_query(&self.request, spoor_query::hints).await.unwrap_or_default();
+        let mut habits =
+            self.searcher.read_query(&self.request, spoor_query::hints).await.unwrap_or_default();
+        habits.extend(self.searcher.hints_on_lists(&self.query));
         let mut tested = Vec::new();
         for (field, test) in self.query.pipeline.compared_fields() {
             add_wanted(field, test, &mut tested);
@@ -359,7 +361,7 @@ fn wanted_fields<'a>(filter: &'a Expr, into: &mut Wanted<'a>) {
         Expr::Leaf(Leaf { field: Some(field), test: Test::FieldRef { other, .. } }) => {
             [field, other].into_iter().for_each(|it| add_wanted(it, &Test::Exists, into));
         }
-        Expr::Leaf(Leaf { field: Some(field), test: Test::Subsearch(_) }) => {
+        Expr::Leaf(Leaf { field: Some(field), test: Test::Subsearch(_) | Test::List(_) }) => {
             add_wanted(field, &Test::Exists, into)
         }
         Expr::Leaf(Leaf { field: Some(field), test }) => add_wanted(field, test, into),

@@ -179,6 +179,7 @@ impl RunningNode {
                 opener: index_and_backup.into_iter().fold(stores, spoor_search::with_backup),
                 threads,
             }),
+            lists: Some(alerts.rules().lists().clone()),
             cursor_key: authority.shared_key(&format!("cursors{fork}")),
             ..config.search
         };

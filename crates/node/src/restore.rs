@@ -18,6 +18,7 @@ use crate::audit::store_alone;
 pub const CHECKS: Checks = Checks {
     blob_is_corrupt: |register, value, bytes| {
         spoor_alerts::blob_is_corrupt(register, bytes)
+            || spoor_lists::blob_is_corrupt(register, bytes)
             || spoor_indexer::baseline_is_corrupt(register, value, bytes)
     },
     batch_is_corrupt: spoor_alerts::batch_is_corrupt,

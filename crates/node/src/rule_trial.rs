@@ -5,6 +5,7 @@ use std::io::Read;
 
 use anyhow::{Context, Result, bail};
 use serde_json::{Value, json};
+use spoor_alerts::RuleBook;
 use spoor_model::{Source, SourceId, SourceSettings, Timestamp};
 use spoor_rules::{Finding, MayHold, Rule, RuleKind, RuleSet, Trial};
 use spoor_search::Reservation;
@@ -30,13 +31,22 @@ pub fn load_rules(yaml: &[u8]) -> Result<Vec<Rule>> {
     load_drafts(yaml, &RuleSet::default())
 }
 
-pub(crate) fn load_drafts(yaml: &[u8], saved: &RuleSet) -> Result<Vec<Rule>> {
+fn load_drafts(yaml: &[u8], saved: &RuleSet) -> Result<Vec<Rule>> {
     let rules = spoor_rules::load_over(yaml, &Default::default(), |id| saved.get(id));
     let rules = rules.into_iter().collect::<Result<Vec<_>, _>>()?;
     if rules.is_empty() {
         bail!("it holds no rule");
     }
     Ok(rules)
+}
+
+/// With the stored lists that they name. It blocks, so call it off the threads that serve.
+pub(crate) fn load_drafts_to_try(yaml: &str, saved: &RuleSet, book: &RuleBook) -> Result<Vec<Rule>> {
+    let drafts = load_drafts(yaml.as_bytes(), saved)?;
+    match drafts.iter().all(|rule| rule.lists().is_empty()) {
+        true => Ok(drafts),
+        false => Ok(tokio::runtime::Handle::current().block_on(book.bind_lists(drafts))?),
+    }
 }
 
 pub(crate) fn check_number(drafts: &[Rule]) -> Result<()> {

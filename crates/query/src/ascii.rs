@@ -29,7 +29,10 @@ impl Test {
             Self::Domain(name) => name.is_ascii(),
             Self::Joined { test, .. } | Self::InUrl(_, test) => test.is_ascii(),
             Self::AsWritten(expr) => expr.tests_only_ascii(),
-            Self::Regex(_) | Self::FieldRef { .. } | Self::Subsearch(_) | Self::Steps(_) => false,
+            Self::Indicators(targets) => targets.iter().all(|it| it.to_index_expr().tests_only_ascii()),
+            Self::Regex(_) | Self::FieldRef { .. } | Self::Subsearch(_) | Self::List(_) | Self::Steps(_) => {
+                false
+            }
             Self::Network { .. }
             | Self::Mac { .. }
             | Self::Compare(..)

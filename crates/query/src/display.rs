@@ -7,8 +7,8 @@ use std::fmt::{self, Display, Formatter};
 use crate::compute::Definition;
 use crate::parse::{DURATION_UNITS, has_star_at_an_end, is_bare_field, quote};
 use crate::{
-    Addition, Aggregate, Edge, Expr, Formula, Input, Key, Leaf, LineStep, Measure, Part, Pattern, Pipeline,
-    Query, Relation, RowOperator, SortKey, Test,
+    Addition, Aggregate, Edge, Expr, Formula, Input, Key, Leaf, LineStep, Lookup, Measure, Part, Pattern,
+    Pipeline, Query, Relation, RowOperator, SortKey, Target, Test,
 };
 
 /// Quoted wherever the bare name could be read as something else.
@@ -109,6 +109,8 @@ impl Display for Leaf {
             }
             Test::Since(time) => write!(f, "since({time})"),
             Test::Subsearch(query) => write!(f, "{}(search {query})", head(" in ")),
+            Test::List(list) => write!(f, "{}list({list})", head(" in ")),
+            Test::Indicators(targets) => write!(f, "({})", Expr::any(targets.iter().map(Target::to_expr))),
             Test::Format(format) => write!(f, "format({format})"),
         }
     }
@@ -159,6 +161,13 @@ impl Display for Addition {
         match self {
             Self::Eval { name: field, formula } => write!(f, "eval {} = {formula}", name(field)),
             Self::Parse { input, regex, .. } => write!(f, "parse {input} /{regex}/"),
+            Self::Lookup(Lookup { list, key, outputs, .. }) => {
+                let output = |(title, field): &(String, String)| match title == field {
+                    true => name(title).to_string(),
+                    false => format!("{} as {}", name(title), name(field)),
+                };
+                write!(f, "lookup {list} by {key} output {}", joined(outputs, ", ", output))
+            }
         }
     }
 }

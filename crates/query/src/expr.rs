@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
+use std::sync::Arc;
 
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
@@ -9,7 +10,7 @@ use spoor_model::Timestamp;
 use spoor_records::{FieldPath, composed};
 
 use crate::text::{Mac, Network, Number};
-use crate::{Addition, Input, Part, Pattern};
+use crate::{Addition, Input, Part, Pattern, Target};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Expr {
@@ -242,6 +243,11 @@ pub enum Test {
     Steps(Vec<LineStep>),
     /// The field equals one of the values that this query gives. No matcher takes it, so [bind](crate::parse_bound) it first.
     Subsearch(String),
+    /// The field is a key of this stored list; with no field, the record holds one of its indicators. No matcher takes it
+    /// until it is [bound](Expr::with_lists).
+    List(String),
+    /// The record holds one of these. It has no field.
+    Indicators(Arc<[Target]>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

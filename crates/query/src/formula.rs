@@ -1,10 +1,10 @@
-//! What `eval` and `parse` ask for, as it was parsed. [`crate::compute`] works it out.
+//! What `eval`, `parse` and `lookup` ask for, as it was parsed. [`crate::compute`] works it out.
 
 use serde::{Deserialize, Serialize};
 use spoor_model::Timestamp;
 
-use crate::Input;
 use crate::text::Number;
+use crate::{Input, Lookup};
 
 /// A stage that adds fields to a line, or columns to a row.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,6 +19,7 @@ pub enum Addition {
         /// What the name of each group meant so far. It keeps that value where the group does not match.
         groups: Vec<(String, Option<Input>)>,
     },
+    Lookup(Lookup),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -41,6 +42,7 @@ impl Addition {
         match self {
             Self::Eval { name, .. } => vec![name],
             Self::Parse { groups, .. } => groups.iter().map(|(name, _)| &**name).collect(),
+            Self::Lookup(lookup) => lookup.outputs.iter().map(|(_, name)| &**name).collect(),
         }
     }
 
@@ -60,7 +62,7 @@ impl Addition {
             Self::Eval { formula, .. } => (formula.leaves().into_iter())
                 .filter_map(|leaf| if let Formula::Read(input) = leaf { Some(input) } else { None })
                 .collect(),
-            Self::Parse { input, .. } => vec![input],
+            Self::Parse { input, .. } | Self::Lookup(Lookup { key: input, .. }) => vec![input],
         }
     }
 
@@ -70,6 +72,7 @@ impl Addition {
                 .filter_map(|leaf| if let Formula::Regex(regex) = leaf { Some(&**regex) } else { None })
                 .collect(),
             Self::Parse { regex, .. } => vec![regex],
+            Self::Lookup(_) => Vec::new(),
         }
     }
 }

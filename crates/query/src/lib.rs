@@ -7,6 +7,8 @@ mod display;
 mod expr;
 mod formula;
 mod input;
+mod listed;
+mod lookup;
 mod matcher;
 mod parse;
 mod pattern;
@@ -18,6 +20,7 @@ mod scan;
 mod spellings;
 mod subsearch;
 mod sweep;
+mod target;
 pub mod text;
 
 pub use aggregate::{
@@ -28,12 +31,15 @@ pub use compute::{LineContext, Origin, TooMuchComputed};
 pub use expr::{Comparison, Expr, Leaf, LineStep, Relation, Test, TimeUnit, UrlPart};
 pub use formula::{Addition, Formula};
 pub use input::Input;
+pub use listed::{ListUse, Lists, Members};
+pub use lookup::{Lookup, LookupTable};
 pub use matcher::{Computation, ComputationBuffers, Interner, InvalidRegex, Matcher, SharedLists};
+pub use matcher::{IndicatorMatcher, SweepBuffers};
 pub use parse::{MAX_NESTING, MAX_QUERY_BYTES, ParseError, hints, parse, parse_duration};
 pub use parse::{
     Outline, first_call, hints_on_optional_terms, outline, parse_new_rule, parse_saved_rule, quote,
 };
-pub use parse::{may_have_subsearches, parse_bound, subsearches};
+pub use parse::{may_have_lists, may_have_subsearches, parse_bound, subsearches};
 pub use pattern::{Edge, Part, Pattern};
 pub use pipeline::{Aggregate, Function, Key, Measure, Pipeline, Query, RowOperator, SortKey};
 pub use pipeline::{NEEDS_UPGRADE, Row};
@@ -43,6 +49,7 @@ pub use scan::{Scan, ScanBuffers};
 pub use spellings::{Spellings, Variation};
 pub use subsearch::Bindings;
 pub use sweep::{
-    Indicator, IndicatorList, IndicatorMatcher, ListError, MAX_INDICATORS, Rejected, SweepBuffers, Target,
-    list_text, refang,
+    Feed, FeedEntry, FeedOptions, Indicator, IndicatorList, ListError, MAX_INDICATORS, Rejected, list_text,
+    refang,
 };
+pub use target::Target;

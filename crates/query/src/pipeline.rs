@@ -109,13 +109,14 @@ impl Query {
             _ => false,
         };
         self.filter.has_steps()
+            || !self.lists().is_empty()
             || matches!(&self.pipeline, Pipeline::Aggregate { aggregate, steps }
                 if is_new(aggregate) || steps.iter().any(is_new_step))
     }
 }
 
 /// Why a query is refused while such nodes may run.
-pub const NEEDS_UPGRADE: &str = "`eval`, `parse`, subsearches, percentiles, `values`, `first` and `last` need format 6: \
+pub const NEEDS_UPGRADE: &str = "`eval`, `parse`, lists, subsearches, percentiles, `values`, `first` and `last` need format 6: \
     upgrade every node first";
 
 impl Pipeline {

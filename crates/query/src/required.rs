@@ -33,6 +33,8 @@ pub struct Literal {
 const MAX_SPELLINGS: usize = 16;
 /// Each alternative for a parsed field takes several lookups in every segment.
 const MOST_PARTS_SOUGHT: usize = 100;
+/// Seeking more in raw text is no quicker than matching them.
+const MOST_INDICATORS_SOUGHT: usize = 1_000;
 
 impl Required {
     pub const NOTHING: Self = Self::All(Vec::new());
@@ -145,7 +147,12 @@ impl Test {
             Self::AsWritten(inner) => inner.required(),
             Self::InUrl(_, test) => test.required().after_anything(),
             Self::Joined { mark, test, .. } => test.required().cut_at(mark.unwrap_or(b'/').into()),
+            Self::Indicators(targets) if targets.len() <= MOST_INDICATORS_SOUGHT => {
+                Required::any(targets.iter().map(|target| target.to_index_expr().required()))
+            }
             Self::Compare(..)
+            | Self::Indicators(_)
+            | Self::List(_)
             | Self::Subsearch(_)
             | Self::Exists
             | Self::Null

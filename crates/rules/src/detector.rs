@@ -98,7 +98,7 @@ impl Detector {
 impl Rule {
     /// What its `eval` and `parse` add to a record that it matched, as a backtest's search gives them.
     fn computed_fields(&self, record: &Record<'_>) -> Row {
-        let (Some(computation), mut buffers) = (&self.body.additions, ComputationBuffers::default()) else {
+        let (Some(computation), mut buffers) = (self.additions(), ComputationBuffers::default()) else {
             return Row::new();
         };
         let context = computation.run(record, Origin::default(), &mut buffers).ok().flatten();

@@ -1,10 +1,11 @@
 //! One rule document, read and checked by itself.
 
+use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use spoor_model::{Level, LogSource, RuleInfo, Timestamp};
-use spoor_query::{Computation, Expr, Leaf, Readings, Relation, Test};
+use spoor_query::{Computation, Expr, Leaf, ListUse, Lists, Readings, Relation, Test};
 
 use crate::counting::{self, Counting};
 use crate::notifying::{AlertGroup, Dedup, Guidance};
@@ -104,6 +105,14 @@ pub struct Rule {
     pub(crate) body: Arc<Body>,
     enabled: bool,
     is_inherited: bool,
+    bound: Option<Arc<Bound>>,
+}
+
+/// What a rule is with the entries of its lists.
+#[derive(Debug)]
+struct Bound {
+    lists: Lists,
+    additions: Option<Computation>,
 }
 
 #[derive(Debug)]
@@ -122,7 +131,9 @@ pub(crate) struct Body {
     pub meaning: OnceLock<Option<u64>>,
     pub counting: Option<Counting>,
     /// The fields that its query adds, which it may count by.
-    pub additions: Option<Computation>,
+    additions: Option<Computation>,
+    /// Each by its name.
+    lists: Vec<(String, ListUse)>,
     is_past_fifth_format: bool,
     /// A filter's rules; empty for all of its log source.
     pub targets: Vec<String>,
@@ -153,7 +164,13 @@ impl Rule {
         let mut read = || {
             let (info, body) = (Arc::new(info(&id, &document)?), Arc::new(body(text, &document, &mut work)?));
             check(text, &document, &body)?;
-            Ok(Self { info, body, enabled: enabled(&document) != Some(false), is_inherited: false })
+            Ok(Self {
+                info,
+                body,
+                enabled: enabled(&document) != Some(false),
+                is_inherited: false,
+                bound: None,
+            })
         };
         let rule = read().map_err(|reason: String| Refusal { rule: Some(id.clone()), reason });
         let has_bad_regex = rule.as_ref().is_err_and(|it| it.reason.contains("regular expression"));
@@ -169,6 +186,47 @@ impl Rule {
 
     pub(crate) fn expr_bytes(&self) -> usize {
         self.body.expr_bytes
+    }
+
+    /// The stored lists that it uses, each by its name.
+    pub fn lists(&self) -> &[(String, ListUse)] {
+        &self.body.lists
+    }
+
+    /// Fails if a list that it has been given lacks what it takes of it.
+    pub fn check_lists(&self) -> Result<(), Refusal> {
+        let members = |name: &str| self.bound.as_ref()?.lists.get(name);
+        let check =
+            |(name, usage): &(String, ListUse)| members(name).map_or(Ok(()), |it| it.check(name, usage));
+        self.lists().iter().try_for_each(check).map_err(|reason| self.refusal(reason))
+    }
+
+    /// A rule that has lists runs only with these. Without them it reads `list(NAME)` as words, as 0.4.0 did. Its text and
+    /// meaning stay, so a list that changes does not end a count.
+    pub fn with_lists(&self, lists: &Lists) -> Self {
+        let bind = |expr: &Expr| {
+            let additions = self
+                .body
+                .additions
+                .as_ref()
+                .and_then(|_| Computation::of_additions(&expr.with_lists(lists)).ok()?);
+            Arc::new(Bound { lists: lists.clone(), additions })
+        };
+        Self { bound: self.body.expr.as_ref().filter(|_| !self.lists().is_empty()).map(bind), ..self.clone() }
+    }
+
+    pub(crate) fn additions(&self) -> Option<&Computation> {
+        self.bound.as_ref().map_or(&self.body.additions, |bound| &bound.additions).as_ref()
+    }
+
+    /// As it runs.
+    pub(crate) fn expr(&self) -> Option<Cow<'_, Expr>> {
+        let expr = self.body.expr.as_ref()?;
+        Some(match &self.bound {
+            _ if self.lists().is_empty() => Cow::Borrowed(expr),
+            Some(bound) => Cow::Owned(expr.with_lists(&bound.lists)),
+            None => Cow::Owned(expr.with_lists_as_words()),
+        })
     }
 
     /// Its version is 1 after `load`.
@@ -252,6 +310,10 @@ impl Rule {
         Some(self.document()?.text("query").ok()??.to_owned())
     }
 
+    pub fn has_samples(&self) -> bool {
+        self.document().is_some_and(|document| document.get("tests").is_some())
+    }
+
     pub fn guidance(&self) -> Guidance {
         let document = self.document();
         let text = |key| {
@@ -266,7 +328,7 @@ impl Rule {
         let mut has_only = false;
         self.body.expr.iter().for_each(|expr| expr.for_each_leaf(&mut |it| has_only |= is_only(it)));
         let uses = [
-            (self.body.is_past_fifth_format, "a rule with `eval`, `parse` or a percentile"),
+            (self.body.is_past_fifth_format, "a rule with `eval`, `parse`, a list or a percentile"),
             (self.body.dedup.is_some(), "`dedup`"),
             (has_only, "the modifier `only`"),
         ];
@@ -402,6 +464,7 @@ fn body(text: &str, document: &Node, work: &mut Size) -> Result<Body, String> {
         meaning: OnceLock::new(),
         counting: None,
         additions: None,
+        lists: Vec::new(),
         is_past_fifth_format: false,
         targets: Vec::new(),
         expires: None,
@@ -428,7 +491,12 @@ fn body(text: &str, document: &Node, work: &mut Size) -> Result<Body, String> {
         _ => {
             let query = spoor_query::parse_saved_rule(document.required_text(section)?);
             let query = query.map_err(|error| format!("`query`: {error}"))?;
-            spoor_query::Matcher::new(&query.filter).map_err(|error| format!("`query`: {error}"))?;
+            body.lists = query.filter.lists();
+            if query.lists().len() > body.lists.len() {
+                return Err("`query`: a rule's lists come before its count".into());
+            }
+            spoor_query::Matcher::new(&query.filter.with_lists_as_words())
+                .map_err(|error| format!("`query`: {error}"))?;
             size = Size::of(&query.filter);
             work.bytes = size.bytes;
             body.is_past_fifth_format = query.is_past_fifth_format();

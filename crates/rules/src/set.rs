@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use spoor_model::{LogSource, Source};
-use spoor_query::Expr;
+use spoor_query::{Expr, Lists};
 
 use crate::counting::Counting;
 use crate::link::{Linked, Output, link};
@@ -41,6 +41,17 @@ impl RuleSet {
 
     pub(crate) fn of(linked: Linked) -> Self {
         Self { linked: Arc::new(linked), ..Self::default() }
+    }
+
+    /// With these lists in the rules that are to have them. It shares the engines that run none of those, so a list
+    /// that changes does not cost the Sigma rules theirs.
+    pub fn with_lists(&self, lists: &Lists, has_lists: impl Fn(&Rule) -> bool) -> Self {
+        let mut linked = Linked::clone(&self.linked);
+        for rule in linked.rules.iter_mut().filter(|rule| has_lists(rule)) {
+            *rule = rule.with_lists(lists);
+        }
+        let shared = self.shared.without(|index| has_lists(&linked.rules[index])).into();
+        Self { shared, ..Self::of(linked) }
     }
 
     /// The rules that run.
@@ -173,8 +184,7 @@ impl RuleSet {
     /// A rule's expression without its filters, under the names of the records.
     pub(crate) fn own_expr(&self, index: usize, names: &Names) -> Expr {
         let rule = &self.rules()[index];
-        let mut expr =
-            rule.body.expr.as_ref().map_or(Expr::TRUE, |it| self.names_for(index, names).apply(it));
+        let mut expr = rule.expr().map_or(Expr::TRUE, |it| self.names_for(index, names).apply(&it));
         if matches!(rule.kind(), RuleKind::Sigma | RuleKind::Filter) {
             crate::sigma::with_null_as_text(&mut expr);
         }

@@ -13,6 +13,8 @@ use crate::routing::Names;
 
 /// An engine takes several times its rules' size while it is built, so rules past this size go into the next.
 const ENGINE_RULE_BYTES: usize = 16 << 20;
+/// Each may stand for 100,000 values.
+const RULES_WITH_LISTS_IN_AN_ENGINE: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct SharedEngines {
@@ -44,6 +46,13 @@ impl Engines {
 }
 
 impl SharedEngines {
+    /// Those that run none of these rules.
+    pub fn without(&self, has_changed: impl Fn(usize) -> bool) -> Self {
+        let mut engines = self.engines.lock().clone();
+        engines.retain(|group, _| !group.iter().any(|&index| has_changed(index)));
+        Self { engines: engines.into(), filters: self.filters.lock().clone().into(), ..Self::default() }
+    }
+
     /// `expr` gives the expression of the rule at a position, under `names`.
     pub fn of_route(
         &self,
@@ -53,8 +62,14 @@ impl SharedEngines {
         expr: impl Fn(usize) -> Expr,
     ) -> Engines {
         let (mut groups, mut bytes) = (Vec::<Vec<usize>>::new(), 0);
+        let mut with_lists = Vec::new();
         for (index, rule) in linked.rules.iter().enumerate() {
             if linked.matches_records(index) && rule.is_enabled() && serves(rule.logsource()) {
+                // Its engine is built anew whenever a list changes.
+                if !rule.lists().is_empty() {
+                    with_lists.push(index);
+                    continue;
+                }
                 bytes += rule.expr_bytes();
                 match groups.last_mut() {
                     Some(group) if bytes <= ENGINE_RULE_BYTES => group.push(index),
@@ -65,6 +80,7 @@ impl SharedEngines {
                 }
             }
         }
+        groups.extend(with_lists.chunks(RULES_WITH_LISTS_IN_AN_ENGINE).map(<[_]>::to_vec));
         Engines(groups.iter().map(|group| self.engine(linked, group, names, &expr)).collect())
     }
 

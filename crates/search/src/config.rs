@@ -39,6 +39,8 @@ pub struct Config {
     // then took 135 ms and 81 ms of CPU, against 190 and 177 in workers. See journal/small-hunts.md.
     /// Without it every slice goes to a worker, and no hunt is remembered.
     pub own_reads: Option<OwnReads>,
+    /// Without them, no query can name one.
+    pub lists: Option<spoor_lists::Lists>,
 }
 
 /// What a node needs to do hunts' slices itself, and to check the log files of a repeated hunt.
@@ -71,6 +73,7 @@ impl Default for Config {
             filter_bytes: 128 << 20,
             filtered_segments_min: 4,
             own_reads: None,
+            lists: None,
         }
     }
 }

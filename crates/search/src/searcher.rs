@@ -1,5 +1,6 @@
 //! A node's entry to search.
 
+mod lists;
 mod subsearches;
 
 use std::sync::Arc;
@@ -88,12 +89,20 @@ impl Searcher {
         Ok(subsearches.added_to(events))
     }
 
-    async fn question(&self, request: SearchRequest) -> Result<(Question, Query), SearchError> {
-        if request.filters.is_none() && request.bindings.is_empty() && Readers::is_quick(&request.query) {
+    async fn question(&self, mut request: SearchRequest) -> Result<(Question, Query), SearchError> {
+        let pin = self.bind_lists(&mut request).await?.map(Arc::new);
+        if pin.is_none()
+            && request.filters.is_none()
+            && request.bindings.is_empty()
+            && Readers::is_quick(&request.query)
+        {
             return Question::search(&self.local, request);
         }
         let (principal, local) = (request.principal.clone(), self.local.clone());
-        self.readers.run(&principal, move || Question::search(&local, request)).await?
+        let (mut question, query) =
+            self.readers.run(&principal, move || Question::search(&local, request)).await??;
+        question.pin = pin;
+        Ok((question, query))
     }
 
     /// Applies `read` to the text of the query, where it cannot hold up other requests.
@@ -180,7 +189,7 @@ impl Searcher {
 
     pub async fn explain(&self, mut request: SearchRequest) -> Result<Explanation, SearchError> {
         self.assume_values(&mut request).await?;
-        let as_written = match request.bindings.is_empty() {
+        let as_written = match request.bindings.is_empty() && !spoor_query::may_have_lists(&request.query) {
             true => None,
             false => Some(self.read_query(&request, spoor_query::parse).await??),
         };

@@ -21,6 +21,7 @@ mod router;
 mod table;
 mod term_keys;
 mod terms;
+mod triggers;
 
 pub use block_set::BlockSet;
 pub use build::{Builder, BuiltSegment, IndexedBlocks, build_segment};
@@ -36,3 +37,4 @@ pub use router::{
     Excerpt, FilterSize, KeyFilter, Named, Router, RouterPart, RouterPlan, SoughtKeys, WidePart, WidePlan,
     WideTask,
 };
+pub use triggers::{Prefixes, Triggers};

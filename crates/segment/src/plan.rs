@@ -63,6 +63,10 @@ impl Plan {
     }
 }
 
+pub(crate) fn current_need(filter: &Expr) -> Need {
+    need_of(filter, false, Generation::Current, &mut { LOOKUPS_MAX })
+}
+
 /// `left` is how many more lookups may be made.
 fn need_of(filter: &Expr, negated: bool, generation: Generation, left: &mut usize) -> Need {
     let before = *left;
@@ -75,6 +79,9 @@ fn need_of(filter: &Expr, negated: bool, generation: Generation, left: &mut usiz
         (Expr::Not(inner), _) => need_of(inner, !negated, generation, left),
         (Expr::Leaf(Leaf { test: Test::AsWritten(inner), .. }), false) => {
             need_of(inner, false, generation, left)
+        }
+        (Expr::Leaf(Leaf { test: Test::Indicators(targets), .. }), false) => {
+            Need::any(targets.iter().map(|target| need_of(&target.to_index_expr(), false, generation, left)))
         }
         (Expr::Leaf(Leaf { field, test }), false) => {
             let field = field.as_ref().map(|it| it.as_str());

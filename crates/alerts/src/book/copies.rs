@@ -18,15 +18,16 @@ const COPIES: usize = 2;
 const CHECK_INTERVAL: Duration = Duration::from_secs(60);
 const ROUND: Duration = Duration::from_secs(2);
 
-/// The register's new version and the first copy. `None` if someone else changed it first.
+/// The register's new version and the first copy. `None` if someone else changed it first, or one of the `others`.
 pub(super) async fn write(
     backend: &Backend,
     bytes: Bytes,
     expected: Option<Seq>,
+    others: Vec<RegisterUpdate>,
 ) -> Result<Option<(Seq, ObjectId)>> {
     let blobs = [(); COPIES].map(|()| backend.new_object());
     try_join_all(blobs.map(|blob| backend.upload(ObjectKind::Blob, blob, bytes.clone()))).await?;
-    Ok(set(backend, expected, Bytes::new(), blobs.into()).await?.map(|version| (version, blobs[0])))
+    Ok(set(backend, expected, Bytes::new(), blobs.into(), others).await?.map(|version| (version, blobs[0])))
 }
 
 async fn set(
@@ -34,9 +35,11 @@ async fn set(
     expected: Option<Seq>,
     value: Bytes,
     blobs: Vec<ObjectId>,
+    mut registers: Vec<RegisterUpdate>,
 ) -> Result<Option<Seq>> {
     let change = RegisterChange::Set { value, blobs };
-    backend.transact(vec![RegisterUpdate { name: REGISTER.to_owned(), expected, change }], Vec::new()).await
+    registers.push(RegisterUpdate { name: REGISTER.to_owned(), expected, change });
+    backend.transact(registers, Vec::new()).await
 }
 
 /// The first sound copy.
@@ -97,11 +100,13 @@ impl RuleBook {
             Ok(_) if not_damaged == COPIES && register.value.is_empty() => Ok(()),
             Ok((_, edition)) => {
                 tracing::info!(sound_copies = not_damaged, "storing the rules again");
-                write(backend, compute(move || edition.to_bytes().into()).await?, version).await.map(drop)
+                write(backend, compute(move || edition.to_bytes().into()).await?, version, Vec::new())
+                    .await
+                    .map(drop)
             }
             Err(AlertsError::RulesLost(cause)) if register.value.is_empty() => {
                 tracing::error!(cause, "the saved rules cannot be read, so indexing waits");
-                set(backend, version, cause.into(), register.blobs.clone()).await.map(drop)
+                set(backend, version, cause.into(), register.blobs.clone(), Vec::new()).await.map(drop)
             }
             Err(AlertsError::RulesLost(_)) => Ok(()),
             Err(error) => Err(error),

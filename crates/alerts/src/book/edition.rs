@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use spoor_lists::ListsInRules;
 use spoor_model::Timestamp;
 use spoor_rules::{MAX_TOTAL_BYTES, Refusal, Rule, RuleSet};
 
@@ -34,6 +35,8 @@ pub(super) struct Edition {
     pub earlier_texts: EarlierTexts,
     /// The folder that each synced rule came from, since format 6. It outlasts a change by hand, but not a removal.
     pub origins: BTreeMap<String, String>,
+    /// The rules that name stored lists, since format 6. In any saved earlier, `list(NAME)` is words.
+    with_lists: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,7 +72,7 @@ impl Edition {
             pages,
             inherited,
             before_calls,
-            Trailing((lives, saves, Trailing(earlier_texts), Trailing(origins))),
+            Trailing((lives, saves, Trailing(earlier_texts), Trailing(origins), Trailing(with_lists))),
         ): (Pages, BTreeSet<String>, _, _) = unpack(bytes)
             .or_else(|_| {
                 unpack(bytes).map(|(pages, inherited)| {
@@ -88,9 +91,17 @@ impl Edition {
             Some((id.clone(), if inherited.contains(id) { rule.map(Rule::inherited) } else { rule }))
         };
         let loaded = pages.par_iter().filter_map(load).collect();
-        let edition =
-            Self { pages, loaded, set: RuleSet::default(), before_calls, saves, earlier_texts, origins }
-                .compiled();
+        let edition = Self {
+            pages,
+            loaded,
+            set: RuleSet::default(),
+            before_calls,
+            saves,
+            earlier_texts,
+            origins,
+            with_lists,
+        }
+        .compiled();
         Ok(Self { set: edition.set.with_lives(&lives), ..edition })
     }
 
@@ -101,7 +112,7 @@ impl Edition {
             BTreeSet::from_iter(inherited.map(|rule| &rule.info().id)),
             &self.before_calls,
             (self.set.lives(), &self.saves, &self.earlier_texts),
-            &self.origins,
+            (&self.origins, &self.with_lists),
         ))
     }
 
@@ -131,12 +142,24 @@ impl Edition {
         let old = self.loaded.get(id).and_then(|old| old.as_ref().ok());
         self.loaded.insert(id.clone(), Ok(rule.with_version(version).replacing(old)));
         self.before_calls.remove(id);
+        self.with_lists.remove(id);
+        self.with_lists.extend((!rule.lists().is_empty()).then(|| id.clone()));
+    }
+
+    pub fn has_lists(&self, rule: &Rule) -> bool {
+        self.with_lists.contains(&rule.info().id)
+    }
+
+    /// What its rules need of stored lists.
+    pub fn lists(&self) -> ListsInRules {
+        uses_of(self.with_lists.iter().filter_map(|id| self.loaded.get(id)?.as_ref().ok()))
     }
 
     /// False if there is no such rule. Compile afterwards.
     pub fn take_out(&mut self, id: &str) -> bool {
         self.retire_text(id);
         self.origins.remove(id);
+        self.with_lists.remove(id);
         self.loaded.remove(id).is_some()
     }
 
@@ -302,6 +325,16 @@ impl Edition {
             None => Ok(next),
         }
     }
+}
+
+pub(super) fn uses_of<'a>(rules: impl IntoIterator<Item = &'a Rule>) -> ListsInRules {
+    let mut uses = ListsInRules::new();
+    for rule in rules {
+        rule.lists()
+            .iter()
+            .for_each(|(name, it)| uses.entry(name.clone()).or_default().add(&rule.info().id, it));
+    }
+    uses
 }
 
 #[cfg(test)]

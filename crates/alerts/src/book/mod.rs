@@ -6,6 +6,7 @@ mod edition;
 mod history;
 mod save;
 mod sync;
+mod with_lists;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{Catalog, Register, RegisterUpdate, SIXTH, Snapshot};
+use spoor_lists::{List, Lists};
 use spoor_model::{Environment, LogSource, ObjectId, RuleInfo, Seq, SourceId, Timestamp};
 use spoor_rules::{Allowance, Refusal, Rule, RuleKind, RuleSet, SavePoint};
 use spoor_store::Store;
@@ -25,6 +27,7 @@ pub use self::edition::SaveOutcome;
 pub(crate) use self::history::Period;
 pub(crate) use self::save::{Ending, KeptRules, RuleVersions, SavePlace};
 pub use self::sync::{Folder, SyncPlan};
+use self::with_lists::WithLists;
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, compute, decode, encode};
 use crate::{FormerNames, Lineage, Numbering, Recorded};
@@ -146,6 +149,8 @@ pub type IndexingLag = Arc<dyn Fn(SourceId) -> [Option<Duration>; 2] + Send + Sy
 
 struct Shared {
     backend: Backend,
+    lists: Lists,
+    with_lists: Mutex<WithLists>,
     counted_through: CountedThrough,
     indexing_lag: IndexingLag,
     /// Held while reading, so that one read serves all.
@@ -193,8 +198,25 @@ impl RuleBook {
     }
 
     pub(crate) fn over(backend: Backend, counted_through: CountedThrough, indexing_lag: IndexingLag) -> Self {
-        let (newest, changing, loading) = Default::default();
-        Self(Arc::new(Shared { backend, counted_through, indexing_lag, newest, changing, loading }), None)
+        let (with_lists, newest, changing, loading) = Default::default();
+        let lists = Lists::new(backend.catalog.clone(), backend.store().clone(), backend.environment.clone());
+        Self(
+            Arc::new(Shared {
+                backend,
+                lists,
+                with_lists,
+                counted_through,
+                indexing_lag,
+                newest,
+                changing,
+                loading,
+            }),
+            None,
+        )
+    }
+
+    pub fn lists(&self) -> &Lists {
+        &self.0.lists
     }
 
     /// The same book, for someone whose changes have to pass the guard.
@@ -204,6 +226,12 @@ impl RuleBook {
 
     /// The rules as of this snapshot or later. No I/O unless they have changed.
     pub async fn for_snapshot(&self, snapshot: &Snapshot) -> Result<RuleSet> {
+        let (_, edition) = self.edition(snapshot).await?;
+        if edition.lists().is_empty() { Ok(edition.set.clone()) } else { self.with_lists().await }
+    }
+
+    /// Likewise without their lists, for whoever matches no line with them. A damaged list then stands in nobody's way.
+    pub async fn as_written(&self, snapshot: &Snapshot) -> Result<RuleSet> {
         Ok(self.edition(snapshot).await?.1.set.clone())
     }
 
@@ -313,7 +341,8 @@ impl RuleBook {
                 (edition.to_bytes().into(), Arc::new(edition))
             })
             .await?;
-            if let Some((version, blob)) = copies::write(backend, bytes, expected).await? {
+            let lists = self.0.lists.reserve_for_rules(&latest, &edition.lists()).await?;
+            if let Some((version, blob)) = copies::write(backend, bytes, expected, lists).await? {
                 let mut newest = self.0.newest.lock().await;
                 if Some(version) > newest.version {
                     *newest = Newest { version: Some(version), blob: Some(blob), edition };
@@ -331,12 +360,13 @@ impl RuleBook {
     pub async fn save(&self, files: Vec<RuleFile>, mut saving: Saving) -> Result<Vec<SavedRule>> {
         let if_lost = if saving.replace_lost { IfLost::Replace } else { IfLost::Fail };
         let turn = self.0.loading.clone().lock_owned().await;
-        let saved = match self.for_snapshot(&*self.0.backend.catalog.confirmed().await?).await {
+        let saved = match self.as_written(&*self.0.backend.catalog.confirmed().await?).await {
             Err(AlertsError::RulesLost(_)) if if_lost == IfLost::Replace => RuleSet::default(),
             read => read?,
         };
         let format = self.0.backend.catalog.format();
-        let (documents, turn) = compute(move || (load_files(&files, &saved, format), turn)).await?;
+        let (mut documents, turn) = compute(move || (load_files(&files, &saved, format), turn)).await?;
+        self.refuse_unusable(&mut documents).await?;
         let rules: Vec<Rule> = documents.iter().filter_map(|(_, rule)| rule.as_ref().ok().cloned()).collect();
         if rules.len() < documents.len() {
             saving.remove.clear();
@@ -404,6 +434,7 @@ impl RuleBook {
         let sources =
             snapshot.sources().map(|it| Ok((it.source.clone(), recognised(&snapshot, it.source.id)?.1)));
         let sources: Vec<_> = sources.collect::<Result<_>>()?;
+        let (lists, now) = (List::all(&snapshot)?, self.0.backend.environment.now());
         compute(move || {
             let describe = |(id, loaded): (&String, &std::result::Result<Rule, Refusal>)| {
                 let (page, rule) = (&edition.pages[id], loaded.as_ref().ok());
@@ -412,6 +443,8 @@ impl RuleBook {
                 };
                 let mut hints = rule.map(Rule::hints).unwrap_or_default();
                 hints.extend(edition.change_of_meaning(id));
+                let is_named = |list: &&List| rule.is_some_and(|it| it.lists().iter().any(|(name, _)| *name == list.name));
+                hints.extend(lists.iter().filter(is_named).filter_map(|list| list.warning(now)));
                 let is_unknown = |name: &&String| !name.starts_with('_') && !sources.iter().any(|(it, _)| it.name == **name || it.settings.split_from.as_ref() == Some(name));
                 let unknown = rule.iter().flat_map(|it| it.sources()).filter(is_unknown);
                 hints.extend(unknown.map(|name| format!("Its `sources` has `{name}`, and no source is named so.")));

@@ -77,13 +77,14 @@ impl RuleBook {
             ));
         }
         let (turn, now) = (self.0.loading.clone().lock_owned().await, self.0.backend.environment.now());
-        let saved = self.for_snapshot(&*self.0.backend.catalog.confirmed().await?).await?;
+        let saved = self.as_written(&*self.0.backend.catalog.confirmed().await?).await?;
         let format = self.0.backend.catalog.format();
         if format < SIXTH {
             return Err(AlertsError::needs_sixth_format("a sync"));
         }
-        let (documents, folder, turn) =
+        let (mut documents, folder, turn) =
             compute(move || (load_files(&folder.files, &saved, format), folder, turn)).await?;
+        self.refuse_unusable(&mut documents).await?;
         let sync = move |edition: &Edition| {
             let _also_if_the_caller_has_left = &turn;
             let (next, plan) = match edition.synced(&documents, &folder, now) {

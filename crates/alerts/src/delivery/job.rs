@@ -126,7 +126,7 @@ impl Job {
     async fn guidance(&self, rule: &str) -> Option<Guidance> {
         let (book, snapshot) = (self.rules.clone(), self.backend.catalog.latest());
         // It goes on if it is too slow for this message, so that the next has the rules.
-        let reading = tokio::spawn(async move { book.for_snapshot(&snapshot).await });
+        let reading = tokio::spawn(async move { book.as_written(&snapshot).await });
         let rule =
             tokio::time::timeout(PATIENCE_WITH_RULES, reading).await.ok()?.ok()?.ok()?.get(rule)?.clone();
         compute(move || rule.guidance()).await.ok()

@@ -155,7 +155,7 @@ pub(crate) async fn list(backend: &Backend, book: &RuleBook) -> Result<Vec<Desti
     let ledger = backend.catalog.confirmed_ledger().await?;
     let mut all = statuses(backend, &ledger).await?;
     if all.iter().any(|it| !it.route.takes_all())
-        && let Ok(rules) = book.for_snapshot(ledger.snapshot()).await
+        && let Ok(rules) = book.as_written(ledger.snapshot()).await
     {
         all.iter_mut().for_each(|it| it.warnings = it.route.warnings(&rules, ledger.snapshot()));
     }
@@ -170,7 +170,7 @@ pub(crate) async fn add(backend: &Backend, book: &RuleBook, new: NewDestination)
             if backend.catalog.format() < SIXTH {
                 return Err(AlertsError::needs_sixth_format("routing by tag, source or highest level"));
             }
-            let rules = book.for_snapshot(ledger.snapshot()).await?;
+            let rules = book.as_written(ledger.snapshot()).await?;
             route.check_unused(&rules, ledger.snapshot()).map_err(AlertsError::Invalid)?;
             warnings = route.warnings(&rules, ledger.snapshot());
         }

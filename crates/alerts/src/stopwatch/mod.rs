@@ -140,7 +140,7 @@ impl Stopwatch {
         let version = snapshot.register(REGISTER).map(|it| it.version);
         // The save that removed the last rule that waits must be dated too.
         let lacks_a_save = version.is_some() && version < RuleBook::version_in(snapshot);
-        if lacks_a_save || book.for_snapshot(snapshot).await?.has_windows_that_wait() {
+        if lacks_a_save || book.as_written(snapshot).await?.has_windows_that_wait() {
             let update = RegisterUpdate::set(REGISTER, version, encode(&self.node.lock().timeline));
             backend.transact(vec![update], Vec::new()).await?;
         }

@@ -8,6 +8,7 @@ pub mod demo;
 pub mod destination;
 pub mod group;
 mod keys;
+pub mod list;
 pub mod node;
 pub mod query;
 pub mod restore;

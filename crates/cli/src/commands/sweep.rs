@@ -1,6 +1,6 @@
 //! `spoor sweep`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
@@ -26,8 +26,19 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, client: Client) -> Result<ExitCode> {
-    let path = if args.file.as_os_str() == "-" { "/dev/stdin".into() } else { args.file };
-    let list = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    let (text, is_guessed) = read_list(&args.file)?;
+    let events = client
+        .post(&["sweep"], &args.scope.apply(json!({ "list": text, "columns": args.columns })))
+        .lines()
+        .await?;
+    let code = show_answer(events, "", args.shown.output, args.shown.stats).await?;
+    Ok(if is_guessed && code == EXIT_NO_MATCH.into() { EXIT_PARTIAL.into() } else { code })
+}
+
+/// Also says whether its code page was guessed.
+pub fn read_list(file: &Path) -> Result<(String, bool)> {
+    let path = if file.as_os_str() == "-" { "/dev/stdin".as_ref() } else { file };
+    let list = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     let (_, encoding, is_malformed) = UTF_8.decode(&list);
     let is_guessed = is_malformed && encoding == UTF_8;
     if is_guessed {
@@ -36,12 +47,7 @@ pub async fn run(args: Args, client: Client) -> Result<ExitCode> {
         );
     }
     let text = if is_guessed { in_both_readings(&list) } else { spoor_query::list_text(&list) };
-    let events = client
-        .post(&["sweep"], &args.scope.apply(json!({ "list": text, "columns": args.columns })))
-        .lines()
-        .await?;
-    let code = show_answer(events, "", args.shown.output, args.shown.stats).await?;
-    Ok(if is_guessed && code == EXIT_NO_MATCH.into() { EXIT_PARTIAL.into() } else { code })
+    Ok((text, is_guessed))
 }
 
 /// Spreadsheets save in the system's code page, which is most often Windows-1252. In another, a quote may be read as

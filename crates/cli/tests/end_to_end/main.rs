@@ -15,6 +15,7 @@ mod gone;
 mod hints;
 mod ledger;
 mod lengthened;
+mod lists;
 mod load;
 mod mentions;
 mod openapi;

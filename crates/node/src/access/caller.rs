@@ -181,6 +181,14 @@ impl Caller {
             .ok_or_else(|| ApiError::no_such("source", name))
     }
 
+    /// Lists decide what alerts in every source, as rules do.
+    pub fn require_list_changes(&self) -> Result<(), ApiError> {
+        self.in_role(Role::Author)?;
+        let refusal =
+            "lists apply to every source, so a token limited to some can use them but not change them";
+        self.require_rule_changes().map_err(|_| ApiError::new(StatusCode::FORBIDDEN, refusal))
+    }
+
     /// Rules run on every source and their matches are sent on, so a limited token could use one to
     /// silence or to copy out what it may not read.
     pub fn require_rule_changes(&self) -> Result<(), ApiError> {

@@ -23,7 +23,7 @@ use crate::access::Caller;
 use crate::error::ApiError;
 use crate::finish::{Asked, Finisher};
 use crate::rule_scope;
-use crate::rule_trial::{describe, load_drafts, with_drafts, within};
+use crate::rule_trial::{describe, load_drafts_to_try, with_drafts, within};
 use crate::searches::on_behalf_of;
 use crate::state::Node;
 
@@ -66,7 +66,8 @@ pub(super) async fn backtest(
     // In one turn, since only that bounds the memory of the drafts.
     let planning = node.searcher.work_on_rules(&principal, move || {
         drop(upload);
-        let (rules, chosen) = choose(saved.clone(), &test, &caller).map_err(ApiError::invalid)?;
+        let (rules, chosen) =
+            choose(saved.clone(), &test, &caller, shared.alerts.rules()).map_err(ApiError::invalid)?;
         // Their filters go to the other nodes.
         let is_draft = |rule: &&Rule| saved.get(&rule.info().id).is_none_or(|it| it.text() != rule.text());
         if let Some(what) = rules.rules().iter().filter(is_draft).find_map(Rule::needs_sixth_format) {
@@ -220,11 +221,16 @@ impl Plan {
 }
 
 /// The saved rules with the given text laid over them, and the rules to run. Those run even if disabled.
-fn choose(saved: RuleSet, test: &Backtest, caller: &Caller) -> anyhow::Result<(RuleSet, Vec<Rule>)> {
+fn choose(
+    saved: RuleSet,
+    test: &Backtest,
+    caller: &Caller,
+    book: &spoor_alerts::RuleBook,
+) -> anyhow::Result<(RuleSet, Vec<Rule>)> {
     let (rules, drafts) = match &test.text {
         Some(text) => {
             let saved = rule_scope::under_drafts(saved, caller);
-            let drafts = load_drafts(text.as_bytes(), &saved)?;
+            let drafts = load_drafts_to_try(text, &saved, book)?;
             (with_drafts(&saved, &drafts)?, drafts)
         }
         None => (saved, Vec::new()),
@@ -239,6 +245,7 @@ fn choose(saved: RuleSet, test: &Backtest, caller: &Caller) -> anyhow::Result<(R
         let ids: Vec<_> = chosen.iter().map(|rule| rule.info().id.as_str()).collect();
         bail!("counting rules are backtested one at a time; give the `id` of one of {}", ids.join(", "));
     }
+    chosen.iter().flat_map(|rule| rules.bases_of(rule)).try_for_each(Rule::check_lists)?;
     let is_any_disabled = chosen.iter().any(|rule| !rule.is_enabled());
     let chosen: Vec<_> = chosen.into_iter().map(Rule::switched_on).collect();
     Ok((if is_any_disabled { rules.overlaid(&chosen) } else { rules }, chosen))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use axum::body::{Body, HttpBody};
+use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
@@ -16,7 +16,9 @@ use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use sha2::{Digest, Sha256};
 use spoor_search::{Events, Reservation, SearchError};
+use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 
 use super::values;
@@ -61,7 +63,7 @@ impl io::Write for Reserved {
         if after > before {
             self.memory.hold(after * UNRESERVED_BYTES).map_err(io::Error::other)?;
         }
-        self.bytes.write(more)
+        io::Write::write(&mut self.bytes, more)
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -77,19 +79,47 @@ impl FromRequest<Arc<Node>> for Upload {
         let Ok(caller) = Caller::from_request_parts(&mut head, node).await;
         let (mut chunks, mut body) = (body.into_data_stream(), Vec::new());
         let mut memory = node.searcher.reserve(&caller.name);
-        let stalled = |_| ApiError::new(StatusCode::REQUEST_TIMEOUT, "the rest of the request did not come");
-        while let Some(chunk) = timeout(SILENCE_MAX, chunks.next()).await.map_err(stalled)? {
-            body.extend_from_slice(&chunk.map_err(ApiError::invalid)?);
-            if body.len() > BODY_BYTES_MAX {
-                let message = format!("a request holds at most {} MiB", BODY_BYTES_MAX >> 20);
-                return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
-            } else if body.len() > UNRESERVED_BYTES {
+        while let Some(chunk) = next_chunk(&mut chunks).await? {
+            body.extend_from_slice(&chunk);
+            check_length(body.len(), BODY_BYTES_MAX)?;
+            if body.len() > UNRESERVED_BYTES {
                 memory.hold_body(COPIES * body.len())?;
             }
         }
         node.tokens.check(&caller.pass)?;
         Ok(Self(Bytes::from_owner(Reserved { bytes: body, memory })))
     }
+}
+
+async fn next_chunk(chunks: &mut BodyDataStream) -> Result<Option<Bytes>, ApiError> {
+    let stalled = |_| ApiError::new(StatusCode::REQUEST_TIMEOUT, "the rest of the request did not come");
+    timeout(SILENCE_MAX, chunks.next()).await.map_err(stalled)?.transpose().map_err(ApiError::invalid)
+}
+
+fn check_length(bytes: usize, most: usize) -> Result<(), ApiError> {
+    let message = || format!("a request holds at most {} MiB", most >> 20);
+    if bytes > most { Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, message())) } else { Ok(()) }
+}
+
+/// A body that may be too large for memory, in a temporary file.
+pub(super) struct Spooled {
+    pub file: std::fs::File,
+    pub bytes: usize,
+    pub sha256: String,
+}
+
+pub(super) async fn spool(body: Body, most_bytes: usize) -> Result<Spooled, ApiError> {
+    let unwritable = |error| ApiError::unavailable(format!("cannot write a temporary file: {error}"));
+    let mut file = tokio::fs::File::from_std(tempfile::tempfile().map_err(unwritable)?);
+    let (mut chunks, mut hash, mut bytes) = (body.into_data_stream(), Sha256::new(), 0);
+    while let Some(chunk) = next_chunk(&mut chunks).await? {
+        bytes += chunk.len();
+        check_length(bytes, most_bytes)?;
+        hash.update(&chunk);
+        file.write_all(&chunk).await.map_err(unwritable)?;
+    }
+    file.flush().await.map_err(unwritable)?;
+    Ok(Spooled { file: file.into_std().await, bytes, sha256: hex::encode(hash.finalize()) })
 }
 
 /// A JSON body, whatever its content type says, since `curl -d` says it is a form.

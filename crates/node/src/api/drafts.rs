@@ -87,7 +87,7 @@ pub(super) async fn plan_rules(
 ) -> Reply<Json<RulePlan>> {
     caller.require_rule_changes()?;
     let snapshot = node.catalog.confirmed(&caller).await?;
-    let saved = node.alerts.rules().for_snapshot(&snapshot).await?;
+    let saved = node.alerts.rules().as_written(&snapshot).await?;
     let mapped = snapshot.sources().filter(|state| !state.source.settings.field_map.is_empty());
     let mapped = Vec::from_iter(
         mapped.flat_map(|state| state.source.settings.split_from.iter().chain([&state.source.name])).cloned(),

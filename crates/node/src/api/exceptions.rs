@@ -46,7 +46,7 @@ pub(super) async fn add(
         ));
     }
     let alert = with_id(&node, &caller, &id).await?;
-    let rules = node.alerts.rules().for_snapshot(&*node.catalog.confirmed(&caller).await?).await?;
+    let rules = node.alerts.rules().as_written(&*node.catalog.confirmed(&caller).await?).await?;
     let rule = rules.get(&alert.rule).ok_or_else(|| ApiError::no_such("rule", &alert.rule))?;
     if rules.bases_of(rule).iter().any(|base| base.info().id != alert.rule) {
         return Err(ApiError::invalid(

@@ -7,6 +7,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use spoor_alerts::AlertsStatus;
 
+use super::lists::Listed;
 use super::status::{self, SourceHealth, Status};
 use super::{Reply, Shared};
 use crate::access::Caller;
@@ -58,6 +59,13 @@ fn cluster(page: &mut Page, status: &Status) {
             .last_file_at
             .or(source.totals.last_published)
             .map_or(0.0, |time| time.seconds() as f64)
+    });
+    let mut by_list = |name, help, value: fn(&Listed) -> f64| {
+        page.family(name, help, "list", status.lists.iter().map(|list| (list.name.as_str(), value(list))));
+    };
+    by_list("list_entries", "Entries of a stored list", |list| list.entries as f64);
+    by_list("list_updated_timestamp_seconds", "When a file was last added to it", |list| {
+        list.updated_at.seconds() as f64
     });
     let destinations = || status.alerting.iter().flat_map(|alerting| &alerting.destinations);
     page.family(

@@ -13,6 +13,7 @@ mod files;
 mod groups;
 mod jobs;
 mod list_end;
+mod lists;
 mod mcp;
 mod metrics;
 mod queries;
@@ -73,6 +74,8 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/preview", post(sources::preview))
         .route("/rules", get(rules::list))
         .route("/rules/{id}", get(rules::show))
+        .route("/lists", get(lists::list))
+        .route("/lists/{name}/entries", get(lists::entries))
         .route("/rule-plans", post(drafts::plan_rules))
         .route("/rule-tests", post(rules::test))
         .route("/rule-noise", get(triage::noise))
@@ -101,6 +104,8 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/rules", post(rules::add))
         .route("/rule-syncs", post(rule_syncs::sync))
         .route("/rules/{id}", delete(rules::remove))
+        .route("/lists/{name}", delete(lists::remove).put(lists::add))
+        .route("/lists/{name}/removals", post(lists::remove_entry))
         .route("/triage", post(triage::change))
         .route("/alerts/{id}/exception", post(exceptions::add))
         .route("/alert-retention", post(alerts::set_retention))

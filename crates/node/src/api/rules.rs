@@ -22,7 +22,7 @@ use super::change::Change;
 use super::{Reply, Shared};
 use crate::access::{Caller, Role};
 use crate::error::ApiError;
-use crate::rule_trial::{load_drafts, with_drafts};
+use crate::rule_trial::{load_drafts_to_try, with_drafts};
 use crate::searches::on_behalf_of;
 use crate::state::Node;
 use crate::{RuleTrial, rule_scope};
@@ -61,7 +61,7 @@ pub(super) async fn list(State(node): Shared, caller: Caller) -> Reply {
 
 pub(super) async fn visible(node: &Node, caller: &Caller) -> Reply<Vec<spoor_alerts::ListedRule>> {
     let mut rules = node.alerts.rules().list().await?;
-    let set = node.alerts.rules().for_snapshot(&node.catalog.latest(caller)).await?;
+    let set = node.alerts.rules().as_written(&node.catalog.latest(caller)).await?;
     rules.retain(|rule| !rule_scope::is_hidden(&set, caller, &rule.info.id));
     rules.iter_mut().for_each(|rule| rule.fed_by.retain(|source| caller.may_read(source)));
     Ok(rules)
@@ -88,7 +88,7 @@ pub(super) async fn show(
         None => book.text(&id).await?,
     };
     if rule_scope::hides_version(
-        &book.for_snapshot(&node.catalog.latest(&caller)).await?,
+        &book.as_written(&node.catalog.latest(&caller)).await?,
         &caller,
         &id,
         version,
@@ -174,7 +174,7 @@ pub(super) async fn test(State(node): Shared, caller: Caller, Queued(test, uploa
     let run = move |turn: Turn| {
         drop(upload);
         let saved = rule_scope::under_drafts(saved, &caller);
-        let drafts = load_drafts(test.text.as_bytes(), &saved)?;
+        let drafts = load_drafts_to_try(&test.text, &saved, node.alerts.rules())?;
         let rules = with_drafts(&saved, &drafts)?;
         // With their engines, and the sample as it is read.
         let bytes = 2 * rules.rules().iter().map(Rule::bytes).sum::<usize>() + 3 * test.sample.len();

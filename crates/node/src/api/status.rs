@@ -17,6 +17,7 @@ use spoor_upkeep::router_policy::routers_in;
 use tokio::time::timeout;
 
 use super::body::Params;
+use super::lists::{self, Listed};
 use super::{Reply, Shared};
 use crate::access::Caller;
 use crate::error::ApiError;
@@ -66,6 +67,7 @@ pub(super) struct Status {
     /// Saved rules that cannot run. Left out if not known, and for a limited token.
     #[serde(skip_serializing_if = "Option::is_none")]
     rules_broken: Option<usize>,
+    pub lists: Vec<Listed>,
     /// When the last whole backup was taken.
     pub backed_up_at: Option<Timestamp>,
     /// `spoor restore` is still copying, or was interrupted.
@@ -259,9 +261,11 @@ pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
         declined_duties: node.catalog.declined(caller),
         sources: backlog.sources.iter().map(health).collect(),
         alerting_error: (node.alerts.lost_rules().map(|loss| loss.to_string()))
+            .or(node.alerts.rules().lists().trouble().map(|it| format!("new files wait, since {it}")))
             .or(alerting.as_ref().err().cloned()),
         rules_broken: broken.map(|ids| ids.len()).filter(|_| caller.sources.is_none()),
         alerting: alerting.ok().filter(|_| caller.sources.is_none()),
+        lists: lists::describe_all(node, &snapshot, caller).unwrap_or_default(),
         backed_up_at: LastBackup::of(&snapshot).map(|backup| backup.taken_at),
         restoring: node.restoring.is_under_way(),
         trial: snapshot.is_trial().then_some(crate::trial::NOTICE),

@@ -115,7 +115,7 @@ pub(super) async fn noise(State(node): Shared, caller: Caller, Params(params): P
     }
     let since = params.since.unwrap_or(node.environment.now().minus(USUAL_NOISE_SPAN));
     let mut noise = node.alerts.noise(since).await?;
-    let rules = node.alerts.rules().for_snapshot(&node.catalog.latest(&caller)).await?;
+    let rules = node.alerts.rules().as_written(&node.catalog.latest(&caller)).await?;
     let may_read = |source: &str| caller.may_read(source);
     noise.retain(|it| rules.get(&it.rule).is_none_or(|rule| !rules.names_other_source(rule, &may_read)));
     Ok(body::list(noise))

@@ -1,4 +1,4 @@
-//! The one evaluator of `eval` and `parse`. Searches, rules and the rows of an aggregate all come here.
+//! The one evaluator of `eval`, `parse` and `lookup`. Searches, rules and the rows of an aggregate all come here.
 //!
 //! A formula never fails on a line's content: what cannot be worked out is null. Only its size can stop it.
 
@@ -21,7 +21,7 @@ pub(crate) use self::readings::OtherReadings;
 pub(crate) use self::room::Room;
 pub use self::room::TooMuchComputed;
 pub(crate) use self::value::Value;
-use crate::{Addition, Formula, Input};
+use crate::{Addition, Formula, Input, Lookup};
 
 /// A line or a row.
 pub(crate) trait Inputs {
@@ -56,6 +56,8 @@ enum Work {
         regex: Regex,
         groups: Vec<(usize, Option<Input>)>,
     },
+    /// With the column of each output.
+    Lookup(Lookup, Vec<Option<usize>>),
 }
 
 #[derive(Debug)]
@@ -78,6 +80,10 @@ impl Evaluator {
                 let groups = numbers.zip(groups.iter().map(|(_, earlier)| earlier.clone())).collect();
                 Work::Parse { input: input.clone(), regex, groups }
             }
+            Addition::Lookup(lookup) => {
+                let columns = lookup.outputs.iter().map(|(title, _)| lookup.table.column(title));
+                Work::Lookup(lookup.clone(), columns.collect())
+            }
         };
         Ok(Self { work, inputs })
     }
@@ -87,6 +93,7 @@ impl Evaluator {
         let values = match &self.work {
             Work::Eval(node) => Values::from_iter([node.value(inputs, room).into_owned()]),
             Work::Parse { input, regex, groups } => captured(inputs, input, regex, groups, room),
+            Work::Lookup(lookup, columns) => looked_up(inputs, lookup, columns, room).unwrap_or_default(),
         };
         room.check().map(|()| values)
     }
@@ -132,6 +139,29 @@ fn captured(
         }
     }
     values
+}
+
+/// Each column's distinct cells, from the rows of each of the key's values. None once there is no room.
+fn looked_up(
+    inputs: &impl Inputs,
+    Lookup { key, table, .. }: &Lookup,
+    columns: &[Option<usize>],
+    room: &Room,
+) -> Option<Values<'static>> {
+    let mut rows = SmallVec::<[_; 2]>::new();
+    for value in inputs.read(key).elements().iter().filter_map(Value::text) {
+        let found = table.rows_of(&value);
+        room.take(found.len() * size_of::<usize>())?;
+        rows.extend(found);
+    }
+    let of_column = |column: &Option<usize>| {
+        let mut cells: SmallVec<[_; 2]> = rows.iter().filter_map(|row| row.cell((*column)?)).collect();
+        cells.sort_unstable();
+        cells.dedup();
+        room.take(cells.iter().map(|cell| size_of::<Value<'_>>() + cell.len()).sum())?;
+        Some(Value::of_all(cells.into_iter().map(|cell| cell.to_owned().into())))
+    };
+    columns.iter().map(of_column).collect()
 }
 
 fn charged<'a>(value: Value<'a>, room: &Room) -> Value<'a> {

@@ -141,6 +141,8 @@ fn compile_as_typed(tests: &[&Test]) -> Result<Vec<Check>, InvalidRegex> {
             | Test::Format(_)
             | Test::Since(_)
             | Test::Subsearch(_)
+            | Test::List(_)
+            | Test::Indicators(_)
             | Test::AsWritten(_) => {
                 unreachable!("these read the record, not one text")
             }

@@ -147,8 +147,8 @@ impl Condition {
                 (own, &Test::FieldRef { ref other, relation, case_sensitive }) => {
                     any.push(Self::FieldRef { sides: [own, input(other)], relation, case_sensitive })
                 }
-                // The matcher refuses a subsearch that is not bound.
-                (_, Test::Subsearch(_)) => any.push(Self::OfRecord(compile(term)?)),
+                // The matcher refuses a subsearch or a list that is not bound.
+                (_, Test::Subsearch(_) | Test::List(_)) => any.push(Self::OfRecord(compile(term)?)),
                 (Input::Computed { slot, .. }, Test::Null) => any.push(Self::Null(slot)),
                 (Input::Computed { slot, .. }, Test::Exists) => any.push(Self::Not(Self::Null(slot).into())),
                 (Input::Computed { slot, .. }, _) => by_slot.entry(slot).or_default().push(test),

@@ -3,6 +3,7 @@
 mod check;
 mod computation;
 mod glob;
+mod indicators;
 mod joined;
 mod sets;
 mod url_part;
@@ -16,6 +17,8 @@ use spoor_records::{FieldPath, Kind, Parser, Record, Value};
 use self::check::{Check, Context, Subject};
 pub(crate) use self::check::{compile_regex, is_domain_at};
 pub use self::computation::{Computation, ComputationBuffers};
+use self::indicators::AnyIndicator;
+pub use self::indicators::{IndicatorMatcher, SweepBuffers};
 pub use self::sets::{Interner, SharedLists};
 pub(crate) use self::sets::{NetworkSet, sought_bytes};
 use crate::text::fold_into;
@@ -55,6 +58,7 @@ enum Node {
     Format(String),
     Since(Timestamp),
     AsWritten(Box<Node>),
+    Indicators(Box<AnyIndicator>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -94,12 +98,13 @@ impl Matcher {
 
     /// As [`Self::matches`], for one of several conditions that must hold together.
     pub fn matches_with(&self, record: &Record<'_>, spellings: &Spellings) -> bool {
-        FOLDED.with_borrow_mut(|buffer| {
-            let context = &mut Context { buffer, spellings };
-            self.0.holds(record, context)
-                && (!record.is_aside()
-                    || self.0.is_said(true, record, &Parser::default().parse_line(b""), context))
-        })
+        FOLDED.with_borrow_mut(|buffer| self.matches_in(record, &mut Context { buffer, spellings }))
+    }
+
+    fn matches_in(&self, record: &Record<'_>, context: &mut Context<'_>) -> bool {
+        self.0.holds(record, context)
+            && (!record.is_aside()
+                || self.0.is_said(true, record, &Parser::default().parse_line(b""), context))
     }
 
     /// For a condition that only narrows another, and so need not find a header by itself.
@@ -134,7 +139,8 @@ fn compile_alternatives(terms: &[Expr]) -> Result<Node, InvalidRegex> {
             (_, Test::Format(format)) => Node::Format(format.clone()),
             (_, &Test::Since(time)) => Node::Since(time),
             (_, Test::AsWritten(inner)) => Node::AsWritten(Box::new(compile(inner)?)),
-            (_, Test::Subsearch(_)) => {
+            (_, Test::Indicators(targets)) => Node::Indicators(AnyIndicator::new(targets).into()),
+            (_, Test::Subsearch(_) | Test::List(_)) => {
                 return Err(InvalidRegex {
                     regex: leaf.to_string(),
                     reason: "its values are not known here".into(),
@@ -228,6 +234,7 @@ impl Node {
             }
             Self::Exists(_) | Self::Null(_) | Self::Format(_) | Self::Since(_) => 1,
             Self::FieldRef { .. } => 4,
+            Self::Indicators(_) => 30,
             Self::Steps(_) => 1000,
         }
     }
@@ -286,6 +293,7 @@ impl Node {
             Self::AsWritten(node) => {
                 record.is_decoded() && record.holds_as_written(|record| node.holds(record, context))
             }
+            Self::Indicators(indicators) => indicators.is_in(record, context.spellings),
             Self::Since(time) => record.time() >= *time,
             Self::Steps(computation) => computation.passes(record, context.spellings),
             Self::Format(format) => record.formats().any(|it| it == format),

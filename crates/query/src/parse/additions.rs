@@ -1,11 +1,11 @@
-//! The stages that add fields: `eval` and `parse`.
+//! The stages that add fields: `eval`, `parse` and `lookup`.
 
 use super::columns::Columns;
 use super::cursor::Cursor;
 use super::formulas::formula;
 use super::names::{field_name, input};
 use super::{MAX_LISTED, ParseError, Parsed, regexes};
-use crate::{Addition, Input};
+use crate::{Addition, Input, Lookup};
 
 /// Reads `a = ..., b = ...`, where each formula sees the fields before it.
 pub(super) fn eval(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Vec<Addition>> {
@@ -49,6 +49,38 @@ pub(super) fn parse(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Additi
             .suggest(EXAMPLE));
     }
     Ok(Addition::Parse { input, regex: regex.as_str().to_owned(), groups })
+}
+
+/// Reads `NAME by f output a, b as c`.
+pub(super) fn lookup(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Addition> {
+    let expected = |cursor: &mut Cursor<'_>, what: &str| {
+        let example = "write it like `| lookup assets by src_ip output owner, site as src_site`";
+        cursor.error(format!("expected {what}")).suggest(example)
+    };
+    cursor.skip_space();
+    let (start, list) = (cursor.at, cursor.bare().to_owned());
+    cursor.at += list.len();
+    cursor.count_list(start)?;
+    if list.is_empty() || !cursor.eat_keyword("by") {
+        return Err(expected(cursor, "the name of a list, `by` and a field"));
+    }
+    cursor.skip_space();
+    let (start, key) = (cursor.at, input(cursor)?);
+    let (key, mut outputs) = (columns.resolve(key, start..cursor.at)?, Vec::new());
+    if !cursor.eat_keyword("output") {
+        return Err(expected(cursor, "`output` and the columns to add"));
+    }
+    let read_name = |cursor: &mut Cursor<'_>| {
+        cursor.skip_space();
+        field_name(cursor)?.map(String::from).ok_or_else(|| expected(cursor, "a name"))
+    };
+    while outputs.is_empty() || cursor.eat(',') {
+        let (start, title) = (cursor.at, read_name(cursor)?);
+        let name = if cursor.eat_keyword("as") { read_name(cursor)? } else { title.clone() };
+        count_field(cursor, &name, start..cursor.at)?;
+        outputs.push((title, name));
+    }
+    Ok(Addition::Lookup(Lookup { list, key, outputs, table: Default::default() }))
 }
 
 fn count_field(cursor: &mut Cursor<'_>, name: &str, span: std::ops::Range<usize>) -> Parsed<()> {

@@ -50,7 +50,7 @@ pub(super) fn of_word(cursor: &Cursor<'_>, word: &Word) -> Option<ParseError> {
                 format!("write a test like `f!=null` or `f=10.0.0.0/8`, or {USE_EVAL}")
             }
             _ if !typed.contains(char::is_alphanumeric) => "to exclude, write `NOT (a OR b)`".to_owned(),
-            _ => "there are `domain()`, `field()` and `text()`; other tests are written like `f!=null`, \
+            _ => "there are `domain()`, `field()`, `list()` and `text()`; other tests are written like `f!=null`, \
                   `f=10.0.0.0/8`, `f=*part*` and `f:/regex/`"
                 .to_owned(),
         };

@@ -8,6 +8,7 @@ use super::{ParseError, Parsed};
 use crate::{Bindings, Expr, Part, Test};
 
 const MAX_SUBSEARCHES: usize = 8;
+const MAX_LISTS: usize = 8;
 
 pub(super) struct Cursor<'a> {
     pub text: &'a str,
@@ -15,6 +16,7 @@ pub(super) struct Cursor<'a> {
     pub added_fields: usize,
     /// Of formulas.
     pub operands: usize,
+    pub lists: usize,
     pub regexes: usize,
     pub regex_bytes: usize,
     /// Bytes passed in search of the ends of regular expressions.
@@ -71,6 +73,7 @@ impl<'a> Cursor<'a> {
             at: 0,
             added_fields: 0,
             operands: 0,
+            lists: 0,
             regexes: 0,
             regex_bytes: 0,
             looked_ahead: 0,
@@ -110,6 +113,15 @@ impl<'a> Cursor<'a> {
             Some(values) => Expr::any(values.iter().map(|value| of_field(Test::equal_to(value)))),
             None => of_field(Test::Subsearch(query.to_owned())),
         })
+    }
+
+    /// For the list whose name runs from `start` to here. Each may stand for 100,000 values.
+    pub fn count_list(&mut self, start: usize) -> Parsed<()> {
+        self.lists += 1;
+        match self.lists {
+            ..=MAX_LISTS => Ok(()),
+            _ => Err(ParseError::new(start..self.at, format!("a query may name lists {MAX_LISTS} times"))),
+        }
     }
 
     /// Those from this one on.

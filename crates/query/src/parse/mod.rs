@@ -64,6 +64,12 @@ pub fn may_have_subsearches(text: &str) -> bool {
     text.to_ascii_lowercase().contains("search")
 }
 
+/// Likewise.
+pub fn may_have_lists(text: &str) -> bool {
+    let lower = text.to_ascii_lowercase();
+    lower.contains("list(") || lower.contains("lookup")
+}
+
 /// Those of a query, without any that lie inside another.
 pub fn subsearches(text: &str) -> Result<BTreeSet<String>, ParseError> {
     let (_, cursor) = parse_from(Cursor::new(text))?;
@@ -118,7 +124,7 @@ pub fn parse_saved_rule(text: &str) -> Result<Query, ParseError> {
 fn refuse_subsearches(cursor: &Cursor<'_>) -> Parsed<()> {
     let Some((_, span)) = cursor.subsearches.first() else { return Ok(()) };
     Err(ParseError::new(span.clone(), "a rule cannot hold a subsearch")
-        .suggest("run it, and write its values as `f in (a, b)`"))
+        .suggest("store its values with `spoor list add`, and write `f in list(NAME)`"))
 }
 
 /// The first `field(...)` or `text(...)` of a valid query. Up to 0.3.0 each was a word and a group.

@@ -191,6 +191,7 @@ fn stages(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Vec<Stage>> {
         "where" => vec![Stage::Where(filter::whole_filter(cursor, columns.subject())?)],
         "eval" => additions::eval(cursor, columns)?.into_iter().map(Stage::Add).collect(),
         "parse" => vec![Stage::Add(additions::parse(cursor, columns)?)],
+        "lookup" => vec![Stage::Add(additions::lookup(cursor, columns)?)],
         "sort" => {
             cursor.eat_keyword("by");
             vec![Stage::Sort(comma_separated(cursor, columns, sort_key)?)]
@@ -238,7 +239,7 @@ fn stage_help(keyword: &str) -> &'static str {
         "uniq" | "dedup" | "distinct" | "group" | "groupby" => "write `| count by f`",
         "rex" | "extract" | "grok" | "dissect" => r"write it like `| parse message /user (?<user>\S+)/`",
         "extend" | "convert" | "strcat" => "write it like `| eval ip = coalesce(src, client)`",
-        "join" => "write `f in (search ... | fields f)`",
+        "join" => "write `f in (search ... | fields f)`, or `| lookup LIST by f output g`",
         "rename" => "write `| eval new = old`",
         "fillnull" => "write `| eval f = coalesce(f, 0)`",
         "order" | "orderby" => "write `| sort f`, or `| sort -f` for largest first",
@@ -247,7 +248,7 @@ fn stage_help(keyword: &str) -> &'static str {
         }
         "sum" | "min" | "max" | "avg" | "summarize" => "write it like `| stats sum(f) by g`",
         _ => {
-            "the stages are count, top, histogram, stats, where, eval, parse, sort, limit \
+            "the stages are count, top, histogram, stats, where, eval, parse, lookup, sort, limit \
               and fields; for either of two terms write `a OR b`, and to search for a `|` put it in quotes"
         }
     }

@@ -45,6 +45,9 @@ pub(super) fn term(cursor: &mut Cursor<'_>, context: Context<'_>) -> Parsed<Expr
             return Ok(either);
         }
         cursor.at = start;
+        if let Some(list) = stored_list(cursor, None)? {
+            return Ok(list);
+        }
     }
     contains(cursor, context.field, context.subject)
 }
@@ -104,7 +107,7 @@ fn operator(cursor: &mut Cursor<'_>) -> Option<Operator> {
         return (!starts_next_word).then_some(operator);
     }
     let negated = cursor.eat_keyword("not");
-    (spaced && cursor.eat_keyword("in") && cursor.eat('(')).then_some(if negated {
+    (spaced && cursor.eat_keyword("in") && (cursor.eat('(') || is_at_list(cursor))).then_some(if negated {
         Operator::NotIn
     } else {
         Operator::In
@@ -197,6 +200,20 @@ fn other_dialect(field: &FieldPath, rest: &str) -> Option<String> {
         .then(|| format!("write `{field}{first}`, or put the text in quotes"))
 }
 
+fn is_at_list(cursor: &Cursor<'_>) -> bool {
+    cursor.bare().eq_ignore_ascii_case("list") && cursor.rest()["list".len()..].starts_with('(')
+}
+
+/// Reads `list(NAME)` if that is next.
+fn stored_list(cursor: &mut Cursor<'_>, field: Option<&FieldPath>) -> Parsed<Option<Expr>> {
+    let (start, first_call) = (cursor.at, cursor.first_call.clone());
+    let name = |cursor: &mut Cursor<'_>| Ok(Some(cursor.word(false)?.text()).filter(|it| !it.is_empty()));
+    let Some(name) = cursor.call("list", name)? else { return Ok(None) };
+    cursor.first_call = first_call;
+    cursor.count_list(start)?;
+    Ok(Some(Expr::leaf(field.cloned(), Test::List(name))))
+}
+
 /// Reads `search ... )` if that is next. In `f in (search, save)` the word is a value.
 fn subsearch(cursor: &mut Cursor<'_>, field: &FieldPath) -> Parsed<Option<Expr>> {
     let start = cursor.at;
@@ -211,8 +228,12 @@ fn subsearch(cursor: &mut Cursor<'_>, field: &FieldPath) -> Parsed<Option<Expr>>
     cursor.among(start - 1, field, inner).map(Some)
 }
 
-/// Reads what follows `in (`.
+/// Reads what follows `in` and any parenthesis.
 fn values(cursor: &mut Cursor<'_>, field: &FieldPath, subject: Subject<'_>) -> Parsed<Expr> {
+    if !cursor.text[..cursor.at].ends_with('(') {
+        return stored_list(cursor, Some(field))?
+            .ok_or_else(|| cursor.error("`list` takes one name").suggest("write it like `list(staff)`"));
+    }
     if let Some(subsearch) = subsearch(cursor, field)? {
         return Ok(subsearch);
     }

@@ -10,7 +10,7 @@ use super::parts::{last_word, parts};
 use super::remarks::{QUOTES, tidy, without_folder};
 use super::shorthand::abbreviated_addresses;
 use super::spot::{holds_any, spot};
-use super::stix::{stix, stix_within};
+use super::stix::{is_conjunction, stix, stix_within};
 use super::table::DELIMITERS;
 use super::titles::{Role, heads_kinds, is_field_name};
 use super::{Indicator, remarks};
@@ -220,6 +220,15 @@ impl Builder {
     /// False if the entry may be an indicator together with something that touches it.
     fn add_entry(&mut self, entry: &str) -> Result<bool, ListError> {
         if let Some(mut all) = stix(entry) {
+            // Each line with any one of its parts would alert, where a sweep only reports one more row.
+            if let Some(rows) = self.rows.as_mut().filter(|_| is_conjunction(entry) && all.len() > 1) {
+                let texts = all.extract_if(.., |it| it.as_ref().is_ok_and(|it| it.target.kind() == "text"));
+                rows.narrowing += texts.count() as u64;
+                if all.is_empty() {
+                    let reason = "it joins texts with AND, and each alone would match too much; write a rule";
+                    all.push(Err((entry, reason.to_owned())));
+                }
+            }
             if let [Ok(only)] = &mut all[..] {
                 entry.clone_into(&mut only.text);
             }

@@ -5,8 +5,9 @@ use std::sync::LazyLock;
 
 use regex::{Captures, Regex};
 
+use super::Indicator;
 use super::hosts::{host, is_among, is_host_name, regex};
-use super::{Indicator, Target, Url};
+use crate::target::{Target, Url};
 use crate::text::names::{domain_name, is_invisible};
 use crate::text::{Mac, fold, is_word_char, joined_hash};
 

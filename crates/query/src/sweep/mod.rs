@@ -1,7 +1,6 @@
 //! Indicators for sweeps: reading a list of them, and finding them all in one pass.
 
 mod account;
-mod anchors;
 mod builder;
 mod cells;
 mod columns;
@@ -9,22 +8,23 @@ mod disguises;
 mod doubts;
 mod encoding;
 mod entry;
+mod feed;
 mod hosts;
 mod json;
 mod list;
-mod matcher;
 mod parts;
 mod ranges;
 mod remarks;
 mod respellings;
+mod rows;
 mod shorthand;
 mod spot;
 mod stix;
 mod table;
 mod titles;
-mod tokens;
 mod url;
 mod variants;
+mod withdrawal;
 
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -32,11 +32,11 @@ pub use self::builder::{IndicatorList, ListError};
 pub use self::doubts::Doubt;
 pub use self::encoding::list_text;
 pub use self::entry::refang;
-pub use self::url::{IndicatorMatcher, SweepBuffers, Url};
+pub use self::feed::{Feed, FeedOptions};
+pub use self::rows::FeedEntry;
 use spoor_records::composed;
 
-use crate::text::{Mac, Network};
-use crate::{Expr, Pattern, Test};
+use crate::{Expr, Pattern, Target, Test};
 
 pub const MAX_INDICATORS: usize = 100_000;
 
@@ -81,19 +81,6 @@ impl Rejected {
     }
 }
 
-/// Each matches exactly what its expression does in a search.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Target {
-    Network(Network),
-    /// Folded. Subdomains match too.
-    Domain(String),
-    /// Folded. A hash, mail address, file name or any other text.
-    Word(String),
-    Url(Box<Url>),
-    /// With whether it was listed without marks.
-    Mac(Mac, bool),
-}
-
 impl Indicator {
     /// Fails with the reason.
     pub fn parse(text: &str) -> Result<Self, String> {
@@ -127,7 +114,13 @@ impl Indicator {
 
     /// Holds wherever [`Self::to_expr`] does, and narrows the index as well with fewer lookups.
     pub fn to_index_expr(&self) -> Expr {
-        if let Target::Url(url) = &self.target { url.to_index_expr() } else { self.to_expr() }
+        self.target.to_index_expr()
+    }
+}
+
+impl AsRef<Target> for Indicator {
+    fn as_ref(&self) -> &Target {
+        &self.target
     }
 }
 
@@ -149,7 +142,7 @@ impl Target {
         }
     }
 
-    fn memory_bytes(&self) -> usize {
+    pub fn memory_bytes(&self) -> usize {
         size_of::<Self>()
             + match self {
                 Self::Domain(text) | Self::Word(text) => text.len(),
@@ -158,7 +151,12 @@ impl Target {
             }
     }
 
-    fn to_expr(&self) -> Expr {
+    /// Holds wherever [`Self::to_expr`] does, and narrows the index as well with fewer lookups.
+    pub fn to_index_expr(&self) -> Expr {
+        if let Self::Url(url) = self { url.to_index_expr() } else { self.to_expr() }
+    }
+
+    pub fn to_expr(&self) -> Expr {
         Expr::anywhere(match self {
             Self::Network(network) => Test::Network { network: *network, whole: false },
             Self::Domain(name) => Test::Domain(name.clone()),

@@ -197,7 +197,7 @@ fn between(first: Address, last: Address, is_sure: bool) -> Option<Range> {
 }
 
 /// The fewest that hold just these addresses.
-fn networks(first: Address, last: Address) -> Vec<Network> {
+pub(super) fn networks(first: Address, last: Address) -> Vec<Network> {
     let widest = |start: Address| {
         let room = last.checked_sub(start)?.checked_add(1).map_or(128, Address::ilog2);
         Some(Network::new(start, (128 - start.trailing_zeros().min(room)) as u8))

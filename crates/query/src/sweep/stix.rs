@@ -55,6 +55,12 @@ pub(super) fn stix(text: &str) -> Option<Vec<Result<Indicator, (&str, String)>>>
     Some(found)
 }
 
+/// Whether some of a pattern's comparisons must hold together.
+pub(super) fn is_conjunction(pattern: &str) -> bool {
+    static TOKEN: LazyLock<Regex> = LazyLock::new(|| regex(r"'(?:[^'\\]|\\.)*'|[A-Z]+"));
+    TOKEN.find_iter(pattern).any(|it| matches!(it.as_str(), "AND" | "FOLLOWEDBY"))
+}
+
 /// A bullet or a label may stand before a pattern, and a remark after it.
 pub(super) fn stix_within(line: &str) -> Option<&str> {
     let from_start = &line[line.find('[')?..];

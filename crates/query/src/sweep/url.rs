@@ -1,36 +1,17 @@
 //! URLs, which logs write whole, with their default port, or as host, path and query in fields of their own.
 
 use std::borrow::Cow;
-use std::slice::from_ref;
-use std::sync::{Arc, Mutex, PoisonError};
 
-use foldhash::HashMap;
 use percent_encoding::percent_decode_str;
-use serde::{Deserialize, Serialize};
-use spoor_records::Record;
 
 use super::hosts::{host, is_among, split_port};
-use super::matcher::{Buffers, Finder};
-use super::{Indicator, Target};
+use crate::target::{Target, Url};
 use crate::text::names::{Names, other_spellings};
 use crate::text::{fold, is_word_char};
-use crate::{Edge, Expr, Matcher, Pattern, Test};
+use crate::{Edge, Expr, Pattern, Test};
 
 /// After any other, only an address or a dotted name is a host.
 const SCHEMES: &str = "http https ftp ftps sftp ws wss tcp udp tls ldap ldaps rmi";
-/// Each takes about 100 KB.
-const MOST_HOSTS_COMPILED: usize = 128;
-
-/// A record holds it if it holds one of each list that is not empty.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Url {
-    hosts: Vec<Target>,
-    /// Empty if the path has no word.
-    paths: Vec<String>,
-    /// What may stand before it: nothing, or the host with each port that may be written.
-    before_paths: Vec<String>,
-    queries: Vec<Target>,
-}
 
 fn other_hosts(host: &Target) -> Vec<String> {
     if let Target::Domain(name) = host { other_spellings(name, Names::Whole) } else { Vec::new() }
@@ -43,10 +24,6 @@ fn spellings(part: &str) -> impl Iterator<Item = String> {
     [part.into()].into_iter().chain(decoded).map(to_last_word).filter(|part| part.contains(is_word_char))
 }
 
-fn is_bare(path: &Target) -> bool {
-    matches!(path, Target::Word(path) if path.starts_with('/'))
-}
-
 fn name_of(host: &Target) -> Option<String> {
     match host {
         Target::Domain(name) | Target::Word(name) => Some(name.clone()),
@@ -55,19 +32,19 @@ fn name_of(host: &Target) -> Option<String> {
     }
 }
 
-/// Fails where the host stands only in URLs with paths of their own, such as a referrer. A path elsewhere in that
-/// record is another host's.
-fn stands_apart(hosts: &[Target]) -> Expr {
-    let name = |host: &Target| name_of(host).map(|name| regex_syntax::escape(&name));
-    let host = format!("({})(:[0-9]+)?", Vec::from_iter(hosts.iter().filter_map(name)).join("|"));
-    let regex = |regex| Expr::anywhere(Test::Regex(regex));
-    Expr::any([
-        regex(format!(r"(?i):\/\/[a-z0-9._-]*{host}\/")).negated(),
-        regex(format!(r"(?i){host}([^\/:0-9]|:[^0-9]|$)")),
-    ])
-}
-
 impl Url {
+    /// Fails where the host stands only in URLs with paths of their own, such as a referrer. A path elsewhere in that
+    /// record is another host's.
+    pub(crate) fn stands_apart(hosts: &[Target]) -> Expr {
+        let name = |host: &Target| name_of(host).map(|name| regex_syntax::escape(&name));
+        let host = format!("({})(:[0-9]+)?", Vec::from_iter(hosts.iter().filter_map(name)).join("|"));
+        let regex = |regex| Expr::anywhere(Test::Regex(regex));
+        Expr::any([
+            regex(format!(r"(?i):\/\/[a-z0-9._-]*{host}\/")).negated(),
+            regex(format!(r"(?i){host}([^\/:0-9]|:[^0-9]|$)")),
+        ])
+    }
+
     pub(super) fn of_host(host: Target) -> Target {
         let others = other_hosts(&host);
         if others.is_empty() {
@@ -78,7 +55,7 @@ impl Url {
     }
 
     /// Each spelling. They are made when needed, since a long path would be kept five times.
-    fn spelt_paths(&self) -> impl Iterator<Item = Target> {
+    pub(crate) fn spelt_paths(&self) -> impl Iterator<Item = Target> {
         self.paths
             .iter()
             .flat_map(|path| self.before_paths.iter().map(move |it| Target::Word([&**it, path].concat())))
@@ -123,7 +100,7 @@ impl Url {
             && goes_on(self.queries.first().and_then(name_of), start.queries.first().and_then(name_of))
     }
 
-    pub(super) fn is_only_host(&self) -> bool {
+    pub(crate) fn is_only_host(&self) -> bool {
         self.paths.is_empty() && self.queries.is_empty()
     }
 
@@ -170,8 +147,8 @@ impl Url {
     }
 
     pub(super) fn to_expr(&self) -> Expr {
-        self.with_paths(self.spelt_paths().map(|path| match is_bare(&path) {
-            true => Expr::all([path.to_expr(), stands_apart(&self.hosts)]),
+        self.with_paths(self.spelt_paths().map(|path| match path.is_bare_path() {
+            true => Expr::all([path.to_expr(), Self::stands_apart(&self.hosts)]),
             false => path.to_expr(),
         }))
     }
@@ -187,147 +164,5 @@ impl Url {
             |list: &[Target]| (!list.is_empty()).then(|| Expr::any(list.iter().map(Target::to_expr)));
         let paths = (!self.paths.is_empty()).then(|| Expr::any(paths));
         Expr::all([one_of(&self.hosts), paths, one_of(&self.queries)].into_iter().flatten())
-    }
-}
-
-/// Finds any number of indicators in a record. Share it between threads freely.
-///
-/// The parts of URLs are looked for only in records that hold one of their hosts, since paths are often common.
-pub struct IndicatorMatcher {
-    /// Each indicator that is no URL, then each host of a URL once.
-    first: Finder,
-    /// The position among the indicators of each of the former.
-    plain: Vec<u32>,
-    parts: Finder,
-    /// From a host and a part to the indicators that they may complete, each with what it still needs.
-    urls: HashMap<(u32, u32), Vec<Rest>>,
-    /// For each host, its spellings.
-    spellings: Vec<Vec<Target>>,
-    /// The [`stands_apart`] of hosts that have been seen.
-    apart: Mutex<HashMap<u32, Arc<Option<Matcher>>>>,
-}
-
-struct Rest {
-    indicator: u32,
-    part: u32,
-    has_bare_path: bool,
-}
-
-/// Keep one per thread.
-#[derive(Default)]
-pub struct SweepBuffers {
-    first: Buffers,
-    parts: Buffers,
-    found: Vec<u32>,
-}
-
-#[derive(Default)]
-struct Distinct<'a> {
-    targets: Vec<&'a Target>,
-    numbers: HashMap<&'a Target, u32>,
-}
-
-impl<'a> Distinct<'a> {
-    fn number(&mut self, target: &'a Target) -> u32 {
-        *self.numbers.entry(target).or_insert_with(|| {
-            self.targets.push(target);
-            self.targets.len() as u32 - 1
-        })
-    }
-}
-
-impl IndicatorMatcher {
-    pub fn new(indicators: &[Indicator]) -> Self {
-        let (mut first, mut plain, mut urls) = (Vec::new(), Vec::new(), HashMap::<_, Vec<_>>::default());
-        let (mut hosts, mut parts) = (Distinct::default(), Distinct::default());
-        let spelt = Vec::from_iter(indicators.iter().map(|it| match &it.target {
-            Target::Url(url) => url.spelt_paths().collect(),
-            _ => Vec::new(),
-        }));
-        let mut spellings = Vec::new();
-        for ((Indicator { target, .. }, spelt_paths), position) in indicators.iter().zip(&spelt).zip(0..) {
-            let url = match target {
-                Target::Url(url) if !url.is_only_host() => url,
-                _ => {
-                    let spellings = if let Target::Url(url) = target { &url.hosts } else { from_ref(target) };
-                    first.extend(spellings);
-                    plain.resize(first.len(), position);
-                    continue;
-                }
-            };
-            let [paths, queries] = [spelt_paths, &url.queries]
-                .map(|list| Vec::from_iter(list.iter().map(|it| parts.number(it))));
-            for host in url.hosts.iter().map(|host| hosts.number(host)) {
-                if host as usize == spellings.len() {
-                    spellings.push(url.hosts.clone());
-                }
-                // Many URLs may share a script and differ in their queries, so those are the key.
-                let (keys, others) = if queries.is_empty() { (&paths, &queries) } else { (&queries, &paths) };
-                for key in keys {
-                    let others = if others.is_empty() { from_ref(key) } else { others };
-                    let rest = |&part: &u32| {
-                        let path = if queries.is_empty() { *key } else { part };
-                        let has_bare_path = !paths.is_empty() && is_bare(parts.targets[path as usize]);
-                        Rest { indicator: position, part, has_bare_path }
-                    };
-                    urls.entry((host, *key)).or_default().extend(others.iter().map(rest));
-                }
-            }
-        }
-        first.extend(hosts.targets);
-        Self {
-            first: Finder::new(&first),
-            plain,
-            parts: Finder::new(&parts.targets),
-            urls,
-            spellings,
-            apart: Mutex::default(),
-        }
-    }
-
-    fn stands_apart(&self, host: u32, record: &Record<'_>) -> bool {
-        if memchr::memmem::find(record.text(), b"://").is_none() {
-            return true;
-        }
-        let compiled = || self.apart.lock().unwrap_or_else(PoisonError::into_inner);
-        let known = compiled().get(&host).cloned();
-        let matcher = known.unwrap_or_else(|| {
-            let matcher = Arc::new(Matcher::new(&stands_apart(&self.spellings[host as usize])).ok());
-            let mut compiled = compiled();
-            if compiled.len() >= MOST_HOSTS_COMPILED {
-                compiled.clear();
-            }
-            compiled.entry(host).or_insert(matcher).clone()
-        });
-        Option::as_ref(&matcher).is_none_or(|matcher| matcher.matches(record))
-    }
-
-    pub fn hosts_compiled(&self) -> usize {
-        self.apart.lock().unwrap_or_else(PoisonError::into_inner).len()
-    }
-
-    /// The positions, rising, of the indicators that the record holds.
-    pub fn find<'a>(&self, record: &Record<'_>, buffers: &'a mut SweepBuffers) -> &'a [u32] {
-        let SweepBuffers { first, parts, found } = buffers;
-        let (first, first_host) = (self.first.find(record, first), self.plain.len() as u32);
-        let (plain, hosts) = first.split_at(first.partition_point(|&at| at < first_host));
-        found.clear();
-        found.extend(plain.iter().map(|&at| self.plain[at as usize]));
-        if !hosts.is_empty() {
-            let parts = self.parts.find(record, parts);
-            let pairs =
-                hosts.iter().flat_map(|host| parts.iter().map(move |part| (host - first_host, *part)));
-            for (host, part) in pairs {
-                let holds = |rest: &&Rest| {
-                    parts.binary_search(&rest.part).is_ok()
-                        && (!rest.has_bare_path || self.stands_apart(host, record))
-                };
-                let urls = self.urls.get(&(host, part)).into_iter().flatten();
-                found.extend(urls.filter(holds).map(|rest| rest.indicator));
-            }
-            found.sort_unstable();
-        }
-        found.dedup();
-        found
     }
 }

@@ -29,7 +29,7 @@ fn the_refusal_points_at_the_place_and_gives_the_spellings() {
         ("NOT ip in (@allow.csv)", "@allow.csv", "`\"@allow.csv\"`"),
         ("NOT ip in @allow.csv", "in", "`f in (a, b)`"),
         (r#"user in ["a","b"]"#, "in", "`f in (a, b)`"),
-        ("ip in list(staff)", "list", "not a function"),
+        ("ip in table(staff)", "table", "not a function"),
         ("TERM(10.1.2.3)", "TERM", "not a function"),
         ("| where isnotnull(user)", "isnotnull", "`f!=null`"),
         (r#"| where cidrmatch("10.0.0.0/8", ip)"#, "cidrmatch", "`f=10.0.0.0/8`"),

@@ -48,6 +48,9 @@ pub struct SearchRequest {
     /// What its subsearches gave. The searcher fills it in.
     #[serde(skip)]
     pub bindings: spoor_query::Bindings,
+    /// Likewise, what its stored lists hold.
+    #[serde(skip)]
+    pub lists: spoor_query::Lists,
     /// For searches that make one answer. The caller has confirmed it, and pins it.
     #[serde(skip)]
     pub snapshot: Option<Arc<Snapshot>>,

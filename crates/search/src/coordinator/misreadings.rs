@@ -10,7 +10,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt};
 use spoor_catalog::{FileOutcome, Ledger, SourceState};
 use spoor_model::{SourceId, TimeRange, Timestamp};
-use spoor_query::{Edge, Expr, Indicator, Input, Leaf, Part, Pattern, Test};
+use spoor_query::{Edge, Expr, Indicator, Input, Leaf, Part, Pattern, Target, Test};
 
 use super::question::Selection;
 use super::undecoded::{MOST_FILES_READ, times_in_doubt};
@@ -140,6 +140,7 @@ fn asked<'a>(
         Goal::Aggregate { pipeline, .. } => (question.filters.clone(), pipeline.inputs()),
         Goal::Sweep(all) => (vec![Expr::any(all.iter().map(Indicator::to_index_expr))], Vec::new()),
     };
+    let filters = Vec::from_iter(filters.iter().map(|it| it.with_each_indicator(Target::to_index_expr)));
     inputs.extend(question.filters.iter().flat_map(Expr::inputs_of_steps));
     let reads_fields = inputs.iter().any(|it| matches!(it, Input::Field(_)));
     let TimeRange { from, to } = selection.time;

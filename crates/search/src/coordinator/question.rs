@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use spoor_catalog::{SIXTH, Segment, Snapshot, SourceState};
+use spoor_catalog::{Pin, SIXTH, Segment, Snapshot, SourceState};
 use spoor_model::names::rights_cover;
 use spoor_model::{FileId, SegmentMeta, SourceId, TimeRange, Timestamp};
 use spoor_query::{
@@ -45,6 +45,8 @@ pub struct Question {
     asked_to: Timestamp,
     /// Confirmed already, by a caller that has looked something up in it.
     pub snapshot: Option<Arc<Snapshot>>,
+    /// Of that, unless the caller holds one.
+    pub pin: Option<Arc<Pin>>,
     /// Of an aggregate.
     pub most_rows: Option<u64>,
     pub must_scan: bool,
@@ -100,6 +102,7 @@ impl Question {
             cursor: None,
             asked_to: scope.time.to,
             snapshot: None,
+            pin: None,
             most_rows: None,
             must_scan: false,
             skipped: Vec::new(),
@@ -131,6 +134,7 @@ impl Question {
         if (computes || query.is_past_fifth_format()) && local.catalog.format() < spoor_catalog::SIXTH {
             return invalid(spoor_query::NEEDS_UPGRADE);
         }
+        let query = query.with_lists(&request.lists);
         if request.limit == Some(0) {
             return invalid("`limit` must be at least 1; leave it out to get every line");
         }

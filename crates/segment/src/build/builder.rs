@@ -27,7 +27,7 @@ const BYTES_PER_PLACE_MIN: usize = (512 << 20) >> PLACE_BITS;
 
 /// The lines of one block that hold one address.
 #[derive(Clone, Copy)]
-pub(super) struct Sighting<K> {
+pub(crate) struct Sighting<K> {
     pub key: K,
     pub lines: u32,
     pub seen: Seen,
@@ -37,7 +37,7 @@ pub(super) struct Sighting<K> {
 type Sightings<K> = Box<[Sighting<K>]>;
 
 /// A block's keys may repeat, and are in no order.
-pub(super) struct IndexedBlock {
+pub(crate) struct IndexedBlock {
     pub info: BlockInfo,
     pub sidecar: Box<[u8]>,
     pub prints: Box<[u8]>,
@@ -68,7 +68,7 @@ impl IndexedBlock {
 /// Blocks that are in no segment yet.
 #[derive(Default)]
 pub struct IndexedBlocks {
-    pub(super) blocks: Vec<IndexedBlock>,
+    pub(crate) blocks: Vec<IndexedBlock>,
     memory_bytes: usize,
     log_bytes: u64,
 }

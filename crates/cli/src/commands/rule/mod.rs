@@ -1,6 +1,7 @@
 //! `spoor rule`.
 
 mod files;
+mod lists;
 mod origin;
 mod samples;
 mod sync;
@@ -58,6 +59,9 @@ pub enum Command {
         /// The source that the files count as coming from [default: the first that the rule names]
         #[arg(long, value_name = "NAME", requires = "logs")]
         source: Option<String>,
+        /// The entries of a list that a rule names; may be repeated
+        #[arg(long = "list", value_name = "NAME[:COLUMN]=FILE")]
+        lists: Vec<String>,
         #[command(flatten)]
         settings: Box<Settings>,
         #[command(flatten)]
@@ -88,8 +92,8 @@ pub async fn run(command: Command, client: Client) -> Result<ExitCode> {
     match command {
         Command::Add { paths, replace_lost } => return add(&paths, replace_lost, &client).await,
         Command::Sync(args) => sync::run(args, &client).await?,
-        Command::Test { rule, logs, source, settings, list } => {
-            return test(&rule, &logs, source, &settings, &list);
+        Command::Test { rule, logs, source, lists, settings, list } => {
+            return test(&rule, &logs, source, &lists, &settings, &list);
         }
         Command::Backtest { rule, id, pipeline, scope, limit, cursor, shown } => {
             let mut request =
@@ -270,6 +274,7 @@ fn test(
     rule: &Path,
     logs: &[PathBuf],
     source: Option<String>,
+    lists: &[String],
     settings: &Settings,
     list: &ListArgs,
 ) -> Result<ExitCode> {
@@ -286,6 +291,7 @@ fn test(
         }
     }
     ensure!(!rules.is_empty(), "every rule was refused");
+    let rules = lists::with_lists(rules, lists, logs.is_empty())?;
     let settings = serde_json::from_value(settings.to_json()?)?;
     if logs.is_empty() {
         let set = RuleSet::compile(rules.clone());

@@ -32,10 +32,13 @@ pub struct Args {
     /// A file or folder within DIR to treat as absent; may be repeated
     #[arg(long, value_name = "PATH")]
     exclude: Vec<PathBuf>,
+    /// For the samples, the entries of a list that a rule names; may be repeated
+    #[arg(long = "list", value_name = "NAME[:COLUMN]=FILE")]
+    lists: Vec<String>,
 }
 
 pub async fn run(
-    Args { folder, dry_run, origin, adopt, skip_tests, exclude }: Args,
+    Args { folder, dry_run, origin, adopt, skip_tests, exclude, lists }: Args,
     client: &Client,
 ) -> Result<()> {
     ensure!(folder.is_dir(), "{} is not a folder", folder.display());
@@ -58,6 +61,7 @@ pub async fn run(
     if !skip_tests {
         let rules =
             Vec::from_iter(files.iter().flat_map(|file| spoor_rules::load(file.text.as_bytes())).flatten());
+        let rules = super::lists::with_lists(rules, &lists, true)?;
         let pass = samples::all_pass(&RuleSet::compile(rules.clone()), &rules, &Default::default());
         ensure!(pass, "a sample failed, so nothing was changed");
     }

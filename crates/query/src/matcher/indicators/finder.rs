@@ -11,15 +11,14 @@ use foldhash::{HashMap, HashMapExt};
 use spoor_records::Record;
 use spoor_records::vector::below;
 
-use super::Target;
 use super::anchors::{Anchors, Bloom, head};
 use super::tokens::Tokens;
-use crate::Edge;
 use crate::matcher::is_domain_at;
 use crate::pattern::folder_ends;
 use crate::spellings::respelt_text;
 use crate::text::names::{Names, other_spellings};
 use crate::text::{Mac, Network, find_addresses, find_macs, find_parted_hashes, fold_into, is_hash};
+use crate::{Edge, Target};
 
 pub(super) struct Finder {
     /// To the last entry of each.

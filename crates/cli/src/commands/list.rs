@@ -1,0 +1,151 @@
+//! `spoor list`.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use spoor_query::Rejected;
+
+use super::ListArgs;
+use super::sweep::read_list;
+use crate::client::Client;
+use crate::output::{EXIT_PARTIAL, Format, cell, duration, note, print_list};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Store a list, or bring it up to date. Settings that are not given stay. Exits with 3 if some entries were not understood
+    Add(Box<New>),
+    /// Show the lists
+    List(ListArgs),
+    /// Show a list's entries, each with its row
+    Show {
+        name: String,
+        /// Only those that hold this text
+        contains: Option<String>,
+        #[arg(long, default_value_t = 1000)]
+        limit: usize,
+        #[command(flatten)]
+        list: ListArgs,
+    },
+    /// Remove a list, or one of its entries. Alerts stay
+    Remove {
+        name: String,
+        /// Only this. A later file that has it brings it back
+        #[arg(long)]
+        entry: Option<String>,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct New {
+    name: String,
+    /// Indicators as a sweep takes them, or a table; - for standard input
+    file: PathBuf,
+    /// Drop an entry this long after it was last listed: 30d, or never
+    #[arg(long, value_name = "SPAN")]
+    expires: Option<String>,
+    /// Take each value of this column or JSON key, and no others. A title or a number; may be repeated
+    #[arg(long = "column", value_name = "NAME")]
+    columns: Vec<String>,
+    /// Forget the columns that were chosen
+    #[arg(long, conflicts_with = "columns")]
+    all_columns: bool,
+    /// The first line is a header, whatever its titles. A name that ends in .csv or .tsv says so too
+    #[arg(long)]
+    header: bool,
+    /// Keep the entries that this file lacks
+    #[arg(long)]
+    append: bool,
+    /// Go ahead though this file looks like a failed download
+    #[arg(long)]
+    yes: bool,
+}
+
+pub async fn run(command: Command, client: Client) -> Result<ExitCode> {
+    match command {
+        Command::Add(new) => return add(*new, &client).await,
+        Command::List(list) => show_all(list.output, &client).await?,
+        Command::Show { name, contains, limit, list } => {
+            let call = client.get(&["lists", &name, "entries"]).param("contains", contains);
+            let entries = call.param("limit", Some(limit)).list().await?;
+            print_list(list.output, &["entry", "kind", "indicator", "key", "added_at", "row"], &entries)?;
+            if entries.len() == limit {
+                note(&format!(
+                    "These are {limit} entries, and there may be more. Raise --limit, or give some text."
+                ));
+            }
+        }
+        Command::Remove { name, entry: None } => drop(client.delete(&["lists", &name]).json().await?),
+        Command::Remove { name, entry } => {
+            let list = client.post(&["lists", &name, "removals"], &json!({ "entry": entry })).json().await?;
+            note(&format!("{name} has {} entries: {} removed.", list["entries"], list["removed"]));
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn is_a_table(file: &Path) -> bool {
+    file.extension().is_some_and(|it| it.eq_ignore_ascii_case("csv") || it.eq_ignore_ascii_case("tsv"))
+}
+
+async fn add(new: New, client: &Client) -> Result<ExitCode> {
+    let (text, is_guessed) = read_list(&new.file)?;
+    let list = client
+        .put(&["lists", &new.name], text)
+        .param("append", Some(new.append))
+        .param("yes", Some(new.yes))
+        .param("columns", (new.all_columns || !new.columns.is_empty()).then(|| new.columns.join(",")))
+        .param("header", (new.header || is_a_table(&new.file)).then_some(true))
+        .param("expires", new.expires)
+        .json()
+        .await?;
+    let has_left_out = report(&list)?;
+    Ok(if has_left_out || is_guessed { EXIT_PARTIAL.into() } else { ExitCode::SUCCESS })
+}
+
+/// True if some entries were not understood.
+fn report(list: &Value) -> Result<bool> {
+    let counts = ["added", "changed", "removed"].map(|what| format!("{} {what}", list[what])).join(", ");
+    note(&format!("{} has {} entries: {counts}.", cell(&list["name"]), list["entries"]));
+    if let Some(columns @ [_, ..]) = list["key_columns"].as_array().map(Vec::as_slice) {
+        let columns = Vec::from_iter(columns.iter().map(cell)).join(", ");
+        note(&format!(
+            "{} are indicators. `in list` and `lookup` go by the column {columns}.",
+            list["indicators"]
+        ));
+    }
+    if let Some(columns) = list["other_columns"]["text"].as_str() {
+        note(&format!("Not taken for indicators: {columns}. --column chooses them."));
+    }
+    let left_out = [
+        ("withdrawn", "indicators are revoked, expired, deleted or not for detection"),
+        ("narrowing", "names only narrow another indicator, such as a hash"),
+    ];
+    for (count, why) in left_out.into_iter().filter(|(count, _)| list[count] != 0) {
+        note(&format!("{} {why}, and were left out.", list[count]));
+    }
+    for Rejected { line, text, reason, .. } in serde_json::from_value::<Vec<_>>(list["rejected"].clone())? {
+        note(&format!("line {line}, `{text}`: {reason}"));
+    }
+    if list["rejected_count"] != 0 {
+        note(&format!(
+            "{} entries were not understood, and are no indicators of the list.",
+            list["rejected_count"]
+        ));
+    }
+    Ok(list["rejected_count"] != 0)
+}
+
+async fn show_all(format: Format, client: &Client) -> Result<()> {
+    let mut lists = client.get(&["lists"]).list().await?;
+    for list in lists.iter_mut().filter(|_| format != Format::Jsonl) {
+        list["warning"].as_str().into_iter().for_each(note);
+        list["expires"] = list["expires_seconds"].as_f64().map(duration).into();
+    }
+    Ok(print_list(
+        format,
+        &["name", "entries", "indicators", "key_columns", "expires", "updated_at"],
+        &lists,
+    )?)
+}
