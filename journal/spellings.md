@@ -51,10 +51,22 @@ the spelling would add to every hunt, 20 random hashes of each size were searche
 | SHA-1 | 0 | 7.6% | 3.5% | 1 | 840 TB |
 | SHA-256 | 0 | 2.6% | 3.0% | 0 | 290 TB |
 
-The allowance is 10 GB, so it is not added, and the manual says how to type it. Rules could afford it, but would then disagree with a hunt and a backtest.
-The other direction is one more probe for a query that is dear already, so a hash that is typed with spaces finds every form.
+The allowance is 10 GB, so the query is not widened. A hash that is typed with spaces finds every form, also in old blocks.
 
-What would make it free is a term: the first and last six bytes of a run of 16 or more, as for colons. It would reach only logs that are indexed afterwards.
+## So they have terms, from the sixth edition on
+
+| Option | Why not |
+|---|---|
+| A reading that joins each run | A line's other words join too. `10:00:59 d4 1d …` or `… 7e 10.1.2.3` gives a token of 34 digits, which no hunt finds |
+| Terms for the ends of each whole run, as with colons | The same |
+| Any stretch, but no terms for a run of over 128 bytes | A field can be a short part of a long run, so the matcher would find what the index lacks |
+| One term for all long runs, past an allowance | A second lookup for every absent hash |
+| **Any stretch of 16 bytes or more, by the terms of its first and last six** | Chosen. The joined hash finds exactly the lines that the spaced phrase does |
+
+Those are the terms that colons give, so a hunt's lookups are the same as before. An MD5 adds two terms and a SHA-1 ten. A long dump adds one for each byte, as it does with colons.
+The old index cannot say which files have such runs, since 9% of MD5s have no byte of two letters. So an upgrade indexes again only those that it reads anyway.
+
+The work showed one more silent zero: after `parse`, `where h="HASH"` or a name in another script took the other spellings in the matcher, but the index was asked only for the typed one.
 
 ## Labels vary one by one
 

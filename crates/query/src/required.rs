@@ -16,6 +16,8 @@ pub enum Required {
     Literal(Literal),
     /// An address of this network.
     Network(Network),
+    /// These digits, folded, with a space between each two bytes, in a record that knows that spelling.
+    SpacedHash(String),
 }
 
 /// Text that occurs in the folded text of one piece or value.
@@ -61,13 +63,15 @@ impl Required {
         }
     }
 
-    /// A URL's path starts right after the letters of its host.
-    fn after_anything(self) -> Self {
+    /// For a text that may have been cut from a word: at its start, and perhaps at its end.
+    fn opened(self, at_end: bool) -> Self {
         match self {
-            Self::All(terms) => Self::all(terms.into_iter().map(Self::after_anything)),
-            Self::Any(terms) => Self::any(terms.into_iter().map(Self::after_anything)),
-            Self::Literal(literal) => Self::Literal(Literal { starts_word: false, ..literal }),
-            Self::Network(_) => self,
+            Self::All(terms) => Self::all(terms.into_iter().map(|it| it.opened(at_end))),
+            Self::Any(terms) => Self::any(terms.into_iter().map(|it| it.opened(at_end))),
+            Self::Literal(Literal { text, ends_word, .. }) => {
+                Self::Literal(Literal { text, starts_word: false, ends_word: ends_word && !at_end })
+            }
+            Self::Network(_) | Self::SpacedHash(_) => self,
         }
     }
 
@@ -81,7 +85,8 @@ impl Required {
                 let piece = |(at, piece)| Self::literal(piece, starts_word || at > 0, ends_word || at < last);
                 Self::all(text.split(mark).enumerate().map(piece))
             }
-            Self::Network(_) => Self::NOTHING,
+            Self::SpacedHash(_) if mark != ' ' => self,
+            Self::Network(_) | Self::SpacedHash(_) => Self::NOTHING,
         }
     }
 
@@ -121,9 +126,10 @@ impl Test {
     pub fn required(&self) -> Required {
         let varying = |test: &Self| match (test, test.variation()) {
             (Self::Pattern(pattern), Some(Variation::Marks(_))) => {
-                let parted = pattern.as_literal().into_iter().flat_map(parted_hashes);
+                let digits = pattern.as_literal().unwrap_or_default();
+                let parted = parted_hashes(digits).map(|it| Required::literal(&it, true, true));
                 Required::any(
-                    parted.map(|it| Required::literal(&it, true, true)).chain([of_pattern(pattern)]),
+                    parted.into_iter().chain([Required::SpacedHash(fold(digits)), of_pattern(pattern)]),
                 )
             }
             _ => test.required_as_typed(),
@@ -145,7 +151,8 @@ impl Test {
             Self::Domain(name) => Required::literal(name, true, true),
             Self::Steps(steps) => of_steps(steps),
             Self::AsWritten(inner) => inner.required(),
-            Self::InUrl(_, test) => test.required().after_anything(),
+            // A URL's path starts right after the letters of its host.
+            Self::InUrl(_, test) => test.required().opened(false),
             Self::Joined { mark, test, .. } => test.required().cut_at(mark.unwrap_or(b'/').into()),
             Self::Indicators(targets) if targets.len() <= MOST_INDICATORS_SOUGHT => {
                 Required::any(targets.iter().map(|target| target.to_index_expr().required()))
@@ -199,11 +206,11 @@ fn of_parts(condition: &Expr, parts: &[Input]) -> Required {
         Expr::Or(terms) if terms.len() <= MOST_PARTS_SOUGHT => {
             Required::any(terms.iter().map(|term| of_parts(term, parts)))
         }
-        Expr::Leaf(Leaf { test: Test::Pattern(pattern), .. })
+        Expr::Leaf(Leaf { test: test @ Test::Pattern(pattern), .. })
             if condition.reads_any(parts)
                 && !pattern.as_literal().is_some_and(|it| it.eq_ignore_ascii_case("null")) =>
         {
-            of_pattern(&Pattern { start: Edge::Open, end: Edge::Open, ..pattern.clone() })
+            test.required().opened(true)
         }
         _ => Required::NOTHING,
     }

@@ -179,6 +179,7 @@ changes! {
         MostlyReturns,
         NamedMicrosoftProperties,
         Route53,
+        SpacedBytes,
         StrayQuotesInJson,
         TimesInIds,
         TimesOfBatches,

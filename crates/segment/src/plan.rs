@@ -154,5 +154,9 @@ fn text_need(required: &Required, generation: Generation) -> Need {
             literal_need(&literal.text, Context::Closed([literal.starts_word, literal.ends_word]), generation)
         }
         Required::Network(network) => Need::network(*network),
+        Required::SpacedHash(digits) if generation == Generation::Current => {
+            require::parted_hash_need(digits)
+        }
+        Required::SpacedHash(_) => Need::any([]),
     }
 }

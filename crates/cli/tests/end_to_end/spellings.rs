@@ -70,9 +70,24 @@ fn hashes(random: &mut SmallRng) -> Vec<Indicator> {
         let digits = letters(random, first, 12) + &letters(random, "0123456789abcdef", size - 12);
         let parted = |mark| Vec::from_iter((0..size).step_by(2).map(|at| &digits[at..at + 2])).join(mark);
         let (colons, dashes) = (parted(":"), parted("-").to_uppercase());
+        let spaces = parted(" ");
         Indicator {
-            texts: vec![format!("MD5:{colons}"), format!("SHA1 Fingerprint={}.", colons.to_uppercase())],
-            others: vec![format!("{colons}0"), format!("{}:xx", &colons[..colons.len() - 3])],
+            texts: vec![
+                format!("MD5:{colons}"),
+                format!("SHA1 Fingerprint={}.", colons.to_uppercase()),
+                format!("Cert Hash(sha1): {}", spaces.to_uppercase()),
+                format!("took 10:00:59 {spaces} 10.1.2.3"),
+                format!("{0}{spaces} {0}", "0a ".repeat(20)),
+                // One chunk, which is longer than a batch.
+                format!("{} {spaces}", "x.".repeat(17_000)),
+            ],
+            others: vec![
+                format!("{colons}0"),
+                format!("{}:xx", &colons[..colons.len() - 3]),
+                format!("{spaces}0"),
+                format!("x{spaces}"),
+            ],
+            values: vec![spaces],
             typed: vec![digits, colons, dashes],
             ..Default::default()
         }
@@ -323,6 +338,22 @@ async fn labels_on_both_sides_of_a_wildcard_and_a_hash_typed_with_spaces_are_res
     assert!(hits.iter().all(|hits| hits.len() == 4), "{hits:?}");
     hits.iter_mut().flatten().for_each(|hit| hit.file.insert_str(0, "logs/"));
     assert_answers(&user.cluster, &queries, &hits).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_parsed_field_has_the_other_spellings_too() {
+    let user = User::new().await;
+    let spaced = "d4 1d 8c d9 8f 00 b2 04 e9 80 09 98 ec f8 42 7e";
+    let hashes = ["", " ", ":", "-"].map(|mark| spaced.replace(' ', mark));
+    let names = ["bänk.example", "xn--bnk-qla.example"];
+    for (at, value) in hashes.iter().map(String::as_str).chain(names).enumerate() {
+        user.land(&format!("line{at}x.json"), json!({ "f": format!("ax{value}xb") }).to_string() + "\n")
+            .await;
+    }
+    for (value, count) in [(&hashes[0][..], 4), (names[0], 2), (names[1], 2)] {
+        let query = format!("* | parse f /^ax(?<part>.*)xb$/ | where part=\"{value}\" | count");
+        assert_eq!(user.cluster.client(0).search(&query).await.unwrap().count().unwrap(), count, "{query}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -61,16 +61,19 @@ async fn only_misread_files_get_a_new_index_and_no_second_alert_and_missing_zone
     let source = cluster.add_source().await.id;
     cluster.put("ids", "2026-03-01T08:00:00Z_7 2026-03-01T10:00:00Z Deny\n").await;
     cluster.put("local", "2026-02-01 10:00:00 up on TLSv1.2\n").await;
+    cluster.put("hash", "2026-03-01T10:00:00Z d4 1d 8c d9 8f 00 b2 04 e9 80 09 98 ec f8 42 7e\n").await;
     cluster.settle().await;
     let hour = |entry: FileEntry| (entry.facts.reading.version, entry.time().from.seconds() / 3_600 % 24);
     assert_eq!(hour(entry(&cluster, source, "ids").await), (Reading::OF_FORMAT_5, 8));
     assert!(!is_unzoned(&cluster, source, "2026-02-01T10:00:00Z"), "0.4.0 could not read the note");
     let before = entry(&cluster, source, "local").await.file.id;
+    let without_terms = entry(&cluster, source, "hash").await.file.id;
 
     replace_node(&mut cluster).await;
     cluster.settle().await;
     assert_eq!(hour(entry(&cluster, source, "ids").await), (Reading::VERSION, 10));
     assert_eq!(entry(&cluster, source, "local").await.file.id, before);
+    assert_ne!(entry(&cluster, source, "hash").await.file.id, without_terms);
     assert_eq!(cluster.alerts().await, [("ids".into(), 1, false)]);
     assert!(is_unzoned(&cluster, source, "2026-02-01T10:00:00Z"));
 

@@ -35,7 +35,18 @@ pub fn with_hash_joined(text: &str, digits: &str) -> String {
     let join =
         |found: &Captures<'_>| hash(&found[0]).filter(|it| it == digits).unwrap_or(found[0].to_owned());
     let runs = regex!(r"(?-u:\b)[0-9a-f]{2}((:[0-9a-f]{2}){15,}|(-[0-9a-f]{2}){15,})(?-u:\b)");
-    runs.replace_all(text, join).into()
+    let bytes = Vec::from_iter(digits.as_bytes().chunks(2).map(String::from_utf8_lossy));
+    let (text, spaced) = (runs.replace_all(text, join), bytes.join(" "));
+    // Unlike a mark, a space ends a word, so more bytes may stand beside these.
+    let stands_at = |&at: &usize| {
+        text[at..].starts_with(&spaced)
+            && !text[..at].ends_with(|it: char| it.is_ascii_alphanumeric())
+            && !text[at + spaced.len()..].starts_with(|it: char| it.is_ascii_alphanumeric())
+    };
+    match text.char_indices().map(|(at, _)| at).find(stands_at) {
+        Some(at) => [&text[..at], digits, &text[at + spaced.len()..]].concat(),
+        None => text.into(),
+    }
 }
 
 /// The address of a whole value that has brackets, a port or both.

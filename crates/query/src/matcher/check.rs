@@ -284,14 +284,15 @@ fn passes_varying(
                 bare.any(|it| subject.other_passes_any(it, checks, record))
             }
             Variation::Marks(length) => {
-                let (mut joined, mut done) = (Vec::new(), 0);
-                find_parted_hashes(text, record, |digits, span| {
-                    if digits.len() == length {
-                        joined.extend([&text[done..span.start], digits].concat());
-                        done = span.end;
-                    }
+                let mut passes = false;
+                find_parted_hashes(text, record, &[length], |digits, span| {
+                    // The checks ask only whether the value ends there.
+                    let [before, after] =
+                        [span.start > 0, span.end < text.len()].map(|goes_on| &b" "[..goes_on.into()]);
+                    passes =
+                        passes || subject.other_passes_any(&[before, digits, after].concat(), checks, record);
                 });
-                done > 0 && subject.other_passes_any(&[&joined, &text[done..]].concat(), checks, record)
+                passes
             }
         })
 }

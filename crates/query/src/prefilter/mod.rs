@@ -16,6 +16,7 @@ use self::probe::{Pass, Probe};
 use self::regex_shape::RegexShape;
 use self::shape::{Shape, range_of, ranges_of_text};
 use crate::matcher::sought_bytes;
+use crate::text::parted_hash;
 use crate::{Expr, Leaf, Literal, Required, Test};
 
 /// Each further pass over a block costs about as much as matching this share of its records.
@@ -143,6 +144,11 @@ fn as_raw(required: &Required) -> Required {
             any => any,
         },
         Required::Network(_) => required.clone(),
+        Required::SpacedHash(digits) => Required::Literal(Literal {
+            text: parted_hash(digits, " "),
+            starts_word: false,
+            ends_word: false,
+        }),
         Required::Literal(Literal { text, starts_word, ends_word }) => {
             let fragments: Vec<&str> = text.split(may_be_escaped).collect();
             let kept = fragments.iter().enumerate().filter(|(_, fragment)| !fragment.is_empty());
@@ -162,7 +168,7 @@ fn rarity(required: &Required) -> usize {
     match required {
         Required::All(terms) => terms.iter().map(rarity).max().unwrap_or(0),
         Required::Any(terms) => terms.iter().map(rarity).min().unwrap_or(usize::MAX),
-        Required::Literal(literal) => literal.text.len(),
+        Required::Literal(Literal { text, .. }) | Required::SpacedHash(text) => text.len(),
         Required::Network(network) => 2 + usize::from(network.prefix().saturating_sub(96)) / 2,
     }
 }
@@ -186,7 +192,7 @@ fn probes_for(required: Required) -> Vec<Probe> {
         match leaf {
             Required::Literal(literal) => literals.push(literal),
             Required::Network(network) => networks.push(network),
-            Required::All(_) | Required::Any(_) => unreachable!("alternatives are leaves"),
+            _ => unreachable!("alternatives are leaves of the raw bytes"),
         }
     }
     let mut probes: Vec<_> = if literals.len() <= MAX_SEPARATE_LITERALS {

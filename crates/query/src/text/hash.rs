@@ -2,22 +2,25 @@
 
 use std::ops::Range;
 
-use spoor_records::Record;
+use spoor_records::{HASH_BYTES_MIN, Record, find_spaced_bytes};
 
-use super::{find_macs, word_at};
+use super::{find_macs, word_at, word_before};
 
-/// Those of MD5.
-const DIGITS_MIN: usize = 32;
+const DIGITS_MIN: usize = 2 * HASH_BYTES_MIN;
 /// The index knows six bytes that one of these parts, as a MAC address.
 const MARKS: [&str; 2] = [":", "-"];
 
-pub fn is_hash(text: &[u8]) -> bool {
+pub(crate) fn is_hash(text: &[u8]) -> bool {
     text.len() >= DIGITS_MIN && text.len().is_multiple_of(2) && text.iter().all(u8::is_ascii_hexdigit)
 }
 
 /// The hash with each kind of mark.
 pub(crate) fn parted_hashes(digits: &str) -> [String; 2] {
-    MARKS.map(|mark| Vec::from_iter((0..digits.len()).step_by(2).map(|at| &digits[at..at + 2])).join(mark))
+    MARKS.map(|mark| parted_hash(digits, mark))
+}
+
+pub(crate) fn parted_hash(digits: &str, mark: &str) -> String {
+    Vec::from_iter((0..digits.len()).step_by(2).map(|at| &digits[at..at + 2])).join(mark)
 }
 
 /// The digits, if the whole text is a hash with marks.
@@ -31,18 +34,49 @@ pub(crate) fn joined_hash(text: &str) -> Option<String> {
     whole
 }
 
-/// As [`joined_hash`], and spaces count as marks. They do not in a log: the index has no term for bytes that they part, so
-/// every hunt for a hash would be a scan (journal/spellings.md).
+/// As [`joined_hash`], and spaces count as marks.
 pub(crate) fn typed_hash(text: &str) -> Option<String> {
     let has_spaces = text.get(2..3) == Some(" ") && !text.contains(':');
     if has_spaces { joined_hash(&text.replace(' ', ":")) } else { joined_hash(text) }
 }
 
-/// Reports the digits and the place of each hash with marks in a text of the record.
-pub fn find_parted_hashes(text: &[u8], record: &Record<'_>, report: impl FnMut(&[u8], Range<usize>)) {
+/// Reports the digits and the place of each hash with marks or spaces in a text of the record, if it has one of these
+/// numbers of digits.
+pub fn find_parted_hashes(
+    text: &[u8],
+    record: &Record<'_>,
+    lengths: &[usize],
+    mut report: impl FnMut(&[u8], Range<usize>),
+) {
     // The first indexes have no terms for them, and an answer must not depend on which blocks are read.
-    if text.len() > DIGITS_MIN && record.is_read_as_today() {
-        find_runs(text, report);
+    if text.len() <= DIGITS_MIN || !record.is_read_as_today() {
+        return;
+    }
+    find_runs(text, |digits, span| {
+        if lengths.contains(&digits.len()) {
+            report(digits, span);
+        }
+    });
+    if !record.knows_spaced_bytes() {
+        return;
+    }
+    // Spaces part a line's other words too, so any stretch of a run may be the hash: `10:00:59 d4 1d`.
+    find_spaced_bytes(text, |digits, run| {
+        for &length in lengths {
+            for (hash, start) in digits.windows(length).step_by(2).zip(run.clone().step_by(3)) {
+                let end = start + length / 2 * 3 - 1;
+                if !word_before(text, start) && !word_at(text, end) {
+                    report(hash, start..end);
+                }
+            }
+        }
+    });
+}
+
+/// Notes the number of its digits, if the text is a hash.
+pub fn note_hash_length(text: &[u8], lengths: &mut Vec<usize>) {
+    if is_hash(text) && !lengths.contains(&text.len()) {
+        lengths.push(text.len());
     }
 }
 

@@ -16,8 +16,8 @@ pub use chars::{
     char_at, char_before, fold, fold_char, fold_into, is_joining, is_unspaced, is_word_char, may_end_word,
     may_start_word, next_beyond_ascii, word_at, word_before,
 };
-pub use hash::{find_parted_hashes, is_hash};
-pub(crate) use hash::{joined_hash, parted_hashes, typed_hash};
+pub use hash::{find_parted_hashes, note_hash_length};
+pub(crate) use hash::{is_hash, joined_hash, parted_hash, parted_hashes, typed_hash};
 pub use mac::{Mac, find_macs, find_macs_from};
 pub use network::{Network, to_ip};
 pub use number::{Number, nearest_double};

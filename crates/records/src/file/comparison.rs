@@ -8,6 +8,7 @@ use super::bookkeeping::Bookkeeping;
 use super::resume::Resume;
 use crate::edition::{Change, Edition};
 use crate::record::ports::has_port;
+use crate::record::spaced_bytes::has_spaced_bytes;
 use crate::{Block, BlockReader, OwnedBlock, Parser, Record, section_sums};
 
 #[derive(Default)]
@@ -94,6 +95,7 @@ fn are_alike(new: &Record<'_>, old: &Record<'_>) -> bool {
     let has_other_terms = || {
         old.context.edition.lacks(Change::PortsAfterDots)
             && (has_name_at_two_levels(new) || has_port(new.text()))
+            || !old.knows_spaced_bytes() && has_spaced_bytes(new.text())
     };
     is.0 == was.0 && is.1.eq(was.1) && is.2.eq(was.2) && !has_other_terms()
 }

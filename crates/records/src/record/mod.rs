@@ -6,6 +6,7 @@ mod lookup;
 pub(crate) mod nodes;
 pub(crate) mod ports;
 pub(crate) mod schemas;
+pub(crate) mod spaced_bytes;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::sync::LazyLock;

@@ -124,9 +124,9 @@ impl<'a> Need<'a> {
         match required {
             Required::All(terms) => Self::all(each(terms)),
             Required::Any(terms) => Self::any(each(terms)),
-            Required::Literal(literal) => Self::any(
-                fields.iter().map(|&field| Self::of_pattern(field, &Pattern::substring(&literal.text))),
-            ),
+            Required::Literal(spoor_query::Literal { text, .. }) | Required::SpacedHash(text) => {
+                Self::any(fields.iter().map(|&field| Self::of_pattern(field, &Pattern::substring(&text))))
+            }
             Required::Network(network) => {
                 Self::any(fields.iter().map(|&field| Self::Clue(field, Clue::Address(network))))
             }

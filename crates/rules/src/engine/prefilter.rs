@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use foldhash::HashMap;
-use spoor_query::text::{Network, Number, find_addresses, find_parted_hashes, is_hash, parse_address};
+use spoor_query::text::{
+    Network, Number, find_addresses, find_parted_hashes, note_hash_length, parse_address,
+};
 use spoor_query::{Expr, Interner};
 use spoor_records::{FieldPath, Kind, PerSchema, Record};
 
@@ -38,7 +40,7 @@ struct Clues {
     literals: Arc<Scanner>,
     /// One for each of the literals.
     counters: Vec<u32>,
-    has_hashes: bool,
+    hash_lengths: Vec<usize>,
     numbers: HashMap<Number, u32>,
     networks: HashMap<Network, u32>,
     /// Each length that the networks have.
@@ -200,8 +202,10 @@ impl Prefilter {
     fn scan(&self, clues: &Clues, value: &[u8], (record, text): (&Record<'_>, &[u8]), raised: &mut Raised) {
         let mut raise = |at: u32| self.raise(clues.counters[at as usize], raised);
         clues.literals.scan(value, text, &mut raise);
-        if clues.has_hashes {
-            find_parted_hashes(value, record, |digits, _| clues.literals.scan(digits, digits, &mut raise));
+        if !clues.hash_lengths.is_empty() {
+            find_parted_hashes(value, record, &clues.hash_lengths, |digits, _| {
+                clues.literals.scan(digits, digits, &mut raise)
+            });
         }
         if let Some(counter) = clues.non_ascii.filter(|_| !value.is_ascii()) {
             self.raise(counter, raised);
@@ -278,8 +282,10 @@ impl Clues {
         let prefixes: BTreeSet<_> = networks.keys().map(|network| network.prefix()).collect();
         literals.sort_unstable();
         let (literals, counters): (Vec<_>, Vec<_>) = literals.into_iter().unzip();
+        let mut hash_lengths = Vec::new();
+        literals.iter().for_each(|it| note_hash_length(&it.bytes, &mut hash_lengths));
         Self {
-            has_hashes: literals.iter().any(|it| is_hash(&it.bytes)),
+            hash_lengths,
             literals: scanners.intern(Arc::new(Scanner::new(literals)), counters.len()),
             counters,
             numbers,

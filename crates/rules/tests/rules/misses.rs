@@ -316,12 +316,12 @@ fn a_value_that_may_lie_in_two_fields_still_narrows_a_backtest() {
 
 /// Whether no record can meet it without one of the words.
 fn requires(required: &spoor_query::Required, words: &[&str]) -> bool {
-    use spoor_query::Required::{All, Any, Literal, Network};
+    use spoor_query::Required::{All, Any, Literal, Network, SpacedHash};
     match required {
         All(terms) => terms.iter().any(|term| requires(term, words)),
         Any(terms) => terms.iter().all(|term| requires(term, words)),
         Literal(literal) => words.iter().any(|word| literal.text.contains(word)),
-        Network(_) => false,
+        Network(_) | SpacedHash(_) => false,
     }
 }
 

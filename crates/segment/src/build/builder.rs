@@ -125,6 +125,7 @@ impl Builder {
     /// Comes before the block's records. Without it, the block is indexed for format 3, as if it had one section.
     pub fn start_block(&mut self, block: &Block<'_>) {
         self.terms.terms.has_finer_sections = block.has_finer_sections();
+        self.terms.knows_spaced_bytes = block.knows_spaced_bytes();
         self.section_starts = block.section_starts().collect();
         self.section_starts.reverse();
     }
@@ -177,6 +178,7 @@ impl Builder {
         self.section_starts.clear();
         self.section = 0;
         self.terms.terms.has_finer_sections = false;
+        self.terms.knows_spaced_bytes = false;
         self.terms.reset();
         self.numbers.drain_into(&mut Vec::new());
         self.addresses.take();

@@ -87,6 +87,7 @@ impl Chunker {
                 (piece, text) = text.split_at(text.iter().position(between_chunks).unwrap_or(text.len()));
                 let (mut chunk, here) = (Vec::new(), Cover::only(self.section));
                 emitter.add_unspaced(piece);
+                emitter.add_spaced_hashes(piece, here);
                 normalise(piece, &mut chunk);
                 emitter.add_long_lists(&chunk, OVERLAP_BYTES / 2, here);
                 each_window(&chunk, |window| dispatch!(self.level, simd => emitter.add(simd, window, here)));
@@ -117,6 +118,7 @@ impl Chunker {
             self.find_macs_with_colons(emitter);
             self.admit_chunks(simd);
         });
+        emitter.add_spaced_hashes(&self.text[..self.length], Cover::only(self.section));
         self.length = 0;
         self.emit(pending::BATCH_BYTES, emitter);
     }

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use fearless_simd::prelude::*;
 use spoor_query::text::{find_macs, find_macs_from};
+use spoor_records::find_spaced_bytes;
 
 use super::chains::{Chain, Link, TOKENS_MAX, term_of_list};
 use super::fragments::{BESIDE_DIGIT, add_bridges, add_grams, add_hex_windows, add_samples};
@@ -82,6 +83,7 @@ struct Found {
 #[derive(Default)]
 pub struct Emitter {
     pub terms: BlockTerms,
+    pub knows_spaced_bytes: bool,
     noise_bytes: usize,
     payload_bytes: usize,
     // The rest is scratch space for a batch.
@@ -112,6 +114,20 @@ impl Emitter {
     /// For text as it is written, since colons cut a MAC into chunks. Its first colon lies in `near`.
     pub fn add_macs(&mut self, text: &[u8], near: Range<usize>, cover: Cover) {
         find_macs_from(text, near, |mac, _| self.terms.add_names(&[term_of_digits(&mac.0)], cover));
+    }
+
+    /// For text as it is written. Any stretch of spaced bytes may be a hash, which is sought by its first and last six.
+    pub fn add_spaced_hashes(&mut self, text: &[u8], cover: Cover) {
+        const LAST: usize = WINDOW_BYTES - PREFIX_BYTES;
+        if !self.knows_spaced_bytes {
+            return;
+        }
+        find_spaced_bytes(text, |digits, _| {
+            let sixes = digits.array_windows().enumerate().step_by(2);
+            for (_, six) in sixes.filter(|&(at, _)| at >= LAST || at + WINDOW_BYTES <= digits.len()) {
+                self.terms.add_names(&[term_of_digits(&six.map(|it| it.to_ascii_lowercase()))], cover);
+            }
+        });
     }
 
     /// For text beyond ASCII, before it is normalised.

@@ -84,8 +84,8 @@ pub fn literal_need(written: &str, context: Context) -> Need {
     Need::all(needs)
 }
 
-/// With or without marks between its bytes. Any six parted bytes have the term of a MAC, which for the first six is
-/// also the prefix of the whole token. So one lookup rules out both spellings.
+/// With or without marks or spaces between its bytes. Its first and last six parted bytes have the terms of MACs, and
+/// the first is also the prefix of the whole token. So one lookup rules out every spelling.
 pub fn hash_need(digits: &str, closed: [bool; 2]) -> Need {
     let (whole, digits) = (literal_need(digits, Context::Closed(closed)), digits.to_ascii_lowercase());
     let (Some(first), Some(last)) = (digits.as_bytes().first_chunk(), digits.as_bytes().last_chunk()) else {
@@ -95,7 +95,13 @@ pub fn hash_need(digits: &str, closed: [bool; 2]) -> Need {
         let prefix = Need::term(term_of_digits(first), Rarity::Identifier { variety: PREFIX_BYTES as u8 });
         return Need::all([prefix, Need::any([whole, mac_need(&Mac(*last))])]);
     }
-    Need::any([whole, Need::all([last, first].map(|it| mac_need(&Mac(*it))))])
+    Need::any([whole, parted_hash_need(&digits)])
+}
+
+/// For folded digits.
+pub fn parted_hash_need(digits: &str) -> Need {
+    let ends = [digits.as_bytes().last_chunk(), digits.as_bytes().first_chunk()];
+    Need::all(ends.into_iter().flatten().map(|it| mac_need(&Mac(*it))))
 }
 
 pub fn mac_need(mac: &Mac) -> Need {

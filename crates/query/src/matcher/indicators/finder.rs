@@ -17,7 +17,7 @@ use crate::matcher::is_domain_at;
 use crate::pattern::folder_ends;
 use crate::spellings::respelt_text;
 use crate::text::names::{Names, other_spellings};
-use crate::text::{Mac, Network, find_addresses, find_macs, find_parted_hashes, fold_into, is_hash};
+use crate::text::{Mac, Network, find_addresses, find_macs, find_parted_hashes, fold_into, note_hash_length};
 use crate::{Edge, Target};
 
 pub(super) struct Finder {
@@ -33,7 +33,7 @@ pub(super) struct Finder {
     first_tokens: Bloom,
     anchors: Anchors,
     entries: Vec<Entry>,
-    has_hashes: bool,
+    hash_lengths: Vec<usize>,
     /// Of all text indicators, one after another.
     texts: Vec<u8>,
 }
@@ -76,7 +76,7 @@ impl Finder {
             first_tokens: Bloom::for_keys(texts),
             anchors: Anchors::new(texts),
             entries: Vec::with_capacity(indicators.len()),
-            has_hashes: false,
+            hash_lengths: Vec::new(),
             texts: Vec::with_capacity(indicators.iter().map(length).sum()),
         };
         let mut tokens = Tokens::default();
@@ -117,7 +117,7 @@ impl Finder {
     fn insert(&mut self, entry: Entry, text: &[u8], tokens: &mut Tokens) {
         tokens.read(text);
         let Some(first) = tokens.iter().next() else { return };
-        self.has_hashes |= is_hash(text);
+        note_hash_length(text, &mut self.hash_lengths);
         self.anchors.add(text);
         self.first_tokens.add(key_of_token(text, &first));
         let path = tokens.iter().take(MOST_TOKENS_IN_A_PATH).fold(0, |path, token| {
@@ -144,8 +144,10 @@ impl Finder {
             buffers.found.clear();
             record.pieces().for_each(|piece| self.find_texts(piece, record, buffers));
         }
-        if self.has_hashes {
-            find_parted_hashes(text, record, |digits, _| self.find_texts(digits, record, buffers));
+        if !self.hash_lengths.is_empty() {
+            find_parted_hashes(text, record, &self.hash_lengths, |digits, _| {
+                self.find_texts(digits, record, buffers)
+            });
         }
         self.find_networks(record, &mut buffers.found);
         if !self.macs.is_empty() {
