@@ -68,7 +68,16 @@ The price is one rebuild of that rule, during which its alerts are late. No shar
 An undivided rule had a gap of its own: it looked for other spellings only in memory, so `Ann` in a page was not added to a new `ann`. The upgrade now
 reads each rule's pages once.
 
+## Lines with several readings
+
+A threshold counts such a line in every group that a reading gives, so it always joined them all. A rule that counts each reading apart (`= 3`, `< 5`, an average)
+had joint groups only for the default one. So `ann`, `ann`, `ANN` inside a shipper's `message` evaded it.
+
+Now each reading has its own, whose key ends in `line, any spelling`. They are cloned, recalled and merged into one alert by the code that does so for the spellings' own.
+Mutes stay shared by all readings. The joint groups' bursts are kept by hash, so they could not be cloned for a reading that comes later, and
+a burst that one reading finds by a spelling and another jointly would page twice.
+
 ## What is left
 
-- The joint group counts only the default reading of a line that has several.
+- A burst that is muted by its alert under another reading reaches a correlation only under that reading.
 - In a window that waits, a line that lands after the joint verdict cannot give its spelling an alert of its own, since that burst has paged.

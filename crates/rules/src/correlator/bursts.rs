@@ -16,14 +16,19 @@ const MOST_BURSTS: usize = 1 << 16;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Bursts(BTreeSet<(u64, Timestamp, Kind, bool)>);
 
+/// Under the default reading, whichever the group is of.
+fn joint_hash(rule: &Counting, key: &[String]) -> u64 {
+    key_hash(&rule.joint_key(rule.values_in(key)))
+}
+
 impl Bursts {
-    pub(super) fn add(&mut self, joint: &[String], burst: Stretch) {
-        self.0.insert((key_hash(joint), burst.first, burst.kind, burst.is_silent));
+    pub(super) fn add(&mut self, rule: &Counting, key: &[String], burst: Stretch) {
+        self.0.insert((joint_hash(rule, key), burst.first, burst.kind, burst.is_silent));
     }
 
     /// Only an alert mutes an alert.
-    pub(super) fn mute(&self, rule: &Counting, joint: &[String], burst: Stretch) -> bool {
-        let hash = key_hash(joint);
+    pub(super) fn mute(&self, rule: &Counting, key: &[String], burst: Stretch) -> bool {
+        let hash = joint_hash(rule, key);
         let from = (hash, burst.first.minus(rule.span), Kind::Historical, false);
         let mut near = self.0.range(from..=(hash, burst.first.plus(rule.span), Kind::Live, true));
         near.any(|&(.., kind, is_silent)| kind >= burst.kind && (burst.is_silent || !is_silent))

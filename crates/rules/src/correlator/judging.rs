@@ -190,7 +190,8 @@ impl Correlator {
         tally.is_repeat = finding.is_repeat;
         if inner.is_joint(key) {
             tally.group.push(ANY_SPELLING.to_owned());
-        } else if last != Reading::default() {
+        }
+        if last != Reading::default() {
             tally.readings = Some(Box::new(inner.readings_of(key, last)));
         }
         let Finding { shown, sources, .. } = finding;

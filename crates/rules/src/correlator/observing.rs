@@ -90,16 +90,12 @@ impl Correlator {
         }
         let (before, values) = (state.bytes(), measured.values(counting.measure).into_iter());
         let events = values.map(|(value, exact)| Event { input, value, ..event.clone() }.with_exact(exact));
-        let is_default = readings.as_ref().is_none_or(|it| it.has(Reading::default()));
-        let joint = may_join.then(|| state.joint_key_for(counting, &group)).flatten();
-        if let Some(joint) = joint.filter(|_| is_default && !is_repeat) {
-            state.add_to_joint_group(joint, &Vec::from_iter(events.clone()));
-        }
-        match readings {
-            _ if counting.is_joint(&group) => {}
-            None if state.basis.last_reading == Reading::default() => state.groups.push(group, events),
-            _ => state
-                .add_under_readings(counting, Addition { values: group, readings, events: events.collect() }),
+        let is_joined = may_join && state.has_joint_group(counting, &group);
+        if readings.is_none() && state.basis.last_reading == Reading::default() && !is_joined {
+            state.groups.push(group, events);
+        } else {
+            let (events, joins) = (events.collect(), may_join && !is_repeat);
+            state.add_under_readings(counting, Addition { key: group, readings, events, joins });
         }
         let grown = state.bytes() - before;
         state.unjudged_bytes += grown;

@@ -11,9 +11,12 @@ use crate::counting::{Reading, SomeReadings};
 /// What one line adds to one group.
 #[derive(Clone, Debug)]
 pub struct Addition {
-    pub values: Vec<String>,
+    /// Under the default reading.
+    pub key: Vec<String>,
     pub readings: Option<Box<SomeReadings>>,
     pub events: Vec<Event>,
+    /// It is for the joint group of its spellings too, if the rule has such groups.
+    pub joins: bool,
 }
 
 /// All of it is empty between rounds.

@@ -14,16 +14,13 @@ use crate::counting::{Counting, Reading, SomeReadings};
 
 impl Counting {
     /// The `group-by` values in a group's key.
-    pub(super) fn values_in<'a>(&self, key: &'a [String]) -> &'a [String] {
+    pub(crate) fn values_in<'a>(&self, key: &'a [String]) -> &'a [String] {
         &key[..self.group_by.len().min(key.len())]
     }
 
     /// Which of the readings up to `last` the group is of.
     pub(super) fn readings_of(&self, key: &[String], last: Reading) -> SomeReadings {
-        SomeReadings {
-            last,
-            own: last.and_earlier().filter(|it| it.key(self.values_in(key)) == key).collect(),
-        }
+        SomeReadings { last, own: last.and_earlier().filter(|it| self.key_under(*it, key) == key).collect() }
     }
 }
 
@@ -34,9 +31,9 @@ fn clones(
     group: &Group,
     [old, new]: [Reading; 2],
 ) -> Vec<(Vec<String>, Group)> {
-    let values = rule.values_in(key);
-    let heirs = new.and_earlier().filter(|it| it.at_most(old) != *it && it.at_most(old).key(values) == key);
-    heirs.map(|it| (it.key(values), group.clone())).collect()
+    let heirs =
+        new.and_earlier().filter(|it| it.at_most(old) != *it && rule.key_under(it.at_most(old), key) == key);
+    heirs.map(|it| (rule.key_under(it, key), group.clone())).collect()
 }
 
 impl RuleState {
@@ -49,9 +46,16 @@ impl RuleState {
             }
             self.clone_groups(rule, [old, new]);
         }
-        let Addition { values, readings, events } = addition;
+        let Addition { key, readings, events, joins } = addition;
+        let joins = joins && self.has_joint_group(rule, &key);
         for reading in new.and_earlier().filter(|it| readings.as_ref().is_none_or(|some| some.has(*it))) {
-            self.groups.push(reading.key(&values), events.iter().cloned());
+            let key = rule.key_under(reading, &key);
+            if joins {
+                self.add_to_joint_group(rule.joint_key(&key), &events);
+            }
+            if !rule.is_joint(&key) {
+                self.groups.push(key, events.iter().cloned());
+            }
         }
     }
 
@@ -118,8 +122,12 @@ impl RuleState {
         found.sort_by(|(a, _), (b, _)| a.cmp(b));
         let mut alerts = IndexMap::<_, _>::new();
         for (key, it) in found {
-            let window =
-                (rule.values_in(&key).to_vec(), [it.first, it.last], it.value.to_bits(), it.shown.kind);
+            let window = (
+                rule.key_under(Reading::default(), &key),
+                [it.first, it.last],
+                it.value.to_bits(),
+                it.shown.kind,
+            );
             let own = rule.readings_of(&key, last).own;
             let (.., readings) =
                 alerts.entry(window).or_insert((key, it, SomeReadings { last, own: Vec::new() }));

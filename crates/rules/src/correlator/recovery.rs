@@ -156,10 +156,10 @@ impl Correlator {
             state.clone_groups(counting, [old, last]);
         }
         let own = last.and_earlier().filter(|it| readings.as_ref().is_none_or(|some| some.has(*it)));
-        let keys = match counting.is_joint(&key) {
-            true => Vec::from_iter(state.joint_key_for(counting, &key)),
-            false => Vec::from_iter(own.map(|it| it.key(counting.values_in(&key)))),
-        };
+        let keys = Vec::from_iter(own.map(|it| counting.key_under(it, &key)));
+        if counting.is_joint(&key) {
+            state.has_joint_group(counting, &key);
+        }
         let burst =
             Stretch { first, last: first.plus(counting.span), kind, at, batch, is_silent: was_silenced };
         let is_repeat = state.is_repeat(counting, &key, burst);

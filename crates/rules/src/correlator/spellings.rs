@@ -3,7 +3,7 @@
 //! Two spellings may also be two things, so each keeps its own group. A *joint* group has the matches of them all, and
 //! is judged like any other. Whichever of the two kinds alerts first mutes the other. A spelling's own comes first within
 //! a round, and its window that waits falls due first. A rule has no joint groups until it meets a value that is not in its
-//! plain spelling.
+//! plain spelling. Each reading has its own joint groups, but a burst mutes the other kind under all readings.
 
 use spoor_model::ObjectId;
 
@@ -15,9 +15,8 @@ use super::state::{Findings, RuleState};
 use crate::RuleSet;
 use crate::counting::Counting;
 
-/// Under the default reading, if it has several.
 fn joint_copy(rule: &Counting, key: &[String], group: &Group) -> Option<(Vec<String>, Group)> {
-    let mut copy = (key.len() == rule.group_by.len()).then(|| group.clone())?;
+    let mut copy = (!rule.is_joint(key)).then(|| group.clone())?;
     // Among the other spellings any match may open a window, and one that has closed is not to be judged again.
     for event in copy.events.iter_mut().filter(|it| !rule.is_threshold() && it.progress == Progress::Judged) {
         event.progress = Progress::Opened;
@@ -42,13 +41,13 @@ impl RuleState {
         self.spellings.wants_joining |= self.spellings.bursts.is_none() && rule.needs_joining(key);
     }
 
-    /// Call it before the group with this key is given a match. Gives the joint group that is to have it too.
-    pub fn joint_key_for(&mut self, rule: &Counting, key: &[String]) -> Option<Vec<String>> {
+    /// Call it before the group with this key is given a match. Says whether a joint group is to have it too.
+    pub fn has_joint_group(&mut self, rule: &Counting, key: &[String]) -> bool {
         if self.spellings.bursts.is_none() {
             self.note_spelling(rule, key);
             self.go_on_joining(rule);
         }
-        (self.spellings.bursts.is_some() || rule.is_joint(key)).then(|| rule.joint_key(key))
+        self.spellings.bursts.is_some() || rule.is_joint(key)
     }
 
     /// A line that has several readings counts once, though they differ in their spelling.
@@ -86,18 +85,20 @@ impl RuleState {
     /// Whether a spelling's own group has found what its joint group did before.
     pub fn is_repeat(&self, rule: &Counting, key: &[String], burst: Stretch) -> bool {
         let bursts = self.spellings.bursts.as_ref().filter(|_| !rule.is_joint(key));
-        bursts.is_some_and(|it| it.mute(rule, &rule.joint_key(key), burst))
+        bursts.is_some_and(|it| it.mute(rule, key, burst))
     }
 
     /// Lets a finding that is no repeat mute the other kind of group.
     pub fn note_burst(&mut self, rule: &Counting, key: &[String], burst: Stretch) {
         let Some(bursts) = &mut self.spellings.bursts else { return };
         if rule.is_joint(key) {
-            bursts.add(key, burst);
+            bursts.add(rule, key, burst);
             bursts.forget_the_oldest();
             self.spellings.has_unstored_bursts = true;
-        } else {
-            self.groups.update(rule.joint_key(key), |group| {
+            return;
+        }
+        for reading in self.basis.last_reading.and_earlier() {
+            self.groups.update(rule.joint_key(&rule.key_under(reading, key)), |group| {
                 let is_same = |it: &Stretch| {
                     (it.first, it.kind, it.is_silent) == (burst.first, burst.kind, burst.is_silent)
                 };
@@ -125,7 +126,7 @@ impl RuleState {
             finding.is_repeat = self.is_repeat(rule, key, burst);
             if !finding.is_repeat {
                 self.note_burst(rule, key, burst);
-                self.spellings.of_own_groups.add(&rule.joint_key(key), burst);
+                self.spellings.of_own_groups.add(rule, key, burst);
             }
         }
         if is_last {

@@ -50,8 +50,9 @@ impl Window {
 
     /// Of two with the same [plain values](Self::plain_values).
     pub(super) fn shares_lines_with(&self, other: &Self) -> bool {
-        let is_joint =
-            |it: &Self| it.group.last().is_some_and(|(field, it)| field == READING && it == ANY_SPELLING);
+        let is_joint = |it: &Self| {
+            it.group.last().is_some_and(|(field, it)| field == READING && it.ends_with(ANY_SPELLING))
+        };
         self.group == other.group || is_joint(self) || is_joint(other)
     }
 

@@ -2,9 +2,9 @@
 
 use spoor_query::text::{Mac, fold, parse_address, to_ip};
 
-use super::Counting;
+use super::{Counting, Reading};
 
-/// The last part of its key, where other groups have their reading.
+/// It ends the last part of its key, which is where groups have their reading.
 pub const ANY_SPELLING: &str = "any spelling";
 
 /// The same for values that are equal.
@@ -15,15 +15,23 @@ pub fn plain_spelling(value: &str) -> String {
 
 impl Counting {
     pub(crate) fn is_joint(&self, key: &[String]) -> bool {
-        key.get(self.group_by.len()).is_some_and(|it| it == ANY_SPELLING)
+        key.get(self.group_by.len()).is_some_and(|it| it.ends_with(ANY_SPELLING))
     }
 
+    /// Under the same reading.
     pub(crate) fn joint_key(&self, key: &[String]) -> Vec<String> {
-        key.iter()
-            .take(self.group_by.len())
-            .map(|it| plain_spelling(it))
-            .chain([ANY_SPELLING.to_owned()])
-            .collect()
+        let last = match key.get(self.group_by.len()) {
+            Some(last) if self.is_joint(key) => last.clone(),
+            Some(reading) => format!("{reading}, {ANY_SPELLING}"),
+            None => ANY_SPELLING.to_owned(),
+        };
+        self.values_in(key).iter().map(|it| plain_spelling(it)).chain([last]).collect()
+    }
+
+    /// The key of the same group, joint or not, under this reading.
+    pub(crate) fn key_under(&self, reading: Reading, key: &[String]) -> Vec<String> {
+        let own = reading.key(self.values_in(key));
+        if self.is_joint(key) { self.joint_key(&own) } else { own }
     }
 
     /// Whether its group may have to be counted with another.

@@ -10,6 +10,7 @@ use spoor_catalog::{FIFTH, SIXTH};
 use super::cases::{NONE, a, b, correlation, count, native, pays};
 use super::debts::stall_switch;
 use super::edits::SETUPS;
+use super::readings::relayed;
 use super::rig::{EPOCH, Rig, line};
 use super::shards::{divide_eagerly, shards};
 use crate::fixture::{Cluster, seconds};
@@ -104,6 +105,38 @@ async fn so_has_an_average() {
     let mut rig = Rig::new(&native("stats avg(v) as m by user | where m = 50")).await;
     rig.land(&(pays("ann", 0, "20") + &pays("ANN", 1, "80"))).await;
     assert_eq!(rig.outcome().await, ["ann 50"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_reading_adds_up_its_spellings_and_a_burst_still_pages_once() {
+    let inner = count("= 3").replace("id: r", "---\nid: inner");
+    let reader = correlation("type: event_count, rules: [inner], condition: {eq: 1}") + &inner;
+    // The shipper's `relay` has too many lines.
+    let files = [
+        each(&["ann", "bob", "bob", "cat"], 0),
+        relayed("ann", 4, 1) + &relayed("bob", 5, 1) + &relayed("dan", 6, 1),
+        relayed("ANN", 7, 1) + &relayed("Dan", 8, 1) + &each(&["Cat", "CAT"], 9),
+    ];
+    // Either may come first: a second reading, or a second spelling.
+    for (rules, value, first, order, setup, fault) in [
+        (count("= 3"), 3, "x", [0, 1, 2], SETUPS[2], "restart"),
+        (count("= 3"), 3, "X", [2, 0, 1], SETUPS[0], "lost windows"),
+        (reader, 1, "x", [0, 1, 2], SETUPS[0], "lost windows"),
+    ] {
+        let mut rig = Rig::with(1, &rules, setup).await;
+        rig.land(&each(&[first], 0)).await;
+        for at in order {
+            rig.land(&files[at]).await;
+        }
+        for _ in 0..2 {
+            rig.suffer(fault).await;
+            let owed = ["ann", "bob", "cat"].map(|name| format!("{name} {value}"));
+            assert_eq!(rig.outcome().await, owed, "{fault} {order:?} {rules}");
+        }
+        let groups = rig.alerts().await.into_iter().filter_map(|it| Some(it.window?.group));
+        let readings = BTreeSet::from_iter(groups.map(|it| format!("{}: {}", it[0].1, it[1].1)));
+        assert_eq!(Vec::from_iter(readings), ["ann: line, any spelling", "bob: line", "cat: any spelling"]);
+    }
 }
 
 /// The joint window opens first, and the last line of Ann's own lands over a span after its first.
