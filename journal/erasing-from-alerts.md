@@ -44,3 +44,17 @@ A register now says when the last rewrite was, so an index without one pays noth
 
 The same command gives each batch of format 4 the appendix with its IDs, so that a stand-in has its alert's ID. The duty first looked once a second.
 A node that was stopped within that second of its upgrade had done nothing, so it now starts with the first commit.
+
+## Exceptions
+
+An exception that is made from an alert holds values of its line, and every reader could list them after the erasure.
+
+| Option | Why not |
+|---|---|
+| Keep it, with hashes for its values | A short value can be guessed from its hash, and every matcher would need a new test |
+| Remove it, like any rule | The book keeps each earlier text for good, and the audit log had the text too |
+| Remove it, and drop its earlier texts | A debt of counting names the versions of its filters, and would be damaged |
+| Remove it, and put a filter that excepts nothing in the place of each text | Chosen. The rule alerts on such lines again, which is the side that misses nothing |
+
+Volumes of earlier texts never change, so those of exceptions stay in the book, at about 400 bytes each. The audit record names the alert and the fields.
+A debt that has its own copy of the rules keeps the values until it is paid.

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use crate::batch::{ERASED, Entry, Label, batch_at, erase_lines, sections_of, unless_damaged};
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, decode, encode};
-use crate::{LineSearch, Searched, triage};
+use crate::{LineSearch, RuleBook, Searched, triage};
 
 /// Each register has one dismissed text, until that has been erased.
 const PREFIX: &str = "alert-erasures/";
@@ -42,31 +42,36 @@ struct Dismissed {
     batches: BTreeSet<ObjectId>,
 }
 
-/// Call it before the dismissal, which forgets where they have alerted.
-pub(crate) async fn note_dismissal(backend: &Backend, entries: &[&FileEntry]) -> Result<()> {
-    let alerted = Vec::from_iter(
-        entries.iter().filter(|it| !it.alerts.is_empty() && backend.catalog.format() >= SIXTH),
-    );
-    for entries in alerted.chunks(TEXTS_PER_COMMIT) {
-        let note = |entry: &&&FileEntry| {
-            let stream = entry.facts.stream.as_ref();
-            let alerted_as = stream.map_or_else(|| former_names(entry.name()), |it| it.alerted_as.clone());
-            let dismissed = Dismissed {
-                source: entry.file.source,
-                names: alerted_as.into_iter().chain([entry.name().to_owned()]).collect(),
-                time: entry.time(),
-                states_its_times: !entry.stated().is_empty(),
-                batches: entry.alerts.iter().copied().collect(),
+impl RuleBook {
+    /// Call it before these texts are dismissed by name, which forgets where they have alerted. Their lines leave their
+    /// alerts once their times are indexed again.
+    pub async fn note_dismissal(&self, entries: &[&FileEntry]) -> Result<()> {
+        let backend = self.backend();
+        let alerted = Vec::from_iter(
+            entries.iter().filter(|it| !it.alerts.is_empty() && backend.catalog.format() >= SIXTH),
+        );
+        for entries in alerted.chunks(TEXTS_PER_COMMIT) {
+            let note = |entry: &&&FileEntry| {
+                let stream = entry.facts.stream.as_ref();
+                let alerted_as =
+                    stream.map_or_else(|| former_names(entry.name()), |it| it.alerted_as.clone());
+                let dismissed = Dismissed {
+                    source: entry.file.source,
+                    names: alerted_as.into_iter().chain([entry.name().to_owned()]).collect(),
+                    time: entry.time(),
+                    states_its_times: !entry.stated().is_empty(),
+                    batches: entry.alerts.iter().copied().collect(),
+                };
+                RegisterUpdate::set(
+                    format!("{PREFIX}{:x}", backend.environment.random()),
+                    None,
+                    encode(&dismissed),
+                )
             };
-            RegisterUpdate::set(
-                format!("{PREFIX}{:x}", backend.environment.random()),
-                None,
-                encode(&dismissed),
-            )
-        };
-        backend.transact(entries.iter().map(note).collect(), Vec::new()).await?;
+            backend.transact(entries.iter().map(note).collect(), Vec::new()).await?;
+        }
+        Ok(())
     }
-    Ok(())
 }
 
 /// The erasures that gaps hold up, by their register and the order that began them. Each has its next try, and the
@@ -75,7 +80,12 @@ pub(crate) async fn note_dismissal(backend: &Backend, entries: &[&FileEntry]) ->
 pub(crate) struct Waiting(BTreeMap<(String, Seq), (Instant, Duration)>);
 
 /// Of those whose turn has come. The alerts of a source that was removed before that stay as they are.
-pub(crate) async fn carry_out(backend: &Backend, search: &LineSearch, waiting: &mut Waiting) {
+pub(crate) async fn carry_out(
+    backend: &Backend,
+    book: &RuleBook,
+    search: &LineSearch,
+    waiting: &mut Waiting,
+) {
     let (snapshot, mut before) = (backend.catalog.latest(), std::mem::take(&mut waiting.0));
     for (name, register) in snapshot.registers(PREFIX) {
         let Ok(dismissed) = decode::<Dismissed>(&register.value) else { continue };
@@ -93,7 +103,7 @@ pub(crate) async fn carry_out(backend: &Backend, search: &LineSearch, waiting: &
         }
         let finish = async {
             if state.is_some() {
-                dismissed.erase(&backend.with_one_wait(), search).await?;
+                dismissed.erase(&backend.with_one_wait(), book, search).await?;
             }
             backend.transact(vec![RegisterUpdate::delete(name, register.version)], Vec::new()).await
         };
@@ -119,7 +129,7 @@ type Suspects = BTreeMap<String, Suspect>;
 
 impl Dismissed {
     /// Erases what it can, and fails if a gap leaves a line in doubt.
-    async fn erase(&self, backend: &Backend, search: &LineSearch) -> Result<()> {
+    async fn erase(&self, backend: &Backend, book: &RuleBook, search: &LineSearch) -> Result<()> {
         let ledger = backend.catalog.confirmed_ledger().await?;
         let mut lines = BTreeMap::new();
         for object in ledger.all_alert_batches_of(self.batches.clone()).await? {
@@ -150,6 +160,9 @@ impl Dismissed {
             if let Some((command, alerts)) =
                 unless_damaged(erase_lines(backend, batch, is_erased).await)?.flatten()
             {
+                // First, since nothing leads to these alerts afterwards.
+                book.erase_exceptions(&Vec::from_iter(alerts.values().copied())).await?;
+                let alerts = alerts.into_keys().collect();
                 backend
                     .catalog
                     .commit(Command::Together(vec![command, triage::erase_comments(backend, &alerts)]))

@@ -177,7 +177,8 @@ impl Alerts {
             let rules = catalog.keep_running(book::REGISTER, || this.rules.keep_sound());
             let expiry = catalog.keep_running(retention::REGISTER, || expiry::run(&this.backend));
             let ids = catalog.keep_running(lookup::REGISTER, || lookup::keep_index(&this.backend));
-            let revisions = catalog.keep_running(revising::DUTY, || revising::run(&this.backend, &search));
+            let revisions =
+                catalog.keep_running(revising::DUTY, || revising::run(&this.backend, &this.rules, &search));
             let spans = catalog.keep_running(spans::DUTY, || spans::keep_up(&this.backend));
             let folding = catalog.keep_running(triage::DUTY, || triage::keep_folding(&this.backend));
             let lists = hunting::expire_entries(&this.backend, this.rules.lists());

@@ -5,11 +5,10 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use spoor_catalog::{AlertPosition, Command, RegisterUpdate, SIXTH};
 
-use crate::LineSearch;
 use crate::batch::{READ_AHEAD, add_appendix, unless_damaged};
-use crate::erasure;
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, decode, encode};
+use crate::{LineSearch, RuleBook, erasure};
 
 /// Its register has the position up to which the batches of format 4 have had their turn.
 pub(crate) const DUTY: &str = "alert-revisions";
@@ -18,7 +17,7 @@ const AFTER_A_FAILURE: Duration = Duration::from_secs(60);
 /// Each appendix may take some tens of kilobytes.
 const BATCHES_PER_COMMIT: usize = 32;
 
-pub(crate) async fn run(backend: &Backend, search: &LineSearch) {
+pub(crate) async fn run(backend: &Backend, book: &RuleBook, search: &LineSearch) {
     let (mut has_all_appendices, mut changes) = (false, backend.catalog.changes());
     let mut waiting = erasure::Waiting::default();
     changes.mark_changed();
@@ -36,7 +35,7 @@ pub(crate) async fn run(backend: &Backend, search: &LineSearch) {
             while !has_all_appendices {
                 has_all_appendices = add_appendices(backend).await?;
             }
-            erasure::carry_out(backend, search, &mut waiting).await;
+            erasure::carry_out(backend, book, search, &mut waiting).await;
             Ok::<_, AlertsError>(())
         };
         if let Err(error) = round.await {

@@ -1,10 +1,10 @@
 //! The two ways in which a recorded batch changes. Its alerts keep their IDs and places.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use spoor_catalog::{Command, RecordedBatch};
-use spoor_model::{AlertBatchMeta, ObjectKind};
+use spoor_model::{AlertBatchMeta, AlertId, ObjectKind};
 use spoor_rules::Window;
 
 use super::trace::{Traces, write_frames};
@@ -48,15 +48,15 @@ pub(crate) async fn add_appendix(backend: &Backend, batch: RecordedBatch) -> Res
 }
 
 /// Stores the batch anew without these lines. Their traces stay, so that they never alert again. None if it has none.
-/// Also gives the places of the alerts among them.
+/// Also gives the places and IDs of the alerts among them.
 pub(crate) async fn erase_lines(
     backend: &Backend,
     batch: RecordedBatch,
     is_erased: impl Fn(&super::Label, &Entry) -> bool,
-) -> Result<Option<(Command, BTreeSet<(Place, usize)>)>> {
+) -> Result<Option<(Command, BTreeMap<(Place, usize), AlertId>)>> {
     let (old, mut summary) =
         (read(backend, &batch).await?, decode::<Vec<SummaryEntry>>(&batch.meta.summary)?);
-    let (mut frames, mut traces, mut alerts) = (Vec::new(), Traces::default(), BTreeSet::new());
+    let (mut frames, mut traces, mut alerts) = (Vec::new(), Traces::default(), BTreeMap::new());
     for (at, listed) in sections_of(&batch)?.iter().zip(&mut summary) {
         let (mut section, mut erased): (Section, Section) = (at.within(&old)?, at.within(&old)?);
         erased.entries.retain(|it| is_erased(&at.label, it));
@@ -65,7 +65,7 @@ pub(crate) async fn erase_lines(
             section.entries.iter_mut().enumerate().filter(|(_, it)| is_erased(&at.label, it))
         {
             entry.erase();
-            alerts.extend(at.label.alerts.then_some((at.place, number)));
+            alerts.extend(at.label.alerts.then_some(((at.place, number), entry.id)));
         }
         let frame = pack(&section);
         listed.bytes = frame.len() as u64;

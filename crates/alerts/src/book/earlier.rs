@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use spoor_model::ObjectId;
+use spoor_rules::EXCEPTION_PREFIX;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::error::Result;
@@ -21,7 +22,7 @@ pub(super) struct EarlierTexts {
     volumes: Vec<Arc<Volume>>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Text {
     id: String,
     version: u32,
@@ -44,7 +45,23 @@ fn hash(id: &str, version: u32) -> u32 {
     xxh3_64_with_seed(id.as_bytes(), version.into()) as u32
 }
 
+impl Text {
+    /// It may have to be erased, and a volume never changes.
+    fn is_of_exception(&self) -> bool {
+        self.id.starts_with(EXCEPTION_PREFIX)
+    }
+}
+
 impl EarlierTexts {
+    /// Gives the ID and the text of each exception.
+    pub fn revise(&mut self, revise: impl Fn(&str, &mut String)) {
+        for Text { id, text, .. } in
+            self.texts.iter_mut().filter(|it| it.is_of_exception()).map(Arc::make_mut)
+        {
+            revise(id, text);
+        }
+    }
+
     pub fn keep(&mut self, id: &str, version: u32, text: String) {
         const OVERHEAD: usize = 100;
         self.bytes += OVERHEAD + id.len() + text.len();
@@ -54,7 +71,8 @@ impl EarlierTexts {
     /// Call it before they are saved.
     pub async fn make_room(&mut self, backend: &Backend) -> Result<()> {
         if self.bytes > MOST_BYTES {
-            let (texts, object) = (std::mem::take(&mut self.texts), backend.new_object());
+            let texts = Vec::from_iter(self.texts.extract_if(.., |it| !it.is_of_exception()));
+            let object = backend.new_object();
             let hashes = texts.iter().map(|it| hash(&it.id, it.version)).collect();
             let packed = compute(move || pack(&texts)).await?;
             self.volumes.push(Volume { object, bytes: packed.len() as u64, hashes }.into());

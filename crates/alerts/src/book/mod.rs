@@ -3,6 +3,7 @@
 mod copies;
 mod earlier;
 mod edition;
+mod erasing;
 mod history;
 mod save;
 mod sync;
@@ -251,9 +252,8 @@ impl RuleBook {
         Ok(Edition::read(bytes, &Edition::default())?.set)
     }
 
-    /// Call it before these texts are dismissed by name. Their lines leave their alerts once their times are indexed again.
-    pub async fn note_dismissal(&self, entries: &[&spoor_catalog::FileEntry]) -> Result<()> {
-        crate::erasure::note_dismissal(&self.0.backend, entries).await
+    pub(crate) fn backend(&self) -> &Backend {
+        &self.0.backend
     }
 
     /// One for each lineage, for [`crate::BatchWriter::push`].

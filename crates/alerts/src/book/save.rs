@@ -82,7 +82,7 @@ impl Ending {
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Former {
-    text: String,
+    pub text: String,
     version: u32,
     is_inherited: bool,
 }

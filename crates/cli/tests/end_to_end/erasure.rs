@@ -60,3 +60,39 @@ async fn an_erased_line_of_json_leaves_its_alerts_and_the_index_area() {
 async fn so_does_one_that_states_no_time() {
     erase_one_of(|at, text| format!("entry{at} {text}\n")).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_exception_that_was_made_from_an_erased_line_goes_with_all_its_texts() {
+    let user = User::new().await;
+    user.add_rules(RULES).await;
+    let line = |at, text| {
+        json!({ "time": format!("2026-03-01T10:00:0{at}Z"), "n": at, "text": text }).to_string() + "\n"
+    };
+    let lines = [line(1, "fine"), line(2, "password hunter2"), line(3, "password kept"), line(4, "fine")];
+    user.land("app.log", lines.concat()).await;
+    let (alerts, mut ids) = (user.alerts("word", 2).await, Vec::new());
+    for (alert, expires) in [(0, "1d"), (0, "2d"), (1, "1d")] {
+        let alert = alerts[alert]["id"].as_str().unwrap();
+        let text = user.ok(&["alerts", "except", alert, "--field", "text", "--expires", expires]).await;
+        ids.extend(text.lines().find_map(|it| it.strip_prefix("id: ")).map(str::to_owned));
+    }
+    let earlier = async |version| {
+        let path = format!("rules/{}?version={version}", ids[0]);
+        user.cluster.client(0).get(&path).await.unwrap()[0].to_string()
+    };
+    assert!(earlier("1").await.contains("hunter2"));
+
+    user.land("app.log", lines.concat().replace(&lines[1], "")).await;
+    user.ok(&["source", "dismiss", "logs", "app.log"]).await;
+    user.ok(&["source", "reindex", "logs"]).await;
+    eventually("the erasure", async || user.alerts("word", 2).await[0]["raw"] == "(erased)").await;
+    let rules = user.json(&["rule", "list"]).await;
+    assert_eq!(Vec::from_iter(rules.iter().map(|it| &it["id"])), [&ids[2], "pair", "word"]);
+    for version in ["1", "2"] {
+        let text = earlier(version).await;
+        assert!(text.contains("(erased)") && !text.contains("hunter2"), "{text}");
+    }
+    user.cluster.wait_until_indexed().await.unwrap();
+    let audited = user.search(&["*", "--source", "_audit"]).await.concat();
+    assert!(audited.contains(&ids[0]) && !audited.contains("hunter2"), "{audited}");
+}

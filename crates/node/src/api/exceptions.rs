@@ -71,8 +71,10 @@ pub(super) async fn add(
         json!(values),
     );
     let replaced_end = rules.get(&id).and_then(|earlier| earlier.expires());
-    let change =
-        Change::record(&node, &caller, "rule.add", json!({ "alert": alert.id, "texts": [&text] })).await?;
+    // The values are the alert's, and nothing could erase them from the audit log.
+    let details =
+        json!({ "alert": alert.id, "rule": alert.rule, "fields": asked.fields, "expires": asked.expires });
+    let change = Change::record(&node, &caller, "rule.add", details).await?;
     let save = async {
         let file = RuleFile { name: id.clone(), text: text.clone() };
         let saved = book_for(node.alerts.rules(), &caller).add(vec![file]).await?;
