@@ -8,7 +8,7 @@ use futures::TryStreamExt;
 use reqwest::header::{ACCEPT, RETRY_AFTER};
 use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
 use serde_json::Value;
-use spoor_node::END_MARK;
+use spoor_node::{END_MARK, WARNING};
 use tokio_util::io::StreamReader;
 
 use crate::json_lines::Lines;
@@ -174,6 +174,9 @@ impl Call {
 
     pub async fn lines(self) -> Result<Lines> {
         let response = Self(self.0.header(END_MARK, "1"), self.1.clone()).send().await?;
+        if let Some(warning) = response.headers().get(WARNING).and_then(|it| it.to_str().ok()) {
+            note(&format!("warning: {warning}"));
+        }
         // A node of an earlier release sends none.
         let awaits_mark = response.headers().contains_key(END_MARK);
         let body = futures::stream::try_unfold((self.1, response), |(client, mut response)| async move {

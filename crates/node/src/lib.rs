@@ -27,7 +27,7 @@ mod trial;
 
 use spoor_model::names;
 
-pub use api::{END_MARK, serve_mcp_on_stdio};
+pub use api::{END_MARK, WARNING, serve_mcp_on_stdio};
 pub use area::open_index;
 pub use config::{Config, SignOn};
 pub use identity::{Keys, authority_certificate};

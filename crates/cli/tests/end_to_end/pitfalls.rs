@@ -134,3 +134,9 @@ async fn a_port_after_a_dot_hides_no_domain() {
     assert_eq!(user.json(&["sweep", &user.write("list", "evil.com\n")]).await[0]["count"], 1);
     assert_eq!(user.alerts("evil", 1).await.len(), 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_alerts_of_a_mistyped_rule_come_with_one_warning() {
+    let ran = User::new().await.run(&["alerts", "--rule", "typo"]).await;
+    assert_eq!((ran.code, ran.err.matches("warning: no saved rule").count()), (0, 1), "{}", ran.err);
+}

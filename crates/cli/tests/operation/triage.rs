@@ -138,3 +138,39 @@ async fn an_exception_shows_a_limited_token_nothing_of_another_sources_line() {
         }
     }
 }
+
+#[tokio::test]
+async fn the_node_warns_of_an_empty_list_or_a_feed_for_a_rule_that_the_caller_does_not_have() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    let rules =
+        "id: gone\nquery: wire\n---\nid: quiet\nquery: calm\n---\nid: theirs\nquery: calm\nsources: [hr]";
+    add_rules(&cluster, rules).await;
+    add_log(&cluster, "web", "wire 1\n").await;
+    cluster.wait_until_indexed().await.unwrap();
+    cluster.run(&["rule", "remove", "gone"]).await.unwrap();
+    let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
+    let limited = create_token(&cluster, &["ann", "--role=reader", "--source=web", "--token", &admin]).await;
+    for (asked, token, warns) in [
+        ("typo", &admin, true),
+        ("typo&follow=true", &admin, true),
+        ("quiet", &admin, false),
+        ("quiet&follow=true", &limited, false),
+        ("gone", &admin, false),
+        ("theirs", &admin, false),
+        ("theirs", &limited, true),
+    ] {
+        let url = format!("{}/api/v1/alerts?rule={asked}", cluster.client(0).url());
+        let response = crate::http()
+            .tls_certs_only([])
+            .build()
+            .unwrap()
+            .get(url)
+            .bearer_auth(token)
+            .send()
+            .await
+            .unwrap();
+        assert!(response.status().is_success(), "{asked}");
+        assert_eq!(response.headers().contains_key("spoor-warning"), warns, "{asked}");
+    }
+}

@@ -1,8 +1,10 @@
 //! Listing, following and finding alerts.
 
+use std::pin::Pin;
+
 use axum::Json;
 use axum::extract::{Path, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderValue, StatusCode};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -16,7 +18,11 @@ use super::status::until_unready;
 use super::{Reply, Shared};
 use crate::access::{Caller, Role};
 use crate::error::ApiError;
+use crate::rule_scope::is_hidden;
 use crate::state::Node;
+
+/// The header of a list that is probably not the one that was meant.
+pub const WARNING: &str = "spoor-warning";
 
 const CURSOR_PURPOSE: &str = "| alerts";
 
@@ -81,16 +87,23 @@ pub(super) async fn set_retention(
 }
 
 pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Params<AlertParams>) -> Reply {
-    let follow = params.follow;
+    let (follow, rule) = (params.follow, params.rule.clone());
     let too_many =
         |_| ApiError::new(StatusCode::TOO_MANY_REQUESTS, "too many clients follow the alerts on this node");
     let feed = follow.then(|| node.feeds.clone().try_acquire_owned()).transpose().map_err(too_many)?;
     // Alerts are needed most when something is broken, so their list does not wait for its record.
     node.audit.note(&caller, "alerts", params.as_audited())?;
     let (alerts, shared) = (matching(&node, &caller, params).await?, node.clone());
+    let mut alerts = alerts.peekable();
+    let warning = match rule {
+        Some(rule) if follow || Pin::new(&mut alerts).peek().await.is_none() => {
+            warning_on_rule(&node, &caller, &rule).await
+        }
+        _ => None,
+    };
     let alerts = alerts.map_ok(move |alert| shown_to(&shared, &caller, alert));
     // A follower would otherwise hold up draining until its time limit.
-    Ok(if follow {
+    let mut response = if follow {
         let draining = node.draining.clone();
         // A feed that has lost the index must not pass for a quiet one.
         let lost = stream::once(until_unready(node.clone())).map(|error| Some(Err(error)));
@@ -102,7 +115,20 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
         }))
     } else {
         body::lines(alerts)
-    })
+    };
+    if let Some(warning) = warning {
+        response.headers_mut().insert(WARNING, HeaderValue::from_static(warning));
+    }
+    Ok(response)
+}
+
+/// For a list of its alerts that is empty. None if the rules cannot be read, which must not keep anyone from the alerts.
+pub(super) async fn warning_on_rule(node: &Node, caller: &Caller, id: &str) -> Option<&'static str> {
+    let (book, snapshot) = (node.alerts.rules(), node.catalog.latest(caller));
+    let (set, broken) = (book.for_snapshot(&snapshot).await.ok()?, book.broken(&snapshot).await.ok()?);
+    let is_saved = set.get(id).is_some() || broken.iter().any(|it| it == id);
+    (!is_saved || is_hidden(&set, caller, id))
+        .then_some("no saved rule has that ID; `spoor rule list` shows each title's")
 }
 
 /// Those that the caller may see, not yet made fit to be shown.

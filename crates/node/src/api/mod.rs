@@ -41,6 +41,7 @@ use axum::middleware::{from_fn, from_fn_with_state, map_request, map_response};
 use axum::response::Response;
 use axum::routing::{delete, get, post};
 
+pub use self::alerts::WARNING;
 pub use self::list_end::END_MARK;
 pub use self::mcp::serve_mcp_on_stdio;
 use crate::access::guard;

@@ -10,7 +10,7 @@ use self::filter::Filter;
 use super::ListArgs;
 use super::scope::whole_days;
 use crate::client::Client;
-use crate::output::{Format, Printer, cell, note, print_list, say};
+use crate::output::{Format, Printer, cell, print_list, say};
 
 #[derive(clap::Subcommand)]
 enum Command {
@@ -54,9 +54,7 @@ pub async fn run(args: Args, client: Client) -> Result<()> {
     let call =
         args.filter.params().into_iter().fold(call, |call, (name, value)| call.param(&name, Some(value)));
     let (mut alerts, mut printer) = (call.lines().await?, Printer::new(args.list.output));
-    let mut has_none = true;
     while let Some(mut alert) = alerts.next::<Value>().await? {
-        has_none = false;
         if printer.format != Format::Jsonl {
             alert["delivery"] = delivery(&alert).into();
         }
@@ -72,12 +70,6 @@ pub async fn run(args: Args, client: Client) -> Result<()> {
         }
     }
     printer.flush()?;
-    if let Some(rule) = args.filter.rule.filter(|_| has_none)
-        && let Ok(rules) = client.get(&["rules"]).list().await
-        && rules.iter().all(|it| it["id"] != rule)
-    {
-        note(&format!("warning: no saved rule has the ID `{rule}`; `spoor rule list` shows each title's"));
-    }
     ensure!(!args.follow, "the node has stopped");
     Ok(())
 }

@@ -11,7 +11,7 @@ use super::arguments::{Alerts, Fields, Hunt, Moment, Rules, Sources, Sweep, time
 use super::fields::FieldTally;
 use super::sized::SizedAnswer;
 use crate::access::Caller;
-use crate::api::alerts::{AlertParams, matching, shown_to};
+use crate::api::alerts::{AlertParams, matching, shown_to, warning_on_rule};
 use crate::api::{self, Reply};
 use crate::error::ApiError;
 use crate::names::fits;
@@ -190,6 +190,11 @@ async fn alerts(node: &Node, caller: &Caller, asked: Alerts) -> Reply<SizedAnswe
             break;
         }
         (shown, last) = (shown + 1, cursor.unwrap_or_default());
+    }
+    if let Some(rule) = rule.filter(|_| shown == 0)
+        && let Some(warning) = warning_on_rule(node, caller, &rule).await
+    {
+        answer.note(format!("Warning: {warning}."));
     }
     Ok(answer)
 }
