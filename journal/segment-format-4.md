@@ -50,8 +50,12 @@ A block's edition decides, so no caller has a format to pass or forget: only the
 
 We had meant to keep both tokenisers. But an old block's eight sections can count as the eighths of a new one. A range could span four eighths and in format 3 five, so it now spans five in both: the 30 ranges still fit 5 bits.
 
-Under the fifth reading, all eight segments of the generated logs had the same bytes as before the change. So had 37 of the 38 real files of over 20 KB. The other has 4 MB of long tokens, and a block gives grams only for its first 64 KiB of those.
-Which come first now differs. Any release searches both alike.
+Under the fifth reading, all eight segments of the generated logs had the same bytes as before the change. So had 37 of the 38 real files of over 20 KB. A block gives grams only for its first 64 KiB of long tokens, and samples after that.
+Repeats count towards that whenever a tokeniser's cache lets them through, and the two caches differ.
+
+We had first only assumed that cause. Both releases' crates were then linked into one program. Of 77 real files, only one capture of Windows events differed: 0.4.0 passed the allowance in it, and this
+release does not. With the allowance lifted in both, the bytes are equal. A query asks for grams or samples alike, so it does not matter which tokens got which.
+Each release was asked, in the other's segments, for whole long tokens and their starts, ends and middles: 41,745 queries in the real files, and 23,500 in a made file that passes the allowances in both. Neither missed a line.
 
 A set of sections is sent as the one byte of 0.4.0 if it names only the first eight.
 
