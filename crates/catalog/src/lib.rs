@@ -38,6 +38,7 @@ pub use state::succession::{
 pub use state::{
     AlertPosition, Amend, Amendment, Command, CommitError, Committed, ExpiredBatch, FileEntry, FileFacts,
     FileFailure, FileOutcome, Holder, Kept, KnownBy, Overlap, Proviso, PublishedFile, RecordedBatch, Refusal,
-    Register, RegisterChange, RegisterUpdate, Reindexing, Restoration, RestorationStep, Retired,
-    RewrittenBatch, Segment, Snapshot, SourceState, SourceTotals, Undecoded, Unread, Unrebuilt, until_landed,
+    Register, RegisterChange, RegisterUpdate, Reindexing, ReindexingProgress, Restoration, RestorationStep,
+    Retired, RewrittenBatch, Segment, Snapshot, SourceState, SourceTotals, Survey, Undecoded, Unread,
+    Unrebuilt, until_landed,
 };

@@ -57,7 +57,12 @@ pub(crate) fn need(entry: Option<&FileEntry>, version: &FileVersion, reading: Re
     };
     match entry.outcome {
         // Its lines may only have been misdated.
-        FileOutcome::Expired if entry.facts.reading != reading => Need::Indexing,
+        FileOutcome::Expired
+            if entry.facts.reading.settings != reading.settings
+                || entry.may_expire_too_soon_for(reading.version) =>
+        {
+            Need::Indexing
+        }
         _ if was_unreadable(entry) => Need::IndexingIfReadable,
         _ if entry.facts.unfinished => Need::Indexing,
         FileOutcome::Indexed { .. } | FileOutcome::Expired => Need::Nothing,

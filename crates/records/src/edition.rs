@@ -5,7 +5,8 @@
 //!
 //! Only this module knows which release read what. A parser asks whether the block's edition has a [`Change`], and code
 //! that only earlier editions run is in files named `older.rs`. To change a reading after a release, add an edition, a
-//! change that it brings, and a format of resume points. To retire an edition, delete the changes that all others have.
+//! change that it brings with its [`Trace`]s, and a format of resume points. To retire an edition, delete the changes that
+//! all others have.
 
 use spoor_model::Reading;
 
@@ -57,19 +58,52 @@ impl Edition {
     }
 }
 
-/// Lets each change be named once, under the edition that brought it.
+/// How an upgrade finds the files that a change may read otherwise, without fetching the others. It may find too many.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trace {
+    /// A block has one text out of each list, as whole words in any case.
+    Words(&'static [&'static [&'static str]]),
+    /// The ledger says that it has garbled records, or that it ends inside one.
+    ReadInPart,
+    /// It is framed as JSON, and the ledger counts records of it that lack their time or their fields.
+    MalformedJson,
+    /// It has a line from long before it landed, and its source has a retention.
+    LongBeforeItsFile,
+    /// Nothing shows these lines, so they keep their old reading. docs/upgrading.md must name them in these words.
+    Missing(&'static str),
+}
+
+impl Trace {
+    /// Those of all the changes since this [`Reading::version`]. None if some change may touch any file.
+    pub fn all_since(version: u16) -> Option<Vec<Self>> {
+        let later = TRACED.iter().filter(|(change, _)| Edition::of_reading(version).lacks(*change));
+        (version >= Reading::OF_FORMAT_5).then(|| later.flat_map(|(_, traces)| *traces).copied().collect())
+    }
+}
+
+/// Lets each change be named once, under the edition that brought it. From the sixth on, it must give its traces.
 macro_rules! changes {
-    ($($edition:ident: [$($change:ident,)*])*) => {
+    (
+        $($early:ident: [$($untraced:ident,)*])*
+        ; $($edition:ident: [$($change:ident => $traces:expr,)*])*
+    ) => {
         /// Something that today's reading does, and an earlier one did not.
         #[derive(Clone, Copy)]
         pub(crate) enum Change {
+            $($($untraced,)*)*
             $($($change,)*)*
         }
+
+        const TRACED: &[(Change, &[Trace])] = {
+            use Trace::*;
+            &[$($((Change::$change, &$traces),)*)*]
+        };
 
         impl Change {
             #[inline(always)]
             fn first_edition(self) -> Edition {
                 match self {
+                    $($(Self::$untraced)|* => Edition::$early,)*
                     $($(Self::$change)|* => Edition::$edition,)*
                 }
             }
@@ -168,24 +202,58 @@ changes! {
         PortsAfterDots,
         SecondBytesOfCodePages,
         ZonesBeforeHosts,
-    ]
+    ];
     Sixth: [
-        BatchesOfShippers,
-        BreaksInPaths,
-        BridgedEvents,
-        CutLists,
-        FinerSections,
-        InnerNames,
-        MostlyReturns,
-        NamedMicrosoftProperties,
-        Route53,
-        SpacedBytes,
-        StrayQuotesInJson,
-        TimesInIds,
-        TimesOfBatches,
-        TimesOutOfPlace,
+        BatchesOfShippers => BATCHES,
+        BreaksInPaths => [Missing(r"a word after a written `\t`, `\n` or `\r` in a path")],
+        BridgedEvents => [Words(&[&["detail-type"]])],
+        // Every edition reads Snappy and knows noise, but 0.4.0 itself did not.
+        CompressedText => [ReadInPart],
+        CutLists => [ReadInPart, MalformedJson, BROKEN_RECORDS],
+        FinerSections => [],
+        Guests => [Words(&[&["ext"]])],
+        MostlyReturns => [Missing("lines that end in CR in a file that also has an LF near its start")],
+        NamedMicrosoftProperties => [Words(&[MICROSOFTS_LISTS, &["name"]])],
+        NamedPorts => [
+            Words(&[&["ip", "ip6", "ipv4", "ipv6"], &["flags"], &["seq", "ack"], &["length"]]),
+            Missing("a host before a named port, in tcpdump's output without any TCP"),
+        ],
+        Route53 => [Words(&[ROUTE_53_OUTCOMES])],
+        SpacedBytes => [Missing("a hash with spaces between its bytes")],
+        StrayQuotesInJson => [BROKEN_RECORDS],
+        TimesInIds => [LongBeforeItsFile, Missing("a line of text whose first date is part of an ID")],
+        TimesOfBatches => BATCHES,
+        TimesOutOfPlace => [LongBeforeItsFile],
     ]
 }
+
+const BROKEN_RECORDS: Trace =
+    Trace::Missing("a record of JSON or XML that is cut off or has unescaped quotes");
+const BATCHES: [Trace; 3] = [
+    Trace::Words(&[OTLP_RECORDS]),
+    Trace::Words(&[&["results"], &["field"]]),
+    Trace::Words(&[&["columns"], &["rows"]]),
+];
+pub(crate) const OTLP_RECORDS: &[&str] = &["logRecords", "log_records"];
+const MICROSOFTS_LISTS: &[&str] =
+    &["Parameters", "ExtendedProperties", "DeviceProperties", "OperationProperties", "ModifiedProperties"];
+/// A query's response code and its transport, which the index has as one term.
+pub(crate) const ROUTE_53_OUTCOMES: &[&str] = &[
+    "NOERROR UDP",
+    "NOERROR TCP",
+    "NXDOMAIN UDP",
+    "NXDOMAIN TCP",
+    "SERVFAIL UDP",
+    "SERVFAIL TCP",
+    "REFUSED UDP",
+    "REFUSED TCP",
+    "FORMERR UDP",
+    "FORMERR TCP",
+    "NOTIMP UDP",
+    "NOTIMP TCP",
+    "BADVERS UDP",
+    "BADVERS TCP",
+];
 
 /// The limits that a change has lifted.
 pub(crate) mod older_limits {
@@ -197,4 +265,12 @@ pub(crate) mod older_limits {
     pub const INNER_DOCUMENTS: usize = 3;
     /// Before `ExactCharacterCounts`, a larger count that covers more than ASCII was believed as it is.
     pub const COUNTED_CHARACTERS: usize = 64 << 10;
+}
+
+#[test]
+fn the_manual_names_the_old_lines_that_keep_their_reading() {
+    let manual = include_str!("../../../docs/upgrading.md");
+    for trace in Trace::all_since(Reading::OF_FORMAT_5).unwrap() {
+        assert!(!matches!(trace, Trace::Missing(lines) if !manual.contains(lines)), "{trace:?}");
+    }
 }

@@ -25,6 +25,8 @@ pub struct Config {
     pub memory_bytes: usize,
     /// The most uncompressed logs that a query reads, unless it asks for more.
     pub scan_limit_bytes: u64,
+    /// Of the store, after which a second look at files that await a new reading gives up.
+    pub second_look_requests: u64,
     /// Seals cursors. All nodes must have the same.
     pub cursor_key: [u8; 32],
     /// Lines that wait to be put in order go to a temporary file beyond this.
@@ -67,6 +69,7 @@ impl Default for Config {
             waiting_per_principal: 256,
             memory_bytes: 1 << 30,
             scan_limit_bytes: 1_000_000_000_000,
+            second_look_requests: 4_096,
             cursor_key: [0; 32],
             merge_memory_bytes: 128 << 20,
             index_cache_bytes: 128 << 20,

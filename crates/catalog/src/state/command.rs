@@ -10,7 +10,7 @@ use spoor_model::{
 use super::alerted::Alerted;
 use super::census::CensusPart;
 use super::outcome::FileOutcome;
-use super::{AlertPosition, FileEntry, FileFacts, Kept, Succession, as_json};
+use super::{AlertPosition, FileEntry, FileFacts, Kept, Succession, Survey, as_json};
 
 /// Each takes effect whole or not at all. Upload the objects that it names first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -181,6 +181,12 @@ pub enum Command {
         source: SourceId,
         files: Vec<(String, Option<FileId>)>,
     },
+    /// From format 6 on. The files that this order of an upgrade is for have had [`Amend::MarkMisread`].
+    EndSurvey {
+        source: SourceId,
+        order: Seq,
+        found: Survey,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -226,6 +232,8 @@ pub enum Amend {
         opening: Option<u64>,
         checksums: Vec<u8>,
     },
+    /// From format 6 on. Sets [`FileFacts::may_be_misread`].
+    MarkMisread,
 }
 
 impl FileEntry {

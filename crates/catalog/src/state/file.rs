@@ -76,6 +76,10 @@ pub struct FileFacts {
     pub copy_is_apart: bool,
     /// It could not be fetched, and has since been deleted.
     pub deleted_while_denied: bool,
+    /// An upgrade's survey has found a trace in it of something that is now read otherwise.
+    pub may_be_misread: bool,
+    /// The bits of `spoor_records::Forms`, by which a later release can name the files that it changes. None before format 6.
+    pub forms: u64,
 }
 
 /// What a later file can recognise an entry by, beside its stream.
@@ -192,6 +196,18 @@ impl FileEntry {
             FileOutcome::Indexed { time, .. } => time.intersect(of_text.unwrap_or(TimeRange::ALL)),
             _ => of_text.or(self.facts.lost).unwrap_or(TimeRange::EMPTY),
         }
+    }
+
+    /// Whether it may have a line from so long before it landed that the line could only be mentioning that time.
+    pub fn has_long_past_times(&self) -> bool {
+        self.facts.stream.is_none()
+            || self.stated().from < self.file.version.modified.minus(Timestamp::GUESS_MARGIN)
+    }
+
+    /// Whether a line of it may last longer under this [`Reading::version`] than under its own.
+    pub fn may_expire_too_soon_for(&self, version: u16) -> bool {
+        let own = self.facts.reading.version;
+        own < version && (own < Reading::OF_FORMAT_5 || self.has_long_past_times())
     }
 
     /// Of its lines. For a file without any, all that it could hold.

@@ -1,7 +1,8 @@
 //! Which of a source's files are still to be indexed again.
 //!
 //! No file is marked, since there may be hundreds of millions. An *order* names a commit and a time range, and a
-//! file is due for as long as its entry is older than an order for its times.
+//! file is due for as long as its entry is older than an order for its times. An upgrade from 0.4.0 is the exception: a
+//! *survey* of the ledger and the index marks the files that may read otherwise, and its order is only for those.
 
 use serde::{Deserialize, Serialize};
 use spoor_model::{Reading, SegmentMeta, Seq, TimeRange, Timestamp};
@@ -37,6 +38,45 @@ pub struct Reindexing {
     /// Lines had expired by the times of an earlier reading, and their files have yet to be read again.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_redating: bool,
+    #[serde(default, skip_serializing_if = "Scope::is_all")]
+    scope: Scope,
+    /// Only for show. It outlasts its orders, since other sources may have theirs from the same commit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    start: Option<Start>,
+}
+
+/// Which of the older files an upgrade's order is for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Scope {
+    #[default]
+    All,
+    /// Any may yet be marked. Meanwhile the source answers as it did before the upgrade.
+    Unsurveyed,
+    Marked,
+}
+
+impl Scope {
+    fn is_all(&self) -> bool {
+        *self == Self::All
+    }
+}
+
+/// What the survey of a source has found.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survey {
+    pub has_marked: bool,
+    /// Lines may have expired by a misread time.
+    pub has_misdated: bool,
+    /// A counting rule must be shown all its files or none.
+    pub is_indivisible: bool,
+}
+
+/// The first count for an order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Start {
+    pub order: Seq,
+    pub files: u64,
+    pub at: Timestamp,
 }
 
 impl Reindexing {
@@ -66,7 +106,50 @@ impl Reindexing {
 
     /// Likewise for lines that had expired by that reading, which no search can look at.
     pub fn unredated(&self) -> Option<TimeRange> {
-        self.may_be_misread().filter(|_| self.is_redating)
+        self.may_be_misread().filter(|_| self.is_redating && self.awaited_survey().is_none())
+    }
+
+    /// The upgrade's order, until its files have been marked.
+    pub fn awaited_survey(&self) -> Option<Seq> {
+        self.upgrade.filter(|_| self.scope == Scope::Unsurveyed)
+    }
+
+    pub(super) fn end_survey(&mut self, order: Seq, found: Survey) {
+        if self.awaited_survey() != Some(order) {
+            return;
+        }
+        self.scope = if found.has_marked && found.is_indivisible { Scope::All } else { Scope::Marked };
+        self.is_redating = found.has_misdated;
+        if !found.has_marked {
+            self.orders.retain(|(it, _)| *it != order);
+            self.is_upgrade_overtaken = false;
+        }
+    }
+
+    /// A first retention makes it matter which lines expire with their file, which the survey had passed over.
+    pub(super) fn survey_again(&mut self, seq: Seq) {
+        if self.scope != Scope::All {
+            self.order_upgrade(seq, Scope::Unsurveyed);
+        }
+    }
+
+    /// For a source that is to have the files of one with this past.
+    pub(super) fn inherit(&mut self, parent: &Self) {
+        self.coverage = parent.coverage.clone();
+        if parent.scope != Scope::All {
+            (self.scope, self.misread_until) = (Scope::Marked, parent.misread_until);
+        }
+    }
+
+    fn order_upgrade(&mut self, seq: Seq, scope: Scope) {
+        // The others stay, since they ask for more.
+        self.orders.retain(|(order, _)| Some(*order) != self.upgrade);
+        self.orders.push((seq, TimeRange::ALL));
+        (self.upgrade, self.scope, self.files) = (Some(seq), scope, None);
+    }
+
+    fn is_only_for_marked(&self, order: Seq) -> bool {
+        self.upgrade == Some(order) && self.scope == Scope::Marked
     }
 
     pub(super) fn end_redating(&mut self) {
@@ -84,10 +167,10 @@ impl Reindexing {
             self.awaited_until = Some(now.plus(ZONES_AHEAD));
         }
         if self.reading < reading {
-            // The others stay, since they ask for more.
-            self.orders.retain(|(order, _)| Some(*order) != self.upgrade);
-            self.orders.push((seq, TimeRange::ALL));
-            (self.reading, self.upgrade, self.files) = (reading, Some(seq), None);
+            // Earlier changes have no traces to survey.
+            let is_traced = self.reading >= Reading::OF_FORMAT_5 && !self.is_upgrading();
+            self.order_upgrade(seq, if is_traced { Scope::Unsurveyed } else { Scope::All });
+            self.reading = reading;
             self.misread_until = (reading > Reading::OF_FORMAT_4).then(|| now.plus(ZONES_AHEAD));
             self.is_redating = has_bound && self.misread_until.is_some();
         }
@@ -99,23 +182,35 @@ impl Reindexing {
         self.orders.push((seq, time));
         // Lines that a new version has replaced are erased with no dismissal.
         self.erased = self.erased.max(Some(seq - 1));
-        self.upgrade.take_if(|upgrade| *upgrade == seq);
+        if self.upgrade.take_if(|upgrade| *upgrade == seq).is_some() {
+            self.scope = Scope::All;
+        }
         self.files = None;
     }
 
     /// Files never become due without an order, so a count of none is final, however stale its ledger was.
-    pub(super) fn counted(&mut self, as_of: Seq, files: u64) {
+    pub(super) fn counted(&mut self, as_of: Seq, files: u64, now: Timestamp) {
         match files {
             _ if self.newest_order().is_none_or(|order| order > as_of) => {}
             0 => {
                 for (order, time) in std::mem::take(&mut self.orders) {
-                    self.coverage.note_order_done(order, time);
-                    self.begin_purge(order, time, as_of);
+                    if !self.is_only_for_marked(order) {
+                        self.coverage.note_order_done(order, time);
+                        self.begin_purge(order, time, as_of);
+                    }
                 }
                 (self.reading, self.files, self.awaited_until) = (self.reading(), None, None);
                 self.is_upgrade_overtaken = false;
             }
-            _ => self.files = Some(files),
+            _ => {
+                self.files = Some(files);
+                // 0.4.0 does not store it.
+                if let Some(order) = self.newest_order().filter(|_| self.reading > Reading::OF_FORMAT_5)
+                    && self.start.is_none_or(|it| it.order != order)
+                {
+                    self.start = Some(Start { order, files, at: now });
+                }
+            }
         }
     }
 
@@ -140,9 +235,17 @@ impl Reindexing {
         self.files = self.files.map(|files| files.saturating_sub(1));
     }
 
-    /// Whether a file is due that commit `indexed` published with these times.
-    pub(super) fn covers(&self, indexed: Seq, times: TimeRange) -> bool {
-        self.is_behind() || self.orders.iter().any(|(seq, time)| indexed < *seq && time.overlaps(times))
+    pub(super) fn covers(&self, entry: &super::FileEntry) -> bool {
+        let is_for_it = |&(order, time): &(Seq, TimeRange)| {
+            entry.seq < order
+                && time.overlaps(entry.time_of_text())
+                && (entry.facts.may_be_misread || !self.is_only_for_marked(order))
+        };
+        self.is_behind() || self.orders.iter().any(is_for_it)
+    }
+
+    pub(super) fn start(&self) -> Option<Start> {
+        self.start.filter(|it| self.newest_order().is_none_or(|order| order == it.order))
     }
 
     /// Whether nothing but an upgrade can have made the file due, so that its index may stay if it reads as it did.
@@ -186,6 +289,6 @@ impl Reindexing {
 fn an_order_purges_its_times_though_nothing_was_dismissed() {
     let mut reindexing = Reindexing::nothing(spoor_model::Reading::VERSION);
     reindexing.order(5, TimeRange::ALL);
-    reindexing.counted(7, 0);
+    reindexing.counted(7, 0, Timestamp(0));
     assert_eq!((reindexing.purge, reindexing.erased), (Some((7, TimeRange::ALL)), None));
 }

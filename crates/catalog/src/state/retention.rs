@@ -71,7 +71,7 @@ impl SourceState {
     /// Whether an earlier reading may have made lines expire that today's would date within the retention.
     pub fn may_have_misdated(&self, entry: &FileEntry) -> bool {
         (entry.records() > 0 || entry.outcome == FileOutcome::Expired)
-            && entry.facts.reading.version < self.reindexing.reading()
+            && entry.may_expire_too_soon_for(self.reindexing.reading())
             && entry.time().from < self.retained_from
             && entry.until_landed().to > self.retained_from
     }

@@ -140,6 +140,9 @@ impl SourceState {
 
     pub(super) fn set(&mut self, settings: SourceSettings, seq: Seq, now: Timestamp) {
         let before = self.bound_at(now);
+        if self.source.settings.retention_days.is_none() && settings.retention_days.is_some() {
+            self.reindexing.survey_again(seq);
+        }
         Arc::make_mut(&mut self.source).settings = settings;
         self.revised = seq;
         if self.bound_at(now) < before {
@@ -372,7 +375,7 @@ impl SourceState {
     pub fn must_reindex(&self, entry: &FileEntry) -> bool {
         matches!(entry.outcome, FileOutcome::Indexed { .. })
             && entry.time().to > self.retained_from
-            && self.reindexing.covers(entry.seq, entry.time_of_text())
+            && self.reindexing.covers(entry)
     }
 
     /// Until they have been counted, all that are indexed. It is 0 only once that is certain.

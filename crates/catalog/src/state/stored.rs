@@ -91,7 +91,7 @@ struct FileFacts {
     copied: bool,
     dismissed: bool,
     kept: Option<Kept>,
-    read_as_of: Option<Seq>,
+    read_as_of: ReadAsOf,
     #[serde(with = "format3")]
     stream: Option<Stream>,
     generation: u32,
@@ -114,6 +114,19 @@ struct FileFacts {
     deleted_while_denied: bool,
 }
 
+/// The first two are encoded as the `Option` of format 5. A command has facts in its middle, so they cannot grow at their end.
+#[derive(Default, Serialize, Deserialize)]
+enum ReadAsOf {
+    #[default]
+    None,
+    Some(Seq),
+    Sixth {
+        commit: Option<Seq>,
+        may_be_misread: bool,
+        forms: u64,
+    },
+}
+
 /// Builds either kind of facts from the other, given the fields in which they differ.
 macro_rules! facts_from {
     ($other:ident, $($differing:tt)*) => {
@@ -127,7 +140,6 @@ macro_rules! facts_from {
             copied: $other.copied,
             dismissed: $other.dismissed,
             kept: $other.kept,
-            read_as_of: $other.read_as_of,
             stream: $other.stream,
             generation: $other.generation,
             duplicate_of: $other.duplicate_of,
@@ -159,7 +171,22 @@ impl From<FileFacts> for file::FileFacts {
             [(0, date)] if lost.is_none() => (Vec::new(), Some(date)),
             _ => (stored.successors, None),
         };
-        facts_from!(stored, known_by, lost, expired_lines, successors, uploaded_again)
+        let (read_as_of, may_be_misread, forms) = match stored.read_as_of {
+            ReadAsOf::None => (None, false, 0),
+            ReadAsOf::Some(commit) => (Some(commit), false, 0),
+            ReadAsOf::Sixth { commit, may_be_misread, forms } => (commit, may_be_misread, forms),
+        };
+        facts_from!(
+            stored,
+            known_by,
+            lost,
+            expired_lines,
+            successors,
+            uploaded_again,
+            read_as_of,
+            may_be_misread,
+            forms
+        )
     }
 }
 
@@ -171,7 +198,11 @@ impl From<file::FileFacts> for FileFacts {
         });
         let lost = facts.lost.or(facts.expired_lines);
         let successors = facts.uploaded_again.map_or(facts.successors, |date| vec![(0, date)]);
-        facts_from!(facts, start, lost, successors)
+        let read_as_of = match (facts.read_as_of, facts.may_be_misread, facts.forms) {
+            (commit, false, 0) => commit.map_or(ReadAsOf::None, ReadAsOf::Some),
+            (commit, may_be_misread, forms) => ReadAsOf::Sixth { commit, may_be_misread, forms },
+        };
+        facts_from!(facts, start, lost, successors, read_as_of)
     }
 }
 

@@ -68,19 +68,25 @@ pub async fn settle(client: &Client) -> Result<Value> {
 }
 
 fn backlog(status: &Value) -> String {
-    let estimate =
-        status["estimated_seconds"].as_f64().map(|seconds| format!(", about {} to go", duration(seconds)));
+    let estimate = |of: &Value| {
+        let left =
+            of["estimated_seconds"].as_f64().map(|seconds| format!(", about {} to go", duration(seconds)));
+        left.unwrap_or_default()
+    };
+    let progress = status["reindexing"]["share_done"]
+        .as_f64()
+        .map(|share| format!(" ({}% done{})", (100.0 * share).floor(), estimate(&status["reindexing"])));
     let again = status["files_to_reindex"]
         .as_u64()
         .filter(|files| *files > 0)
-        .map(|files| format!(", {files} to index again"));
+        .map(|files| format!(", {files} to index again{}", progress.unwrap_or_default()));
     format!(
         "{} indexed, {} failed, {} pending ({}{}){}",
         status["files_indexed"],
         status["files_failed"],
         status["files_pending"],
         size(&status["bytes_pending"]),
-        estimate.unwrap_or_default(),
+        estimate(status),
         again.unwrap_or_default()
     )
 }

@@ -51,7 +51,15 @@ pub fn with_old_facts(
     let (kept, mut old) = (item.kept.clone(), old.clone());
     old.doubt_first_reading();
     let FileFacts { reading, records_read_in_part, undecoded, undecoded_is_dismissed, .. } = old.facts;
-    let facts =
-        FileFacts { reading, records_read_in_part, undecoded, undecoded_is_dismissed, kept, ..file.facts };
+    let forms = old.facts.forms;
+    let facts = FileFacts {
+        reading,
+        records_read_in_part,
+        undecoded,
+        undecoded_is_dismissed,
+        kept,
+        forms,
+        ..file.facts
+    };
     PublishedFile { outcome, facts, ..file }
 }

@@ -6,9 +6,10 @@ use spoor_records::{FileSummary, Record, TimeDoubt};
 
 /// The warnings of earlier releases have these words too.
 pub(super) const ENDS_IN_LIST: &str = "it ends inside a list of records";
+pub(crate) const ENDS_IN_RECORD: &str = "it ends inside a record";
 
 pub(super) fn broken_end(summary: &FileSummary) -> Option<String> {
-    let in_record = summary.ends_in_record.then_some("it ends inside a record");
+    let in_record = summary.ends_in_record.then_some(ENDS_IN_RECORD);
     summary.ends_in_list.then_some(ENDS_IN_LIST).or(in_record).map(String::from)
 }
 

@@ -58,6 +58,7 @@ mod whole_copy;
 mod worker;
 mod workload;
 
+pub(crate) use doubts::ENDS_IN_RECORD;
 pub(crate) use fetch::Fetcher;
 pub(crate) use filled::{digest_and_end, may_be_mapped};
 pub(crate) use first_look::{FirstLook, Known, Sighted};

@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use serde::{Deserialize, Serialize};
 use spoor_alerts::{BatchWriter, Claim, MatchedLine};
 use spoor_model::{SourceId, TimeRange, Timestamp};
-use spoor_records::{Block, Parser, RawRecord};
+use spoor_records::{Block, Forms, FormsSeen, Parser, RawRecord};
 use spoor_rules::{Detector, Match, RuleSet, Tally};
 use spoor_segment::Builder;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -47,6 +47,7 @@ pub(super) struct Findings {
     old_cut: u64,
     /// That hash for the judged beginning of a record that has gone on since.
     begun_cut: u64,
+    pub forms: Forms,
 }
 
 impl Default for Findings {
@@ -56,6 +57,7 @@ impl Default for Findings {
             stated: TimeRange::EMPTY,
             expiring: TimeRange::EMPTY,
             unzoned: TimeRange::EMPTY,
+            forms: Forms::default(),
             asides: 0,
             bytes_left_out: 0,
             sum: RecordSum::default(),
@@ -80,6 +82,7 @@ impl Findings {
         self.stated = self.stated.hull(more.stated);
         self.expiring = self.expiring.hull(more.expiring);
         self.unzoned = self.unzoned.hull(more.unzoned);
+        self.forms.0 |= more.forms.0;
         self.asides += more.asides;
         self.bytes_left_out += more.bytes_left_out;
         self.sum = self.sum.plus(more.sum);
@@ -125,7 +128,7 @@ impl Pass {
             .runs_rules
             .then(|| detectors.entry(source.id).or_insert_with(|| Detector::new(rules, source)));
         let (mut range, mut findings) = (TimeRange::EMPTY, Findings::default());
-        let mut lasting = Vec::new();
+        let (mut lasting, mut seen) = (Vec::new(), FormsSeen::new(block));
         let needs_prints = !block.is_copied();
         times.clear();
         prints.clear();
@@ -160,6 +163,7 @@ impl Pass {
             let record = parser.parse(block, raw);
             let time = record.time();
             findings.doubts.note(&record);
+            seen.note(&record);
             if record.lacks_zone() {
                 findings.unzoned = findings.unzoned.hull(TimeRange::at(time));
             }
@@ -237,6 +241,7 @@ impl Pass {
                 );
             });
         }
+        findings.forms = seen.forms;
         if added.len() < times.len() || findings.bytes_left_out > 0 {
             return (self.index_by_time(block, &item.left_out, &lasting), findings);
         }

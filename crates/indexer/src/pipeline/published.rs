@@ -3,7 +3,7 @@
 use spoor_catalog::{
     FileEntry, FileFacts, FileOutcome, KnownBy, Original, PublishedFile, Stream, Succession,
 };
-use spoor_model::{FIRST_ASIDE, FileRef, ObjectId, TimeRange};
+use spoor_model::{FIRST_ASIDE, FileRef, ObjectId, Reading, TimeRange};
 use spoor_records::FileSummary;
 
 use super::admit::Admitted;
@@ -44,7 +44,7 @@ pub(super) fn indexed(
     }
     let FileResult {
         time,
-        findings: Findings { doubts, asides, matched, cut, stated, bytes_left_out, sum, .. },
+        findings: Findings { doubts, asides, matched, cut, stated, bytes_left_out, sum, forms, .. },
         mark,
         head,
         ..
@@ -72,6 +72,7 @@ pub(super) fn indexed(
         cut_short: cut_short(&summary),
         copied: !result.in_place,
         checksums: if result.in_place { sum.as_checksums() } else { Vec::new() },
+        forms: if item.reading.version > Reading::OF_FORMAT_5 { forms.0 } else { 0 },
         copy_is_apart: !result.starts_in_place,
         stream: Some(stream.clone()),
         known_by: opening.map(|it| KnownBy::Opening(it.clue())),

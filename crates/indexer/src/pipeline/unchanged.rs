@@ -1,7 +1,7 @@
 //! After an upgrade, finds the files that read as they did, so that their index can stay.
 //!
-//! Neither the ledger nor the index tells which those are: a comma can decide, and no term has it. So each file is read
-//! both ways, which needs no terms, rules, uploads or merges. See journal/upgrades.md.
+//! The ledger and the index only tell which files may read otherwise. Each of those is read both ways, which needs no terms,
+//! rules, uploads or merges. See journal/upgrades.md.
 
 use std::collections::HashMap;
 use std::ops::ControlFlow;

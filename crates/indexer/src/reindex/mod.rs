@@ -6,6 +6,7 @@
 mod orders;
 mod queue;
 mod redating;
+mod survey;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -61,8 +62,7 @@ pub(crate) async fn run(node: Arc<Node>) {
     loop {
         sleep(LOOK_EVERY).await;
         if node.catalog.owns(DUTY)
-            && !orders(&node.catalog.latest()).is_empty()
-            && let Err(error) = round(&node).await
+            && let Err(error) = work(&node).await
         {
             tracing::warn!(%error, "cannot index files again yet");
             sleep(PAUSE_AFTER_FAILURE).await;
@@ -70,9 +70,18 @@ pub(crate) async fn run(node: Arc<Node>) {
     }
 }
 
-/// A source waits until its misdated files have been read, which are its oldest and would else go last.
+async fn work(node: &Arc<Node>) -> Result<(), Error> {
+    if survey::is_awaited(&node.catalog.latest()) {
+        survey::run(node).await?;
+    }
+    if orders(&node.catalog.latest()).is_empty() { Ok(()) } else { round(node).await }
+}
+
+/// A source waits for its survey, and until its misdated files have been read, which are its oldest and would else go last.
 fn unfinished(snapshot: &Snapshot) -> impl Iterator<Item = &SourceState> {
-    snapshot.sources().filter(|state| !state.reindexing.is_done() && state.reindexing.unredated().is_none())
+    snapshot.sources().filter(|SourceState { reindexing, .. }| {
+        !reindexing.is_done() && reindexing.awaited_survey().is_none() && reindexing.unredated().is_none()
+    })
 }
 
 fn orders(snapshot: &Snapshot) -> BTreeMap<SourceId, Option<Seq>> {
@@ -113,7 +122,11 @@ async fn round(node: &Arc<Node>) -> Result<(), Error> {
     loop {
         let snapshot = node.catalog.latest();
         let has_news = orders(&snapshot).iter().any(|(source, order)| known.get(source) != Some(order));
-        if has_news || !node.catalog.owns(DUTY) || running.should_retry_stalled() {
+        if has_news
+            || survey::is_awaited(&snapshot)
+            || !node.catalog.owns(DUTY)
+            || running.should_retry_stalled()
+        {
             return Ok(());
         }
         // A source's answers are in doubt until it is done, so it does not wait for the others.

@@ -45,6 +45,7 @@ mod split_copies;
 mod splitting;
 mod streams;
 mod stripes;
+mod surveys;
 mod tables;
 mod untraced;
 mod upgrades;

@@ -72,6 +72,12 @@ impl Node {
         Self::start_at(&super::free_address()?.to_string(), setup.command(), setup).await
     }
 
+    /// Stops it in good order, and starts another at its address.
+    pub async fn replace(&self, setup: &Setup) -> anyhow::Result<Node> {
+        self.process.terminate().await?;
+        Self::start_at(self.client.url().trim_start_matches("http://"), setup.command(), setup).await
+    }
+
     async fn start_at(address: &str, mut command: Command, setup: &Setup) -> anyhow::Result<Node> {
         command.args(["node", "--index", &setup.index, "--listen", address]).args(&setup.node_args);
         let log = tempfile::Builder::new().prefix("node-").suffix(".log").tempfile_in(&setup.logs)?.keep()?.1;

@@ -10,6 +10,7 @@ mod idle;
 mod indexing;
 mod link;
 mod stage;
+mod upgrade;
 mod year;
 
 use std::path::PathBuf;
@@ -17,6 +18,7 @@ use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
 use clap::Parser;
+use futures::future::OptionFuture;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
@@ -57,6 +59,10 @@ pub struct Args {
     /// How long it lasts; a killed node stays dead
     #[arg(long, default_value_t = 20, value_name = "SECONDS")]
     fault_seconds: u32,
+    /// This earlier program makes the index and runs the nodes, which are replaced one by one as the hunts begin. With --idle
+    /// that comes before them, and what it fetches of the logs is counted
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["fault", "hold"])]
+    upgrade_from: Option<PathBuf>,
     /// In place of the peak, time hunts with nothing else running, and what each costs
     #[arg(long)]
     idle: bool,
@@ -102,7 +108,10 @@ async fn measure(args: &Args) -> anyhow::Result<()> {
         indexing::make_index(args, &year).await?;
     }
     let purpose = if args.idle || args.hold { Purpose::Idle } else { Purpose::Peak };
-    let stage = Stage::start(args, &year, purpose).await?;
+    let mut stage = Stage::start(args, &year, purpose).await?;
+    if args.idle && args.upgrade_from.is_some() {
+        upgrade::while_idle(args, &year, &mut stage).await?;
+    }
     if args.hold {
         return std::future::pending().await;
     }
@@ -142,9 +151,17 @@ async fn put_under_load(args: &Args, year: &Year, stage: &Stage) -> anyhow::Resu
     let (started, length) = (Instant::now(), load.length());
     let fault =
         args.fault.map(|fault| fault.inflict(stage, started + fault_span.start..started + fault_span.end));
-    let (outcome, machine, inflicted) =
-        tokio::join!(load.run(), machine_load(stage, length), futures::future::OptionFuture::from(fault));
+    let upgrade = args.upgrade_from.as_ref().map(|_| upgrade::run(args, stage, started + WARM_UP));
+    let (outcome, machine, inflicted, upgraded) = tokio::join!(
+        load.run(),
+        machine_load(stage, length),
+        OptionFuture::from(fault),
+        OptionFuture::from(upgrade)
+    );
     let mut report = Report::default();
+    if let Some((_, figures)) = upgraded.transpose()? {
+        report.section("upgrade", &figures);
+    }
     report.section("machine", &machine?);
     outcome?.finish(report)?;
     inflicted.unwrap_or(Ok(()))

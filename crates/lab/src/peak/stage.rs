@@ -45,6 +45,21 @@ pub struct Args {
     bucket_limit: Option<u32>,
 }
 
+impl Args {
+    /// Returns once the node is ready.
+    pub async fn on_cores_of(
+        &self,
+        nth: usize,
+        start: impl Future<Output = anyhow::Result<Node>>,
+    ) -> anyhow::Result<Node> {
+        let dealt = self.node_cores.as_ref().map(|cores| cores.group(nth, CORES_PER_NODE));
+        let node = dealt.unwrap_or(Cores::usable()?).confine(start).await?;
+        let is_ready = || async { Ok(node.client.is_ready().await.then_some(())) };
+        wait_for("a node to be ready", PATIENCE, is_ready).await?;
+        Ok(node)
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum Purpose {
     Indexing,
@@ -89,7 +104,7 @@ impl Stage {
         });
         node_args.extend(args.stage.node_options.clone());
         let setup = Setup {
-            spoor: harness::spoor_program(args.spoor.as_deref())?,
+            spoor: harness::spoor_program(args.upgrade_from.as_deref().or(args.spoor.as_deref()))?,
             index: "s3://index".into(),
             s3_endpoint: Some(store_endpoint.replace("http:", "https:")),
             node_args,
@@ -120,16 +135,14 @@ impl Stage {
         for nth in 0..args.nodes.into() {
             let mut setup = self.cluster.setup.clone();
             setup.node_args.extend(knows_zones.then(|| format!("--zone=zone{}", nth % ZONES)));
-            let dealt = args.stage.node_cores.as_ref().map(|cores| cores.group(nth, CORES_PER_NODE));
             let start = async {
                 match &mut self.link {
                     Some(link) => link.start_node(nth, &setup, &self.store_endpoint).await,
+                    None if args.upgrade_from.is_some() => Node::start_restartable(&setup).await,
                     None => Node::start(&setup).await,
                 }
             };
-            let node = dealt.unwrap_or(Cores::usable()?).confine(start).await?;
-            let is_ready = || async { Ok(node.client.is_ready().await.then_some(())) };
-            wait_for("a node to be ready", PATIENCE, is_ready).await?;
+            let node = args.stage.on_cores_of(nth, start).await?;
             self.cluster.nodes.push(node);
         }
         self.cluster.wait_until_joined().await

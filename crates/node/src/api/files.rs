@@ -177,6 +177,9 @@ async fn describe(source: &str, entry: FileEntry, versions: &OldVersions, has_lo
     if let Some(error) = error.filter(|_| !facts.dismissed) {
         file["error"] = error.into();
     }
+    if facts.forms != 0 {
+        file["forms"] = Vec::from_iter(spoor_records::Forms(facts.forms).names()).into();
+    }
     if let Some(time) = unreadable {
         file["unreadable"] = json!({ "from": time.from, "to": time.to });
     }

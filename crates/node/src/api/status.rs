@@ -36,6 +36,9 @@ pub(super) struct Status {
     files_indexed: u64,
     files_failed: u64,
     files_to_reindex: u64,
+    /// Left out unless files are due and have been counted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reindexing: Option<spoor_catalog::ReindexingProgress>,
     bytes_pending: u64,
     /// How long the backlog would take at the recent pace.
     estimated_seconds: Option<f64>,
@@ -239,6 +242,10 @@ pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
         files_indexed: total(|totals| totals.files_indexed),
         files_failed: total(|totals| totals.files_failed),
         files_to_reindex: visible.values().map(|state| state.files_to_reindex()).sum(),
+        reindexing: spoor_catalog::ReindexingProgress::of(
+            &Vec::from_iter(visible.values().copied()),
+            node.environment.now(),
+        ),
         bytes_pending: backlog.bytes_pending(),
         estimated_seconds: backlog.estimated_seconds(),
         current,

@@ -37,6 +37,11 @@ impl Record<'_> {
             && self.time() < self.context.time.file_time.minus(Timestamp::GUESS_MARGIN)
     }
 
+    #[inline]
+    pub(crate) fn may_only_mention_its_time(&self) -> bool {
+        self.found_time().may_be_mention()
+    }
+
     /// Whether it states a local time, which was taken as UTC because neither it nor its source names a zone.
     #[inline]
     pub fn lacks_zone(&self) -> bool {

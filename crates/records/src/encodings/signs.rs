@@ -11,6 +11,7 @@ use super::{audit, backslash, code_page, inner_names, links, marks, percent};
 use crate::edition::{Change, Edition};
 use crate::text::vector::{CHUNK, below, look_up, ones};
 
+/// The ledger stores their bits, so add only at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Encoding {
     Backslash,
@@ -214,7 +215,9 @@ fn each_sign(level: Level, edition: Edition, text: &[u8], mut visit: impl FnMut(
     let mut judged_to = 0;
     let mut examine = |mut at: usize| {
         let Some(encoding) = encoding_at(text, at) else { return };
-        if matches!(encoding, Encoding::Guest | Encoding::NamedPort) && edition.lacks(Change::InnerNames) {
+        if encoding == Encoding::Guest && edition.lacks(Change::Guests)
+            || encoding == Encoding::NamedPort && edition.lacks(Change::NamedPorts)
+        {
             return;
         }
         if encoding == Encoding::Backslash {

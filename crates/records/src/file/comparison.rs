@@ -7,6 +7,7 @@ use spoor_model::{BlockInfo, TimeRange};
 use super::bookkeeping::Bookkeeping;
 use super::resume::Resume;
 use crate::edition::{Change, Edition};
+use crate::framing::may_be_batch;
 use crate::record::ports::has_port;
 use crate::record::spaced_bytes::has_spaced_bytes;
 use crate::{Block, BlockReader, OwnedBlock, Parser, Record, section_sums};
@@ -50,6 +51,11 @@ pub fn is_of_earlier_reading(block: &BlockInfo) -> bool {
     Resume::decode(&block.resume).is_ok_and(|resume| resume.edition < Edition::default())
 }
 
+/// True too if its description is unreadable.
+pub fn is_framed_as_json(block: &BlockInfo) -> bool {
+    Resume::decode(&block.resume).ok().is_none_or(|resume| resume.head.framer.layout.is_json())
+}
+
 /// Whether its file may be a table's bookkeeping, which an earlier release took for a log.
 pub fn may_be_no_log(block: &BlockInfo) -> bool {
     Bookkeeping::named(&block.file.key).is_some()
@@ -60,6 +66,13 @@ impl Block<'_> {
     /// Whether its text bears that out.
     pub fn is_bookkeeping(&self) -> bool {
         Bookkeeping::named(&self.file.key).is_some_and(|kind| kind.fills(self.bytes))
+    }
+
+    /// Whether it has a batch for a record, or a part of one, which today's reading would cut into several.
+    pub fn has_unopened_batch(&self) -> bool {
+        self.context.edition.lacks(Change::BatchesOfShippers)
+            && self.context.layout.is_json()
+            && self.records().any(|raw| may_be_batch(raw.bytes))
     }
 
     /// The same records with today's times and fields.
@@ -85,8 +98,15 @@ fn are_alike(new: &Record<'_>, old: &Record<'_>) -> bool {
         let whole = (record.number(), record.raw(), time, record.log_type());
         // A message of pairs had the same fields before it had a format, and no rule is chosen by that one alone.
         let inner_formats = Vec::from_iter(table.inner_formats.iter().filter(|it| **it != "key-value"));
-        let shape =
-            (table.format, inner_formats, &table.doubtful, &table.written_values, table.has_inner_record);
+        let wrappers = Vec::from_iter(table.wrappers.iter().map(|it| it.node));
+        let shape = (
+            table.format,
+            inner_formats,
+            wrappers,
+            &table.doubtful,
+            &table.written_values,
+            table.has_inner_record,
+        );
         let fields =
             table.nodes.all().iter().map(move |node| (view.key(node), node.value, node.kind, node.parent));
         let readings = table.readings.iter().map(|it| (it.node, it.is_of_key, it.text));

@@ -3,6 +3,7 @@
 mod asides;
 mod bookkeeping;
 mod comparison;
+mod forms;
 mod garbled;
 mod numbering;
 mod own_text;
@@ -15,7 +16,8 @@ mod resume;
 mod spilling_set;
 
 pub use asides::split_asides;
-pub use comparison::{ReadingComparison, is_of_earlier_reading, may_be_no_log};
+pub use comparison::{ReadingComparison, is_framed_as_json, is_of_earlier_reading, may_be_no_log};
+pub use forms::{Forms, FormsSeen};
 pub use numbering::Numbering;
 pub use preamble::{is_of_rows, line_end_of, preamble_of};
 pub use preview::{Preview, PreviewRecord, preview};

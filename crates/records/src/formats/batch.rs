@@ -29,10 +29,11 @@ pub(crate) enum BatchKind {
 /// Of a resource or a scope. Every block stores them, and every record has them as fields.
 const SHARED_BYTES_MAX: usize = 16 << 10;
 
-/// Protobuf's JSON may have either `logRecords` or `log_records`. `name` is in small letters, with no underscore.
+/// Protobuf's JSON may have either `logRecords` or `log_records`. `name` is the latter.
 #[inline]
 pub(crate) fn is_key(key: &[u8], name: &str) -> bool {
-    key.iter().filter(|&&byte| byte != b'_').map(u8::to_ascii_lowercase).eq(name.bytes())
+    key.eq_ignore_ascii_case(name.as_bytes())
+        || key.iter().map(u8::to_ascii_lowercase).eq(name.bytes().filter(|&byte| byte != b'_'))
 }
 
 /// Puts a member of the batch in place of the last of its name. False unless its records then have all that it says.
@@ -93,7 +94,7 @@ fn parse_log_record(raw: &[u8], table: &mut Table) {
     let view = table.view(raw, &[]);
     let at_top = |name| top_level(view).find(|(_, node)| is_key(view.key(node), name)).map(|it| it.0);
     // Zero stands for a time that is not known.
-    let time = ["timeunixnano", "observedtimeunixnano"]
+    let time = ["time_unix_nano", "observed_time_unix_nano"]
         .iter()
         .find_map(|it| time::epoch(view.value(at_top(it)?).bytes));
     let body = at_top("body").and_then(|body| Some((body, held(view, body)?)));
@@ -140,7 +141,7 @@ fn name_value(view: View<'_>, any: usize, place: Node, named: &mut Vec<Node>) {
     let Some((index, inner)) = held(view, any) else { return };
     if inner.kind != Kind::Object {
         named.push(Node { value: inner.value, kind: inner.kind, ..place });
-    } else if is_key(view.key(inner), "arrayvalue") {
+    } else if is_key(view.key(inner), "array_value") {
         children(view, index).for_each(|(element, _)| name_value(view, element, place, named));
     } else {
         named.push(Node { value: Span::default(), kind: Kind::Object, ..place });

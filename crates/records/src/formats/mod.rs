@@ -256,11 +256,14 @@ impl Header {
     }
 }
 
+pub(crate) fn names() -> impl Iterator<Item = &'static str> {
+    let listed =
+        HEADER_FORMATS.iter().map(|format| format.name).chain(LINE_FORMATS.iter().map(|format| format.name));
+    [JSON, TEXT, AZURE_FLOW, modsecurity::NAME].into_iter().chain(listed)
+}
+
 pub(crate) fn check_name(format: Option<&str>) -> Result<(), ReadError> {
-    let mut names = vec![JSON, TEXT, AZURE_FLOW, modsecurity::NAME];
-    names.extend(
-        HEADER_FORMATS.iter().map(|format| format.name).chain(LINE_FORMATS.iter().map(|format| format.name)),
-    );
+    let mut names = Vec::from_iter(names());
     let Some(unknown) = format.filter(|name| !names.contains(name)) else { return Ok(()) };
     names.sort_unstable();
     names.dedup();

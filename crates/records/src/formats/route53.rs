@@ -1,7 +1,7 @@
 //! The query log of a public zone of Route 53. Its columns have the names that the Resolver's log gives them.
 
 use super::{LineFormat, Needs};
-use crate::edition::Change;
+use crate::edition::{Change, ROUTE_53_OUTCOMES};
 use crate::table::Fields;
 use crate::text::split::{plain, with_name};
 use crate::time;
@@ -25,7 +25,9 @@ const COLUMNS: &[&str] = &[
 fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     (line.starts_with(b"1.0 ") && fields.table.edition.has(Change::Route53)).then_some(())?;
     let columns = || plain(line.trim_ascii_end(), b' ');
-    (columns().nth(2)?.starts_with(b"Z") && matches!(columns().nth(6)?, b"UDP" | b"TCP")).then_some(())?;
+    let (code, transport) = (columns().nth(5)?, columns().nth(6)?);
+    let is_outcome = |it: &&str| it.bytes().eq(code.iter().chain(b" ").chain(transport).copied());
+    (columns().nth(2)?.starts_with(b"Z") && ROUTE_53_OUTCOMES.iter().any(is_outcome)).then_some(())?;
     fields.set_time(Some(time::whole(columns().nth(1)?, fields.table.edition)?));
     for (index, value) in columns().enumerate().filter(|(_, value)| *value != b"-") {
         with_name(COLUMNS, index, |name| fields.add(name, value));

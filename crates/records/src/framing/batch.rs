@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::json_tokens::{Member, member, skip, token, value_end};
 use super::{Advance, Aside, NeedMore, Window};
-use crate::edition::Change;
+use crate::edition::{Change, Edition, OTLP_RECORDS};
 use crate::formats::{BatchKind, Layout, SharedMembers, batch, is_key};
 use crate::text::Span;
 
@@ -24,9 +24,9 @@ struct Level {
 const fn levels(kind: BatchKind) -> &'static [Level] {
     match kind {
         BatchKind::Otlp => &[
-            Level { list: &["resourcelogs"], shared: &[] },
-            Level { list: &["scopelogs", "instrumentationlibrarylogs"], shared: &["resource"] },
-            Level { list: &["logrecords"], shared: &["scope", "instrumentationlibrary"] },
+            Level { list: &["resource_logs"], shared: &[] },
+            Level { list: &["scope_logs", "instrumentation_library_logs"], shared: &["resource"] },
+            Level { list: &["log_records"], shared: &["scope", "instrumentation_library"] },
         ],
         BatchKind::Insights => &[Level { list: &["results"], shared: &[] }],
         BatchKind::Tables => {
@@ -178,6 +178,16 @@ impl Place {
     }
 }
 
+/// For what an earlier edition took for a record. It may have taken OTLP's resources for those of a page.
+pub(crate) fn may_be_batch(bytes: &[u8]) -> bool {
+    let window =
+        Window { bytes, is_whole: true, line_end: b'\n', edition: Edition::default(), unclosed: None };
+    let has_key = |key: &&str| memchr::memmem::find(bytes, format!("\"{key}\":").as_bytes()).is_some();
+    let start = skip(bytes, 0, |byte| byte.is_ascii_whitespace());
+    bytes.get(start) == Some(&b'{')
+        && (matches!(kind_of(window, start), Ok(Some(_))) || OTLP_RECORDS.iter().any(has_key))
+}
+
 fn is_named(window: Window<'_>, member: &Member, names: &[&str]) -> bool {
     names.iter().any(|name| is_key(&window.bytes[member.key.start + 1..member.key.end - 1], name))
 }
@@ -189,7 +199,7 @@ fn opens_list(window: Window<'_>, member: &Member, names: &[&str]) -> bool {
 /// With the last member that shows it, apart from its first record.
 #[inline]
 fn kind_of(head: Window<'_>, start: usize) -> Result<Option<(BatchKind, Member)>, NeedMore> {
-    let beside_results = ["querylanguage", "statistics", "status", "encryptionkey"];
+    let beside_results = ["query_language", "statistics", "status", "encryption_key"];
     let Some(first) = past(head, start + 1, &beside_results)? else { return Ok(None) };
     let opens = |kind| opens_list(head, &first, levels(kind)[0].list);
     if opens(BatchKind::Insights)

@@ -1,7 +1,8 @@
 //! Finds where an answer would be another if the files that an earlier release indexed had today's reading.
 //!
 //! That reading gives lines other times and fields, and the same words but for those after a written escape. So a second
-//! search takes the old blocks that have the query's words, and reads each both ways. See journal/second-look.md.
+//! search takes the old blocks that have the query's words, and reads each both ways. It runs only over sources
+//! in which an upgrade has found such files, and is bounded. See journal/second-look.md.
 
 use std::collections::BTreeMap;
 use std::future::ready;
@@ -72,7 +73,7 @@ pub async fn gaps(
         let mut at_kept = None;
         // Kept files may stay for a year, and must not make every large search partial for that long.
         if !at_all.has_checked(id)
-            && !state.reindexing.is_upgrading()
+            && (!state.reindexing.is_upgrading() || state.reindexing.awaited_survey().is_some())
             && let Some(kept) = KeptFiles::of(ledger, selection, state).await
         {
             if kept.time.is_empty() {
@@ -158,7 +159,7 @@ fn asked<'a>(
     }
     let sources = old.map(|id| (*id, (selection.sources[id].filter, selection.sources[id].time))).collect();
     let words = Vec::from_iter(filters.iter().map(|filter| {
-        Expr::any(may_differ.then(|| by_words(filter)).into_iter().chain(after_escapes(filter)))
+        Expr::any(may_differ.then(|| by_words(filter)).into_iter().chain(as_once_indexed(filter)))
     }));
     words.iter().any(|it| *it != Expr::any([])).then_some((Asked { filters, sources, reads_fields }, words))
 }
@@ -190,10 +191,18 @@ fn by_words(filter: &Expr) -> Expr {
     }
 }
 
-/// An earlier index has `tevil` for the `evil` of `NOERROR\tevil.com`.
-fn after_escapes(filter: &Expr) -> Vec<Expr> {
+/// An earlier index has `tevil` for the `evil` of `NOERROR\tevil.com`, and a guest's address with `_` for its `@`.
+fn as_once_indexed(filter: &Expr) -> Vec<Expr> {
     let mut joined = Vec::new();
     filter.for_each_leaf(&mut |leaf| {
+        if let Test::Pattern(pattern) = &leaf.test {
+            let as_guests = |part: &Part| match part {
+                Part::Literal(text) => Part::Literal(text.replace('@', "_")),
+                other => other.clone(),
+            };
+            let guests = Pattern { parts: pattern.parts.iter().map(as_guests).collect(), ..*pattern };
+            joined.extend((guests != *pattern).then(|| Expr::anywhere(Test::Pattern(guests))));
+        }
         let pattern = match &leaf.test {
             Test::Pattern(pattern) if pattern.start == Edge::Word => pattern.clone(),
             Test::Domain(name) => Pattern::word(name),
@@ -254,6 +263,9 @@ async fn look(
         for (source, seen) in outcome.seen {
             let time = look.differing.entry(SourceId(source)).or_insert(TimeRange::EMPTY);
             *time = time.hull(seen.time);
+        }
+        if gather.stats().store_requests > local.config.second_look_requests {
+            return Ok(Look { is_too_large: true, spent: gather.stats(), ..look });
         }
         look.is_too_large |= outcome.refusal.is_some();
         for unread in outcome.unread {

@@ -23,7 +23,8 @@ use crate::protocol::Lane;
 use crate::schedule::pace::Demand;
 use crate::{Event, Progress, SearchError, Stats, Status, Summary, timeline};
 
-const OF_FORMAT_5: &str = "An upgrade is under way. Until its last node is replaced, logs are read as 0.4.0 reads them, which finds less.";
+const OF_FORMAT_5: &str = "An upgrade is under way. Until it has replaced the last node and surveyed the index, logs are read as 0.4.0 \
+    reads them, which finds less.";
 const MOST_TRIES: u32 = 3;
 /// A hunt that has sent nothing can still be refused, should it turn out to be large.
 const FIRST_PROGRESS: Duration = Duration::from_secs(1);
@@ -268,11 +269,14 @@ impl<'a> Session<'a> {
                 state.totals.files_kept, state.source.name
             )
         });
+        let is_unsurveyed = |state: &&spoor_catalog::SourceState| state.reindexing.awaited_survey().is_some();
+        let is_of_format_5 =
+            self.local.catalog.format() < spoor_catalog::SIXTH || states.clone().any(|it| is_unsurveyed(&it));
         let due: Vec<_> = states
+            .filter(|it| !is_unsurveyed(it))
             .map(|state| (&state.source.name, state.files_to_reindex()))
             .filter(|(_, files)| *files > 0)
             .collect();
-        let is_of_format_5 = self.local.catalog.format() < spoor_catalog::SIXTH;
         let has_shown_lines = self.sent > 0 && matches!(self.question.goal, Goal::Lines(_));
         let warn = |(source, files): &(_, u64)| {
             format!(

@@ -79,11 +79,10 @@ pub async fn gaps(
     gaps
 }
 
-/// None once no file of the source can have an earlier reading.
+/// None unless the source has files that are known to await today's reading, or to be kept from it.
 pub fn times_in_doubt(SourceState { totals, reindexing, .. }: &SourceState) -> Option<TimeRange> {
-    reindexing
-        .may_be_misread()
-        .filter(|_| totals.records > 0 && (reindexing.is_upgrading() || totals.files_kept > 0))
+    let are_due = reindexing.is_upgrading() && reindexing.awaited_survey().is_none();
+    reindexing.may_be_misread().filter(|_| totals.records > 0 && (are_due || totals.files_kept > 0))
 }
 
 /// The worst kind that cannot change the answer.

@@ -21,6 +21,16 @@ pub fn compare(
 ) -> Result<(), String> {
     let source = block.file().source;
     let Some(&(filter, range)) = asked.sources.get(&source) else { return Ok(()) };
+    // Its records would be others, of any time before it landed.
+    if block.has_unopened_batch() {
+        outcome.see(
+            source.0,
+            1,
+            spoor_catalog::until_landed(&block.file().version).intersect(range),
+            [source],
+        );
+        return Ok(());
+    }
     let mut answer = |block: &Block<'_>| {
         let mut lines = BTreeSet::<(Timestamp, u64, Option<u64>)>::new();
         scans[filter].each_match(

@@ -8,7 +8,8 @@ use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use object_store::prefix::PrefixStore;
 use spoor_catalog::{
-    Amend, Amendment, Catalog, Command, FIFTH, FileFacts, FileOutcome, Kept, Member, PublishedFile, Undecoded,
+    Amend, Amendment, Catalog, Command, FIFTH, FileFacts, FileOutcome, Kept, Member, PublishedFile, Survey,
+    Undecoded,
 };
 use spoor_model::*;
 use spoor_net::Services;
@@ -43,6 +44,19 @@ struct Setup {
 }
 
 async fn upgraded_with(logs: &[&[u8]], setup: Setup) -> Rig {
+    let has_misdated = setup.retained_from.is_some();
+    let rig = unsurveyed(logs, setup).await;
+    end_the_survey(&rig, Survey { has_marked: true, has_misdated, is_indivisible: false }).await;
+    rig
+}
+
+async fn end_the_survey(rig: &Rig, found: Survey) {
+    let (source, snapshot) = (rig.source("old"), rig.nodes[0].catalog.confirmed().await.unwrap());
+    let order = snapshot.source(source).unwrap().reindexing.awaited_survey().unwrap();
+    rig.commit(Command::EndSurvey { source, order, found }).await;
+}
+
+async fn unsurveyed(logs: &[&[u8]], setup: Setup) -> Rig {
     let rig = with_new_nodes(logs, setup).await;
     while rig.nodes[1].catalog.format() < spoor_catalog::SIXTH {
         tokio::time::sleep(Duration::from_secs(1)).await;
@@ -294,6 +308,47 @@ async fn a_second_look_is_in_the_statistics_and_leaves_out_files_that_landed_bef
     assert_eq!(read(in_hour("annabel", 11)).await, LOGS[2].len());
     let after_landing = SearchRequest { from: Some(at(900_000 + 27 * 3_600)), ..request("annabel") };
     assert_eq!(read(after_landing).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_hunt_takes_a_second_look_until_a_survey_has_marked_files() {
+    let retained_from = "2025-01-01T00:00:00Z".parse().ok();
+    let rig = unsurveyed(&LOGS, Setup { retained_from, ..Setup::default() }).await;
+    let hunt = async || {
+        let summary = rig
+            .search(SearchRequest { sources: Some(vec!["old".into()]), ..in_hour("annabel", 10) })
+            .await
+            .summary;
+        assert_eq!((summary.stats.raw_bytes as usize, summary.uncovered.len()), (LOGS[2].len(), 0));
+        summary.warnings.iter().any(|it| it.contains("0.4.0"))
+    };
+    assert!(hunt().await);
+    end_the_survey(&rig, Survey::default()).await;
+    assert!(!hunt().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guest_and_a_batch_are_gaps_until_their_turn() {
+    let rig = upgraded(&[
+        br#"{"time":"2026-02-01T10:00:00Z","user":"kim_partner.example#EXT#@corp.example"}"#,
+        br#"{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"timeUnixNano":"1769940000000000000","body":{"stringValue":"mallory"}}]}]}]}"#,
+    ])
+    .await;
+    for differs in
+        [request("kim@partner.example"), request("domain(partner.example)"), request("body=mallory")]
+    {
+        assert_eq!(reasons(&rig, differs.clone()).await, [MISREAD], "{}", differs.query);
+    }
+    for alike in [request("mallory"), request("ann@partner.example"), request("body=annabel")] {
+        assert_eq!(reasons(&rig, alike.clone()).await, [""; 0], "{}", alike.query);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_look_at_many_small_files_is_cut_off() {
+    let config = spoor_search::Config { second_look_requests: 20, ..Default::default() };
+    let rig = upgraded_with(&[LOGS[2]; 60], Setup { config, ..Setup::default() }).await;
+    assert_eq!(reasons(&rig, in_hour("annabel", 11)).await, [MAYBE_MISREAD]);
 }
 
 #[tokio::test(start_paused = true)]

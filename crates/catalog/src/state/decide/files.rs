@@ -269,8 +269,10 @@ fn amended(mut entry: FileEntry, change: &Amend, retained_from: Timestamp, seq: 
             return amended(entry, &Amend::ReadsAlike { reading, as_of }, retained_from, seq);
         }
         Amend::ReadsAlike { reading, as_of } => {
-            (entry.facts.reading, entry.seq) = (*reading, entry.seq.max(*as_of))
+            (entry.facts.reading, entry.seq) = (*reading, entry.seq.max(*as_of));
+            entry.facts.may_be_misread = false;
         }
+        Amend::MarkMisread => entry.facts.may_be_misread = true,
         Amend::Excuse(excused) => entry.facts.excused = *excused,
         // No search or merge looks at blocks that old, so they need not be hidden.
         Amend::Expire if entry.is_listed() && entry.time().to <= retained_from => {

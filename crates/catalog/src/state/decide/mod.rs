@@ -206,10 +206,18 @@ impl<'a> Draft<'a> {
                 });
             }
             &Command::CountReindexing { source, as_of, files } => {
-                return self.change_source(source, |state, _| state.reindexing.counted(as_of, files));
+                let now = self.now;
+                return self.change_source(source, |state, _| state.reindexing.counted(as_of, files, now));
+            }
+            &Command::EndSurvey { source, order, found } => {
+                return self.change_source(source, |state, _| state.reindexing.end_survey(order, found));
             }
             &Command::NoteUnzoned { source, time } => {
-                return self.change_source(source, |SourceState { unzoned, .. }, _| {
+                return self.change_source(source, |SourceState { unzoned, reindexing, .. }, _| {
+                    // Earlier releases noted none, and most of their files are never read again.
+                    let time = reindexing
+                        .may_be_misread()
+                        .map_or(time, |old| spoor_model::TimeRange { from: old.from, ..time });
                     *unzoned = Some(unzoned.map_or(time, |known| known.hull(time)));
                 });
             }

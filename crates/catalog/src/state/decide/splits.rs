@@ -25,7 +25,7 @@ impl Draft<'_> {
         let parent = new.source.settings.split_from.as_deref();
         let Some(parent) = parent.and_then(|name| self.snapshot.source_named(name)) else { return new };
         new.dividing_since = Some(self.seq);
-        new.reindexing.coverage = parent.reindexing.coverage.clone();
+        new.reindexing.inherit(&parent.reindexing);
         SourceState {
             retained_from: parent.retained_from,
             restoration: parent.restoration,

@@ -1,0 +1,224 @@
+//! An upgrade from 0.4.0 fetches only the files that have a trace of a change, and ends with the index that a new cluster makes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::Unbounded;
+
+use futures::TryStreamExt;
+use object_store::ObjectStoreExt;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+use spoor_catalog::{FileEntry, SIXTH};
+use spoor_loggen::{Corpus, Source, Spec};
+use spoor_model::{Environment, Reading, SourceId, TimeRange};
+use spoor_records::{BlockReader, Parser};
+use spoor_segment::SegmentReader;
+use spoor_store::{Reader, object_path};
+
+use crate::cluster::{Cluster, LOGS, eventually, gzip};
+use crate::format_5::{in_format_5, replace_node};
+use crate::retention::keeping;
+
+const TIME: &str = "2026-03-01T10:00:00Z";
+
+/// Each is one record of JSON, and reads otherwise now.
+fn documents(random: &mut StdRng) -> Vec<Value> {
+    let [resources, scopes, records] =
+        *[["resourceLogs", "scopeLogs", "logRecords"], ["resource_logs", "scope_logs", "log_records"]]
+            .choose(random)
+            .unwrap();
+    let mut some = |one: Value| vec![one; random.random_range(1..4)];
+    let record = json!({ "timeUnixNano": "1772359200000000000", "body": { "stringValue": "up" } });
+    let scope = json!({ records: some(record) });
+    let resource = json!({ "resource": {}, scopes: some(scope) });
+    let pair = json!([{ "Name": "ForwardTo", "Value": "x@evil.example" }]);
+    vec![
+        json!({ resources: some(resource) }),
+        json!({ "results": some(json!([{ "field": "@timestamp", "value": TIME }, { "field": "a", "value": "b" }])), "status": "Complete" }),
+        json!({ "tables": some(json!({ "name": "a", "columns": [{ "name": "TimeGenerated" }, { "name": "u" }], "rows": [[TIME, "x"], [TIME, "y"]] })) }),
+        json!({ "time": TIME, "source": "aws.s3", "detail-type": "API call", "detail": { "eventName": "Put" } }),
+        json!({ "CreationTime": TIME, "Parameters": pair }),
+        json!({ "CreationTime": TIME, "AuditData": { "ExtendedProperties": pair } }),
+        json!({ "CreationTime": TIME, "ModifiedProperties": [{ "Name": "Role", "NewValue": "admin" }] }),
+        json!({ "time": TIME, "user": "kim_partner.example#EXT#@corp.example" }),
+    ]
+}
+
+fn affected(random: &mut StdRng) -> Vec<Vec<u8>> {
+    let mut files = Vec::new();
+    for document in documents(random) {
+        let plain = format!("{}\n", json!({ "time": TIME, "m": "plain ".repeat(40) }));
+        let text = if random.random() { format!("{document:#}\n") } else { format!("{document}\n") };
+        files.push(plain.repeat(*[0, 0, 1, 300].choose(random).unwrap()) + &text);
+    }
+    let outcome = ["NOERROR UDP", "NXDOMAIN TCP"].choose(random).unwrap();
+    for line in [
+        format!("1.0 {TIME} Z0A1 vpn.corp.example A {outcome} FRA6 198.51.100.53 -"),
+        format!("{TIME} IP ws7.example.51234 > evil.com.https: Flags [S], seq 1, length 0"),
+        format!("{TIME} invited kim_partner.example#ext#@corp.example"),
+    ] {
+        let shipped = json!({ "time": TIME, "message": line }).to_string();
+        files.push(if random.random() { line } else { shipped } + "\n");
+    }
+    let list =
+        format!("{:#}", json!({ "Records": vec![json!({ "eventTime": TIME, "a": { "b": 1, "c": 2 } }); 5] }));
+    files.push(list[..list.rfind("\"c\"").unwrap()].into());
+    Vec::from_iter(files.into_iter().map(|it| if random.random() { gzip(&it) } else { it.into() }))
+}
+
+async fn put_ordinary(cluster: &Cluster, seed: u64) -> BTreeSet<String> {
+    let corpus = Corpus::new(Spec { seed, files: 2 * Source::ALL.len(), variety: 0, ..Spec::sized(300_000) });
+    for (index, file) in corpus.files().iter().enumerate() {
+        let mut bytes = Vec::new();
+        corpus.write_file(index, &mut bytes).unwrap();
+        cluster.put(&file.path(), bytes).await;
+    }
+    corpus.files().iter().map(|it| it.path()).collect()
+}
+
+async fn entries(cluster: &Cluster) -> Vec<FileEntry> {
+    let ledger = cluster.node().catalog.confirmed_ledger().await.unwrap();
+    ledger.files(SourceId(1), (Unbounded, Unbounded)).try_collect().await.unwrap()
+}
+
+/// Whether it was indexed again or found to read alike, a file that was fetched has today's reading.
+async fn unfetched(cluster: &Cluster) -> BTreeSet<String> {
+    let old = entries(cluster).await.into_iter().filter(|it| it.facts.reading.version < Reading::VERSION);
+    old.map(|it| it.file.key).collect()
+}
+
+/// For each file, all that terms and answers are made of.
+async fn contents(cluster: &Cluster) -> BTreeMap<String, BTreeSet<String>> {
+    let facts = |it: &FileEntry| format!("{:?}", (it.records(), it.time(), it.is_unread(), it.undecoded()));
+    let entries = entries(cluster).await;
+    let mut all =
+        BTreeMap::from_iter(entries.iter().map(|it| (it.file.key.clone(), BTreeSet::from([facts(it)]))));
+    let (index, mut parser) = (Reader::from(cluster.index.clone()), Parser::default());
+    for segment in cluster.node().catalog.latest().segments() {
+        let reader = SegmentReader::new(index.clone(), &segment.meta).unwrap();
+        for row in reader.blocks_of(|id| !segment.hidden.contains(&id), TimeRange::ALL).await.unwrap() {
+            let (info, sidecar) = (&row.info, row.sidecar.read(&index).await.unwrap());
+            let object = cluster.bucket.get(&object_path(&format!("logs/{}", info.file.key))).await.unwrap();
+            let raw = object.bytes().await.unwrap().slice(info.raw.start as usize..info.raw.end as usize);
+            let mut blocks = BlockReader::default();
+            let block = blocks.open(info, &raw, &sidecar).unwrap();
+            for raw in block.records() {
+                let record = parser.parse(&block, raw);
+                let fields = Vec::from_iter(
+                    record
+                        .fields()
+                        .map(|it| format!("{}={}", it.name().escape_ascii(), it.value.bytes.escape_ascii())),
+                );
+                let bridged = record.get(&spoor_records::FieldPath::new("eventName")).count();
+                let whole = (
+                    raw.number,
+                    record.time(),
+                    record.format(),
+                    record.text().escape_ascii().to_string(),
+                    fields,
+                    bridged,
+                );
+                all.get_mut(&info.file.key).unwrap().insert(format!("{whole:?}"));
+            }
+        }
+    }
+    all
+}
+
+async fn upgrade(cluster: &mut Cluster) {
+    replace_node(cluster).await;
+    eventually(async || cluster.node().catalog.format() == SIXTH).await;
+    cluster.settle().await;
+}
+
+async fn check(seed: u64) {
+    let mut cluster = in_format_5().await;
+    let ordinary = put_ordinary(&cluster, seed).await;
+    for (number, file) in affected(&mut StdRng::seed_from_u64(seed)).into_iter().enumerate() {
+        cluster.put(&format!("affected/{number}"), file).await;
+    }
+    cluster.add_source().await;
+    cluster.settle().await;
+    let before = contents(&cluster).await;
+    upgrade(&mut cluster).await;
+
+    let mut fresh = Cluster::empty(cluster.bucket.clone());
+    fresh.add_node(|_| {}).await;
+    fresh.add_source().await;
+    fresh.settle().await;
+    let (upgraded, left_alone) = (contents(&cluster).await, unfetched(&cluster).await);
+    for (key, expected) in contents(&fresh).await {
+        let is_affected = !ordinary.contains(&key);
+        assert!(!is_affected || before[&key] != expected, "seed {seed}: {key} always read so");
+        assert_eq!(left_alone.contains(&key), !is_affected, "seed {seed}: {key}: {:?}", before[&key].last());
+        // Paths in Windows' logs gain a reading with every break, which is one of the missing traces.
+        if is_affected || !expected.iter().any(|it| it.contains(r"\\")) {
+            assert_eq!(upgraded[&key], expected, "seed {seed}: {key}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upgraded_index_equals_a_fresh_one_though_only_affected_files_are_fetched() {
+    let seeds = std::env::var("SPOOR_SEEDS").map_or(4, |it| it.parse().unwrap());
+    futures::StreamExt::for_each_concurrent(futures::stream::iter(0..seeds), 8, check).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_ledger_notes_what_no_term_shows() {
+    let cluster = Cluster::of(1).await;
+    cluster.put("a", format!("{{\"time\":\"{TIME}\"}}\n")).await;
+    cluster.put("b", format!("{TIME} ran C:\\a\\tb\r\n{{\"time\":\"{TIME}\",\"a\":\"b\"c\"}}\n")).await;
+    cluster.put("c", "Mar  1 10:00:00 fw su: up\npurged through 2020-01-01 00:00:00Z by ann\n").await;
+    cluster.put("d", "{\"msg\":\"purged through 2020-01-01 00:00:00Z by ann\"}\n").await;
+    cluster.add_source().await;
+    cluster.settle().await;
+    let names = |it: &FileEntry| Vec::from_iter(spoor_records::Forms(it.facts.forms).names()).join(" ");
+    assert_eq!(
+        Vec::from_iter(entries(&cluster).await.iter().map(names)),
+        [
+            "json",
+            "json text backslash carriage-return broken-json",
+            "text syslog time-without-zone",
+            "json time-elsewhere"
+        ]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_retention_has_the_files_read_whose_lines_it_could_expire_by_a_mention() {
+    let (mut cluster, now) = (in_format_5().await, Environment::system().now());
+    cluster.add_source().await;
+    cluster.put("mention", format!("purged through 2020-01-01 00:00:00 by ann\n{now} ended\n")).await;
+    cluster.put("sound", format!("{now} began\n")).await;
+    cluster.settle().await;
+    upgrade(&mut cluster).await;
+    assert_eq!(unfetched(&cluster).await.len(), 2);
+    cluster.node().indexer.update_source("logs", keeping(7)).await.unwrap();
+    cluster.settle().await;
+    assert_eq!(unfetched(&cluster).await, ["sound".to_owned()].into());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rule_that_more_lines_could_undo_is_shown_all_of_an_affected_source_or_nothing() {
+    for (is_affected, left) in [(false, 2), (true, 0)] {
+        let mut cluster = in_format_5().await;
+        cluster.node().indexer.add_source("logs", LOGS, Default::default()).await.unwrap();
+        let rule = "id: lone\nwindow: 1m\nquery: 'beat | count by host | where count < 2'\n";
+        let file = spoor_alerts::RuleFile { name: "rule.yml".into(), text: rule.into() };
+        cluster.node().alerts.rules().add(vec![file]).await.unwrap();
+        cluster.put("a", format!("{TIME} beat\n")).await;
+        cluster
+            .put("b", format!("{TIME} beat {}\n", if is_affected { "a_b.example#EXT#" } else { "" }))
+            .await;
+        cluster.settle().await;
+        upgrade(&mut cluster).await;
+        assert_eq!(unfetched(&cluster).await.len(), left);
+        let snapshot = cluster.node().catalog.latest();
+        assert_eq!(
+            snapshot.source(SourceId(1)).unwrap().reindexing.coverage().reindexed.len(),
+            usize::from(is_affected)
+        );
+    }
+}

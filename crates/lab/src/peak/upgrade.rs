@@ -1,0 +1,60 @@
+//! An upgrade of the stage's nodes, as docs/upgrading.md has it.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::stage::Stage;
+use super::year::Year;
+use crate::harness::{self, Node, Setup, wait_for};
+use crate::report::{Figure, Report};
+use crate::store::Kind;
+
+const BETWEEN_NODES: Duration = Duration::from_secs(3);
+const PATIENCE: Duration = Duration::from_secs(3_600);
+
+/// Gives the new nodes, and when each step ended.
+pub async fn run(
+    args: &super::Args,
+    stage: &Stage,
+    start: Instant,
+) -> anyhow::Result<(Vec<Node>, Vec<Figure>)> {
+    sleep_until(start).await;
+    let setup =
+        Setup { spoor: harness::spoor_program(args.spoor.as_deref())?, ..stage.cluster.setup.clone() };
+    let (client, mut nodes) = (stage.cluster.client(0), Vec::new());
+    let old_format = client.status().await?["format"].as_u64();
+    // The first leads, and goes last.
+    for (nth, old) in stage.cluster.nodes.iter().enumerate().rev() {
+        nodes.insert(0, args.stage.on_cores_of(nth, old.replace(&setup)).await?);
+        sleep(BETWEEN_NODES).await;
+    }
+    let mut figures = vec![("nodes_replaced_seconds", start.elapsed().as_secs_f64())];
+    let has_risen = || async { Ok((client.status().await?["format"].as_u64() > old_format).then_some(())) };
+    wait_for("the new format", PATIENCE, has_risen).await?;
+    figures.push(("new_format_seconds", start.elapsed().as_secs_f64()));
+    let has_ended = || async { Ok((client.status().await?["files_to_reindex"] == 0).then_some(())) };
+    wait_for("the files to be indexed again", PATIENCE, has_ended).await?;
+    figures.push(("ended_seconds", start.elapsed().as_secs_f64()));
+    Ok((nodes, figures))
+}
+
+/// With no search running, whatever is read of the logs is read for the upgrade.
+pub async fn while_idle(args: &super::Args, year: &Year, stage: &mut Stage) -> anyhow::Result<()> {
+    let sources = stage.cluster.client(0).status().await?["sources"].take();
+    let of_year = |name: &str| year.spec.sources.iter().any(|it| it.name() == name);
+    let sources =
+        sources.as_array().into_iter().flatten().filter(|it| it["name"].as_str().is_some_and(of_year));
+    let stored: f64 = sources.filter_map(|it| it["stored_bytes"].as_f64()).sum();
+    let (upgraded, cost) = stage.cost_of(run(args, stage, Instant::now())).await?;
+    let (nodes, mut figures) = upgraded?;
+    stage.cluster.nodes = nodes;
+    let [logs, index] = ["logs", "index"].map(|bucket| cost.store.sum(bucket, &[Kind::Get]));
+    figures.extend([
+        ("logs_fetched_percent", 100.0 * logs.bytes_out as f64 / stored),
+        ("log_reads", logs.requests as f64),
+        ("index_reads", index.requests as f64),
+    ]);
+    Report::default().section("upgrade", &figures);
+    Ok(())
+}
