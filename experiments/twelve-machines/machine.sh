@@ -84,13 +84,15 @@ step_faults() {
 # NUMBER BUILD [OPTION...]. Runs KIT/BUILD/spoor on that build's own index, in the foreground.
 step_node() {
     export AWS_ENDPOINT_URL=https://${stores[$1 % ${#stores[@]}]} SSL_CERT_FILE=$kit/root.pem
+    # Just after the generated year, which true sizes would merge away. Builds that lack the option pass over this.
+    export SPOOR_FINISHED_BEFORE=${finished_before:-2027-01-03T00:00:00Z}
     exec "$kit/$2/spoor" node --index "s3://index-$2" --listen "$listen:${nodes[$1]#*:}" --advertise "${nodes[$1]}" \
         --cores "${CORES:-4}" --allow-plain-http --retired-grace 2m "${@:3}"
 }
 
 # NUMBER BUILD. The same with every size scaled down: for indexing the year, and for hunts with nothing landing.
 step_year_node() {
-    local factor=$((true_year_gb / gigabytes))
+    local factor=$((true_year_gb / gigabytes)) finished_before=1970-01-01T00:00:00Z
     step_node "$@" --scale-down $((factor < 700000 ? factor : 700000))
 }
 

@@ -26,6 +26,8 @@ pub struct Policy {
     pub fan_in_max: usize,
     /// How long nothing new must have been indexed before a small index is consolidated.
     pub quiet: Duration,
+    /// Segments whose lines are all earlier are final, whatever their size.
+    pub finished_before: Timestamp,
 }
 
 impl Default for Policy {
@@ -36,6 +38,7 @@ impl Default for Policy {
             fan_in: 32,
             fan_in_max: 128,
             quiet: Duration::from_secs(4),
+            finished_before: Timestamp::MIN,
         }
     }
 }
@@ -239,6 +242,9 @@ impl Policy {
     }
 
     fn tier(&self, meta: &SegmentMeta) -> usize {
+        if meta.time.to < self.finished_before {
+            return TIERS;
+        }
         let by_size = self.tier_bytes.partition_point(|&bound| bound <= meta.log_bytes);
         by_size.max(meta.merges().into()).min(TIERS)
     }

@@ -72,6 +72,17 @@ fn a_backfill_is_not_merged_with_today() {
 }
 
 #[test]
+fn a_year_that_is_declared_finished_is_left_alone_beside_today() {
+    let start = |id: u64| if id.is_multiple_of(2) { 100 * DAY } else { 999 * DAY };
+    let segments: Vec<_> = (0..80).map(|id| segment(id, start(id), start(id) + 60, 1000, 0)).collect();
+    let added_at = NOW.minus(Duration::from_secs(60));
+    let candidate = |meta| Candidate { meta, hidden_files: 0, added_at, is_cold: false, is_internal: false };
+    let policy = Policy { finished_before: Timestamp::from_seconds(500 * DAY), ..Policy::default() };
+    let merges = policy.plan(&Vec::from_iter(segments.iter().map(candidate)), true, |_| Timestamp::MIN, NOW);
+    assert!(merges.len() == 1 && merges[0].inputs.iter().all(|id| id.born % 2 == 1));
+}
+
+#[test]
 fn strays_gather_with_each_other_and_stretch_nothing() {
     let kinds = [(999 * DAY, 0), (0, SegmentMeta::STRAYS), (40_000 * DAY, SegmentMeta::STRAYS)];
     for count in [9, 300] {

@@ -136,6 +136,11 @@ struct Tuning {
     /// fewer logs take the shape of many
     #[arg(long, default_value = "1", value_name = "F")]
     scale_down: NonZeroUsize,
+    // Off by default, because late files would stay unmerged. It lets a scaled-down year keep its shape beside traffic
+    // of true size. Turn it on only in measurements. See journal/large-estate.md.
+    /// Segments whose lines are all earlier than this, such as 2027-01-03T00:00:00Z, are not merged further
+    #[arg(long, env = "SPOOR_FINISHED_BEFORE", value_name = "TIME")]
+    finished_before: Option<spoor_model::Timestamp>,
     /// How long an idle worker process is kept [default: 30s]
     #[arg(long, value_parser = parse_span, value_name = "SPAN")]
     worker_idle: Option<Duration>,
@@ -174,6 +179,7 @@ pub fn run(args: Args, bootstrap_token: Option<String>) -> Result<()> {
     upkeep.orphan_age = tuning.orphan_age.unwrap_or(upkeep.orphan_age);
     upkeep.policy.tier_bytes =
         upkeep.policy.tier_bytes.map(|bytes| bytes.min(tuning.segment_bytes.unwrap_or(u64::MAX)));
+    upkeep.policy.finished_before = tuning.finished_before.unwrap_or(upkeep.policy.finished_before);
     let scale_down = tuning.scale_down.get();
     upkeep.scale_down(scale_down as u64);
     search.index_cache_bytes /= scale_down as u64;
