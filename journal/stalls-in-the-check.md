@@ -1,7 +1,7 @@
-# Two slow results of the promise check
+# Slow results of the promise check
 
-Both were traced on 0.3.0 with the independent checker, four local nodes, and plans cut down to the faults in question. The machine was shared, and the first runs' histories are gone.
-No product code changed.
+The first two were traced on 0.3.0 with the independent checker, four local nodes, and plans cut down to the faults in question. The machine was shared, and the first runs' histories are gone.
+No product code changed for them.
 
 ## No commit for 9.7 s while a follower was paused
 
@@ -36,3 +36,21 @@ In the first run above, the check gave a p99 of 18 s for such hunts. Split by wh
 In the runs that were short of processors, hunts with no fault had a p99 of 8 to 9 s.
 
 Either would explain the figures from ten machines, and so might the [scans' window](bugs/scans_fall_to_one_slice.md), since those nodes shared one store machine. Only a run there, split as above, can tell.
+
+## Deliveries waited 40 s for a node whose reads of the index hung
+
+The node still read the catalog's head, so it stayed a member. A step of delivery counted as failed after 20 s, and the duty was declined after 20 s of failures.
+The check allows 25 s, and a test of the product wants a hang of 23 s to move no duty.
+
+| Option | Verdict |
+|---|---|
+| Decline after 20 s | It was tried, and that test failed. A duty that moves can also send a message twice |
+| Decline between 23 and 25 s | It fits two numbers, and the page is as late |
+| Decline early, and take that back when the read returns | The duty moves twice for each hitch |
+| The node that records a batch sends it along | A message for every batch, and no help with a backlog |
+| **Another node reads the alerts, after 2 s** | Chosen. One small call between nodes, and none while the store is well |
+
+Both demands hold, since the alerts no longer wait for the duty. While a read is borrowed, later ones skip the 2 s, or a turn of many batches would pay that for each few.
+Borrowing alone would hide a node that is broken for good. So the node goes on trying one such read itself, and declines after 40 s of that, as before.
+
+Counting still waits 40 s for such a node. It also reads its own pages and writes, so reading for it would not be enough.

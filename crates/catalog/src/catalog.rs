@@ -243,6 +243,18 @@ impl Catalog {
         self.node.call_member(to, service, request).await
     }
 
+    /// Bytes of a batch of alerts, as another node reads them. It never returns if none can, or before format 6.
+    pub async fn read_through_peers(
+        &self,
+        batch: spoor_model::ObjectId,
+        range: std::ops::Range<u64>,
+    ) -> bytes::Bytes {
+        match self.format() {
+            crate::SIXTH.. => self.node.read_through_peers(batch, range).await,
+            _ => std::future::pending().await,
+        }
+    }
+
     /// Whether [`Self::call_member`] has found no way there for 30 s.
     pub fn cannot_call(&self, member: &NodeAddress) -> bool {
         self.node.ways.borrow().get(member).is_some_and(|way| way.is_lost())

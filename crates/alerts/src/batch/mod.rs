@@ -206,6 +206,11 @@ impl SectionRef {
         }
     }
 
+    /// It never returns if no other node can read it.
+    pub async fn read_through_peers(&self, backend: &Backend) -> Result<Section> {
+        self.checked(unpack(&backend.catalog.read_through_peers(self.object, self.bytes.clone()).await)?)
+    }
+
     /// Takes it from the whole of its batch.
     pub fn within(&self, batch: &[u8]) -> Result<Section> {
         let frame = batch.get(self.bytes.start as usize..self.bytes.end as usize);

@@ -8,6 +8,7 @@ use spoor_catalog::SIXTH;
 use spoor_rules::Guidance;
 use tokio::sync::mpsc::UnboundedSender;
 
+use super::borrowing::Borrower;
 use super::context::Context;
 use super::digest::{Digest, SAMPLES};
 use super::news::News;
@@ -28,6 +29,7 @@ const PATIENCE_WITH_RULES: Duration = Duration::from_secs(1);
 
 pub(super) struct Job {
     pub backend: Backend,
+    pub borrower: Arc<Borrower>,
     pub rules: RuleBook,
     pub sender: Arc<dyn Sender>,
     pub destination: Arc<Destination>,
@@ -152,8 +154,11 @@ impl Job {
 
     async fn read(&self, Piece { section, entries }: Piece) -> Result<Vec<ListedAlert>> {
         // The schedule does the waiting, so that other rules go on meanwhile.
-        let (at, section) =
-            section.read_or_stand_in(self.backend.without_waiting(), self.rules.clone()).await?;
+        let (at, section) = tokio::select! {
+            biased;
+            own = section.clone().read_or_stand_in(self.backend.without_waiting(), self.rules.clone()) => own?,
+            borrowed = self.borrower.read(&section) => (section, borrowed),
+        };
         let alerts = section.into_alerts(at).take(entries.end as usize).skip(entries.start as usize);
         let history = crate::History::of(&self.backend.catalog.latest());
         // A Sigma rule that format 5 saved may have `dedup`, of which its nodes keep no table.

@@ -3,6 +3,7 @@
 //! The cursor moves only after the receiver has accepted a message, and is saved by compare-and-swap. Two
 //! nodes that both believe they have the duty may send something twice, but neither can make the other skip.
 
+mod borrowing;
 mod context;
 mod digest;
 mod http;
@@ -28,6 +29,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
+use self::borrowing::Borrower;
 use self::job::{Failed, Headway, Job, Report};
 use self::recheck::recheck;
 use self::schedule::{Fault, Form, Next, Queue, Remedy, Schedule};
@@ -95,7 +97,7 @@ async fn deliver(
                 let Some(version) = outcome? else { return Ok(()) };
                 (deliverer.cursor_version, saving) = (version, None);
                 // One rule's success would hide that another's alerts cannot be read here.
-                if deliverer.cursor.backlog() == 0 {
+                if deliverer.cursor.backlog() == 0 && !deliverer.borrower.is_borrowing() {
                     backend.catalog.duty_worked(&settings_register(name));
                 }
             }
@@ -137,6 +139,7 @@ async fn deliver(
 
 struct Deliverer<'a> {
     backend: &'a Backend,
+    borrower: Arc<Borrower>,
     rules: &'a RuleBook,
     config: &'a Config,
     destination: Arc<Destination>,
@@ -175,6 +178,7 @@ impl<'a> Deliverer<'a> {
         let destination = Arc::new(destination);
         Self {
             backend,
+            borrower: Arc::new(Borrower::new(backend, duty)),
             rules,
             config,
             destination,
@@ -238,6 +242,7 @@ impl<'a> Deliverer<'a> {
             };
             let job = Job {
                 backend: self.backend.clone(),
+                borrower: self.borrower.clone(),
                 rules: self.rules.clone(),
                 sender: self.config.sender.clone(),
                 destination: self.destination.clone(),

@@ -65,6 +65,23 @@ async fn two_hitches_with_work_between_them_move_no_duty() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn alerts_are_delivered_within_seconds_while_the_reads_of_their_node_and_of_another_hang() {
+    let cluster = Cluster::new(2);
+    let mut nodes = [cluster.start("a").await, cluster.start("b").await, cluster.start("c").await];
+    nodes[0].add_rules([word_rule("evil")]).await;
+    nodes[0].add_destination("hook", DestinationKind::Webhook).await;
+    seconds(5.0).await;
+    nodes.sort_by_key(|node| node.catalog.owns("destinations/hook"));
+    let broken = Some(Broken { verb: Verb::Get, keys: "alerts/", after: Duration::from_secs(600) });
+    nodes[1..].iter().for_each(|node| node.store.set_faults(Faults { broken, ..Faults::s3() }));
+    for landed in 1..=5 {
+        nodes[0].land(&format!("{landed}.log"), "evil").await;
+        seconds(6.0).await;
+        assert_eq!(cluster.receiver.ids("hook").len(), landed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn another_node_mends_the_rules_and_expires_alerts_for_one_where_that_panics() {
     for (sound, broken) in [("a", "b"), ("b", "a")] {
         let mut cluster = Cluster::with_one_clock(3);

@@ -15,6 +15,7 @@ mod members;
 mod node;
 pub mod old_formats;
 mod original;
+mod peer_reads;
 mod pins;
 mod roster;
 mod slow_link;
@@ -47,6 +48,7 @@ pub fn join(node: &Arc<Node>, services: &Services) {
     node.offer::<call_back::Ping>(services);
     node.offer::<detours::Forward>(services);
     node.offer::<election::Canvass>(services);
+    node.offer::<peer_reads::ReadAlerts>(services);
     node.offer::<submit::Submission>(services);
     node.offer::<feed::Announcement>(services);
     feed::offer(node, services);

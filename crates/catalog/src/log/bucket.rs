@@ -298,6 +298,11 @@ impl Bucket {
         }
     }
 
+    /// `None` for any failure.
+    pub async fn alerts(&self, batch: ObjectId, range: Range<u64>) -> Option<Bytes> {
+        self.reader.range(&batch.key(ObjectKind::Alerts).into(), range, None).await.ok()
+    }
+
     /// Whether the store says so. An upload has been read back once, so a store that is silent is not waited for.
     pub async fn lacks(&self, kind: ObjectKind, id: ObjectId) -> bool {
         let path = id.key(kind).into();
