@@ -36,6 +36,9 @@ a job over a file that is rewritten each minute might never be readable.
 
 When first built, in a development build at a load of 100 on 32 cores, 703,577 lines (177 MB) took 3.5 s streamed and 6.2 s as a job, with equal output. The answer took 22 MB of blobs, and 0.9 s to read again.
 
+`spoor-lab check --jobs-per-second 1` judges a job's answer as any other. In 74 s under 14 faults (seed 7), 45 of 56 were answered, in 1.3 to 8.7 s, with no violation.
+The other 11 lost their connection to a node.
+
 ## MCP
 
 `rmcp` without its default features changes the features of no crate that was already in the build. The server is stateless, so that it works behind any

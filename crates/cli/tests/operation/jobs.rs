@@ -228,6 +228,7 @@ async fn a_restore_brings_back_saved_searches_and_no_job() {
     let cluster =
         Cluster::start(Setup { index: path("restored"), ..setup(scratch.path()) }, 1).await.unwrap();
     assert!(result(&cluster, &[&id]).await.1.contains("no job named"));
+    cluster.wait_until_indexed().await.unwrap();
     assert_eq!(cluster.run(&["saved", "run", "daily"]).await.unwrap(), "2026-03-01T00:00:00Z found\n");
 }
 

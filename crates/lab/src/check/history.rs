@@ -143,6 +143,9 @@ pub struct Question {
     pub around: Option<Around>,
     #[serde(default)]
     pub twin: Option<Twin>,
+    /// It runs as a job, whose answer another node gives.
+    #[serde(default)]
+    pub detached: bool,
 }
 
 /// One of two like questions to one node at once, of which only one may use routers.
@@ -186,6 +189,7 @@ impl Question {
             workers: None,
             around: None,
             twin: None,
+            detached: false,
         }
     }
 }

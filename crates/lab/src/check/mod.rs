@@ -64,6 +64,11 @@ pub struct Args {
     /// Every 30 s or so, ask one node so many questions at once; 600 make it refuse some
     #[arg(long, default_value_t = 0, value_name = "N")]
     pub stampede: usize,
+    // Off by default, because jobs need format 6 and would spoil a run with an upgrade. It checks that a job's answer is
+    // that of one whole search. Turn it on after changing detached searches. See journal/programs.md.
+    /// Also ask so many questions as detached searches
+    #[arg(long, default_value_t = 0.0, value_name = "N", conflicts_with = "upgrade_from")]
+    pub jobs_per_second: f64,
     // Off by default, because it rules out damage to log files. It checks rebuilding, and found one bug. Turn it on
     // after changing how segments are read or mended. See journal/promise-checks.md.
     /// Corrupt or delete an object of a segment about so many times. No log file is then deleted or damaged

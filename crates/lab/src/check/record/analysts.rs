@@ -143,6 +143,16 @@ impl Session {
         tokio::join!(join_all([true, false].map(ask)), explain);
     }
 
+    pub(super) async fn ask_detached(&self, mut random: SmallRng) {
+        let question = self.draw_question(&mut random);
+        // A job leaves out lines that are about to expire, which the judge would take for a gap without a cause.
+        let source = SOURCES.into_iter().filter(|it| *it != EXPIRING).choose(&mut random).map(Into::into);
+        if question.shape != Shape::Sweep {
+            self.ask(self.any_node(&mut random), Question { detached: true, source, ..question }, random)
+                .await;
+        }
+    }
+
     /// Now and then it opens a hit, on another node.
     pub(super) async fn follow_needle(&self, mut random: SmallRng) {
         let (node, question) = (self.any_node(&mut random), self.draw_needle_question(&mut random));

@@ -8,6 +8,7 @@ use reqwest::{Method, RequestBuilder};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::scope::Scope;
 use crate::check::history::{
@@ -19,6 +20,8 @@ use crate::check::recorder::Recorder;
 
 /// Longer than any pause, so that what a woken node says to an old request is heard.
 const TIMEOUT: Duration = Duration::from_secs(90);
+const JOB_POLL_INTERVAL: Duration = Duration::from_millis(300);
+const JOB_POLL_PATIENCE: Duration = Duration::from_secs(6);
 
 pub struct Api {
     pub scope: Scope,
@@ -124,6 +127,23 @@ impl Api {
         plan["lookups"].as_u64().zip(plan["cost"]["segments"].as_u64())
     }
 
+    /// Gives a node that knows the job to have ended, and the job's path. One that never ends is given too, and
+    /// the refusal of its answer is then judged.
+    async fn detach(&self, node: usize, search: &Value) -> anyhow::Result<(usize, String)> {
+        let started = self.send(node, Method::POST, "jobs", search).await?.pop().unwrap_or_default();
+        let job = format!("jobs/{}", started["id"].as_str().context("the job has no ID")?);
+        let (mut node, deadline) = (node, Instant::now() + 2 * TIMEOUT);
+        while Instant::now() < deadline {
+            sleep(JOB_POLL_INTERVAL).await;
+            node = (node + 1) % self.nodes();
+            let seen = timeout(JOB_POLL_PATIENCE, self.list::<Value>(node, &job)).await;
+            if matches!(seen, Ok(Ok(seen)) if seen.iter().any(|it| it["state"] != "running")) {
+                break;
+            }
+        }
+        Ok((node, job))
+    }
+
     pub async fn page(
         &self,
         node: usize,
@@ -132,10 +152,15 @@ impl Api {
         clock: &Recorder,
     ) -> Page {
         let mut page = Page { node, start: clock.now(), ..Page::default() };
-        let (call, body) = call_for(question, cursor, &self.scope);
-        let request = self.request(node, Method::POST, call).json(&body);
-        let (mut http_status, mut body) = (None, Vec::new());
+        let (call, asked) = call_for(question, cursor, &self.scope);
+        let (mut http_status, mut body, mut job) = (None, Vec::new(), None);
         let received = async {
+            let request = if question.detached && cursor.is_none() {
+                let (node, path) = job.insert(self.detach(node, &asked).await?);
+                self.request(*node, Method::GET, &format!("{path}/result"))
+            } else {
+                self.request(node, Method::POST, call).json(&asked)
+            };
             let mut response = request.send().await?;
             http_status = Some(response.status().as_u16());
             while let Some(chunk) = response.chunk().await? {
@@ -145,6 +170,9 @@ impl Api {
         };
         let received = received.await;
         page.end = clock.now();
+        if let Some((node, path)) = job {
+            let _ = self.remove(node, &path).await;
+        }
         let read = read_stream(&body, http_status, &mut page);
         let reason = serde_json::from_slice::<Value>(&body).unwrap_or_default()["error"].take();
         let is_garbled = received.is_ok() && reason.as_str().is_none_or(str::is_empty);

@@ -161,6 +161,9 @@ impl Session {
             let _ = session.damage_router(random).await;
         });
         let expiring = self.shorten_retention(fork(seeds));
+        let jobs = self.keep_calling(self.args.jobs_per_second, fork(seeds), |session, random| async move {
+            session.ask_detached(random).await;
+        });
         let ending = async {
             pause(self.args.seconds, &self.load_ended).await;
             let latest = self.recorder.now() + self.args.overtime;
@@ -169,7 +172,7 @@ impl Session {
             }
             self.load_ended.cancel();
         };
-        let searching = async { tokio::join!(asking, repeating, needles, twins, stampedes) };
+        let searching = async { tokio::join!(asking, repeating, needles, twins, jobs, stampedes) };
         let (.., expired, operated) =
             tokio::join!(landing, large, searching, decay, router_decay, ending, expiring, operating);
         self.calls.close();
