@@ -49,4 +49,5 @@ The cursor of an answer that is cut for size would skip what did not fit. At fir
 Now the hunt is run again with the number that fitted as its limit. That costs a second search, of at most 500 lines. A limit in bytes
 inside the coordinator would save it, but would put one client's way of shortening lines into the merge. `fields` reads a sample and says so.
 
-Warnings beyond the tenth were dropped in silence, and a model could not learn a rule's ID, which for Sigma is a UUID. Now the number left out is told, and there is a tool `rules`.
+Warnings beyond the tenth were dropped in silence, and a model could not learn a rule's ID, which for Sigma is a UUID. Asked by title, `alerts` was empty and `complete`.
+Now the number left out is told, an unknown ID gets a warning, and there is a tool `rules`.

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use spoor_lab::harness::Cluster;
 
 use crate::access::create_token;
-use crate::{add_log, http, setup};
+use crate::{add_log, add_rules, http, setup};
 
 pub fn tool_call(server: &str, tool: &str, arguments: Value) -> reqwest::RequestBuilder {
     let params = json!({ "name": tool, "arguments": arguments });
@@ -85,4 +85,39 @@ async fn another_origin_and_an_unknown_tool_are_refused_as_the_protocol_asks() {
     }
     let reply = tool_call(server, "nothing", json!({})).bearer_auth(&token).send().await.unwrap();
     assert_eq!(reply.json::<Value>().await.unwrap()["error"]["code"], -32602);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_alerts_of_an_unknown_rule_are_no_all_clear() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    add_rules(&cluster, "id: r1\ntitle: Root logged in\nquery: user=root\n").await;
+    let by_title = call(&cluster, "alerts", json!({ "rule": "Root logged in" })).await;
+    assert!(by_title["notes"].to_string().contains("no saved rule has that ID"), "{by_title}");
+    let rules = call(&cluster, "rules", json!({ "text": "root logged" })).await;
+    assert_eq!((&rules["rules"][0]["id"], &rules["rules"][0]["can_fire"]), (&json!("r1"), &json!(false)));
+    assert_eq!(call(&cluster, "alerts", json!({ "rule": "r1" })).await["notes"], json!([]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_model_a_job_and_a_saved_search_can_use_a_stored_list() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    add_log(&cluster, "web", "2026-03-01T00:00:00Z from 203.0.113.9\n2026-03-01T00:00:01Z from 192.0.2.7\n")
+        .await;
+    cluster.wait_until_indexed().await.unwrap();
+    let feed = scratch.path().join("feed.txt");
+    std::fs::write(&feed, "203.0.113.9\n").unwrap();
+    cluster.run(&["list", "add", "feed", feed.to_str().unwrap()]).await.unwrap();
+    assert_eq!(call(&cluster, "lists", json!({})).await["lists"][0]["name"], "feed");
+    let query = "list(feed) | count";
+    assert_eq!(call(&cluster, "hunt", json!({ "query": query })).await["results"], json!([{ "count": 1 }]));
+    let job = cluster.run(&["search", query, "--detach"]).await.unwrap();
+    assert_eq!(cluster.run(&["query", "result", job.trim()]).await.unwrap(), "1\n");
+    cluster.run(&["saved", "add", "seen", query]).await.unwrap();
+    assert_eq!(cluster.run(&["saved", "run", "seen"]).await.unwrap(), "1\n");
+
+    let misspelt = tool_call(cluster.client(0).url(), "hunt", json!({ "query": "list(fed)" }));
+    assert_eq!(misspelt.send().await.unwrap().json::<Value>().await.unwrap()["result"]["isError"], true);
+    assert!(cluster.run(&["search", "list(fed)", "--detach"]).await.is_err());
 }

@@ -26,7 +26,7 @@ async def use_tools(client: Any) -> None:
         return result.structured_content
 
     tools = (await client.list_tools()).tools
-    assert [tool.name for tool in tools] == ["hunt", "sweep", "fields", "alerts", "rules", "sources"]
+    assert [tool.name for tool in tools] == ["hunt", "sweep", "fields", "alerts", "rules", "lists", "sources"]
     assert all(tool.annotations.read_only_hint for tool in tools)
     assert [source["name"] for source in (await call("sources"))["sources"]] == ["web"]
 

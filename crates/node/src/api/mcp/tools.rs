@@ -7,7 +7,7 @@ use spoor_model::RuleInfo;
 use spoor_query::Pipeline;
 use spoor_search::{Event, Events, SearchRequest, Summary, SweepRequest};
 
-use super::arguments::{Alerts, Fields, Hunt, Moment, Rules, Sources, Sweep, time_of};
+use super::arguments::{Alerts, Fields, Hunt, Lists, Moment, Rules, Sources, Sweep, time_of};
 use super::fields::FieldTally;
 use super::sized::SizedAnswer;
 use crate::access::Caller;
@@ -31,6 +31,7 @@ pub(super) async fn call(node: &Node, caller: &Caller, tool: &str, arguments: Va
             "fields" => fields(node, caller, read(arguments)?).await,
             "alerts" => alerts(node, caller, read(arguments)?).await,
             "rules" => rules(node, caller, read(arguments)?).await,
+            "lists" => lists(node, caller, read(arguments)?).await,
             "sources" => sources(node, caller, read(arguments)?).await,
             _ => return Ok(None),
         };
@@ -208,6 +209,14 @@ async fn rules(node: &Node, caller: &Caller, Rules { text }: Rules) -> Reply<Siz
             let can_fire = rule.enabled && rule.error.is_none() && !rule.fed_by.is_empty();
             answer.add("rules", json!({ "id": id, "title": title, "level": level, "can_fire": can_fire }));
         }
+    }
+    Ok(answer)
+}
+
+async fn lists(node: &Node, caller: &Caller, Lists {}: Lists) -> Reply<SizedAnswer> {
+    let (snapshot, mut answer) = (node.catalog.confirmed(caller).await?, SizedAnswer::with_lists(&["lists"]));
+    for list in api::lists::describe_all(node, &snapshot, caller)? {
+        answer.add("lists", json!(list));
     }
     Ok(answer)
 }
