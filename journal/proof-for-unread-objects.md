@@ -85,3 +85,9 @@ The job does not wait for the answer, or one source whose discoverer is stuck wo
 
 One case has no proof: every node that fetched the version dies before it has told, and the ETag is no MD5 of bytes that the next version starts with. Spoor then has a size and an opaque tag, which are the same whether the object grew or was replaced.
 `an_unfetched_gzip_or_kms_object_is_a_gap_whether_it_grows_or_is_replaced_by_a_longer_one` runs both histories.
+
+## What a wait costs
+
+`status --wait` searches afresh for the lines of every lost version. With 300 of them under 10 keys of 30 versions each, at S3's latency, that took 30 s in a bucket and 9.5 to 10.3 s in a folder.
+Each lost object asked for the bytes of every earlier version of its key, which are gone, and the index's copies were read one at a time. Versions that have left their keys are now compared only by their tags,
+and up to 16 copies are read at once. The same waits take 2.1 to 2.3 s and 1.4 to 1.6 s, in a debug build on a busy machine. Only the second change bears on a folder. The present version is still fetched once for each lost one.

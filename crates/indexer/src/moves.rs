@@ -184,13 +184,19 @@ async fn search_whole_files(
             if !matches!(heir.outcome, FileOutcome::Indexed { .. } | FileOutcome::Expired) {
                 continue;
             }
+            // Most entries of a key that is often overwritten have nothing left to compare but their tags.
+            let has_bytes = !heir.is_displaced() || heir.file.version.id.is_some();
             let alike = [by_size.get(&heir.file.version.size), by_name.get(&family(&heir))];
             for entry in Vec::from_iter(alike.into_iter().flatten().flatten()) {
                 let pair = (entry.file.id, heir.file.id);
                 let is_alike = heir.file.version.size == entry.file.version.size
                     || heir.name() == entry.name()
                     || follows(heir.name(), entry.name());
-                if is_alike && open.contains(&pair.0) && !unlike.contains(&pair) {
+                if is_alike
+                    && (has_bytes || heir.file.version.same_content(&entry.file.version))
+                    && open.contains(&pair.0)
+                    && !unlike.contains(&pair)
+                {
                     pairs.insert(pair, (FileEntry::clone(entry), heir.clone()));
                 }
             }

@@ -91,6 +91,7 @@ pub struct FaultyStore {
     inner: Store,
     state: Arc<Mutex<(Faults, StdRng)>>,
     reads: Arc<AtomicU64>,
+    gets: Arc<AtomicU64>,
     link: Arc<tokio::sync::Mutex<()>>,
     dates: Option<Arc<Dates>>,
     flip: Arc<Mutex<Option<(Verb, &'static str)>>>,
@@ -121,6 +122,7 @@ impl FaultyStore {
             inner,
             state: Arc::new(Mutex::new((faults, StdRng::seed_from_u64(seed)))),
             reads: Arc::default(),
+            gets: Arc::default(),
             link: Arc::default(),
             dates: None,
             flip: Arc::default(),
@@ -152,6 +154,11 @@ impl FaultyStore {
     /// How many have been answered.
     pub fn reads(&self) -> u64 {
         self.reads.load(Relaxed)
+    }
+
+    /// How often an object was asked for, whether or not that succeeded.
+    pub fn gets(&self) -> u64 {
+        self.gets.load(Relaxed)
     }
 
     async fn admit(&self, verb: Verb, path: Option<&Path>) -> Result<()> {
@@ -248,6 +255,7 @@ impl ObjectStore for FaultyStore {
     }
 
     async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
+        self.gets.fetch_add(1, Relaxed);
         let Faults { denies_reads, denied_keys, .. } = self.state.lock().0;
         if denies_reads || denied_keys.is_some_and(|text| location.as_ref().contains(text)) {
             return Err(Error::PermissionDenied { path: location.to_string(), source: "injected".into() });

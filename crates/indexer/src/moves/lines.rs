@@ -6,7 +6,8 @@ use std::ops::Bound::{Included, Unbounded};
 use std::path::Path;
 use std::sync::Arc;
 
-use futures::TryStreamExt;
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use spoor_catalog::{FileEntry, FileOutcome, Ledger, displaced_key};
 use spoor_model::rotation::{follows, log_name, split, uncompressed};
 use spoor_model::{BlockInfo, FileId, FileVersion, Source};
@@ -25,6 +26,7 @@ use crate::views::serve_view;
 const SHARES: &str = "views.shares.6";
 /// One search reads no more, the likeliest texts first. The next goes on with the others.
 const TEXTS_PER_SEARCH: usize = 256;
+const TEXTS_AT_ONCE: usize = 16;
 const BYTES_PER_SEARCH: u64 = 256 << 20;
 
 /// By the positions of the glimpses.
@@ -70,29 +72,47 @@ pub(crate) async fn search(
     // A large one may need the texts before and after it.
     let mut bytes_left = BYTES_PER_SEARCH + 2 * open.iter().map(|it| it.task.version.size).sum::<u64>();
     let mut newly_searched = HashSet::new();
-    for entry in likeliest(ledger, source, &open, searched).await? {
-        if let Some(found) = shares_of(node, ledger, source, &entry, &finder).await {
+    let mut texts = likeliest(ledger, source, &open, searched).await?.into_iter();
+    // The first text is usually the one, so more are read at once only as they turn out not to be.
+    for at_once in (0..).map(|round| 1 << TEXTS_AT_ONCE.ilog2().min(round)) {
+        let mut group = Vec::new();
+        while group.len() < at_once
+            && bytes_left > 0
+            && let Some(entry) = texts.next()
+        {
+            bytes_left = bytes_left.saturating_sub(entry.file.version.size);
+            group.push(entry);
+        }
+        let all_found =
+            join_all(group.iter().map(|entry| shares_of(node, ledger, source, entry, &finder))).await;
+        for (entry, found) in group.iter().zip(all_found) {
+            let Some(found) = found else {
+                bytes_left += entry.file.version.size;
+                continue;
+            };
             searched.insert(entry.file.id);
             newly_searched.insert(entry.file.id);
             for (at, share) in found {
-                if may_have_lines(&entry, open[at]) {
+                if may_have_lines(entry, open[at]) {
                     open[at].shares.entry(text_number(&entry.file.version)).or_insert(share);
                 }
             }
-            bytes_left = bytes_left.saturating_sub(entry.file.version.size);
         }
-        if bytes_left == 0 || open.iter().all(|it| it.is_found()) {
+        if group.is_empty() || open.iter().all(|it| it.is_found()) {
             break;
         }
     }
-    for sought in open.into_iter().filter(|it| !it.is_found() && !it.shares.is_empty()) {
+    open.retain(|it| !it.is_found() && !it.shares.is_empty());
+    let join = async |sought: &mut Sought| {
         let texts = texts_around(ledger, sought).await?;
         let is_rest = |it: &FileEntry| it.facts.stream.as_ref().is_some_and(|it| it.is_rest);
         if texts.iter().any(is_rest) && texts.iter().any(|it| newly_searched.contains(&it.file.id)) {
             sought.has_heir = is_in_joined(node, ledger, sought, &texts).await;
         }
-    }
-    Ok(())
+        Ok(())
+    };
+    let joins = Vec::from_iter(open.into_iter().map(|it| join(it).boxed()));
+    stream::iter(joins).buffer_unordered(TEXTS_AT_ONCE).try_collect().await
 }
 
 /// The copied texts that have had its name, oldest first, as far on each side of it as its lines could reach.

@@ -2,6 +2,7 @@
 
 mod late;
 mod local_proofs;
+mod many;
 pub mod ousted;
 mod overflow;
 mod overwritten;
