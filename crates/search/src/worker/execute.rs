@@ -1,12 +1,14 @@
 //! Does the pieces of one slice, many store requests at a time, on one thread. A block is fetched as soon as
 //! its own lookup ends, so no request waits for the slowest of another piece.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::task::Poll;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, poll};
 use spoor_query::MEMORY_LIMIT;
 use spoor_records::{BlockReader, ReadError};
 use spoor_segment::SegmentError;
@@ -30,12 +32,13 @@ const AT_ONCE_IN_A_LARGE_SCAN: usize = 24;
 const LARGE_SLICE_WEIGHT: u64 = 32 << 20;
 /// A slice reads about this many of the blocks that each of its probes finds. More are worth sharing out.
 const BLOCKS_READ_PER_PROBE: usize = 8;
+/// So much text, about a millisecond's work, is sifted between two looks at the connections.
+const BYTES_PER_TURN: u64 = 512 << 10;
+const BLOCKS_PER_TURN: u64 = 16;
 
-/// Buffers that outlive a slice.
-#[derive(Default)]
-pub struct Tools {
-    block_reader: BlockReader,
-    buffers: Buffers,
+thread_local! {
+    /// Slices that take turns on a thread inflate into one buffer, which so stays in the processor's cache.
+    static BLOCK_READER: RefCell<BlockReader> = RefCell::default();
 }
 
 pub struct Execution<'a> {
@@ -46,10 +49,10 @@ pub struct Execution<'a> {
     steps: &'a AtomicU64,
     /// Only within the node.
     slot: Option<Slot>,
-    block_reader: &'a mut BlockReader,
     sifter: Sifter<'a>,
     /// Fetches come first.
     waiting: VecDeque<Errand<'a>>,
+    bytes_this_turn: u64,
     outcome: Outcome,
 }
 
@@ -73,7 +76,7 @@ impl<'a> Errand<'a> {
     }
 
     fn requests(&self) -> usize {
-        self.pieces()[0].requests()
+        if let Self::LookUp(piece) = self { piece.requests() } else { 1 }
     }
 
     async fn run(
@@ -103,12 +106,12 @@ impl<'a> Execution<'a> {
         task: &'a Task,
         steps: &'a AtomicU64,
         slot: Option<Slot>,
-        Tools { block_reader, buffers }: &'a mut Tools,
+        buffers: &'a mut Buffers,
     ) -> Self {
         let waiting: VecDeque<_> =
             task.pieces.iter().filter(|piece| piece.block().is_none()).map(Errand::LookUp).collect();
         let (sifter, outcome) = (Sifter::new(compiled, buffers), Outcome::default());
-        Self { compiled, reads, task, steps, slot, block_reader, sifter, waiting, outcome }
+        Self { compiled, reads, task, steps, slot, sifter, waiting, bytes_this_turn: 0, outcome }
     }
 
     pub async fn run(mut self) -> Outcome {
@@ -138,6 +141,9 @@ impl<'a> Execution<'a> {
         let (mut running, mut under_way) = (FuturesUnordered::new(), BTreeMap::new());
         let (mut numbers, at_once) = (0u32.., errands_at_once(task));
         let mut times = SliceTimes::start(task);
+        // Replies are all taken in before any block is sifted. The requests that follow from them then leave sooner,
+        // and each kind of work finds its code in the cache.
+        let mut fetched: VecDeque<(_, Arc<Batch>, _)> = VecDeque::new();
         while !self.is_full() {
             while under_way.len() < at_once
                 && let Some((errand, number)) = self.waiting.pop_front().zip(numbers.next())
@@ -145,19 +151,30 @@ impl<'a> Execution<'a> {
                 under_way.insert(number, errand.clone());
                 running.push(async move { (number, errand.run(compiled, reads, task, allowance).await) });
             }
-            let Some((number, brought)) = running.next().await else { break };
-            under_way.remove(&number);
-            if let (Some(times), Brought::Found(..)) = (&mut times, &brought) {
-                times.note_lookup();
-            }
-            match brought {
-                Brought::Found(_, Ok(found)) => self.take_in(*found)?,
-                Brought::Found(piece, Err(error)) => fail(&mut self.outcome, piece.clone(), error.into()),
-                Brought::Blocks(batch, Ok(fetched)) => self.sift(&batch, fetched).await?,
-                Brought::Blocks(batch, Err(cause)) => self.fail_blocks(&batch, &batch.pieces, &cause),
+            let next =
+                if fetched.is_empty() { Poll::Ready(running.next().await) } else { poll!(running.next()) };
+            if let Poll::Ready(Some((number, brought))) = next {
+                if let (Some(times), Brought::Found(..)) = (&mut times, &brought) {
+                    times.note_lookup();
+                }
+                match brought {
+                    Brought::Blocks(batch, Ok(blocks)) => {
+                        fetched.push_back((number, batch, blocks));
+                        continue;
+                    }
+                    Brought::Found(_, Ok(found)) => self.take_in(*found)?,
+                    Brought::Found(piece, Err(error)) => fail(&mut self.outcome, piece.clone(), error.into()),
+                    Brought::Blocks(batch, Err(cause)) => self.fail_blocks(&batch, &batch.pieces, &cause),
+                }
+                under_way.remove(&number);
+            } else {
+                let Some((number, batch, blocks)) = fetched.pop_front() else { break };
+                under_way.remove(&number);
+                self.sift(&batch, blocks).await?;
             }
             self.steps.fetch_add(1, Relaxed);
-            if let Some(slot) = &mut self.slot {
+            if let Some(slot) = self.slot.as_mut().filter(|_| under_way.len() + self.waiting.len() < at_once)
+            {
                 slot.shrink_to(under_way.values().chain(&self.waiting).map(Errand::requests).sum());
             }
         }
@@ -241,10 +258,14 @@ impl<'a> Execution<'a> {
                 continue;
             }
             let (info, outcome) = (&read.block.info, &mut self.outcome);
-            match self.block_reader.open(info, &fetched.raw, &fetched.sidecar) {
-                Ok(block) => {
-                    let earlier = outcome.lines.len();
-                    self.sifter.sift(piece.segment, &block, read, outcome)?;
+            let earlier = outcome.lines.len();
+            let opened = BLOCK_READER.with_borrow_mut(|reader| {
+                let block = reader.open(info, &fetched.raw, &fetched.sidecar)?;
+                Ok(self.sifter.sift(piece.segment, &block, read, outcome))
+            });
+            match opened {
+                Ok(sifted) => {
+                    sifted?;
                     outcome.lines[earlier..]
                         .iter_mut()
                         .for_each(|it| it.may_be_gone |= batch.is_of_old_version());
@@ -259,8 +280,12 @@ impl<'a> Execution<'a> {
                 }
             }
             self.steps.fetch_add(1, Relaxed);
-            // Lets the connections move their bytes, and a cancellation be heard.
-            tokio::task::yield_now().await;
+            self.bytes_this_turn += u64::from(info.bytes).max(BYTES_PER_TURN / BLOCKS_PER_TURN);
+            if self.bytes_this_turn >= BYTES_PER_TURN {
+                self.bytes_this_turn = 0;
+                // Lets the connections move their bytes, and a cancellation be heard.
+                tokio::task::yield_now().await;
+            }
         }
         if let Some(block) = changed.first().and_then(Piece::block) {
             let cause = Cause::File { key: block.info.file.key.clone(), trouble: "changed".into() };

@@ -8,7 +8,8 @@ use spoor_store::Window;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::compiled::CompiledJobs;
-use super::execute::{Execution, Tools};
+use super::execute::Execution;
+use super::sift::Buffers;
 use super::stores::Stores;
 use crate::Stats;
 use crate::outcome::{Cause, Outcome};
@@ -27,12 +28,12 @@ pub enum Host {
 /// What is worth keeping from one slice to the next.
 pub struct SliceRunner {
     jobs: Arc<CompiledJobs>,
-    tools: Tools,
+    buffers: Buffers,
 }
 
 impl SliceRunner {
     pub fn new(jobs: Arc<CompiledJobs>) -> Self {
-        Self { jobs, tools: Tools::default() }
+        Self { jobs, buffers: Buffers::default() }
     }
 
     /// `report` is told, whenever there is news, what has been spent and whether the slice has progressed.
@@ -60,7 +61,7 @@ impl SliceRunner {
         };
 
         let steps = AtomicU64::new(0);
-        let work = Execution::new(&compiled, &reads, &task, &steps, slot, &mut self.tools).run();
+        let work = Execution::new(&compiled, &reads, &task, &steps, slot, &mut self.buffers).run();
         let mut work = std::pin::pin!(match &window {
             Some(window) => window.run(work).left_future(),
             None => work.right_future(),
