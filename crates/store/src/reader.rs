@@ -8,12 +8,12 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use object_store::path::Path;
-use object_store::{Error, GetOptions, GetResult};
+use object_store::{Error, GetOptions};
 use serde::{Deserialize, Serialize};
 use spoor_model::{Tag, VersionId};
 
 use crate::queue::Rank;
-use crate::s3::{Cold, Ranges, causes};
+use crate::s3::{Ranges, Reply, causes};
 use crate::traffic::{Traffic, persist, ranges_of};
 use crate::window::Room;
 use crate::{
@@ -220,14 +220,14 @@ impl Reader {
         Ok(persist(self.traffic.reads(self.priority, rank), rank, &self.counters.held, hedged).await?)
     }
 
-    async fn get(&self, (path, options, rank): Request<'_>) -> Result<GetResult, Error> {
+    async fn get(&self, (path, options, rank): Request<'_>) -> Result<Reply, Error> {
         if let (Some(ranges), Some(range)) = (&self.ranges, Ranges::plain_range(path, options)) {
             // Boxed, or the type of every caller's future would hold all of the service's.
             return ranges.get(path, range, options.if_match.as_deref(), rank).boxed().await;
         }
         let mut extensions = sent_once();
         extensions.insert(rank);
-        self.store.get_opts(path, GetOptions { extensions, ..options.clone() }).await
+        self.store.get_opts(path, GetOptions { extensions, ..options.clone() }).await.map(Reply::from)
     }
 
     async fn attempt(
@@ -246,9 +246,8 @@ impl Reader {
             Err(error) if starts_past_the_end(&error) => return Ok(Body::default()),
             reply => reply?,
         };
-        let promised = reply.range.end - reply.range.start;
-        let (etag, id) = (reply.meta.e_tag.take().unwrap_or_default(), reply.meta.version.take());
-        if reply.extensions.get::<Cold>().is_some() {
+        let promised = reply.promised_bytes;
+        if reply.is_cold {
             self.counters.note_cold_bytes(promised);
         }
         let body = reply.bytes().await?;
@@ -256,7 +255,7 @@ impl Reader {
         if body.len() as u64 != promised {
             return Err(Refusal::passing(format!("got {} of {promised} bytes", body.len())).into());
         }
-        Ok(Body { bytes: body, etag: etag.into(), id: id.map(|id| VersionId(id.into())) })
+        Ok(Body { bytes: body, etag: reply.etag, id: reply.id })
     }
 }
 

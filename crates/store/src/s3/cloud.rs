@@ -17,6 +17,7 @@ use spoor_model::Access;
 use super::Refusal;
 use super::broker::Line;
 use super::endpoint::{Variant, is_aws, is_loopback, origin_of};
+use super::head::RequestHead;
 use super::overtake::Silences;
 use super::profile::Profile;
 use super::refusal::SESSION_ENDED;
@@ -139,6 +140,22 @@ impl Grant {
     pub async fn sign(&self, request: &mut HttpRequest, service: &str, region: &str) -> Result<(), Refusal> {
         let Some(keys) = &self.keys else { return Ok(()) };
         self.signer.sign(request, keys, (service, region), self.clock.now()).await
+    }
+
+    /// The head of a GET from S3 with these headers and no query.
+    pub(super) fn signed_get<'a>(
+        &self,
+        path: &str,
+        headers: impl Iterator<Item = (&'a str, &'a str)> + Clone,
+        region: &str,
+        now: jiff::Timestamp,
+    ) -> Result<RequestHead, Refusal> {
+        let mut head = RequestHead::new(&http::Method::GET, path);
+        headers.clone().for_each(|(name, value)| head.add(name, value.as_bytes()));
+        if let Some(keys) = &self.keys {
+            self.signer.sign_get((&mut head, path), headers, keys, region, now)?;
+        }
+        Ok(head)
     }
 }
 

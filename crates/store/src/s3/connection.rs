@@ -5,27 +5,22 @@
 //! journal/store-cpu.md has what that saves.
 
 use std::future::poll_fn;
-use std::io::{self, Write};
+use std::io;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures::FutureExt;
-use http::header::{CONNECTION, CONTENT_LENGTH, TRANSFER_ENCODING};
-use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use http_body_util::BodyExt;
-use httparse::Status;
-use object_store::client::HttpRequest;
+use object_store::client::HttpRequestBody;
 
+use super::head::{ReplyHead, malformed};
 use super::silence::Progress;
 use super::socket::{READ_BYTES_MAX, Socket, closed_early};
 
-const HEADERS_MAX: usize = 128;
 const HEAD_BYTES_MAX: usize = 400 << 10;
 /// A longer body comes in parts of about this size, so a length that a server only claims takes no more memory.
 const PART_BYTES: usize = 4 << 20;
 const WRITE_BYTES: usize = 64 << 10;
-
-pub(super) type Head = http::Response<()>;
 
 pub(super) struct Connection {
     socket: Socket,
@@ -44,10 +39,6 @@ enum Phase {
     ChunkEnd,
     Trailers,
     UntilClosed,
-}
-
-fn malformed(what: impl std::fmt::Display) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, format!("the reply is not HTTP: {what}"))
 }
 
 impl Connection {
@@ -89,12 +80,12 @@ impl Connection {
         false
     }
 
-    pub async fn send(&mut self, request: &HttpRequest) -> io::Result<Head> {
+    pub async fn send(&mut self, head: &[u8], body: &HttpRequestBody) -> io::Result<ReplyHead> {
         // Until all of it is sent, as the next request would be taken for the rest.
         self.is_last_request = true;
-        self.phase = Phase::Head { may_have_body: request.method() != Method::HEAD };
-        self.socket.queue(&head_of(request))?;
-        let mut body = request.body().clone();
+        self.phase = Phase::Head { may_have_body: !head.starts_with(b"HEAD ") };
+        self.socket.queue(head)?;
+        let mut body = body.clone();
         while let Some(frame) = body.frame().await {
             for part in frame.map_err(io::Error::other)?.into_data().unwrap_or_default().chunks(WRITE_BYTES) {
                 if self.socket.queue(part)? >= WRITE_BYTES
@@ -112,14 +103,14 @@ impl Connection {
     }
 
     /// A server may refuse an upload by its head, and read no more of it.
-    fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Option<Head>>> {
+    fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Option<ReplyHead>>> {
         let flushed = self.socket.poll_flush(context).map_ok(|()| None);
         if matches!(flushed, Poll::Ready(Ok(_))) {
             return flushed;
         }
         // After a failed write this ends too, with the refusal or with the connection.
         let head = ready!(self.poll_head(context))?;
-        Poll::Ready(match head.status().is_success() {
+        Poll::Ready(match head.status.is_success() {
             true => Err(io::Error::other("it acknowledged a request that it had not read")),
             false => Ok(Some(head)),
         })
@@ -138,20 +129,20 @@ impl Connection {
         Some(())
     }
 
-    fn poll_head(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Head>> {
+    fn poll_head(&mut self, context: &mut Context<'_>) -> Poll<io::Result<ReplyHead>> {
         let head = loop {
-            match take_head(&mut self.socket.received)? {
-                Some(head) if head.status().is_informational() => {}
+            match ReplyHead::take(&mut self.socket.received)? {
+                Some(head) if head.status.is_informational() => {}
                 Some(head) => break head,
                 None => ready!(self.poll_more(context))?,
             }
         };
         let has_body =
-            self.phase == Phase::Head { may_have_body: true } && !matches!(head.status().as_u16(), 204 | 304);
-        self.phase = if has_body { start_of_body(head.headers())? } else { Phase::Idle };
-        self.is_last_request |= head.version() != http::Version::HTTP_11
+            self.phase == Phase::Head { may_have_body: true } && !matches!(head.status.as_u16(), 204 | 304);
+        self.phase = if has_body { start_of_body(&head)? } else { Phase::Idle };
+        self.is_last_request |= !head.is_http_11
             || self.phase == Phase::UntilClosed
-            || items(head.headers(), CONNECTION).any(|it| it.eq_ignore_ascii_case(b"close"));
+            || head.items("connection").any(|it| it.eq_ignore_ascii_case(b"close"));
         Poll::Ready(Ok(head))
     }
 
@@ -208,67 +199,15 @@ fn grow_to(buffer: &mut BytesMut, capacity: usize) {
     }
 }
 
-fn head_of(request: &HttpRequest) -> Vec<u8> {
-    let mut head = Vec::with_capacity(2 << 10);
-    let mut line = |parts: [&[u8]; 4]| parts.iter().for_each(|part| head.extend_from_slice(part));
-    let target = request.uri().path_and_query().map_or("/", |it| it.as_str());
-    line([request.method().as_str(), " ", target, " HTTP/1.1\r\n"].map(str::as_bytes));
-    for (name, value) in request.headers().iter().filter(|(name, _)| **name != CONTENT_LENGTH) {
-        line([name.as_ref(), b": ", value.as_ref(), b"\r\n"]);
-    }
-    let length = request.body().content_length();
-    if length > 0
-        || request.headers().contains_key(CONTENT_LENGTH)
-        || matches!(*request.method(), Method::PUT | Method::POST)
-    {
-        _ = write!(head, "content-length: {length}\r\n");
-    }
-    head.extend_from_slice(b"\r\n");
-    head
-}
-
-/// None if it has not all arrived.
-fn take_head(received: &mut BytesMut) -> io::Result<Option<Head>> {
-    if received.is_empty() {
-        return Ok(None);
-    }
-    let mut headers = [httparse::EMPTY_HEADER; HEADERS_MAX];
-    let mut parsed = httparse::Response::new(&mut headers);
-    let Status::Complete(length) = parsed.parse(received).map_err(malformed)? else { return Ok(None) };
-    let (mut head, text) = (Head::default(), Bytes::copy_from_slice(&received[..length]));
-    *head.status_mut() = StatusCode::from_u16(parsed.code.unwrap_or_default()).map_err(malformed)?;
-    if parsed.version == Some(0) {
-        *head.version_mut() = http::Version::HTTP_10;
-    }
-    head.headers_mut().reserve(parsed.headers.len());
-    for header in parsed.headers.iter() {
-        let start = header.value.as_ptr().addr() - received.as_ptr().addr();
-        let value = HeaderValue::from_maybe_shared(text.slice(start..start + header.value.len()));
-        let name = HeaderName::from_bytes(header.name.as_bytes());
-        head.headers_mut().append(name.map_err(malformed)?, value.map_err(malformed)?);
-    }
-    received.advance(length);
-    Ok(Some(head))
-}
-
-/// Of a header that is a list.
-fn items(headers: &HeaderMap, name: HeaderName) -> impl Iterator<Item = &[u8]> {
-    headers
-        .get_all(name)
-        .into_iter()
-        .flat_map(|it| it.as_bytes().split(|&byte| byte == b','))
-        .map(<[u8]>::trim_ascii)
-}
-
-fn start_of_body(headers: &HeaderMap) -> io::Result<Phase> {
-    if let Some(coding) = items(headers, TRANSFER_ENCODING).last() {
+fn start_of_body(head: &ReplyHead) -> io::Result<Phase> {
+    if let Some(coding) = head.items("transfer-encoding").last() {
         return Ok(if coding.eq_ignore_ascii_case(b"chunked") {
             Phase::ChunkSize
         } else {
             Phase::UntilClosed
         });
     }
-    let mut lengths = items(headers, CONTENT_LENGTH).map(|digits| number(digits, 10));
+    let mut lengths = head.items("content-length").map(|digits| number(digits, 10));
     let Some(length) = lengths.next() else { return Ok(Phase::UntilClosed) };
     match length.filter(|_| lengths.all(|other| other == length)) {
         Some(0) => Ok(Phase::Idle),
@@ -303,6 +242,7 @@ fn take_framing(received: &mut BytesMut, phase: Phase) -> io::Result<Option<Phas
 mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+    use super::super::head::head_of;
     use super::*;
 
     /// The status and the body, and whether the connection could be used again. The server reads only the request's
@@ -325,7 +265,8 @@ mod tests {
         });
         let (mut connection, mut body) = (Connection::new(Socket::plain(ours)), Vec::new());
         let request = http::Request::builder().method(method).uri("/a").body(vec![0; upload].into());
-        let status = connection.send(&request.unwrap()).await?.status().as_u16();
+        let request = request.unwrap();
+        let status = connection.send(&head_of(&request), request.body()).await?.status.as_u16();
         while let Some(part) = poll_fn(|context| connection.poll_body(context)).await? {
             body.extend_from_slice(&part);
         }

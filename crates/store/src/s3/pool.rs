@@ -15,10 +15,13 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use http::Uri;
+use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, SizeHint};
-use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody};
+use object_store::client::{
+    HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse, HttpResponseBody,
+};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
@@ -28,6 +31,7 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use super::client::{CONNECT_TIMEOUT, CONNECTION_IDLE_FOR, TLS, addresses_of};
 use super::connection::Connection;
+use super::head::{ReplyHead, head_of};
 use super::silence::{PATIENCE, Sending, timed_out};
 use super::socket::Socket;
 use crate::queue::{Queue, Rank};
@@ -74,7 +78,7 @@ impl State {
 struct Opening(Arc<Pool>);
 
 /// A connection that is lent to one request, and then serves as its reply's body.
-struct Lease {
+pub(super) struct Lease {
     /// None once it has failed or gone back.
     connection: Option<Box<Connection>>,
     pool: Arc<Pool>,
@@ -113,23 +117,35 @@ impl Pool {
     }
 
     async fn send_on_any(self: &Arc<Self>, request: &HttpRequest) -> Result<HttpResponse, HttpError> {
-        let _counted = self.count_request();
         let rank = request.extensions().get().copied().unwrap_or(Rank::FIRST);
+        let (head, body) =
+            self.exchange(&head_of(request), request.body(), rank, request.extensions().get()).await?;
+        body.into_reply(head)
+    }
+
+    pub async fn exchange(
+        self: &Arc<Self>,
+        head: &[u8],
+        body: &HttpRequestBody,
+        rank: Rank,
+        sending: Option<&Sending>,
+    ) -> Result<(ReplyHead, Lease), HttpError> {
+        let _counted = self.count_request();
         let connection = timeout(PATIENCE, self.take_ready(rank)).await.map_err(|_| timed_out())??;
         let progress = connection.progress().clone();
-        if let Some(sending) = request.extensions().get::<Sending>() {
-            sending.begin(&progress, request.body().content_length());
+        if let Some(sending) = sending {
+            sending.begin(&progress, body.content_length());
         }
         let mut lease =
             Lease { connection: None, pool: self.clone(), stall_timer: Box::pin(sleep(PATIENCE)), _counted };
         let head = tokio::select! {
             biased;
-            head = lease.connection.insert(connection).send(request) => head.map_err(failed),
+            head = lease.connection.insert(connection).send(head, body) => head.map_err(failed),
             error = poll_fn(|context| progress.poll_stalled(lease.stall_timer.as_mut(), context)) => Err(error),
         };
         let head = head.inspect_err(|_| lease.connection = None)?;
         progress.restart();
-        Ok(head.map(|()| HttpResponseBody::new(lease)))
+        Ok((head, lease))
     }
 
     fn count_request(&self) -> Arc<()> {
@@ -248,6 +264,22 @@ async fn tend(pool: Weak<Pool>) {
 impl Drop for Opening {
     fn drop(&mut self) {
         self.0.state.lock().opening -= 1;
+    }
+}
+
+impl Lease {
+    pub fn into_reply(self, head: ReplyHead) -> Result<HttpResponse, HttpError> {
+        head.with_body(HttpResponseBody::new(self)).map_err(failed)
+    }
+
+    pub async fn bytes(mut self) -> Result<Bytes, HttpError> {
+        let first = self.frame().await.transpose()?.and_then(|it| it.into_data().ok()).unwrap_or_default();
+        if self.connection.is_none() {
+            return Ok(first);
+        }
+        let mut rest = self.collect().await?.aggregate();
+        let length = first.len() + rest.remaining();
+        Ok(first.chain(&mut rest).copy_to_bytes(length))
     }
 }
 

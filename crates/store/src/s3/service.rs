@@ -11,7 +11,9 @@ use http::header::{CONTENT_LENGTH, DATE, ETAG, HOST, RANGE, USER_AGENT};
 use http::{HeaderMap, HeaderValue, Method, Uri};
 use hyper_util::client::proxy::matcher::Matcher;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
-use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpRequest, HttpRequestBody, HttpResponse, HttpService,
+};
 use object_store::{ClientOptions, RetryConfig, StaticCredentialProvider};
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
@@ -21,14 +23,16 @@ use spoor_model::Access;
 use super::client::AGENT;
 use super::cloud::{Grants, Learnt, is_region};
 use super::endpoint::origin_of;
+use super::head::ReplyHead;
 use super::marks::{mark_listing, unmark_target};
 use super::overtake::Scouts;
-use super::pool::Pool;
+use super::pool::{Lease, Pool};
 use super::ranges::{Connector, Ranges};
 use super::refusal::{Complaint, Deed};
 use super::silence::{send_unmetered, until_stalled};
 use super::{AccessPoint, Cloud, Grant, Refusal, http_client};
 use crate::keys::mark;
+use crate::queue::Rank;
 use crate::traffic::SentOnce;
 use crate::{OpenError, Provider, Retry, azure, google};
 
@@ -38,7 +42,8 @@ const LONGEST_PROXIED: Duration = Duration::from_secs(86_400);
 const REPEATED_BYTES_MAX: usize = 64 << 10;
 /// The host, the agent, the payer, and four for the signature.
 const OWN_HEADERS: usize = 7;
-const CHARGED_CLASSES: [&str; 6] =
+const USUAL_TARGET_BYTES: usize = 256;
+pub(super) const CHARGED_CLASSES: [&str; 6] =
     ["STANDARD_IA", "ONEZONE_IA", "GLACIER_IR", "NEARLINE", "COLDLINE", "ARCHIVE"];
 
 /// Marks a reply from a storage class that charges for each byte read.
@@ -71,6 +76,15 @@ struct Route {
     scouts: Scouts,
 }
 
+/// A reply that has not been judged, with what its request was signed by.
+pub(super) struct Unjudged {
+    pub head: ReplyHead,
+    pub body: Lease,
+    grant: Arc<Grant>,
+    route: Arc<Route>,
+    signed_at: jiff::Timestamp,
+}
+
 enum Way {
     Direct(Arc<Pool>),
     Proxied(Mutex<HttpClient>),
@@ -96,6 +110,10 @@ impl Route {
                 Ok(reply.await?.map(until_stalled))
             }
         }
+    }
+
+    fn unreachable(&self, error: &HttpError) -> Refusal {
+        Refusal::unreachable(&self.base.to_string(), error)
     }
 
     fn close_idle_connections(&self) {
@@ -300,14 +318,72 @@ impl Service {
         Ok(HttpResponse::from_parts(head, body.into()))
     }
 
+    /// Sends a GET with no query, for which it makes no maps of headers. `path` appends it as S3 wants it spelt.
+    /// None if it would go through a proxy.
+    pub(super) async fn get_directly(
+        &self,
+        path: impl FnOnce(&mut String),
+        headers: [Option<(&str, &str)>; 2],
+        rank: Rank,
+    ) -> Result<Option<Unjudged>, Refusal> {
+        let (grant, _) = self.grants.current().await.map_err(Refusal::of_the_setup)?;
+        let route = self.route(&grant, &self.region(&grant)).map_err(Refusal::of_the_setup)?;
+        let (Way::Direct(pool), Ok(host)) = (&route.way, route.host.to_str()) else { return Ok(None) };
+        let (signed_at, body) = (grant.clock.now(), HttpRequestBody::empty());
+        let head = {
+            let mut target = String::with_capacity(USUAL_TARGET_BYTES);
+            target.push_str(&route.prefix);
+            path(&mut target);
+            let payer = self.requester_pays.then_some(("x-amz-request-payer", "requester"));
+            let headers = [Some(("host", host)), payer].into_iter().chain(headers).flatten();
+            let mut head = grant.signed_get(&target, headers, &route.region, signed_at)?;
+            head.add("user-agent", AGENT.as_bytes());
+            head.finish()
+        };
+        let is_answer = |reply: &Result<(ReplyHead, _), _>| {
+            reply.as_ref().is_ok_and(|(head, _)| !head.status.is_server_error())
+        };
+        let attempt = || pool.exchange(&head, &body, rank, None);
+        let reply = route.scouts.run(attempt, is_answer, || pool.close_idle_connections()).await;
+        let (head, body) = reply.map_err(|error| route.unreachable(&error))?;
+        Ok(Some(Unjudged { head, body, grant, route, signed_at }))
+    }
+
+    /// As [`Self::send`], for a request that has had a reply.
+    pub(super) async fn judge(
+        &self,
+        request: &HttpRequest,
+        reply: Unjudged,
+    ) -> Result<HttpResponse, Refusal> {
+        let Unjudged { head, body, grant, route, signed_at } = reply;
+        let response = body.into_reply(head).map_err(|error| route.unreachable(&error))?;
+        self.send_after(request, &grant, Some((route.region.as_str().into(), signed_at, response))).await
+    }
+
     /// What only says how things stand, such as NoSuchKey and 412, is left for the library to read.
     pub(super) async fn send(&self, request: &HttpRequest) -> Result<HttpResponse, Refusal> {
         let (grant, _) = self.grants.current().await.map_err(Refusal::of_the_setup)?;
+        self.send_after(request, &grant, None).await
+    }
+
+    /// `first` is a reply, with the region and the time in its request's signature.
+    async fn send_after<'a>(
+        &'a self,
+        request: &HttpRequest,
+        grant: &'a Grant,
+        mut first: Option<(Cow<'a, str>, jiff::Timestamp, HttpResponse)>,
+    ) -> Result<HttpResponse, Refusal> {
         let (mut has_moved, mut has_set_clock) = (false, false);
         loop {
-            let region = &*self.region(&grant);
-            let signed_at = grant.clock.now();
-            let mut response = self.exchange(request, &grant, region).await?;
+            let (region, signed_at, mut response) = match first.take() {
+                Some(first) => first,
+                None => {
+                    let (region, signed_at) = (self.region(grant), grant.clock.now());
+                    let response = self.exchange(request, grant, &region).await?;
+                    (region, signed_at, response)
+                }
+            };
+            let region = &*region;
             let reads_object = matches!(*request.method(), Method::GET | Method::HEAD)
                 && !is_listing(request)
                 && !lists(request, "uploads=")
@@ -371,7 +447,7 @@ impl Service {
                         self.grants.discard();
                     }
                     return Err(match self.grants.provider {
-                        Provider::Aws => complaint.refusal(&self.deed(request, &grant)),
+                        Provider::Aws => complaint.refusal(&self.deed(request, grant)),
                         Provider::Azure => complaint
                             .refusal_with(azure::advice(&complaint.code, !request.method().is_safe())),
                         Provider::Google => complaint.refusal_with(google::advice(&complaint.code)),
@@ -431,7 +507,7 @@ impl Service {
                 google::sign(&mut request, grant.secret.as_ref()).map_err(Refusal::of_the_setup)?
             }
         }
-        route.send(request).await.map_err(|error| Refusal::unreachable(&route.base.to_string(), &error))
+        route.send(request).await.map_err(|error| route.unreachable(&error))
     }
 
     /// The last one serves, with its connections, for as long as it leads to the same place.

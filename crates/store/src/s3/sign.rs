@@ -2,7 +2,6 @@
 //!
 //! The library's derives the day's key and parses the URL anew for each request, and cannot keep either.
 
-use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use aws_lc_rs::{digest, hmac};
@@ -16,6 +15,7 @@ use object_store::client::HttpRequest;
 use parking_lot::Mutex;
 
 use super::Refusal;
+use super::head::RequestHead;
 use super::marks::{RESERVED, respell};
 use super::sts::Keys;
 
@@ -64,7 +64,7 @@ struct Stamp {
     /// Has taken all of the text to sign but the request's hash.
     signature: hmac::Context,
     /// Up to the names of the headers.
-    authorization: String,
+    authorization: HeaderValue,
 }
 
 impl Signer {
@@ -93,12 +93,36 @@ impl Signer {
             headers.insert(const { HeaderName::from_static("x-amz-security-token") }, token.clone());
         }
 
-        let (form, names) = canonical_form(request, &payload);
-        let mut signature = stamp.signature.clone();
-        signature.update(&in_hex(digest::digest(&digest::SHA256, &form)));
-        let parts =
-            [stamp.authorization.as_bytes(), &form[names], b", Signature=", &in_hex(signature.sign())];
-        request.headers_mut().insert(AUTHORIZATION, parts.concat().try_into().map_err(Refusal::lasting)?);
+        let mut headers = Vec::with_capacity(request.headers().len());
+        let signed =
+            request.headers().iter().filter(|(name, _)| **name != CONTENT_LENGTH && **name != USER_AGENT);
+        headers.extend(signed.map(|(name, value)| (name.as_str(), text(value).trim())));
+        headers.sort_unstable();
+        let start = [request.method().as_str(), request.uri().path(), &canonical_query(request.uri())];
+        let authorization = stamp.authorization(start, &headers, text(&payload));
+        request.headers_mut().insert(AUTHORIZATION, authorization.try_into().map_err(Refusal::lasting)?);
+        Ok(())
+    }
+
+    /// Adds what [`Self::sign`] would to the head of a GET from S3 with no query. `headers` are those that it has
+    /// and that are signed.
+    pub fn sign_get<'a>(
+        &self,
+        (head, path): (&mut RequestHead, &str),
+        headers: impl Iterator<Item = (&'a str, &'a str)>,
+        keys: &Keys,
+        region: &str,
+        now: Timestamp,
+    ) -> Result<(), Refusal> {
+        let stamp = self.stamp(keys, "s3", region, now)?;
+        let own = [("x-amz-content-sha256", EMPTY_SHA256), ("x-amz-date", text(&stamp.time))];
+        let token = stamp.token.as_ref().map(|token| ("x-amz-security-token", text(token).trim()));
+        let mut all = Vec::with_capacity(8);
+        all.extend(own.into_iter().chain(token));
+        all.iter().for_each(|(name, value)| head.add(name, value.as_bytes()));
+        headers.for_each(|header| all.push(header));
+        all.sort_unstable();
+        head.add("authorization", &stamp.authorization(["GET", path, ""], &all, EMPTY_SHA256));
         Ok(())
     }
 
@@ -123,13 +147,36 @@ impl Signer {
             time: value(&time)?,
             token: keys.session_token.as_ref().map(value).transpose()?,
             signature,
-            authorization: format!(
+            authorization: value(format!(
                 "AWS4-HMAC-SHA256 Credential={}/{scope}, SignedHeaders=",
                 keys.access_key_id
-            ),
+            ))?,
         };
         Ok(last.insert(Arc::new(stamp)).clone())
     }
+}
+
+impl Stamp {
+    /// Given a request's method, path and query, its sorted headers and its body's hash.
+    fn authorization(&self, start: [&str; 3], headers: &[(&str, &str)], payload: &str) -> Vec<u8> {
+        let mut form = String::with_capacity(USUAL_FORM_BYTES);
+        start.iter().for_each(|part| form.extend([part, "\n"]));
+        headers.iter().for_each(|(name, value)| form.extend([name, ":", value, "\n"]));
+        let names = form.len() + "\n".len();
+        for (nth, (name, _)) in headers.iter().enumerate() {
+            form.extend([if nth == 0 { "\n" } else { ";" }, name]);
+        }
+        let names = names..form.len();
+        form.extend(["\n", payload]);
+        let mut signature = self.signature.clone();
+        signature.update(&in_hex(digest::digest(&digest::SHA256, form.as_bytes())));
+        [self.authorization.as_bytes(), form[names].as_bytes(), b", Signature=", &in_hex(signature.sign())]
+            .concat()
+    }
+}
+
+fn text(value: &HeaderValue) -> &str {
+    value.to_str().unwrap_or_default()
 }
 
 fn value(text: impl AsRef<[u8]>) -> Result<HeaderValue, Refusal> {
@@ -155,30 +202,11 @@ async fn hash_of_body(request: &HttpRequest) -> Result<(digest::Digest, HeaderVa
     Ok((hash, value(in_hex(hash))?))
 }
 
-/// With the place in it of the headers' names.
-fn canonical_form(request: &HttpRequest, payload: &HeaderValue) -> (Vec<u8>, Range<usize>) {
-    let pairs = form_urlencoded::parse(request.uri().query().unwrap_or_default().as_bytes());
+fn canonical_query(uri: &http::Uri) -> String {
+    let pairs = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
     let mut pairs = Vec::from_iter(pairs.map(|(name, value)| [name, value].map(|it| respell(&it, RESERVED))));
     pairs.sort_unstable();
-    let query = Vec::from_iter(pairs.iter().map(|pair| pair.join("="))).join("&");
-    let mut headers = Vec::with_capacity(request.headers().len());
-    headers.extend(
-        request.headers().iter().filter(|(name, _)| **name != CONTENT_LENGTH && **name != USER_AGENT),
-    );
-    headers.sort_unstable_by_key(|&(name, value)| (name.as_str(), value));
-
-    let mut form = String::with_capacity(USUAL_FORM_BYTES);
-    form.extend([request.method().as_str(), "\n", request.uri().path(), "\n", &query, "\n"]);
-    for (name, value) in &headers {
-        form.extend([name.as_str(), ":", value.to_str().unwrap_or_default().trim(), "\n"]);
-    }
-    let start = form.len() + "\n".len();
-    for (nth, (name, _)) in headers.iter().enumerate() {
-        form.extend([if nth == 0 { "\n" } else { ";" }, name.as_str()]);
-    }
-    let names = start..form.len();
-    form.extend(["\n", payload.to_str().unwrap_or_default()]);
-    (form.into_bytes(), names)
+    Vec::from_iter(pairs.iter().map(|pair| pair.join("="))).join("&")
 }
 
 #[cfg(test)]
@@ -200,6 +228,28 @@ mod tests {
             request.headers()["x-amz-checksum-sha256"],
             "ungWv48Bz+pBQUDeXa4iI7ADYaOWF3qctBD/YfIAFa0="
         );
+    }
+
+    #[tokio::test]
+    async fn a_get_is_signed_alike_with_a_map_of_headers_and_without() {
+        let headers = [("x-amz-request-payer", "requester"), ("host", "h"), ("range", "bytes=1-2")];
+        for token in [None, Some("to/ken=".to_owned())] {
+            let keys = Keys::from(&AwsCredential { key_id: "id".into(), secret_key: "secret".into(), token });
+            let (signer, now, path) = (Signer::default(), Timestamp::UNIX_EPOCH, "/b/a%20b");
+            let request =
+                headers.iter().fold(http::Request::get(path), |it, (name, value)| it.header(*name, *value));
+            let mut request = request.body(Vec::new().into()).unwrap();
+            signer.sign(&mut request, &keys, ("s3", "eu-west-1"), now).await.unwrap();
+            let mut head = RequestHead::new(&http::Method::GET, path);
+            headers.iter().for_each(|(name, value)| head.add(name, value.as_bytes()));
+            signer.sign_get((&mut head, path), headers.into_iter(), &keys, "eu-west-1", now).unwrap();
+            let [ours, expected] = [head.finish(), super::super::head::head_of(&request)].map(|head| {
+                std::collections::BTreeSet::from_iter(
+                    str::from_utf8(&head).unwrap().lines().map(String::from),
+                )
+            });
+            assert_eq!(ours, expected);
+        }
     }
 
     #[tokio::test]
