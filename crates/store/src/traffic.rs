@@ -8,7 +8,7 @@ use parking_lot::RwLock;
 
 use crate::pace::{Pacer, Reply, Temper};
 use crate::queue::Rank;
-use crate::s3::{Ranges, Refusal, RefusalKind};
+use crate::s3::{Pools, Ranges, Refusal, RefusalKind};
 use crate::writer::UploadHedgers;
 use crate::{Again, Priority, Retry, Store};
 
@@ -59,11 +59,9 @@ pub(crate) fn ranges_of(store: &Store) -> Option<Arc<Ranges>> {
     OF_STORES.read().get(&address(store))?.ranges.upgrade()
 }
 
-/// From now on, the connections that a burst of its requests needed are replaced for a minute as S3 closes them.
-pub fn keep_connections_ready(store: &Store) {
-    if let Some(ranges) = ranges_of(store) {
-        ranges.keep_connections_ready();
-    }
+/// Call it before the store's first request.
+pub fn share_connections(store: &Store, pools: &Arc<Pools>) {
+    ranges_of(store).inspect(|ranges| ranges.share(pools));
 }
 
 impl Traffic {

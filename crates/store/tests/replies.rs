@@ -530,3 +530,38 @@ async fn a_move_to_another_class_keeps_the_encryption_and_can_fail_inside_a_200(
     assert_eq!(header(&sent, "x-amz-storage-class"), Some("GLACIER_IR"));
     assert_eq!(header(&sent, "x-amz-server-side-encryption-aws-kms-key-id"), Some("key"));
 }
+
+#[test]
+fn threads_and_buckets_take_over_each_others_connections_but_none_that_has_closed() {
+    use std::io::{BufRead, Write};
+
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let cloud = cloud_at(&format!("http://{}", listener.local_addr().unwrap()));
+    // It has one connection at a time, so a read on any other would never end.
+    let serve = |reads| {
+        let mut stream = std::io::BufReader::new(listener.accept().unwrap().0);
+        for _ in 0..reads {
+            (&mut stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+            let head = format!("HTTP/1.1 206 X\r\n{OBJECT}Content-Range: bytes 0-0/1\r\nContent-Length: 1");
+            write!(stream.get_mut(), "{head}\r\n\r\na").unwrap();
+        }
+    };
+    // Each runtime stands still while the other reads.
+    let node = spoor_store::Pools::default();
+    let [first, second] = ["s3://first", "s3://second"].map(|url| {
+        let (store, pools) = (cloud.open(url, &Default::default()).unwrap(), Arc::new(node.sibling()));
+        spoor_store::share_connections(&store, &pools);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        move || {
+            let reader = Reader::new(store.clone(), spoor_store::Hedger::new(false).into(), Arc::default());
+            let read = runtime.block_on(reader.range(&object_path("a"), 0..1, None));
+            assert_eq!((read, reader.totals().requests), (Ok("a".into()), 1));
+        }
+    });
+    for reads in [[&first, &second, &first], [&second, &first, &second]] {
+        std::thread::scope(|scope| {
+            scope.spawn(|| serve(reads.len()));
+            reads.iter().for_each(|read| read());
+        });
+    }
+}

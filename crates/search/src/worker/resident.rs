@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::time::ClockId;
-use spoor_store::RangeCache;
+use spoor_store::{Pools, RangeCache};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -46,9 +46,10 @@ struct Burden(Arc<Thread>, u64);
 
 impl Resident {
     pub fn new(OwnReads { opener, threads }: OwnReads, index_cache_bytes: u64) -> Arc<Self> {
-        let index_cache = Arc::new(RangeCache::new(index_cache_bytes));
+        let (index_cache, pools) = (Arc::new(RangeCache::new(index_cache_bytes)), Pools::default());
         let thread = |runtime| {
-            let stores = Stores::new(opener.clone(), Some(index_cache.clone())).hedging_hunts_early();
+            let stores =
+                Stores::new(opener.clone(), pools.sibling(), Some(index_cache.clone())).hedging_hunts_early();
             Arc::new(Thread { stores, runtime, idle: Mutex::default(), weight: AtomicU64::new(0) })
         };
         let threads = threads.map(|lane| lane.into_iter().map(thread).collect());

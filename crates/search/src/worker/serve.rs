@@ -44,7 +44,7 @@ pub fn worker_main(restoring: Option<[String; 3]>) -> io::Result<()> {
 pub async fn serve_worker(stream: Box<dyn Duplex>, opener: Opener) {
     let mut worker = Worker {
         link: Link::new(stream),
-        stores: Stores::new(opener, None),
+        stores: Stores::new(opener, Default::default(), None),
         runner: SliceRunner::new(CompiledJobs::keeping(1)),
         cpu_reported: Duration::ZERO,
     };

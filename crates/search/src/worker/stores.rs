@@ -7,8 +7,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use spoor_model::Access;
 use spoor_store::{
-    Abilities, Cloud, HedgePolicy, Hedger, Location, Path, Priority, Provider, RangeCache, ReadCounters,
-    ReadTotals, Reader, Store, Window, keep_connections_ready, object_path,
+    Abilities, Cloud, HedgePolicy, Hedger, Location, Path, Pools, Priority, Provider, RangeCache,
+    ReadCounters, ReadTotals, Reader, Store, Window, object_path, share_connections,
 };
 
 use crate::protocol::{Lane, Terms};
@@ -38,6 +38,7 @@ pub fn with_backup(open: Opener, [index, backup, its_access]: [String; 3]) -> Op
 pub struct Stores {
     opener: Opener,
     by_url: Mutex<HashMap<(String, Access), Store>>,
+    pools: Arc<Pools>,
     hedger: Arc<Hedger>,
     quick_hedger: Arc<Hedger>,
     index_cache: Option<Arc<RangeCache>>,
@@ -68,9 +69,16 @@ struct OpenSource {
 }
 
 impl Stores {
-    pub fn new(opener: Opener, index_cache: Option<Arc<RangeCache>>) -> Self {
+    pub fn new(opener: Opener, pools: Pools, index_cache: Option<Arc<RangeCache>>) -> Self {
         let hedger = Arc::new(Hedger::one_of_many());
-        Self { opener, by_url: Mutex::default(), quick_hedger: hedger.clone(), hedger, index_cache }
+        Self {
+            opener,
+            by_url: Mutex::default(),
+            pools: pools.into(),
+            quick_hedger: hedger.clone(),
+            hedger,
+            index_cache,
+        }
     }
 
     /// For one of a node's own few threads. Thousands of processes that did so would swamp a slow store.
@@ -120,11 +128,12 @@ impl Stores {
             Entry::Occupied(known) => known.get().clone(),
             Entry::Vacant(new) => {
                 let store = (self.opener)(&new.key().0, access)?;
+                share_connections(&store, &self.pools);
                 new.insert(store).clone()
             }
         };
         if lane == Lane::Quick {
-            keep_connections_ready(&store);
+            self.pools.serve_small_hunts();
         }
         Ok(store)
     }

@@ -12,6 +12,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use futures::FutureExt;
 use http_body_util::BodyExt;
 use object_store::client::HttpRequestBody;
+use tokio::runtime;
 
 use super::head::{ReplyHead, malformed};
 use super::silence::Progress;
@@ -65,6 +66,19 @@ impl Connection {
             Phase::Sized(left) => Some(left),
             _ => None,
         }
+    }
+
+    pub fn runtime(&self) -> runtime::Id {
+        self.socket.runtime
+    }
+
+    /// None unless it can take a request. A reply on it then wakes the current runtime, however busy another is.
+    pub fn made_ready(mut self: Box<Self>) -> Option<Box<Self>> {
+        self.can_take_request().then_some(())?;
+        if self.runtime() != runtime::Handle::current().id() {
+            self.socket = self.socket.move_here().ok()?;
+        }
+        Some(self)
     }
 
     /// Not if the server has closed it or said anything unasked, which would pass for the next reply.

@@ -2,11 +2,10 @@
 //!
 //! A general client opens a connection for every request that finds none, and uses the newest first. Here a
 //! request takes whichever is free first while a few are being opened, which bounds the handshakes that a
-//! thread has to compute at once. And they are used in rotation, so a trickle of requests keeps them all open.
+//! thread has to compute at once. Idle ones wait among the [`Spares`].
 //!
 //! A pool may also replace those that are closed before they are wanted again. S3 bills no handshake.
 
-use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
@@ -27,20 +26,18 @@ use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, Sleep, sleep, timeout};
+use tokio::time::{Sleep, sleep, timeout};
 
 use super::client::{CONNECT_TIMEOUT, CONNECTION_IDLE_FOR, TLS, addresses_of};
 use super::connection::Connection;
 use super::head::{ReplyHead, head_of};
 use super::silence::{PATIENCE, Sending, timed_out};
 use super::socket::Socket;
+use super::spares::Spares;
 use crate::queue::{Queue, Rank};
 
 /// About as many handshakes as one thread can compute while the first one's replies travel.
 const OPENING_MAX: usize = 32;
-/// Enough for a thread's part of a small hunt.
-const READY_MAX: usize = 48;
-const READY_FOR: Duration = Duration::from_secs(60);
 /// Few at a time, so that they are not all closed at the same moment either.
 const READIED_AT_ONCE: usize = 6;
 const READIED_EVERY: Duration = Duration::from_millis(200);
@@ -53,24 +50,23 @@ const SKIPPED_WITHIN: Duration = Duration::from_secs(1);
 pub(super) struct Pool {
     server: Uri,
     state: Mutex<State>,
-    keeps_ready: Arc<AtomicBool>,
-    /// Each request that has a connection or waits for one holds a clone.
-    requests: Arc<()>,
+    spares: Arc<Spares>,
+    serves_small_hunts: Arc<AtomicBool>,
 }
 
 #[derive(Default)]
 struct State {
-    /// The longest idle first.
-    idle: VecDeque<(Box<Connection>, Instant)>,
     waiting: Queue<oneshot::Sender<io::Result<Box<Connection>>>>,
     opening: usize,
-    /// The most that were needed at once of late, and when.
-    needed: Option<(usize, Instant)>,
 }
 
 impl State {
-    fn needed_lately(&self) -> usize {
-        self.needed.filter(|(_, at)| at.elapsed() < READY_FOR).map_or(0, |(needed, _)| needed)
+    /// Gives it back if no request waits.
+    fn give(&mut self, mut connection: io::Result<Box<Connection>>) -> Option<Box<Connection>> {
+        while let Some(next) = self.waiting.pop() {
+            connection = next.send(connection).err()?;
+        }
+        connection.ok()
     }
 }
 
@@ -83,7 +79,7 @@ pub(super) struct Lease {
     connection: Option<Box<Connection>>,
     pool: Arc<Pool>,
     stall_timer: Pin<Box<Sleep>>,
-    _counted: Arc<()>,
+    _counted: Option<Arc<()>>,
 }
 
 fn failed(cause: impl std::error::Error + Send + Sync + 'static) -> HttpError {
@@ -91,8 +87,8 @@ fn failed(cause: impl std::error::Error + Send + Sync + 'static) -> HttpError {
 }
 
 impl Pool {
-    pub fn start(server: Uri, keeps_ready: Arc<AtomicBool>) -> Arc<Self> {
-        let pool = Arc::new(Self { server, state: Mutex::default(), keeps_ready, requests: Arc::default() });
+    pub fn start(server: Uri, spares: Arc<Spares>, serves_small_hunts: Arc<AtomicBool>) -> Arc<Self> {
+        let pool = Arc::new(Self { server, state: Mutex::default(), spares, serves_small_hunts });
         tokio::spawn(tend(Arc::downgrade(&pool)));
         pool
     }
@@ -113,7 +109,7 @@ impl Pool {
     }
 
     pub fn close_idle_connections(&self) {
-        self.state.lock().idle.clear();
+        self.spares.close_all();
     }
 
     async fn send_on_any(self: &Arc<Self>, request: &HttpRequest) -> Result<HttpResponse, HttpError> {
@@ -130,7 +126,7 @@ impl Pool {
         rank: Rank,
         sending: Option<&Sending>,
     ) -> Result<(ReplyHead, Lease), HttpError> {
-        let _counted = self.count_request();
+        let _counted = self.serves_small_hunts().then(|| self.spares.count_small_request());
         let connection = timeout(PATIENCE, self.take_ready(rank)).await.map_err(|_| timed_out())??;
         let progress = connection.progress().clone();
         if let Some(sending) = sending {
@@ -148,24 +144,13 @@ impl Pool {
         Ok((head, lease))
     }
 
-    fn count_request(&self) -> Arc<()> {
-        if self.keeps_ready.load(Relaxed) {
-            let (mut state, needed) = (self.state.lock(), READY_MAX.min(self.requests_under_way() + 1));
-            if needed >= state.needed_lately() {
-                state.needed = Some((needed, Instant::now()));
-            }
-        }
-        self.requests.clone()
-    }
-
-    fn requests_under_way(&self) -> usize {
-        Arc::strong_count(&self.requests) - 1
+    fn serves_small_hunts(&self) -> bool {
+        self.serves_small_hunts.load(Relaxed)
     }
 
     async fn take_ready(self: &Arc<Self>, rank: Rank) -> Result<Box<Connection>, HttpError> {
         loop {
-            let mut connection = self.take(rank).await.map_err(failed)?;
-            if connection.can_take_request() {
+            if let Some(connection) = self.take(rank).await.map_err(failed)?.made_ready() {
                 return Ok(connection);
             }
         }
@@ -174,7 +159,9 @@ impl Pool {
     async fn take(self: &Arc<Self>, rank: Rank) -> io::Result<Box<Connection>> {
         let handed = {
             let mut state = self.state.lock();
-            if let Some((connection, _)) = state.idle.pop_front() {
+            if state.waiting.is_empty()
+                && let Some(connection) = self.spares.take(self.serves_small_hunts())
+            {
                 return Ok(connection);
             }
             let (sender, handed) = oneshot::channel();
@@ -201,19 +188,21 @@ impl Pool {
     }
 
     /// A failure to open one goes to one request.
-    fn hand_on(&self, mut connection: io::Result<Box<Connection>>) {
+    fn hand_on(&self, connection: io::Result<Box<Connection>>) {
+        // Under the lock, or a request could find no spare and start to wait in between.
         let mut state = self.state.lock();
-        while let Some(next) = state.waiting.pop() {
-            let Err(unwanted) = next.send(connection) else { return };
-            connection = unwanted;
-        }
-        state.idle.extend(connection.map(|connection| (connection, Instant::now())));
+        state.give(connection).into_iter().for_each(|unwanted| self.spares.put(unwanted));
     }
 
-    /// One for each waiting request, and `spare` more.
+    /// One for each waiting request that another pool has none to spare for, and `spare` more.
     fn open_more(self: &Arc<Self>, spare: usize) {
         let more = {
             let mut state = self.state.lock();
+            while !state.waiting.is_empty()
+                && let Some(connection) = self.spares.take(self.serves_small_hunts())
+            {
+                state.give(Ok(connection)).into_iter().for_each(|unwanted| self.spares.put(unwanted));
+            }
             let more = (state.waiting.len() + spare).min(OPENING_MAX).saturating_sub(state.opening);
             state.opening += more;
             more
@@ -248,16 +237,13 @@ impl Pool {
 
 /// Closes those that have stood too long, and opens those that are to be ready.
 async fn tend(pool: Weak<Pool>) {
-    let mut needed = 0;
+    let mut missing = None;
     loop {
-        sleep(if needed > 0 { READIED_EVERY } else { CONNECTION_IDLE_FOR / 10 }).await;
+        sleep(if missing.is_some() { READIED_EVERY } else { CONNECTION_IDLE_FOR / 10 }).await;
         let Some(pool) = pool.upgrade() else { return };
-        let mut state = pool.state.lock();
-        state.idle.retain_mut(|(it, since)| it.can_take_request() && since.elapsed() < CONNECTION_IDLE_FOR);
-        needed = state.needed_lately();
-        let missing = needed.saturating_sub(state.idle.len() + pool.requests_under_way());
-        drop(state);
-        pool.open_more(missing.min(READIED_AT_ONCE));
+        pool.spares.drop_closed();
+        missing = pool.spares.missing().filter(|_| pool.serves_small_hunts());
+        pool.open_more(missing.unwrap_or(0).min(READIED_AT_ONCE));
     }
 }
 
@@ -323,6 +309,9 @@ mod tests {
     use futures::future::join_all;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+    use tokio::time::Instant;
+
+    use super::super::spares::READY_FOR;
     use super::*;
 
     #[tokio::test]
@@ -330,17 +319,18 @@ mod tests {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let pool = Pool::start(
             format!("http://{}", listener.local_addr().unwrap()).parse().unwrap(),
+            Arc::default(),
             Arc::new(true.into()),
         );
-        drop([(); 3].map(|()| pool.count_request()));
-        assert_eq!(pool.state.lock().needed_lately(), 3);
+        drop([(); 3].map(|()| pool.spares.count_small_request()));
+        assert_eq!(pool.spares.missing(), Some(3));
         // Each is closed at once.
         for _ in 0..9 {
             timeout(READY_FOR, listener.accept()).await.unwrap().unwrap();
         }
         tokio::time::pause();
         sleep(READY_FOR).await;
-        assert_eq!(pool.state.lock().needed_lately(), 0);
+        assert_eq!(pool.spares.missing(), None);
     }
 
     #[tokio::test(start_paused = true)]
@@ -348,7 +338,7 @@ mod tests {
         for (bytes, after_millis, is_kept) in [(50_000, 500, true), (500_000, 500, false), (1, 5_000, false)]
         {
             let ((ours, mut theirs), pool) =
-                (tokio::io::duplex(1 << 20), Pool::start(Uri::default(), Arc::default()));
+                (tokio::io::duplex(1 << 20), Pool::start(Uri::default(), Arc::default(), Arc::default()));
             pool.hand_on(Ok(Connection::new(Socket::plain(ours))));
             let request = http::Request::get("/a").body(Vec::new().into()).unwrap();
             assert!(timeout(Duration::from_millis(40), pool.send(&request)).await.is_err());
@@ -359,7 +349,7 @@ mod tests {
             };
             reply(&"x".repeat(bytes)).await;
             sleep(SKIPPED_WITHIN).await;
-            assert_eq!(pool.state.lock().idle.len(), usize::from(is_kept));
+            assert_eq!(pool.spares.len(), usize::from(is_kept));
             if is_kept {
                 let (next, ()) = tokio::join!(pool.send(&request), reply("its own"));
                 assert_eq!(next.unwrap().into_body().bytes().await.unwrap(), "its own");
@@ -372,7 +362,7 @@ mod tests {
         let mut waits = Vec::new();
         for rank in [Rank::LAST, Rank(1)] {
             // So it opens no more than these 32.
-            let pool = Pool::start(Uri::default(), Arc::default());
+            let pool = Pool::start(Uri::default(), Arc::default(), Arc::default());
             pool.state.lock().opening = OPENING_MAX;
             for (ours, mut theirs) in (0..32).map(|_| tokio::io::duplex(1_000)) {
                 pool.hand_on(Ok(Connection::new(Socket::plain(ours))));
@@ -402,7 +392,7 @@ mod tests {
     async fn an_upload_takes_as_long_as_it_moves_and_a_silent_server_is_given_up() {
         for (seconds_of_reading, is_answered) in [(100, true), (50, false)] {
             let (ours, mut theirs) = tokio::io::duplex(1_000);
-            let pool = Pool::start(Uri::default(), Arc::default());
+            let pool = Pool::start(Uri::default(), Arc::default(), Arc::default());
             pool.hand_on(Ok(Connection::new(Socket::plain(ours))));
             let sending = Sending::default();
             let server = async {

@@ -6,7 +6,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -24,6 +23,7 @@ use spoor_model::{Tag, VersionId};
 use super::Refusal;
 use super::marks::{RESERVED_IN_PATHS, respell};
 use super::pool::Lease;
+use super::pools::Pools;
 use super::service::{CHARGED_CLASSES, Cold, Service, Unjudged};
 use crate::keys::unmark;
 use crate::object_path;
@@ -118,8 +118,8 @@ impl Ranges {
         Arc::new(Self { service, prefix, marked_prefix })
     }
 
-    pub fn keep_connections_ready(&self) {
-        self.service.keeps_connections_ready.store(true, Relaxed);
+    pub fn share(&self, pools: &Arc<Pools>) {
+        self.service.shared_pools.get_or_init(|| pools.clone());
     }
 
     /// Reads are then late for want of one, and a hedge would only lengthen the queue.

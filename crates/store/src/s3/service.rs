@@ -2,8 +2,7 @@
 
 use std::borrow::Cow;
 use std::fmt;
-use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -27,6 +26,7 @@ use super::head::ReplyHead;
 use super::marks::{mark_listing, unmark_target};
 use super::overtake::Scouts;
 use super::pool::{Lease, Pool};
+use super::pools::Pools;
 use super::ranges::{Connector, Ranges};
 use super::refusal::{Complaint, Deed};
 use super::silence::{send_unmetered, until_stalled};
@@ -61,7 +61,8 @@ pub(crate) struct Service {
     /// As the source or its ARN gives it.
     region: Option<String>,
     route: Arc<Mutex<Option<Arc<Route>>>>,
-    pub(super) keeps_connections_ready: Arc<AtomicBool>,
+    /// Without them, its connections are its own.
+    pub(super) shared_pools: Arc<OnceLock<Arc<Pools>>>,
 }
 
 /// The way to the bucket at an endpoint or in a region.
@@ -198,7 +199,7 @@ impl Cloud {
             region: access_point.as_ref().map(|it| it.region.clone()).or(access.region.clone()),
             access_point,
             route: Arc::default(),
-            keeps_connections_ready: Arc::default(),
+            shared_pools: Arc::default(),
         })
     }
 }
@@ -523,7 +524,7 @@ impl Service {
         let host = origin.split_once("://").unwrap_or_default().1.try_into().map_err(Refusal::lasting)?;
         let way = match Matcher::from_env().intercept(&base) {
             Some(_) => Way::Proxied(http_client(&url, LONGEST_PROXIED).into()),
-            None => Way::Direct(Pool::start(base.clone(), self.keeps_connections_ready.clone())),
+            None => Way::Direct(self.shared_pools.get().cloned().unwrap_or_default().of(&origin, &base)),
         };
         let (endpoint, prefix) = (grant.endpoint.clone(), base.path().trim_end_matches('/').to_owned());
         let (region, scouts) = (region.to_owned(), Scouts::new(self.grants.cloud.silences.clone()));

@@ -17,6 +17,8 @@ use rustls::client::UnbufferedClientConnection;
 use rustls::pki_types::ServerName;
 use rustls::unbuffered::{ConnectionState, EncodeError, EncryptError};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::runtime::{self, Handle};
 
 use super::silence::Progress;
 
@@ -26,12 +28,33 @@ thread_local! {
     static ARRIVED: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES_MAX]);
 }
 
-pub(super) trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sync + 'static {}
+pub(super) trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sync + 'static {
+    /// Has the current runtime watch it in place of another. It fails unless it is open and has nothing to read.
+    fn move_here(self: Box<Self>) -> io::Result<Box<dyn Stream>>;
+}
 
-impl<S: AsyncRead + AsyncWrite + Unpin + Send + Sync + 'static> Stream for S {}
+impl Stream for TcpStream {
+    fn move_here(self: Box<Self>) -> io::Result<Box<dyn Stream>> {
+        let stream = self.into_std()?;
+        // The other runtime may have been too busy to notice, and this one has not looked yet.
+        match stream.peek(&mut [0]) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(Box::new(Self::from_std(stream)?)),
+            _ => Err(closed_early()),
+        }
+    }
+}
+
+#[cfg(test)]
+impl Stream for tokio::io::DuplexStream {
+    fn move_here(self: Box<Self>) -> io::Result<Box<dyn Stream>> {
+        Ok(self)
+    }
+}
 
 pub(super) struct Socket {
     stream: Box<dyn Stream>,
+    /// The one that wakes its reader.
+    pub runtime: runtime::Id,
     tls: Option<Tls>,
     /// The start of a TLS record whose end has not arrived.
     partial: Vec<u8>,
@@ -49,7 +72,8 @@ struct Tls {
 impl Socket {
     pub fn plain(stream: impl Stream) -> Self {
         let (partial, unsent, received) = Default::default();
-        Self { stream: Box::new(stream), tls: None, partial, unsent, received, progress: Progress::new() }
+        let (stream, runtime) = (Box::new(stream), Handle::current().id());
+        Self { stream, runtime, tls: None, partial, unsent, received, progress: Progress::new() }
     }
 
     pub async fn secure(
@@ -69,6 +93,10 @@ impl Socket {
                 return Err(closed_early());
             }
         }
+    }
+
+    pub fn move_here(self) -> io::Result<Self> {
+        Ok(Self { stream: self.stream.move_here()?, runtime: Handle::current().id(), ..self })
     }
 
     /// Gives how many bytes now await [`Self::poll_flush`].
