@@ -23,8 +23,8 @@ const SPACING_BITS: Range<usize> = 1024..5000;
 /// A shorter stretch is read more quickly by one reader.
 const ROUND_BITS_MIN: usize = LANES * SPACING_BITS.start;
 
-/// A match up to this long is copied as one piece of this size.
-pub(super) const PIECE_BYTES: usize = 128;
+/// A match is copied in pieces of this size. Fourteen of fifteen steps need at most one.
+pub(super) const PIECE_BYTES: usize = 64;
 /// A step without a match copies a piece all the same, which the next overwrites. It is from so far back that it does
 /// not wait for recent stores.
 const IDLE_REACH: u32 = 1024;
@@ -41,7 +41,7 @@ pub(super) struct Steps {
     pub distances: [u32; STEPS],
     /// How many bytes the step gives.
     pub sizes: [u32; STEPS],
-    /// How far before the step its match starts. Huge unless one piece copies that.
+    /// How far before the step its match starts. Huge if a piece of it would overlap itself.
     pub reaches: [u32; STEPS],
 }
 
@@ -66,11 +66,11 @@ impl Steps {
                 false => (0, second.short_value(self.sizes[at]), far.short_value(self.reaches[at])),
             };
             let literals = first.literal_count() + more;
-            let is_one_piece = length <= distance.min(PIECE_BYTES as u32);
+            let is_apart = length.min(PIECE_BYTES as u32) <= distance;
             self.literals[at] = first.base() | second.base() << (8 * first.literal_count());
             (self.lengths[at], self.distances[at]) = (literals | length << 8, distance);
             self.sizes[at] = literals + length;
-            self.reaches[at] = if is_one_piece { distance.wrapping_sub(literals) } else { u32::MAX };
+            self.reaches[at] = if is_apart { distance.wrapping_sub(literals) } else { u32::MAX };
         }
     }
 }

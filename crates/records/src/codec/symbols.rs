@@ -8,8 +8,10 @@ use super::codes::{Bits, Codes, Header, Invalid};
 use super::lanes::{Lanes, PIECE_BYTES, Steps};
 
 const COPY_BYTES: usize = 32;
-/// How far past its goal [`Inflater::inflate`] may write: literals, and the longest match in whole pieces.
-pub(super) const OUTPUT_SLACK_BYTES: usize = 8 + 3 * PIECE_BYTES;
+/// A step's literals, and the longest match in whole pieces.
+const STEP_ROOM_BYTES: usize = 8 + 5 * PIECE_BYTES;
+/// How far past its goal [`Inflater::inflate`] may write.
+pub(super) const OUTPUT_SLACK_BYTES: usize = STEP_ROOM_BYTES;
 /// It stops when fewer bytes of input are left.
 pub(super) const INPUT_SLACK_BYTES: usize = 32;
 
@@ -127,27 +129,68 @@ fn write_steps<W: LazyWindow>(
     output: &mut Output<'_, W>,
     goal: usize,
 ) -> (usize, Result<(), Invalid>) {
+    let (mut at, mut step) = (*output.written, range.start);
+    loop {
+        (step, at) = write_usual_steps(steps, step..range.end, output.bytes, W::BYTES, at..goal);
+        if step == range.end || at >= goal {
+            *output.written = at;
+            return (step, Ok(()));
+        }
+        let (to, length) = (at + usize::from(steps.lengths[step] as u8), steps.lengths[step] as usize >> 8);
+        put(output.bytes, at, steps.literals[step].to_le_bytes());
+        if length > 0
+            && let Err(invalid) =
+                write_match(output.bytes, &mut output.window, to, steps.distances[step] as usize, length)
+        {
+            *output.written = to;
+            return (step + 1, Err(invalid));
+        }
+        (at, step) = (to + length, step + 1);
+    }
+}
+
+/// Stops at a match that overlaps itself or starts before `floor`. Gives the step and the place that it has reached.
+#[inline(always)]
+fn write_usual_steps(
+    steps: &Steps,
+    range: Range<usize>,
+    bytes: &mut [u8],
+    floor: usize,
+    Range { start: mut at, end: goal }: Range<usize>,
+) -> (usize, usize) {
     // This bound spares the loop a check for each column.
-    let end = range.end.min(steps.sizes.len());
-    let (bytes, mut at, mut step) =
-        (&mut output.bytes[..goal + OUTPUT_SLACK_BYTES], *output.written, range.start);
-    while step < end && at < goal {
-        let (to, reach) = (at + usize::from(steps.lengths[step] as u8), steps.reaches[step] as usize);
-        put(bytes, at, steps.literals[step].to_le_bytes());
-        let from = at.wrapping_sub(reach);
-        if (W::BYTES..goal).contains(&from) {
-            copy::<PIECE_BYTES>(bytes, from, to);
-        } else if let length @ 1.. = steps.lengths[step] as usize >> 8 {
-            let distance = steps.distances[step] as usize;
-            if let Err(invalid) = write_match(bytes, &mut output.window, to, distance, length) {
-                *output.written = to;
-                return (step + 1, Err(invalid));
+    let (end, mut step) = (range.end.min(steps.sizes.len()), range.start);
+    // A step has its room only before the goal, so cutting its span out checks for that and for every write.
+    let bytes = &mut bytes[floor..goal + STEP_ROOM_BYTES - 1];
+    at -= floor;
+    while step < end {
+        let (reach, size) = (steps.reaches[step] as usize, steps.sizes[step] as usize);
+        let span =
+            bytes.get_mut(at.wrapping_sub(reach)..).and_then(|it| it.get_mut(..reach + STEP_ROOM_BYTES));
+        let Some(span) = span else { break };
+        let literals = steps.lengths[step] as usize & 7;
+        put(room_of(span), 0, steps.literals[step].to_le_bytes());
+        let mut piece = |nth: usize| {
+            let piece: [u8; PIECE_BYTES] = *span[nth * PIECE_BYTES..].first_chunk().expect("it has the room");
+            put(room_of(span), literals + nth * PIECE_BYTES, piece);
+        };
+        piece(0);
+        if size > PIECE_BYTES {
+            piece(1);
+            if size > 2 * PIECE_BYTES {
+                piece(2);
+                piece(3);
+                piece(4);
             }
         }
-        (at, step) = (at + steps.sizes[step] as usize, step + 1);
+        (at, step) = (at + size, step + 1);
     }
-    *output.written = at;
-    (step, Ok(()))
+    (step, at + floor)
+}
+
+#[inline(always)]
+fn room_of(span: &mut [u8]) -> &mut [u8; STEP_ROOM_BYTES] {
+    span.last_chunk_mut().expect("it ends with the room")
 }
 
 #[inline(always)]
@@ -166,10 +209,8 @@ fn write_match<W: LazyWindow>(
         repeat(&mut bytes[from..to + length], distance);
         return Ok(());
     }
-    for done in [0, PIECE_BYTES, 2 * PIECE_BYTES] {
-        if done < length {
-            copy::<PIECE_BYTES>(bytes, from + done, to + done);
-        }
+    for done in (0..length).step_by(PIECE_BYTES) {
+        copy::<PIECE_BYTES>(bytes, from + done, to + done);
     }
     Ok(())
 }
