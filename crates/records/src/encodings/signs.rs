@@ -3,13 +3,13 @@
 use std::iter::once;
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, dispatch, u8x64};
+use fearless_simd::{Level, dispatch, mask8x64, u8x64};
 use unicode_normalization::char::canonical_combining_class;
 use unicode_normalization::{IsNormalized, is_nfc_quick};
 
 use super::{audit, backslash, code_page, inner_names, links, marks, percent};
 use crate::edition::{Change, Edition};
-use crate::text::vector::{CHUNK, below, look_up, ones};
+use crate::text::vector::{CHUNK, below, is_one_register, look_up, ones};
 
 /// The ledger stores their bits, so add only at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,10 +52,10 @@ const FIRST_COMBINING_LEAD: u8 = 0xcc;
 /// For a byte's low half and for its high half, the bits that it allows.
 type Halves = [[u8; 16]; 2];
 
-/// How the signs start, one a bit. That passes each byte whose halves both stand in the set, so the sets are narrow.
-/// An empty one stands for any byte.
-const TRIPLES: [Halves; 3] = {
-    let triples: [[&[u8]; 3]; 8] = [
+/// How the signs start, in two banks with one a bit. That passes each byte whose halves both stand in the set, so the
+/// sets are narrow. An empty one stands for any byte.
+const TRIPLES: [[Halves; 3]; 2] = {
+    let triples: [[&[u8]; 3]; 15] = [
         [b"%", b"0123456789abcdefABCDEFu", HEX],
         [b"&", b"#ABCDEFGHIJKLMNOPap", b"0ABCDEFGHIJKLMNOPap"],
         [b"#", b"027", b"0123BCD"],
@@ -65,32 +65,85 @@ const TRIPLES: [Halves; 3] = {
         // Of `urldefense` and `argc`, and of `proctitle`.
         [b"r", b"lg", b"dc"],
         [b"o", b"c", b"t"],
+        [b"+", b"", b""],
+        [&[marks::COLOUR_ESCAPE], b"", b""],
+        [b"=", b"?", b""],
+        [b"a", b"u", b"i"],
+        [b"=\"", b"2", b"F"],
+        [b"#", b"eE", b""],
+        [b" ", b">", b""],
     ];
-    let (mut tables, mut index) = ([[[0; 16]; 2]; 3], 0);
-    while index < 8 * 3 * 256 {
-        let (bit, place, member) = (index % 8, index / 8 % 3, index / 24);
-        let set = triples[bit][place];
+    let (mut tables, mut index) = ([[[[0; 16]; 2]; 3]; 2], 0);
+    while index < triples.len() * 3 * 256 {
+        let (member, place, triple) = (index % 256, index / 256 % 3, index / 256 / 3);
+        let set = triples[triple][place];
         if set.is_empty() || member < set.len() {
             let byte = if set.is_empty() { member } else { set[member] as usize };
-            tables[place][0][byte & 15] |= 1 << bit;
-            tables[place][1][byte >> 4] |= 1 << bit;
+            tables[triple / 8][place][0][byte & 15] |= 1 << (triple % 8);
+            tables[triple / 8][place][1][byte >> 4] |= 1 << (triple % 8);
         }
         index += 1;
     }
     tables
 };
+/// In the second bank.
+const PLUS_BIT: u8 = 1;
+const BACKSLASH_BIT: u8 = 1 << 7;
 
-/// The bytes that count after a backslash. Windows logs have one every few bytes, so this set is exact.
-pub(super) struct Patterns(Halves);
+#[repr(C, align(64))]
+pub(super) struct Patterns {
+    /// The triples and the backslash by whole bytes, for a processor that looks up any of 128 at once.
+    by_ascii: [[[u8; 128]; 3]; 2],
+    /// Windows logs have a backslash every few bytes, so this set is exact.
+    after_backslash: Halves,
+}
 
 impl Patterns {
     pub const fn new(mut after_backslash: &[u8]) -> Self {
+        let (mut by_ascii, mut index) = ([[[0; 128]; 3]; 2], 0);
+        while index < 2 * 3 * 128 {
+            let (byte, place, bank) = (index % 128, index / 128 % 3, index / 128 / 3);
+            let [low, high] = TRIPLES[bank][place];
+            by_ascii[bank][place][byte] = low[byte & 15] & high[byte >> 4];
+            if bank == 1 && (place == 2 || place == 0 && byte == b'\\' as usize) {
+                by_ascii[bank][place][byte] |= BACKSLASH_BIT;
+            }
+            index += 1;
+        }
         let mut halves = [[0; 16], [1, 2, 4, 8, 16, 32, 64, 128, 0, 0, 0, 0, 0, 0, 0, 0]];
         while let [byte, rest @ ..] = after_backslash {
             halves[0][(*byte & 15) as usize] |= 1 << (*byte >> 4);
+            by_ascii[1][1][*byte as usize] |= BACKSLASH_BIT;
             after_backslash = rest;
         }
-        Self(halves)
+        Self { by_ascii, after_backslash: halves }
+    }
+
+    /// Given the bytes at each place, and the next two.
+    #[inline(always)]
+    fn starts_in_ascii<S: Simd>(&self, simd: S, bytes: [u8x64<S>; 3], second_bank: u8) -> mask8x64<S> {
+        let mut banks = [u8x64::splat(simd, u8::MAX), u8x64::splat(simd, second_bank)];
+        for (passed, tables) in banks.iter_mut().zip(&self.by_ascii) {
+            for (table, bytes) in tables.iter().zip(bytes) {
+                let (low, high) = table.split_at(CHUNK);
+                *passed &=
+                    u8x64::from_slice(simd, low).concat_swizzle_dyn(u8x64::from_slice(simd, high), bytes);
+            }
+        }
+        !(banks[0] | banks[1]).simd_eq(0)
+    }
+
+    #[inline(always)]
+    fn starts<S: Simd>(&self, simd: S, bytes: [u8x64<S>; 3], second_bank: u8) -> mask8x64<S> {
+        let mut banks = [u8x64::splat(simd, u8::MAX), u8x64::splat(simd, second_bank)];
+        for (passed, tables) in banks.iter_mut().zip(TRIPLES) {
+            for (table, bytes) in tables.into_iter().zip(bytes) {
+                *passed &= allowed(simd, table, bytes);
+            }
+        }
+        !(banks[0] | banks[1]).simd_eq(0)
+            | bytes[0].simd_eq(b'\\') & !allowed(simd, self.after_backslash, bytes[1]).simd_eq(0)
+            | bytes[0].simd_ge(FIRST_COMBINING_LEAD)
     }
 
     /// Visits, in order, each place where a pattern, a plus, a colour code or a character that may combine starts.
@@ -104,7 +157,7 @@ impl Patterns {
         mut visit: impl FnMut(usize),
     ) -> bool {
         const WINDOW: usize = CHUNK + 2;
-        let plus = if with_pluses { b'+' } else { marks::COLOUR_ESCAPE };
+        let second_bank = if with_pluses { u8::MAX } else { !PLUS_BIT };
         let mut padded = [0; WINDOW];
         let whole = if text.len() < WINDOW {
             padded[..text.len()].copy_from_slice(text);
@@ -113,27 +166,19 @@ impl Patterns {
             text
         };
         let (last, mut position) = (whole.len() - WINDOW, 0);
-        let mut all_bits = u8x64::splat(simd, 0);
+        let mut is_ascii = true;
         while position < last + CHUNK {
             let start = position.min(last);
             let window = &whole[start..start + WINDOW];
             let first = u8x64::from_slice(simd, &window[..CHUNK]);
             let (second, third) =
                 (u8x64::from_slice(simd, &window[1..=CHUNK]), u8x64::from_slice(simd, &window[2..]));
-            all_bits |= first | third;
-            let triples = allowed(simd, TRIPLES[0], first)
-                & allowed(simd, TRIPLES[1], second)
-                & allowed(simd, TRIPLES[2], third);
-            let likely = !triples.simd_eq(0)
-                | first.simd_eq(b'\\') & !allowed(simd, self.0, second).simd_eq(0)
-                | first.simd_eq(b'=') & second.simd_eq(b'?')
-                | first.simd_eq(b'a') & second.simd_eq(b'u') & third.simd_eq(b'i')
-                | (first.simd_eq(b'=') | first.simd_eq(b'"')) & second.simd_eq(b'2') & third.simd_eq(b'F')
-                | first.simd_eq(b'#') & (second | 0x20).simd_eq(b'e')
-                | first.simd_eq(b' ') & second.simd_eq(b'>')
-                | first.simd_eq(plus)
-                | first.simd_eq(marks::COLOUR_ESCAPE)
-                | first.simd_ge(FIRST_COMBINING_LEAD);
+            let is_beyond_ascii = (first | third).cast_signed().simd_lt(0).any_true();
+            is_ascii &= !is_beyond_ascii;
+            let likely = match is_one_register(simd) && !is_beyond_ascii {
+                true => self.starts_in_ascii(simd, [first, second, third], second_bank),
+                false => self.starts(simd, [first, second, third], second_bank),
+            };
             if likely.any_true() {
                 ones(likely.to_bitmask() & !below(position - start)).for_each(|lane| visit(start + lane));
             }
@@ -145,7 +190,7 @@ impl Patterns {
                 visit(at);
             }
         }
-        all_bits.simd_lt(0x80).all_true()
+        is_ascii
     }
 }
 

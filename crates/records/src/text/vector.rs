@@ -130,7 +130,7 @@ pub(crate) fn prefix_xor(bits: u64) -> u64 {
 #[inline(always)]
 pub fn write_positions<S: Simd>(simd: S, mut bits: u64, start: usize, out: &mut [u32; CHUNK]) -> usize {
     let count = bits.count_ones() as usize;
-    if compresses_at_once(simd) && count <= 16 {
+    if is_one_register(simd) && count <= 16 {
         let offsets = u8x64::from_fn(simd, |lane| lane as u8).compress(mask8x64::from_bitmask(simd, bits));
         (offsets.widen().0.widen().0 + start as u32).store_slice(&mut out[..16]);
         return count;
@@ -192,8 +192,9 @@ pub(crate) fn room(positions: &mut Vec<u32>, count: usize) -> &mut [u32; CHUNK] 
     positions[count..].first_chunk_mut().expect("there is room now")
 }
 
+/// Whether a chunk fits one. Its bytes can then be picked or looked up by a single instruction.
 #[inline(always)]
-fn compresses_at_once<S: Simd>(_: S) -> bool {
+pub(crate) fn is_one_register<S: Simd>(_: S) -> bool {
     S::u8s::LEN == CHUNK
 }
 
