@@ -50,6 +50,28 @@ So a true zero that names a field pays for finding one line with that field. At 
 null settles the first, and the name in a returned line the second. Otherwise one search for ten matches looks for a field spelt alike, and only
 then are the searches above made. On 160 MB (debug build, busy machine, one run) a right exclusion added 0 to 5 ms, and a hint took 200 to 500 ms.
 
+## A common word in a field
+
+`UserName=report` found nothing in 0.1 s, and its summary then waited over a second for hints. Sent one by one, the search for the word anywhere took 0.3 s.
+`UserName:report`, for the hint that `=` needs the whole value, took 1.2 s and 500 to 800 requests. The index has no term for a part of a field, so that search read the word's blocks in waves, up to its 256 MiB.
+
+| Option | Verdict |
+|---|---|
+| Ask for the field's name as a word too | It is in no line of a CSV, and `user` is everywhere. Not built |
+| Run the two searches side by side | The same requests, and 1.2 s. Not built |
+| Search the field only if one of the newest 100 lines with the word has it there | Chosen. Those lines are fetched anyway |
+
+Small logs and rarer values are searched as before. In large ones the hint is now missed if only older lines have the word in that field. At the target's size, 256 MiB were the last seconds anyway.
+
+On `spoor-lab peak --size 2GB --hold`, five words, in three alternate runs at a load of about 80:
+
+| | Median, ms | Slowest, ms | Requests a hunt |
+|---|---|---|---|
+| Before | 1,325; 1,249; 1,327 | 1,622 | 711 to 739 |
+| After | 445; 545; 487 | 796 | 174 to 205 |
+
+What is left is the search for the word, which the hint about a misspelt field needs.
+
 ## Wrong guesses
 
 - An answer that read no block seemed to prove that the value is nowhere, which would have saved the further hunt. A

@@ -64,6 +64,8 @@ The allowance is 10 GB, so the query is not widened. A hash that is typed with s
 | **Any stretch of 16 bytes or more, by the terms of its first and last six** | Chosen. The joined hash finds exactly the lines that the spaced phrase does |
 
 Those are the terms that colons give, so a hunt's lookups are the same as before. An MD5 adds two terms and a SHA-1 ten. A long dump adds one for each byte, as it does with colons.
+An absent hash took 10 or 11 requests on a year of 2 GB, before and after. Finding runs is about a dozen instructions for 64 bytes, by count, where indexing takes 3,200.
+Logs that are nothing but random spaced bytes pay in size. With 16 a line the index grew from 13% of the text to 27%, and with 1,000 a line from 0.7% to 162%.
 The old index cannot say which files have such runs, since 9% of MD5s have no byte of two letters. So an upgrade indexes again only those that it reads anyway.
 
 The work showed one more silent zero: after `parse`, `where h="HASH"` or a name in another script took the other spellings in the matcher, but the index was asked only for the typed one.

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde_json::{Map, Value};
 use spoor_query::text::{Number, fold};
-use spoor_query::{Comparison, Edge, Expr, Input, Key, Leaf, LineStep, Pattern, Pipeline, Query, Test};
+use spoor_query::{Comparison, Edge, Expr, Input, Key, Leaf, LineStep, Part, Pattern, Pipeline, Query, Test};
 use spoor_records::FieldPath;
 use spoor_search::{Event, Events, SearchRequest, Searcher, Uncovered};
 use tokio::time::timeout;
@@ -267,7 +267,7 @@ impl FollowUp {
 
         if let Some(loose) = loose.filter(|loose| loose != test && value_is_there == Some(true))
             && passes == Some(false)
-            && exists != Some(false)
+            && exists.unwrap_or_else(|| with_value.iter().any(|it| is_worth_seeking(field, &loose, it)))
             && self.finds(in_field(&loose)).await == Some(true)
         {
             return Some(format!(
@@ -421,6 +421,19 @@ fn as_part_of_value(test: &Test) -> Option<Test> {
         Test::Domain(_) | Test::Regex(_) => Some(test.clone()),
         _ => None,
     }
+}
+
+/// In logs too large to scan, by the newest lines that have the value anywhere. The index cannot tell a part of one field
+/// from any other word, so seeking a common one in vain reads all that a further search may. See journal/hints.md.
+fn is_worth_seeking(field: &FieldPath, test: &Test, newest: &[Fields]) -> bool {
+    let Test::Pattern(pattern) = test else { return true };
+    let name = format!(".{}.", fold(field.as_str()));
+    let has_it = |(path, value): (&String, &Value)| {
+        let text = || fold(&value.as_str().map_or_else(|| value.to_string(), str::to_owned));
+        let is_in_value = |part: &Part| !matches!(part, Part::Literal(it) if !text().contains(&fold(it)));
+        format!(".{}.", fold(path)).contains(&name) && pattern.parts.iter().all(is_in_value)
+    };
+    (newest.len() as u64) < SAMPLE_LINES || newest.iter().flatten().any(has_it)
 }
 
 fn wants_number(test: &Test) -> bool {

@@ -84,6 +84,24 @@ async fn a_misspelt_field_is_named_in_logs_that_are_too_large_to_scan() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_common_word_is_sought_in_a_field_of_large_logs_only_if_its_newest_lines_have_it_there() {
+    let user = User::new().await;
+    let line = r#"{"user":"ann","account":"CORP/Admin","path":"/admin/report"}"#;
+    user.land("a.json", format!("{line}\n").repeat(10_000)).await;
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let searches = async || {
+        let metrics = client.get(format!("{}/metrics", user.cluster.client(0).url())).send().await.unwrap();
+        let metrics = metrics.text().await.unwrap();
+        let counts = metrics.lines().filter(|it| it.starts_with("spoor_node_queries_total"));
+        counts.map(|it| it.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum::<u64>()
+    };
+    let before = searches().await;
+    assert_eq!(hints(&user, &["user=report", "--max-scan=300kB"]).await, "");
+    assert!(searches().await <= before + 2, "the hunt, and one for the word");
+    assert!(hints(&user, &["account=admin", "--max-scan=300kB"]).await.contains("needs the whole value"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn hints_tell_a_limited_token_nothing_of_other_sources() {
     let user = User::new().await;
     user.land("a.json", "{\"host\":\"web\"}\n").await;
