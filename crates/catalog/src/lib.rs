@@ -39,6 +39,6 @@ pub use state::{
     AlertPosition, Amend, Amendment, Command, CommitError, Committed, ExpiredBatch, FileEntry, FileFacts,
     FileFailure, FileOutcome, Holder, Kept, KnownBy, Overlap, Proviso, PublishedFile, RecordedBatch, Refusal,
     Register, RegisterChange, RegisterUpdate, Reindexing, ReindexingProgress, Restoration, RestorationStep,
-    Retired, RewrittenBatch, Segment, Snapshot, SourceState, SourceTotals, Survey, Undecoded, Unread,
-    Unrebuilt, until_landed,
+    Retired, RewrittenBatch, Segment, Snapshot, SourceState, SourceTotals, SourcesStamp, Survey, Undecoded,
+    Unread, Unrebuilt, until_landed,
 };

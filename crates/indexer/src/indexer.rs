@@ -23,7 +23,6 @@ use crate::pipeline::{AfterJob, Worker};
 use crate::placement::{check_is_folder, check_settings, overlap_notes};
 use crate::protocol::glimpsed::{Glimpsed, ListGlimpsed};
 use crate::protocol::{ListPending, Overview, ShowOverview};
-use crate::status::largest_lag;
 use crate::task::Task;
 use crate::{
     Config, Error, FilePreview, Lag, Notified, PendingFile, SourceStatus, Status, Totals, dispatch,
@@ -140,7 +139,7 @@ impl Indexer {
 
     /// The largest lag among the chosen sources. It makes no request.
     pub fn lag(&self, chosen: impl Fn(SourceId) -> bool) -> Lag {
-        largest_lag(self.sources().iter().filter(|status| chosen(status.source)))
+        self.node.lag.largest(&self.node.catalog, chosen)
     }
 
     /// As this node last heard of them. It makes no request.

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use spoor_catalog::{Catalog, SourceState};
+use spoor_catalog::{Catalog, Snapshot, SourceState, SourcesStamp};
 use spoor_model::SourceId;
 use tokio::time::Instant;
 
@@ -22,11 +22,43 @@ struct Known {
     sources: HashMap<SourceId, (Health, Instant)>,
     /// `None` until this node has heard from the present dispatcher.
     others_added_within: Option<Age>,
+    /// `None` if anything has been heard since it was made.
+    ranking: Option<Ranking>,
+}
+
+/// Every search asks for the largest lag of thousands of sources. Until more is heard, all grow at the same pace.
+struct Ranking {
+    made: Instant,
+    sources: SourcesStamp,
+    /// By the lag, and by that of late files. Those that are not known come first, and then the largest.
+    orders: [Vec<(Option<f64>, SourceId)>; 2],
+}
+
+impl Ranking {
+    fn new(snapshot: &Snapshot, ages: impl Fn(SourceId) -> Ages, now: Instant) -> Self {
+        let lags = Vec::from_iter(snapshot.sources().map(|it| it.source.id).map(|id| (lag_by(ages(id)), id)));
+        let ranked = |seconds: fn(Lag) -> Option<f64>| {
+            let mut order = Vec::from_iter(lags.iter().map(|&(lag, id)| (seconds(lag), id)));
+            order.sort_by(|a, b| b.0.unwrap_or(f64::INFINITY).total_cmp(&a.0.unwrap_or(f64::INFINITY)));
+            order
+        };
+        let orders = [ranked(|it| it.seconds), ranked(|it| it.late_seconds)];
+        Self { made: now, sources: snapshot.sources_stamp().clone(), orders }
+    }
+
+    fn largest(&self, chosen: impl Fn(SourceId) -> bool, now: Instant) -> Lag {
+        let [seconds, late_seconds] = self.orders.each_ref().map(|order| {
+            let first = order.iter().find(|(_, id)| chosen(*id));
+            first.map_or(Some(0.0), |(seconds, _)| Some((*seconds)? + (now - self.made).as_secs_f64()))
+        });
+        Lag { seconds, late_seconds }
+    }
 }
 
 impl Known {
     /// `asked` is when the request left, since the reply may have waited a long time for a paused node.
     fn hear(&mut self, source: SourceId, ages: Ages, asked: Instant) -> &mut Health {
+        self.ranking = None;
         let (health, heard) = self.sources.entry(source).or_insert_with(|| (Health::default(), asked));
         if asked >= *heard {
             *health = health.after(asked - *heard);
@@ -36,18 +68,22 @@ impl Known {
     }
 
     /// `added_within` is what this node itself knows of the source's age.
-    fn health(&self, source: SourceId, added_within: Option<Duration>, now: Instant) -> Health {
+    fn ages(&self, source: SourceId, added_within: Option<Duration>, now: Instant) -> Ages {
         match self.sources.get(&source) {
             // A new leader knows no ages until the source has been listed.
             Some((health, heard)) => {
-                let health = health.after(now - *heard);
-                Health { ages: Health::of_source_added(added_within).ages.updated(health.ages), ..health }
+                Health::of_source_added(added_within).ages.updated(health.ages.after(now - *heard))
             }
             None => {
                 let by_leader = self.others_added_within.map(|age| age.at(now));
-                Health::of_source_added(by_leader.into_iter().chain(added_within).min())
+                Health::of_source_added(by_leader.into_iter().chain(added_within).min()).ages
             }
         }
+    }
+
+    fn health(&self, source: SourceId, added_within: Option<Duration>, now: Instant) -> Health {
+        let heard = self.sources.get(&source).map(|(health, _)| health.clone());
+        Health { ages: self.ages(source, added_within, now), ..heard.unwrap_or_default() }
     }
 }
 
@@ -55,6 +91,7 @@ impl LagView {
     pub fn hear_lags(&self, lags: Lags, asked: Instant) {
         let mut known = self.0.lock();
         known.others_added_within = Some(Age::new(lags.others_added_within, asked));
+        known.ranking = None;
         for (source, ages) in lags.sources {
             known.hear(source, ages, asked);
         }
@@ -62,7 +99,8 @@ impl LagView {
 
     /// A leader that was replaced may not have known of the newest sources.
     pub fn forget_other_sources(&self) {
-        self.0.lock().others_added_within = None;
+        let mut known = self.0.lock();
+        (known.others_added_within, known.ranking) = (None, None);
     }
 
     pub fn lags(&self) -> Option<Lags> {
@@ -82,8 +120,16 @@ impl LagView {
 
     /// `None` if it is not known.
     pub fn of(&self, source: SourceId, catalog: &Catalog, now: Instant) -> Option<Duration> {
-        let ages = self.0.lock().health(source, catalog.added_within(source), now).ages;
+        let ages = self.0.lock().ages(source, catalog.added_within(source), now);
         Some(ages.listing?.max(ages.oldest_pending.unwrap_or_default())).filter(|lag| *lag != UNKNOWN)
+    }
+
+    pub fn largest(&self, catalog: &Catalog, chosen: impl Fn(SourceId) -> bool) -> Lag {
+        let (snapshot, mut known) = (catalog.latest(), self.0.lock());
+        let (kept, now) = (known.ranking.take(), Instant::now());
+        let anew = || Ranking::new(&snapshot, |id| known.ages(id, catalog.added_within(id), now), now);
+        let ranking = kept.filter(|it| it.sources == *snapshot.sources_stamp()).unwrap_or_else(anew);
+        known.ranking.insert(ranking).largest(chosen, now)
     }
 
     pub fn sources(&self, catalog: &Catalog) -> Vec<SourceStatus> {
@@ -91,6 +137,19 @@ impl LagView {
         let health = |id| known.health(id, catalog.added_within(id), now);
         snapshot.sources().map(|state| source_status(state, health(state.source.id))).collect()
     }
+}
+
+/// The ages of the listing, the full listing and the oldest pending file. None is older than its source.
+fn bounded(Ages { listing, full_listing, oldest_pending, source, .. }: Ages) -> [Option<Duration>; 3] {
+    let bounded = |age: Duration| if age == UNKNOWN { age } else { age.min(source.unwrap_or(age)) };
+    [listing, full_listing, oldest_pending].map(|age| age.map(bounded))
+}
+
+fn lag_by(ages: Ages) -> Lag {
+    let [listing, full_listing, oldest_pending] = bounded(ages);
+    let since =
+        |listing: Option<Duration>| seconds_if_known(listing?.max(oldest_pending.unwrap_or_default()));
+    Lag { seconds: since(listing), late_seconds: since(full_listing) }
 }
 
 fn source_status(state: &SourceState, mut health: Health) -> SourceStatus {
@@ -103,15 +162,10 @@ fn source_status(state: &SourceState, mut health: Health) -> SourceStatus {
     }
     // A file's own date may be wrong, but it was not written after it was indexed.
     let all_indexed_at = state.totals.last_published.filter(|_| health.files_pending == 0);
-    let Ages { listing, full_listing, oldest_pending, source, .. } = health.ages;
-    let bounded = |age: Duration| if age == UNKNOWN { age } else { age.min(source.unwrap_or(age)) };
-    let [listing, full_listing, oldest_pending] =
-        [listing, full_listing, oldest_pending].map(|age| age.map(bounded));
-    let lag_since =
-        |listing: Option<Duration>| seconds_if_known(listing?.max(oldest_pending.unwrap_or_default()));
+    let [listing, full_listing, oldest_pending] = bounded(health.ages);
     SourceStatus {
         source: state.source.id,
-        lag: Lag { seconds: lag_since(listing), late_seconds: lag_since(full_listing) },
+        lag: lag_by(health.ages),
         files_pending: health.files_pending,
         files_pending_is_estimate: !health.is_counted || health.unnoted.files > 0,
         files_skipped: health.files_skipped,

@@ -85,7 +85,7 @@ pub struct Lag {
     pub late_seconds: Option<f64>,
 }
 
-pub(crate) fn largest_lag<'a>(sources: impl IntoIterator<Item = &'a SourceStatus>) -> Lag {
+fn largest_lag<'a>(sources: impl IntoIterator<Item = &'a SourceStatus>) -> Lag {
     let none = Lag { seconds: Some(0.0), late_seconds: Some(0.0) };
     sources.into_iter().fold(none, |largest, source| largest.max(source.lag))
 }

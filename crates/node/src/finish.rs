@@ -1,10 +1,11 @@
 //! Finishes every answer. A search knows only its snapshot, so the lag, the guesses and the hints are added here.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use futures::StreamExt;
+use spoor_catalog::{Snapshot, SourceState};
 use spoor_indexer::Lag;
-use spoor_model::SourceId;
 use spoor_search::{Event, Events, SearchRequest};
 
 use crate::access::Caller;
@@ -31,29 +32,31 @@ pub(crate) struct Finisher<'a> {
     node: &'a Node,
     caller: &'a Caller,
     /// None for the caller's usual sources.
-    named: Option<Vec<String>>,
-    known: BTreeSet<SourceId>,
+    named: Option<BTreeSet<String>>,
+    known: Arc<Snapshot>,
     lag: Lag,
 }
 
 impl<'a> Finisher<'a> {
     pub fn new(node: &'a Node, caller: &'a Caller, named: Option<&[String]>) -> Self {
-        let known = searched(node, caller, named);
-        let lag = node.indexer.lag(|id| known.contains(&id));
-        Self { node, caller, named: named.map(<[String]>::to_vec), known, lag }
+        let (named, known) =
+            (named.map(|names| names.iter().cloned().collect()), node.catalog.latest(caller));
+        let lag = node.indexer.lag(|id| known.source(id).is_some_and(|it| is_searched(caller, &named, it)));
+        Self { node, caller, named, known, lag }
     }
 
     /// For the events of a query that has its snapshot.
     pub fn finish(self, asked: Asked, events: Events) -> Events {
-        let Self { node, caller, named, known, lag } = self;
+        let (node, snapshot) = (self.node, self.node.catalog.latest(self.caller));
+        let is_searched = |state: &&SourceState| is_searched(self.caller, &self.named, state);
+        let has_no_source = self.named.is_none() && !snapshot.sources().any(|state| is_searched(&state));
         // Confirming the snapshot may have brought sources of which the node had not heard.
-        let sources = searched(node, caller, named.as_deref());
-        let has_no_source = named.is_none() && sources.is_empty();
-        let lag = sources.difference(&known).fold(lag, |lag, source| {
-            let age = node.catalog.added_within(*source).map(|age| age.as_secs_f64());
-            lag.max(Lag { seconds: age, late_seconds: age })
-        });
-        let noted = |events| guesses::noted(node, caller, named.as_deref())(events);
+        let lag =
+            snapshot.sources_added_since(&self.known).filter(is_searched).fold(self.lag, |lag, state| {
+                let age = node.catalog.added_within(state.source.id).map(|age| age.as_secs_f64());
+                lag.max(Lag { seconds: age, late_seconds: age })
+            });
+        let noted = |events| guesses::noted(snapshot.unusual_sources().filter(is_searched), events);
         let events = match asked {
             Asked::Query(request) => noted(hinted(node.searcher.clone(), *request, events)),
             Asked::Matches => noted(events),
@@ -70,9 +73,10 @@ impl<'a> Finisher<'a> {
     }
 }
 
-fn searched(node: &Node, caller: &Caller, named: Option<&[String]>) -> BTreeSet<SourceId> {
-    let is_searched =
-        |name: &String| named.map_or_else(|| caller.sees_by_default(name), |it| it.contains(name));
-    let snapshot = node.catalog.latest(caller);
-    snapshot.sources().filter(|state| is_searched(&state.source.name)).map(|state| state.source.id).collect()
+fn is_searched(
+    caller: &Caller,
+    named: &Option<BTreeSet<String>>,
+    SourceState { source, .. }: &SourceState,
+) -> bool {
+    named.as_ref().map_or_else(|| caller.sees_by_default(&source.name), |it| it.contains(&source.name))
 }

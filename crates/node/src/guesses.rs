@@ -4,9 +4,6 @@ use futures::StreamExt;
 use spoor_catalog::SourceState;
 use spoor_search::{Event, Events};
 
-use crate::access::Caller;
-use crate::state::Node;
-
 pub(crate) fn warnings(state: &SourceState) -> Vec<String> {
     [about_times, about_fields, about_text, about_no_logs].iter().filter_map(|about| about(state)).collect()
 }
@@ -56,26 +53,15 @@ fn about_text(SourceState { source, totals, .. }: &SourceState) -> Option<String
 /// Adds to the summary of a search how many times of its sources are guessed, and what else it may pass over.
 ///
 /// Even with no time range, since a histogram or a first sighting rests on the times too.
-pub(crate) fn noted(
-    node: &Node,
-    caller: &Caller,
-    sources: Option<&[String]>,
-) -> impl FnOnce(Events) -> Events + use<> {
-    let snapshot = node.catalog.latest(caller);
-    let is_searched =
-        |name: &String| sources.map_or_else(|| caller.sees_by_default(name), |named| named.contains(name));
-    let searched = || snapshot.sources().filter(|state| is_searched(&state.source.name));
-    let count = searched().map(|state| state.totals.guessed_times).sum();
-    let mut warnings: Vec<_> =
-        searched().flat_map(|state| [about_times(state), about_text(state)]).flatten().collect();
-    move |events| {
-        let note = move |mut event| {
-            if let Event::Summary(summary) = &mut event {
-                summary.guessed_times = count;
-                summary.warnings.append(&mut warnings);
-            }
-            event
-        };
-        events.map(note).boxed()
-    }
+pub(crate) fn noted<'a>(searched: impl Iterator<Item = &'a SourceState> + Clone, events: Events) -> Events {
+    let count = searched.clone().map(|state| state.totals.guessed_times).sum();
+    let mut warnings = Vec::from_iter(searched.flat_map(|it| [about_times(it), about_text(it)]).flatten());
+    let note = move |mut event| {
+        if let Event::Summary(summary) = &mut event {
+            summary.guessed_times = count;
+            summary.warnings.append(&mut warnings);
+        }
+        event
+    };
+    events.map(note).boxed()
 }

@@ -206,9 +206,7 @@ impl FollowUp {
 
     async fn about_edge(&self, term: &Expr, loose: Expr) -> Option<String> {
         // The index barely narrows the looser term, and with many logs it would cost more than the hunt did.
-        let is_small =
-            self.searcher.explain(self.request.clone()).await.ok()?.cost.log_bytes <= MOST_BYTES_SCANNED;
-        if !is_small
+        if !self.searcher.covers_at_most(self.request.clone(), MOST_BYTES_SCANNED).await.ok()?
             || self.finds(loose.clone()).await != Some(true)
             || self.finds(term.clone()).await == Some(true)
         {

@@ -4,11 +4,15 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use spoor_model::{BlockInfo, FileId, FileRef, SourceId, TimeRange};
+use spoor_model::{BlockInfo, FileId, SourceId, TimeRange};
 use spoor_query::text::Address;
 use spoor_query::{Expr, Indicator, Input, Leaf, Origin, Partial, Pipeline, Test};
 
+pub use crate::job_sources::JobSource;
+use crate::job_sources::{AskedRange, JobSources, SourceList};
+use crate::large_jobs::{self, JobDigest, LargeJob};
 use crate::origins::Origins;
 use crate::position::Position;
 
@@ -18,63 +22,13 @@ pub struct Job {
     /// Several only in a backtest, where a rule may read differently for each source.
     pub filters: Vec<Expr>,
     /// Blocks of any other source are not part of the answer.
-    pub sources: Arc<BTreeMap<SourceId, JobSource>>,
+    pub sources: JobSources,
     /// Nor are those of other files.
     pub files: Origins,
     pub goal: Goal,
-    /// Outcomes say what their requests were for. Only under format 6, and it travels last.
+    /// Outcomes say what their requests were for. Only under format 6.
     #[serde(skip)]
     pub tells_purposes: bool,
-}
-
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct JobSource {
-    pub name: Arc<str>,
-    pub url: String,
-    pub access: spoor_model::Access,
-    /// The query's range, less what retention has given up.
-    pub time: TimeRange,
-    /// A part of that, in which retention has spared only the lines whose times were guessed.
-    pub only_guesses: Option<TimeRange>,
-    /// Key prefixes and times whose lines another of the job's sources gives.
-    pub ceded: Vec<(String, TimeRange)>,
-    /// Which of the job's filters applies.
-    pub filter: usize,
-    /// The part of the query's range before the retention's bound, where `time` starts. It travels after the job, where format 4
-    /// does not look.
-    #[serde(skip)]
-    pub expired: Option<TimeRange>,
-}
-
-impl JobSource {
-    /// A block may hold part of the answer only if it overlaps this. One with a line that expires with its file lies across the bound.
-    pub fn reach(&self) -> TimeRange {
-        match self.expired {
-            Some(_) if self.time.is_empty() => TimeRange::at(self.time.from),
-            _ => self.time,
-        }
-    }
-
-    /// Whether a line of this time belongs to the answer if it expires only with its file.
-    pub fn spares(&self, file: &FileRef, time: TimeRange) -> bool {
-        self.expired.is_some_and(|it| it.covers(time))
-            && file.version.modified >= self.time.from
-            && !self.has_ceded(&file.key, time)
-    }
-
-    fn has_ceded(&self, key: &str, time: TimeRange) -> bool {
-        self.ceded.iter().any(|(prefix, ceded)| ceded.overlaps(time) && key.starts_with(prefix))
-    }
-
-    /// Whether all that a file has of this time belongs to the answer.
-    pub fn gives(&self, key: &str, time: TimeRange) -> bool {
-        self.gives_guesses(key, time) && self.only_guesses.is_none_or(|it| !it.overlaps(time))
-    }
-
-    /// Likewise, of the lines whose times were guessed.
-    pub fn gives_guesses(&self, key: &str, time: TimeRange) -> bool {
-        self.time.covers(time) && !self.has_ceded(key, time)
-    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -148,30 +102,62 @@ impl Goal {
     }
 }
 
+/// A job as slices carry it.
+pub struct EncodedJob {
+    /// Equal only for equal jobs.
+    pub bytes: Bytes,
+    /// The list of sources, if the bytes only name it.
+    pub sources: Option<Bytes>,
+    pub large: Option<LargeJob>,
+}
+
 impl Job {
-    pub fn encode(&self) -> Vec<u8> {
-        let expired = Vec::from_iter(self.sources.values().map(|source| source.expired));
-        let mut bytes = postcard::to_stdvec(&(self, expired)).expect("a job always encodes");
-        bytes.extend(self.tells_purposes.then_some(1));
-        bytes
+    /// Under format 6 the job has no sources in their place, and ends with the name of their list, and perhaps the list.
+    pub fn encode(&mut self) -> EncodedJob {
+        let apart = self.tells_purposes.then(|| std::mem::take(&mut self.sources));
+        let expired = Vec::from_iter(self.sources.iter().map(|(_, source)| source.expired));
+        let mut bytes = postcard::to_stdvec(&(&*self, expired)).expect("a job always encodes");
+        if let Some(sources) = apart {
+            let (digest, list) = sources.list.encoded().clone();
+            bytes = postcard::to_extend(&(digest, sources.asked), bytes).expect("a vector takes anything");
+            self.sources = sources;
+            if large_jobs::leaves_out_sources(&bytes, &list) {
+                return EncodedJob {
+                    bytes: bytes.into(),
+                    sources: Some(list),
+                    large: Some(LargeJob::named(digest)),
+                };
+            }
+            bytes.extend_from_slice(&list);
+        }
+        EncodedJob { large: LargeJob::of(&bytes), bytes: bytes.into(), sources: None }
     }
 
-    pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+    /// `known` may have the list of sources decoded already.
+    pub fn decode(
+        bytes: &[u8],
+        list: Option<&Bytes>,
+        known: impl FnOnce(&JobDigest) -> Option<Arc<SourceList>>,
+    ) -> postcard::Result<Self> {
         let (mut job, rest): (Self, _) = postcard::take_from_bytes(bytes)?;
         let (expired, rest): (Vec<_>, _) =
             if rest.is_empty() { Default::default() } else { postcard::take_from_bytes(rest)? };
-        job.tells_purposes = !rest.is_empty();
-        Arc::make_mut(&mut job.sources)
-            .values_mut()
-            .zip(expired)
-            .for_each(|(source, time)| source.expired = time);
-        Ok(job)
+        if rest.is_empty() {
+            let mut sources = BTreeMap::from(job.sources);
+            sources.values_mut().zip(expired).for_each(|(source, time)| source.expired = time);
+            job.sources = sources.into();
+            return Ok(job);
+        }
+        let ((digest, asked), rest): ((JobDigest, Option<AskedRange>), _) = postcard::take_from_bytes(rest)?;
+        let decode =
+            || SourceList::decode(digest, list.cloned().unwrap_or_else(|| Bytes::copy_from_slice(rest)));
+        let list = known(&digest).map_or_else(|| decode().map(Arc::new), Ok)?;
+        Ok(Self { sources: JobSources::new(list, asked), tells_purposes: true, ..job })
     }
 
     /// Whether addresses may be. The index counts by source and time, and knows no keys.
     pub fn is_counted_by_index(&self) -> bool {
-        self.files.are_all()
-            && self.sources.values().all(|source| source.ceded.is_empty() && source.only_guesses.is_none())
+        self.files.are_all() && self.sources.give_all()
     }
 
     /// False only if no line of the block can be part of the answer.

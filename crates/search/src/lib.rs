@@ -12,6 +12,7 @@ mod context;
 mod coordinator;
 mod filters;
 mod job;
+mod job_sources;
 mod large_jobs;
 mod lines;
 mod local_node;

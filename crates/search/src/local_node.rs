@@ -16,7 +16,7 @@ use crate::large_jobs::LargeJobs;
 use crate::outcome::{Outcome, USUAL_TABLE_BYTES};
 use crate::peers::Peers;
 use crate::piece::cut;
-use crate::protocol::{Reply, Task, Vitals};
+use crate::protocol::{Reply, Task, Terms, Vitals};
 use crate::scatter::Scatter;
 use crate::schedule::hedging::{PULSE, Role};
 use crate::schedule::pace::SLICE_OUTPUT_BYTES;
@@ -90,8 +90,8 @@ impl LocalNode {
         if node == me {
             return self.clone().run(task).map(Ok).boxed();
         }
-        if let Some(large) = &mut task.terms.large_job {
-            self.jobs.leave_out(&mut task.terms.job, large, me);
+        if let Terms { large_job: Some(large), job, sources, .. } = &mut task.terms {
+            self.jobs.leave_out(large, job, sources, me);
         }
         call_stream(&*self.transport, node, SERVICE, &task)
     }
@@ -111,11 +111,10 @@ impl LocalNode {
     }
 
     async fn work(self: Arc<Self>, mut task: Task, vitals: Vitals) -> Reply {
-        if let Some(large) = task.terms.large_job.as_ref().filter(|_| task.terms.job.is_empty()) {
-            match self.jobs.get(large, &*self.transport).await {
-                Ok(job) => task.terms.job = job,
-                Err(error) => return Reply::Refused(error.to_string()),
-            }
+        if let Terms { large_job: Some(large), job, sources, .. } = &mut task.terms
+            && let Err(error) = self.jobs.put_back(large, job, sources, &*self.transport).await
+        {
+            return Reply::Refused(error.to_string());
         }
         if task.workers > 1 {
             return self.relay(task, vitals).await;

@@ -62,6 +62,9 @@ pub struct Terms {
     pub read_down_to: Option<Timestamp>,
     /// Blocks that a piece finds are handed back unread, for the coordinator to weigh against the scan limit.
     pub is_near_scan_limit: bool,
+    /// The job's list of sources, if it only names that. Between nodes it goes as a large job does.
+    #[serde(skip)]
+    pub sources: Option<Bytes>,
 }
 
 impl Terms {
@@ -92,6 +95,14 @@ pub struct SegmentView {
 }
 
 impl Task {
+    /// For a worker process, which can fetch nothing.
+    pub fn with_sources_in_job(mut self) -> Self {
+        if let Some(sources) = self.terms.sources.take() {
+            self.terms.job = [&self.terms.job[..], &sources].concat().into();
+        }
+        self
+    }
+
     pub fn new(
         terms: Terms,
         pieces: Vec<Piece>,

@@ -202,12 +202,19 @@ impl Searcher {
             index: plans.join("\n"),
             must_scan: question.must_scan,
             counted_from_index: selection.is_counted_from_index,
-            sources: selection.sources.values().map(|source| source.name.to_string()).collect(),
+            sources: selection.sources.iter().map(|(_, source)| source.name.to_string()).collect(),
             segments_pruned: if selection.confined { 0 } else { pruned as u64 },
             lookups: if selection.confined { 0 } else { question.lookups(&selection) as u64 },
             cost: question.cost(&selection, self.local.neighbours().cores),
             hints: Vec::new(),
         })
+    }
+
+    /// Whether the logs that a query would scan are known to be so few. Unlike an explanation, it makes no request, and takes
+    /// no longer in a large estate.
+    pub async fn covers_at_most(&self, mut request: SearchRequest, bytes: u64) -> Result<bool, SearchError> {
+        self.assume_values(&mut request).await?;
+        Ok(self.question(request).await?.0.select(self.local.catalog.latest())?.covers_at_most(bytes))
     }
 
     /// Those of the whole cluster, or only of one principal.

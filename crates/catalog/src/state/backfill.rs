@@ -1,16 +1,13 @@
 //! Whether a source may have old files that are still unread. The lag tells of files that have just landed, but these
 //! can take weeks, and until then an answer without a line proves nothing.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use spoor_model::{Seq, Source, TimeRange, Timestamp};
 
 use super::file::ZONES_AHEAD;
-use super::{Command, Register, RegisterUpdate, Snapshot};
+use super::roster::BACKFILLS;
+use super::{Command, RegisterUpdate, Snapshot};
 use crate::codec;
-
-const REGISTERS: &str = "backfill/";
 
 /// A register's value, since format 6. It stays once it has ended, for the later pages of a search that began before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +27,7 @@ impl Backfill {
 
     /// By name, because it is written before the source has an ID.
     pub fn register_name(source_name: &str) -> String {
-        format!("{REGISTERS}{source_name}")
+        format!("{BACKFILLS}{source_name}")
     }
 
     /// `replaces` is the version of the register.
@@ -49,19 +46,7 @@ impl Snapshot {
 
     /// The times of the lines that its segments may lack for that reason.
     pub fn unbackfilled(&self, source: &Source) -> TimeRange {
-        self.unbackfilled_by(self.backfill(&source.name))
-    }
-
-    /// The same for each source that has any, by name, with no lookup for the thousands that have none.
-    pub fn all_unbackfilled(&self) -> BTreeMap<&str, TimeRange> {
-        let time = |it: &Register| self.unbackfilled_by(codec::decode(&it.value).ok().zip(Some(it.version)));
-        let all =
-            self.registers(REGISTERS).map(|(name, register)| (&name[REGISTERS.len()..], time(register)));
-        all.filter(|(_, time)| !time.is_empty()).collect()
-    }
-
-    fn unbackfilled_by(&self, backfill: Option<(Backfill, Seq)>) -> TimeRange {
-        match backfill {
+        match self.backfill(&source.name) {
             Some((it, set_by)) if (!it.has_ended || set_by > self.seq) && it != Backfill::NONE => {
                 TimeRange { from: Timestamp::MIN, to: it.landed_by.plus(ZONES_AHEAD) }
             }

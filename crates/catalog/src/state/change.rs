@@ -133,10 +133,8 @@ impl Snapshot {
                 self.sources_added = self.sources_added.max(state.source.id.0);
                 self.put_source(*state);
             }
-            Change::PutFirstTotals(id, totals) => self.sources.get_mut(&id)?.totals = totals.into(),
-            Change::PutTotals(id, totals) => {
-                self.sources.get_mut(&id)?.totals = codec::decode_grown(&totals).ok()?
-            }
+            Change::PutFirstTotals(id, totals) => self.put_totals(id, totals.into())?,
+            Change::PutTotals(id, totals) => self.put_totals(id, codec::decode_grown(&totals).ok()?)?,
             Change::RemoveSource(id) => self.remove_source(id),
             Change::AddSegment { meta, hidden } => {
                 let hidden_since = vec![seq; hidden.len()];
@@ -157,9 +155,9 @@ impl Snapshot {
                 self.retire(Retired { seq, at, kind: ObjectKind::Segment, objects, segment });
             }
             Change::PutRegister { name, value, blobs } => {
-                self.registers.insert_mut(name, Register { version: seq, value, blobs });
+                self.put_register(name, Register { version: seq, value, blobs });
             }
-            Change::RemoveRegister(name) => _ = self.registers.remove_mut(&name),
+            Change::RemoveRegister(name) => self.drop_register(&name),
             Change::RetireBlobs(objects) => {
                 self.retire(Retired { seq, at, kind: ObjectKind::Blob, objects, segment: None });
             }

@@ -53,11 +53,11 @@ impl Snapshot {
     }
 
     pub(crate) fn set_register(&mut self, name: &str, value: Bytes) {
-        self.registers.insert_mut(name.into(), Register { version: self.seq, value, blobs: Vec::new() });
+        self.put_register(name.into(), Register { version: self.seq, value, blobs: Vec::new() });
     }
 
     pub(crate) fn remove_register(&mut self, name: &str) {
-        self.registers.remove_mut(name);
+        self.drop_register(name);
     }
 
     /// The restores that led here, oldest first. Each has a random number, and the last batch of alerts before
@@ -87,7 +87,7 @@ impl Snapshot {
         if kind == ObjectKind::Blob {
             let broken = self.registers(ROUTER_REGISTERS).filter(|(_, it)| !it.blobs.iter().all(&is_stored));
             let names = Vec::from_iter(broken.map(|(name, _)| name.to_owned()));
-            return names.iter().for_each(|name| _ = self.registers.remove_mut(name));
+            return names.iter().for_each(|name| self.drop_register(name));
         }
         for segment in self.segments_lacking(is_stored) {
             let (meta, damaged) = (segment.meta_once_lost().into(), Some(Segment::LOST.into()));

@@ -8,9 +8,10 @@ use rpds::RedBlackTreeMapSync as Map;
 use serde::{Deserialize, Serialize};
 use spoor_model::{FileId, ObjectId, ObjectKind, SegmentId, SegmentMeta, Seq, SourceId, Timestamp};
 
-use super::SourceState;
+use super::roster::{Roster, SourcesStamp};
 use super::segment_changes::SegmentChanges;
 use super::source_index::{LazySourceIndex, SourceIndex};
+use super::{SourceState, SourceTotals};
 
 /// Immutable. Successive snapshots share all that did not change, so they are cheap to derive and keep.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +31,8 @@ pub struct Snapshot {
     pub(super) forgotten_through: Seq,
     #[serde(skip)]
     pub(super) segment_changes: SegmentChanges,
+    #[serde(skip)]
+    pub(super) roster: Roster,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +84,21 @@ impl Snapshot {
         self.sources.values()
     }
 
+    pub fn sources_stamp(&self) -> &SourcesStamp {
+        &self.roster.stamp
+    }
+
+    /// All that may owe an answer a gap or a warning, other than for their retention. In order of ID.
+    pub fn unusual_sources(&self) -> impl Iterator<Item = &SourceState> + Clone {
+        let find = || {
+            let is_unusual = |it: &&SourceState| !it.is_usual() || !self.unbackfilled(&it.source).is_empty();
+            Vec::from_iter(self.sources().filter(is_unusual).map(|it| it.source.id))
+        };
+        let known = self.roster.unusual.get_or_init(find);
+        debug_assert!(find().iter().all(|id| known.binary_search(id).is_ok()), "a change went unnoted");
+        known.iter().filter_map(|id| self.source(*id))
+    }
+
     pub(super) fn put_source(&mut self, state: SourceState) {
         let is_in_place = |old: &SourceState| {
             (&old.source.url, &old.source.name) == (&state.source.url, &state.source.name)
@@ -89,11 +107,28 @@ impl Snapshot {
         if !old.is_some_and(is_in_place) {
             self.source_index.replace(old.map(|old| &old.source), Some(&state.source));
         }
+        self.roster.note_source(old, Some(&state));
         self.sources.insert_mut(state.source.id, state);
+    }
+
+    pub(super) fn put_totals(&mut self, id: SourceId, totals: SourceTotals) -> Option<()> {
+        self.put_source(SourceState { totals, ..self.source(id)?.clone() });
+        Some(())
+    }
+
+    pub(super) fn put_register(&mut self, name: String, register: Register) {
+        self.roster.note_register(&name);
+        self.registers.insert_mut(name, register);
+    }
+
+    pub(super) fn drop_register(&mut self, name: &str) {
+        self.roster.note_register(name);
+        self.registers.remove_mut(name);
     }
 
     pub(super) fn remove_source(&mut self, id: SourceId) {
         self.source_index.replace(self.sources.get(&id).map(|old| &old.source), None);
+        self.roster.note_source(self.sources.get(&id), None);
         self.sources.remove_mut(&id);
     }
 
@@ -125,12 +160,17 @@ impl Snapshot {
 
     /// For a reader who may know only of these. Segments and registers are shared between sources, and stay.
     pub fn with_sources(&self, is_kept: impl Fn(&spoor_model::Source) -> bool) -> Self {
-        // Or the view might build it from its own sources, for all who share it.
-        self.source_index();
+        self.without_sources(
+            self.sources().map(|state| &state.source).filter(|it| !is_kept(it)).map(|it| it.id),
+        )
+    }
+
+    pub fn without_sources(&self, hidden: impl IntoIterator<Item = SourceId>) -> Self {
+        // Or the view might build them from its own sources, for all who share them.
+        _ = (self.source_index(), self.unusual_sources());
         let mut kept = self.clone();
-        for state in self.sources().filter(|state| !is_kept(&state.source)) {
-            kept.sources.remove_mut(&state.source.id);
-        }
+        kept.roster.note_view();
+        hidden.into_iter().for_each(|id| _ = kept.sources.remove_mut(&id));
         kept
     }
 
@@ -206,7 +246,9 @@ impl Snapshot {
             .filter(|segment| segment.added <= seq)
             .map(|segment| (segment.meta.id, segment.as_of(seq)))
             .collect();
-        Some(Self { seq, segments, segment_changes: SegmentChanges::default(), ..self.clone() })
+        let mut rewound = Self { seq, segments, segment_changes: SegmentChanges::default(), ..self.clone() };
+        rewound.roster.forget_unusual();
+        Some(rewound)
     }
 }
 

@@ -8,7 +8,7 @@ use spoor_catalog::{Catalog, CatalogError, Declined, Ledger, Member, Pin, Releas
 use spoor_model::SourceId;
 use spoor_search::SearchRequest;
 
-use super::{Caller, Role};
+use super::{AUDIT_SOURCE, Caller, Role};
 use crate::error::ApiError;
 use crate::names::fits;
 
@@ -18,7 +18,11 @@ pub(crate) const SOURCE_PATTERNS_MAX: usize = 100;
 pub(crate) struct Views(Catalog);
 
 fn view(snapshot: &Snapshot, caller: &Caller) -> Arc<Snapshot> {
-    Arc::new(snapshot.with_sources(|source| caller.may_read(&source.name)))
+    let audit = snapshot.source_named(AUDIT_SOURCE).filter(|_| !caller.may_read(AUDIT_SOURCE));
+    Arc::new(match caller.sources {
+        None => snapshot.without_sources(audit.map(|state| state.source.id)),
+        Some(_) => snapshot.with_sources(|source| caller.may_read(&source.name)),
+    })
 }
 
 impl Views {

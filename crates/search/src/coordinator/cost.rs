@@ -19,6 +19,17 @@ const DOLLARS_PER_REQUEST: f64 = 0.40e-6;
 /// A scan's request for log bytes, which comes with one for their sidecars.
 const COMPRESSED_BYTES_PER_REQUEST: u64 = 1 << 20;
 
+impl Selection {
+    /// By its sources' totals, or by its segments unless those are secret.
+    pub fn covers_at_most(&self, bytes: u64) -> bool {
+        let fit = |mut sizes: &mut dyn Iterator<Item = u64>| {
+            (&mut sizes).try_fold(bytes, u64::checked_sub).is_some()
+        };
+        fit(&mut self.sources.keys().filter_map(|id| Some(self.snapshot.source(*id)?.totals.log_bytes)))
+            || !self.confined && fit(&mut self.segments.iter().map(|it| it.meta.log_bytes))
+    }
+}
+
 impl Question {
     pub fn cost(&self, selection: &Selection, cores: usize) -> Cost {
         self.cost_of(selection, |_| true, cores)

@@ -46,9 +46,9 @@ pub struct Coverage {
 impl Coverage {
     /// The gaps that the catalog already knows of, and those that it knew of at the first page.
     pub fn new(selection: &Selection, cursor: Option<&Cursor>) -> Self {
-        let (mut coverage, unbackfilled) = (Self::default(), selection.snapshot.all_unbackfilled());
-        for (&id, source) in selection.sources.iter() {
-            let Some(state) = selection.snapshot.source(id) else { continue };
+        let mut coverage = Self::default();
+        for state in selection.unusual_sources() {
+            let (id, source) = (state.source.id, &selection.sources[&state.source.id]);
             if let Some((time, reason)) = state.gap() {
                 coverage.add_gap(
                     id,
@@ -63,15 +63,17 @@ impl Coverage {
             } else if state.dividing_since.is_some() && selection.sources.len() > 1 {
                 coverage.add_gap(id, source.time, DIVIDING);
             }
-            if let Some(time) = unbackfilled.get(&*source.name) {
-                coverage.add_gap(id, time.intersect(source.time), BACKFILL);
-            }
+            coverage.add_gap(
+                id,
+                selection.snapshot.unbackfilled(&state.source).intersect(source.time),
+                BACKFILL,
+            );
             let unrestored = state.unrestored(selection.snapshot.seq());
             coverage.add_gap(id, unrestored.intersect(selection.time), RESTORING);
-            // Any other range that reaches past the retention gets a warning: every search of all time does.
-            if selection.asked_to <= state.searchable_from() {
-                coverage.add_gap(id, selection.time, EXPIRED);
-            }
+        }
+        // Any other range that reaches past the retention gets a warning: every search of all time does.
+        for &(id, _) in selection.bounds().iter().filter(|(_, bound)| selection.asked_to <= *bound) {
+            coverage.add_gap(id, selection.time, EXPIRED);
         }
         for &(id, time) in cursor.iter().flat_map(|it| &it.carried.gaps) {
             if !coverage.ranges().any(|(source, known)| source == id && known.covers(time)) {
@@ -114,21 +116,25 @@ impl Coverage {
 
     /// What retention has taken from the query's range. Whoever is shown lines of all time sees where they end.
     pub fn retention_warnings(selection: &Selection, has_shown_lines: bool) -> Vec<String> {
-        let Selection { time, snapshot, sources, .. } = selection;
+        let time = selection.time;
         if has_shown_lines && time.from == Timestamp::MIN {
             return Vec::new();
         }
-        let (mut expired, mut once_expired) = (Vec::new(), Vec::new());
-        for state in sources.keys().filter_map(|id| snapshot.source(*id)) {
-            let (name, bound) = (&state.source.name, state.searchable_from());
-            let former = state.once_retained_from.filter(|former| time.from.max(bound) < *former);
-            expired.extend((time.from < bound).then(|| format!("{name} before {bound}")));
-            once_expired.extend(former.map(|former| format!("{name} before {former}")));
-        }
-        let warn = |(what, sources): (&str, Vec<String>)| match sources.len() {
-            0 => None,
-            1..=MOST_SOURCES_NAMED => Some(format!("{what}: {}.", sources.join(", "))),
-            all => Some(format!("{what}: {}, of {all} sources.", sources[..MOST_SOURCES_NAMED].join(", "))),
+        let expired = selection.bounds().iter().copied().filter(|(_, bound)| time.from < *bound).collect();
+        let once_expired = selection.unusual_sources().filter_map(|state| {
+            let former = state.once_retained_from.filter(|it| time.from.max(state.searchable_from()) < *it);
+            Some((state.source.id, former?))
+        });
+        let once_expired = once_expired.collect();
+        let warn = |(what, bounds): (&str, Vec<(SourceId, Timestamp)>)| {
+            let first = bounds.iter().take(MOST_SOURCES_NAMED);
+            let named =
+                Vec::from_iter(first.map(|(id, bound)| format!("{} before {bound}", selection.name(*id))));
+            match bounds.len() {
+                0 => None,
+                1..=MOST_SOURCES_NAMED => Some(format!("{what}: {}.", named.join(", "))),
+                all => Some(format!("{what}: {}, of {all} sources.", named.join(", "))),
+            }
         };
         let lists = [
             ("Lines that are past their retention were not searched", expired),
@@ -170,13 +176,7 @@ impl Coverage {
     /// A limit left out lines or rows that may be as new as `last`.
     pub fn note_limit(&mut self, selection: &Selection, last: Timestamp) {
         let rest = TimeRange { from: Timestamp::MIN, to: TimeRange::at(last).to };
-        let mut held = BTreeMap::new();
-        for meta in selection.segments.iter().map(|it| &it.meta).filter(|meta| meta.time.overlaps(rest)) {
-            for source in &meta.sources {
-                let time = held.entry(*source).or_insert(TimeRange::EMPTY);
-                *time = time.hull(meta.time);
-            }
-        }
+        let held = selection.segments.times_of_sources(rest);
         for (id, source) in selection.sources.iter() {
             let held = if selection.confined { Some(&TimeRange::ALL) } else { held.get(id) };
             // Lines that expire with their files may be all that is left.
@@ -240,7 +240,8 @@ fn for_each_gap(
     let unrebuilt = snapshot.segment(segment).map_or(Unrebuilt::ALL, |it| snapshot.unrebuilt(it));
     // The times of a segment or a zone may be those of a source that the caller may not see.
     let is_secret = selection.confined && sources.iter().any(|id| !selection.sources.contains_key(id));
-    for (id, source) in unrebuilt.sources_among(sources).filter_map(|id| selection.sources.get_key_value(id))
+    for (id, source) in
+        unrebuilt.sources_among(sources).filter_map(|id| Some((id, selection.sources.get(id)?)))
     {
         let gaps = unrebuilt.times(*id).map(|it| it.intersect(time).intersect(source.reach()));
         gaps.filter(|gap| !gap.is_empty())

@@ -15,7 +15,6 @@ use super::recall::{Found, Known, Recall};
 use super::routes::{Routes, Target, discard_router};
 use crate::filters::Verdicts;
 use crate::job::Goal;
-use crate::large_jobs::LargeJob;
 use crate::local_node::LocalNode;
 use crate::outcome::{Cause, Done, Outcome, PIECE_BYTES};
 use crate::piece::{LOOKUP_WEIGHT, Load, Piece, Work, cut, probe_weight};
@@ -120,13 +119,14 @@ impl Gather {
     async fn resume(mut self, recall: &Recall, known: &Known) -> Result<Self, SearchError> {
         let files = recall.files_intact(known, &self.question.index_url, &self.selection, &self.terms);
         let (snapshot, (intact, spent)) = tokio::try_join!(self.local.catalog.confirmed(), files.map(Ok))?;
-        let job = self.selection.job.clone();
+        let job = self.selection.job.bytes.clone();
         if snapshot.seq() != self.selection.snapshot.seq() {
             self = Self::without_probes(&self.local, &self.question, snapshot.clone())?;
         }
         self.spent_recalling = spent;
-        let holds = intact && known.applies_to(&snapshot) && self.selection.job == job;
-        let probed = self.selection.segments.only(|segment| !(holds && known.covers(segment)));
+        let holds = intact && known.applies_to(&snapshot) && self.selection.job.bytes == job;
+        let probed =
+            if holds { known.uncovered(&self.selection.segments) } else { self.selection.segments.clone() };
         self.add_probes(&probed);
         if holds {
             self.done.segments += (self.selection.segments.len() - probed.len()) as u64;
@@ -180,9 +180,10 @@ impl Gather {
             question: question.clone(),
             _pin: pin,
             terms: Terms {
-                job: selection.job.clone(),
-                large_job: LargeJob::of(&selection.job),
-                compiled_bytes: question.goal.compiled_bytes(&selection.job),
+                job: selection.job.bytes.clone(),
+                sources: selection.job.sources.clone(),
+                large_job: selection.job.large.clone(),
+                compiled_bytes: question.goal.compiled_bytes(&selection.job.bytes),
                 principal: question.principal.as_str().into(),
                 lane: question.lane,
                 hedging: question.tuning.hedging,
@@ -215,7 +216,7 @@ impl Gather {
 
     fn reconcile(mut self, snapshot: Arc<Snapshot>) -> Result<Self, SearchError> {
         let selection = self.question.select(snapshot.clone())?;
-        if selection.job != self.selection.job {
+        if selection.job.bytes != self.selection.job.bytes {
             return Self::new(&self.local, &self.question, snapshot);
         }
         self._pin = self.local.catalog.pin(&snapshot);

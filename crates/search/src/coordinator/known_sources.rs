@@ -1,74 +1,61 @@
 //! The sources of the latest jobs. There may be thousands, most hunts ask for all of them, and they seldom change.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use spoor_catalog::{Snapshot, SourceState};
-use spoor_model::{Seq, Source, SourceId, Timestamp};
+use spoor_catalog::{Snapshot, SourcesStamp};
+use spoor_model::{SourceId, TimeRange, Timestamp};
 
 use crate::SearchError;
 use crate::api::Scope;
-use crate::job::JobSource;
+use crate::job_sources::{AskedRange, JobSources, SourceList};
 
-pub type JobSources = Arc<BTreeMap<SourceId, JobSource>>;
+const SCOPES_KEPT: usize = 32;
 
-const SCOPES_KEPT: usize = 8;
+/// What a scope selects of some sources.
+pub struct Selected {
+    pub list: Arc<SourceList>,
+    /// None if the list is for all time, and so serves any range.
+    pub only_for: Option<AskedRange>,
+    /// Where retention lets each be searched from, of those that have a bound.
+    pub bounds: Vec<(SourceId, Timestamp)>,
+}
+
+impl Selected {
+    pub fn within(&self, asked: AskedRange) -> JobSources {
+        JobSources::new(self.list.clone(), self.only_for.is_none().then_some(asked))
+    }
+}
 
 #[derive(Default)]
-pub struct KnownSources(Mutex<VecDeque<Arc<Known>>>);
-
-struct Known {
-    scope: Scope,
-    stamps: Vec<Stamp>,
-    sources: JobSources,
-}
-
-/// All that a job's sources take from a source's state, which changes with each of its files.
-struct Stamp(Arc<Source>, (Timestamp, Option<Timestamp>, Option<Seq>));
-
-impl Stamp {
-    fn bounds(state: &SourceState) -> (Timestamp, Option<Timestamp>, Option<Seq>) {
-        (state.retained_from, state.only_guesses_before, state.dividing_since)
-    }
-
-    fn fits(&self, state: &SourceState) -> bool {
-        (Arc::ptr_eq(&self.0, &state.source) || self.0 == state.source) && self.1 == Self::bounds(state)
-    }
-}
+pub struct KnownSources(Mutex<VecDeque<(Scope, SourcesStamp, Arc<Selected>)>>);
 
 impl KnownSources {
-    /// `select` must depend on nothing but the scope and the snapshot's sources.
+    /// `select` must depend on nothing but the scope, the range and what the snapshot's stamp stands for.
     pub fn get_or_select(
         &self,
-        scope: &Scope,
+        (scope, asked): (&Scope, AskedRange),
         snapshot: &Snapshot,
-        select: impl Fn() -> Result<JobSources, SearchError>,
-    ) -> Result<JobSources, SearchError> {
-        let known = self.0.lock().iter().find(|known| known.scope == *scope).cloned();
-        let known = match known.filter(|known| known.fits(snapshot)) {
-            Some(known) => {
-                debug_assert!(select().is_ok_and(|anew| anew == known.sources), "a stamp lacks something");
+        select: impl Fn() -> Result<Selected, SearchError>,
+    ) -> Result<Arc<Selected>, SearchError> {
+        let (scope, stamp) = (Scope { time: TimeRange::ALL, ..scope.clone() }, snapshot.sources_stamp());
+        // A burst waits for one selection.
+        let mut latest = self.0.lock();
+        let known =
+            latest.iter().position(|(other, ..)| *other == scope).and_then(|place| latest.remove(place));
+        let selected = match known {
+            Some((_, its, known)) if its == *stamp && known.only_for.is_none_or(|it| it == asked) => {
+                let is_same = |anew: Selected| {
+                    (anew.list.encoded(), &anew.bounds) == (known.list.encoded(), &known.bounds)
+                };
+                debug_assert!(select().is_ok_and(is_same), "the stamp lacks something");
                 known
             }
-            None => {
-                let stamps =
-                    snapshot.sources().map(|it| Stamp(it.source.clone(), Stamp::bounds(it))).collect();
-                Arc::new(Known { scope: scope.clone(), stamps, sources: select()? })
-            }
+            _ => Arc::new(select()?),
         };
-        let mut latest = self.0.lock();
-        latest.retain(|other| other.scope != *scope);
         latest.truncate(SCOPES_KEPT - 1);
-        latest.push_front(known.clone());
-        Ok(known.sources.clone())
-    }
-}
-
-impl Known {
-    fn fits(&self, snapshot: &Snapshot) -> bool {
-        let mut states = snapshot.sources();
-        self.stamps.iter().all(|stamp| states.next().is_some_and(|state| stamp.fits(state)))
-            && states.next().is_none()
+        latest.push_front((scope, stamp.clone(), selected.clone()));
+        Ok(selected)
     }
 }

@@ -49,7 +49,7 @@ pub async fn gaps(
     question: &Question,
     spent: &mut Stats,
 ) -> Vec<(SourceId, TimeRange, GapReason)> {
-    let states = selection.sources.keys().filter_map(|id| selection.snapshot.source(*id));
+    let states = selection.unusual_sources();
     let expired = |state: &SourceState| Some((state.source.id, state.reindexing.unredated()?, MISDATED));
     let mut gaps = Vec::from_iter(states.clone().filter_map(expired));
     let old = BTreeMap::from_iter(states.filter_map(|state| {

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use spoor_catalog::{Pin, SIXTH, Segment, Snapshot, SourceState};
 use spoor_model::names::rights_cover;
 use spoor_model::{FileId, SegmentMeta, SourceId, TimeRange, Timestamp};
@@ -13,10 +12,11 @@ use spoor_query::{
 };
 use spoor_segment::Plan;
 
-use super::known_sources::{JobSources, KnownSources};
+use super::known_sources::{KnownSources, Selected};
 use super::repeats;
 use crate::api::Scope;
-use crate::job::{Fields, Goal, Job, JobSource, LineGoal, single_address, takes_unread};
+use crate::job::{EncodedJob, Fields, Goal, Job, JobSource, LineGoal, single_address, takes_unread};
+use crate::job_sources::{AskedRange, JobSources, SourceList};
 use crate::local_node::LocalNode;
 use crate::origins::Origins;
 use crate::piece::{LOOKUP_WEIGHT, probe_weight};
@@ -80,6 +80,7 @@ pub struct Question {
 pub struct Selection {
     pub snapshot: Arc<Snapshot>,
     pub sources: JobSources,
+    selected: Arc<Selected>,
     /// The query's range, of which retention may leave a source less.
     pub time: TimeRange,
     /// Where that ended before a cursor narrowed it.
@@ -88,7 +89,7 @@ pub struct Selection {
     pub segments: Groups,
     /// Those that have lines in range, and nothing to probe.
     pub lost: Vec<Arc<SegmentMeta>>,
-    pub job: Bytes,
+    pub job: EncodedJob,
     pub is_counted_from_index: bool,
     /// The caller may see only some sources.
     pub confined: bool,
@@ -316,7 +317,11 @@ impl Question {
         }
     }
 
-    fn select_sources(&self, snapshot: &Snapshot, named: &Origins) -> Result<JobSources, SearchError> {
+    fn asked(&self) -> AskedRange {
+        AskedRange { time: self.scope.time, is_later_page: self.cursor.is_some() }
+    }
+
+    fn select_sources(&self, snapshot: &Snapshot, named: &Origins) -> Result<Selected, SearchError> {
         let mut states: Vec<&SourceState> = match &self.scope.sources {
             None => snapshot.sources().filter(|state| self.scope.is_default(&state.source.name)).collect(),
             Some(names) => {
@@ -350,11 +355,9 @@ impl Question {
                 .not_before
                 .get(&source.id)
                 .map_or(state.retained_from, |it| state.retained_from.max(*it));
-            let time = self.scope.time.intersect(TimeRange { from: bound, to: Timestamp::MAX });
-            let only_guesses = state.only_guesses_before.map(|to| time.intersect(TimeRange { to, ..time }));
-            // A range that ends before the bound is a gap as a whole, unless it is only what is left of a longer one.
-            let expired = self.scope.time.intersect(TimeRange { from: Timestamp::MIN, to: bound });
-            let has_expired = !expired.is_empty() && (!time.is_empty() || self.cursor.is_some());
+            let time = TimeRange { from: bound, to: Timestamp::MAX };
+            let only_guesses = state.only_guesses_before.map(|to| TimeRange { to, ..time });
+            let expired = TimeRange { from: Timestamp::MIN, to: bound };
             Some((
                 source.id,
                 JobSource {
@@ -365,22 +368,30 @@ impl Question {
                     only_guesses: only_guesses.filter(|it| !it.is_empty()),
                     ceded: Vec::new(),
                     filter,
-                    expired: has_expired.then_some(expired),
+                    expired: Some(expired).filter(|it| !it.is_empty()),
                 },
             ))
         };
         let mut sources: BTreeMap<_, _> = states.into_iter().filter_map(job_source).collect();
-        repeats::divide(snapshot, &mut sources);
-        Ok(Arc::new(sources))
+        let repeats = repeats::among(snapshot, &sources);
+        let only_for = (!repeats.is_empty()).then(|| self.asked());
+        if let Some(asked) = only_for {
+            sources.values_mut().for_each(|source| source.narrow(asked));
+            repeats::divide(&repeats, &mut sources);
+        }
+        let bound = |id: &SourceId| Some((*id, snapshot.source(*id)?.searchable_from()));
+        let bounds = sources.keys().filter_map(bound).filter(|(_, bound)| *bound > Timestamp::MIN).collect();
+        Ok(Selected { list: Arc::new(SourceList::new(sources)), only_for, bounds })
     }
 
     pub fn select(&self, snapshot: Arc<Snapshot>) -> Result<Selection, SearchError> {
         let [named, files] = Origins::by_source_and_by_file(&self.origins);
         let select = || self.select_sources(&snapshot, &named);
-        let sources = match named.are_all() && self.filter_of_source.is_none() && self.cursor.is_none() {
-            true => self.known_sources.get_or_select(&self.scope, &snapshot, select)?,
-            false => select()?,
+        let selected = match named.are_all() && self.filter_of_source.is_none() {
+            true => self.known_sources.get_or_select((&self.scope, self.asked()), &snapshot, select)?,
+            false => Arc::new(select()?),
         };
+        let sources = selected.within(self.asked());
         let (segments, lost) = self.select_segments(&snapshot, &sources);
         let mut job = Job {
             index_url: self.index_url.clone(),
@@ -393,10 +404,11 @@ impl Question {
         if let (false, Goal::Aggregate { counted_address, .. }) = (job.is_counted_by_index(), &mut job.goal) {
             *counted_address = None;
         }
-        let encoded = job.encode().into();
+        let encoded = job.encode();
         Ok(Selection {
             snapshot,
             sources: job.sources,
+            selected,
             time: self.scope.time,
             asked_to: self.asked_to,
             segments,
@@ -411,9 +423,9 @@ impl Question {
     fn select_segments(
         &self,
         snapshot: &Arc<Snapshot>,
-        sources: &BTreeMap<SourceId, JobSource>,
+        sources: &JobSources,
     ) -> (Groups, Vec<Arc<SegmentMeta>>) {
-        let wanted = |id| sources.get(&id).map_or(TimeRange::EMPTY, JobSource::reach);
+        let wanted = |id| sources.reach(id);
         let has_lines = |segment: &Segment| {
             let (meta, unrebuilt) = (&segment.meta, snapshot.unrebuilt(segment));
             let has_lines_of = |&id: &SourceId| {
@@ -423,14 +435,11 @@ impl Question {
         };
         let (mut selected, mut lost) = (Vec::new(), Vec::new());
         for group in self.groups.of(snapshot).groups().filter(|group| group.time.overlaps(self.scope.time)) {
-            if group.is_all_wanted(|id| wanted(id).intersect(self.scope.time)) {
-                selected.push(group.clone());
-                continue;
-            }
-            let group = group.only(has_lines);
-            let segments = group.members.iter().map(|member| &member.segment);
-            lost.extend(segments.filter(|segment| segment.is_lost()).map(|segment| segment.meta.clone()));
-            selected.push(group.only(|segment| !segment.is_lost()));
+            let odd = group.odd().filter(|segment| has_lines(segment));
+            lost.extend(odd.filter(|segment| segment.is_lost()).map(|segment| segment.meta.clone()));
+            selected.push(
+                group.select(self.scope.time, wanted, |segment| !segment.is_lost() && has_lines(segment)),
+            );
         }
         (selected.into_iter().collect(), lost)
     }
@@ -507,6 +516,16 @@ fn needs_no_lines(pipeline: &Pipeline) -> bool {
 }
 
 impl Selection {
+    /// Those of its sources that may owe it a gap or a warning, other than for their retention.
+    pub fn unusual_sources(&self) -> impl Iterator<Item = &SourceState> + Clone {
+        self.snapshot.unusual_sources().filter(|state| self.sources.contains_key(&state.source.id))
+    }
+
+    /// Where retention lets its sources be searched from, of those that have a bound.
+    pub fn bounds(&self) -> &[(SourceId, Timestamp)] {
+        &self.selected.bounds
+    }
+
     pub fn name(&self, source: SourceId) -> Arc<str> {
         self.sources.get(&source).map(|source| source.name.clone()).unwrap_or_default()
     }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use spoor_catalog::{Segment, Snapshot};
+use spoor_catalog::Snapshot;
 use spoor_model::{FileRef, Seq};
 use spoor_store::ReadCounters;
 use tokio::time::timeout;
@@ -21,6 +21,7 @@ use super::question::Selection;
 use crate::Stats;
 use crate::lines::BlockLines;
 use crate::protocol::{Lane, Terms};
+use crate::segment_groups::Groups;
 use crate::worker::Resident;
 
 const MEMORY_BYTES: u64 = 64 << 20;
@@ -56,7 +57,7 @@ impl Weighter<Bytes, Arc<Known>> for BySize {
 
 /// An answer that reads nothing would tell one user what another has hunted.
 fn key(principal: &str, selection: &Selection) -> Bytes {
-    [principal.as_bytes(), &selection.job].join(&0).into()
+    [principal.as_bytes(), &selection.job.bytes].join(&0).into()
 }
 
 impl Recall {
@@ -114,8 +115,8 @@ impl Known {
         self.seq <= snapshot.seq()
     }
 
-    pub fn covers(&self, segment: &Segment) -> bool {
-        segment.added <= self.seq
+    pub fn uncovered(&self, segments: &Groups) -> Groups {
+        segments.added_after(self.seq)
     }
 
     /// Lines of segments that were merged away are found again in their successors. A lost one no longer says which of

@@ -8,18 +8,21 @@ use spoor_model::{SourceId, TimeRange};
 
 use crate::job::JobSource;
 
-pub(super) fn divide(snapshot: &Snapshot, sources: &mut BTreeMap<SourceId, JobSource>) {
-    for pair @ Overlap { outer, inner } in snapshot.overlaps() {
-        if !sources.contains_key(&outer.source.id) || !sources.contains_key(&inner.source.id) {
-            continue;
-        }
+/// The pairs among the sources that have the same files.
+pub(super) fn among<'a>(snapshot: &'a Snapshot, sources: &BTreeMap<SourceId, JobSource>) -> Vec<Overlap<'a>> {
+    let is_repeat = |pair @ Overlap { outer, inner }: &Overlap<'_>| {
+        [outer, inner].iter().all(|it| sources.contains_key(&it.source.id))
+            && (pair.is_repeat()
+                || outer.dividing_since.is_some() && snapshot.handing_over_to(outer).is_none())
+    };
+    snapshot.overlaps().into_iter().filter(is_repeat).collect()
+}
+
+pub(super) fn divide(pairs: &[Overlap<'_>], sources: &mut BTreeMap<SourceId, JobSource>) {
+    for pair @ Overlap { outer, inner } in pairs {
         if !pair.is_repeat() {
             // It was one, and the outer source has yet to let go of the inner one's files. The answer is partial meanwhile.
-            if outer.dividing_since.is_some() && snapshot.handing_over_to(outer).is_none() {
-                sources
-                    .entry(outer.source.id)
-                    .and_modify(|job| job.ceded.push((pair.prefix(), TimeRange::ALL)));
-            }
+            sources.entry(outer.source.id).and_modify(|job| job.ceded.push((pair.prefix(), TimeRange::ALL)));
             continue;
         }
         // The inner source answers for what only it has kept.

@@ -32,13 +32,13 @@ impl Routes {
     pub fn plan(&mut self, question: &Question, segments: &Groups) -> (Vec<Piece>, Vec<SegmentId>) {
         let (mut pieces, mut unrouted) = (Vec::new(), Vec::new());
         for group in segments.groups() {
-            let wanted = group.members.len();
+            let wanted = group.len();
             let excerpt_of = |router: &Router| match question.goal {
                 _ if !question.tuning.routing || wanted < 2 || self.0.contains_key(&router.id()) => None,
                 Goal::Sweep(_) => Some(router.whole(wanted)),
                 _ => router.excerpt(&question.plans, wanted),
             };
-            if let Some(router) = &group.router
+            if let Some(router) = group.router()
                 && let Some(excerpt) = excerpt_of(router)
             {
                 pieces.push(Piece::new(
@@ -49,7 +49,7 @@ impl Routes {
                 ));
                 self.0.insert(router.id(), group.clone());
             } else {
-                unrouted.extend(group.members.iter().map(|member| member.id));
+                unrouted.extend(group.members().map(|member| member.id));
             }
         }
         (pieces, unrouted)
@@ -59,10 +59,8 @@ impl Routes {
     /// that were planned.
     pub fn leave_out(&mut self, segments: &Groups) {
         for left_out in segments.groups() {
-            if let Some(waiting) = left_out.router.as_ref().and_then(|router| self.0.get_mut(&router.id())) {
-                *waiting = waiting.only(|segment| {
-                    left_out.members.binary_search_by_key(&segment.meta.id, |it| it.id).is_err()
-                });
+            if let Some(waiting) = left_out.router().and_then(|router| self.0.get_mut(&router.id())) {
+                *waiting = waiting.only(|segment| left_out.member(segment.meta.id).is_none());
             }
         }
     }
@@ -70,26 +68,24 @@ impl Routes {
     /// The segments to probe now that a router has answered, and how many it has ruled out.
     pub fn answered(&mut self, router: ObjectId, named: &Named) -> (Vec<Target>, usize) {
         let Some(group) = self.0.remove(&router) else { return Default::default() };
-        let members = &group.members;
         let target = |&Member { id, position, .. }: &Member| {
             let plans = named.plans_of(position);
             (!plans.is_empty()).then_some((id, Some(plans)))
         };
-        let targets: Vec<Target> = match named.members().zip(group.router.as_ref()) {
+        let targets: Vec<Target> = match named.members().zip(group.router()) {
             // A router has thousands of members, and names a few.
             Some((positions, router)) => {
-                let wanted = |at| members.binary_search_by_key(router.members.get(at)?, |it| it.id).ok();
-                positions.filter_map(wanted).filter_map(|at| target(&members[at])).collect()
+                positions.filter_map(|at| group.member(*router.members.get(at)?)).filter_map(target).collect()
             }
-            None => members.iter().filter_map(target).collect(),
+            None => group.members().filter_map(target).collect(),
         };
-        let ruled_out = members.len() - targets.len();
+        let ruled_out = group.len() - targets.len();
         (targets, ruled_out)
     }
 
     /// All the segments that waited for a router that will not answer. None if `id` is no such router.
     pub fn unanswered(&mut self, id: ObjectId) -> Option<Vec<Target>> {
-        Some(self.0.remove(&id)?.members.iter().map(|member| (member.id, None)).collect())
+        Some(self.0.remove(&id)?.members().map(|member| (member.id, None)).collect())
     }
 }
 

@@ -261,7 +261,7 @@ impl<'a> Session<'a> {
         let uncovered = self.coverage.list(&self.gather.selection);
         let status = if uncovered.is_empty() { Status::Complete } else { Status::Partial };
         let selection = &self.gather.selection;
-        let states = selection.sources.keys().filter_map(|id| selection.snapshot.source(*id));
+        let states = selection.unusual_sources();
         let kept = states.clone().filter(|state| state.totals.files_kept > 0).map(|state| {
             format!(
                 "{} of the files of {} could not be indexed again, and were searched as they were first read; \

@@ -28,7 +28,7 @@ pub async fn gaps(
     question: &Question,
 ) -> Vec<(SourceId, TimeRange, GapReason)> {
     let (mut gaps, mut most_harmless) = (Vec::new(), None);
-    for state in selection.sources.keys().filter_map(|&id| selection.snapshot.source(id)) {
+    for state in selection.unusual_sources() {
         let (id, totals) = (state.source.id, state.totals);
         // The files of an earlier release are listed by the migration.
         let has_unlisted = !state.is_migrated && totals.records_read_in_part > 0;

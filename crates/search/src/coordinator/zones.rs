@@ -14,7 +14,7 @@ const MOST_SOURCES_NAMED: usize = 10;
 
 pub fn warning(selection: &Selection) -> Option<String> {
     let asked = TimeRange { to: selection.asked_to, ..selection.time };
-    let states = selection.sources.keys().filter_map(|id| selection.snapshot.source(*id));
+    let states = selection.unusual_sources();
     let names = Vec::from_iter(states.filter(|it| may_miss(it, asked)).map(|it| it.source.name.as_str()));
     let more = names.len().saturating_sub(MOST_SOURCES_NAMED);
     let more_names = if more > 0 { format!(" and {more} more") } else { String::new() };

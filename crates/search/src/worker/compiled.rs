@@ -12,6 +12,7 @@ use spoor_segment::Plan;
 use spoor_store::ReadCounters;
 
 use crate::job::{Goal, Job, single_address};
+use crate::protocol::Terms;
 
 pub struct Compiled {
     encoded: Bytes,
@@ -43,20 +44,24 @@ impl CompiledJobs {
         Arc::new(Self { latest: Mutex::default(), most })
     }
 
-    pub fn get(&self, encoded: &Bytes) -> Result<Arc<Compiled>, String> {
+    pub fn get(&self, terms: &Terms) -> Result<Arc<Compiled>, String> {
         let mut latest = self.latest.lock();
-        let known = latest.iter().position(|it| it.encoded == encoded).and_then(|place| latest.remove(place));
+        let known =
+            latest.iter().position(|it| it.encoded == terms.job).and_then(|place| latest.remove(place));
+        let compiled = known.map_or_else(|| Compiled::new(terms, &latest).map(Arc::new), Ok)?;
         latest.truncate(self.most - 1);
-        let compiled = known.map_or_else(|| Compiled::new(encoded.clone()).map(Arc::new), Ok)?;
         latest.push_front(compiled.clone());
         Ok(compiled)
     }
 }
 
 impl Compiled {
-    fn new(encoded: Bytes) -> Result<Self, String> {
-        let job = Job::decode(&encoded)
-            .map_err(|error| format!("a worker cannot read the query; is it of another version? {error}"))?;
+    fn new(terms: &Terms, others: &VecDeque<Arc<Self>>) -> Result<Self, String> {
+        let (encoded, mut lists) = (terms.job.clone(), others.iter().map(|it| &it.job.sources.list));
+        let job = Job::decode(&encoded, terms.sources.as_ref(), |digest| {
+            lists.find(|it| it.is(digest)).cloned()
+        })
+        .map_err(|error| format!("a worker cannot read the query; is it of another version? {error}"))?;
         Ok(Self {
             encoded,
             job,

@@ -195,7 +195,7 @@ impl Pool {
         let is_reusable = task.pieces.iter().all(|piece| piece.appetite() == 0);
         let has_large_job = task.terms.compiled_bytes > 0;
         let (order, idle, mut spent) =
-            (Order::Run(task.into(), window), &self.lane(lane).idle, Stats::default());
+            (Order::Run(task.with_sources_in_job().into(), window), &self.lane(lane).idle, Stats::default());
         loop {
             let mut worker = match idle.take(wave) {
                 Some(worker) => worker,

@@ -49,7 +49,7 @@ impl SliceRunner {
             Host::Node(slot) => (Some(slot), None),
             Host::Process(window) => (None, window),
         };
-        let compiled = match self.jobs.get(&task.terms.job) {
+        let compiled = match self.jobs.get(&task.terms) {
             Ok(compiled) => compiled,
             Err(refusal) => {
                 return (Outcome { refusal: Some(refusal), ..Outcome::default() }, Stats::default());

@@ -279,6 +279,25 @@ async fn a_long_list_of_indicators_does_not_travel_with_every_slice() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_long_list_of_sources_reaches_each_node_once_whatever_the_hunts_and_their_ranges() {
+    for mut rig in [Rig::new(3).await, Rig::with_own_reads(3).await] {
+        futures::future::join_all((0..1000).map(async |n| rig.add_source(&format!("{n:040}")).await)).await;
+        rig.commit(Command::Retain { source: rig.source("web"), from: at(300) }).await;
+        for round in 0..6 {
+            // Files that land leave the list as it is.
+            crate::routers::publish(&mut rig, 400 * round..400 * (round + 1)).await;
+            let (from, user) = (100 * round as i64, format!("user{round}x"));
+            let is_kept = |it: &Entry| it.second >= if it.source == "web" { from.max(300) } else { from };
+            let answer = rig.search(SearchRequest { from: Some(at(from)), ..request(&user) }).await;
+            answer.assert_exact(&scan(&rig.entries, |it| it.user == user && is_kept(it)));
+        }
+        let sent: Vec<_> = rig.nodes.iter().flat_map(|node| node.calls.lock().clone()).collect();
+        let count = |name| sent.iter().filter(|(service, _)| service.starts_with(name)).count();
+        assert!((1..=2).contains(&count("search.job")) && count("search.slice") > 6);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn context_gives_a_files_neighbouring_lines_whatever_their_times() {
     let mut rig = Rig::new(1).await;
     rig.publish(vec![vec![file(0, 200, 0..100_000), file(2, 200, 0..100_000)]]).await;
