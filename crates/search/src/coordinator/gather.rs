@@ -260,7 +260,7 @@ impl Gather {
         }
     }
 
-    fn follow_filters(&mut self, Verdicts { ruled_out, may_match, unfiltered }: Verdicts) {
+    fn follow_filters(&mut self, Verdicts { ruled_out, may_match, unfiltered, .. }: Verdicts) {
         self.done.segments += ruled_out.len() as u64;
         self.unfiltered_weight += unfiltered.len() as u64 * self.question.probe_weight;
         self.probe(may_match.into_iter().chain(unfiltered).map(|id| (id, None)).collect());

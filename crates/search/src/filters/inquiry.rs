@@ -1,7 +1,7 @@
 //! One query's questions to the keepers.
 //!
 //! A keeper is late when the cluster is busy, and probing in its place would make the cluster busier. So a late keeper is
-//! waited for, while the next in rank is asked to stand in: the filters that it builds serve every hunt. A segment is
+//! waited for, as is one whose reads are late, while the next in rank is asked to stand in: the filters that it builds serve every hunt. A segment is
 //! probed only when no living keeper may yet rule it out.
 
 use std::collections::BTreeMap;
@@ -48,6 +48,8 @@ struct Open {
     is_young: bool,
     unasked: Vec<usize>,
     awaited: Vec<usize>,
+    /// The awaited that have called it overdue.
+    overdue: Vec<usize>,
 }
 
 impl Inquiry {
@@ -61,7 +63,10 @@ impl Inquiry {
     ) -> Self {
         let open = |&Segment { ref meta, added, .. }| {
             let (is_young, unasked) = (added + YOUNG_COMMITS > seq, keepers.ranked(meta.id));
-            (meta.id, Open { meta: meta.clone(), is_young, unasked, awaited: Vec::new() })
+            (
+                meta.id,
+                Open { meta: meta.clone(), is_young, unasked, awaited: Vec::new(), overdue: Vec::new() },
+            )
         };
         let mut ticks = interval_at(Instant::now() + TICK, TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -112,14 +117,18 @@ impl Inquiry {
         let standings = Vec::from_iter(self.keepers.iter().zip(self.has_failed).map(standing));
         let (mut requests, mut unfiltered) = (BTreeMap::<_, FilterRequest>::new(), Vec::new());
         for (&id, open) in &mut self.open {
-            let awaited = open.awaited.iter().map(|&it| standings[it]).min().unwrap_or(Standing::Dead);
+            let standing = |it: &usize| match open.overdue.contains(it) {
+                true => standings[*it].max(Standing::Out),
+                false => standings[*it],
+            };
+            let awaited = open.awaited.iter().map(standing).min().unwrap_or(Standing::Dead);
             let best = open.unasked.iter().copied().enumerate().min_by_key(|&(_, it)| standings[it]);
             match best.filter(|&(_, it)| standings[it] < awaited) {
                 Some((rank, keeper)) => {
                     let request =
                         requests.entry(keeper).or_insert_with(|| FilterRequest::new(self.sought.clone()));
                     request.segments.push(id);
-                    let is_its_own = rank == 0 && open.awaited.is_empty();
+                    let is_its_own = rank == 0 && open.unasked.len() == self.keepers.len();
                     request.introduced.extend((open.is_young || !is_its_own).then(|| open.meta.clone()));
                     open.awaited.push(open.unasked.remove(rank));
                 }
@@ -137,10 +146,16 @@ impl Inquiry {
 
     /// Gives what is news, and final.
     fn hear(&mut self, keeper: usize, mut verdicts: Verdicts) -> Verdicts {
+        for id in std::mem::take(&mut verdicts.overdue) {
+            self.open.entry(id).and_modify(|open| open.overdue.push(keeper));
+        }
         for id in std::mem::take(&mut verdicts.unfiltered) {
-            if let Some(open) = self.open.get_mut(&id) {
-                open.awaited.retain(|it| *it != keeper);
-                open.unasked.clear();
+            let Some(Open { unasked, awaited, overdue, .. }) = self.open.get_mut(&id) else { continue };
+            awaited.retain(|it| *it != keeper);
+            // A sound keeper that builds no filter has the last word.
+            if !overdue.contains(&keeper) {
+                unasked.clear();
+                awaited.retain(|it| !overdue.contains(it));
             }
         }
         verdicts.ruled_out.retain(|id| self.open.remove(id).is_some());

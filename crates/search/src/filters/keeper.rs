@@ -16,7 +16,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::placement::{Keepers, gets_filter};
-use super::stock::Stock;
+use super::stock::{QUICK_BUILD, Stock};
 use crate::metrics::FilterTotals;
 use crate::segment_groups::KnownGroups;
 use crate::worker::Opener;
@@ -45,6 +45,16 @@ pub struct Verdicts {
     pub ruled_out: Vec<SegmentId>,
     pub may_match: Vec<SegmentId>,
     pub unfiltered: Vec<SegmentId>,
+    /// Its reads of these seem to hang, so another keeper should stand in. It still gives each a verdict if it can.
+    pub overdue: Vec<SegmentId>,
+}
+
+/// What is left of a request.
+struct Asked {
+    sought: SoughtKeys,
+    /// Each with whether it has been called overdue.
+    open: Vec<(SegmentId, bool)>,
+    built: watch::Receiver<()>,
 }
 
 pub struct Keeper {
@@ -63,9 +73,9 @@ impl Keeper {
         Self { budget, stock, asked, built, reads, ruled_out }
     }
 
-    /// What it knows at once, and then what the filters say that are as good as built.
+    /// What it knows at once, and then what the filters say that are as good as built, or that those are overdue.
     pub fn answer(self: Arc<Self>, request: FilterRequest) -> impl Stream<Item = Verdicts> + use<> {
-        let (FilterRequest { sought, mut segments, introduced }, now) = (request, Instant::now());
+        let (FilterRequest { sought, segments, introduced }, now) = (request, Instant::now());
         {
             let mut stock = self.stock.lock();
             let stock = stock.get_or_insert_with(|| Stock::new(self.budget, now));
@@ -74,42 +84,48 @@ impl Keeper {
             stock.start_due(now);
         }
         self.asked.notify_one();
-        let (mut known, mut built) = (Verdicts::default(), self.built.subscribe());
-        let mut deadline = self.judge(&sought, &mut segments, &mut known);
-        let has_rest = deadline.is_some();
-        let rest = async move {
-            let mut rest = Verdicts::default();
-            while let Some(until) = deadline {
-                _ = timeout_at(until, built.changed()).await;
-                deadline = self.judge(&sought, &mut segments, &mut rest);
+        let open = Vec::from_iter(segments.into_iter().map(|id| (id, false)));
+        let (mut asked, mut known) =
+            (Asked { sought, open, built: self.built.subscribe() }, Verdicts::default());
+        let wake = self.judge(&mut asked, &mut known);
+        let rest = stream::unfold((self, asked, wake), async |(keeper, mut asked, mut wake)| {
+            let mut news = Verdicts::default();
+            wake?;
+            while let Some(at) = wake.filter(|_| news.overdue.is_empty()) {
+                _ = timeout_at(at, asked.built.changed()).await;
+                wake = keeper.judge(&mut asked, &mut news);
             }
-            rest
-        };
-        stream::iter([known]).chain(stream::once(rest).take(has_rest.into()))
+            Some((news, (keeper, asked, wake)))
+        });
+        stream::iter([known]).chain(rest)
     }
 
-    /// Leaves those segments whose filters are worth waiting for, and says until when.
-    fn judge(
-        &self,
-        sought: &SoughtKeys,
-        segments: &mut Vec<SegmentId>,
-        into: &mut Verdicts,
-    ) -> Option<Instant> {
-        let (stock, known) = (self.stock.lock(), into.ruled_out.len());
-        let deadline = stock.as_ref().and_then(Stock::builds_awaited_until).filter(|it| Instant::now() < *it);
-        segments.retain(|&id| {
-            match stock.as_ref().and_then(|it| it.filter(id)) {
-                Some(filter) if filter.may_match(sought) => into.may_match.push(id),
-                Some(_) => into.ruled_out.push(id),
-                None if deadline.is_some() && stock.as_ref().is_some_and(|it| it.is_awaited(id)) => {
-                    return true;
-                }
-                None => into.unfiltered.push(id),
+    /// Leaves open the segments whose filters are worth waiting for, and says when to look at them again at the latest.
+    fn judge(&self, Asked { sought, open, .. }: &mut Asked, into: &mut Verdicts) -> Option<Instant> {
+        let (stock, known, now) = (self.stock.lock(), into.ruled_out.len(), Instant::now());
+        let Some(stock) = stock.as_ref() else {
+            into.unfiltered.extend(open.drain(..).map(|(id, _)| id));
+            return None;
+        };
+        let (stuck_at, mut wake) = (stock.stuck_at(), now + QUICK_BUILD);
+        open.retain_mut(|(id, is_overdue)| {
+            if let Some(filter) = stock.filter(*id) {
+                if filter.may_match(sought) { &mut into.may_match } else { &mut into.ruled_out }.push(*id);
+                return false;
             }
-            false
+            match stuck_at.into_iter().chain(stock.overdue_at(*id)).min().filter(|_| !*is_overdue) {
+                Some(at) if at <= now => {
+                    *is_overdue = true;
+                    into.overdue.push(*id);
+                }
+                Some(at) => wake = wake.min(at),
+                None => {}
+            }
+            into.unfiltered.extend((!stock.is_awaited(*id)).then_some(*id));
+            stock.is_awaited(*id)
         });
         self.ruled_out.fetch_add((into.ruled_out.len() - known) as u64, Relaxed);
-        deadline.filter(|_| !segments.is_empty())
+        (!open.is_empty()).then_some(wake)
     }
 
     pub fn totals(&self) -> FilterTotals {
@@ -160,7 +176,7 @@ impl Keeper {
                     // The probes that follow meet the same fault, and report it.
                     let filter = built.inspect_err(|error| tracing::debug!(%id, %error, "a segment gets no filter"));
                     if let Some(stock) = self.stock.lock().as_mut() {
-                        stock.finish(id, filter.ok());
+                        stock.finish(id, filter.ok(), Instant::now());
                     }
                     self.built.send_replace(());
                 }

@@ -19,11 +19,13 @@ const READ_BYTES_PER_PROBE: u64 = 256 << 10;
 const EARNINGS_PER_SECOND_MAX: f64 = 1024.0;
 /// Enough for the largest filter, or to stand in for another keeper. It is all that is spent in vain once hunts stop.
 const CREDIT_MAX: f64 = 1024.0;
-const BUILDS_AT_ONCE: usize = 32;
+/// Hunts wait for the quick ones however slow the store is, so those must not queue.
+const BUILDS_AT_ONCE: usize = 256;
+const LONG_BUILDS_AT_ONCE: usize = 32;
 /// Building such a filter takes about as long as a probe, so hunts wait for it.
 const QUICK_READ_BYTES: u64 = 2 << 20;
-/// While any such build has taken longer, the keeper's reads may hang, and none is waited for.
-const QUICK_BUILD: Duration = Duration::from_millis(250);
+/// For each such share of a build. One that takes this much longer than the builds before it may hang.
+pub const QUICK_BUILD: Duration = Duration::from_millis(250);
 /// Hunts that began just before a merge still ask about its inputs.
 const LINGER: Duration = Duration::from_secs(1);
 
@@ -31,6 +33,8 @@ enum State<F> {
     Wanted,
     Building {
         since: Instant,
+        /// Or when a build that began no later last ended.
+        moved: Instant,
     },
     Built(F),
     /// It could not be read, or had to make room. Either would happen again.
@@ -54,11 +58,13 @@ pub struct Stock<F> {
     /// With those whose entries have gone.
     builds: usize,
     started: Vec<Arc<SegmentMeta>>,
+    last_built: Instant,
 }
 
 impl<F> Stock<F> {
     pub fn new(budget: u64, now: Instant) -> Self {
-        Self { entries: BTreeMap::new(), budget, credit: 0.0, asked_at: now, builds: 0, started: Vec::new() }
+        let (entries, started) = Default::default();
+        Self { entries, budget, credit: 0.0, asked_at: now, builds: 0, started, last_built: now }
     }
 
     pub fn asked_at(&self) -> Instant {
@@ -75,11 +81,17 @@ impl<F> Stock<F> {
     }
 
     pub fn is_awaited(&self, id: SegmentId) -> bool {
-        self.entries.get(&id).and_then(Entry::quick_build_began).is_some()
+        self.entries.get(&id).is_some_and(|it| it.is_quick() && matches!(it.state, State::Building { .. }))
     }
 
-    pub fn builds_awaited_until(&self) -> Option<Instant> {
-        self.entries.values().filter_map(Entry::quick_build_began).min().map(|since| since + QUICK_BUILD)
+    /// From when its build counts as hung. In a store that is slow for all, none does, since those before it keep ending.
+    pub fn overdue_at(&self, id: SegmentId) -> Option<Instant> {
+        self.entries.get(&id)?.overdue_at()
+    }
+
+    /// From when all its reads do, unless a filter is built before.
+    pub fn stuck_at(&self) -> Option<Instant> {
+        Some(self.entries.values().filter_map(Entry::overdue_at).min()?.max(self.last_built + QUICK_BUILD))
     }
 
     pub fn memory_bytes(&self) -> u64 {
@@ -143,9 +155,9 @@ impl<F> Stock<F> {
             if matches!(entry.state, State::Wanted)
                 && fits
                 && cost <= self.credit
-                && self.builds < BUILDS_AT_ONCE
+                && self.builds < if entry.is_quick() { BUILDS_AT_ONCE } else { LONG_BUILDS_AT_ONCE }
             {
-                (entry.state, self.credit) = (State::Building { since: now }, self.credit - cost);
+                (entry.state, self.credit) = (State::Building { since: now, moved: now }, self.credit - cost);
                 self.builds += 1;
                 self.started.push(entry.meta.clone());
             } else if entry.takes_memory() && !fits {
@@ -163,11 +175,18 @@ impl<F> Stock<F> {
     }
 
     /// None if it could not be built.
-    pub fn finish(&mut self, id: SegmentId, filter: Option<F>) {
+    pub fn finish(&mut self, id: SegmentId, filter: Option<F>, now: Instant) {
         self.builds -= 1;
-        if let Some(entry) = self.entries.get_mut(&id).filter(|it| matches!(it.state, State::Building { .. }))
-        {
-            entry.state = filter.map_or(State::GivenUp, State::Built);
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        let State::Building { since: began, .. } = entry.state else { return };
+        let Some(filter) = filter else { return entry.state = State::GivenUp };
+        (entry.state, self.last_built) = (State::Built(filter), now);
+        for entry in self.entries.values_mut() {
+            if let State::Building { since, moved } = &mut entry.state
+                && began <= *since
+            {
+                *moved = now;
+            }
         }
     }
 }
@@ -177,9 +196,13 @@ impl<F> Entry<F> {
         matches!(self.state, State::Building { .. } | State::Built(_))
     }
 
-    fn quick_build_began(&self) -> Option<Instant> {
-        let State::Building { since } = self.state else { return None };
-        (self.size.read_bytes <= QUICK_READ_BYTES).then_some(since)
+    fn is_quick(&self) -> bool {
+        self.size.read_bytes <= QUICK_READ_BYTES
+    }
+
+    fn overdue_at(&self) -> Option<Instant> {
+        let State::Building { moved, .. } = self.state else { return None };
+        Some(moved + QUICK_BUILD * self.size.read_bytes.div_ceil(QUICK_READ_BYTES).max(1) as u32)
     }
 }
 
@@ -237,7 +260,7 @@ mod tests {
                     (built, read) = (built + 1, read + meta.index_bytes);
                     building.push(meta.id);
                 }
-                building.extract_if(.., |_| random.random()).for_each(|id| stock.finish(id, Some(())));
+                building.extract_if(.., |_| random.random()).for_each(|id| stock.finish(id, Some(()), now));
                 assert!(stock.memory_bytes() <= BUDGET);
             }
             assert!(built + read / READ_BYTES_PER_PROBE <= asked.min(10 * EARNINGS_PER_SECOND_MAX as u64));
@@ -254,7 +277,7 @@ mod tests {
         let mut held_after = |count: usize, seconds: u64| {
             stock.follow(&segments[..count], size, now + Duration::from_secs(seconds));
             stock.start_due(now);
-            stock.take_started().iter().for_each(|meta| stock.finish(meta.id, Some(())));
+            stock.take_started().iter().for_each(|meta| stock.finish(meta.id, Some(()), now));
             segments.each_ref().map(|meta| stock.filter(meta.id).is_some())
         };
         assert_eq!(held_after(1, 0), [true, false, false]);

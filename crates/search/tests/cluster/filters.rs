@@ -157,10 +157,24 @@ async fn another_keeper_stands_in_for_one_that_is_late_paused_or_dead() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_keeper_whose_reads_hang_is_not_waited_for() {
+async fn another_keeper_stands_in_for_one_whose_reads_hang() {
     let hang = Faults { stall_rate: 1.0, stall: Duration::from_secs(600), ..Faults::default() };
-    let (_, slowest) = peak_with(|rig, keepers| rig.nodes[keepers[0]].worker_store.set_faults(hang)).await;
-    assert!(slowest < 0.5);
+    for (hung, most_seconds) in [(1, 0.5), (2, 0.8)] {
+        let (requests, slowest) = peak_with(|rig, keepers| {
+            keepers[..hung].iter().for_each(|it| rig.nodes[*it].worker_store.set_faults(hang.clone()))
+        })
+        .await;
+        assert!(requests <= 10 && slowest < most_seconds, "{hung} hung");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_is_slow_for_all_makes_no_hunt_probe() {
+    for millis in [200, 500, 1500] {
+        let slow = Faults { stall_rate: 1.0, stall: Duration::from_millis(millis), ..Faults::s3() };
+        let (requests, _) = peak_with(|rig, _| rig.faulty.set_faults(slow)).await;
+        assert!(requests <= 60, "{millis} ms");
+    }
 }
 
 #[tokio::test(start_paused = true)]
