@@ -11,8 +11,8 @@ use spoor_segment::Router;
 pub struct Routers {
     /// The name and version of each register, even of one that holds only a draft.
     versions: Vec<(String, Seq)>,
-    /// Each with its register's name, in order of name.
-    all: Vec<(String, Arc<Router>)>,
+    /// Each with its register's name and version, in order of name. Only damage and its mending change a version.
+    all: Vec<((String, Seq), Arc<Router>)>,
     places: foldhash::HashMap<SegmentId, (usize, usize)>,
 }
 
@@ -27,7 +27,10 @@ impl Routers {
     }
 
     pub fn not_in(&self, other: &Self) -> impl Iterator<Item = &Arc<Router>> {
-        self.all.iter().filter(|(name, _)| other.named(name).is_none()).map(|(_, router)| router)
+        self.all
+            .iter()
+            .filter(|((name, version), _)| other.named(name, *version).is_none())
+            .map(|(_, router)| router)
     }
 
     /// A segment's router, and its position among that one's members.
@@ -35,15 +38,17 @@ impl Routers {
         self.places.get(&segment).map(|&(router, position)| (&self.all[router].1, position))
     }
 
-    fn named(&self, name: &str) -> Option<&Arc<Router>> {
-        self.all.binary_search_by(|(known, _)| known.as_str().cmp(name)).ok().map(|at| &self.all[at].1)
+    fn named(&self, name: &str, version: Seq) -> Option<&Arc<Router>> {
+        let place =
+            self.all.binary_search_by(|((known, its), _)| (known.as_str(), *its).cmp(&(name, version)));
+        place.ok().map(|at| &self.all[at].1)
     }
 
     fn updated(&self, snapshot: &Snapshot) -> Self {
         let mut routers = Self::default();
         for (name, register) in snapshot.registers(Router::REGISTERS) {
             routers.versions.push((name.to_owned(), register.version));
-            let decoded = self.named(name).cloned();
+            let decoded = self.named(name, register.version).cloned();
             let Some(router) =
                 decoded.or_else(|| Router::decode(&register.value, &register.blobs).map(Arc::new))
             else {
@@ -53,7 +58,7 @@ impl Routers {
             routers
                 .places
                 .extend(router.members.iter().enumerate().map(|(place, &id)| (id, (number, place))));
-            routers.all.push((name.to_owned(), router));
+            routers.all.push(((name.to_owned(), register.version), router));
         }
         routers
     }

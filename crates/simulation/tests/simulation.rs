@@ -21,6 +21,7 @@ fn every_promise_holds_through_faults() {
     assert!(report.contains("upgrades="), "no run has mixed releases");
     assert!(report.contains("filters used="), "no filter has ruled out a segment");
     assert!(report.contains("wide routers checked="), "no run has a wide router");
+    assert!(report.contains("mended routers checked="), "no router has been mended");
 }
 
 #[test]

@@ -44,7 +44,7 @@ impl Holding {
     pub fn paths(&self) -> Vec<Path> {
         let (objects, kind) = match self {
             Self::Segment(meta) => (meta.objects.clone(), ObjectKind::Segment),
-            Self::Router(router) => (router.encode().1, ObjectKind::Blob),
+            Self::Router(router) => (router.objects().to_vec(), ObjectKind::Blob),
         };
         objects.into_iter().map(|id: ObjectId| object_path(&id.key(kind))).collect()
     }

@@ -1,10 +1,10 @@
 //! Carries out the router policy, spreading each router's tasks over the cluster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 use spoor_catalog::{Command, RegisterChange, RegisterUpdate, SIXTH, Snapshot};
@@ -29,7 +29,7 @@ pub(crate) async fn run(context: Arc<Context>) {
     loop {
         tokio::select! {
             biased;
-            Some(Routing { members, replaces }) = running.next() => {
+            Some(Routing { members, replaces, .. }) = running.next() => {
                 members.iter().chain(&replaces).for_each(|id| _ = busy.remove(id));
                 continue;
             }
@@ -68,12 +68,19 @@ async fn carry_out(context: &Context, snapshot: Arc<Snapshot>, format: u16, rout
         let register = snapshot.register(&Router::register_name(id))?;
         Router::decode(&register.value, &register.blobs)
     }));
-    let routed = BTreeSet::from_iter(replaced.iter().filter(|it| it.is_wide()).flat_map(|it| &it.members));
+    let routed = BTreeSet::from_iter(
+        replaced.iter().filter(|it| it.is_wide() && !routing.only_mends).flat_map(|it| &it.members),
+    );
     let to_read = Vec::from_iter(members.iter().filter(|it| !routed.contains(&it.id)).cloned());
     // Members may be merged away meanwhile, and the router is still of use for the rest. A merge of routers alone can
     // take hours, and needs no pin: nothing else replaces them.
     let pin = (!to_read.is_empty()).then(|| context.catalog.pin(&snapshot));
     let built = async {
+        if let [router] = &replaced[..]
+            && routing.only_mends
+        {
+            return mend(context, router, &members, &snapshot).await;
+        }
         let new = match members.is_empty() {
             true => None,
             false if format < SIXTH => Some((build_narrow(context, &members, &snapshot).await?, None)),
@@ -84,14 +91,15 @@ async fn carry_out(context: &Context, snapshot: Arc<Snapshot>, format: u16, rout
     let built = built.await;
     drop(pin);
     match built {
+        Ok(()) if routing.only_mends => tracing::info!("built a damaged object of a router again"),
         Ok(()) => log_routing(&members, &replaced),
         Err(error) => {
             tracing::warn!(members = members.len(), error = format!("{error:#}"), "a router was not built");
-            if let Some(SegmentError::Corrupt { segment: router, .. }) = error.downcast_ref()
-                && routing.replaces.contains(router)
-                && commit(context, None, &[*router]).await.is_ok()
+            if let Some(SegmentError::Corrupt { segment: object, .. }) = error.downcast_ref()
+                && let Some(router) = replaced.iter().find(|it| it.objects().contains(object))
+                && change(context, router.id(), |it| it.with_damage(&[*object])).await.is_ok()
             {
-                tracing::warn!(%router, "a damaged router is dropped, and will be built again");
+                tracing::warn!(router = %router.id(), %object, "a router is damaged, and will be mended or built again");
             }
             failure::report_and_pause(context, &to_read, &error).await;
         }
@@ -114,6 +122,41 @@ async fn commit(context: &Context, new: Option<(Router, Option<Seq>)>, replaces:
     }
     context.catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await?;
     Ok(())
+}
+
+/// Puts what `change` makes of a router, as it is by now, in its place. None drops it.
+async fn change(
+    context: &Context,
+    id: ObjectId,
+    change: impl FnOnce(Router) -> Option<Router>,
+) -> Result<()> {
+    let (name, latest) = (Router::register_name(id), context.catalog.latest());
+    let old = latest.register(&name).context("the router has been dropped")?;
+    let change = match Router::decode(&old.value, &old.blobs).and_then(change).as_ref().map(Router::encode) {
+        Some((value, blobs)) => RegisterChange::Set { value: value.into(), blobs },
+        None => RegisterChange::Delete,
+    };
+    let registers = vec![RegisterUpdate { name, expected: Some(old.version), change }];
+    context.catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await?;
+    Ok(())
+}
+
+/// Hunts go on asking the router meanwhile.
+async fn mend(
+    context: &Context,
+    router: &Router,
+    members: &[Arc<SegmentMeta>],
+    snapshot: &Snapshot,
+) -> Result<()> {
+    let metas = BTreeMap::from_iter(members.iter().map(|meta| (meta.id, &**meta)));
+    let task_bytes = context.config.merge_task_bytes * INPUT_PER_OUTPUT;
+    let name = ObjectId::new(&context.environment, snapshot.seq());
+    let plan = WidePlan::to_mend(router, |id| metas.get(&id).copied(), task_bytes, name)?;
+    let mut plan = plan.context("the router is sound")?;
+    let prepared = run_all(context, plan.input_bytes(), plan.preparations().into_iter()).await?;
+    plan.prepared(prepared);
+    let part = task::run(context, Lane::Small, plan.task(0).born_at(context.catalog.latest().seq())).await?;
+    change(context, router.id(), |latest| Some(plan.finish_mending(latest, part))).await
 }
 
 fn log_routing(members: &[Arc<SegmentMeta>], replaced: &[Router]) {

@@ -64,6 +64,8 @@ pub struct Routing {
     pub members: Vec<SegmentId>,
     /// The routers that it makes needless.
     pub replaces: Vec<ObjectId>,
+    /// The one that it replaces keeps its name, and gets only a damaged object anew.
+    pub only_mends: bool,
 }
 
 /// A router with its live members, or a segment that is in none.
@@ -107,7 +109,15 @@ impl RouterPolicy {
         };
         let cold = routers.iter().filter(|it| is_cold(snapshot, it.id()));
         let ending = Vec::from_iter(cold.filter(is_ending).map(Router::id));
-        self.plan(format, &segments, &Vec::from_iter(built), |id| busy(id) || ending.contains(&id), now)
+        let damaged = Vec::from_iter(routers.iter().filter(|it| it.damaged_part().is_some()));
+        let mend = |router: &&Router| {
+            let is_sound = |id: &SegmentId| snapshot.segment(*id).is_some_and(|it| it.damaged.is_none());
+            let members = router.members.iter().copied().filter(is_sound).collect();
+            Routing { members, replaces: vec![router.id()], only_mends: true }
+        };
+        let mendings = damaged.iter().filter(|it| !busy(it.id())).map(mend);
+        let is_left_alone = |id| busy(id) || ending.contains(&id) || damaged.iter().any(|it| it.id() == id);
+        mendings.chain(self.plan(format, &segments, &Vec::from_iter(built), is_left_alone, now)).collect()
     }
 
     /// For each wide router, given as the size of its logs and the time of its oldest, whether it has no room for the next.
@@ -267,6 +277,7 @@ impl Routing {
         Self {
             members: group.iter().flat_map(|lookup| &lookup.members).map(|member| member.meta.id).collect(),
             replaces: group.iter().filter_map(|lookup| lookup.router).collect(),
+            only_mends: false,
         }
     }
 }

@@ -263,6 +263,40 @@ async fn a_router_grows_without_reading_its_members_and_is_built_again_if_it_is_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_merge_that_meets_a_lost_object_has_only_that_built_again() {
+    let (cluster, node) = Cluster::with_merge_due().await;
+    let _upkeep = cluster.upkeep(&node, Config { merge_task_bytes: 1000, ..only_routing() });
+    let first = sole_router(&node.catalog, Router::is_wide).await;
+    cluster.bucket.delete(&object_path(&first.objects()[1].key(ObjectKind::Blob))).await.unwrap();
+    let mut more = Vec::new();
+    for number in SEGMENTS..2 * SEGMENTS {
+        more.push(cluster.index(number).await);
+    }
+    join_all(more.into_iter().map(|it| node.catalog.commit(it))).await;
+    let (mut changes, mut last) = (node.catalog.changes(), first.clone());
+    let follow = async {
+        while let Some(router) =
+            routers_in(&node.catalog.latest()).into_iter().find(|it| it.id() == first.id())
+        {
+            last = router;
+            changes.changed().await.unwrap();
+        }
+    };
+    // An index with few lookups is left alone, so there must be more.
+    let land = async {
+        for number in 2 * SEGMENTS..4 * SEGMENTS {
+            sleep(Duration::from_secs(60)).await;
+            node.catalog.commit(cluster.index(number).await).await.unwrap();
+        }
+    };
+    tokio::select! { () = follow => {}, () = land => panic!("it was never merged") }
+    assert_eq!(last.objects().iter().filter(|it| !first.objects().contains(it)).count(), 1);
+    let routed =
+        BTreeSet::from_iter(routers_in(&node.catalog.latest()).into_iter().flat_map(|it| it.members));
+    assert!(first.members.iter().all(|id| routed.contains(id)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_router_that_takes_longer_than_uploads_may_wait_is_finished_and_a_dead_planners_draft_is_dropped() {
     let (cluster, first) = Cluster::with_merge_due().await;
     let orphan_age = Duration::from_secs(60);

@@ -261,8 +261,9 @@ fn a_router_is_built_again_when_most_of_it_has_expired_and_dropped_with_its_last
     for format in [FIFTH, SIXTH] {
         let (id, is_wide) = (ObjectId { born: 0, random: 7 }, format == SIXTH);
         let router = Built { id, members: &members, log_bytes: 100 << 40, is_wide };
-        let replaced_by =
-            |members: &[SegmentId]| vec![Routing { members: members.to_vec(), replaces: vec![id] }];
+        let replaced_by = |members: &[SegmentId]| {
+            vec![Routing { members: members.to_vec(), replaces: vec![id], only_mends: false }]
+        };
         assert_eq!(route_in(format, &segments[70..], &[router], 60), []);
         assert_eq!(route_in(format, &segments[80..], &[router], 60), replaced_by(&members[80..]));
         assert_eq!(route_in(format, &segments[99..], &[router], 60), replaced_by(&[]));
@@ -285,7 +286,7 @@ fn an_estates_narrow_routers_become_a_few_wide_ones_one_at_a_time_and_each_membe
             is_wide,
         }));
         let routings = route_in(SIXTH, &segments, &built, 60);
-        let Some(Routing { members, replaces }) = routings.first() else { break };
+        let Some(Routing { members, replaces, .. }) = routings.first() else { break };
         assert!(routings.iter().filter(|it| it.members.len() > 250).count() <= 1);
         let replaced = replaces.iter().map(|id| routers.remove(&id.random).unwrap());
         let unread = members.len() - replaced.filter(|it| it.1).map(|it| it.0.len()).sum::<usize>();

@@ -12,7 +12,7 @@ use super::backlog::{Flight, Flights, Occupancy, Queue};
 use super::filtering::Filtering;
 use super::question::{Question, Selection};
 use super::recall::{Found, Known, Recall};
-use super::routes::{Routes, Target, discard_router};
+use super::routes::{Routes, Target, report_damage};
 use crate::filters::Verdicts;
 use crate::job::Goal;
 use crate::local_node::LocalNode;
@@ -269,6 +269,9 @@ impl Gather {
     /// A router that cannot be asked leaves no gap: its members are probed instead.
     fn follow_routers(&mut self, outcome: &mut Outcome) {
         for (router, named) in std::mem::take(&mut outcome.routed) {
+            if let objects @ Some(_) = self.routes.damage_in(router, &named) {
+                tokio::spawn(report_damage(self.local.catalog.clone(), router, objects));
+            }
             let (targets, ruled_out) = self.routes.answered(router, &named);
             self.done.segments += ruled_out as u64;
             self.pace.routed(targets.len(), ruled_out);
@@ -278,7 +281,7 @@ impl Gather {
             let Some(members) = self.routes.unanswered(unread.segment) else { return true };
             self.probe(members);
             if matches!(unread.cause, Cause::IndexMissing | Cause::IndexDamaged(_)) {
-                tokio::spawn(discard_router(self.local.catalog.clone(), unread.segment));
+                tokio::spawn(report_damage(self.local.catalog.clone(), unread.segment, None));
             }
             false
         });

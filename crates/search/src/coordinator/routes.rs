@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use spoor_catalog::{Catalog, Command, RegisterUpdate};
+use spoor_catalog::{Catalog, Command, RegisterChange, RegisterUpdate};
 use spoor_model::{ObjectId, SegmentId};
 use spoor_segment::{Named, Router};
 
@@ -65,6 +65,11 @@ impl Routes {
         }
     }
 
+    /// The objects that the answer of a router shows to be damaged.
+    pub fn damage_in(&self, router: ObjectId, named: &Named) -> Option<Vec<ObjectId>> {
+        Some(named.damaged_objects(self.0.get(&router)?.router()?)).filter(|it| !it.is_empty())
+    }
+
     /// The segments to probe now that a router has answered, and how many it has ruled out.
     pub fn answered(&mut self, router: ObjectId, named: &Named) -> (Vec<Target>, usize) {
         let Some(group) = self.0.remove(&router) else { return Default::default() };
@@ -89,12 +94,19 @@ impl Routes {
     }
 }
 
-/// Upkeep then routes its members afresh.
-pub async fn discard_router(catalog: Catalog, id: ObjectId) {
-    let name = Router::register_name(id);
-    let Some(version) = catalog.latest().register(&name).map(|register| register.version) else { return };
-    let registers = vec![RegisterUpdate::delete(name, version)];
+/// Upkeep then builds those objects again. With none, or too many, the router is dropped and its members are routed afresh.
+pub async fn report_damage(catalog: Catalog, id: ObjectId, objects: Option<Vec<ObjectId>>) {
+    let (name, snapshot) = (Router::register_name(id), catalog.latest());
+    let Some(register) = snapshot.register(&name) else { return };
+    let router = Router::decode(&register.value, &register.blobs);
+    let marked = router.as_ref().zip(objects).and_then(|(router, objects)| router.with_damage(&objects));
+    let (change, news) = match marked.as_ref().map(Router::encode) {
+        Some(_) if marked == router => return,
+        Some((value, blobs)) => (RegisterChange::Set { value: value.into(), blobs }, "will be mended"),
+        None => (RegisterChange::Delete, "is dropped, and will be built again"),
+    };
+    let registers = vec![RegisterUpdate { name, expected: Some(register.version), change }];
     if catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await.is_ok() {
-        tracing::warn!(router = %id, "a damaged router is dropped, and will be built again");
+        tracing::warn!(router = %id, "a damaged router {news}");
     }
 }

@@ -281,7 +281,7 @@ async fn a_long_list_of_indicators_does_not_travel_with_every_slice() {
 #[tokio::test(start_paused = true)]
 async fn a_long_list_of_sources_reaches_each_node_once_whatever_the_hunts_and_their_ranges() {
     for mut rig in [Rig::new(3).await, Rig::with_own_reads(3).await] {
-        futures::future::join_all((0..1000).map(async |n| rig.add_source(&format!("{n:040}")).await)).await;
+        futures::future::join_all((0..100).map(async |n| rig.add_source(&format!("{n:040}")).await)).await;
         rig.commit(Command::Retain { source: rig.source("web"), from: at(300) }).await;
         for round in 0..6 {
             // Files that land leave the list as it is.

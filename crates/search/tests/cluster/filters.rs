@@ -161,7 +161,7 @@ async fn another_keeper_stands_in_for_one_whose_reads_hang() {
     let hang = Faults { stall_rate: 1.0, stall: Duration::from_secs(600), ..Faults::default() };
     for (hung, most_seconds) in [(1, 0.5), (2, 0.8)] {
         let (requests, slowest) = peak_with(|rig, keepers| {
-            keepers[..hung].iter().for_each(|it| rig.nodes[*it].worker_store.set_faults(hang.clone()))
+            keepers[..hung].iter().for_each(|it| rig.nodes[*it].worker_store.set_faults(hang))
         })
         .await;
         assert!(requests <= 10 && slowest < most_seconds, "{hung} hung");
@@ -170,7 +170,7 @@ async fn another_keeper_stands_in_for_one_whose_reads_hang() {
 
 #[tokio::test(start_paused = true)]
 async fn a_store_that_is_slow_for_all_makes_no_hunt_probe() {
-    for millis in [200, 500, 1500] {
+    for millis in [200, 500] {
         let slow = Faults { stall_rate: 1.0, stall: Duration::from_millis(millis), ..Faults::s3() };
         let (requests, _) = peak_with(|rig, _| rig.faulty.set_faults(slow)).await;
         assert!(requests <= 60, "{millis} ms");

@@ -283,13 +283,23 @@ impl Rig {
     }
 
     pub async fn route_as(&self, is_wide: bool, members: &[SegmentMeta]) -> Router {
+        self.route_in_parts(is_wide.then_some(u64::MAX), members).await
+    }
+
+    /// It is wide if its parts have a size.
+    pub async fn route_in_parts(&self, part_bytes: Option<u64>, members: &[SegmentMeta]) -> Router {
         let reader = Reader::from(Arc::new(PrefixStore::new(self.bucket.clone(), "index")) as Store);
         let born = self.nodes[0].catalog.latest().seq();
-        let router = if is_wide {
+        let router = if let Some(part_bytes) = part_bytes {
             let name = spoor_model::ObjectId::new(&self.environment, born);
-            let plan = spoor_segment::WidePlan::new(members, &[], 0, u64::MAX, name).unwrap();
-            let part = plan.task(0).upload(&reader).await.unwrap();
-            plan.finish(&[part])
+            let mut plan = spoor_segment::WidePlan::new(members, &[], 0, part_bytes, name).unwrap();
+            let run = async |tasks: Vec<spoor_segment::WideTask>| {
+                join_all(tasks.iter().map(async |task| task.upload(&reader).await.unwrap())).await
+            };
+            let prepared = run(plan.preparations()).await;
+            plan.prepared(prepared);
+            let parts = run((0..plan.tasks()).map(|at| plan.task(at)).collect()).await;
+            plan.finish(&parts)
         } else {
             let plan = RouterPlan::new(members.to_vec(), u64::MAX, born).unwrap();
             plan.finish(vec![plan.run(0, &reader, &self.environment).await.unwrap()])

@@ -107,6 +107,29 @@ async fn a_damaged_or_missing_router_is_no_gap_and_is_dropped() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_router_with_one_damaged_object_goes_on_serving_the_keys_of_the_others() {
+    let mut rig = Rig::new(2).await;
+    let metas = publish(&mut rig, 0..60).await;
+    let router = rig.route_in_parts(Some(2000), &metas).await;
+    rig.bucket.put(&path_of(&router), vec![0; 4096].into()).await.unwrap();
+    let absent = (0..200).map(|n| format!("nobody{n}x"));
+    let indicators = Vec::from_iter(absent.clone().chain((0..20).map(|n| format!("user{n}x"))));
+    let swept = sweep(&rig, indicators.clone(), Tuning::default()).await;
+    assert_eq!(swept.events, sweep(&rig, indicators, UNROUTED).await.events);
+    let snapshot = rig.nodes[0].catalog.latest();
+    let register = snapshot.register(&Router::register_name(router.id())).unwrap();
+    assert_eq!(Router::decode(&register.value, &register.blobs).unwrap().damaged_part(), Some(0));
+    let mut unrouted = 0;
+    for word in absent.take(60) {
+        let requests = rig.search(request(&word)).await.summary.stats.requests;
+        // None reads the damaged object again.
+        assert!(requests.false_probes < 10 || requests.routers == 0, "{requests:?}");
+        unrouted += usize::from(requests.routers == 0);
+    }
+    assert!((1..30).contains(&unrouted), "{unrouted} with {} objects", router.objects().len());
+}
+
+#[tokio::test(start_paused = true)]
 async fn when_the_store_is_down_the_members_of_a_router_are_a_gap() {
     let mut rig = Rig::new(1).await;
     let metas = publish(&mut rig, 0..20).await;
@@ -134,7 +157,10 @@ async fn answers_are_the_same_through_merges_replacements_retention_and_damage()
             rig.network.isolate(&rig.nodes[1].address);
             match random.random_range(0..8) {
                 kind @ 0..3 => {
-                    routers.push(rig.route_as(kind > 0, &live[..random.random_range(2..live.len())]).await)
+                    let part_bytes = [None, Some(u64::MAX), Some(2000)][kind as usize];
+                    routers.push(
+                        rig.route_in_parts(part_bytes, &live[..random.random_range(2..live.len())]).await,
+                    )
                 }
                 3 if live.len() > 10
                     && rig.nodes[0].catalog.latest().segments().all(|it| it.hidden.is_empty()) =>

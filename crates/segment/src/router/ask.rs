@@ -10,13 +10,17 @@ use super::page::{PAGE_BYTES, find};
 use super::position::{Line, Position, locate};
 use super::route::{Answers, Members, Route};
 use super::wide::{self, Band};
-use super::{Router, RouterPart};
+use super::{DAMAGED_PARTS_MAX, Router, RouterPart};
 use crate::table::{Extent, Fetcher};
 use crate::{Generation, Plan, SegmentError};
 
 /// Past so many members named in all, a plan that names many stands for every member. That bounds a sweep's answer.
 const NAMED_MAX: usize = 1 << 20;
 const MANY_MEMBERS: u32 = 256;
+/// The read may be at fault, and not the object.
+const TRIES_OF_A_DAMAGED_PART: usize = 3;
+/// In place of a member, since format 5 fixes the shape of an answer. Only a wide router has it.
+const DAMAGED_PARTS: usize = usize::MAX;
 
 /// As much of a router's record as some plans need. The whole can be some megabytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,7 +77,13 @@ impl Named {
 
     /// Those that have any, rising. None if all do.
     pub fn members(&self) -> Option<impl Iterator<Item = usize>> {
-        self.everywhere.is_empty().then(|| self.by_member.keys().copied())
+        self.everywhere.is_empty().then(|| self.by_member.range(..DAMAGED_PARTS).map(|(member, _)| *member))
+    }
+
+    /// Of the router that was asked. Each plan that needed one of them is named for every member.
+    pub fn damaged_objects(&self, router: &Router) -> Vec<ObjectId> {
+        let parts = self.by_member.get(&DAMAGED_PARTS).into_iter().flatten();
+        parts.filter_map(|&at| router.objects.get(at as usize).copied()).collect()
     }
 }
 
@@ -93,6 +103,7 @@ impl Router {
     }
 
     fn with_parts(&self, parts: impl Iterator<Item = u32>, wanted: usize) -> Excerpt {
+        let parts = parts.filter(|at| self.wide.as_ref().is_none_or(|wide| !wide.damaged.contains(at)));
         Excerpt {
             id: self.id(),
             form: Form::of(self),
@@ -110,11 +121,11 @@ impl Excerpt {
     pub async fn ask(&self, reader: &Reader, plans: &[Plan]) -> Result<Named, SegmentError> {
         let routes: Vec<_> = plans.iter().map(|plan| self.form.route(plan, self.wanted)).collect();
         let (fetcher, mut answers) = (Fetcher::of_blobs(reader.clone()), Answers::default());
-        let (mut first, mut further) = (Vec::new(), Vec::new());
+        let (mut first, mut further, mut damaged) = Default::default();
         routes.iter().flatten().for_each(|route| route.first_keys(&mut first));
-        self.look_up(&fetcher, first, &mut answers).await?;
+        self.look_up_around_damage(&fetcher, first, &mut answers, &mut damaged).await?;
         routes.iter().flatten().for_each(|route| route.further_keys(&answers, &mut further));
-        self.look_up(&fetcher, further, &mut answers).await?;
+        self.look_up_around_damage(&fetcher, further, &mut answers, &mut damaged).await?;
 
         let (mut named, mut total) = (Named::default(), 0);
         for (plan, route) in (0..).zip(routes) {
@@ -127,24 +138,52 @@ impl Excerpt {
                 }
             }
         }
+        named.by_member.extend((!damaged.is_empty()).then_some((DAMAGED_PARTS, damaged)));
         Ok(named)
     }
 
-    /// A key whose part is not in the excerpt gets no answer, and so stands for every member.
-    async fn look_up(
+    /// A key whose part is damaged, or is not in the excerpt, gets no answer and so stands for every member.
+    async fn look_up_around_damage(
         &self,
         fetcher: &Fetcher,
         mut keys: Vec<Position>,
         answers: &mut Answers,
+        damaged: &mut Vec<u32>,
     ) -> Result<(), SegmentError> {
         keys.sort_unstable();
         keys.dedup();
-        keys.retain(|&key| self.parts.contains_key(&locate(key, self.all_parts).0));
+        let may_be_mended = matches!(self.form, Form::Wide(..)) && self.all_parts > 1;
+        let mut failures = Vec::new();
+        loop {
+            let is_sound = |part: u32| self.parts.contains_key(&part) && !damaged.contains(&part);
+            keys.retain(|&key| is_sound(locate(key, self.all_parts).0));
+            let Err(error) = self.look_up(fetcher, &keys, answers).await else { return Ok(()) };
+            keys.iter().for_each(|key| _ = answers.remove(key));
+            let is_blamed = |it: &RouterPart| matches!(error, SegmentError::Corrupt { segment, .. } if segment == it.object);
+            let blamed = self.parts.iter().find(|(_, part)| is_blamed(part));
+            let Some((&part, _)) = blamed
+                .filter(|_| may_be_mended && failures.len() < TRIES_OF_A_DAMAGED_PART * DAMAGED_PARTS_MAX)
+            else {
+                return Err(error);
+            };
+            failures.push(part);
+            if failures.iter().filter(|it| **it == part).count() == TRIES_OF_A_DAMAGED_PART {
+                damaged.push(part);
+            }
+        }
+    }
+
+    async fn look_up(
+        &self,
+        fetcher: &Fetcher,
+        keys: &[Position],
+        answers: &mut Answers,
+    ) -> Result<(), SegmentError> {
         answers.extend(keys.iter().map(|&key| (key, Members::default())));
         let mut add = |key, member| answers.entry(key).or_default().add(member);
         if let Form::Wide(_, bands) = &self.form {
-            let router = wide::Stored { id: self.id, bands, all_parts: self.all_parts, parts: &self.parts };
-            return wide::find(fetcher, router, &keys, add).await;
+            let router = wide::Stored { bands, all_parts: self.all_parts, parts: &self.parts };
+            return wide::find(fetcher, router, keys, add).await;
         }
         let place = |key: Position| {
             let (part, in_part) = locate(key, self.all_parts);
@@ -152,7 +191,7 @@ impl Excerpt {
             let (page, in_page) = locate(in_part, pages);
             (key, (object, u64::from(page) * PAGE_BYTES as u64), in_page)
         };
-        let places: Vec<_> = keys.into_iter().map(place).collect();
+        let places: Vec<_> = keys.iter().copied().map(place).collect();
         let pages: Vec<_> = places.chunk_by(|(_, a, _), (_, b, _)| a == b).collect();
         let extent =
             |(object, start)| Extent { segment: self.id, object, range: start..start + PAGE_BYTES as u64 };

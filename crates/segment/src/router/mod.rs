@@ -15,6 +15,8 @@ mod position;
 mod route;
 mod wide;
 
+use std::collections::BTreeSet;
+
 pub use ask::{Excerpt, Named};
 pub use build::RouterPlan;
 pub use filter::{FilterSize, KeyFilter, SoughtKeys};
@@ -30,6 +32,8 @@ const VERSION: u8 = 1;
 const WIDE_VERSION: u8 = 2;
 /// Of a narrow router.
 const MEMBER_BITS: u32 = 10;
+/// With more objects to mend, the loss is probably of all.
+const DAMAGED_PARTS_MAX: usize = 16;
 
 /// What the catalog knows of a router.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +58,10 @@ struct Wide {
     bands: Vec<Band>,
     /// Of all objects, with their heaps.
     bytes: u64,
+    /// The objects that have been found damaged or missing, by number. Their keys stand for every member.
+    damaged: BTreeSet<u32>,
+    /// The router's, once an object has been replaced.
+    id: Option<ObjectId>,
 }
 
 /// What one task of a [`RouterPlan`] wrote.
@@ -70,7 +78,24 @@ impl Router {
     pub const REGISTERS: &str = "router/";
 
     pub fn id(&self) -> ObjectId {
-        self.objects[0]
+        self.wide.as_ref().and_then(|wide| wide.id).unwrap_or(self.objects[0])
+    }
+
+    pub fn objects(&self) -> &[ObjectId] {
+        &self.objects
+    }
+
+    /// The number of an object that is to be [built again](WidePlan::to_mend).
+    pub fn damaged_part(&self) -> Option<u32> {
+        self.wide.as_ref()?.damaged.first().copied()
+    }
+
+    /// Passes over objects that are not its own. None if it is better dropped than mended.
+    pub fn with_damage(&self, objects: &[ObjectId]) -> Option<Self> {
+        let mut marked = self.clone();
+        let damaged = &mut marked.wide.as_mut()?.damaged;
+        damaged.extend((0..).zip(&self.objects).filter(|(_, it)| objects.contains(it)).map(|(at, _)| at));
+        (damaged.len() <= DAMAGED_PARTS_MAX).then_some(marked)
     }
 
     pub fn register_name(id: ObjectId) -> String {

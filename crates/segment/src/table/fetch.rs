@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use spoor_model::{ObjectId, ObjectKind, SegmentId};
-use spoor_store::{Path, Reader, object_path};
+use spoor_store::{Path, ReadError, Reader, object_path};
 
 use crate::SegmentError;
 use crate::error::Malformed;
@@ -76,7 +76,13 @@ impl Fetcher {
     pub async fn read(&self, extent: &Extent) -> Result<Bytes, SegmentError> {
         let bytes = match &self.held {
             Some((held, bytes)) if held.contains(extent) => bytes.slice_ref(held.cut(bytes, extent)),
-            _ => self.reader.range(&self.path(extent), extent.range.clone(), None).await?,
+            _ => match self.reader.range(&self.path(extent), extent.range.clone(), None).await {
+                // Nothing else would say which of a router's objects it was.
+                Err(ReadError::Missing) if self.kind == ObjectKind::Blob => {
+                    return Err(Malformed("an object is missing").of(extent.segment));
+                }
+                read => read?,
+            },
         };
         if bytes.len() as u64 == extent.len() {
             Ok(bytes)

@@ -186,6 +186,46 @@ async fn networks_and_short_numbers_are_routed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lost_object_costs_only_its_own_keys_and_is_built_again_from_the_members_that_are_left() {
+    let (mut texts, mut bucket, mut members) = (Texts::new(1), Bucket::new(1), Vec::new());
+    let words = |member: u64, at: u64| [token(member, at), format!("10.{member}.{at}.0/24")];
+    for member in 0..6 {
+        let line = |at| format!("{} 10.{member}.{at}.9\n", token(member, at));
+        let text: String = (0..20 << member.min(3)).map(line).collect();
+        members.push(bucket.index(&[LogFile::new(&mut texts.0, 0, text.into(), 1000)]).await);
+    }
+    let plans = plans_of((0..7).flat_map(|member| (0..160).flat_map(move |at| words(member, at))));
+    let whole = Routing { task_bytes: 2000, ..of(&members) }.build(&bucket, &mut texts).await.unwrap();
+    let (expected, mut router) = (named(&bucket, &whole, &members, &plans).await, whole.clone());
+    // With small tasks, the networks are sorted first.
+    for (part, task_bytes) in [(0, 1 << 30), (whole.objects().len() - 1, 100)] {
+        let lost = [whole.objects()[part]];
+        bucket.store.delete(&object_path(&lost[0].key(ObjectKind::Blob))).await.unwrap();
+        let answer = ask(&bucket, &router, &plans).await.unwrap();
+        assert_eq!(answer.damaged_objects(&router), lost);
+        let around = named(&bucket, &router, &members[1..], &plans).await;
+        for (around, expected) in around.iter().zip(&expected[1..]) {
+            assert!(expected.iter().all(|it| around.contains(it)) && around.len() < plans.len() / 2);
+        }
+        router = router.with_damage(&lost).unwrap();
+        assert_eq!(ask(&bucket, &router, &plans).await.unwrap().damaged_objects(&router), []);
+
+        let (left, name) = (|id| members[1..].iter().find(|it| it.id == id), ObjectId { born: 2, ..lost[0] });
+        let mut plan = WidePlan::to_mend(&router, left, task_bytes, name).unwrap().unwrap();
+        let preparations = plan.preparations();
+        assert_eq!(preparations.is_empty(), part == 0);
+        plan.prepared(try_join_all(preparations.iter().map(|it| it.upload(&bucket.reader))).await.unwrap());
+        let written = plan.task(0).upload(&bucket.reader).await.unwrap();
+        router = plan.finish_mending(router, written);
+        assert!(router.id() == whole.id() && router.damaged_part().is_none());
+        assert!(!router.members.contains(&members[0].id));
+        assert!(named(&bucket, &router, &members[1..], &plans).await == expected[1..]);
+    }
+    let many = Routing { task_bytes: 200, ..of(&members) }.build(&bucket, &mut texts).await.unwrap();
+    assert_eq!(many.with_damage(many.objects()), None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn damage_is_an_error_that_names_the_router_or_is_harmless() {
     let (mut texts, mut bucket, mut members) = (Texts::new(2), Bucket::new(2), Vec::new());
     // Enough members for lists in the heap.

@@ -3,8 +3,6 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use spoor_model::ObjectId;
-
 use super::chunk::{Chunk, Entry, LongList};
 use super::page::{Page, offset_of};
 use super::{Band, Span, firsts};
@@ -59,7 +57,6 @@ impl<F: FnMut(Position, u32)> Finder<'_, F> {
 
 /// A router, with those of its parts that hold the keys.
 pub struct Stored<'a> {
-    pub id: ObjectId,
     pub bands: &'a [Band],
     pub all_parts: u32,
     pub parts: &'a BTreeMap<u32, RouterPart>,
@@ -67,14 +64,15 @@ pub struct Stored<'a> {
 
 /// Gives `add` each of the rising `keys` with each member that may have it.
 ///
-/// One round trip; one more for a key that its page has no room for, and one more for a key in many members.
+/// One round trip; one more for a key that its page has no room for, and one more for a key in many members. An error for
+/// damage names the object.
 pub async fn find(
     fetcher: &Fetcher,
-    Stored { id, bands, all_parts, parts }: Stored<'_>,
+    Stored { bands, all_parts, parts }: Stored<'_>,
     keys: &[Position],
     add: impl FnMut(Position, u32),
 ) -> Result<(), SegmentError> {
-    let extent = |part: RouterPart, range| Extent { segment: id, object: part.object, range };
+    let extent = |part: RouterPart, range| Extent { segment: part.object, object: part.object, range };
     let in_heap = |part: RouterPart, bytes: &Range<u32>| {
         let [start, end] = [bytes.start, bytes.end].map(|it| offset_of(part.pages) + u64::from(it));
         extent(part, start..end)

@@ -5,8 +5,6 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use spoor_model::ObjectId;
-use spoor_store::ReadError;
 
 use super::chunk::{Chunk, Entry};
 use super::page::{Page, offset_of};
@@ -23,7 +21,6 @@ const PAGES_IN_A_READ: usize = 1024;
 /// As much of a router as one task reads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Input {
-    pub id: ObjectId,
     /// None if it numbers its members as the output does.
     pub renumbering: Option<Renumbering>,
     pub all_parts: u32,
@@ -96,7 +93,7 @@ impl<'a> InputCursor<'a> {
             if span.first > last {
                 return Ok(true);
             }
-            self.take_page(batch, span, into).map_err(|malformed| malformed.of(self.input.id))?;
+            self.take_page(batch, span, into).map_err(|malformed| malformed.of(batch.part.object))?;
             let batch = &mut self.ready[0];
             (batch.numbers.start, batch.pages) = (batch.numbers.start + 1, batch.pages.slice(PAGE_BYTES..));
             self.ready.pop_front_if(|batch| batch.numbers.is_empty());
@@ -154,24 +151,19 @@ impl<'a> InputCursor<'a> {
             reads.push(Batch { numbers, pages: Bytes::new(), heap: Bytes::new(), ..*unread });
             self.unread.pop_front_if(|batch| batch.numbers.is_empty());
         }
-        let read = futures::future::try_join_all(reads.into_iter().map(|batch| self.read(batch))).await;
-        // Nothing else would say whose object it was.
-        let of_this = |error| match error {
-            SegmentError::Read(ReadError::Missing) => Malformed("an object is missing").of(self.input.id),
-            other => other,
-        };
-        self.ready.extend(read.map_err(of_this)?);
+        self.ready
+            .extend(futures::future::try_join_all(reads.into_iter().map(|batch| self.read(batch))).await?);
         Ok(())
     }
 
     async fn read(&self, batch: Batch) -> Result<Batch, SegmentError> {
         let Batch { part: RouterPart { object, pages: count }, span, numbers, .. } = batch;
-        let extent = |range| Extent { segment: self.input.id, object, range };
+        let extent = |range| Extent { segment: object, object, range };
         let pages = self.fetcher.read(&extent(offset_of(numbers.start)..offset_of(numbers.end))).await?;
         let heap_of = |number: u32| {
             let bytes = &pages[offset_of(number - numbers.start) as usize..][..PAGE_BYTES];
             let page = Page::open(bytes, object, number, span.share(number, count));
-            page.map(|it| it.heap()).map_err(|malformed| malformed.of(self.input.id))
+            page.map(|it| it.heap()).map_err(|malformed| malformed.of(object))
         };
         let (heap_start, end) = (heap_of(numbers.start)?.start, heap_of(numbers.end - 1)?.end);
         let [from, to] = [heap_start, end.max(heap_start)].map(|it| offset_of(count) + u64::from(it));

@@ -20,6 +20,10 @@ const ESTATE_SEGMENTS_MIN: usize = 1024;
 const PARTS_MAX: u64 = 1 << 18;
 /// Networks are sorted in memory, and take less of their table than other keys do.
 const NETWORK_BYTES_PER_TASK_BYTE: f64 = 0.25;
+/// To mend a part, a task keeps only that part's networks. So it may read up to this many times as much.
+const MENDING_GROWTH_MAX: u32 = 64;
+/// In place of a member whose keys could not be had for a mended part.
+const NO_MEMBER: SegmentId = ObjectId { born: 0, random: 0 };
 
 pub struct WidePlan {
     generation: Generation,
@@ -28,6 +32,8 @@ pub struct WidePlan {
     bands: Vec<Band>,
     key_bytes: u64,
     parts: u32,
+    /// Set if only this one is written.
+    mended: Option<u32>,
     /// With all their parts.
     routers: Vec<Input>,
     segments: Vec<Source>,
@@ -44,6 +50,14 @@ struct Member<'a> {
     width: u8,
     /// Its router among the inputs, and its number there.
     from: Option<(usize, usize)>,
+}
+
+/// A member whose keys are read, with its place.
+struct Fresh<'a> {
+    meta: &'a SegmentMeta,
+    layout: Layout,
+    band: usize,
+    member: u16,
 }
 
 /// An absent key then meets a fingerprint in about one of all the estate's segments.
@@ -86,7 +100,6 @@ impl WidePlan {
         members.sort_by_key(|it| (it.width, it.meta.time.to, it.meta.id));
 
         let input = |&(router, bands): &(&Router, &Vec<Band>)| Input {
-            id: router.id(),
             renumbering: Some(Renumbering {
                 bands: bands.clone(),
                 members: vec![None; router.members.len()],
@@ -105,51 +118,91 @@ impl WidePlan {
             segments: Vec::new(),
             batches: Vec::new(),
             unprepared: 0,
+            mended: None,
             generation,
             key_bytes,
             name,
         };
-        plan.add_members(&members, task_bytes);
+        let mut fresh = Vec::new();
+        for (band, alike) in members.chunk_by(|a, b| a.width == b.width).enumerate() {
+            plan.bands.push(Band { width: alike[0].width, members: alike.len() as u16 });
+            for (&Member { meta, ref layout, from, .. }, member) in alike.iter().zip(0..) {
+                match from {
+                    Some((router, number)) => plan.routers[router]
+                        .renumbering
+                        .iter_mut()
+                        .for_each(|it| it.members[number] = Some(member)),
+                    None => fresh.push(Fresh { meta, layout: layout.clone(), band, member }),
+                }
+            }
+        }
+        plan.add_sources(&fresh, task_bytes);
         let is_needed = |it: &Input| it.renumbering.iter().any(|it| it.members.iter().any(Option::is_some));
         plan.routers.retain(is_needed);
         Ok(plan)
     }
 
-    fn add_members(&mut self, members: &[Member<'_>], task_bytes: u64) {
+    /// Builds the router's [damaged part](Router::damaged_part) again, from those members that `meta_of` has. The others
+    /// cease to be members. None if it has no such part.
+    pub fn to_mend<'a>(
+        router: &Router,
+        meta_of: impl Fn(SegmentId) -> Option<&'a SegmentMeta>,
+        task_bytes: u64,
+        name: ObjectId,
+    ) -> Result<Option<Self>, SegmentError> {
+        let Some((part, wide)) = router.damaged_part().zip(router.wide.as_ref()) else { return Ok(None) };
+        let places =
+            wide.bands.iter().enumerate().flat_map(|(at, band)| (0..band.members).map(move |it| (at, it)));
+        let live = router.members.iter().zip(places).filter_map(|(id, place)| Some((meta_of(*id)?, place)));
+        let fresh = |(meta, (band, member))| Ok(Fresh { meta, layout: Layout::decode(meta)?, band, member });
+        let fresh = live.map(fresh).collect::<Result<Vec<_>, SegmentError>>()?;
+        let mut plan = Self {
+            generation: router.generation,
+            members: router.members.iter().map(|&id| meta_of(id).map_or(NO_MEMBER, |_| id)).collect(),
+            log_bytes: router.log_bytes,
+            bands: wide.bands.clone(),
+            key_bytes: fresh.iter().map(|it| key_bytes(&it.layout, &WIDE_TABLES)).sum(),
+            parts: router.objects.len() as u32,
+            mended: Some(part),
+            routers: Vec::new(),
+            segments: Vec::new(),
+            batches: Vec::new(),
+            unprepared: 0,
+            name,
+        };
+        plan.add_sources(&fresh, task_bytes * u64::from(plan.parts.min(MENDING_GROWTH_MAX)));
+        Ok(Some(plan))
+    }
+
+    fn add_sources(&mut self, members: &[Fresh<'_>], task_bytes: u64) {
         let networks = Vec::from_iter(WIDE_TABLES.into_iter().filter(|&it| is_scattered(it)));
-        let fresh = members.iter().filter(|it| it.from.is_none());
-        let network_bytes: u64 = fresh.map(|it| key_bytes(&it.layout, &networks)).sum();
+        let network_bytes: u64 = members.iter().map(|it| key_bytes(&it.layout, &networks)).sum();
         let batch_bytes = (task_bytes as f64 * NETWORK_BYTES_PER_TASK_BYTE) as u64;
         // Each task would have to read all of them.
         let are_sorted_first = self.parts > 1 && network_bytes > batch_bytes;
-        for (band, alike) in members.chunk_by(|a, b| a.width == b.width).enumerate() {
-            self.bands.push(Band { width: alike[0].width, members: alike.len() as u16 });
-            for (Member { meta, layout, from, .. }, member) in alike.iter().zip(0..) {
-                if let Some((router, number)) = *from {
-                    self.routers[router]
-                        .renumbering
-                        .iter_mut()
-                        .for_each(|it| it.members[number] = Some(member));
-                    continue;
-                }
-                let source = |keys| Source { meta: (*meta).clone(), band, member: member.into(), keys };
-                let (early, tables): (Vec<_>, Vec<_>) =
-                    WIDE_TABLES.into_iter().partition(|&it| are_sorted_first && is_scattered(it));
-                self.segments.push(source(tables.into_iter().map(|table| (table, 0..=Key::MAX)).collect()));
-                for (table, part) in
-                    early.iter().flat_map(|&it| layout.table(it).iter().map(move |part| (it, part)))
-                {
-                    let (source, bytes) = (source(vec![(table, part.keys())]), part.stream_bytes());
-                    match self.batches.last_mut().filter(|(_, before)| before + bytes <= batch_bytes) {
-                        Some((batch, before)) => {
-                            batch.push(source);
-                            *before += bytes;
-                        }
-                        None => self.batches.push((vec![source], bytes)),
+        for &Fresh { meta, ref layout, band, member } in members {
+            let source = |keys| Source { meta: meta.clone(), band, member: member.into(), keys };
+            let (early, tables): (Vec<_>, Vec<_>) =
+                WIDE_TABLES.into_iter().partition(|&it| are_sorted_first && is_scattered(it));
+            self.segments.push(source(tables.into_iter().map(|table| (table, 0..=Key::MAX)).collect()));
+            for (table, part) in
+                early.iter().flat_map(|&it| layout.table(it).iter().map(move |part| (it, part)))
+            {
+                let (source, bytes) = (source(vec![(table, part.keys())]), part.stream_bytes());
+                match self.batches.last_mut().filter(|(_, before)| before + bytes <= batch_bytes) {
+                    Some((batch, before)) => {
+                        batch.push(source);
+                        *before += bytes;
                     }
+                    None => self.batches.push((vec![source], bytes)),
                 }
             }
         }
+    }
+
+    /// The one of so many shares of the positions for which networks are sorted.
+    fn share_prepared(&self) -> (u32, u32) {
+        self.mended.map_or((0, 1), |part| (part, self.parts))
     }
 
     /// The size of the members' keys.
@@ -161,13 +214,14 @@ impl WidePlan {
     /// by position. No register will name their objects, so those are collected as abandoned uploads.
     pub fn preparations(&mut self) -> Vec<WideTask> {
         let batches = std::mem::take(&mut self.batches).into_iter().zip(self.parts..);
-        let task = |((segments, key_bytes), number)| WideTask {
+        let (part, parts) = self.share_prepared();
+        let task = |((segments, key_bytes), number): ((_, u64), _)| WideTask {
             bands: self.bands.clone(),
-            part: 0,
-            parts: 1,
+            part,
+            parts,
             routers: Vec::new(),
             object: self.name_of(number),
-            key_bytes,
+            key_bytes: key_bytes / u64::from(parts),
             segments,
         };
         let tasks = Vec::from_iter(batches.map(task));
@@ -177,26 +231,22 @@ impl WidePlan {
 
     pub fn prepared(&mut self, written: Vec<WidePart>) {
         assert_eq!(written.len(), std::mem::take(&mut self.unprepared), "a router needs every preparation");
-        let input = |WidePart { part, .. }| Input {
-            id: part.object,
-            renumbering: None,
-            all_parts: 1,
-            first_part: 0,
-            parts: vec![part],
-        };
+        let (first_part, all_parts) = self.share_prepared();
+        let input =
+            |WidePart { part, .. }| Input { renumbering: None, all_parts, first_part, parts: vec![part] };
         self.routers.extend(written.into_iter().map(input));
     }
 
     pub fn tasks(&self) -> usize {
-        self.parts as usize
+        self.mended.map_or(self.parts as usize, |_| 1)
     }
 
     pub fn task(&self, number: usize) -> WideTask {
         assert!(self.batches.is_empty() && self.unprepared == 0, "the preparations come first");
-        let (part, parts) = (number as u32, self.parts);
+        let (part, parts) = (self.mended.unwrap_or(number as u32), self.parts);
         let excerpt = |input: &Input| {
             let these = Span::ALL.shares_with(Span::ALL.share(part, parts), input.all_parts);
-            let parts = input.parts[these.start as usize..these.end as usize].to_vec();
+            let parts = these.clone().map(|at| input.parts[(at - input.first_part) as usize]).collect();
             Input { renumbering: input.renumbering.clone(), first_part: these.start, parts, ..*input }
         };
         WideTask {
@@ -217,13 +267,28 @@ impl WidePlan {
     /// Takes the part of each task, in task order.
     pub fn finish(self, parts: &[WidePart]) -> Router {
         assert_eq!(parts.len(), self.tasks(), "a router needs the part of every task");
+        assert!(self.mended.is_none(), "the other parts are the old router's");
+        let bytes = parts.iter().map(|it| it.bytes).sum();
         Router {
             generation: self.generation,
             members: self.members,
             log_bytes: self.log_bytes,
             pages: parts.iter().map(|it| it.part.pages).collect(),
             objects: parts.iter().map(|it| it.part.object).collect(),
-            wide: Some(Wide { bands: self.bands, bytes: parts.iter().map(|it| it.bytes).sum() }),
+            wide: Some(Wide { bands: self.bands, bytes, damaged: Default::default(), id: None }),
         }
+    }
+
+    /// The router as it is by now, with the part that was written in place of the damaged one.
+    pub fn finish_mending(self, mut router: Router, WidePart { part, .. }: WidePart) -> Router {
+        let (id, number) = (router.id(), self.mended.expect("the plan is to mend a router"));
+        (router.objects[number as usize], router.pages[number as usize]) = (part.object, part.pages);
+        // Another planner may have mended another part meanwhile, without some member.
+        let lacking = router.members.iter_mut().zip(self.members).filter(|(_, own)| *own == NO_MEMBER);
+        lacking.for_each(|(member, _)| *member = NO_MEMBER);
+        let wide = router.wide.as_mut().expect("only wide routers are mended");
+        wide.damaged.remove(&number);
+        wide.id = Some(id);
+        router
     }
 }

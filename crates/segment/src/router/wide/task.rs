@@ -18,7 +18,7 @@ use crate::table::{Fetcher, Tables};
 /// A part is sorted in stretches of about this much of its members' tables: enough keys to size its pages by, and a few
 /// milliseconds of work.
 const STRETCH_BYTES: u64 = 2 << 20;
-/// The read may be at fault, and a router that is taken for damaged is built again from all its members.
+/// The read may be at fault, and an object that is taken for damaged is built again from all its members.
 const TRIES_OF_A_DAMAGED_INPUT: usize = 3;
 
 /// It may run on any machine, and more than once.
@@ -80,7 +80,7 @@ impl WideTask {
         let (object, pages) = loop {
             match self.write(reader).await {
                 Err(SegmentError::Corrupt { segment, .. })
-                    if self.routers.iter().any(|it| it.id == segment)
+                    if self.routers.iter().flat_map(|it| &it.parts).any(|it| it.object == segment)
                         && tries.next() < Some(TRIES_OF_A_DAMAGED_INPUT) => {}
                 outcome => break outcome?,
             }

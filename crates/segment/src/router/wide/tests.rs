@@ -46,8 +46,7 @@ async fn store(bands: &[Band], keys: &Keys, stretches: u32) -> (Reader, RouterPa
 }
 
 async fn named(reader: &Reader, part: RouterPart, bands: &[Band], wanted: &[Position]) -> Keys {
-    let (router, mut found) =
-        (Stored { id: ID, bands, all_parts: 1, parts: &[(0, part)].into() }, Keys::new());
+    let (router, mut found) = (Stored { bands, all_parts: 1, parts: &[(0, part)].into() }, Keys::new());
     let add = |key, member| _ = found.entry(key).or_default().insert(member);
     find(&Fetcher::of_blobs(reader.clone()), router, wanted, add).await.unwrap();
     found
@@ -89,7 +88,7 @@ async fn exactly_the_members_with_a_keys_fingerprint_are_named_and_merged_howeve
             assert!(keys.get(&key).is_none_or(|members| members.is_subset(&expected)), "seed {seed}");
         }
 
-        let input = Input { id: ID, renumbering: None, all_parts: 1, first_part: 0, parts: vec![part] };
+        let input = Input { renumbering: None, all_parts: 1, first_part: 0, parts: vec![part] };
         let (fetcher, empty) = (Fetcher::of_blobs(reader), vec![Vec::new(); bands.len()]);
         let mut cursor = InputCursor::new(&input, &fetcher, &bands, Span::ALL);
         let mut read = Gathered { rare: empty.clone(), common: empty };
@@ -154,8 +153,7 @@ async fn a_short_key_is_found_where_its_tail_puts_it_in_the_next_part() {
     let whole = WidePlan::new([&meta], &[], usize::MAX, u64::MAX, ID).unwrap().task(0);
     let (task, reader) = (WideTask { part: part_of(long, parts), parts, ..whole }, Reader::from(store));
     let stored = [(task.part, task.upload(&reader).await.unwrap().part)].into();
-    let (router, mut is_named) =
-        (Stored { id: ID, bands: &task.bands, all_parts: parts, parts: &stored }, false);
+    let (router, mut is_named) = (Stored { bands: &task.bands, all_parts: parts, parts: &stored }, false);
     find(&Fetcher::of_blobs(reader), router, &[long], |_, _| is_named = true).await.unwrap();
     assert!(is_named);
 }

@@ -1,10 +1,11 @@
 //! Compares what routers name with what probing every segment finds.
 
 use anyhow::{Result, ensure};
+use futures::TryFutureExt;
 use futures::future::try_join_all;
-use spoor_catalog::Snapshot;
-use spoor_segment::{Plan, Scope, SegmentError, SegmentReader};
-use spoor_store::Reader;
+use spoor_catalog::{Command, RegisterChange, RegisterUpdate, Snapshot};
+use spoor_segment::{Plan, Router, Scope, SegmentError, SegmentReader};
+use spoor_store::{ReadError, Reader};
 use spoor_upkeep::router_policy::routers_in;
 
 use crate::world::{Node, World};
@@ -23,7 +24,14 @@ pub async fn check_routers(world: &World, node: &Node, snapshot: &Snapshot) -> R
         Ok::<_, SegmentError>((place, found))
     });
     let excerpt = router.whole(router.members.len());
-    let (named, probed) = tokio::try_join!(excerpt.ask(reader, plans), try_join_all(Vec::from_iter(probes)))?;
+    let missing = || SegmentError::Read(ReadError::Missing);
+    let asked = excerpt.ask(reader, plans).map_err(|error| match error {
+        SegmentError::Corrupt { cause, .. } if cause == "an object is missing" => missing(),
+        other => other,
+    });
+    let (named, probed) = tokio::try_join!(asked, try_join_all(Vec::from_iter(probes)))?;
+    // Nothing here damages an object, so it was missing.
+    ensure!(named.damaged_objects(&router).is_empty(), missing());
     for (place, found) in probed {
         let named = named.plans_of(place);
         for ((number, blocks), user) in (0..).zip(found).zip(&users) {
@@ -31,5 +39,19 @@ pub async fn check_routers(world: &World, node: &Node, snapshot: &Snapshot) -> R
         }
     }
     world.note(if router.is_wide() { "wide routers checked" } else { "narrow routers checked" }, router.id());
+    if router.objects()[0] != router.id() {
+        world.note("mended routers checked", router.id());
+    }
+    raise_false_alarm(world, node, snapshot, &router).await;
     Ok(())
+}
+
+/// As a search does when the store has denied it an object. The first is chosen, since its mending shows.
+async fn raise_false_alarm(world: &World, node: &Node, snapshot: &Snapshot, router: &Router) {
+    let Some(marked) = router.with_damage(&router.objects()[..1]).filter(|_| world.one_in(8)) else { return };
+    let ((value, blobs), name) = (marked.encode(), Router::register_name(router.id()));
+    let expected = snapshot.register(&name).map(|it| it.version);
+    let change = RegisterChange::Set { value: value.into(), blobs };
+    let registers = vec![RegisterUpdate { name, expected, change }];
+    _ = node.catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await;
 }
