@@ -1,5 +1,7 @@
 # Old segments in a colder class
 
+The first sections are of 74140635, whose index had narrow routers and no prints. Its `bill.py` gave their figures. [The last](#with-wide-routers-and-prints) has today's.
+
 **Problem.** A year of 30 TB a day cost $12,400 a month, of which $8,800 kept segments in Standard. The target was $8,000, with no loss of pruning.
 All dollars here are calculated by [bill.py](../experiments/bill/README.md) from counted requests. The prices are S3's list prices as we know them, and were not checked against AWS.
 
@@ -50,7 +52,34 @@ moto and Azurite take the moves, and MinIO refuses the class at the trial.
 
 At the stand-in, with S3's latency, one node moved the 3,426 final segments of a scaled-down year at five a second. Those have one object each; true ones have 400, and their time is not known.
 
-## Not done
+## With wide routers and prints
 
-The index was not shrunk. Without grams of long tokens with a digit, real logs' index falls from 3.2% to 1.8%, but substring hunts lose their pruning. The changes that keep pruning
-make hits dearer. With cold storage, a fifth off the segments would save only $450 a month.
+The index had grown to 7.3% of the logs, and the bill to $21,500. Each row adds to the one above.
+
+| | A month | The large estate |
+|---|--:|--:|
+| No cold storage | 21,480 | 201,500 |
+| Segments in Glacier Instant Retrieval after 30 days | 10,050 | 83,100 |
+| After 7 days. A wide router is merged from routers, so a segment's keys are read once, within minutes, and it need not wait for its last router | 9,280 | 80,600 |
+| The routers that have stopped growing too | 8,400 | 70,000 |
+| Prints [packed tighter, and cold at once](index-bytes.md) | **8,220** | **69,000** |
+| The target | 8,000 | 65,000 |
+
+A hunt reads one page of each router, whatever it finds, so routers pay for Standard only from about 600,000 indicators a day. A router moves once no later one fits into it: by age alone, a small
+estate's top router would go cold, and be read and replaced a month later. A cold router is not built again for its members' last three weeks, which would cost $280 to save $15.
+
+Counted on 1,974 segments and 8 routers, of which 1,627 and 4 were cold: an absent hunt made 6.0 cold reads, one of 20 lines 52, of 1,000 lines 1,470, and an absent substring 3,290. Every answer was right.
+
+**Both targets are missed, by 3% and 6%.** These would close the gap, and were not built:
+
+| | A month | Why not |
+|---|--:|---|
+| Block tables in Standard-IA | 7,920; 65,900 | It wins only where lines are scattered, as planted ones are. Real addresses with thousands of lines had 62 in a block, and then it loses up to $540 |
+| Moving after one day | 8,100 | The setting allows it. The bill gives every day the same hunts, and real ones favour the last few |
+| No prints | 7,020 | [It breaks a promise](prints.md) |
+
+### What the services' documents showed
+
+- **A change of class moved everything at once.** The least time of 30 or 90 days is charged whether an object stays or not. So a move to a colder class waits for it, and one to a warmer class, whose point is cheaper reads, does not. Neither takes what expires within 21 days.
+- **A copy can fail inside a 200.** That was blamed on a gateway, and a `SlowDown` in it never reached the pacer. Moves now take their turn among the bucket's writes.
+- **In Azure a new blob takes the account's default tier**, which we took to be Hot. The trial now looks, and refuses another. Asking for Hot with every upload would also hold where cold storage is never turned on, but premium accounts have no tiers, and we could not try one.

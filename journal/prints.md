@@ -18,6 +18,8 @@ one alert in about 280 such overwrites of a million lines.
 Prints lie at the end of their frame's heap in the block table, so a search fetches none, and merges, retention and backups need to know nothing of them.
 Their lengths follow the frame's rows, where a node of format 4 does not look.
 
+[Index bytes](index-bytes.md) has how they were later packed tighter and set apart.
+
 ## Keeping them only where overwrites are plausible: not built
 
 Prints are 3.0% of generated logs, and the largest part of the bill. The plan was to leave them out in a source of over 100 million records that has had no overwrite for eight days. Six kinds of first overwrite

@@ -6,7 +6,6 @@ import json
 import math
 from dataclasses import dataclass, fields
 from pathlib import Path
-from statistics import fmean
 from typing import NamedTuple
 
 MEASURED = json.loads(Path(__file__).with_name("measured.json").read_text())
@@ -29,63 +28,72 @@ PRICES = {
 }
 VCPU_HOUR = 0.04
 
-# Shares of the logs, and sizes, from journal/router.md and the policies in crates/upkeep.
-ROUTER_SHARE = 0.004
+# Sizes, from journal/wide-routers.md and the policies in crates/upkeep.
+ROUTER_SHARE = 0.0054
 KEY_SHARE = 0.014
 SEGMENT_LOGS_TB = 3.0
-ROUTER_LOGS_TB = [1540 / 8**step for step in range(3)]
-ROUTER_BUFFERS_MB = 100
+FULL_ROUTER_LOGS_TB = 1540
+LARGEST_ROUTERS = 6
+CLASS_RATIO = 8
+ROUTER_WRITES = 29
 OBJECT_TB = 256e-6
-# Of segments too large for a short run to have merged or routed.
+READ_MB = 1.5
+# Of segments too large for a short run to have merged.
 LATER_MERGES = 2.0
-# A segment is not moved this soon before it expires.
+# From a line's landing to its final segment, which also has to fill.
+MERGING_DAYS = 0.1
+# Nothing is moved this soon before it expires.
 SOON_DAYS = 21
 # The default of spoor-lab load: lines found, and the share of hunts.
 MIX = {0: 0.40, 1: 0.20, 20: 0.35, 1000: 0.04, 10000: 0.01}
+# The class of segments and routers, and that of prints.
+COLUMNS = [("STANDARD", "STANDARD"), *((name, "GLACIER_IR") for name in PRICES)]
 
 
 @dataclass
 class Company:
     tb_a_day: float = 30
     kept_days: float = 365
-    segment_share: float = 0.035
+    # Without prints. Both are from journal/index-bytes.md.
+    segment_share: float = 0.041
+    print_share: float = 0.027
     vcpus: float = 48
     listing_dollars: float = 440
     hunts_a_day: float = 20_000
     substring_hunts_a_day: float = 200
     swept_indicators_a_day: float = 100_000
-    after_days: float = 30
-    # A segment that has no final router waits so many times as long. A lifecycle rule would have 1.
-    longest_wait: float = 2
-    # How often each cold segment is read whole for a rewrite, as it expires.
-    rewrites: float = 0
-    # Likewise its keys, for its router.
-    router_rebuilds: float = 0
+    after_days: float = 7
+
+    @property
+    def segments(self) -> float:
+        return self.tb_a_day * self.kept_days / SEGMENT_LOGS_TB
 
 
-def of_one_hunt(lines: int, what: str) -> float:
-    if lines <= 1000:
-        return float(MEASURED["hunts"][str(lines)][what])
-    # In a scaled-down year, more lines than that share rows and blocks. In a true one they share only segments.
-    if what in ("get", "put"):
-        return of_one_hunt(1000, what) * lines / 1000
-    segments = MEASURED["hunts"]["segments"]["GLACIER_IR"]
-    reads, of_1000 = (count + segments * -math.expm1(-count / segments) for count in (lines, 1000))
-    return float(of_one_hunt(1000, what) * reads / of_1000)
+def met(lines: int, segments: float) -> float:
+    """The segments that so many scattered lines lie in."""
+    return segments * -math.expm1(-lines / segments)
+
+
+def of_segments(it: Company, lines: int, what: str) -> float:
+    """What a hunt's lines take from segments, were all cold: a probe of each that has one, and a row for each line."""
+    hunts = MEASURED["hunts"]
+    counted_segments = sum(hunts["segments"].values())
+    counted = (
+        (hunts[str(lines)][what] - hunts["0"][what]) * counted_segments / hunts["segments"]["GLACIER_IR"]
+    )
+    # A scaled-down segment has so few rows that one read gives them all.
+    return float(counted * (met(lines, it.segments) + lines) / (2 * met(lines, counted_segments)))
 
 
 def of_questions(it: Company, what: str) -> float:
-    """In a month, if every finished segment were cold. Each question is new, and covers all that is kept."""
-    years = it.tb_a_day * it.kept_days / 11_000
-    # Routers and their false probes grow with the index. A smaller one is charged as a whole year.
-    absent = of_one_hunt(0, what) * (1 if what == "put" else max(years, 1))
-    hunt = (
-        absent + sum(share * of_one_hunt(lines, what) for lines, share in MIX.items()) - of_one_hunt(0, what)
-    )
-    substring = float(MEASURED["hunts"]["substring"][what]) * years
-    swept = 0 if what == "put" else absent
-    a_day = it.hunts_a_day * hunt + it.substring_hunts_a_day * substring + it.swept_indicators_a_day * swept
-    return a_day * MONTH_DAYS
+    """In a month, from all that can be cold. Each question is new, and covers all that is kept."""
+    hunts = MEASURED["hunts"]
+    # Whatever the estate's size, it has a few largest routers, which name a few segments in vain.
+    absent = hunts["0"][what] * LARGEST_ROUTERS / hunts["routers"]["GLACIER_IR"]
+    hunt = absent + sum(share * of_segments(it, lines, what) for lines, share in MIX.items() if lines)
+    substring = hunts["substring"][what] * it.segments / hunts["segments"]["GLACIER_IR"]
+    a_day = it.hunts_a_day * hunt + it.substring_hunts_a_day * substring + it.swept_indicators_a_day * absent
+    return float(a_day * MONTH_DAYS)
 
 
 def of_landing(it: Company, what: str) -> float:
@@ -96,48 +104,46 @@ def of_landing(it: Company, what: str) -> float:
     )
 
 
-def bill(it: Company, cold: Prices) -> dict[str, float]:
+def of_storage(daily_tb: float, hot_days: float, days: float, cold: Prices) -> float:
+    """With the requests that move it."""
     hot = PRICES["STANDARD"]
-    # The days of logs in each size of router that is ever built, the largest first, with its members.
-    routers = [(tb / it.tb_a_day, tb / SEGMENT_LOGS_TB) for tb in ROUTER_LOGS_TB]
-    routers = [(span, members) for span, members in routers if span <= it.kept_days]
-    # A router is built when its last member comes. These are the ages at which those of a final one then move.
-    waits = [(step + 0.5) / 1000 * ROUTER_LOGS_TB[0] / it.tb_a_day for step in range(1000)]
-    ages = [min(max(wait, it.after_days), it.after_days * it.longest_wait) for wait in waits]
-    cold_days = it.kept_days - fmean(ages)
-    if cold == hot or cold_days < SOON_DAYS:
-        cold_days = 0
-    cold_share, daily_tb = cold_days / it.kept_days, it.tb_a_day * it.segment_share
-    moved_tb = daily_tb * MONTH_DAYS if cold_days else 0
-
-    # What upkeep reads: the share of each segment, the MB in a request, and the share of that which is cold.
-    keys = KEY_SHARE / it.segment_share
-    reads = [(LATER_MERGES, 1.5, 0.0), (it.rewrites, 16, 1.0), (it.router_rebuilds * keys, 0.8, 1.0)]
-    for span, members in routers:
-        is_cold = fmean(wait % span > age for wait, age in zip(waits, ages, strict=True))
-        reads.append((keys, min(ROUTER_BUFFERS_MB / members, 8), is_cold))
-    upkeep = sum(
-        moved_tb * share * is_cold * (cold.tb_read + cold.million_gets / mb) for share, mb, is_cold in reads
+    if cold == hot or days - hot_days < SOON_DAYS:
+        return daily_tb * days * hot.tb_month
+    moves = (
+        daily_tb * MONTH_DAYS / OBJECT_TB * (cold.million_puts + hot.million_gets + cold.million_gets) / 1e6
     )
-    cold_gets = of_questions(it, "cold_get")
-    hot_gets = of_questions(it, "get") + cold_gets * (1 - cold_share) + of_landing(it, "get")
-    hot_gets += sum(daily_tb * MONTH_DAYS * share * 1e6 / mb for share, mb, _ in reads)
-    # The oldest router is half expired on average.
-    routed_days = it.kept_days + max(routers, default=(0, 0))[0] / 2
+    return (
+        daily_tb * (hot_days * hot.tb_month + max(days - hot_days, cold.least_days) * cold.tb_month) + moves
+    )
+
+
+def bill(it: Company, cold: Prices, for_prints: Prices) -> dict[str, float]:
+    hot = PRICES["STANDARD"]
+    final_days = MERGING_DAYS + SEGMENT_LOGS_TB / it.tb_a_day / 2
+    hot_days = final_days + it.after_days
+    cold_share = 0 if cold == hot or it.kept_days - hot_days < SOON_DAYS else 1 - hot_days / it.kept_days
+    # The newest of the largest routers is half full on average, and the oldest half expired.
+    router_days = max(FULL_ROUTER_LOGS_TB / it.tb_a_day, it.kept_days / LARGEST_ROUTERS)
+    routed_days = it.kept_days + min(router_days, it.kept_days) / 2
+    growing_days = router_days * (1 + 1 / CLASS_RATIO) / 2 if router_days < it.kept_days else routed_days
+
+    questions = of_questions(it, "cold_get")
+    lookups = (it.hunts_a_day + it.swept_indicators_a_day) * MEASURED["hunts"]["0"]["get"]
+    log_reads = it.hunts_a_day * sum(lines * share for lines, share in MIX.items())
+    rewritten = (it.segment_share + it.print_share) * LATER_MERGES + ROUTER_SHARE * ROUTER_WRITES
+    upkeep_tb = it.tb_a_day * MONTH_DAYS * (rewritten + KEY_SHARE)
+    hot_gets = (lookups + log_reads) * MONTH_DAYS + questions * (1 - cold_share) + of_landing(it, "get")
+    hot_gets += upkeep_tb * 1e6 / READ_MB
+    puts = it.hunts_a_day * MONTH_DAYS * MEASURED["hunts"]["0"]["put"] + of_landing(it, "put")
+    puts += upkeep_tb / OBJECT_TB
     return {
         "Machines": it.vcpus * VCPU_HOUR * MONTH_DAYS * 24,
-        "Routers": it.tb_a_day * routed_days * ROUTER_SHARE * hot.tb_month,
-        "Segments in Standard": daily_tb * (it.kept_days - cold_days) * hot.tb_month,
-        "Cold segments": moved_tb / MONTH_DAYS * max(cold_days, cold.least_days) * cold.tb_month,
-        "Moving them": moved_tb
-        / OBJECT_TB
-        * (cold.million_puts + hot.million_gets + cold.million_gets)
-        / 1e6,
-        "Questions: cold requests": cold_gets * cold_share * cold.million_gets / 1e6,
-        "Questions: cold bytes": of_questions(it, "cold_bytes") * cold_share / 1e12 * cold.tb_read,
-        "Upkeep's cold reads": upkeep,
-        "Other GETs": hot_gets * hot.million_gets / 1e6,
-        "PUTs": (of_questions(it, "put") + of_landing(it, "put")) * hot.million_puts / 1e6,
+        "Routers": of_storage(it.tb_a_day * ROUTER_SHARE, growing_days + it.after_days, routed_days, cold),
+        "Segments": of_storage(it.tb_a_day * it.segment_share, hot_days, it.kept_days, cold),
+        "Prints": of_storage(it.tb_a_day * it.print_share, final_days, it.kept_days, for_prints),
+        "Cold reads": cold_share
+        * (questions * cold.million_gets / 1e6 + of_questions(it, "cold_bytes") / 1e12 * cold.tb_read),
+        "Other requests": (hot_gets * hot.million_gets + puts * hot.million_puts) / 1e6,
         "Listings and notifications": it.listing_dollars,
     }
 
@@ -153,8 +159,9 @@ def main() -> None:
             help="%(default)s",
         )
     company = Company(**vars(parser.parse_args()))
-    bills = [bill(company, prices) for prices in PRICES.values()]
-    print(f"| Dollars a month | {' | '.join(PRICES)} |\n|---|--:|--:|--:|")
+    bills = [bill(company, PRICES[most], PRICES[prints]) for most, prints in COLUMNS]
+    heads = (most if most == prints else f"{most}, prints in {prints}" for most, prints in COLUMNS)
+    print(f"| Dollars a month | {' | '.join(heads)} |\n|---|--:|--:|--:|--:|")
     for row in bills[0]:
         print(f"| {row} | {' | '.join(f'{it[row]:,.0f}' for it in bills)} |")
     print(f"| **In all** | {' | '.join(f'**{sum(it.values()):,.0f}**' for it in bills)} |")

@@ -16,6 +16,7 @@ mod merge;
 mod names;
 mod output;
 mod plan;
+mod prints;
 mod read;
 mod router;
 mod table;
@@ -32,6 +33,7 @@ pub use generation::Generation;
 pub use merge::{MAX_BLOCKS, MergeInput, MergePlan, extract_files};
 pub use output::Written as MergeOutput;
 pub use plan::Plan;
+pub use prints::prints_apart;
 pub use read::{End, FEW_BLOCKS, Scope, SegmentReader, Sightings, Zone};
 pub use router::{
     Excerpt, FilterSize, KeyFilter, Named, Router, RouterPart, RouterPlan, SoughtKeys, WidePart, WidePlan,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{ObjectId, SegmentMeta, SourceId, TimeRange};
 
 use crate::Generation;
-use crate::codec::blocks::{BlockWriter, Stored, Totals};
+use crate::codec::blocks::{BlockWriter, PrintsApart, Stored, Totals};
 use crate::codec::entries::EntryWriter;
 use crate::key::{Key, Table};
 use crate::lists::postings::{Coding, ListCodec, Postings};
@@ -16,6 +16,9 @@ use crate::names::Names;
 use crate::table::{Layout, Packer, Part, Share, TableWriter};
 use crate::term_keys::TermKeys;
 use crate::terms::FILE_KEYS;
+
+/// Prints get an object of their own if they fill this fraction of a part. Fewer are not worth an upload.
+const PART_PER_PRINTS_APART: usize = 16;
 
 /// What one task wrote.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -86,7 +89,7 @@ impl Output {
     }
 
     pub fn blocks(&mut self, share: Share) -> BlocksOutput<'_> {
-        BlocksOutput { output: self, blocks: BlockWriter::new(share) }
+        BlocksOutput { output: self, blocks: BlockWriter::new(share), sets_prints_apart: false }
     }
 
     /// The objects that are complete, to be uploaded.
@@ -124,18 +127,34 @@ impl PostingsOutput<'_> {
 pub struct BlocksOutput<'a> {
     pub output: &'a mut Output,
     blocks: BlockWriter,
+    /// So that they can have a storage class of their own. Only format 4 can say where they are.
+    pub sets_prints_apart: bool,
 }
 
 impl BlocksOutput<'_> {
     pub fn push(&mut self, block: Stored) {
         self.blocks.push(block);
         if self.blocks.waiting_bytes() >= self.output.packer.part_bytes {
-            self.blocks.write_frames();
+            self.write_frames();
             self.output.packer.pack_cut(&mut self.blocks.table);
         }
     }
 
-    pub fn finish(self) {
+    fn write_frames(&mut self) {
+        let (packer, print_bytes) = (&mut self.output.packer, self.blocks.waiting_print_bytes());
+        if self.sets_prints_apart && print_bytes > packer.part_bytes / PART_PER_PRINTS_APART {
+            packer.add_object(|object| {
+                let mut apart = PrintsApart { object, bytes: Vec::with_capacity(print_bytes) };
+                self.blocks.write_frames(Some(&mut apart));
+                apart.bytes
+            });
+        } else if self.blocks.waiting_bytes() > 0 {
+            self.blocks.write_frames(None);
+        }
+    }
+
+    pub fn finish(mut self) {
+        self.write_frames();
         let mut done = self.blocks.finish();
         done.tables.iter_mut().for_each(|table| self.output.packer.pack(table));
         self.output.written.totals.add(done.totals);

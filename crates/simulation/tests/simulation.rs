@@ -33,7 +33,8 @@ fn a_deleted_index_comes_back_from_backups_that_were_made_through_faults() {
 #[test]
 fn old_segments_and_routers_end_up_in_cold_storage_through_faults_and_a_restore() {
     let (passed, report) = simulate(&["--count", "3", "--cold"]);
-    assert!(passed && report.contains("cold segments=") && report.contains("cold routers="), "{report}");
+    let kinds = ["cold segments=", "cold prints=", "cold routers="];
+    assert!(passed && kinds.iter().all(|it| report.contains(it)), "{report}");
     let (passed, report) = simulate(&["--count", "2", "--cold", "--restore"]);
     assert!(passed && report.contains("cold segments="), "{report}");
 }

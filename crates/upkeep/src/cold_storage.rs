@@ -22,17 +22,19 @@ use crate::{Config, policy};
 #[serde(default, deny_unknown_fields)]
 pub struct Setting {
     // Off by default, because the prices are the user's: where hunts are many for the index's size, cold reads cost
-    // more than the storage saves. At 30 TB a day it saves over half of the bill. Turn it on from a few TB a day.
+    // more than the storage saves. At 30 TB a day it saves three fifths of the bill. Turn it on from a few TB a day.
     // See journal/cold-storage.md.
     /// With none, everything stays where it is.
     pub class: Option<String>,
+    /// For prints, which no search reads and which so need not wait. With none, they go with their segment.
+    pub prints_class: Option<String>,
     /// From when a segment was written.
     pub after_seconds: u64,
 }
 
 impl Default for Setting {
     fn default() -> Self {
-        Self { class: None, after_seconds: 7 * 86_400 }
+        Self { class: None, prints_class: None, after_seconds: 7 * 86_400 }
     }
 }
 
@@ -113,8 +115,10 @@ impl Config {
         else {
             return Vec::new();
         };
+        let for_prints =
+            setting.prints_class.as_deref().and_then(|name| Some(self.storage_class(name).ok()?.1));
         let mut due = Vec::new();
-        let mut consider = |holding: Holding, is_finished, expires_soon| {
+        let mut consider = |holding: Holding, wanted: StorageClass, is_finished, expires_soon| {
             let standing = Standing { record: holding.record(snapshot), is_finished, expires_soon };
             due.extend(standing.is_due(classes.all(), wanted, now).then_some((holding, wanted.name)));
         };
@@ -125,13 +129,18 @@ impl Config {
         let mut candidates = BTreeMap::new();
         for segment in snapshot.segments().filter(|segment| segment.damaged.is_none()) {
             let candidate = Candidate::of(segment, snapshot);
-            let is_finished = setting
-                .is_time(distance(now, segment.added_at), routed.contains(&segment.meta.id))
-                && self.policy.leaves_alone(&candidate, retained_from, now);
-            consider(
-                Holding::Segment(segment.meta.clone()),
-                is_finished,
+            let (is_left, expires_soon) = (
+                self.policy.leaves_alone(&candidate, retained_from, now),
                 candidate.expires_soon(retained_from),
+            );
+            let is_old = setting.is_time(distance(now, segment.added_at), routed.contains(&segment.meta.id));
+            consider(Holding::Segment(segment.meta.clone()), wanted, is_left && is_old, expires_soon);
+            let prints = Holding::Prints(segment.meta.clone());
+            consider(
+                prints,
+                for_prints.unwrap_or(wanted),
+                is_left && (is_old || for_prints.is_some()),
+                expires_soon,
             );
             candidates.insert(segment.meta.id, candidate);
         }
@@ -145,7 +154,7 @@ impl Config {
         for ((router, members), has_grown) in routers.into_iter().zip(live).zip(grown) {
             let is_old = members.iter().all(|it| setting.is_time(distance(now, it.added_at), true));
             let expires_soon = members.iter().all(|it| it.expires_soon(retained_from));
-            consider(Holding::Router(router), has_grown && is_old && !expires_soon, expires_soon);
+            consider(Holding::Router(router), wanted, has_grown && is_old && !expires_soon, expires_soon);
         }
         due
     }

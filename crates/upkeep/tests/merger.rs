@@ -22,8 +22,8 @@ use spoor_net::{Services, Transport};
 use spoor_records::{Block, Parser, read_file};
 use spoor_segment::{Builder, Router, build_segment};
 use spoor_store::testing::{Faults, FaultyStore};
-use spoor_store::{Store, object_path, put_immutable};
-use spoor_upkeep::cold_storage::Setting;
+use spoor_store::{Cloud, Store, object_path, put_immutable};
+use spoor_upkeep::cold_storage::{Holding, Setting};
 use spoor_upkeep::policy::Policy;
 use spoor_upkeep::router_policy::routers_in;
 use spoor_upkeep::{Config, Upkeep};
@@ -348,4 +348,27 @@ async fn a_cold_router_is_not_built_again_for_the_last_days_of_its_members() {
     assert!(is_due());
     expire_in(10).await;
     assert!(!is_due());
+}
+
+#[tokio::test(start_paused = true)]
+async fn prints_with_a_class_of_their_own_do_not_wait_for_their_segment() {
+    let (cluster, Node { catalog, .. }) = &Cluster::with_merge_due().await;
+    // It is asked only for the names of its classes.
+    let cloud = Cloud::new([("AWS_ENDPOINT_URL", "http://127.0.0.1:9"), ("AWS_SKIP_SIGNATURE", "true")]);
+    let config = Config { storage_classes: cloud.storage_classes("s3://index").unwrap(), ..only_routing() };
+    for (prints_class, days, expected) in [
+        (None, 0, &[][..]),
+        (None, 15, &[(false, "STANDARD_IA"), (true, "STANDARD_IA")]),
+        (Some("GLACIER_IR"), 0, &[(true, "GLACIER_IR")]),
+        (Some("GLACIER_IR"), 15, &[(false, "STANDARD_IA"), (true, "GLACIER_IR")]),
+    ] {
+        let (class, prints_class) = (Some("STANDARD_IA".into()), prints_class.map(Into::into));
+        let registers = vec![Setting { class, prints_class, ..Setting::default() }.update(&catalog.latest())];
+        catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await.unwrap();
+        let due = config
+            .due_to_move(&catalog.latest(), cluster.environment.now().plus(Duration::from_hours(24 * days)));
+        let due =
+            BTreeSet::from_iter(due.iter().map(|(it, class)| (matches!(it, Holding::Prints(_)), *class)));
+        assert_eq!(Vec::from_iter(due), expected);
+    }
 }

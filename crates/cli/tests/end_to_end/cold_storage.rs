@@ -117,6 +117,7 @@ async fn a_class_that_cannot_be_read_at_once_is_refused_and_only_an_admin_may_se
     };
     refused(&User::new().await, &["GLACIER_IR"], "directory").await;
     refused(&user, &["DEEP_ARCHIVE"], "STANDARD_IA, GLACIER_IR").await;
+    refused(&user, &["STANDARD", "--prints=GLACIER"], "STANDARD_IA, GLACIER_IR").await;
     let admin = format!("--token={}", user.ok(&["token", "create", "ada", "--role=admin"]).await.trim());
     let author =
         format!("--token={}", user.ok(&["token", "create", "bo", "--role=author", &admin]).await.trim());

@@ -107,6 +107,11 @@ pub(super) struct Pass {
     pub alerts: BatchWriter,
 }
 
+/// Only a block of the sixth reading has finer sections, and no node of format 5 reads its segment.
+fn pack(prints: &[Print], block: &Block<'_>) -> Vec<u8> {
+    Print::pack(prints, block.has_finer_sections())
+}
+
 impl Pass {
     pub fn new(rules: RuleSet) -> Self {
         let (parser, builder, times, prints, added, detectors, alerts) = Default::default();
@@ -246,7 +251,7 @@ impl Pass {
             return (self.index_by_time(block, &item.left_out, &lasting), findings);
         }
         let range = Row::time_of(range, !lasting.is_empty(), file);
-        builder.end_block_with_prints(block.info(range), block.sidecar(), &Print::pack(prints));
+        builder.end_block_with_prints(block.info(range), block.sidecar(), &pack(prints, block));
         (vec![Row { blocks: builder.take(), time: range, is_stray: !lasting.is_empty() }], findings)
     }
 
@@ -263,9 +268,10 @@ impl Pass {
             let instants = indexes.iter().map(|&index| TimeRange::at(times[index as usize]));
             let lasts = indexes.iter().any(|index| lasting.binary_search(index).is_ok());
             let time = Row::time_of(instants.fold(TimeRange::EMPTY, TimeRange::hull), lasts, block.file());
-            let prints = Print::pack(&Vec::from_iter(
-                indexes.iter().filter_map(|&it| prints.get(it as usize).copied()),
-            ));
+            let prints = pack(
+                &Vec::from_iter(indexes.iter().filter_map(|&it| prints.get(it as usize).copied())),
+                block,
+            );
             let is_built = position == 0 && indexes == added;
             let indexes = &Vec::from_iter(indexes.iter().map(|&index| kept[index as usize]));
             if is_built {

@@ -32,12 +32,15 @@ struct Amount {
     segments: usize,
     routers: usize,
     bytes: u64,
+    /// Of those.
+    print_bytes: u64,
 }
 
 impl Amount {
     fn add(&mut self, holding: &Holding, bytes: u64) {
         match holding {
             Holding::Segment(_) => self.segments += 1,
+            Holding::Prints(_) => self.print_bytes += bytes,
             Holding::Router(_) => self.routers += 1,
         }
         self.bytes += bytes;
@@ -51,7 +54,9 @@ pub(super) async fn show(State(node): Shared, caller: Caller) -> Reply<Json<Cold
         let usual = node.upkeep.storage_classes.as_ref().map(|classes| classes.all()[0].name);
         for holding in Holding::all_in(&snapshot) {
             let recorded = holding.record(&snapshot).map(|it| (it.class, it.bytes));
-            if let Some((class, bytes)) = recorded.or_else(|| Some((usual?.into(), holding.bytes()))) {
+            if let Some((class, bytes)) = recorded.or_else(|| Some((usual?.into(), holding.bytes())))
+                && bytes > 0
+            {
                 stored.entry(class).or_default().add(&holding, bytes);
             }
         }
@@ -70,7 +75,7 @@ pub(super) async fn set(
 ) -> Reply<Json<ColdStorage>> {
     let catalog = node.catalog.whole(&caller)?;
     node.catalog.require_sixth_format("cold storage")?;
-    if let Some(class) = &setting.class {
+    for class in setting.class.iter().chain(&setting.prints_class) {
         node.upkeep.storage_class(class).map_err(ApiError::invalid)?;
     }
     let change = Change::record(&node, &caller, "cold-storage.set", json!(setting)).await?;
@@ -80,16 +85,13 @@ pub(super) async fn set(
 
 async fn try_and_save(node: &Node, catalog: &Catalog, setting: &Setting) -> Reply<()> {
     let snapshot = catalog.confirmed().await?;
-    if let Some(class) = &setting.class
-        && let Err(error) =
-            node.upkeep.try_storage_class(&node.index, &node.environment, snapshot.seq(), class).await
-    {
-        let may_pass = RefusalKind::of(&error).may_pass();
-        let status = if may_pass { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::BAD_REQUEST };
-        return Err(ApiError::new(
-            status,
-            format!("a trial move to {class} failed: {}", Refusal::explain(&error)),
-        ));
+    for class in setting.class.iter().chain(&setting.prints_class) {
+        let trial = node.upkeep.try_storage_class(&node.index, &node.environment, snapshot.seq(), class);
+        trial.await.map_err(|error| {
+            let may_pass = RefusalKind::of(&error).may_pass();
+            let status = if may_pass { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::BAD_REQUEST };
+            ApiError::new(status, format!("a trial move to {class} failed: {}", Refusal::explain(&error)))
+        })?;
     }
     let registers = vec![setting.update(&snapshot)];
     catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await?;

@@ -1,7 +1,8 @@
 //! Frames of the block table, and of the zones that summarise it.
 //!
 //! A frame of blocks is their rows, compressed. Their sidecars follow, unless they are in its heap. Their prints, which no
-//! search reads, end the heap, and the lengths and checksums of those follow the rows.
+//! search reads, end the heap, and the lengths and checksums of those follow the rows. Where prints lie *apart*, in an
+//! object of their own, that and their place in it follow too.
 
 use std::borrow::Cow;
 use std::cell::RefCell;
@@ -10,14 +11,14 @@ use std::mem;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{BlockInfo, FileRef, SourceId, TimeRange, Timestamp};
+use spoor_model::{BlockInfo, FileRef, ObjectId, SourceId, TimeRange, Timestamp};
 
 use super::candidate::Place;
 use super::sidecars::{BESIDE_BYTES_MAX, Sizes, WINDOW_BYTES, arrange};
 use super::times::{self, ZONE_BLOCKS};
 use crate::error::{Malformed, ensure};
 use crate::key::{Key, Table};
-use crate::table::{Frame, Share, Span, TableWriter, stretches};
+use crate::table::{Extent, Frame, Share, Span, TableWriter, stretches};
 use crate::{Candidate, Sidecar};
 
 const FRAME_ZONES: usize = 64;
@@ -101,6 +102,12 @@ pub struct Stored {
     pub prints: Box<[u8]>,
 }
 
+/// An object that holds only prints.
+pub struct PrintsApart {
+    pub object: ObjectId,
+    pub bytes: Vec<u8>,
+}
+
 /// Takes consecutive blocks, from the start of a zone.
 pub struct BlockWriter {
     pub table: TableWriter,
@@ -152,8 +159,12 @@ impl BlockWriter {
         self.waiting_bytes
     }
 
+    pub fn waiting_print_bytes(&self) -> usize {
+        self.waiting.iter().map(|it| it.prints.len()).sum()
+    }
+
     /// Of all the blocks that wait, which must then be packed as one part.
-    pub fn write_frames(&mut self) {
+    pub fn write_frames(&mut self, mut apart: Option<&mut PrintsApart>) {
         let (blocks, mut end) = (mem::take(&mut self.waiting), 0);
         self.waiting_bytes = 0;
         let span = |(number, Stored { info, sidecar, .. }): (Key, &Stored)| {
@@ -165,11 +176,16 @@ impl BlockWriter {
         let spans: Vec<Span> = (0..).zip(&blocks).map(span).collect();
         for (range, spread) in stretches(&spans, self.table.pieces_max()) {
             let most = (FRAME_HOMES_BYTES * range.len() as u64 / spread) as usize;
-            self.write_stretch(&blocks[range], most.clamp(1, FRAME_BLOCKS));
+            self.write_stretch(&blocks[range], most.clamp(1, FRAME_BLOCKS), apart.as_deref_mut());
         }
     }
 
-    fn write_stretch(&mut self, mut blocks: &[Stored], frame_blocks: usize) {
+    fn write_stretch(
+        &mut self,
+        mut blocks: &[Stored],
+        frame_blocks: usize,
+        mut apart: Option<&mut PrintsApart>,
+    ) {
         let (mut frames, mut sizes) = (Vec::new(), Vec::new());
         while !blocks.is_empty() {
             let mut size = Sizes { blocks: 0, log_bytes: 0, rows: FRAME_HEADER_BYTES, sidecars: 0 };
@@ -182,7 +198,12 @@ impl BlockWriter {
                 }
             }
             let own = blocks.split_off(..size.blocks as usize).expect("they were counted");
-            let rows = self.compressor.compress(&rows(own)).expect("the buffer is sized by zstd");
+            let place = apart.as_deref_mut().map(|PrintsApart { object, bytes }| {
+                let start = bytes.len() as u32;
+                own.iter().for_each(|it| bytes.extend(&it.prints));
+                (*object, start)
+            });
+            let rows = self.compressor.compress(&rows(own, place)).expect("the buffer is sized by zstd");
             size.rows += rows.len() as u64;
             frames.push((own, rows));
             sizes.push(size);
@@ -191,7 +212,7 @@ impl BlockWriter {
         for ((own, mut body), beside) in frames.into_iter().zip(arranged.beside) {
             let mut heap = Vec::new();
             own.iter().for_each(|it| if beside { &mut body } else { &mut heap }.extend(&it.sidecar));
-            own.iter().for_each(|it| heap.extend(&it.prints));
+            own.iter().filter(|_| apart.is_none()).for_each(|it| heap.extend(&it.prints));
             let first = Key::from(self.next);
             self.next += own.len() as u32;
             self.table.push(first..=Key::from(self.next - 1), &body, &heap);
@@ -199,10 +220,8 @@ impl BlockWriter {
         self.table.end_stretch(arranged.spread);
     }
 
-    pub fn finish(mut self) -> WrittenBlocks {
-        if !self.waiting.is_empty() {
-            self.write_frames();
-        }
+    pub fn finish(self) -> WrittenBlocks {
+        assert!(self.waiting.is_empty(), "frames are written first");
         let mut zone_table = TableWriter::new(Table::Zones, Share::WHOLE);
         let mut totals = Totals::default();
         let mut first = Key::from(self.first_zone);
@@ -219,7 +238,7 @@ impl BlockWriter {
     }
 }
 
-fn rows(blocks: &[Stored]) -> Vec<u8> {
+fn rows(blocks: &[Stored], prints_apart: Option<(ObjectId, u32)>) -> Vec<u8> {
     let (mut file, mut after_last) = (None, Expected::default());
     let rows = blocks.iter().map(|Stored { info, sidecar, .. }| {
         let new_file = file.replace(&info.file) != Some(&info.file);
@@ -245,7 +264,11 @@ fn rows(blocks: &[Stored]) -> Vec<u8> {
     }
     let prints =
         Vec::from_iter(blocks.iter().map(|it| (it.prints.len() as u32, crc32fast::hash(&it.prints))));
-    postcard::to_extend(&prints, rows).expect("numbers are plain data")
+    let all = match prints_apart {
+        None => postcard::to_extend(&prints, rows),
+        Some(place) => postcard::to_extend(&(prints, place), rows),
+    };
+    all.expect("numbers are plain data")
 }
 
 /// The numbers that a frame of `count` rows stands for.
@@ -303,14 +326,18 @@ pub fn read_blocks(frame: &Frame) -> Result<Vec<Candidate>, Malformed> {
         blocks.push(Candidate { number, info, sidecar, prints: None });
     }
     if !more.is_empty() {
-        let prints: Vec<(u32, u32)> = postcard::from_bytes(more).map_err(|_| BAD)?;
-        let mut start = if beside.is_empty() { heap_used } else { 0 };
+        let (prints, place): (Vec<(u32, u32)>, _) = postcard::take_from_bytes(more).map_err(|_| BAD)?;
+        let (heap, mut start) = if place.is_empty() {
+            (frame.heap.clone(), if beside.is_empty() { heap_used } else { 0 })
+        } else {
+            let (object, start): (ObjectId, u32) = postcard::from_bytes(place).map_err(|_| BAD)?;
+            (Extent { object, range: 0..u32::MAX.into(), ..frame.heap }, start.into())
+        };
         for (block, (bytes, checksum)) in blocks.iter_mut().zip(prints).filter(|(_, (bytes, _))| *bytes > 0) {
             let within = start..start + u64::from(bytes);
             start = within.end;
-            ensure(start <= frame.heap.len(), "prints lie outside their heap")?;
-            block.prints =
-                Some(Sidecar { place: Place::Heap(frame.heap.slice(within)), bytes, checksum }.into());
+            ensure(start <= heap.len(), "prints lie outside their heap")?;
+            block.prints = Some(Sidecar { place: Place::Heap(heap.slice(within)), bytes, checksum }.into());
         }
     }
     Ok(blocks)

@@ -1,22 +1,17 @@
-//! Copies a range of the block table, with its sidecars.
+//! Copies a range of the block table, with its sidecars and prints.
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use spoor_store::Store;
 
 use super::new_owners::NewOwners;
-use super::renumber::Renumbering;
 use super::{OpenInput, upload};
 use crate::SegmentError;
-use crate::codec::blocks::{Stored, read_blocks};
-use crate::error::{Malformed, ensure};
-use crate::key::Table;
+use crate::error::ensure;
 use crate::output::BlocksOutput;
-use crate::table::Frame;
+use crate::read::stored::StoredBlocks;
 
-const READ_BYTES: u64 = 8 << 20;
 const INPUTS_AHEAD: usize = 8;
 
 /// `numbers` are the output's.
@@ -33,44 +28,26 @@ pub async fn copy_blocks(
         let share = own.start.max(numbers.start)..own.end.min(numbers.end);
         if !share.is_empty() {
             let old = |new| input.renumbering.old_number(new).into();
-            let mut scan = input.tables.scan(Table::Blocks, old(share.start)..=old(share.end - 1));
-            starts.push(async move { scan.fill(READ_BYTES).await.map(|()| (input, share, scan)) });
+            let start = StoredBlocks::start(&input.tables, old(share.start)..=old(share.end - 1));
+            starts.push(async move { start.await.map(|blocks| (input, share, blocks)) });
         }
     }
     let mut started = stream::iter(starts).buffered(INPUTS_AHEAD);
-    while let Some((input, mut left, mut scan)) = started.try_next().await? {
-        let corrupt = |malformed: Malformed| malformed.of(input.tables.meta.id);
-        while !scan.has_ended() {
-            while let Some((frame, heap)) = scan.pop() {
-                copy_frame(&frame, &heap, &input.renumbering, &mut left, owners, &mut output)
-                    .map_err(corrupt)?;
+    while let Some((input, share, mut blocks)) = started.try_next().await? {
+        let present = |is: bool| ensure(is, "a block is missing").map_err(|it| it.of(input.tables.meta.id));
+        let new_number = |old| input.renumbering.new_number(old).filter(|new| share.contains(new));
+        let mut left = share.clone();
+        while let Some(some) = blocks.next(|old| new_number(old).is_some()).await? {
+            for (old, mut block) in some {
+                present(left.next() == new_number(old))?;
+                owners.inspect(|owners| owners.rename(&mut block.info.file));
+                output.push(block);
             }
             upload(store, output.output.take_objects()).await?;
             tokio::task::yield_now().await;
-            scan.fill(READ_BYTES).await?;
         }
-        ensure(left.is_empty(), "a block is missing").map_err(corrupt)?;
+        present(left.is_empty())?;
     }
     output.finish();
-    Ok(())
-}
-
-fn copy_frame(
-    frame: &Frame,
-    heap: &Bytes,
-    renumbering: &Renumbering,
-    left: &mut Range<u32>,
-    owners: Option<&NewOwners<'_>>,
-    output: &mut BlocksOutput<'_>,
-) -> Result<(), Malformed> {
-    for mut block in read_blocks(frame)? {
-        if let Some(number) = renumbering.new_number(block.number).filter(|number| left.contains(number)) {
-            ensure(left.next() == Some(number), "a block is missing")?;
-            owners.inspect(|owners| owners.rename(&mut block.info.file));
-            let sidecar = block.sidecar.within(frame, heap)?.into();
-            let prints = block.prints.as_ref().map(|it| it.within(frame, heap)).transpose()?;
-            output.push(Stored { info: block.info, sidecar, prints: prints.unwrap_or_default().into() });
-        }
-    }
     Ok(())
 }

@@ -102,7 +102,8 @@ impl MergePlan {
             inputs.iter().map(|(meta, _)| Layout::decode(meta)).collect::<Result<_, _>>()?;
         let term_keys = term_keys_of(&inputs);
         let job_bytes = task_bytes.clamp(1, JOB_BYTES_MAX);
-        let jobs = jobs(&layouts, (generation, term_keys), blocks, job_bytes);
+        let print_bytes = layouts.iter().zip(&inputs).map(|(it, (meta, _))| it.prints_apart(meta).1).sum();
+        let jobs = jobs((&layouts, print_bytes), (generation, term_keys), blocks, job_bytes);
         let part_bytes = PART_BYTES_MAX.min(2 * job_bytes as usize);
         let coding = Coding::new(term_keys, layouts.iter().any(|layout| layout.coding.has_sections()));
         Ok(Self { inputs, blocks, generation, coding, tasks: into_tasks(jobs, task_bytes), part_bytes, born })
@@ -149,15 +150,21 @@ impl MergePlan {
         environment: &Environment,
     ) -> Result<Written, SegmentError> {
         let (inputs, store) = (self.open_inputs(reader).await?, reader.store());
-        let jobs_before: usize = self.tasks[..task].iter().map(Vec::len).sum();
+        let sets_prints_apart = term_keys_of(&self.inputs) != TermKeys::Short;
+        let objects_of = |jobs: &Vec<Job>| {
+            jobs.iter().map(|job| 1 + u64::from(sets_prints_apart && job.table == Table::Blocks)).sum::<u64>()
+        };
+        let objects_before = self.tasks[..task].iter().map(objects_of).sum();
         let names = Names::fresh(environment, self.born)
-            .starting_with(series.wrapping_add(jobs_before as u64), self.tasks[task].len() as u64);
+            .starting_with(series.wrapping_add(objects_before), objects_of(&self.tasks[task]));
         let mut output = Output::new(names, self.part_bytes);
         for Job { table, share, .. } in self.tasks[task].iter().cloned() {
             let keys = share.keys.clone();
             if table == Table::Blocks {
                 let numbers = *keys.start() as u32..*keys.end() as u32 + 1;
-                copy_blocks(&inputs, numbers, owners, output.blocks(share), store).await?;
+                let mut blocks = output.blocks(share);
+                blocks.sets_prints_apart = sets_prints_apart;
+                copy_blocks(&inputs, numbers, owners, blocks, store).await?;
             } else {
                 let codec = ListCodec::new(table, self.blocks, self.span(), self.coding);
                 let postings = output.postings(table, codec, share);
@@ -236,9 +243,9 @@ async fn dropped_blocks(
     Ok(BlockSet::union_of([dropped, ended.into_iter().collect()]))
 }
 
-/// Each table in key order, cut into even ranges.
+/// Each table in key order, cut into even ranges. The inputs come with the bytes of their prints that lie apart.
 fn jobs(
-    inputs: &[Layout],
+    (inputs, print_bytes): (&[Layout], u64),
     (generation, term_keys): (Generation, TermKeys),
     blocks: u32,
     job_bytes: u64,
@@ -246,6 +253,7 @@ fn jobs(
     let mut jobs = Vec::new();
     for table in [Table::Blocks].into_iter().chain(Table::OF_POSTINGS) {
         let bytes: u64 = inputs.iter().map(|layout| layout.table_bytes(table)).sum();
+        let bytes = bytes + if table == Table::Blocks { print_bytes } else { 0 };
         let (last_key, alignment) = match table {
             _ if bytes == 0 => continue,
             Table::Blocks | Table::Zones => (Key::from(blocks - 1), ZONE_BLOCKS.into()),

@@ -6,6 +6,7 @@ mod lookup;
 mod probe;
 mod sidecar;
 mod sightings;
+pub(crate) mod stored;
 mod verify;
 
 pub use blocks::Zone;

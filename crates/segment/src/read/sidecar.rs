@@ -21,6 +21,13 @@ impl Sidecar {
 
     /// As `read` for each, in order, with neighbours sharing requests.
     pub async fn read_all(reader: &Reader, sidecars: &[&Sidecar]) -> Result<Vec<Bytes>, SegmentError> {
+        Self::fetch_all(&Fetcher::new(reader.clone()), sidecars).await
+    }
+
+    pub(crate) async fn fetch_all(
+        fetcher: &Fetcher,
+        sidecars: &[&Sidecar],
+    ) -> Result<Vec<Bytes>, SegmentError> {
         let mut all: Vec<Bytes> = sidecars.iter().map(|sidecar| sidecar.held()).collect();
         let is_wanted = |&at: &usize| all[at].is_empty() && sidecars[at].bytes > 0;
         let mut order: Vec<usize> = (0..sidecars.len()).filter(is_wanted).collect();
@@ -30,8 +37,13 @@ impl Sidecar {
             all[order[index]] = sidecars[order[index]].take_from(bytes)?;
             Ok(())
         };
-        Fetcher::new(reader.clone()).read_each(&extents, keep).await?;
+        fetcher.read_each(&extents, keep).await?;
         Ok(all)
+    }
+
+    /// Whether it is outside the object of its block's frame.
+    pub(crate) fn is_apart_from(&self, frame: &Frame) -> bool {
+        self.extent().object != frame.heap.object
     }
 
     /// Of one of the frame's blocks, given the frame's heap.

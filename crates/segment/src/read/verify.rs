@@ -1,8 +1,9 @@
 //! Reads all of a segment, to tell damage from a bad read.
 
 use super::SegmentReader;
+use super::stored::StoredBlocks;
 use crate::SegmentError;
-use crate::codec::blocks::{read_blocks, read_zones};
+use crate::codec::blocks::read_zones;
 use crate::codec::entries::EntryReader;
 use crate::codec::times;
 use crate::error::Malformed;
@@ -15,7 +16,11 @@ const READ_BYTES: u64 = 8 << 20;
 impl SegmentReader {
     /// Succeeds only if every checksum holds and everything decodes. It yields every few milliseconds.
     pub async fn verify(&self) -> Result<(), SegmentError> {
-        for table in [Table::Blocks, Table::Zones].into_iter().chain(Table::OF_POSTINGS) {
+        let mut blocks = StoredBlocks::start(&self.tables, 0..=Key::MAX).await?;
+        while blocks.next(|_| true).await?.is_some() {
+            tokio::task::yield_now().await;
+        }
+        for table in [Table::Zones].into_iter().chain(Table::OF_POSTINGS) {
             let mut scan = self.tables.scan(table, 0..=Key::MAX);
             while !scan.has_ended() {
                 scan.fill(READ_BYTES).await?;
@@ -30,9 +35,6 @@ impl SegmentReader {
 
     fn verify_frame(&self, table: Table, frame: &Frame, heap: &[u8]) -> Result<(), Malformed> {
         match table {
-            Table::Blocks => (read_blocks(frame)?.iter())
-                .flat_map(|block| [&block.sidecar].into_iter().chain(block.prints.as_deref()))
-                .try_for_each(|stored| stored.within(frame, heap).map(drop)),
             Table::Zones => (read_zones(frame)?.zip(heap.chunks(times::ZONE_BYTES as usize)))
                 .try_for_each(|((zone, _), stored)| times::read(stored, zone).map(drop)),
             _ => {

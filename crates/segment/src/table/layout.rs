@@ -4,8 +4,9 @@ use std::mem;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{SegmentMeta, TimeRange, Timestamp};
+use spoor_model::{ObjectId, SegmentMeta, TimeRange, Timestamp};
 
+use super::frames::stored_bytes;
 use super::placement::Piece;
 use crate::error::Malformed;
 use crate::key::{Key, Keys, Table};
@@ -217,6 +218,17 @@ impl Layout {
 
     pub fn table(&self, table: Table) -> &[Part] {
         &self.parts[table as usize]
+    }
+
+    /// The objects that hold only prints, which are those without a part, and their bytes.
+    pub fn prints_apart(&self, meta: &SegmentMeta) -> (Vec<ObjectId>, u64) {
+        let (mut objects, mut bytes) =
+            (Vec::from_iter(meta.objects.iter().copied().map(Some)), meta.index_bytes);
+        for part in self.parts.iter().flatten() {
+            objects[part.object as usize] = None;
+            bytes = bytes.saturating_sub(part.heap.end - part.heap.start + stored_bytes(part.stream_bytes()));
+        }
+        (objects.into_iter().flatten().collect(), bytes)
     }
 
     pub fn key_max(&self, table: Table) -> Key {

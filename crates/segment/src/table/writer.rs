@@ -161,6 +161,13 @@ impl Packer {
         }
     }
 
+    /// An object that holds no part. `fill` is told its name.
+    pub fn add_object(&mut self, fill: impl FnOnce(ObjectId) -> Vec<u8>) {
+        self.close();
+        self.open = fill(self.open_id());
+        self.close();
+    }
+
     pub fn close(&mut self) {
         if !self.open.is_empty() {
             let id = self.open_id();

@@ -1,10 +1,11 @@
 //! Damage gives an error that names the segment, or the right answer. Never a wrong one, and never a panic.
 
 use bytes::Bytes;
+use object_store::ObjectStoreExt;
 use rand::RngExt;
 use spoor_model::{ObjectKind, SegmentMeta};
 use spoor_query::text::Network;
-use spoor_segment::{Plan, Scope, SegmentError, SegmentReader, Sidecar};
+use spoor_segment::{Plan, Scope, SegmentError, SegmentReader, Sidecar, prints_apart};
 use spoor_store::{object_path, put_immutable};
 
 use crate::corpus::{Bucket, LogFile, Texts, query, seeds};
@@ -109,26 +110,38 @@ async fn a_damaged_layout_is_noticed_and_a_forged_one_cannot_panic() {
     assert!(matches!(answers(&bucket, &newer).await, Err(SegmentError::Unsupported { .. })));
 }
 
+async fn prints_of(bucket: &Bucket, meta: &SegmentMeta) -> Vec<Bytes> {
+    let mut rows = bucket.open(meta).blocks_of(|_| true, spoor_model::TimeRange::ALL).await.unwrap();
+    rows.sort_by_key(|row| (row.info.file.id, row.info.first_record));
+    let places = Vec::from_iter(rows.iter().filter_map(|row| row.prints.as_deref()));
+    Sidecar::read_all(&bucket.reader, &places).await.unwrap()
+}
+
 #[tokio::test(start_paused = true)]
-async fn prints_outlast_a_merge_and_their_damage_is_noticed() {
+async fn prints_outlast_merges_and_their_damage_is_noticed() {
     let (mut texts, mut bucket) = (Texts::new(1), Bucket::new(1));
     bucket.keeps_prints = true;
-    let meta = bucket.index(&Vec::from_iter((0..6).map(|at| texts.file(at % 3, 60, &mut Vec::new())))).await;
-    let prints_of = async |meta| {
-        let segment = SegmentReader::new(bucket.reader.clone(), meta).unwrap();
-        let mut rows = segment.blocks_of(|_| true, spoor_model::TimeRange::ALL).await.unwrap();
-        rows.sort_by_key(|row| (row.info.file.id, row.info.first_record));
-        let places = Vec::from_iter(rows.iter().filter_map(|row| row.prints.as_deref()));
-        Sidecar::read_all(&bucket.reader, &places).await.unwrap()
-    };
-    let merged = bucket.try_merge(std::slice::from_ref(&meta), &[], &[], 1 << 30).await.unwrap().unwrap();
-    let prints = prints_of(&meta).await;
-    assert_eq!(prints_of(&merged).await, prints);
+    let mut meta =
+        bucket.index(&Vec::from_iter((0..6).map(|at| texts.file(at % 3, 60, &mut Vec::new())))).await;
+    let (prints, right) = (prints_of(&bucket, &meta).await, answers(&bucket, &meta).await.unwrap());
+    for (task_bytes, lie_apart) in [(1 << 30, false), (4 << 10, true), (8 << 10, true), (1 << 30, false)] {
+        meta = bucket.merge(&[meta], &[], task_bytes).await;
+        assert_eq!(prints_of(&bucket, &meta).await, prints);
+        bucket.open(&meta).verify().await.unwrap();
+        let (apart, bytes) = prints_apart(&meta);
+        assert_eq!((bytes as f64 / prints.concat().len() as f64).round(), f64::from(u8::from(lie_apart)));
 
-    let path = object_path(&meta.objects[0].key(ObjectKind::Segment));
-    let mut bytes = bucket.reader.whole(&path).await.unwrap().to_vec();
-    let at = bytes.windows(prints[0].len()).position(|it| it == prints[0]).unwrap();
-    bytes[at] ^= 1;
-    put_immutable(&bucket.store, &path, bytes.into()).await.unwrap();
-    assert!(SegmentReader::new(bucket.reader.clone(), &meta).unwrap().verify().await.is_err());
+        let path = object_path(&apart.first().unwrap_or(&meta.id).key(ObjectKind::Segment));
+        let good = bucket.reader.whole(&path).await.unwrap();
+        let mut bytes = good.to_vec();
+        bytes[good.windows(prints[0].len()).position(|it| it == prints[0]).unwrap()] ^= 1;
+        put_immutable(&bucket.store, &path, bytes.into()).await.unwrap();
+        assert!(bucket.open(&meta).verify().await.is_err());
+        assert!(bucket.try_merge(std::slice::from_ref(&meta), &[], &[], task_bytes).await.is_err());
+        if lie_apart {
+            bucket.store.delete(&path).await.unwrap();
+            assert!(answers(&bucket, &meta).await.unwrap() == right, "a search has read prints");
+        }
+        put_immutable(&bucket.store, &path, good).await.unwrap();
+    }
 }

@@ -42,12 +42,14 @@ impl StorageClasses for Classes {
 
 pub fn configure(mut config: Config, store: Store) -> Config {
     config.policy.tier_bytes.fill(FINAL_BYTES);
+    // So that merges set prints apart.
+    config.merge_task_bytes = 1 << 10;
     (config.routers.least_bytes, config.routers.full_bytes) = (FINAL_BYTES, 4 * FINAL_BYTES);
     Config { storage_classes: Some(Arc::new(Classes(store))), ..config }
 }
 
 pub async fn turn_on(node: &Node) -> Result<()> {
-    let setting = Setting { class: Some(ALL[1].name.into()), after_seconds: 3 };
+    let setting = Setting { class: Some(ALL[1].name.into()), prints_class: None, after_seconds: 3 };
     let registers = vec![setting.update(&node.catalog.latest())];
     node.catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await?;
     Ok(())
@@ -57,8 +59,13 @@ pub async fn check(world: &World, snapshot: &Snapshot) -> Result<()> {
     let mut recorded = BTreeSet::new();
     for holding in Holding::all_in(snapshot) {
         match (&holding, holding.record(snapshot)) {
-            (_, Some(_)) => recorded.extend(holding.paths()),
-            (Holding::Segment(meta), None) => {
+            (_, Some(record)) => {
+                if record.bytes > 0 {
+                    world.note(kind_of(&holding), record.bytes);
+                }
+                recorded.extend(holding.paths());
+            }
+            (Holding::Segment(meta) | Holding::Prints(meta), None) => {
                 let is_final = meta.log_bytes >= FINAL_BYTES && !meta.holds_strays();
                 ensure!(!is_final, "the final segment {} is not cold", meta.id);
             }
@@ -72,11 +79,13 @@ pub async fn check(world: &World, snapshot: &Snapshot) -> Result<()> {
         }
     }
     ensure!(cold == recorded, "{} objects are cold, and {} are recorded so", cold.len(), recorded.len());
-    for object in cold {
-        world.note(
-            if object.as_ref().starts_with("segments/") { "cold segments" } else { "cold routers" },
-            object,
-        );
-    }
     Ok(())
+}
+
+fn kind_of(holding: &Holding) -> &'static str {
+    match holding {
+        Holding::Segment(_) => "cold segments",
+        Holding::Prints(_) => "cold prints",
+        Holding::Router(_) => "cold routers",
+    }
 }
