@@ -35,7 +35,10 @@ impl Account {
         let Section { rule, entries, .. } = section;
         let texts = rule.tags.iter().chain(&rule.author).chain([&rule.title]);
         let of_rule: usize = texts.map(|it| BYTES_PER_TEXT + it.len()).sum();
-        let of_alerts: usize = entries.iter().map(|it| BYTES_PER_ALERT + it.raw.len() + it.file.len()).sum();
+        let of_alerts: usize = entries
+            .iter()
+            .map(|it| BYTES_PER_ALERT + it.raw.len() + it.file.len() + it.counted.listed_bytes())
+            .sum();
         self.take(COPIES_OF_RULE * of_rule + of_alerts)
     }
 

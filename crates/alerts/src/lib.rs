@@ -17,6 +17,7 @@ mod held;
 mod history;
 mod hunting;
 mod line_search;
+mod list_fence;
 mod listing;
 mod lookup;
 mod noise;
@@ -42,8 +43,8 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 pub use self::stored::StoreClock;
 pub use crate::batch::{
-    Batch, BatchWriter, Ceded, Claim, FormerNames, Lineage, MatchedLine, MatchedText, Numbering, Part,
-    Recorded,
+    Batch, BatchWriter, Ceded, Claim, Flood, FormerNames, Lineage, Listing, MatchedLine, MatchedText,
+    Numbering, Part, Recorded, log_of, rule_hash,
 };
 pub use crate::book::{
     Folder, IndexingLag, ListedRule, RuleBook, RuleFile, SaveOutcome, SavedRule, Saving, SyncPlan,
@@ -60,6 +61,8 @@ pub use crate::destination::{
 use crate::error::Result;
 pub use crate::error::{AlertsError, Failure};
 pub use crate::history::History;
+pub use crate::hunting::HuntLimits;
+use crate::hunting::Hunter;
 pub use crate::line_search::{LineSearch, Searched};
 pub use crate::listing::{AlertFilter, ListedAlert};
 pub use crate::noise::Noise;
@@ -191,6 +194,21 @@ impl Alerts {
         alerts.tasks.spawn(alerts.aborting.clone().run_until_cancelled_owned(chores));
         alerts.tasks.close();
         alerts
+    }
+
+    /// From now on this node also hunts the entries of lists. Searching starts after alerting does.
+    pub fn start_hunting(&self, old_lines: impl spoor_lists::OldLines + 'static, limits: HuntLimits) {
+        let this = self.clone();
+        let hunt = async move {
+            let hunter = Hunter { backend: &this.backend, rules: &this.rules, old_lines: &old_lines, limits };
+            this.stopping.run_until_cancelled(hunter.run()).await
+        };
+        self.tasks.spawn(self.aborting.clone().run_until_cancelled_owned(hunt));
+    }
+
+    /// One round of each list's hunt, for a test that chooses when that is.
+    pub async fn hunt_once(&self, old_lines: &dyn spoor_lists::OldLines, limits: HuntLimits) -> Result<()> {
+        Hunter { backend: &self.backend, rules: &self.rules, old_lines, limits }.hunt_each_list().await
     }
 
     /// Saves how far delivery has come, so that the next node repeats little, and stops. Call it while the

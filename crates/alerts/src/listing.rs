@@ -99,7 +99,16 @@ pub struct ListedAlert {
     /// What a counting rule found. The line is one of the window's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub window: Option<Window>,
-    /// The sources of the matches in `window`. Empty if they are not known.
+    /// The entry of a watched list, as it was listed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub indicator: Option<String>,
+    /// Its row, object or line of the list's file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub row: Option<serde_json::Value>,
+    /// This stands for all the entry's old lines. The line is the newest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub flood: Option<crate::Flood>,
+    /// The sources of the matches in `window` or `flood`. Empty if they are not known.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub counted_sources: Vec<String>,
     /// The time of a match in `window` is a guess.
@@ -148,11 +157,17 @@ impl Section {
         entries.into_iter().enumerate().map(
             move |(index, Entry { id, file, record, time, raw, counted, .. })| {
                 let group = groups.0.get(index).copied().flatten();
-                let time_guessed = matches!(counted, Counted::NothingAtAGuessedTime);
+                let listing = counted.listing();
+                let time_guessed = matches!(counted, Counted::NothingAtAGuessedTime)
+                    || listing.is_some_and(|it| it.time_guessed);
+                let row = listing
+                    .map(|it| serde_json::from_str(&it.row).unwrap_or_else(|_| it.indicator.as_str().into()));
+                let indicator = listing.map(|it| it.indicator.clone());
+                let (flood, flooded_sources) = listing.and_then(|it| it.flood.clone()).unzip();
                 let (counted_sources, window, times_guessed) = counted
                     .into_window()
                     .map(|it| (it.sources, Some(it.window), it.times_guessed))
-                    .unwrap_or_default();
+                    .unwrap_or((flooded_sources.unwrap_or_default(), None, false));
                 ListedAlert {
                     id: id.to_string(),
                     rule: rule.id.clone(),
@@ -170,6 +185,9 @@ impl Section {
                     historical: at.label.historical,
                     raw,
                     window: window.map(Window::shown),
+                    indicator,
+                    row,
+                    flood,
                     counted_sources,
                     times_guessed,
                     unreadable,

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
+use spoor_lists::List;
 use spoor_model::Timestamp;
 
 use crate::RuleBook;
@@ -28,10 +29,11 @@ pub struct Noise {
     pub duplicate: u64,
 }
 
-/// Of the live alerts of the present rules, the noisiest first.
+/// Of the live alerts of the present rules and lists, the noisiest first.
 pub(crate) async fn since(backend: &Backend, book: &RuleBook, since: Timestamp) -> Result<Vec<Noise>> {
     let ledger = backend.catalog.confirmed_ledger().await?;
     let rules = book.as_written(ledger.snapshot()).await?;
+    let lists = Vec::from_iter(List::all(ledger.snapshot())?.iter().map(|list| list.rule().id));
     let (mut triage, mut by_rule) = (Reader::new(backend, ledger.snapshot())?, BTreeMap::<_, Noise>::new());
     let sought = Sought { rule: None, since: Some(since), positions: 0..u64::MAX, newest_first: false };
     let mut sections = spans::sections(backend.clone(), ledger, sought);
@@ -51,7 +53,7 @@ pub(crate) async fn since(backend: &Backend, book: &RuleBook, since: Timestamp) 
             } += 1;
         }
     }
-    let ids = rules.rules().iter().map(|rule| &rule.info().id);
+    let ids = rules.rules().iter().map(|rule| &rule.info().id).chain(&lists);
     let mut all = Vec::from_iter(
         ids.filter_map(|id| Some(Noise { rule: id.clone(), ..by_rule.remove(&RuleKey::of(id))? })),
     );

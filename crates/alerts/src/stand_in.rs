@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use spoor_lists::List;
 use spoor_model::{AlertId, RuleInfo};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -35,8 +36,13 @@ impl SectionRef {
             Err(AlertsError::RulesLost(_)) => Default::default(),
             rules => rules?,
         };
-        let rule =
-            rules.rules().iter().map(|rule| rule.info()).find(|it| RuleKey::of(&it.id) == self.label.rule);
+        let lists = Vec::from_iter(List::all(&snapshot)?.iter().map(List::rule));
+        let rule = rules
+            .rules()
+            .iter()
+            .map(|rule| &**rule.info())
+            .chain(&lists)
+            .find(|it| RuleKey::of(&it.id) == self.label.rule);
         let rule = RuleInfo {
             id: rule.map_or(REMOVED, |rule| &rule.id).to_owned(),
             title: format!("Evidence lost: {}", rule.map_or(REMOVED, |rule| &rule.title)),

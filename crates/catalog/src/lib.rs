@@ -37,8 +37,8 @@ pub use state::succession::{
 };
 pub use state::{
     AlertPosition, Amend, Amendment, Command, CommitError, Committed, ExpiredBatch, FileEntry, FileFacts,
-    FileFailure, FileOutcome, Holder, Kept, KnownBy, Overlap, Proviso, PublishedFile, RecordedBatch, Refusal,
-    Register, RegisterChange, RegisterUpdate, Reindexing, ReindexingProgress, Restoration, RestorationStep,
-    Retired, RewrittenBatch, Segment, Snapshot, SourceState, SourceTotals, SourcesStamp, Survey, Undecoded,
-    Unread, Unrebuilt, until_landed,
+    FileFailure, FileOutcome, Holder, HuntedFile, Kept, KnownBy, Listed, Overlap, Proviso, PublishedFile,
+    RecordedBatch, Refusal, Register, RegisterChange, RegisterUpdate, Reindexing, ReindexingProgress,
+    Restoration, RestorationStep, Retired, RewrittenBatch, Segment, Snapshot, SourceState, SourceTotals,
+    SourcesStamp, Survey, Undecoded, Unread, Unrebuilt, until_landed,
 };

@@ -39,7 +39,7 @@ pub use crate::list::{Likeness, List, Settings, blob_is_corrupt, next_version, v
 use crate::members::MemberCache;
 pub use crate::old_lines::{Found, Hunt, HuntError, OldLine, OldLines, Sightings};
 use crate::part::Part;
-pub use crate::progress::{Progress, Resumes, Unfinished};
+pub use crate::progress::{Progress, Resumes, SummedUp, Unfinished};
 pub use crate::update::{Changes, Update};
 pub use crate::watcher::{WatchBuffers, Watched, WatchedList, Watcher};
 
@@ -200,13 +200,11 @@ impl Lists {
     }
 
     /// Those of these that the list has.
-    pub async fn still_listed(&self, list: &List, ranks: &BTreeSet<Rank>) -> Result<BTreeSet<Rank>> {
+    pub async fn still_listed(&self, list: &List, ids: &BTreeSet<EntryId>) -> Result<BTreeSet<EntryId>> {
         let mut listed = BTreeSet::new();
         for part in &list.parts {
             let digests = part.read_digests(&self.blobs).await?.0;
-            listed.extend(
-                digests.iter().map(|(_, digest)| list.rank_of(digest)).filter(|it| ranks.contains(it)),
-            );
+            listed.extend(digests.iter().map(|(_, digest)| digest.id).filter(|it| ids.contains(it)));
         }
         Ok(listed)
     }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{Register, RegisterChange, RegisterUpdate, Snapshot};
-use spoor_model::{Level, RuleInfo, Seq, Timestamp};
+use spoor_model::names::covers;
+use spoor_model::{Level, RuleInfo, Seq, Source, Timestamp};
 
 use crate::blobs::{decode, encode, sound_body};
 use crate::entry::{Added, EntryId, Rank, Second};
@@ -40,6 +41,12 @@ pub struct Settings {
     /// How long after it was last listed an entry leaves.
     pub expires: Option<Duration>,
     pub level: Level,
+    pub tags: Vec<String>,
+    /// Names and patterns. Empty for all.
+    pub sources: Vec<String>,
+    /// For how long one notification stands for the alerts of an indicator that agree in these fields.
+    pub dedup: Option<Duration>,
+    pub dedup_by: Vec<String>,
     /// The most uncompressed logs that one search of a hunt reads, in place of the node's limit.
     pub max_scan_bytes: Option<u64>,
     /// How its files are read.
@@ -69,7 +76,7 @@ pub struct List {
     pub likeness: Likeness,
     /// The newest that any of its entries has had.
     pub(crate) revision: Seq,
-    /// When it began to be watched, or to be hunted this far back. To those, all its entries were new then.
+    /// When it began to be watched, or in these sources, or to be hunted this far back. To those, all its entries were new then.
     pub(crate) watched_from: Added,
     /// When all its entries were last listed.
     pub(crate) replaced: Second,
@@ -138,13 +145,24 @@ impl List {
     /// What its alerts name as their rule.
     pub fn rule(&self) -> RuleInfo {
         RuleInfo {
-            id: format!("list/{}", self.name),
+            id: format!("{}{}", RuleInfo::OF_A_LIST, self.name),
             title: format!("An indicator of the list {}", self.name),
             level: self.settings.level,
-            tags: Vec::new(),
+            tags: self.settings.tags.clone(),
             author: None,
             version: 1,
         }
+    }
+
+    /// Spoor's own logs hold whatever anybody has searched for, so no list is watched in them.
+    pub fn reads(&self, source: &Source) -> bool {
+        self.reads_name(&source.name)
+            || source.settings.split_from.as_ref().is_some_and(|it| self.reads_name(it))
+    }
+
+    pub fn reads_name(&self, source: &str) -> bool {
+        let sources = &self.settings.sources;
+        !source.starts_with('_') && (sources.is_empty() || sources.iter().any(|it| covers(it, source)))
     }
 
     pub fn is_hunted(&self) -> bool {
@@ -195,6 +213,18 @@ impl List {
                 self.updated_at
             )
         })
+    }
+
+    /// Says so if it is watched in a source that is not there, as after a misspelling.
+    pub fn warning_on_sources(&self, snapshot: &Snapshot) -> Option<String> {
+        let names_one = |pattern: &str| {
+            let mut names = snapshot
+                .sources()
+                .flat_map(|it| [&it.source.name].into_iter().chain(&it.source.settings.split_from));
+            names.any(|name| self.reads_name(name) && covers(pattern, name))
+        };
+        let unknown = self.settings.sources.iter().find(|it| self.settings.watch && !names_one(it))?;
+        Some(format!("The list {} is to be watched in `{unknown}`, and there is no such source.", self.name))
     }
 
     /// No entry expires earlier.

@@ -1,17 +1,23 @@
 //! How a hunt for a list's new entries searches the index. The crate that records alerts must not know how searches
 //! work, nor the one that searches what an alert is, so they meet here.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use spoor_catalog::Snapshot;
 use spoor_model::{FileRef, SourceId, TimeRange, Timestamp};
-use spoor_query::Target;
+use spoor_query::{Expr, Target};
 
 pub trait OldLines: Send + Sync {
     /// One for each target. None for one that was left out, since it alone would need a scan beyond the limit.
-    fn count(&self, hunt: Hunt) -> BoxFuture<'_, Result<Found<Option<Sightings>>, HuntError>>;
+    /// A count of up to `exact_above` may include lines that an exception excuses.
+    fn count(
+        &self,
+        hunt: Hunt,
+        exact_above: u64,
+    ) -> BoxFuture<'_, Result<Found<Option<Sightings>>, HuntError>>;
 
     /// In no order. Fails if they take more than `most_bytes`.
     fn lines(&self, hunt: Hunt, most_bytes: usize) -> BoxFuture<'_, Result<Found<OldLine>, HuntError>>;
@@ -20,11 +26,12 @@ pub trait OldLines: Send + Sync {
     fn a_line(&self, hunt: Hunt) -> BoxFuture<'_, Result<Found<OldLine>, HuntError>>;
 }
 
-/// Covers every source but the audit log.
 #[derive(Clone)]
 pub struct Hunt {
     pub list: String,
     pub targets: Vec<Target>,
+    /// Each with what its lines must also meet, by the list's exceptions.
+    pub sources: BTreeMap<SourceId, Expr>,
     pub time: TimeRange,
     pub snapshot: Arc<Snapshot>,
     pub max_scan_bytes: Option<u64>,
@@ -44,12 +51,20 @@ pub struct Sightings {
     pub sources: Vec<SourceId>,
 }
 
+impl Sightings {
+    pub fn none() -> Self {
+        Self { lines: 0, time: TimeRange::EMPTY, sources: Vec::new() }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct OldLine {
     pub file: Arc<FileRef>,
     pub record: u64,
     pub time: Timestamp,
     pub time_guessed: bool,
+    /// Its time is the same in any file.
+    pub has_own_time: bool,
     pub raw: Bytes,
     /// The places among the hunt's targets of those that it holds.
     pub targets: Vec<u32>,

@@ -7,7 +7,7 @@ use spoor_catalog::{RegisterChange, RegisterUpdate, Snapshot};
 use spoor_model::{Seq, TimeRange, Timestamp};
 
 use crate::blobs::{decode, encode};
-use crate::entry::Rank;
+use crate::entry::{EntryId, Rank};
 use crate::error::Result;
 use crate::list::List;
 
@@ -21,9 +21,17 @@ pub struct Progress {
     pub through: Rank,
     /// What those hunts could not read, in order of rank.
     pub unfinished: Vec<Unfinished>,
-    /// The entries whose old lines are one alert, each with whether that has been recorded.
-    pub floods: BTreeMap<Rank, bool>,
+    /// The entries whose old lines are one alert, each with the last such alert.
+    pub floods: BTreeMap<EntryId, SummedUp>,
     pub entries_hunted: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SummedUp {
+    /// The entry's, when its lines were counted. Zero until then.
+    pub revision: Seq,
+    pub count: u64,
+    pub first_seen: Timestamp,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

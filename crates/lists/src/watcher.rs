@@ -16,7 +16,7 @@ use spoor_records::{Block, Record};
 use spoor_segment::{IndexedBlocks, Prefixes};
 
 use crate::blobs::{Blobs, compute};
-use crate::entry::{Entry, Rank};
+use crate::entry::{Entry, EntryId, Rank};
 use crate::error::Result;
 use crate::filter::Filter;
 use crate::list::{List, version_in};
@@ -40,7 +40,7 @@ pub struct Watcher {
 pub struct WatchedList {
     pub list: List,
     pub rule: Arc<RuleInfo>,
-    floods: HashSet<Rank>,
+    floods: HashSet<EntryId>,
 }
 
 /// An entry, as its list is watched.
@@ -59,7 +59,7 @@ impl Watched {
 
     /// Whether all its old lines are one alert.
     pub fn is_flood(&self) -> bool {
-        self.list.floods.contains(&self.rank)
+        self.list.floods.contains(&self.rank.id)
     }
 }
 
@@ -123,6 +123,10 @@ impl Watcher {
         .await
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.parts.is_empty()
+    }
+
     pub fn version(&self) -> Seq {
         self.version
     }
@@ -139,9 +143,6 @@ impl Watcher {
         buffers: &mut WatchBuffers,
         mut visit: impl FnMut(&Record<'_>, &Watched),
     ) -> Result<()> {
-        if self.parts.is_empty() {
-            return Ok(());
-        }
         let WatchBuffers { triggers, pages, scan, sweep } = buffers;
         triggers.clear();
         indexed.for_each(|blocks| blocks.add_triggers(self.prefixes, triggers));

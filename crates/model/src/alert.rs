@@ -40,6 +40,11 @@ pub struct RuleInfo {
     pub version: u32,
 }
 
+impl RuleInfo {
+    /// Before the name of a watched list, in the ID that its alerts have for their rule.
+    pub const OF_A_LIST: &str = "list/";
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Alert {
     pub id: AlertId,

@@ -185,6 +185,7 @@ impl RunningNode {
         };
         let searcher =
             Searcher::start(catalog.clone(), transport.clone(), &services, &index_url, workers, search);
+        alerts.start_hunting(searcher.clone(), Default::default());
         let merge_runtime = SideRuntime::new("merge", config.cores, MERGE_NICENESS)?;
         let storage_classes = Cloud::of_this_process().storage_classes(&index_url)?;
         let upkeep_config = spoor_upkeep::Config { storage_classes, ..config.upkeep };

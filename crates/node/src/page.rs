@@ -26,6 +26,7 @@ pub(crate) fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "icon.svg",
         "line.js",
         "list-guess.js",
+        "lists.js",
         "query-box.js",
         "query-text.js",
         "readings.js",

@@ -2,14 +2,14 @@
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use spoor_model::{LogSource, RuleInfo, Source};
 use spoor_query::{ComputationBuffers, Origin, Readings, Row, exact_field, project_exactly};
 use spoor_records::{FieldPath, Record};
 
 use crate::engine::Scratch;
-use crate::routing::{Memo, Names, Routing};
+use crate::routing::{Memo, Names, names_as_written};
 use crate::set::Tables;
 use crate::shared_engines::Engines;
 use crate::{AlertGroup, Rule, RuleSet, Tally};
@@ -109,9 +109,7 @@ impl Rule {
 impl RuleSet {
     /// A native rule with no log source is a search, so it reads fields as a search does, with no field map.
     pub(crate) fn names_for<'a>(&self, index: usize, names: &'a Names) -> &'a Names {
-        static AS_WRITTEN: LazyLock<Names> =
-            LazyLock::new(|| Routing::new(&Default::default()).plain_names());
-        if self.linked.rules[index].is_a_search() { &AS_WRITTEN } else { names }
+        if self.linked.rules[index].is_a_search() { names_as_written() } else { names }
     }
 
     /// None if nothing would come of the match.

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
+use spoor_model::RuleInfo;
+
 use crate::counting::{Counting, Direction, Feed, MAX_INPUTS, stable_hash};
 use crate::life::Life;
 use crate::routing::is_part_of;
@@ -46,6 +48,8 @@ pub struct Linked {
     /// Counting rules, each after those it reads.
     pub counting_order: Vec<usize>,
     pub refusals: Vec<Refusal>,
+    /// The filters that name each watched list, by the ID that its alerts have for their rule.
+    pub list_filters: HashMap<String, Vec<usize>>,
 }
 
 const MAX_CHAIN: usize = 8;
@@ -193,10 +197,14 @@ impl Linked {
     ) -> Result<(), String> {
         let mut targets = Vec::new();
         for reference in &filter.body.targets {
+            if reference.starts_with(RuleInfo::OF_A_LIST) && !self.by_reference.contains_key(reference) {
+                self.list_filters.entry(reference.clone()).or_default().push(index);
+                continue;
+            }
             let target = Some(self.find(reference, index)?).filter(|&target| self.matches_records(target));
             targets.push(target.ok_or_else(|| format!("`{reference}` has no detection to filter"))?);
         }
-        if targets.is_empty() {
+        if filter.body.targets.is_empty() {
             *pairs += matching.len();
             if *pairs > MAX_FILTER_PAIRS {
                 return Err(

@@ -3,10 +3,14 @@
 //! An alert's group is settled when it is raised. Later only its text is at hand, and a row of a table has no fields
 //! without its header.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
-use spoor_query::Readings;
+use spoor_query::{Readings, exact_field};
+use spoor_records::Record;
 
 use crate::counting::{Counting, span, stable_hash, value_in_key};
+use crate::routing::names_as_written;
 use crate::yaml::Node;
 
 const FIELDS_MAX: usize = 20;
@@ -16,6 +20,22 @@ const FIELDS_MAX: usize = 20;
 pub struct AlertGroup {
     pub key: u64,
     pub seconds: u32,
+}
+
+impl AlertGroup {
+    /// For what is no rule, and reads fields as a search does. Without the record, it has a group only if it needs no field.
+    pub fn of(
+        subject: impl Serialize,
+        span: Duration,
+        by: &[String],
+        record: Option<&Record<'_>>,
+    ) -> Option<Self> {
+        let dedup = Dedup { by: by.to_vec(), seconds: span.as_secs().try_into().unwrap_or(u32::MAX) };
+        let read = |name: &str| {
+            names_as_written().read(name, |field| record.map(|it| exact_field(field, it)).unwrap_or_default())
+        };
+        dedup.of_record(subject, read)
+    }
 }
 
 #[derive(Clone, Debug, Default)]

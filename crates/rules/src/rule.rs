@@ -330,9 +330,15 @@ impl Rule {
         let uses = [
             (self.body.is_past_fifth_format, "a rule with `eval`, `parse`, a list or a percentile"),
             (self.body.dedup.is_some(), "`dedup`"),
+            (self.filtered_lists().next().is_some(), "a filter of a list"),
             (has_only, "the modifier `only`"),
         ];
         uses.into_iter().find_map(|(is_used, what)| is_used.then_some(what))
+    }
+
+    /// The names of the watched lists that this filter names.
+    pub fn filtered_lists(&self) -> impl Iterator<Item = &str> {
+        self.body.targets.iter().filter_map(|it| it.strip_prefix(RuleInfo::OF_A_LIST))
     }
 
     /// The rule of the alert that this filter was made from. It has no use without that.
@@ -537,6 +543,9 @@ fn expires(document: &Node) -> Result<Option<Timestamp>, String> {
 
 fn check_new(text: &str, document: &Node, saved: Option<&Rule>) -> Result<(), String> {
     yaml::check_tags(text)?;
+    if saved.is_none() && id(document)?.starts_with(RuleInfo::OF_A_LIST) {
+        return Err(format!("an `id` that starts with `{}` belongs to a watched list", RuleInfo::OF_A_LIST));
+    }
     match document.get("filter") {
         Some(filter) if filter.texts("rules")?.is_empty() => {
             return Err("a filter's `rules` names at least one rule, or is `any` for all".into());

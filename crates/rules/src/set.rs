@@ -143,6 +143,14 @@ impl RuleSet {
         Expr::all(parts.map(|at| self.own_expr(at, names)))
     }
 
+    /// What a line of this source must meet to alert for the watched list whose alerts have this rule. As in a rule, a
+    /// reading never excuses a line.
+    pub fn filters_of_list(&self, rule: &str, source: &Source) -> Expr {
+        let filters = self.linked.list_filters.get(rule).into_iter().flatten();
+        let filters = filters.filter(|&&at| self.rules()[at].is_enabled());
+        Expr::all(filters.map(|&at| self.own_expr(at, &self.tables(source).plain_names))).or_as_written()
+    }
+
     pub(crate) fn counting_in_order(&self) -> impl Iterator<Item = (&Rule, &Counting, &Output)> {
         self.linked.counting_order.iter().filter_map(|&index| {
             let rule = &self.linked.rules[index];

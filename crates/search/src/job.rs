@@ -73,6 +73,8 @@ pub enum Fields {
     Only(Vec<Input>),
     /// The same, with nothing lost of values that are not UTF-8.
     Exactly(Vec<Input>),
+    /// From format 6 on. The filter has a list of indicators, and each line says [which it holds](crate::lines::HeldIndicators).
+    HeldIndicators,
 }
 
 const MOST_BYTES_OF_A_USUAL_JOB: usize = 2 << 20;

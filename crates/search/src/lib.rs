@@ -17,6 +17,7 @@ mod large_jobs;
 mod lines;
 mod local_node;
 mod metrics;
+mod old_lines;
 mod origins;
 mod outcome;
 mod peers;

@@ -178,6 +178,26 @@ impl Hit {
     }
 }
 
+/// What the hunt of a watched list needs to know of a line. It travels as the line's only field.
+#[derive(Serialize, Deserialize)]
+pub struct HeldIndicators {
+    pub file: Arc<FileRef>,
+    pub indicators: Vec<u32>,
+    pub has_own_time: bool,
+}
+
+impl HeldIndicators {
+    pub fn to_fields(&self) -> Map<String, Value> {
+        let encoded = STANDARD.encode(postcard::to_stdvec(self).expect("plain data always encodes"));
+        Map::from_iter([(String::new(), encoded.into())])
+    }
+
+    pub fn from_fields(fields: Option<Map<String, Value>>) -> Result<Self, &'static str> {
+        let read = || postcard::from_bytes(&STANDARD.decode(fields?.get("")?.as_str()?).ok()?).ok();
+        read().ok_or("a worker did not say which indicators a line holds")
+    }
+}
+
 /// Every field of the record by dotted path. A path with several values gets a list.
 ///
 /// Each path repeats the keys above it, so they could take the square of the record's size. They stop at a multiple

@@ -40,6 +40,17 @@ fn old_segments_and_routers_end_up_in_cold_storage_through_faults_and_a_restore(
 }
 
 #[test]
+fn each_line_and_entry_of_a_watched_list_alerts_once_through_faults_and_a_restore() {
+    let (passed, report) = simulate(&["--count", "8", "--lists"]);
+    let has_each_kind = ["floods=", "hunted lines=", "watched lines="].iter().all(|it| report.contains(it));
+    assert!(passed && has_each_kind, "{report}");
+    let (passed, report) = simulate(&["--count", "3", "--lists", "--restore"]);
+    assert!(passed, "{report}");
+    let (_, report) = simulate(&["--count", "8", "--lists", "--plant", "pass-list-fence"]);
+    assert!(report.contains("never alerted"), "{report}");
+}
+
+#[test]
 fn answers_are_exact_again_after_chores_and_overwrites_under_false_answers_of_the_store() {
     let (passed, report) = simulate(&["--count", "60", "--chores"]);
     let chores = ["reindexes=", "dismissals=", "retentions=", "lost segments="];

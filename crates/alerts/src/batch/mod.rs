@@ -4,6 +4,7 @@
 //! the catalog keeps, lists them, so a reader fetches only the rule that it wants and can count without reading.
 
 mod appendix;
+mod listed;
 mod numbering;
 mod recorded;
 mod reframed;
@@ -13,6 +14,7 @@ mod topics;
 mod trace;
 mod writer;
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -24,6 +26,7 @@ use spoor_model::{AlertId, Level, ObjectId, ObjectKind, RuleInfo, SourceId, Time
 use spoor_rules::{AlertGroup, RecordedTally, RecordedWindow, Window};
 
 pub(crate) use self::appendix::Appendix;
+pub use self::listed::{Flood, Listing};
 pub use self::numbering::Numbering;
 pub use self::recorded::{Ceded, Claim, FormerNames, Lineage, Part, Recorded};
 pub(crate) use self::revision::{ERASED, add_appendix, erase_lines};
@@ -31,7 +34,7 @@ pub(crate) use self::salvage::leave_traces;
 use self::topics::Topics;
 pub use self::trace::MatchedText;
 pub(crate) use self::trace::unless_damaged;
-pub use self::writer::{Batch, BatchWriter, MatchedLine};
+pub use self::writer::{Batch, BatchWriter, MatchedLine, log_of};
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, Trailing, decode, unpack};
 
@@ -44,14 +47,20 @@ const SMALL_SECTION_BYTES: u64 = 4 << 10;
 pub(crate) struct RuleKey([u8; 8]);
 
 impl RuleKey {
+    /// All the entries of a list have one.
     pub fn of(rule: &str) -> Self {
-        Self(xxhash_rust::xxh3::xxh3_64(rule.as_bytes()).to_le_bytes())
+        Self(xxhash_rust::xxh3::xxh3_64(listed::rule_of(rule).as_bytes()).to_le_bytes())
     }
 
     /// Stands for the rule's live alerts from before a destination was added, which are replayed as a rule of their own.
     pub fn earlier(self) -> Self {
         Self(self.0.map(|byte| !byte))
     }
+}
+
+/// How a file's ledger entry names a rule or a list that has matched in it.
+pub fn rule_hash(rule: &str) -> u32 {
+    u64::from_le_bytes(RuleKey::of(rule).0) as u32
 }
 
 /// What all the matches of a section share.
@@ -108,21 +117,37 @@ pub(crate) enum Counted {
     NothingAtAGuessedTime,
     /// Since format 5.
     Found(Box<RecordedWindow>),
+    /// Since format 6. The line holds an entry of a watched list.
+    Listed(Box<Listing>),
 }
 
 impl Counted {
-    /// Those of a window's matches, if they are known.
+    /// Those of a window's or a flood's matches, if they are known.
     fn sources(&self) -> &[String] {
         match self {
             Self::Nothing | Self::NothingAtAGuessedTime | Self::InUnknownSources(_) => &[],
             Self::In(sources, _) | Self::AtGuessedTimes(sources, _) => sources,
             Self::Found(found) => &found.sources,
+            Self::Listed(listing) => listing.flood.as_ref().map_or(&[], |(_, sources)| sources),
         }
+    }
+
+    pub fn listing(&self) -> Option<&Listing> {
+        if let Self::Listed(listing) = self { Some(listing) } else { None }
+    }
+
+    pub fn listed_bytes(&self) -> usize {
+        self.listing().map_or(0, Listing::bytes)
+    }
+
+    /// The rule's ID, or what stands for it.
+    fn subject<'a>(&self, rule: &'a str) -> Cow<'a, str> {
+        self.listing().map_or(rule.into(), |it| it.subject_in(rule).into())
     }
 
     pub fn into_window(self) -> Option<RecordedWindow> {
         let (sources, window, times_guessed) = match self {
-            Self::Nothing | Self::NothingAtAGuessedTime => return None,
+            Self::Nothing | Self::NothingAtAGuessedTime | Self::Listed(_) => return None,
             Self::InUnknownSources(window) => (Vec::new(), window, false),
             Self::In(sources, window) => (sources, window, false),
             Self::AtGuessedTimes(sources, window) => (sources, window, true),

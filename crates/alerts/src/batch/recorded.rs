@@ -290,7 +290,7 @@ impl Recorded {
         }
         self.add_trace(batch, &Trace::of(rule, entry), lineage);
         if lineage.is_reframed {
-            self.texts.entry(rule.to_owned()).or_default().add(text);
+            self.texts.entry(entry.counted.subject(rule).into_owned()).or_default().add(text);
         }
     }
 

@@ -19,7 +19,7 @@ impl Entry {
     fn erase(&mut self) {
         (self.raw, self.tallies) = (ERASED.to_owned(), Vec::new());
         let window: Option<&mut Window> = match &mut self.counted {
-            Counted::Nothing | Counted::NothingAtAGuessedTime => None,
+            Counted::Nothing | Counted::NothingAtAGuessedTime | Counted::Listed(_) => None,
             Counted::InUnknownSources(it) | Counted::In(_, it) | Counted::AtGuessedTimes(_, it) => Some(it),
             Counted::Found(found) => Some(&mut found.window),
         };

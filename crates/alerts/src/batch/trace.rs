@@ -38,7 +38,7 @@ pub(super) struct Trace {
 impl Trace {
     pub fn of(rule: &str, entry: &Entry) -> Self {
         Self {
-            text: MatchedText::of(rule, &entry.raw),
+            text: MatchedText::of(&entry.counted.subject(rule), &entry.raw),
             record: entry.record,
             length: entry.raw.len(),
             tallies: entry.tallies.iter().map(|it| (RuleKey::of(it.rule()), it.shape())).collect(),

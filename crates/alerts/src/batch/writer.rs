@@ -15,7 +15,7 @@ use spoor_rules::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Counted, Entry, Label, RuleKey, Section, SummaryEntry};
+use super::{Counted, Entry, Label, Listing, RuleKey, Section, SummaryEntry};
 use crate::error::Result;
 use crate::stored::{decode, encode, pack, unpack};
 
@@ -41,6 +41,11 @@ pub struct MatchedLine<'a> {
     /// The file was already there when its source was added.
     pub historical: bool,
     pub raw: &'a [u8],
+}
+
+/// For [`MatchedLine::log`]. It has the source's URL and not its ID, since another source may take the file over.
+pub fn log_of(source: &Source, first_key: &str) -> String {
+    format!("{}/{}", source.url.trim_end_matches('/'), spoor_model::rotation::log_name(first_key))
 }
 
 /// A label and rule version, and a number among the batch's entries that have those.
@@ -106,14 +111,24 @@ fn next_place(counts: &mut HashMap<(Label, u32), usize>, key: (Label, u32)) -> E
 
 impl BatchWriter {
     pub fn push(&mut self, matched: Match<'_>, line: MatchedLine<'_>) {
+        let counted = if matched.is_time_guessed { Counted::NothingAtAGuessedTime } else { Counted::Nothing };
+        self.push_with(counted, matched, line);
+    }
+
+    /// The match's rule is the list's.
+    pub fn push_listed(&mut self, listing: Listing, matched: Match<'_>, line: MatchedLine<'_>) {
+        self.push_with(Counted::Listed(listing.into()), matched, line);
+    }
+
+    fn push_with(&mut self, counted: Counted, matched: Match<'_>, line: MatchedLine<'_>) {
         let MatchedLine { source, file, generation, origin, log, record, time, historical, raw } = line;
-        let Match { rule, alerts, is_time_guessed, group, tallies } = matched;
-        let counted = if is_time_guessed { Counted::NothingAtAGuessedTime } else { Counted::Nothing };
+        let Match { rule, alerts, group, tallies, .. } = matched;
+        let subject = counted.subject(&rule.id);
         let tallies = Vec::from_iter(tallies.into_iter().map(|tally| RecordedTally::new(tally, generation)));
         let (key, generation) =
             origin.map_or((&file.key, generation), |(key, generation)| (key, *generation));
-        let id_of_place = || in_generation(alert_id(&rule.id, source.id, key, record, raw), generation);
-        let id = log.map_or_else(id_of_place, |log| line_id(&rule.id, log, time, raw));
+        let id_of_place = || in_generation(alert_id(&subject, source.id, key, record, raw), generation);
+        let id = log.map_or_else(id_of_place, |log| line_id(&subject, log, time, raw));
         self.files.insert(file.id);
         let label = Label {
             rule: RuleKey::of(&rule.id),
@@ -241,5 +256,6 @@ fn entry_bytes(entry: &Entry) -> usize {
     size_of::<Entry>()
         + entry.file.len()
         + entry.raw.len()
+        + entry.counted.listed_bytes()
         + entry.tallies.iter().map(RecordedTally::bytes).sum::<usize>()
 }

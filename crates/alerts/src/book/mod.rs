@@ -220,6 +220,11 @@ impl RuleBook {
         &self.0.lists
     }
 
+    /// For a job that took so long, and was refused since a list has gained entries meanwhile.
+    pub async fn ask_hunts_to_wait(&self, took: Duration) -> Result<()> {
+        crate::list_fence::ask_for_time(&self.0.backend, took).await
+    }
+
     /// The same book, for someone whose changes have to pass the guard.
     pub fn guarded(&self, guard: Guard) -> Self {
         Self(self.0.clone(), Some(guard))

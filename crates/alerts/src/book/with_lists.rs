@@ -43,9 +43,16 @@ impl RuleBook {
     ) -> Result<()> {
         let snapshot = self.0.backend.catalog.latest();
         for (_, document) in documents {
-            let Some(rule) = document.as_ref().ok().filter(|rule| !rule.lists().is_empty()) else { continue };
-            match self.0.lists.reserve_for_rules(&snapshot, &uses_of([rule])).await {
-                Ok(_) => {}
+            let Ok(rule) = &*document else { continue };
+            let check = async {
+                rule.filtered_lists().try_for_each(|name| List::named(&snapshot, name).map(drop))?;
+                if !rule.lists().is_empty() {
+                    self.0.lists.reserve_for_rules(&snapshot, &uses_of([rule])).await?;
+                }
+                Ok(())
+            };
+            match check.await {
+                Ok(()) => {}
                 Err(error @ ListsError::Unavailable(_)) => return Err(error.into()),
                 Err(error) => {
                     *document = Err(Refusal { rule: Some(rule.info().id.clone()), reason: error.to_string() })

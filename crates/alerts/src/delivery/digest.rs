@@ -33,6 +33,11 @@ pub(super) struct Digest<'a> {
     pub context: &'a Context<'a>,
 }
 
+fn indicator_of(alert: &ListedAlert) -> Option<String> {
+    let flood = alert.flood.map_or(String::new(), |flood| format!(", in {} old lines", flood.count));
+    Some(format!("{}{flood}", inert(alert.indicator.as_ref()?, 500)))
+}
+
 impl Digest<'_> {
     fn headline(&self) -> String {
         let (ListedAlert { title, historical, .. }, level) = (&self.alerts[0], self.turn.level);
@@ -108,9 +113,10 @@ impl Digest<'_> {
                     window.group.iter().map(|(field, value)| format!(" {field}={value}")).collect();
                 inert(&format!(" (value {}{group})", window.value), 500)
             });
+            let listed = indicator_of(alert).map_or(String::new(), |text| format!(" ({text})"));
             let repeats = self.repeats_of(alert).map_or(String::new(), |text| format!("{text}\n"));
             section(format!(
-                "{} {place} record {}{finding}\n{repeats}{}",
+                "{} {place} record {}{finding}{listed}\n{repeats}{}",
                 alert.time,
                 alert.record,
                 self.line(alert)
@@ -162,10 +168,14 @@ impl Digest<'_> {
             for (field, value) in window.iter_mut().flat_map(|window| &mut window.group) {
                 (*field, *value) = (inert(field, 255), inert(value, 1_024));
             }
-            json!({
+            let mut sample = json!({
                 "id": alert.id, "source": alert.source, "file": inert(&alert.file, 1_024), "record": alert.record,
                 "time": alert.time, "window": window, "raw": self.line(alert), "repeats": self.repeats_of(alert),
-            })
+            });
+            if let Some(indicator) = indicator_of(alert) {
+                sample["indicator"] = indicator.into();
+            }
+            sample
         };
         let body = json!({
             "routing_key": String::from_utf8_lossy(&secrets.key),

@@ -261,7 +261,8 @@ fn fault_of(outcome: Outcome, kind: DestinationKind) -> Option<(Fault, String)> 
 
 /// A firewall before the receiver may take a logged exploit for an attack on itself.
 fn without_log_text(alert: &ListedAlert) -> ListedAlert {
-    let mut bare = ListedAlert { raw: String::new(), file: String::new(), ..alert.clone() };
+    let mut bare =
+        ListedAlert { raw: String::new(), file: String::new(), indicator: None, row: None, ..alert.clone() };
     bare.window.iter_mut().for_each(|window| window.group.clear());
     bare
 }

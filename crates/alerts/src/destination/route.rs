@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use spoor_catalog::Snapshot;
+use spoor_lists::List;
 use spoor_model::Level;
 use spoor_model::names::{self, covers, rights_cover};
 use spoor_rules::RuleSet;
@@ -50,11 +51,13 @@ impl Route {
         Ok(())
     }
 
-    fn unused_tags(&self, rules: &RuleSet) -> Vec<&String> {
+    fn unused_tags(&self, rules: &RuleSet, snapshot: &Snapshot) -> Vec<&String> {
         if self.tags.is_empty() {
             return Vec::new();
         }
-        let tags = rules.rules().iter().flat_map(|rule| &rule.info().tags);
+        let lists = List::all(snapshot).unwrap_or_default();
+        let of_lists = lists.iter().filter(|it| it.settings.watch).flat_map(|it| &it.settings.tags);
+        let tags = rules.rules().iter().flat_map(|rule| &rule.info().tags).chain(of_lists);
         let used = BTreeSet::from_iter(tags.map(|tag| tag.to_lowercase()));
         self.tags.iter().filter(|tag| !used.contains(&tag.to_lowercase())).collect()
     }
@@ -69,7 +72,7 @@ impl Route {
         let is_several = |it: &&&String| {
             it.eq_ignore_ascii_case("all") || it.contains(|c: char| c.is_whitespace() || ",*".contains(c))
         };
-        if let Some(tag) = self.unused_tags(rules).iter().find(is_several) {
+        if let Some(tag) = self.unused_tags(rules, snapshot).iter().find(is_several) {
             return Err(format!(
                 "no rule has the tag `{tag}`, and a tag is matched whole. Give each by itself, or none for every alert"
             ));
@@ -82,7 +85,10 @@ impl Route {
 
     /// A sentence on each tag and source that brings no alert now.
     pub(super) fn warnings(&self, rules: &RuleSet, snapshot: &Snapshot) -> Vec<String> {
-        let tags = self.unused_tags(rules).into_iter().map(|it| format!("No saved rule has the tag `{it}`."));
+        let tags = self
+            .unused_tags(rules, snapshot)
+            .into_iter()
+            .map(|it| format!("No saved rule has the tag `{it}`."));
         tags.chain(self.unused_sources(snapshot).into_iter().map(|it| format!("No source is named `{it}`.")))
             .collect()
     }

@@ -32,6 +32,7 @@ fn objects_of(command: &Command, snapshot: &Snapshot) -> Vec<(ObjectKind, Object
         Command::ReviseAlertBatch { meta, replaces, .. } if meta.object != *replaces => {
             (&[], std::slice::from_ref(meta), &[])
         }
+        Command::RecordHunt { alerts, .. } => (&[], alerts, &[]),
         Command::Together(commands) => {
             return commands.iter().flat_map(|it| objects_of(it, snapshot)).collect();
         }

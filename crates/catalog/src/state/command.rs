@@ -187,6 +187,13 @@ pub enum Command {
         order: Seq,
         found: Survey,
     },
+    /// From format 6 on. Adds each batch to the alerts of its files, in which the list with this [hash](crate::Stream::matched)
+    /// has matched. Refused if one has been replaced or hunted since it was read.
+    RecordHunt {
+        files: Vec<super::HuntedFile>,
+        alerts: Vec<AlertBatchMeta>,
+        rule: u32,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -80,6 +80,16 @@ pub struct FileFacts {
     pub may_be_misread: bool,
     /// The bits of `spoor_records::Forms`, by which a later release can name the files that it changes. None before format 6.
     pub forms: u64,
+    pub listed: Listed,
+}
+
+/// How far a file's lines have been settled for the watched lists. Zeros until there is a list, and so before format 6.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listed {
+    /// Its commit settled them for the entries of this version of the lists.
+    pub version: Seq,
+    /// The last commit of a hunt that recorded some.
+    pub hunted: Seq,
 }
 
 /// What a later file can recognise an entry by, beside its stream.

@@ -33,6 +33,7 @@ mod stored;
 pub(crate) mod succession;
 #[cfg(test)]
 mod tests;
+mod watched;
 
 pub use change::{Commit, State};
 pub use command::{
@@ -42,7 +43,7 @@ pub use command::{
 pub use damage::Unrebuilt;
 pub use decide::{Decision, Facts, Request, Verdict, adopt_reading, decide};
 pub use file::FileEntry;
-pub use file::{FileFacts, Kept, KnownBy, Undecoded, until_landed};
+pub use file::{FileFacts, Kept, KnownBy, Listed, Undecoded, until_landed};
 pub use holder::Holder;
 pub use outcome::{FileFailure, FileOutcome};
 pub use overlap::Overlap;
@@ -56,6 +57,7 @@ pub use snapshot::AlertPosition;
 pub use snapshot::{Register, Retired, Segment, Snapshot};
 pub use source::{Restoration, RestorationStep, SourceState, SourceTotals, Unread};
 pub use succession::Succession;
+pub use watched::HuntedFile;
 
 /// Stores a value as JSON inside a binary format, so that it can gain fields.
 mod as_json {

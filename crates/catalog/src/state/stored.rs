@@ -125,6 +125,12 @@ enum ReadAsOf {
         may_be_misread: bool,
         forms: u64,
     },
+    Listed {
+        commit: Option<Seq>,
+        may_be_misread: bool,
+        forms: u64,
+        listed: file::Listed,
+    },
 }
 
 /// Builds either kind of facts from the other, given the fields in which they differ.
@@ -171,10 +177,14 @@ impl From<FileFacts> for file::FileFacts {
             [(0, date)] if lost.is_none() => (Vec::new(), Some(date)),
             _ => (stored.successors, None),
         };
-        let (read_as_of, may_be_misread, forms) = match stored.read_as_of {
-            ReadAsOf::None => (None, false, 0),
-            ReadAsOf::Some(commit) => (Some(commit), false, 0),
-            ReadAsOf::Sixth { commit, may_be_misread, forms } => (commit, may_be_misread, forms),
+        let unlisted = file::Listed::default();
+        let (read_as_of, may_be_misread, forms, listed) = match stored.read_as_of {
+            ReadAsOf::None => (None, false, 0, unlisted),
+            ReadAsOf::Some(commit) => (Some(commit), false, 0, unlisted),
+            ReadAsOf::Sixth { commit, may_be_misread, forms } => (commit, may_be_misread, forms, unlisted),
+            ReadAsOf::Listed { commit, may_be_misread, forms, listed } => {
+                (commit, may_be_misread, forms, listed)
+            }
         };
         facts_from!(
             stored,
@@ -185,7 +195,8 @@ impl From<FileFacts> for file::FileFacts {
             uploaded_again,
             read_as_of,
             may_be_misread,
-            forms
+            forms,
+            listed
         )
     }
 }
@@ -199,6 +210,9 @@ impl From<file::FileFacts> for FileFacts {
         let lost = facts.lost.or(facts.expired_lines);
         let successors = facts.uploaded_again.map_or(facts.successors, |date| vec![(0, date)]);
         let read_as_of = match (facts.read_as_of, facts.may_be_misread, facts.forms) {
+            (commit, may_be_misread, forms) if facts.listed != file::Listed::default() => {
+                ReadAsOf::Listed { commit, may_be_misread, forms, listed: facts.listed }
+            }
             (commit, false, 0) => commit.map_or(ReadAsOf::None, ReadAsOf::Some),
             (commit, may_be_misread, forms) => ReadAsOf::Sixth { commit, may_be_misread, forms },
         };

@@ -2,21 +2,25 @@
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use spoor_query::Rejected;
 
-use super::ListArgs;
+use super::scope::parse_size;
 use super::sweep::read_list;
+use super::{LEVELS, ListArgs};
 use crate::client::Client;
 use crate::output::{EXIT_PARTIAL, Format, cell, duration, note, print_list};
+
+const POLL_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Store a list, or bring it up to date. Settings that are not given stay. Exits with 3 if some entries were not understood
     Add(Box<New>),
-    /// Show the lists
+    /// Show the lists, and how far each has been hunted
     List(ListArgs),
     /// Show a list's entries, each with its row
     Show {
@@ -42,6 +46,36 @@ pub struct New {
     name: String,
     /// Indicators as a sweep takes them, or a table; - for standard input
     file: PathBuf,
+    /// Alert on every new line that holds an entry
+    #[arg(long)]
+    watch: bool,
+    /// Stop that
+    #[arg(long, conflicts_with = "watch")]
+    no_watch: bool,
+    /// Hunt each new entry this far back: 90d, or never
+    #[arg(long, value_name = "SPAN")]
+    retro: Option<String>,
+    /// Let each search of a hunt read up to so much of the logs: 5TB [default: the node's limit]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    max_scan: Option<u64>,
+    /// Return only once the new entries have been hunted. Exits with 3 if that has gaps
+    #[arg(long)]
+    wait: bool,
+    /// Of its alerts [default: medium]
+    #[arg(long, value_parser = LEVELS)]
+    level: Option<String>,
+    /// Of its alerts, for destinations. May be repeated; '' for none
+    #[arg(long = "tag", value_name = "TAG")]
+    tags: Vec<String>,
+    /// Watch it only in this source, or those of a pattern. May be repeated; '' for all
+    #[arg(long = "source", value_name = "NAME")]
+    sources: Vec<String>,
+    /// Notify of each indicator once in so long: 1h, or never
+    #[arg(long, value_name = "SPAN")]
+    dedup: Option<String>,
+    /// And once for each value of this field. May be repeated; '' for none
+    #[arg(long, value_name = "FIELD")]
+    dedup_by: Vec<String>,
     /// Drop an entry this long after it was last listed: 30d, or never
     #[arg(long, value_name = "SPAN")]
     expires: Option<String>,
@@ -91,6 +125,7 @@ pub fn is_a_table(file: &Path) -> bool {
 
 async fn add(new: New, client: &Client) -> Result<ExitCode> {
     let (text, is_guessed) = read_list(&new.file)?;
+    let names = |names: &[String]| (!names.is_empty()).then(|| names.join(","));
     let list = client
         .put(&["lists", &new.name], text)
         .param("append", Some(new.append))
@@ -98,10 +133,19 @@ async fn add(new: New, client: &Client) -> Result<ExitCode> {
         .param("columns", (new.all_columns || !new.columns.is_empty()).then(|| new.columns.join(",")))
         .param("header", (new.header || is_a_table(&new.file)).then_some(true))
         .param("expires", new.expires)
+        .param("watch", (new.watch || new.no_watch).then_some(new.watch))
+        .param("retro", new.retro)
+        .param("level", new.level)
+        .param("tags", names(&new.tags))
+        .param("sources", names(&new.sources))
+        .param("dedup", new.dedup)
+        .param("dedup_by", names(&new.dedup_by))
+        .param("max_scan_bytes", new.max_scan)
         .json()
         .await?;
     let has_left_out = report(&list)?;
-    Ok(if has_left_out || is_guessed { EXIT_PARTIAL.into() } else { ExitCode::SUCCESS })
+    let has_gaps = new.wait && !wait_for_hunt(&new.name, client).await?;
+    Ok(if has_left_out || is_guessed || has_gaps { EXIT_PARTIAL.into() } else { ExitCode::SUCCESS })
 }
 
 /// True if some entries were not understood.
@@ -134,18 +178,44 @@ fn report(list: &Value) -> Result<bool> {
             list["rejected_count"]
         ));
     }
+    list["warning"].as_str().into_iter().for_each(note);
     Ok(list["rejected_count"] != 0)
+}
+
+/// Whether it is complete.
+async fn wait_for_hunt(name: &str, client: &Client) -> Result<bool> {
+    loop {
+        let lists = client.get(&["lists"]).list().await?;
+        let list = lists.iter().find(|list| list["name"] == name).context("the list has been removed")?;
+        if list["hunt"]["state"] != "running" {
+            note_gaps(list);
+            return Ok(list["hunt"]["state"] != "partial");
+        }
+        tokio::time::sleep(POLL_EVERY).await;
+    }
+}
+
+fn note_gaps(list: &Value) {
+    for gap in list["hunt"]["unfinished"].as_array().into_iter().flatten() {
+        let again =
+            gap["retry_at"].as_str().map_or(String::new(), |time| format!(" It is tried again at {time}."));
+        note(&format!("The hunt of {} is partial: {}.{again}", cell(&list["name"]), cell(&gap["reason"])));
+    }
 }
 
 async fn show_all(format: Format, client: &Client) -> Result<()> {
     let mut lists = client.get(&["lists"]).list().await?;
     for list in lists.iter_mut().filter(|_| format != Format::Jsonl) {
         list["warning"].as_str().into_iter().for_each(note);
-        list["expires"] = list["expires_seconds"].as_f64().map(duration).into();
+        note_gaps(list);
+        list["hunt"] = list["hunt"]["state"].clone();
+        for name in ["retro", "expires"] {
+            list[name] = list[format!("{name}_seconds")].as_f64().map(duration).into();
+        }
     }
     Ok(print_list(
         format,
-        &["name", "entries", "indicators", "key_columns", "expires", "updated_at"],
+        &["name", "entries", "indicators", "key_columns", "watch", "retro", "hunt", "expires", "updated_at"],
         &lists,
     )?)
 }

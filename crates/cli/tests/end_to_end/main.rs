@@ -34,6 +34,7 @@ mod subsearches;
 mod sweeps;
 mod undecoded;
 mod user;
+mod watched_lists;
 mod wrapped;
 
 use std::collections::BTreeSet;

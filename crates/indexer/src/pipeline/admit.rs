@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use object_store::ObjectStoreExt;
+use spoor_alerts::MatchedLine;
 use spoor_catalog::{FileEntry, FileOutcome, Ledger, Mark, Overlap};
 use spoor_model::{
-    CopyPolicy, FileId, FileRef, FileVersion, ReadSettings, Reading, Source, SourceId, Timestamp,
+    CopyPolicy, FileId, FileRef, FileVersion, ReadSettings, Reading, Source, SourceId, TimeRange, Timestamp,
 };
 use spoor_records::{Numbering, ReadOptions};
 use spoor_store::{ReadError, object_path, version_of};
@@ -21,7 +22,7 @@ use super::folder::{Folder, Stat};
 use super::identity::{Plan, Subject};
 use super::local::explain;
 use super::origin::Origin;
-use super::past::Past;
+use super::past::{Line, Past};
 use crate::divisions::Takers;
 use crate::exclusions::Exclusions;
 use crate::failure::{Need, has_crashed, need, reading_of};
@@ -72,6 +73,26 @@ pub(super) struct Item {
 }
 
 impl Item {
+    pub fn matched_line<'a>(
+        &'a self,
+        line: &Line<'a>,
+        time: Timestamp,
+        is_historical: bool,
+    ) -> MatchedLine<'a> {
+        let (past, is_dated) = (&*self.past, line.time.is_some());
+        MatchedLine {
+            origin: past.undated_origin.as_ref().filter(|_| !is_dated).or(past.origin.as_ref()),
+            log: past.log.as_deref().filter(|_| is_dated && TimeRange::ALL.contains(time)),
+            source: &self.source,
+            file: &self.file,
+            generation: past.generation,
+            record: line.number,
+            time,
+            historical: self.historical || is_historical,
+            raw: line.text,
+        }
+    }
+
     /// A new, finished file with no past.
     pub fn alone(file: Arc<FileRef>, source: Arc<Source>) -> Self {
         let (also_in, past) = Default::default();

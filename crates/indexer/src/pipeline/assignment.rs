@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use spoor_alerts::{Batch, Numbering};
+use spoor_lists::Watcher;
 use spoor_model::{AlertBatchMeta, FileId, FileRef, ObjectId, ObjectKind, SegmentMeta};
 use spoor_records::ReadOptions;
 use spoor_rules::RuleSet;
@@ -45,6 +46,7 @@ impl FileToRead {
 pub(super) struct Assignment {
     pub files: Vec<FileToRead>,
     pub rules: RuleSet,
+    pub watcher: Arc<Watcher>,
     pub stripe: Stripe,
 }
 
@@ -73,6 +75,7 @@ impl Assignment {
             stall_detector: stall_detector.clone(),
             items: self.files.iter().map(|file| file.item.clone()).collect(),
             rules: self.rules,
+            watcher: self.watcher,
             stripe: self.stripe,
             options: ReadOptions { block_bytes: node.config.block_bytes, ..Default::default() },
             segment_memory_bytes: node.config.segment_memory_bytes,

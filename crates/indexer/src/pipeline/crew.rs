@@ -13,6 +13,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use spoor_alerts::Batch;
 use spoor_catalog::Mark;
+use spoor_lists::Watcher;
 use spoor_model::{Environment, LogSource, ObjectId, Seq, SourceId, TimeRange, Timestamp, VersionId};
 use spoor_records::{Block, FileSummary, Following, OwnedBlock, ReadOptions, follow_excerpt};
 use spoor_rules::RuleSet;
@@ -23,13 +24,15 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::admit::Item;
 use super::as_indexed;
+use super::findings::Findings;
 use super::identity::{Opening, Sample};
 use super::input::FileInput;
 use super::marks::{HEAD_BYTES, Marker};
-use super::pass::{Findings, Pass};
+use super::pass::Pass;
 use super::pending_blocks::PendingBlocks;
 use super::pool::Pool;
 use super::stall_detector::StallDetector;
+use super::watching::IndexedBlock;
 use crate::protocol::THREADS_PER_FILE_MAX;
 
 const HELPERS_MAX: usize = THREADS_PER_FILE_MAX - 1;
@@ -107,6 +110,7 @@ pub(super) struct ReadResults {
 pub(super) struct Plan {
     pub items: Vec<Arc<Item>>,
     pub rules: RuleSet,
+    pub watcher: Arc<Watcher>,
     pub stripe: Stripe,
     pub options: ReadOptions,
     pub segment_memory_bytes: usize,
@@ -372,7 +376,16 @@ impl Crew {
 
     fn index_block(&self, (at, offset): (usize, u64), block: &Block<'_>, pass: &mut Pass) {
         let is_alive = || self.plan.stall_detector.progress();
-        let indexed = contain(|| pass.index(&self.plan.items[at], block, offset, &is_alive));
+        let Plan { items, rules, watcher, .. } = &self.plan;
+        let indexed = contain(|| {
+            let (rows, mut findings) = pass.index(&items[at], block, offset, &is_alive);
+            let indexed = IndexedBlock { item: &items[at], block, offset, rows: &rows };
+            let judged =
+                pass.watching.judge((watcher, rules), indexed, (&mut findings, &mut pass.alerts), &is_alive);
+            judged.map_err(|error| Fault::Store(ReadError::Unavailable(error.to_string())))?;
+            Ok((rows, findings))
+        })
+        .flatten();
         let mut state = self.state.lock();
         let file = &mut state.results.files[at];
         match indexed {

@@ -11,10 +11,12 @@ use spoor_catalog::{
     Amend, Amendment, Command, CommitError, FileEntry, FileOutcome, Kept, Ledger, Original, PublishedFile,
     Refusal, Snapshot,
 };
+use spoor_lists::Watcher;
 use spoor_model::rotation::former_names;
 use spoor_model::{FileId, FileRef, Reading, SegmentMeta, Seq, SourceId};
 use spoor_rules::RuleSet;
 use spoor_store::ReadError;
+use tokio::time::Instant;
 
 use super::admit::{Admitted, Turn, admit, trouble};
 use super::assignment::{Assignment, FileToRead, Uploaded};
@@ -36,7 +38,7 @@ use super::trial::{Setup, Trial, Verdict};
 use super::workload::Slot;
 use super::{
     as_indexed, earlier_settings, excluded, from_copy, old_text, older_files, recut, skipped_versions,
-    stripes, unchanged,
+    stripes, unchanged, watching,
 };
 use crate::exclusions::divisions;
 use crate::failure::{CRASHES, Failure};
@@ -58,6 +60,8 @@ pub(super) struct Job {
     /// The commit whose settings and rules it reads with.
     as_of: Option<Seq>,
     rules_version: Option<Seq>,
+    watcher: Arc<Watcher>,
+    started: Instant,
     /// Its lease, if that has one file, which has not been read yet.
     may_share: Option<LeaseId>,
     /// Given up once the threads are done, so that the next job starts while this one commits.
@@ -124,6 +128,8 @@ impl Job {
             tools,
             as_of: None,
             rules_version: None,
+            watcher: Arc::default(),
+            started: Instant::now(),
             may_share: lease.filter(|_| files.len() == 1),
             slot,
             lost_rows,
@@ -152,7 +158,7 @@ impl Job {
         let ledger = self.node.catalog.confirmed_ledger().await.map_err(trouble)?;
         (self.as_of, self.rules_version) =
             (Some(ledger.snapshot().seq()), RuleBook::version_in(ledger.snapshot()));
-        let mut rules = self.node.rules.for_snapshot(ledger.snapshot()).await.map_err(trouble)?;
+        let mut rules = self.rules_and_lists(ledger.snapshot()).await?;
         for (position, admitted) in admit(&self.node, &ledger, files).await.into_iter().enumerate() {
             match admitted {
                 Ok(admitted) if admitted.item.is_leaving => {
@@ -168,7 +174,7 @@ impl Job {
         // A log that grows is read as it is by now, and its last lines may have landed after another rule was saved.
         if self.to_read.iter().any(|it| grows(it) && it.item.file.version != it.leased.task.version) {
             let snapshot = self.node.catalog.confirmed().await.map_err(trouble)?;
-            rules = self.node.rules.for_snapshot(&snapshot).await.map_err(trouble)?;
+            rules = self.rules_and_lists(&snapshot).await?;
         }
         self.retag_excluded().await;
         earlier_settings::apply(ledger.snapshot(), &mut self.to_read);
@@ -201,7 +207,7 @@ impl Job {
             self.amend(&admitted, change, Outcome::Done);
         }
         older_files::recognise(&self.node, &ledger, &self.tools, &mut self.to_read).await?;
-        recall(&self.node, &ledger, self.to_read.iter_mut().collect()).await?;
+        recall(&self.node, &ledger, &self.watcher, self.to_read.iter_mut().collect()).await?;
         drop(ledger);
         let mut tried_all = false;
         // Segments and alert batches mix files, so leaving one out means reading the others again.
@@ -232,6 +238,11 @@ impl Job {
         }
         self.forget_failures_that_left().await;
         Ok(())
+    }
+
+    async fn rules_and_lists(&mut self, snapshot: &Snapshot) -> Result<RuleSet, Outcome> {
+        self.watcher = self.node.rules.lists().watcher(snapshot).await.map_err(trouble)?;
+        self.node.rules.for_snapshot(snapshot).await.map_err(trouble)
     }
 
     async fn retag_excluded(&mut self) {
@@ -438,10 +449,11 @@ impl Job {
         }
         let (node, tools) = (&*self.node, &self.tools);
         let files = self.to_read.iter().map(FileToRead::of).collect();
-        let whole = Assignment { files, rules, stripe: Stripe::WHOLE };
+        let whole = Assignment { files, rules, watcher: self.watcher.clone(), stripe: Stripe::WHOLE };
         // Only the first reading is shared. Whatever goes wrong with it, one node alone then finds out.
         if let ([file], Some(lease), Some(as_of)) = (&self.to_read[..], self.may_share.take(), self.as_of)
-            && let Some(request) = stripes::StripeRequest::of(file, as_of, self.rules_version)
+            && let Some(request) =
+                stripes::StripeRequest::of(file, as_of, self.rules_version, self.watcher.version())
             && let partners @ [_, ..] = &stripes::partners(node, lease, &file.leased.task).await[..]
             && let Some(output) = request.read_with(partners, node, tools, &whole, self.slot.take()).await
         {
@@ -488,7 +500,7 @@ impl Job {
             }
         }
         if !misjudged.is_empty() {
-            return recall(node, ledger, misjudged).await;
+            return recall(node, ledger, &self.watcher, misjudged).await;
         }
         let of_file =
             |(file, result): (&Admitted, &FileResult)| (file.item.source.id, result.findings.unzoned);
@@ -580,7 +592,7 @@ impl Job {
         }
         let has_changed = others.len() < results.len();
         self.compare(&ledger).await?;
-        recall(&self.node, &ledger, self.to_read.iter_mut().collect()).await?;
+        recall(&self.node, &ledger, &self.watcher, self.to_read.iter_mut().collect()).await?;
         self.to_read.append(&mut others);
         Ok(has_changed)
     }
@@ -616,7 +628,7 @@ impl Job {
             return Ok(false);
         }
         self.compare(&ledger).await?;
-        recall(&self.node, &ledger, self.to_read.iter_mut().collect()).await?;
+        recall(&self.node, &ledger, &self.watcher, self.to_read.iter_mut().collect()).await?;
         self.to_read.append(&mut others);
         Ok(true)
     }
@@ -639,7 +651,9 @@ impl Job {
         if files.is_empty() {
             return Ok(());
         }
-        files.iter_mut().for_each(|file| file.facts.read_as_of = self.as_of);
+        for PublishedFile { facts, .. } in &mut files {
+            (facts.read_as_of, facts.listed.version) = (self.as_of, self.watcher.version());
+        }
         // A later version than its task's has a task of its own, which does the waiting.
         let is_as_leased = |it: &&Admitted| it.leased.task.version.same_content(&it.item.file.version);
         let leased: HashSet<_> = self.to_read.iter().filter(is_as_leased).map(|it| it.item.file.id).collect();
@@ -684,6 +698,9 @@ impl Job {
             }
             // The next lease of those finds out whether the ledger now has their version.
             Err(CommitError::Refused(Refusal::FilesChanged(refused))) if !refused.is_empty() => {
+                if self.watcher.version() < self.node.catalog.latest().list_fence() {
+                    self.node.rules.ask_hunts_to_wait(self.started.elapsed()).await.map_err(trouble)?;
+                }
                 let refused = HashSet::<FileId>::from_iter(refused);
                 self.to_read.retain(|admitted| !refused.contains(&admitted.item.file.id));
                 self.failed.retain(|(_, failed)| !refused.contains(&failed.file.id));
@@ -742,7 +759,12 @@ async fn compare_next_version(context: &Context<'_>, file: &mut Admitted) -> Res
 }
 
 /// Gives each file the past that it is to be judged by.
-async fn recall(node: &Node, ledger: &Ledger, mut files: Vec<&mut Admitted>) -> Result<(), Outcome> {
+async fn recall(
+    node: &Node,
+    ledger: &Ledger,
+    watcher: &Watcher,
+    mut files: Vec<&mut Admitted>,
+) -> Result<(), Outcome> {
     let recall_one = |file: &&mut Admitted| {
         let Admitted { item, plan, .. } = &**file;
         let state = ledger.snapshot().source(item.source.id);
@@ -766,9 +788,12 @@ async fn recall(node: &Node, ledger: &Ledger, mut files: Vec<&mut Admitted>) -> 
             past.old_cuts = cuts.clone();
             (past.review, past.cut, lineage.is_reframed) = (Review::Live, None, true);
         }
-        lineage
-            .batches
-            .retain(|_| item.runs_rules && (past.review != Review::None || past.expired.is_some()));
+        let earlier = plan.sources().chain(file.replaces.iter().filter(|_| item.is_redone));
+        past.lists_version = earlier.map(|entry| entry.facts.listed.version).min();
+        let is_judged_again = item.runs_rules && (past.review != Review::None || past.expired.is_some());
+        if !is_judged_again && !watching::needs_recorded(watcher, &past) {
+            lineage.batches.clear();
+        }
         (past, lineage)
     };
     let (pasts, lineages): (Vec<_>, Vec<_>) = files.iter().map(recall_one).unzip();

@@ -3,13 +3,10 @@
 use spoor_backup::needs_old_ids;
 use spoor_catalog::{Catalog, Snapshot};
 use spoor_model::Source;
-use spoor_model::rotation::log_name;
 
-/// `None` while alerts get the IDs of format 4. It has the source's URL and not its ID, since another source may take
-/// the file over.
+/// `None` while alerts get the IDs of format 4.
 pub(super) fn log_name_for_ids(catalog: &Catalog, source: &Source, first_key: &str) -> Option<String> {
-    (!needs_old_ids(&catalog.latest()))
-        .then(|| format!("{}/{}", source.url.trim_end_matches('/'), log_name(first_key)))
+    (!needs_old_ids(&catalog.latest())).then(|| spoor_alerts::log_of(source, first_key))
 }
 
 /// A restore sets generations back, so any that follows, even the first, may have been used by another file with the same lines.

@@ -1,98 +1,25 @@
 //! One thread's single pass over blocks: each record is parsed once, for the index and for the rules.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::sync::OnceLock;
 
-use serde::{Deserialize, Serialize};
-use spoor_alerts::{BatchWriter, Claim, MatchedLine};
+use spoor_alerts::{BatchWriter, rule_hash};
 use spoor_model::{SourceId, TimeRange, Timestamp};
-use spoor_records::{Block, Forms, FormsSeen, Parser, RawRecord};
+use spoor_records::{Block, FormsSeen, Parser, RawRecord};
 use spoor_rules::{Detector, Match, RuleSet, Tally};
 use spoor_segment::Builder;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::admit::Item;
-use super::doubts::Doubts;
-use super::identity::{Print, RecordSum, has_own_time};
-use super::past::{Line, rule_hash};
+use super::findings::{Findings, cut_of};
+use super::identity::{Print, RecordSum};
+use super::past::Line;
 use super::pending_blocks::Row;
 use super::strays;
+use super::watching::Watching;
 
 /// Given each block's file key. Tests set it to stand for a record that panics or hangs.
 #[doc(hidden)]
 pub static BEFORE_EACH_BLOCK: OnceLock<fn(&str)> = OnceLock::new();
-
-/// What a block has shown about its file.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Findings {
-    pub doubts: Doubts,
-    /// Of the records that state their own time.
-    pub stated: TimeRange,
-    /// Of those that expire by their own time, and not with their file.
-    pub expiring: TimeRange,
-    /// Of those that name no zone.
-    pub unzoned: TimeRange,
-    pub asides: u64,
-    pub bytes_left_out: u64,
-    pub sum: RecordSum,
-    pub matched: BTreeSet<u32>,
-    /// Each with its line's number. A file with no past has none.
-    #[serde(skip)]
-    pub claims: Vec<(Claim, u64)>,
-    /// The print of a line that makes each.
-    #[serde(skip)]
-    pub claimants: HashMap<Claim, Print>,
-    /// Sums of a hash of each record's place and format: of all, and of those that had been judged.
-    pub cut: u64,
-    old_cut: u64,
-    /// That hash for the judged beginning of a record that has gone on since.
-    begun_cut: u64,
-    pub forms: Forms,
-}
-
-impl Default for Findings {
-    fn default() -> Self {
-        Self {
-            doubts: Doubts::default(),
-            stated: TimeRange::EMPTY,
-            expiring: TimeRange::EMPTY,
-            unzoned: TimeRange::EMPTY,
-            forms: Forms::default(),
-            asides: 0,
-            bytes_left_out: 0,
-            sum: RecordSum::default(),
-            matched: BTreeSet::new(),
-            claims: Vec::new(),
-            claimants: HashMap::new(),
-            cut: 0,
-            old_cut: 0,
-            begun_cut: 0,
-        }
-    }
-}
-
-impl Findings {
-    /// Whether the part that had been judged has the records that it had. Its half last line may have been one.
-    pub fn was_cut_as(&self, cut: u64) -> bool {
-        cut == self.old_cut || cut == self.old_cut.wrapping_add(self.begun_cut)
-    }
-
-    pub fn add(&mut self, more: Self) {
-        self.doubts.add(more.doubts);
-        self.stated = self.stated.hull(more.stated);
-        self.expiring = self.expiring.hull(more.expiring);
-        self.unzoned = self.unzoned.hull(more.unzoned);
-        self.forms.0 |= more.forms.0;
-        self.asides += more.asides;
-        self.bytes_left_out += more.bytes_left_out;
-        self.sum = self.sum.plus(more.sum);
-        self.begun_cut = self.begun_cut.wrapping_add(more.begun_cut);
-        self.matched.extend(more.matched);
-        self.claims.extend(more.claims);
-        self.claimants.extend(more.claimants);
-        (self.cut, self.old_cut) = (self.cut.wrapping_add(more.cut), self.old_cut.wrapping_add(more.old_cut));
-    }
-}
 
 pub(super) struct Pass {
     rules: RuleSet,
@@ -105,6 +32,7 @@ pub(super) struct Pass {
     added: Vec<u32>,
     pub detectors: HashMap<SourceId, Detector>,
     pub alerts: BatchWriter,
+    pub watching: Watching,
 }
 
 /// Only a block of the sixth reading has finer sections, and no node of format 5 reads its segment.
@@ -114,8 +42,8 @@ fn pack(prints: &[Print], block: &Block<'_>) -> Vec<u8> {
 
 impl Pass {
     pub fn new(rules: RuleSet) -> Self {
-        let (parser, builder, times, prints, added, detectors, alerts) = Default::default();
-        Self { rules, parser, builder, times, prints, added, detectors, alerts }
+        let (parser, builder, times, prints, added, detectors, alerts, watching) = Default::default();
+        Self { rules, parser, builder, times, prints, added, detectors, alerts, watching }
     }
 
     /// `offset` is where the block starts in its file's text.
@@ -126,8 +54,8 @@ impl Pass {
         offset: u64,
         is_alive: &dyn Fn(),
     ) -> (Vec<Row>, Findings) {
-        let Self { rules, parser, builder, times, prints, added, detectors, alerts } = self;
-        let Item { file, source, also_in, historical, past, .. } = item;
+        let Self { rules, parser, builder, times, prints, added, detectors, alerts, .. } = self;
+        let Item { file, source, also_in, past, .. } = item;
         BEFORE_EACH_BLOCK.get().inspect(|trap| trap(&file.key));
         let mut detector = item
             .runs_rules
@@ -187,7 +115,7 @@ impl Pass {
             if !record.is_aside() && !item.needs_copy {
                 findings.sum = findings.sum.plus(RecordSum::of(raw.bytes));
             }
-            let is_dated = has_own_time(&record, file);
+            let is_dated = record.has_own_time(file);
             if is_dated {
                 findings.stated = findings.stated.hull(TimeRange::at(time));
             }
@@ -217,33 +145,14 @@ impl Pass {
                     return;
                 }
                 findings.matched.insert(rule_hash(rule));
-                let note = |claim| {
-                    findings.claims.push((claim, raw.number));
-                    findings.claimants.entry(claim).or_insert_with(|| Print::of(&record, raw.bytes, file));
-                };
+                let note = |claim| findings.claim(claim, raw, &record, file);
                 let Some(mut matched) = past.sift(matched, &line, note) else { return };
                 for (_, counted) in earlier.iter().filter(|(earlier, _)| earlier == rule) {
                     matched.alerts = false;
                     // The writer may have paused inside the value that the line is counted under.
                     matched.tallies.retain(|tally| !counted.contains(tally));
                 }
-                let (generation, historical) =
-                    (past.generation, *historical || past.is_historical(rule, &line, end));
-                let (record, raw) = (raw.number, raw.bytes);
-                alerts.push(
-                    matched,
-                    MatchedLine {
-                        origin: past.undated_origin.as_ref().filter(|_| !is_dated).or(past.origin.as_ref()),
-                        log: past.log.as_deref().filter(|_| is_dated && TimeRange::ALL.contains(time)),
-                        source,
-                        file,
-                        generation,
-                        record,
-                        time,
-                        historical,
-                        raw,
-                    },
-                );
+                alerts.push(matched, item.matched_line(&line, time, past.is_historical(rule, &line, end)));
             });
         }
         findings.forms = seen.forms;
@@ -289,10 +198,6 @@ impl Pass {
         };
         rows.iter().enumerate().map(index_row).collect()
     }
-}
-
-pub(super) fn cut_of(format: &str, end: u64, length: usize) -> u64 {
-    xxh3_64_with_seed(format.as_bytes(), end.rotate_left(32) ^ length as u64)
 }
 
 /// What the beginning of a record matched when it was all that had been written.

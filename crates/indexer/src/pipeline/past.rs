@@ -1,11 +1,10 @@
 //! Which of a version's matches are new, so that each line of a log is judged once.
 
 use serde::{Deserialize, Serialize};
-use spoor_alerts::{Claim, Recorded};
+use spoor_alerts::{Claim, Recorded, rule_hash};
 use spoor_catalog::Mark;
-use spoor_model::{FIRST_ASIDE, TimeRange, Timestamp};
+use spoor_model::{FIRST_ASIDE, Seq, TimeRange, Timestamp};
 use spoor_rules::Match;
-use xxhash_rust::xxh3::xxh3_64;
 
 /// Whether the lines that have been judged are judged again, and what is made of a match that is only then found.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -55,6 +54,8 @@ pub(super) struct Past {
     pub unfounded: Vec<(Claim, u64)>,
     /// The rules that have matched in the judged lines, if that is known.
     pub matched: Option<Vec<u32>>,
+    /// The judged lines have met the entries of this version of the watched lists.
+    pub lists_version: Option<Seq>,
     pub generation: u32,
     /// As in [`spoor_catalog::Stream`].
     pub origin: Option<(String, u32)>,
@@ -91,10 +92,6 @@ pub(super) struct Line<'a> {
     pub matched_before: Option<Vec<u32>>,
 }
 
-pub(super) fn rule_hash(rule: &str) -> u32 {
-    xxh3_64(rule.as_bytes()) as u32
-}
-
 impl Past {
     /// It names every field, so that a new one must be thought of here.
     pub fn if_none(&self) -> Option<NoPast> {
@@ -124,6 +121,7 @@ impl Past {
                 has_new_settings: _,
                 unfounded: _,
                 matched: _,
+                lists_version: _,
             } if taken.is_empty() => {
                 let (origin, undated_origin, log) = (origin.clone(), undated_origin.clone(), log.clone());
                 Some(NoPast { notes_cut, generation, origin, undated_origin, log })
@@ -165,7 +163,16 @@ impl Past {
             || (line.is_old && self.review == Review::Historical)
     }
 
-    fn may_be_expired(&self, line: &Line<'_>) -> bool {
+    pub fn may_have_matched(&self, rule: &str) -> bool {
+        self.matched.as_ref().is_none_or(|rules| rules.contains(&rule_hash(rule)))
+    }
+
+    /// Whether the judged lines have yet to meet the entries of this revision.
+    pub fn predates(&self, revision: Seq) -> bool {
+        self.lists_version.is_some_and(|version| version < revision)
+    }
+
+    pub fn may_be_expired(&self, line: &Line<'_>) -> bool {
         self.expired.zip(line.time).is_some_and(|(expired, time)| expired.contains(time))
     }
 
@@ -181,8 +188,7 @@ impl Past {
             return Some(matched);
         }
         let rule = &matched.rule.id;
-        let may_have_expired = self.recorded.may_lack(rule)
-            && self.matched.as_ref().is_none_or(|rules| rules.contains(&rule_hash(rule)));
+        let may_have_expired = self.recorded.may_lack(rule) && self.may_have_matched(rule);
         // A new match cannot be told from a lost one. Recording it twice loses nothing, and a historical one pages nobody.
         let is_reviewed = line.is_old && self.review == Review::Historical;
         let is_newly_read = line.matched_before.as_ref().is_some_and(|it| !it.contains(&rule_hash(rule)));

@@ -9,9 +9,9 @@ use spoor_records::FileSummary;
 use super::admit::Admitted;
 use super::crew::FileResult;
 use super::doubts::{ENDS_IN_LIST, broken_end};
+use super::findings::Findings;
 use super::identity::{Text, next_generation};
 use super::origin::Origin;
-use super::pass::Findings;
 use crate::failure::damage_is_dismissed;
 
 /// It takes no lines, so an earlier version stays.

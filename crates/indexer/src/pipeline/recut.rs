@@ -9,7 +9,7 @@ use spoor_model::{FIRST_ASIDE, ReadSettings};
 use spoor_records::{Block, Following, Parser, follow_file, text_in};
 
 use super::admit::Admitted;
-use super::pass::cut_of;
+use super::findings::cut_of;
 use super::tools::Tools;
 
 /// Reads the old text alone, as it was read then. A record that this fails to give is judged again.

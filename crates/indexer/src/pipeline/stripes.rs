@@ -20,8 +20,8 @@ use tokio::time::{Instant, sleep, timeout};
 use super::admit::{Admitted, Item};
 use super::assignment::{Assignment, FileToRead, Uploaded, upload};
 use super::crew::{FileResult, Product, ReadResults, Stripe};
+use super::findings::Findings;
 use super::origin::Origin;
-use super::pass::Findings;
 use super::past::NoPast;
 use super::tools::Tools;
 use super::workload::Slot;
@@ -46,8 +46,9 @@ pub(super) struct StripeRequest {
     needs_copy: bool,
     past: NoPast,
     as_of: Seq,
-    /// All lines of a file meet the same rules.
+    /// All lines of a file meet the same rules and watched lists.
     rules_version: Option<Seq>,
+    lists_version: Seq,
     reading: Reading,
     stripe: Stripe,
 }
@@ -81,7 +82,12 @@ pub(super) async fn partners(node: &Node, lease: LeaseId, task: &Task) -> Vec<No
 impl StripeRequest {
     /// `None` unless it would say all that reading the file depends on. No field is passed over, so that a new one must be
     /// thought of here.
-    pub fn of(admitted: &Admitted, as_of: Seq, rules_version: Option<Seq>) -> Option<Self> {
+    pub fn of(
+        admitted: &Admitted,
+        as_of: Seq,
+        rules_version: Option<Seq>,
+        lists_version: Seq,
+    ) -> Option<Self> {
         let task = &admitted.leased.task;
         // Most of the work of reading Parquet would be done by each node.
         if !matches!(admitted.origin, Origin::Bucket(_)) || admitted.leased.suspect || task.is_of_table() {
@@ -122,6 +128,7 @@ impl StripeRequest {
                     past,
                     as_of,
                     rules_version,
+                    lists_version,
                     reading,
                     stripe,
                 })
@@ -197,10 +204,21 @@ impl StripeRequest {
 
     /// A partner's part.
     pub async fn serve(self, node: &Node, tools: &Tools, slot: Slot) -> Option<Indexed> {
-        let Self { file, source, also_in, is_open, needs_copy, past, as_of, rules_version, reading, stripe } =
-            self;
+        let Self {
+            file,
+            source,
+            also_in,
+            is_open,
+            needs_copy,
+            past,
+            as_of,
+            rules_version,
+            lists_version,
+            reading,
+            stripe,
+        } = self;
         let mut snapshot = node.catalog.latest();
-        if snapshot.seq() < as_of {
+        if snapshot.seq() < as_of.max(lists_version) {
             snapshot = node.catalog.confirmed().await.ok()?;
         }
         let (file, source) = (Arc::new(file), serde_json::from_str::<Source>(&source).ok()?);
@@ -208,11 +226,13 @@ impl StripeRequest {
             return None;
         }
         let rules = node.rules.for_snapshot(&snapshot).await.ok()?;
+        let watcher =
+            node.rules.lists().watcher(&snapshot).await.ok().filter(|it| it.version() == lists_version)?;
         let (input, past) =
             ((Origin::of(node, Place::of(&source)).ok()?, file.clone()), Arc::new(past.into()));
         let item = Item { reading, also_in, is_open, needs_copy, past, ..Item::alone(file, source.into()) };
         let files = vec![FileToRead { item: item.into(), input, head: Vec::new() }];
-        let output = read(Assignment { files, rules, stripe }, node, tools, Some(slot)).await?;
+        let output = read(Assignment { files, rules, watcher, stripe }, node, tools, Some(slot)).await?;
         // As before a commit: only a read of the head shows that the uploads went to the cluster's store.
         node.catalog.confirmed().await.ok()?;
         Indexed::of(output)

@@ -19,6 +19,7 @@ mod scene;
 mod spent;
 mod spoor;
 mod transfers;
+mod watched;
 mod writer;
 
 use std::collections::BTreeMap;

@@ -7,10 +7,11 @@ use object_store::memory::InMemory;
 use spoor_alerts::{Alerts, RuleFile};
 use spoor_catalog::{Catalog, Member};
 use spoor_indexer::{Config, Stepper};
-use spoor_model::{Environment, FIRST_ASIDE, SourceId, TimeRange};
+use spoor_lists::OldLine;
+use spoor_model::{Environment, FIRST_ASIDE, RuleInfo, SourceId, TimeRange};
 use spoor_net::Services;
 use spoor_net::memory::Network;
-use spoor_records::{BlockReader, own_records};
+use spoor_records::{BlockReader, Parser, own_records};
 use spoor_segment::SegmentReader;
 use spoor_store::{Reader, Store};
 
@@ -34,6 +35,8 @@ pub struct Answers {
     pub count: Option<usize>,
     /// How many those are.
     pub unreadable: usize,
+    /// The lines that hold `evil`, as a hunt finds them.
+    pub evil: Vec<OldLine>,
 }
 
 impl Spoor {
@@ -84,7 +87,22 @@ impl Spoor {
                 answers.count = answers.count.map(|count| count + records);
                 let old = logs.by_version(info).await;
                 match BlockReader::default().open(info, old.as_deref().unwrap_or(raw), &sidecar) {
-                    Ok(opened) => answers.lines.extend(opened.records().map(|it| without_hole(it.bytes))),
+                    Ok(opened) => {
+                        answers.lines.extend(opened.records().map(|it| without_hole(it.bytes)));
+                        let mut parser = Parser::default();
+                        for raw in opened.records().filter(|it| without_hole(it.bytes).contains("evil")) {
+                            let record = parser.parse(&opened, raw);
+                            answers.evil.push(OldLine {
+                                file: info.file.clone(),
+                                record: raw.number,
+                                time: record.time(),
+                                time_guessed: record.time_is_guessed(),
+                                has_own_time: record.has_own_time(&info.file),
+                                raw: raw.bytes.to_vec().into(),
+                                targets: vec![0],
+                            });
+                        }
+                    }
                     Err(_) => {
                         answers.gaps.push(info.time);
                         answers.unreadable += records;
@@ -97,7 +115,12 @@ impl Spoor {
 
     /// The line of each.
     pub async fn alerts(&self) -> Vec<String> {
+        self.lines_of_alerts(|rule| !rule.starts_with(RuleInfo::OF_A_LIST)).await
+    }
+
+    pub async fn lines_of_alerts(&self, is_of: fn(&str) -> bool) -> Vec<String> {
         let listed = self.alerts.list(Default::default()).await.unwrap();
+        let listed = listed.try_filter(|alert| std::future::ready(is_of(&alert.rule)));
         listed.map_ok(|alert| without_hole(alert.raw.as_bytes())).try_collect().await.unwrap()
     }
 }

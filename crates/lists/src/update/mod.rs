@@ -28,6 +28,9 @@ use crate::list::{List, Settings};
 /// A store may be wrong for a while about what it holds.
 const PATIENCE: Duration = Duration::from_secs(45);
 const PARTS_READ_AT_ONCE: usize = 4;
+/// Settings are in every snapshot.
+const MOST_NAMES: usize = 100;
+const MOST_NAME_BYTES: usize = 200;
 const MANY_ENTRIES: u64 = 50_000;
 
 /// Settings that are None stay as they are.
@@ -44,6 +47,10 @@ pub struct Update {
     pub retro: Option<Option<Duration>>,
     pub expires: Option<Option<Duration>>,
     pub level: Option<Level>,
+    pub tags: Option<Vec<String>>,
+    pub sources: Option<Vec<String>>,
+    pub dedup: Option<Option<Duration>>,
+    pub dedup_by: Option<Vec<String>>,
     pub max_scan_bytes: Option<u64>,
 }
 
@@ -54,12 +61,26 @@ impl Update {
             retro: self.retro.unwrap_or(old.retro),
             expires: self.expires.unwrap_or(old.expires),
             level: self.level.unwrap_or(old.level),
+            tags: self.tags.as_ref().unwrap_or(&old.tags).clone(),
+            sources: self.sources.as_ref().unwrap_or(&old.sources).clone(),
+            dedup: self.dedup.unwrap_or(old.dedup),
+            dedup_by: self.dedup_by.as_ref().unwrap_or(&old.dedup_by).clone(),
             max_scan_bytes: self.max_scan_bytes.or(old.max_scan_bytes),
             columns: self.columns.as_ref().unwrap_or(&old.columns).clone(),
             is_table: self.is_table.unwrap_or(old.is_table),
         };
         if !settings.watch && self.retro.flatten().is_some() {
             return Err(ListsError::Invalid("only a watched list is hunted back; give `--watch` too".into()));
+        }
+        if settings.dedup.is_none() && self.dedup_by.as_ref().is_some_and(|it| !it.is_empty()) {
+            return Err(ListsError::Invalid("`--dedup-by` goes with `--dedup`".into()));
+        }
+        let names = [&settings.tags, &settings.sources, &settings.dedup_by, &settings.columns];
+        if names.iter().any(|it| it.len() > MOST_NAMES || it.iter().any(|name| name.len() > MOST_NAME_BYTES))
+        {
+            return Err(ListsError::TooLarge(format!(
+                "a list may have {MOST_NAMES} each of tags, sources, fields and columns, of {MOST_NAME_BYTES} bytes"
+            )));
         }
         Ok(settings)
     }
@@ -80,7 +101,10 @@ pub(crate) async fn apply<R: BufRead + Seek + Send + 'static>(
         let (settings, updated_at) = (update.applied_to(&old.settings)?, blobs.environment.now());
         let (now, watches_anew) = (
             Second::of(updated_at),
-            settings.watch && (!old.settings.watch || settings.retro > old.settings.retro),
+            settings.watch
+                && (!old.settings.watch
+                    || settings.retro > old.settings.retro
+                    || has_more_sources(&settings, &old.settings)),
         );
         let replaced = if update.append { old.replaced } else { now };
         let (columns, is_table) = (settings.columns.clone(), settings.is_table);
@@ -147,6 +171,11 @@ pub(crate) async fn apply<R: BufRead + Seek + Send + 'static>(
         }
         text = pieces.into_text();
     }
+}
+
+fn has_more_sources(new: &Settings, old: &Settings) -> bool {
+    !old.sources.is_empty()
+        && (new.sources.is_empty() || new.sources.iter().any(|it| !old.sources.contains(it)))
 }
 
 fn ids_in(feeds: &[Feed]) -> HashSet<EntryId> {

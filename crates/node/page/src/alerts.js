@@ -312,6 +312,13 @@ function withState(element, alert) {
   return element;
 }
 
+/** @param {any} alert */
+function linkToCause({ rule, rule_version, indicator }) {
+  return indicator
+    ? link("lists", { name: rule.replace("list/", ""), contains: indicator })
+    : link("rules", { id: rule, matched: String(rule_version) });
+}
+
 /** @param {any} alert @param {AbortSignal} signal @returns {HTMLElement} */
 function alertRow(alert, signal) {
   const summary = [
@@ -326,11 +333,15 @@ function alertRow(alert, signal) {
   const element = row(summary, () => {
     /** @type {[string, import("./dom.js").One][]} */
     const facts = [
+      ["rule", h("a", { href: linkToCause(alert) }, alert.rule)],
+      ["version", !alert.indicator && String(alert.rule_version)],
+      ["indicator", alert.indicator],
+      ["listed as", alert.row && alert.row !== alert.indicator && text(alert.row)],
       [
-        "rule",
-        h("a", { href: link("rules", { id: alert.rule, matched: String(alert.rule_version) }) }, alert.rule),
+        "stands for",
+        alert.flood &&
+          `${alert.flood.partial ? "at least " : ""}${count(alert.flood.count)} old lines, from ${time(alert.flood.first_seen)} on`,
       ],
-      ["version", String(alert.rule_version)],
       ["author", alert.author],
       ["tags", alert.tags.join(", ")],
       [
@@ -340,7 +351,7 @@ function alertRow(alert, signal) {
       ],
       [
         "recorded",
-        `${time(alert.recorded_at)}${alert.historical ? ", from a file that was there before its source was added" : ""}`,
+        `${time(alert.recorded_at)}${alert.historical ? `, from a file that was there before its ${alert.indicator ? "entry or " : ""}source was added` : ""}`,
       ],
       [
         "group",

@@ -7,6 +7,7 @@ import { fill, h, update } from "./dom.js";
 import { LAG_SECONDS_WORRYING } from "./faults.js";
 import { lag, time } from "./format.js";
 import { healthView } from "./health.js";
+import { listsView } from "./lists.js";
 import { drafts } from "./rule-drafts.js";
 import { rulesView } from "./rules.js";
 import { searchView } from "./search.js";
@@ -20,6 +21,7 @@ const VIEWS = new Map(
     search: searchView,
     alerts: alertsView,
     rules: rulesView,
+    lists: listsView,
     destinations: destinationsView,
     health: healthView,
   }),

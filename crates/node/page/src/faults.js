@@ -139,6 +139,9 @@ export function faults(status, goneFiles) {
       `Saved rules that cannot run: ${status.rules_broken}.`,
       "The list of rules says why. Mend each and save it again.",
     ],
+    ...(status.lists ?? []).map(
+      (/** @type {any} */ { warning }) => warning && [warning, "Check the job that runs `spoor list add`."],
+    ),
     alerting && [
       `Alerting is held up: ${alerting}`,
       "Check that the nodes reach the index's store. If the rules are lost, add them again with `spoor rule add --replace-lost`.",

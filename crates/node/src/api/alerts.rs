@@ -10,7 +10,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use spoor_alerts::{AlertFilter, History, ListedAlert, Status};
-use spoor_model::{Level, Timestamp};
+use spoor_lists::List;
+use spoor_model::{Level, RuleInfo, Timestamp};
 
 use super::body::{self, Input, Params};
 use super::change::Change;
@@ -125,10 +126,18 @@ pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Pa
 /// For a list of its alerts that is empty. None if the rules cannot be read, which must not keep anyone from the alerts.
 pub(super) async fn warning_on_rule(node: &Node, caller: &Caller, id: &str) -> Option<&'static str> {
     let (book, snapshot) = (node.alerts.rules(), node.catalog.latest(caller));
+    let list_name = id.strip_prefix(RuleInfo::OF_A_LIST);
+    let list = List::find(&snapshot, list_name.unwrap_or(id)).ok()?;
+    if list_name.is_some() {
+        let is_watched = list.is_some_and(|it| it.settings.watch);
+        return (!is_watched).then_some("no watched list has that name; `spoor list list` shows each");
+    }
     let (set, broken) = (book.for_snapshot(&snapshot).await.ok()?, book.broken(&snapshot).await.ok()?);
     let is_saved = set.get(id).is_some() || broken.iter().any(|it| it == id);
-    (!is_saved || is_hidden(&set, caller, id))
-        .then_some("no saved rule has that ID; `spoor rule list` shows each title's")
+    (!is_saved || is_hidden(&set, caller, id)).then_some(match list {
+        Some(_) => "no saved rule has that ID; a list's alerts have the rule `list/NAME`",
+        None => "no saved rule has that ID; `spoor rule list` shows each title's",
+    })
 }
 
 /// Those that the caller may see, not yet made fit to be shown.

@@ -47,8 +47,11 @@ pub(super) async fn add(
     }
     let alert = with_id(&node, &caller, &id).await?;
     let rules = node.alerts.rules().as_written(&*node.catalog.confirmed(&caller).await?).await?;
-    let rule = rules.get(&alert.rule).ok_or_else(|| ApiError::no_such("rule", &alert.rule))?;
-    if rules.bases_of(rule).iter().any(|base| base.info().id != alert.rule) {
+    let rule = rules.get(&alert.rule);
+    if rule.is_none() && alert.indicator.is_none() {
+        return Err(ApiError::no_such("rule", &alert.rule));
+    }
+    if rule.is_some_and(|rule| rules.bases_of(rule).iter().any(|base| base.info().id != alert.rule)) {
         return Err(ApiError::invalid(
             "a correlation's inputs may serve other rules too, so write their filter yourself",
         ));

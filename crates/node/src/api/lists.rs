@@ -11,10 +11,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use spoor_catalog::Snapshot;
 use spoor_lists::{Changes, Entry, List, Update};
-use spoor_model::Timestamp;
+use spoor_model::{Level, Timestamp};
 
 use super::body::{self, Input, Params, Spooled};
 use super::change::Change;
+use super::list_hunts::HuntStatus;
 use super::{Reply, Shared, check_name};
 use crate::access::Caller;
 use crate::error::ApiError;
@@ -26,16 +27,23 @@ const GROWTH_OF_A_FEED: usize = 32;
 const MEMORY_OF_A_FEED_MAX: usize = 256 << 20;
 const ENTRIES_SHOWN_MAX: usize = 100_000;
 
-/// Settings that are left out stay as they are.
+/// Settings that are left out stay as they are. Names are parted by commas.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct AddParams {
     append: bool,
     yes: bool,
-    /// Parted by commas.
     columns: Option<String>,
     header: Option<bool>,
     expires: Option<String>,
+    watch: Option<bool>,
+    retro: Option<String>,
+    level: Option<Level>,
+    tags: Option<String>,
+    sources: Option<String>,
+    dedup: Option<String>,
+    dedup_by: Option<String>,
+    max_scan_bytes: Option<u64>,
 }
 
 #[derive(Serialize)]
@@ -46,6 +54,19 @@ pub(super) struct Listed {
     keys: u64,
     key_columns: Vec<String>,
     columns: Vec<String>,
+    bytes: u64,
+    watch: bool,
+    retro_seconds: Option<u64>,
+    level: Level,
+    tags: Vec<String>,
+    /// These and the hunt's gaps name sources, so a token that is limited to some gets neither.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sources: Option<Vec<String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hunt: Option<HuntStatus>,
+    dedup_seconds: Option<u64>,
+    dedup_by: Vec<String>,
+    max_scan_bytes: Option<u64>,
     expires_seconds: Option<u64>,
     pub updated_at: Timestamp,
     next_expiry: Option<Timestamp>,
@@ -126,7 +147,14 @@ pub(super) async fn add(
         columns: params.columns.as_deref().map(names),
         is_table: params.header,
         expires: span("expires", params.expires.as_deref())?,
-        ..Update::default()
+        watch: params.watch,
+        retro: span("retro", params.retro.as_deref())?,
+        level: params.level,
+        tags: params.tags.as_deref().map(names),
+        sources: params.sources.as_deref().map(names),
+        dedup: span("dedup", params.dedup.as_deref())?,
+        dedup_by: params.dedup_by.as_deref().map(names),
+        max_scan_bytes: params.max_scan_bytes,
     };
     let Spooled { file, bytes, sha256 } = body::spool(feed, FEED_BYTES_MAX).await?;
     let mut memory = node.searcher.reserve(&caller.name);
@@ -183,15 +211,28 @@ pub(super) fn describe_all(node: &Node, snapshot: &Snapshot, caller: &Caller) ->
     List::all(snapshot)?.into_iter().map(|list| describe(node, list, snapshot, caller)).collect()
 }
 
-fn describe(node: &Node, list: List, _snapshot: &Snapshot, _caller: &Caller) -> Reply<Listed> {
+fn describe(node: &Node, list: List, snapshot: &Snapshot, caller: &Caller) -> Reply<Listed> {
+    let (is_unlimited, seconds) =
+        (caller.sources.is_none(), |span: Option<Duration>| span.map(|it| it.as_secs()));
+    let unknown_source = || list.warning_on_sources(snapshot).filter(|_| is_unlimited);
     Ok(Listed {
+        hunt: (list.is_hunted() && is_unlimited).then(|| HuntStatus::of(&list, snapshot)).transpose()?,
+        bytes: list.bytes(),
+        watch: list.settings.watch,
+        retro_seconds: seconds(list.settings.retro),
+        level: list.settings.level,
+        dedup_seconds: seconds(list.settings.dedup),
+        max_scan_bytes: list.settings.max_scan_bytes,
         entries: list.entries(),
         indicators: list.indicators(),
         keys: list.keys(),
-        expires_seconds: list.settings.expires.map(|span| span.as_secs()),
+        expires_seconds: seconds(list.settings.expires),
         updated_at: list.updated_at,
         next_expiry: list.next_expiry(),
-        warning: list.warning(node.environment.now()),
+        warning: list.warning(node.environment.now()).or_else(unknown_source),
+        tags: list.settings.tags,
+        sources: is_unlimited.then_some(list.settings.sources),
+        dedup_by: list.settings.dedup_by,
         key_columns: list.likeness.key_columns,
         columns: list.settings.columns,
         name: list.name,

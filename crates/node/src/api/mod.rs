@@ -13,6 +13,7 @@ mod files;
 mod groups;
 mod jobs;
 mod list_end;
+mod list_hunts;
 mod lists;
 mod mcp;
 mod metrics;

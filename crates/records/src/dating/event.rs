@@ -1,6 +1,6 @@
 //! A record's time, and how far it can be trusted.
 
-use spoor_model::Timestamp;
+use spoor_model::{FileRef, Timestamp};
 
 use super::continuation::{self, Stated};
 use super::locate::{in_usual_place, locate};
@@ -28,6 +28,17 @@ impl Record<'_> {
     #[inline]
     pub fn time_is_guessed(&self) -> bool {
         self.time_doubt().is_some()
+    }
+
+    /// Whether its time comes from its text, and not from its file's date.
+    #[inline]
+    pub fn has_own_time(&self, file: &FileRef) -> bool {
+        !self.is_aside()
+            && match self.time_doubt() {
+                None => true,
+                Some(TimeDoubt::FromFile) => false,
+                Some(_) => self.time() != file.version.modified,
+            }
     }
 
     /// Whether retention goes by its file's time, since its own may be the mere mention of a long past date.

@@ -115,6 +115,13 @@ pub fn is_recognisable(wanted: &LogSource) -> bool {
         || BUILT_IN.iter().flat_map(|family| &family.routes).any(|route| route.serves(wanted))
 }
 
+/// As a search reads fields, with no field map.
+pub fn names_as_written() -> &'static Names {
+    static NAMES: std::sync::LazyLock<Names> =
+        std::sync::LazyLock::new(|| Routing::new(&Default::default()).plain_names());
+    &NAMES
+}
+
 impl Routing {
     pub fn new(settings: &SourceSettings) -> Self {
         Self { logsource: settings.logsource.as_ref().map(lowercase), field_map: settings.field_map.clone() }

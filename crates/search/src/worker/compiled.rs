@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use spoor_query::text::Address;
-use spoor_query::{Indicator, IndicatorMatcher, Scan, Target};
+use spoor_query::{Indicator, IndicatorMatcher, Scan, Target, Test};
 use spoor_segment::Plan;
 use spoor_store::ReadCounters;
 
@@ -109,8 +109,19 @@ impl Compiled {
         self.scans.get_or_init(|| filters.iter().map(compile).collect()).as_deref().map_err(String::clone)
     }
 
+    /// Of a sweep, or of the one list in its filters.
     pub fn indicator_matcher(&self) -> &IndicatorMatcher {
-        self.indicator_matcher.get_or_init(|| IndicatorMatcher::new(self.indicators()))
+        self.indicator_matcher.get_or_init(|| {
+            let mut listed = None;
+            for filter in self.job.filters.iter().take(1) {
+                filter.for_each_leaf(&mut |leaf| {
+                    if let Test::Indicators(targets) = &leaf.test {
+                        listed = Some(targets);
+                    }
+                });
+            }
+            listed.map_or_else(|| IndicatorMatcher::new(self.indicators()), |it| IndicatorMatcher::new(it))
+        })
     }
 
     pub fn is_address(&self, indicator: u32) -> bool {

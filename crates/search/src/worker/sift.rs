@@ -9,7 +9,7 @@ use spoor_records::{Block, Parser, Record, is_asides, may_be_no_log, own_records
 
 use super::compiled::Compiled;
 use crate::job::{Fields, Goal, JobSource, LineGoal};
-use crate::lines::{BlockLinesBuilder, all_fields};
+use crate::lines::{BlockLinesBuilder, HeldIndicators, all_fields};
 use crate::outcome::Outcome;
 use crate::piece::BlockRead;
 use crate::position::version_of;
@@ -147,7 +147,8 @@ impl<'a> Sifter<'a> {
         goal: &LineGoal,
         outcome: &mut Outcome,
     ) -> Result<(), String> {
-        let mut lines = BlockLinesBuilder::default();
+        let (mut lines, mut sweep, compiled) =
+            (BlockLinesBuilder::default(), SweepBuffers::default(), self.compiled);
         let computed = self.compiled.scans()?[source.filter].computed_fields();
         self.each_match(block, info, source, |record, context| {
             let position = (
@@ -168,6 +169,11 @@ impl<'a> Sifter<'a> {
                         let (mut fields, are_cut) = all_fields(record);
                         fields.extend(project(computed, record, context));
                         Some((fields, are_cut))
+                    }
+                    Fields::HeldIndicators => {
+                        let indicators = compiled.indicator_matcher().find(record, &mut sweep).to_vec();
+                        let (file, has_own_time) = (info.file.clone(), record.has_own_time(&info.file));
+                        Some((HeldIndicators { file, indicators, has_own_time }.to_fields(), false))
                     }
                     Fields::Exactly(inputs) => Some((project_exactly(inputs, record, context), false)),
                     Fields::Only(inputs) => Some((project(inputs, record, context), false)),

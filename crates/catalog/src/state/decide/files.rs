@@ -160,7 +160,7 @@ impl Draft<'_> {
         self.replace(source, &replaced, None)
     }
 
-    fn replace(
+    pub(super) fn replace(
         &mut self,
         source: SourceId,
         entries: &[Replacement],
@@ -218,6 +218,7 @@ pub(super) fn memory(entry: FileEntry, outcome: FileOutcome) -> FileEntry {
     let FileFacts { reading, digest, stream, generation, read_as_of, overwritten, checksums, given, .. } =
         entry.facts;
     let facts = FileFacts {
+        listed: entry.facts.listed,
         reading,
         digest,
         stream,

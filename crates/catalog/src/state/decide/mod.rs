@@ -9,6 +9,7 @@ mod ownership;
 mod registers;
 mod splits;
 mod succession;
+mod watched;
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -189,6 +190,7 @@ impl<'a> Draft<'a> {
                 if self.changes.is_empty() {
                     return Ok(());
                 }
+                self.require_fenced_lists(files)?;
                 self.note_coverage(files)?;
                 return self.require_present_settings(files);
             }
@@ -235,6 +237,7 @@ impl<'a> Draft<'a> {
             Command::Merge { inputs, output, dropped } => {
                 return self.merge(inputs, output.as_ref(), dropped);
             }
+            Command::RecordHunt { files, alerts, rule } => return self.record_hunt(files, alerts, *rule),
             Command::NoteAlerted { as_of, notes } => return self.note_alerted(*as_of, notes),
             Command::Transact { registers, alerts } => return self.transact(registers, alerts),
             Command::ExpireAlerts { register, batches } => {

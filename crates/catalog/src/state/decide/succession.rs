@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use spoor_model::{FileRef, Overwrites, SegmentId, SourceId, Tag, TimeRange};
 
 use super::files::{Replacement, memory};
+use super::watched::knew_hunts;
 use super::{DROPS_A_LINE, Draft, Stop, require};
 use crate::state::alert_lists;
 use crate::state::rows::Row;
@@ -239,7 +240,7 @@ impl Draft<'_> {
         for new in files {
             let mut lines_taken = 0;
             for take in takes_of(new) {
-                let Some(old) = entries.remove(take, &new.file) else {
+                let Some(old) = entries.remove(take, &new.file).filter(|old| knew_hunts(new, old)) else {
                     overtaken.push(new.file.id);
                     break;
                 };
@@ -256,6 +257,9 @@ impl Draft<'_> {
         }
         for new in files {
             let Some(old) = entries.slot(new.file.source, &new.file.key).take() else { continue };
+            if !knew_hunts(new, &old) {
+                return Err(Refusal::FilesChanged(vec![new.file.id]).into());
+            }
             if new.log.is_some() {
                 entries.divide(self.as_replaced(old, new)?, &Share::Nothing, new);
                 continue;

@@ -41,7 +41,7 @@ pub(super) use opening::Opening;
 pub(super) use parts::ceded_to_other_parts;
 pub(crate) use plan::names_from_outside;
 pub(super) use plan::{Plan, Text, Verdict, leave_out_rivals};
-pub(super) use prints::{Print, has_own_time};
+pub(super) use prints::Print;
 pub(super) use record_sum::RecordSum;
 pub(super) use rest::write_rests;
 pub(super) use samples::{Hunt, Sample};

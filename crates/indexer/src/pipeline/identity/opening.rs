@@ -3,8 +3,6 @@
 use spoor_records::{Block, Parser};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::prints::has_own_time;
-
 /// A banner or a title is no longer.
 const RECORDS_SEARCHED: usize = 16;
 /// Stored in clues, so it must not change.
@@ -22,7 +20,7 @@ impl Opening {
         let records =
             || first.records().take(RECORDS_SEARCHED).filter(|it| it.number < spoor_model::FIRST_ASIDE);
         let mut parser = Parser::default();
-        let dated = records().find(|raw| has_own_time(&parser.parse(first, *raw), first.file()));
+        let dated = records().find(|raw| parser.parse(first, *raw).has_own_time(first.file()));
         let [first, first_dated] =
             [records().next(), dated].map(|it| Some(xxh3_64_with_seed(it?.bytes, SEED)));
         Some(Self { first: first?, first_dated })

@@ -6,16 +6,6 @@ use spoor_model::{FileRef, Timestamp};
 use spoor_records::{Record, TimeDoubt};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Whether the record's time comes from its text, and not from its file's date.
-pub fn has_own_time(record: &Record<'_>, file: &FileRef) -> bool {
-    !record.is_aside()
-        && match record.time_doubt() {
-            None => true,
-            Some(TimeDoubt::FromFile) => false,
-            Some(_) => record.time() != file.version.modified,
-        }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Dating {
     /// Its text says all of its time.
@@ -56,7 +46,7 @@ impl Print {
     #[inline]
     pub fn of(record: &Record<'_>, text: &[u8], file: &FileRef) -> Self {
         let dating = match record.time_doubt() {
-            _ if !has_own_time(record, file) => Dating::None,
+            _ if !record.has_own_time(file) => Dating::None,
             Some(TimeDoubt::Inferred(_)) => Dating::Placed,
             _ if record.states_time() => Dating::Stated,
             _ => Dating::Placed,

@@ -20,7 +20,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::lines::Surveyor;
 use super::opening::Opening;
-use super::prints::has_own_time;
 use super::subject::{Context, Subject, blocking, unavailable};
 use crate::pipeline::decoding::unless_undecodable;
 use crate::readable::is_damage;
@@ -160,7 +159,7 @@ impl Sample {
     /// `offset` is where the block starts in the text.
     fn of(parser: &mut Parser, block: &Block<'_>, raw: RawRecord<'_>, offset: u64) -> Option<Self> {
         let record = parser.parse(block, raw);
-        has_own_time(&record, block.file()).then(|| Self {
+        record.has_own_time(block.file()).then(|| Self {
             number: raw.number,
             end: offset + raw.range().end as u64,
             time: record.time(),

@@ -22,7 +22,7 @@ use crate::history::Versions;
 use crate::logs::{LOG_FOLDERS, describe_alert};
 use crate::workload::every_file;
 use crate::world::{Machine, Node, World};
-use crate::{crews, searching};
+use crate::{crews, lists, searching};
 
 const URL: &str = "s3://backup";
 
@@ -178,9 +178,13 @@ pub async fn check_restored(
     let (mut ids, mut recorded) = (BTreeSet::new(), BTreeSet::new());
     for alert in all_alerts(node).await? {
         let (described, sent) = (describe_alert(&alert.rule, &alert.raw), &world.history.lock().delivered);
-        let is_first = crews::is_ours(&alert) || recorded.insert(described.clone());
+        let is_first = crews::is_ours(&alert) || lists::is_ours(&alert) || recorded.insert(described.clone());
         ensure!(ids.insert(alert.id.clone()) && is_first, "recorded twice after the restore: {described}");
-        ensure!(sent.contains(&alert.id) || sent_before.contains(&alert.id), "never delivered: {described}");
+        let is_withheld = lists::is_ours(&alert) && alert.historical;
+        ensure!(
+            is_withheld || sent.contains(&alert.id) || sent_before.contains(&alert.id),
+            "never delivered: {described}"
+        );
         let is_repeated = sent.contains(&alert.id) && known.alerts.get(&alert.id) == Some(&true);
         ensure!(!is_repeated, "sent again, though the backup had it as delivered: {described}");
     }
@@ -192,6 +196,12 @@ pub async fn check_restored(
             ensure!(visible >= Some(version), "{name:?} is {visible:?} after the restore, not {version:?}");
             ensure!(name.alerts(*version).all(|it| recorded.contains(&it)), "{name:?} lacks an alert");
         }
+    }
+
+    if world.has_list {
+        let entries = lists::hunted_entries(node).await?;
+        let alerts = Vec::from_iter(all_alerts(node).await?.into_iter().filter(lists::is_ours));
+        lists::check(&world.history.lock(), &entries, &alerts, &found)?;
     }
 
     let batches = ledger.alert_batches(0).map_ok(|batch| batch.meta.object.key(ObjectKind::Alerts).into());

@@ -27,6 +27,8 @@ pub struct History {
     /// Registers that were to be created, by whether that was acknowledged or refused.
     pub marks: BTreeMap<String, bool>,
     pub delivered: BTreeSet<String>,
+    /// The entries whose listing was acknowledged, each with what had landed by then.
+    pub listed: BTreeMap<String, Versions>,
     snapshots: BTreeMap<Seq, Arc<Snapshot>>,
 }
 

@@ -44,6 +44,9 @@ async fn publish(
     }
     let Command::Publish { files, .. } = &mut command else { unreachable!("jobs only publish") };
     for published in files {
+        if world.plant == Some(Plant::PassListFence) {
+            published.facts.listed.version = spoor_lists::version_in(&catalog.latest());
+        }
         assert!(
             matches!(published.outcome, FileOutcome::Indexed { .. }),
             "a sound file failed: {published:?}"

@@ -14,6 +14,7 @@ mod excuses;
 mod half_broken;
 mod history;
 mod indexing;
+mod lists;
 mod logs;
 mod nemesis;
 mod panics;
@@ -39,6 +40,8 @@ pub enum Plant {
     NoFence,
     /// The ledger forgets what has been judged of a file, and the alerts that it has had.
     AlertAgain,
+    /// A job claims to know the latest lists, and so passes the fence of their hunts.
+    PassListFence,
 }
 
 #[derive(Parser)]
@@ -65,6 +68,9 @@ struct Options {
     /// Makes small segments final, and moves them and their routers to a cold storage class.
     #[arg(long, conflicts_with = "chores")]
     cold: bool,
+    /// Adds entries to a watched list while their lines land, change and are indexed again.
+    #[arg(long, conflicts_with = "chores")]
+    lists: bool,
     /// Prints every event.
     #[arg(long)]
     trace: bool,
@@ -77,9 +83,9 @@ fn main() -> anyhow::Result<ExitCode> {
 }
 
 async fn run(
-    Options { seed, plant, doom, relapse, restore, chores, cold, trace, .. }: Options,
+    Options { seed, plant, doom, relapse, restore, chores, cold, lists, trace, .. }: Options,
 ) -> anyhow::Result<String> {
-    let world = world::World::new(seed, plant, cold, trace);
+    let world = world::World::new(seed, plant, cold, lists, trace);
     let mut violation = world.violation.subscribe();
     let play = async {
         if chores {
@@ -113,7 +119,7 @@ fn run_one(options: Options) -> anyhow::Result<usize> {
 }
 
 fn run_many(
-    Options { seed, count, plant, doom, relapse, restore, chores, cold, .. }: Options,
+    Options { seed, count, plant, doom, relapse, restore, chores, cold, lists, .. }: Options,
 ) -> anyhow::Result<usize> {
     let (program, seeds) = (std::env::current_exe()?, seed..seed + count);
     let plant =
@@ -128,6 +134,7 @@ fn run_many(
             .args(restore.then_some("--restore"))
             .args(chores.then_some("--chores"))
             .args(cold.then_some("--cold"))
+            .args(lists.then_some("--lists"))
             .status()
     };
     let statuses: Vec<_> = seeds.into_par_iter().map(run).collect::<Result<_, _>>()?;

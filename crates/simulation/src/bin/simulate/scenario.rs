@@ -18,7 +18,7 @@ use crate::displacing::Heads;
 use crate::logs::{FileName, RULES, START, Version, overwrites, source_name, source_url};
 use crate::workload::{every_file, every_line};
 use crate::world::{Machine, Node, World};
-use crate::{cold, crews, half_broken, nemesis, searching};
+use crate::{cold, crews, half_broken, lists, nemesis, searching};
 
 const EPISODES: usize = 10;
 /// The last is removed midway.
@@ -59,6 +59,7 @@ pub async fn play(world: &Arc<World>, (doom, relapse): (Option<String>, bool), r
         () = faults => {}
         () = land_files(world) => {}
         () = backups.keep_making(world), if restore => {}
+        () = lists::keep_feeding(world), if world.has_list => {}
     }
     if restore {
         return check_restore(
@@ -175,6 +176,7 @@ async fn land_files(world: &World) {
 
 /// Everything that landed is indexed, alerted on and delivered, and nothing else is left in the bucket.
 async fn settled(world: &World, node: &Node, windows_have_closed: bool) -> Result<()> {
+    let listed = if world.has_list { lists::hunted_entries(node).await? } else { BTreeSet::new() };
     let mut landed = world.history.lock().owed_in_the_end();
     let ledger = node.catalog.confirmed_ledger().await?;
     let snapshot = ledger.snapshot();
@@ -182,6 +184,7 @@ async fn settled(world: &World, node: &Node, windows_have_closed: bool) -> Resul
     landed.retain(|name, _| snapshot.source(name.source).is_some());
     let (blocks, entries) = (every_line(node, snapshot).await?, every_file(&ledger).await?);
     let alerts: Vec<_> = node.alerts.list(Default::default()).await?.try_collect().await?;
+    let (of_list, alerts): (Vec<_>, Vec<_>) = alerts.into_iter().partition(lists::is_ours);
     let newest = node.catalog.confirmed().await?;
     {
         let history = world.history.lock();
@@ -189,9 +192,15 @@ async fn settled(world: &World, node: &Node, windows_have_closed: bool) -> Resul
         history.check_ledger(&entries, &landed, &visible)?;
         history.check_alerts(&alerts, &visible)?;
         history.check_crews(&alerts, &visible, windows_have_closed)?;
+        lists::check(&history, &listed, &of_list, &visible)?;
+        lists::check_live(&history, &listed, &of_list)?;
         history.check_marks(&newest)?;
     }
     searching::check_finds_exactly(world, node, &landed).await?;
+    for alert in &of_list {
+        let kind = if alert.historical { "hunted lines" } else { "watched lines" };
+        world.note(if alert.flood.is_some() { "floods" } else { kind }, &alert.id);
+    }
     ensure!(snapshot.segments().all(|segment| segment.damaged.is_none()), "a segment is marked as damaged");
 
     let batches: Vec<_> = ledger.alert_batches(0).map_ok(|batch| batch.meta.object).try_collect().await?;

@@ -45,6 +45,7 @@ pub struct World {
     /// The run writes and judges logs that the history knows nothing of.
     pub has_own_logs: AtomicBool,
     pub has_cold_storage: bool,
+    pub has_list: bool,
     pub network: Network,
     pub plant: Option<Plant>,
     pub history: Mutex<History>,
@@ -95,7 +96,13 @@ impl Clock for SkewedClock {
 }
 
 impl World {
-    pub fn new(seed: u64, plant: Option<Plant>, has_cold_storage: bool, trace: bool) -> Arc<Self> {
+    pub fn new(
+        seed: u64,
+        plant: Option<Plant>,
+        has_cold_storage: bool,
+        has_list: bool,
+        trace: bool,
+    ) -> Arc<Self> {
         let began = Instant::now();
         Arc::new(Self {
             bucket: Arc::new(InMemory::new()),
@@ -103,6 +110,7 @@ impl World {
             is_restored: false.into(),
             has_own_logs: false.into(),
             has_cold_storage,
+            has_list,
             network: Network::default(),
             plant,
             history: Mutex::default(),
@@ -249,6 +257,9 @@ impl World {
             Indexer::start(catalog.clone(), rules, transport.clone(), &services, environment.clone(), config);
         let searcher =
             searching::start(self, catalog.clone(), transport, &services, Arc::new(machine.link.clone()));
+        if self.has_list {
+            alerts.start_hunting(searcher.clone(), crate::lists::hunt_limits());
+        }
         let node = Node { catalog, alerts, indexer, searcher, store, environment };
         machine.node.send_replace(Some(node.clone()));
         if is_restored || self.has_own_logs.load(Relaxed) {
