@@ -68,6 +68,8 @@ The index had grown to 7.3% of the logs, and the bill to $21,500. Each row adds 
 A hunt reads one page of each router, whatever it finds, so routers pay for Standard only from about 600,000 indicators a day. A router moves once no later one fits into it: by age alone, a small
 estate's top router would go cold, and be read and replaced a month later. A cold router is not built again for its members' last three weeks, which would cost $280 to save $15.
 
+The simulation found that a router's mended object stayed warm under the record of the old one. A record now has a fingerprint of the objects that were moved.
+
 Counted on 1,974 segments and 8 routers, of which 1,627 and 4 were cold: an absent hunt made 6.0 cold reads, one of 20 lines 52, of 1,000 lines 1,470, and an absent substring 3,290. Every answer was right.
 
 **Both targets are missed, by 3% and 6%.** These would close the gap, and were not built:

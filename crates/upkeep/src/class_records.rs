@@ -14,6 +14,9 @@ pub struct ClassRecord {
     pub class: String,
     pub since: Timestamp,
     pub bytes: u64,
+    /// Of the objects that were moved. A router that is mended gets new ones, in the usual class.
+    #[serde(default)]
+    pub fingerprint: u64,
 }
 
 pub(crate) fn record_name(segment_or_router: ObjectId) -> String {

@@ -61,6 +61,8 @@ pub struct Standing {
     /// It is old enough, and upkeep will neither read nor replace it soon.
     pub is_finished: bool,
     pub expires_soon: bool,
+    /// Since its record was written.
+    pub has_new_objects: bool,
 }
 
 impl Standing {
@@ -73,7 +75,7 @@ impl Standing {
         let has_served = |it: &ClassRecord| distance(now, it.since) >= classes[own].least_time;
         match place(wanted.name).cmp(&own) {
             std::cmp::Ordering::Less => !self.expires_soon,
-            std::cmp::Ordering::Equal => false,
+            std::cmp::Ordering::Equal => self.has_new_objects,
             std::cmp::Ordering::Greater => self.is_finished && self.record.as_ref().is_none_or(has_served),
         }
     }
@@ -119,7 +121,9 @@ impl Config {
             setting.prints_class.as_deref().and_then(|name| Some(self.storage_class(name).ok()?.1));
         let mut due = Vec::new();
         let mut consider = |holding: Holding, wanted: StorageClass, is_finished, expires_soon| {
-            let standing = Standing { record: holding.record(snapshot), is_finished, expires_soon };
+            let record = holding.record(snapshot);
+            let has_new_objects = record.as_ref().is_some_and(|it| it.fingerprint != holding.fingerprint());
+            let standing = Standing { record, is_finished, expires_soon, has_new_objects };
             due.extend(standing.is_due(classes.all(), wanted, now).then_some((holding, wanted.name)));
         };
         let retained_from = |source| policy::retained_from(snapshot, source);

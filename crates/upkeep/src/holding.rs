@@ -61,6 +61,12 @@ impl Holding {
         objects.into_iter().map(|id: ObjectId| object_path(&id.key(kind))).collect()
     }
 
+    /// It changes when one of its objects is replaced, which those of a segment never are.
+    pub(crate) fn fingerprint(&self) -> u64 {
+        let Self::Router(router) = self else { return 0 };
+        router.objects().iter().fold(0, |sum, id| sum.wrapping_add(id.random))
+    }
+
     pub fn bytes(&self) -> u64 {
         match self {
             Self::Segment(meta) => meta.index_bytes - prints_apart(meta).1,

@@ -130,8 +130,12 @@ async fn move_holding(
     }
     let (name, bytes) = (holding.record_name(), holding.bytes());
     let version = context.catalog.latest().register(&name).map(|record| record.version);
-    let record =
-        serde_json::to_vec(&ClassRecord { class: class.into(), since: context.environment.now(), bytes })?;
+    let record = serde_json::to_vec(&ClassRecord {
+        class: class.into(),
+        since: context.environment.now(),
+        bytes,
+        fingerprint: holding.fingerprint(),
+    })?;
     let update = match class == classes.all()[0].name {
         true => version.map(|version| RegisterUpdate::delete(&name, version)),
         false => Some(RegisterUpdate::set(&name, version, record)),
