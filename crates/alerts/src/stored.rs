@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer, Serialize};
 use spoor_catalog::{Catalog, Command, CommitError, Refusal, RegisterUpdate};
+pub(crate) use spoor_model::Trailing;
 use spoor_model::{AlertBatchMeta, Environment, ObjectId, ObjectKind, Seq, Timestamp};
 use spoor_seal::ClusterKey;
 use spoor_store::{ReadError, Reader, Store, object_path, put_immutable};
@@ -33,22 +34,6 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
             "alert data of format {newer} needs a newer version of Spoor"
         ))),
         _ => Err(AlertsError::Damaged("it is in no known format".to_owned())),
-    }
-}
-
-/// The last part of a stored value, which earlier releases neither write nor read.
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
-pub(crate) struct Trailing<T>(pub T);
-
-impl<T: Default + PartialEq> Trailing<T> {
-    pub fn is_default(&self) -> bool {
-        self.0 == T::default()
-    }
-}
-
-impl<'de, T: Deserialize<'de> + Default> Deserialize<'de> for Trailing<T> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> std::result::Result<Self, D::Error> {
-        Ok(Self(T::deserialize(deserializer).unwrap_or_default()))
     }
 }
 

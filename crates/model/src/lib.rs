@@ -10,6 +10,7 @@ mod segment;
 mod size;
 mod source;
 mod time;
+mod trailing;
 mod version;
 
 pub use alert::{Alert, AlertBatchMeta, AlertId, Level, RuleInfo};
@@ -23,4 +24,5 @@ pub use source::{
     SourceSettings,
 };
 pub use time::{TimeRange, Timestamp};
+pub use trailing::Trailing;
 pub use version::{FileVersion, Tag, VersionId};

@@ -270,6 +270,10 @@ impl Display for Query {
                 }
                 Ok(())
             }
+            Pipeline::FieldSummary { steps } => {
+                write!(f, " | fieldsummary")?;
+                steps.iter().try_for_each(|step| write!(f, " | {step}"))
+            }
             Pipeline::Aggregate { aggregate, steps } => {
                 write!(f, " | {aggregate}")?;
                 steps.iter().try_for_each(|step| write!(f, " | {step}"))

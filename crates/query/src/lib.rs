@@ -24,8 +24,8 @@ mod target;
 pub mod text;
 
 pub use aggregate::{
-    Choice, MEMORY_LIMIT, Partial, Readings, TooLarge, Unsettled, exact_field, project, project_exactly,
-    project_field,
+    Choice, CountedField, FieldCounts, LineCount, MEMORY_LIMIT, Partial, Readings, TooLarge, Unsettled,
+    ValueCount, exact_field, project, project_exactly, project_field,
 };
 pub use compute::{LineContext, Origin, TooMuchComputed};
 pub use expr::{Comparison, Expr, Leaf, LineStep, Relation, Test, TimeUnit, UrlPart};

@@ -107,14 +107,10 @@ fn bound(addition: &Addition, lists: &Lists) -> Addition {
 }
 
 impl Query {
-    fn row_steps(&self) -> &[RowOperator] {
-        if let Pipeline::Aggregate { steps, .. } = &self.pipeline { steps } else { &[] }
-    }
-
     /// Each by its name, without those inside a subsearch.
     pub fn lists(&self) -> Vec<(String, ListUse)> {
         let mut uses = Vec::from_iter(self.origins.iter().chain([&self.filter]).flat_map(Expr::lists));
-        for step in self.row_steps() {
+        for step in self.pipeline.steps() {
             match step {
                 RowOperator::Where(condition) => uses.extend(condition.lists()),
                 RowOperator::Add(addition) => uses.extend(uses_of_addition(addition)),
@@ -129,7 +125,7 @@ impl Query {
             return self;
         }
         self.origins.iter_mut().chain([&mut self.filter]).for_each(|it| *it = it.with_lists(lists));
-        if let Pipeline::Aggregate { steps, .. } = &mut self.pipeline {
+        if let Pipeline::Aggregate { steps, .. } | Pipeline::FieldSummary { steps } = &mut self.pipeline {
             for step in steps {
                 match step {
                     // A row is no line, so only plain tests can read it.

@@ -27,7 +27,11 @@ pub enum Pipeline {
     Sorted { order: Vec<SortKey<Input>>, limit: Option<u64>, fields: Vec<Input> },
     /// One row for each group, which the steps then work on. Gathered by a [`crate::Partial`].
     Aggregate { aggregate: Aggregate, steps: Vec<RowOperator> },
+    /// Likewise, with one row for each field.
+    FieldSummary { steps: Vec<RowOperator> },
 }
+
+pub(crate) const FIELD_SUMMARY_COLUMNS: [&str; 5] = ["field", "lines", "distinct", "top", "top_lines"];
 
 /// `count by`, `top` and `histogram` are all short for `stats`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,20 +114,35 @@ impl Query {
         };
         self.filter.has_steps()
             || !self.lists().is_empty()
+            || matches!(self.pipeline, Pipeline::FieldSummary { .. })
             || matches!(&self.pipeline, Pipeline::Aggregate { aggregate, steps }
                 if is_new(aggregate) || steps.iter().any(is_new_step))
     }
 }
 
 /// Why a query is refused while such nodes may run.
-pub const NEEDS_UPGRADE: &str = "`eval`, `parse`, lists, subsearches, percentiles, `values`, `first` and `last` need format 6: \
+pub const NEEDS_UPGRADE: &str = "`eval`, `parse`, `fieldsummary`, lists, subsearches, percentiles, `values`, `first` and `last` need format 6: \
     upgrade every node first";
 
 impl Pipeline {
-    /// All that it reads from a line. A computed field stands for [what its filter's steps read](Expr::inputs_of_steps).
+    /// What is done to the rows of its first table.
+    pub fn steps(&self) -> &[RowOperator] {
+        match self {
+            Self::Lines { .. } | Self::Sorted { .. } => &[],
+            Self::Aggregate { steps, .. } | Self::FieldSummary { steps } => steps,
+        }
+    }
+
+    /// Whether its rows are made of many lines each.
+    pub fn sums_up(&self) -> bool {
+        matches!(self, Self::Aggregate { .. } | Self::FieldSummary { .. })
+    }
+
+    /// All that it reads from a line by name, which for `fieldsummary` is nothing. A computed field stands for [what its filter's steps read](Expr::inputs_of_steps).
     pub fn inputs(&self) -> Vec<&Input> {
         match self {
             Self::Lines { fields, .. } => fields.iter().collect(),
+            Self::FieldSummary { .. } => Vec::new(),
             // Time breaks ties.
             Self::Sorted { order, fields, .. } => {
                 order.iter().map(|it| &it.by).chain(fields).chain([&Input::Time]).collect()
@@ -278,13 +297,14 @@ impl Pipeline {
 
     /// The columns of its rows, in order. Empty when it gives lines.
     pub fn columns(&self) -> Vec<String> {
-        let (aggregate, steps) = match self {
+        let first = match self {
             Self::Lines { fields, .. } | Self::Sorted { fields, .. } => {
-                return fields.iter().map(|input| input.name().to_owned()).collect();
+                fields.iter().map(|input| input.name().to_owned()).collect()
             }
-            Self::Aggregate { aggregate, steps } => (aggregate, steps),
+            Self::Aggregate { aggregate, .. } => aggregate.columns(),
+            Self::FieldSummary { .. } => FIELD_SUMMARY_COLUMNS.map(String::from).into(),
         };
-        steps.iter().fold(aggregate.columns(), |mut columns, step| match step {
+        self.steps().iter().fold(first, |mut columns, step| match step {
             RowOperator::Fields(kept) => kept.clone(),
             RowOperator::Aggregate(aggregate) => aggregate.columns(),
             RowOperator::Add(addition) => {

@@ -49,7 +49,7 @@ impl Scan {
                 .transpose()?,
             may_match: Resting::new(Prefilter::new(filter)),
             may_have_fields: may_have_fields.map(Resting::new),
-            needs_readings: *filter != Expr::TRUE || !matches!(pipeline, Some(Pipeline::Aggregate { .. })),
+            needs_readings: *filter != Expr::TRUE || !pipeline.is_some_and(Pipeline::sums_up),
         })
     }
 

@@ -49,6 +49,7 @@ pub use encodings::{Hidden, composed, find_hidden};
 pub use error::ReadError;
 pub use file::*;
 pub use record::block::{Block, OwnedBlock, RawRecord};
+pub use record::field_names::{FieldName, FieldNames};
 pub use record::field_set::{FieldSet, Sighted};
 pub use record::nodes::{HeadedText, RecordNodes};
 pub use record::ports::port_length;

@@ -162,6 +162,12 @@ impl Job {
         self.files.are_all() && self.sources.give_all()
     }
 
+    /// Its pipeline, if the segments' summaries can stand for lines.
+    pub fn summed_up(&self) -> Option<&Pipeline> {
+        let Goal::Aggregate { pipeline, .. } = &self.goal else { return None };
+        fits_summaries(&self.filters, &self.files, pipeline).then_some(pipeline)
+    }
+
     /// False only if no line of the block can be part of the answer.
     pub fn wants(&self, block: &BlockInfo) -> bool {
         let in_range = self.sources.get(&block.file.source).is_some_and(|source| {
@@ -185,6 +191,11 @@ impl Job {
             && below.as_ref().is_none_or(|below| Position::below_block(block) < *below)
             && within.as_ref().is_none_or(holds_part)
     }
+}
+
+/// Summaries know one field at a time, and no files.
+pub fn fits_summaries(filters: &[Expr], files: &Origins, pipeline: &Pipeline) -> bool {
+    filters == [Expr::TRUE] && files.are_all() && pipeline.takes_counts()
 }
 
 /// Whether the table can take lines of which only the number is known, and that they lie in `time`.

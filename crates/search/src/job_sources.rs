@@ -55,7 +55,12 @@ impl JobSource {
         self.gives_guesses(key, time) && self.only_guesses.is_none_or(|it| !it.overlaps(time))
     }
 
-    /// Likewise, of the lines whose times were guessed.
+    /// The same, of every file.
+    pub fn gives_all(&self, time: TimeRange) -> bool {
+        self.gives("", time) && !self.ceded.iter().any(|(_, ceded)| ceded.overlaps(time))
+    }
+
+    /// As [`Self::gives`], of the lines whose times were guessed.
     pub fn gives_guesses(&self, key: &str, time: TimeRange) -> bool {
         self.time.covers(time) && !self.has_ceded(key, time)
     }

@@ -199,8 +199,8 @@ impl Searcher {
         let pruned = selection.snapshot.segment_count() - selection.segments.len();
         Ok(Explanation {
             query: as_written.unwrap_or(query).to_string(),
-            index: plans.join("\n"),
-            must_scan: question.must_scan,
+            index: if question.uses_summaries { "each segment's summaries".into() } else { plans.join("\n") },
+            must_scan: question.must_scan && !question.uses_summaries,
             counted_from_index: selection.is_counted_from_index,
             sources: selection.sources.iter().map(|(_, source)| source.name.to_string()).collect(),
             segments_pruned: if selection.confined { 0 } else { pruned as u64 },

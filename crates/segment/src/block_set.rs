@@ -23,6 +23,12 @@ impl BlockSet {
         Self { numbers, narrowed: BTreeMap::new() }
     }
 
+    pub(crate) fn of_runs(runs: impl IntoIterator<Item = Range<u32>>) -> Self {
+        let mut numbers = RoaringBitmap::new();
+        runs.into_iter().for_each(|run| _ = numbers.insert_range(run));
+        Self::of_whole(numbers)
+    }
+
     pub fn len(&self) -> usize {
         self.numbers.len() as usize
     }
@@ -140,9 +146,7 @@ impl BlockSet {
 
 impl From<Range<u32>> for BlockSet {
     fn from(numbers: Range<u32>) -> Self {
-        let mut set = RoaringBitmap::new();
-        set.insert_range(numbers);
-        Self::of_whole(set)
+        Self::of_runs([numbers])
     }
 }
 

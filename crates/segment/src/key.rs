@@ -14,6 +14,9 @@ pub const TAIL_BITS: u32 = 4;
 /// In the first generation.
 pub const FIRST_TERM_BITS: u32 = 40;
 
+/// In the tables of summaries.
+pub const SUMMARY_KEY_MAX: Key = 1023;
+
 #[inline(always)]
 pub fn without_tail(term: u64) -> u64 {
     term % (1 << TERM_BITS)
@@ -41,4 +44,8 @@ pub enum Table {
     Ipv6Networks,
     /// The first generation lacks it.
     ShortIds,
+    /// By the hash of a field's name, its counts in each group of blocks. Formats before 4 lack it.
+    GroupSummaries,
+    /// The same for each source, unless there are few groups.
+    SourceSummaries,
 }

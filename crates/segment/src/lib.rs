@@ -19,6 +19,7 @@ mod plan;
 mod prints;
 mod read;
 mod router;
+mod summary;
 mod table;
 mod term_keys;
 mod terms;

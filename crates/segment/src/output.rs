@@ -5,7 +5,7 @@ use std::mem;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use spoor_model::{ObjectId, SegmentMeta, SourceId, TimeRange};
+use spoor_model::{ObjectId, SegmentMeta, SourceId, TimeRange, Trailing};
 
 use crate::Generation;
 use crate::codec::blocks::{BlockWriter, PrintsApart, Stored, Totals};
@@ -25,10 +25,13 @@ const PART_PER_PRINTS_APART: usize = 16;
 pub struct Written {
     objects: Vec<ObjectId>,
     bytes: u64,
-    parts: [Vec<Part>; Table::COUNT],
+    parts: [Vec<Part>; Table::COUNT_IN_FORMAT_3],
     totals: Totals,
     sources: BTreeSet<SourceId>,
     files: u64,
+    /// The parts of the further tables.
+    #[serde(skip_serializing_if = "Trailing::is_default")]
+    summaries: Trailing<[Vec<Part>; Table::OF_SUMMARIES.len()]>,
 }
 
 impl Written {
@@ -41,10 +44,10 @@ impl Written {
         coding: Coding,
         level: u8,
     ) -> Option<SegmentMeta> {
-        let mut all = Self::default();
+        let (mut all, mut all_parts) = (Self::default(), <[Vec<Part>; Table::COUNT]>::default());
         for task in tasks {
             let earlier = all.objects.len() as u32;
-            for (parts, more) in all.parts.iter_mut().zip(task.parts) {
+            for (parts, more) in all_parts.iter_mut().zip(task.parts.into_iter().chain(task.summaries.0)) {
                 parts.extend(more.into_iter().map(|part| Part { object: earlier + part.object, ..part }));
             }
             all.objects.extend(task.objects);
@@ -65,7 +68,7 @@ impl Written {
             compressed_bytes: all.totals.compressed_bytes,
             index_bytes: all.bytes,
             level,
-            layout: Layout { span, generation, term_keys, coding, parts: all.parts }.encode(),
+            layout: Layout { span, generation, term_keys, coding, parts: all_parts }.encode(),
         })
     }
 }
@@ -92,6 +95,10 @@ impl Output {
         BlocksOutput { output: self, blocks: BlockWriter::new(share), sets_prints_apart: false }
     }
 
+    pub fn packer(&mut self) -> &mut Packer {
+        &mut self.packer
+    }
+
     /// The objects that are complete, to be uploaded.
     pub fn take_objects(&mut self) -> Vec<(ObjectId, Bytes)> {
         mem::take(&mut self.packer.closed)
@@ -101,7 +108,9 @@ impl Output {
     pub fn finish(mut self) -> (Written, Vec<(ObjectId, Bytes)>) {
         self.packer.close();
         let Packer { ids, bytes, parts, closed, .. } = self.packer;
-        (Written { objects: ids, bytes, parts, ..self.written }, closed)
+        let [parts @ .., of_groups, of_sources] = parts;
+        let summaries = Trailing([of_groups, of_sources]);
+        (Written { objects: ids, bytes, parts, summaries, ..self.written }, closed)
     }
 }
 

@@ -20,6 +20,7 @@ fn every_promise_holds_through_faults() {
     );
     assert!(report.contains("upgrades="), "no run has mixed releases");
     assert!(report.contains("filters used="), "no filter has ruled out a segment");
+    assert!(report.contains("counts from summaries="), "every count has read the logs");
     assert!(report.contains("wide routers checked="), "no run has a wide router");
     assert!(report.contains("mended routers checked="), "no router has been mended");
 }
@@ -53,7 +54,7 @@ fn each_line_and_entry_of_a_watched_list_alerts_once_through_faults_and_a_restor
 #[test]
 fn answers_are_exact_again_after_chores_and_overwrites_under_false_answers_of_the_store() {
     let (passed, report) = simulate(&["--count", "60", "--chores"]);
-    let chores = ["reindexes=", "dismissals=", "retentions=", "lost segments="];
+    let chores = ["reindexes=", "dismissals=", "retentions=", "lost segments=", "counts from summaries="];
     assert!(passed && chores.iter().all(|it| report.contains(it)), "{report}");
 }
 

@@ -142,7 +142,7 @@ pub async fn explain(args: ExplainArgs, client: Client) -> Result<()> {
     let reads = if must_scan {
         format!("a scan of {}", scan_cost(&cost))
     } else if counted_from_index {
-        "the index's own counts; logs only where a block straddles a time bound".to_owned()
+        "the index's own counts; logs only where those do not cover them".to_owned()
     } else if is_withheld {
         "the index, then only the blocks that it names".to_owned()
     } else {

@@ -14,6 +14,19 @@ fn failures(who_and_ip: &[(&str, &str)]) -> String {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_lines_own_fields_are_counted_from_summaries_and_computed_ones_by_a_scan() {
+    let user = User::new().await;
+    user.land("auth.log", failures(&[("ann", "10.0.0.1"), ("bob", "10.0.0.2")])).await;
+    let unscanned = async |query| user.search(&[query, "--max-scan=1", "--output=csv"]).await;
+    assert_eq!(unscanned("* | count by program").await, ["program,count", "sshd,2"]);
+    let listed = unscanned(r#"* | fieldsummary | where field = "message" | fields lines, distinct"#).await;
+    assert_eq!(listed, ["lines,distinct", "2,2"]);
+    assert!(user.ok(&["explain", "* | top program"]).await.contains("segment's summaries"));
+    let refused = user.run(&["search", "* | eval p = program | count by p", "--max-scan=1"]).await;
+    assert!(refused.code == 2 && refused.err.contains("would scan"), "{}", refused.err);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_search_shows_and_counts_computed_fields() {
     let user = User::new().await;
     user.land("eu/auth.log", failures(&[("ann", "10.0.0.1"), ("bob", "10.0.0.2"), ("ann", "8.8.8.8")])).await;

@@ -31,6 +31,7 @@ mod rule_syncs;
 mod rule_trials;
 mod spellings;
 mod subsearches;
+mod summaries;
 mod sweeps;
 mod undecoded;
 mod user;

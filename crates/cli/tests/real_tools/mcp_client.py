@@ -53,6 +53,9 @@ async def use_tools(client: Any) -> None:
     assert fields["status"] == "complete"
     assert {"name": "user", "lines": 150, "example": "ann"} in fields["fields"]
     assert (await call("fields", source="web", filter="user=*"))["status"] == "cut"
+    fields = await call("fields", source="web")
+    user = next(it for it in fields["fields"] if it["name"] == "user")
+    assert (fields["status"], user["lines"], user["top"]) == ("complete", 300, [["ann", 150], ["bob", 150]])
 
     assert [rule["id"] for rule in (await call("rules", text="FIRS"))["rules"]] == ["first"]
     newer = await call("alerts", limit=2)

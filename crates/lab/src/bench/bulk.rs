@@ -22,7 +22,8 @@ pub async fn scan(bench: &mut BenchRun) -> anyhow::Result<()> {
     report_scan(bench, "regex", &answer, &cost);
 
     for (name, query) in [
-        ("count_by_field", "* | count by action"),
+        // Summaries know no files, so this is a scan.
+        ("count_by_field", "@file=* | count by action"),
         ("histogram", "* | histogram 1h"),
         ("stats", "* | stats count, distinct(src_ip), sum(bytes) by action"),
     ] {

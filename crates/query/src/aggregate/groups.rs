@@ -8,6 +8,7 @@ use spoor_model::{TimeRange, Timestamp};
 use spoor_records::Record;
 
 use super::cell::{Cell, Scalar};
+use super::counted::{FieldCounts, LineCount, ValueCount};
 use super::measures::Column;
 use super::memory::{SLACK, allocation, fits};
 use super::{Table, TooLarge};
@@ -181,6 +182,56 @@ impl Groups {
         let group = self.group(&key, u64::MAX);
         self.columns.iter_mut().for_each(|column| column.add_unread(group, lines, time, &mut self.bytes));
         true
+    }
+
+    pub fn add_counts(&mut self, source: &str, &FieldCounts { all, lacking, ref values }: &FieldCounts<'_>) {
+        fn scalar<'a>(value: &ValueCount<'a>) -> Scalar<'a> {
+            Scalar::Text { bytes: value.text, bare: !value.is_quoted }
+        }
+        let key = &mut Vec::new();
+        if self.aggregate.by.iter().any(|key| matches!(key, Key::Value(Input::Field(_)))) {
+            let valued = values.iter().map(|value| (Some(scalar(value)), value.count));
+            for (value, count) in valued.chain([(None, lacking)]).filter(|(_, count)| count.lines > 0) {
+                let group = self.group_of_counted(source, value, count, key);
+                for column in &mut self.columns {
+                    column.add_unread(group, count.lines, count.time, &mut self.bytes);
+                }
+            }
+        } else if all.lines > 0 {
+            let group = self.group_of_counted(source, None, all, key);
+            for (column, measure) in self.columns.iter_mut().zip(&self.aggregate.measures) {
+                let of_field = matches!(measure.function.input(), Some(Input::Field(_)));
+                let (lines, values) =
+                    if of_field { (all.lines - lacking.lines, &values[..]) } else { (all.lines, &[][..]) };
+                column.add_unread(group, lines, all.time, &mut self.bytes);
+                values.iter().for_each(|value| column.add_value(group, scalar(value), &mut self.bytes));
+            }
+        }
+    }
+
+    /// That of some lines whose field has this value, or none. `key` is scratch space.
+    fn group_of_counted(
+        &mut self,
+        source: &str,
+        value: Option<Scalar<'_>>,
+        count: LineCount,
+        key: &mut Vec<u8>,
+    ) -> usize {
+        key.clear();
+        let mut quoted = 0;
+        for (position, by) in self.aggregate.by.iter().enumerate() {
+            let value = match *by {
+                Key::Bucket(span) => Some(Scalar::Time(bucket(count.time.from, span))),
+                Key::Value(Input::Source) => Some(Scalar::string(source.as_bytes())),
+                Key::Value(_) => value,
+            };
+            match value {
+                Some(value) => encode(value, key),
+                None => key.push(NULL),
+            }
+            quoted |= u64::from(matches!(value, Some(Scalar::Text { bare: false, .. }))) << position;
+        }
+        self.group(key, quoted)
     }
 
     pub fn merge(&mut self, other: Self) {

@@ -83,7 +83,7 @@ impl Column {
     }
 
     #[inline(always)]
-    fn add_value(&mut self, group: usize, value: Scalar<'_>, bytes: &mut usize) {
+    pub fn add_value(&mut self, group: usize, value: Scalar<'_>, bytes: &mut usize) {
         match (self, value) {
             (Self::Counts(_) | Self::Sightings { .. }, _) => {}
             (Self::Distributions(all), _) => {

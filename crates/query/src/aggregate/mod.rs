@@ -1,7 +1,9 @@
 //! Exact aggregates. Each worker fills a [`Partial`]; partials merge in any order to the same rows.
 
 mod cell;
+mod counted;
 mod exact_json;
+mod field_summary;
 mod first_last;
 mod groups;
 mod measures;
@@ -20,6 +22,9 @@ use spoor_model::TimeRange;
 use spoor_records::{FieldPath, Record};
 
 use self::cell::Cell;
+pub use self::counted::{FieldCounts, LineCount, ValueCount};
+pub use self::field_summary::CountedField;
+use self::field_summary::FieldSummary;
 use self::groups::Groups;
 pub use self::readings::{Choice, Readings, exact_field};
 use self::sorted::SortedLines;
@@ -46,6 +51,10 @@ pub enum TooLarge {
     Budget,
     #[error(transparent)]
     Computed(#[from] TooMuchComputed),
+    #[error(
+        "a line has too many field names for `fieldsummary`, which takes 8,192; leave it out with a filter"
+    )]
+    Names,
 }
 
 /// What some of the matching lines contribute to a table.
@@ -59,6 +68,7 @@ pub struct Partial {
 enum State {
     Groups(Groups, Vec<crate::RowOperator>),
     Sorted(SortedLines),
+    Fields(FieldSummary, Vec<crate::RowOperator>),
 }
 
 impl Partial {
@@ -70,6 +80,7 @@ impl Partial {
                 State::Sorted(SortedLines::new(order, limit, fields))
             }
             Pipeline::Aggregate { aggregate, steps } => State::Groups(Groups::new(aggregate), steps),
+            Pipeline::FieldSummary { steps } => State::Fields(FieldSummary::default(), steps),
         };
         Some(Self { state, limit: MEMORY_LIMIT })
     }
@@ -83,6 +94,7 @@ impl Partial {
         match &self.state {
             State::Groups(groups, _) => groups.memory_bytes(),
             State::Sorted(lines) => lines.memory_bytes(),
+            State::Fields(fields, _) => fields.memory_bytes(),
         }
     }
 
@@ -90,6 +102,7 @@ impl Partial {
         match &mut self.state {
             State::Groups(groups, _) => groups.add(record, context, self.limit)?,
             State::Sorted(lines) => lines.add(record, context, self.limit)?,
+            State::Fields(fields, _) => fields.add(record)?,
         }
         self.check_size()
     }
@@ -101,9 +114,26 @@ impl Partial {
     pub fn add_unread(&mut self, lines: u64, time: TimeRange, origin: Origin<'_>) -> Result<bool, TooLarge> {
         let added = match &mut self.state {
             State::Groups(groups, _) => groups.add_unread(lines, time, origin),
-            State::Sorted(_) => false,
+            State::Sorted(_) | State::Fields(..) => false,
         };
         self.check_size().map(|()| added)
+    }
+
+    /// Adds lines of a source that were counted when they were indexed. The aggregate must
+    /// [take counts](Pipeline::takes_counts), and [keep their time together](crate::Aggregate::keeps_together).
+    pub fn add_counts(&mut self, source: &str, counts: &FieldCounts<'_>) -> Result<(), TooLarge> {
+        let State::Groups(groups, _) = &mut self.state else { unreachable!("only aggregates take counts") };
+        groups.add_counts(source, counts);
+        self.check_size()
+    }
+
+    /// The same for `fieldsummary`, one field at a time.
+    pub fn add_field(&mut self, field: CountedField<'_>) -> Result<(), TooLarge> {
+        let State::Fields(fields, _) = &mut self.state else {
+            unreachable!("only `fieldsummary` takes fields")
+        };
+        fields.add_counted(field);
+        self.check_size()
     }
 
     /// `other` must come from the same pipeline.
@@ -111,6 +141,7 @@ impl Partial {
         match (&mut self.state, other.state) {
             (State::Groups(groups, _), State::Groups(other, _)) => groups.merge(other),
             (State::Sorted(lines), State::Sorted(other)) => lines.merge(other),
+            (State::Fields(fields, _), State::Fields(other, _)) => fields.merge(other),
             _ => unreachable!("partials of one pipeline are of one kind"),
         }
         self.check_size()
@@ -123,15 +154,13 @@ impl Partial {
 
     /// `hold` is told the bytes that later stages have in use, and may refuse them.
     pub fn finish_within(self, mut hold: impl FnMut(usize) -> bool) -> Result<Rows, TooLarge> {
-        let table = match self.state {
-            State::Groups(groups, steps) => {
-                steps.into_iter().try_fold(groups.into_table(&mut hold)?, |table, step| {
-                    steps::apply(table, step, &mut hold)
-                })?
-            }
-            State::Sorted(lines) => lines.into_table(),
+        let (first, steps) = match self.state {
+            State::Groups(groups, steps) => (groups.into_table(&mut hold)?, steps),
+            State::Sorted(lines) => (lines.into_table(), Vec::new()),
+            State::Fields(fields, steps) => (fields.into_table(), steps),
         };
-        let Table { columns, rows } = table;
+        let Table { columns, rows } =
+            steps.into_iter().try_fold(first, |table, step| steps::apply(table, step, &mut hold))?;
         Ok(Box::new(rows.into_iter().map(move |cells| to_row(&columns, &cells))))
     }
 

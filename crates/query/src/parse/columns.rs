@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use super::{ParseError, Parsed};
 use crate::compute::{Definition, Gives, Takes};
+use crate::pipeline::FIELD_SUMMARY_COLUMNS;
 use crate::{Addition, Aggregate, Formula, Function, Input, Key};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -118,6 +119,12 @@ impl Columns {
             _ => Holds::Numbers,
         });
         let known = aggregate.columns().into_iter().zip(keys.chain(measures)).collect();
+        Self { known, are_of_rows: true, ..Self::default() }
+    }
+
+    pub fn of_field_summary() -> Self {
+        let holds = [Holds::Anything, Holds::Numbers, Holds::Numbers, Holds::Anything, Holds::Numbers];
+        let known = FIELD_SUMMARY_COLUMNS.map(String::from).into_iter().zip(holds).collect();
         Self { known, are_of_rows: true, ..Self::default() }
     }
 

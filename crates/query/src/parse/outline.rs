@@ -83,6 +83,7 @@ fn field_columns(pipeline: &Pipeline) -> Vec<String> {
         Pipeline::Lines { fields, .. } | Pipeline::Sorted { fields, .. } => {
             fields.iter().filter_map(name).collect()
         }
+        Pipeline::FieldSummary { .. } => Vec::new(),
         Pipeline::Aggregate { aggregate, steps } => {
             let mut names = keys(aggregate);
             for step in steps {

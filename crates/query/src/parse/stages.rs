@@ -24,6 +24,7 @@ enum Stage {
     Limit(u64),
     Fields(Vec<Input>),
     Aggregate(Aggregate),
+    FieldSummary,
     Add(Addition),
 }
 
@@ -89,6 +90,7 @@ fn resolve(stage: &mut Stage, columns: &mut Columns, span: &Range<usize>) -> Par
                 .try_for_each(resolve)?;
             *columns = columns.after(aggregate);
         }
+        Stage::FieldSummary => *columns = Columns::of_field_summary(),
         Stage::Add(addition) => columns.add(addition),
     }
     Ok(())
@@ -96,7 +98,9 @@ fn resolve(stage: &mut Stage, columns: &mut Columns, span: &Range<usize>) -> Par
 
 fn append(query: &mut Query, line_steps: &mut Vec<LineStep>, stage: Stage, span: Range<usize>) -> Parsed<()> {
     match (&mut query.pipeline, stage) {
-        (Pipeline::Aggregate { steps, .. }, stage) => steps.push(row_step(stage, span)?),
+        (Pipeline::Aggregate { steps, .. } | Pipeline::FieldSummary { steps }, stage) => {
+            steps.push(row_step(stage, span)?)
+        }
         (Pipeline::Sorted { order, .. }, Stage::Add(addition))
             if order.iter().any(|key| addition.names().contains(&key.by.name())) =>
         {
@@ -134,6 +138,7 @@ fn append(query: &mut Query, line_steps: &mut Vec<LineStep>, stage: Stage, span:
         (Pipeline::Lines { fields, .. }, Stage::Sort(order)) => {
             query.pipeline = Pipeline::Sorted { order, limit: None, fields: std::mem::take(fields) };
         }
+        (_, Stage::FieldSummary) => query.pipeline = Pipeline::FieldSummary { steps: Vec::new() },
         (_, Stage::Aggregate(aggregate)) => {
             query.pipeline = Pipeline::Aggregate { aggregate, steps: Vec::new() }
         }
@@ -164,6 +169,10 @@ fn row_step(stage: Stage, span: Range<usize>) -> Parsed<RowOperator> {
             RowOperator::Fields(Vec::from_iter(inputs.iter().map(column).collect::<IndexSet<_>>()))
         }
         Stage::Add(addition) => RowOperator::Add(addition),
+        Stage::FieldSummary => {
+            return Err(ParseError::new(span, "`fieldsummary` describes lines, and these are rows")
+                .suggest("put it in place of the first aggregate"));
+        }
         Stage::Aggregate(aggregate) => {
             let is_by_time = |it: &Measure| matches!(it.function, Function::First(_) | Function::Last(_));
             if aggregate.by.iter().any(|key| matches!(key, Key::Bucket(_)))
@@ -198,6 +207,7 @@ fn stages(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Vec<Stage>> {
         }
         "limit" | "head" => vec![Stage::Limit(positive_number(cursor)?)],
         "fields" => vec![Stage::Fields(comma_separated(cursor, columns, input)?)],
+        "fieldsummary" => vec![Stage::FieldSummary],
         "count" => match group_keys(cursor, columns)? {
             by if by.is_empty() => vec![Stage::Aggregate(Aggregate { by, measures: count() })],
             by => vec![Stage::Aggregate(Aggregate { by, measures: count() }), most_first()],
@@ -248,7 +258,7 @@ fn stage_help(keyword: &str) -> &'static str {
         }
         "sum" | "min" | "max" | "avg" | "summarize" => "write it like `| stats sum(f) by g`",
         _ => {
-            "the stages are count, top, histogram, stats, where, eval, parse, lookup, sort, limit \
+            "the stages are count, top, histogram, stats, fieldsummary, where, eval, parse, lookup, sort, limit \
               and fields; for either of two terms write `a OR b`, and to search for a `|` put it in quotes"
         }
     }

@@ -40,6 +40,32 @@ fn check(query: &str, lines: &str, expected: Value) {
 }
 
 #[test]
+fn a_field_summary_gives_each_fields_lines_and_its_commonest_values_if_they_are_few() {
+    check(
+        r#"| fieldsummary | where lines < 4"#,
+        LINES,
+        json!([
+            { "field": "port", "lines": 3, "distinct": 2, "top": ["80", 443], "top_lines": [2, 1] },
+            { "field": "user", "lines": 3, "distinct": 2, "top": ["ann", "bob"], "top_lines": [2, 1] },
+            { "field": "tags", "lines": 2, "distinct": 2, "top": ["x", "y"], "top_lines": [2, 1] },
+        ]),
+    );
+    let line = |n| format!(r#"{{"a":{{"id":{n},"few":{}}},"none":null,"u":1,"U":2}}"#, n % 1024) + "\n";
+    check(
+        "| fieldsummary | fields field, lines, distinct",
+        &String::from_iter((0..1025).map(line)),
+        json!([
+            { "field": "U", "lines": 1025, "distinct": null },
+            { "field": "a.few", "lines": 1025, "distinct": 1024 },
+            { "field": "a.id", "lines": 1025, "distinct": null },
+        ]),
+    );
+    let query = parse("a | fieldsummary | sort field").unwrap();
+    assert_eq!(parse(&query.to_string()).unwrap(), query);
+    assert!(parse("* | count by a | fieldsummary").is_err() && parse("* | fieldsummary | sort a").is_err());
+}
+
+#[test]
 fn counts() {
     check("| count", LINES, json!([{ "count": 4 }]));
     check("| count", "", json!([{ "count": 0 }]));

@@ -1,6 +1,7 @@
 //! A record that parses itself the first time it is asked something.
 
 pub(crate) mod block;
+pub(crate) mod field_names;
 pub(crate) mod field_set;
 mod lookup;
 pub(crate) mod nodes;

@@ -28,7 +28,7 @@ pub struct RecordNodes<'a> {
 }
 
 /// All of a record but its values' bytes. If two records of one block have the same, their nodes have the same kinds
-/// and names.
+/// and [names](crate::FieldNames).
 pub(super) struct Schema {
     nodes: Box<[SchemaNode]>,
     /// With their nodes' indexes.

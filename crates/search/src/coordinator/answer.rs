@@ -36,7 +36,7 @@ pub async fn answer(
     started: Instant,
     outlet: &mut Outlet,
 ) -> Result<Event, SearchError> {
-    if question.must_scan {
+    if question.must_scan && !question.uses_summaries {
         outlet.push(Event::Scan(question.cost(&gather.selection, local.neighbours().cores)), 0);
     }
     let mut session = Ok(Session::new(&local, &question, gather, outlet, started));

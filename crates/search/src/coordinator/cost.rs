@@ -35,8 +35,30 @@ impl Question {
         self.cost_of(selection, |_| true, cores)
     }
 
+    /// Of scanning so many of its bytes. A confined caller is told that of all, since the estimate rests on others' blocks.
+    pub fn cost_of_part(&self, selection: &Selection, log_bytes: u64, cores: usize) -> Cost {
+        let all = self.cost(selection, cores);
+        if selection.confined || log_bytes >= all.log_bytes {
+            return all;
+        }
+        let share = log_bytes as f64 / all.log_bytes as f64;
+        Cost {
+            blocks: (all.blocks as f64 * share) as u64,
+            log_bytes,
+            compressed_bytes: (all.compressed_bytes as f64 * share) as u64,
+            scan_seconds: LEAST_SCAN_SECONDS + (all.scan_seconds - LEAST_SCAN_SECONDS) * share,
+            dollars: all.dollars * share,
+            ..all
+        }
+    }
+
     /// Refuses a scan that is sure to exceed its limit. Any other query is stopped when it turns out to.
     pub fn check_limit(&self, selection: &Selection, cores: usize) -> Result<(), SearchError> {
+        if self.uses_summaries { Ok(()) } else { self.check_limit_as_scan(selection, cores) }
+    }
+
+    /// As [`Self::check_limit`], if it read every line.
+    pub fn check_limit_as_scan(&self, selection: &Selection, cores: usize) -> Result<(), SearchError> {
         let may_read_less = !self.reads_all_it_finds() || selection.confined && self.time() != TimeRange::ALL;
         if self.must_scan
             && !may_read_less

@@ -323,6 +323,7 @@ impl Gather {
         let excused = self.unfiltered_weight.min(MOST_QUICK_WEIGHT);
         let lane = Lane::for_weight((self.weight + weight + waiting).saturating_sub(excused))
             .max(Lane::for_weight(self.weight_of_all_probes()).min(Lane::Large));
+        let lane = if self.has_become_scan() { Lane::Background } else { lane };
         if lane > self.terms.lane {
             lookups.into_iter().chain(reads).for_each(|piece| self.enqueue(piece));
             return Err(Outgrown(lane));
@@ -395,6 +396,15 @@ impl Gather {
             self.blocks_in_windows += load.probed_blocks - taken.load.probed_blocks;
         }
         (lookups, reads)
+    }
+
+    /// What summaries leave is read whole, so more than a little of it is a scan.
+    pub fn has_become_scan(&self) -> bool {
+        self.question.uses_summaries && self.done.bytes_found > MOST_QUICK_WEIGHT
+    }
+
+    pub fn has_met_limit(&self) -> bool {
+        self.hopeless == Some(Cause::OverLimit)
     }
 
     pub fn move_to(&mut self, lane: Lane) {

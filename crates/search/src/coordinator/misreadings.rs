@@ -11,7 +11,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt};
 use spoor_catalog::{FileOutcome, Ledger, SourceState};
 use spoor_model::{SourceId, TimeRange, Timestamp};
-use spoor_query::{Edge, Expr, Indicator, Input, Leaf, Part, Pattern, Target, Test};
+use spoor_query::{Edge, Expr, Indicator, Input, Leaf, Part, Pattern, Pipeline, Target, Test};
 
 use super::question::Selection;
 use super::undecoded::{MOST_FILES_READ, times_in_doubt};
@@ -143,7 +143,8 @@ fn asked<'a>(
     };
     let filters = Vec::from_iter(filters.iter().map(|it| it.with_each_indicator(Target::to_index_expr)));
     inputs.extend(question.filters.iter().flat_map(Expr::inputs_of_steps));
-    let reads_fields = inputs.iter().any(|it| matches!(it, Input::Field(_)));
+    let reads_fields = inputs.iter().any(|it| matches!(it, Input::Field(_)))
+        || matches!(question.goal, Goal::Aggregate { pipeline: Pipeline::FieldSummary { .. }, .. });
     let TimeRange { from, to } = selection.time;
     let mut may_differ = reads_fields
         || inputs.contains(&&Input::Time)

@@ -93,6 +93,10 @@ impl Outlet {
         self.is_full()
     }
 
+    pub fn has_begun(&self) -> bool {
+        self.has_begun
+    }
+
     fn is_full(&self) -> bool {
         self.batch.len() >= BATCH_EVENTS || self.batch_bytes >= BATCH_BYTES
     }

@@ -15,7 +15,9 @@ use spoor_segment::Plan;
 use super::known_sources::{KnownSources, Selected};
 use super::repeats;
 use crate::api::Scope;
-use crate::job::{EncodedJob, Fields, Goal, Job, JobSource, LineGoal, single_address, takes_unread};
+use crate::job::{
+    EncodedJob, Fields, Goal, Job, JobSource, LineGoal, fits_summaries, single_address, takes_unread,
+};
 use crate::job_sources::{AskedRange, JobSources, SourceList};
 use crate::local_node::LocalNode;
 use crate::origins::Origins;
@@ -34,6 +36,8 @@ const MOST_LOOKUPS_OF_A_HUNT: usize = 1000;
 const MOST_INDICATORS_OF_A_HUNT: usize = 100;
 /// In a plan, with the term of the filter that it comes from.
 const LOOKUP_BYTES: usize = 256;
+/// Of a probe that reads the summaries of every field.
+const WEIGHT_OF_ALL_SUMMARIES: u64 = 6 << 20;
 const MOST_LINES_OF_A_HUNT: u64 = 10_000;
 
 #[derive(Clone)]
@@ -50,6 +54,8 @@ pub struct Question {
     /// Of an aggregate.
     pub most_rows: Option<u64>,
     pub must_scan: bool,
+    /// It then scans only what the segments' summaries leave, which is not known before they are read.
+    pub uses_summaries: bool,
     /// Left out of a sweep, since they would make it a scan. Each with how many searched entries precede it.
     pub skipped: Vec<(u32, Indicator)>,
     /// A sweep's list has text that is not searched for.
@@ -106,6 +112,7 @@ impl Question {
             pin: None,
             most_rows: None,
             must_scan: false,
+            uses_summaries: false,
             skipped: Vec::new(),
             leaves_out_text: false,
             scan_limit: local.config.scan_limit_bytes,
@@ -181,16 +188,25 @@ impl Question {
         let must_scan = !is_glance && plans.iter().any(Plan::must_scan);
         let lookups: usize = plans.iter().map(Plan::lookups).sum();
         let has_many_lookups = lookups > MOST_LOOKUPS_OF_A_HUNT;
-        let is_bulk = must_scan || has_many_lookups || regex_bytes > MOST_REGEX_BYTES_OF_A_HUNT;
+        let [_, files] = Origins::by_source_and_by_file(&query.origins);
+        let uses_summaries =
+            local.catalog.format() >= SIXTH && fits_summaries(&filters, &files, &query.pipeline);
+        let is_bulk =
+            must_scan && !uses_summaries || has_many_lookups || regex_bytes > MOST_REGEX_BYTES_OF_A_HUNT;
         let question = Self {
             text: request.query,
             origins: query.origins.clone(),
             snapshot: request.snapshot,
             most_rows: request.limit,
             must_scan,
+            uses_summaries,
             scan_limit: request.max_scan_bytes.unwrap_or(local.config.scan_limit_bytes),
             lane: if is_bulk { Lane::Background } else { Lane::Quick },
-            probe_weight: if has_many_lookups { probe_weight(lookups) } else { LOOKUP_WEIGHT },
+            probe_weight: match query.pipeline {
+                Pipeline::FieldSummary { .. } if uses_summaries => WEIGHT_OF_ALL_SUMMARIES,
+                _ if has_many_lookups => probe_weight(lookups),
+                _ => LOOKUP_WEIGHT,
+            },
             tuning: request.tuning,
             hold: request.hold,
             filters,
@@ -414,7 +430,8 @@ impl Question {
             segments,
             lost,
             job: encoded,
-            is_counted_from_index: matches!(job.goal, Goal::Aggregate { counted_address: Some(_), .. }),
+            is_counted_from_index: self.uses_summaries
+                || matches!(job.goal, Goal::Aggregate { counted_address: Some(_), .. }),
             confined: self.is_confined(),
         })
     }

@@ -74,6 +74,7 @@ pub struct Session<'a> {
     spent_before: Stats,
     next_progress: Instant,
     examined: BTreeSet<SegmentId>,
+    has_announced_scan: bool,
 }
 
 impl<'a> Session<'a> {
@@ -102,6 +103,7 @@ impl<'a> Session<'a> {
             next_progress: Instant::now()
                 + if question.lane == Lane::Quick { FIRST_PROGRESS } else { PROGRESS_EVERY },
             examined: BTreeSet::new(),
+            has_announced_scan: false,
         }
     }
 
@@ -169,11 +171,39 @@ impl<'a> Session<'a> {
         if let Some(refusal) = outcome.refusal {
             return Err(Halt::Failed(refusal));
         }
+        self.judge_what_summaries_leave()?;
         self.examine(&outcome.unread).await?;
         for unread in std::mem::take(&mut outcome.unread) {
             self.coverage.add(&self.gather.selection, &unread);
         }
         Ok(Some(outcome))
+    }
+
+    /// What it would get as a scan, if it has started in the hope that summaries leave little. A confined caller may not
+    /// learn how much they leave, and is stopped at the limit.
+    fn refusal_as_scan(&self) -> Option<SearchError> {
+        let selection = &self.gather.selection;
+        let is_hoped = self.question.uses_summaries && !selection.confined;
+        is_hoped.then(|| self.question.check_limit_as_scan(selection, self.local.neighbours().cores).err())?
+    }
+
+    fn has_probed_all(&self) -> bool {
+        self.gather.done.segments >= self.gather.selection.segments.len() as u64
+    }
+
+    /// If that is much, it is refused or announced as any scan is.
+    fn judge_what_summaries_leave(&mut self) -> Result<(), Halt> {
+        if self.gather.has_met_limit() {
+            let refusal = self.refusal_as_scan().filter(|_| !self.outlet.has_begun());
+            return refusal.map_or(Ok(()), |it| Err(Halt::Refused(it)));
+        }
+        if !self.has_announced_scan && self.gather.has_become_scan() && self.has_probed_all() {
+            let (selection, cores) = (&self.gather.selection, self.local.neighbours().cores);
+            let cost = self.question.cost_of_part(selection, self.gather.done.bytes_found, cores);
+            self.outlet.push(Event::Scan(cost), 0);
+            self.has_announced_scan = true;
+        }
+        Ok(())
     }
 
     /// Tells a segment that was collected from one that is lost, and reports the lost and the damaged so that
@@ -234,7 +264,10 @@ impl<'a> Session<'a> {
             raw_bytes: stats.raw_bytes,
             elapsed_seconds: stats.elapsed_seconds,
         };
-        self.outlet.report(progress, stats);
+        // An answer that has begun cannot be refused, and only all the summaries tell whether this one must be.
+        if self.has_probed_all() || self.refusal_as_scan().is_none() {
+            self.outlet.report(progress, stats);
+        }
         self.next_progress = Instant::now() + PROGRESS_EVERY;
     }
 

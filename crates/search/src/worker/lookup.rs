@@ -13,6 +13,7 @@ use spoor_store::Reader;
 use super::compiled::{Compiled, SweepPlans};
 use super::sighting_reads::SightingReads;
 use super::stores::unhedged;
+use super::summaries::summarise;
 use crate::job::{Goal, JobSource, takes_unread};
 use crate::outcome::Outcome;
 use crate::piece::{FEW_BLOCKS, LOOKUP_WEIGHT, Piece, Witness, Work};
@@ -70,7 +71,7 @@ impl<'a> Lookup<'a> {
             Work::List(ref blocks) => lookup.outcome.next = lookup.list(blocks).await?,
             Work::Scan(ref blocks) => lookup.to_read_here = lookup.list(blocks).await?,
             Work::Older { batch, .. } => {
-                let mut zones = lookup.segment.zones(&lookup.candidates().await?, &lookup.scope()).await?;
+                let mut zones = lookup.segment.zones(&lookup.candidates().await?.1, &lookup.scope()).await?;
                 zones.retain(|zone| zone.time.to <= piece.time.to);
                 lookup.hand_out(zones, batch).await?;
             }
@@ -92,7 +93,8 @@ impl<'a> Lookup<'a> {
             },
             Goal::Sweep(_) => self.sweep(self.compiled.sweep_plans(indicators)).await?,
             _ => {
-                let candidates = self.candidates().await?;
+                let candidates;
+                (self.outcome, candidates) = self.candidates().await?;
                 before_rows = Some(index.totals());
                 self.schedule(&candidates).await?
             }
@@ -124,10 +126,14 @@ impl<'a> Lookup<'a> {
         (self.meta.log_bytes as f64 * blocks / f64::from(self.meta.blocks)) as u64
     }
 
-    async fn candidates(&self) -> Result<BlockSet, SegmentError> {
+    /// The blocks to read, after whatever the summaries give in place of the others.
+    async fn candidates(&self) -> Result<(Outcome, BlockSet), SegmentError> {
+        if let Some(pipeline) = self.compiled.job.summed_up() {
+            return summarise(&self.compiled.job, pipeline, &self.segment, &self.scope()).await;
+        }
         let (plans, scopes) = (self.compiled.plans(), self.scopes(|source| source.filter));
         let probes = scopes.iter().map(|(filter, scope)| self.segment.probe(&plans[*filter], scope));
-        try_join_all(probes).await.map(BlockSet::union_of)
+        Ok((Outcome::default(), BlockSet::union_of(try_join_all(probes).await?)))
     }
 
     /// Whether all the segment's lines belong to the same row.

@@ -16,6 +16,7 @@ mod sift;
 mod sighting_reads;
 mod slice;
 mod stores;
+mod summaries;
 
 pub use launch::{Duplex, Launched, Launcher, Process, WorkerCommand};
 pub use pool::Pool;

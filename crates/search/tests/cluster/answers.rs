@@ -196,7 +196,7 @@ async fn aggregates_merge_through_relays() {
     let mut expected = BTreeMap::<_, u64>::new();
     rig.entries.iter().for_each(|entry| *expected.entry(entry.user.clone()).or_default() += 1);
     let tuning = Tuning { workers: Some(150), hedging: true, ..Tuning::default() };
-    let answer = rig.search(SearchRequest { tuning, ..request("* | count by user") }).await;
+    let answer = rig.search(SearchRequest { tuning, ..request("@file=* | count by user") }).await;
     let count =
         |row: &serde_json::Value| (row["user"].as_str().unwrap().to_owned(), row["count"].as_u64().unwrap());
     assert_eq!(answer.rows.iter().map(count).collect::<BTreeMap<_, _>>(), expected);

@@ -17,6 +17,7 @@ mod rig;
 mod rounds;
 mod routers;
 mod snapshots;
+mod summaries;
 mod surroundings;
 mod year;
 mod zones;

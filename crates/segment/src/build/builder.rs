@@ -11,12 +11,14 @@ use spoor_records::{Block, Record, Sections};
 
 use crate::key::{Key, TERM_BITS, Table};
 use crate::lists::postings::Seen;
+use crate::summary::{BlockSummary, Collector};
 use crate::terms::addresses::address_key;
 use crate::terms::chunks::Chunker;
 use crate::terms::dotted::stray_terms;
 use crate::terms::emit::Emitter;
 use crate::terms::numbers::NumberCollector;
 use crate::terms::recent::BlockTerms;
+use crate::terms::values::field_hash;
 
 /// A term and its place are sorted as one word, which lacks the first bits of a long key.
 pub(super) const PLACE_BITS: u32 = 64 - TERM_BITS;
@@ -52,6 +54,7 @@ pub(crate) struct IndexedBlock {
     pub numbers: Box<[u64]>,
     pub ipv4: Sightings<u32>,
     pub ipv6: Sightings<Key>,
+    pub summary: Option<BlockSummary>,
 }
 
 impl IndexedBlock {
@@ -102,7 +105,8 @@ impl IndexedBlocks {
             + size_of_val(&*block.short_ids)
             + size_of_val(&*block.numbers)
             + size_of_val(&*block.ipv4)
-            + size_of_val(&*block.ipv6);
+            + size_of_val(&*block.ipv6)
+            + block.summary.as_ref().map_or(0, BlockSummary::memory_bytes);
         self.memory_bytes += bytes.max(block.places() * BYTES_PER_PLACE_MIN);
         self.blocks.push(block);
     }
@@ -114,6 +118,7 @@ pub struct Builder {
     chunker: Chunker,
     terms: Emitter,
     numbers: NumberCollector,
+    values: Collector,
     addresses: AddressCollector,
     section: u8,
     /// The number of the first record of each section, from the last back to the next.
@@ -126,6 +131,8 @@ impl Builder {
     pub fn start_block(&mut self, block: &Block<'_>) {
         self.terms.terms.has_finer_sections = block.has_finer_sections();
         self.terms.knows_spaced_bytes = block.knows_spaced_bytes();
+        // Only such a block makes a segment of format 4.
+        self.values.start_block(block.has_finer_sections());
         self.section_starts = block.section_starts().collect();
         self.section_starts.reverse();
     }
@@ -137,7 +144,15 @@ impl Builder {
         let text = record.text();
         self.addresses.add(text, record.time(), Sections::only(self.section), &mut self.terms.terms);
         self.chunker.add(text, &mut self.terms);
-        self.numbers.add(record, &mut self.terms.terms);
+        let (numbers, terms) = (&mut self.numbers, &mut self.terms.terms);
+        self.values.add(
+            record,
+            #[inline(always)]
+            |field, value| numbers.add(field, value, text, terms),
+        );
+        record
+            .decoded_fields()
+            .for_each(|it| numbers.add(field_hash(it.name()), it.value.bytes, text, terms));
     }
 
     fn end_section(&mut self) {
@@ -158,6 +173,7 @@ impl Builder {
         self.numbers.drain_into(&mut numbers);
         let found = &self.terms.terms;
         self.closed.push(IndexedBlock {
+            summary: self.values.summary(&info),
             info,
             sidecar: sidecar.into(),
             prints: prints.into(),
@@ -193,6 +209,7 @@ impl Builder {
     /// result abandons a file that failed midway.
     pub fn take(&mut self) -> IndexedBlocks {
         self.chunker.end_block(&mut self.terms);
+        self.values.abandon_block();
         self.forget_block();
         mem::take(&mut self.closed)
     }

@@ -16,6 +16,7 @@ use crate::lists::cover::SECTION_BITS;
 use crate::lists::postings::{Coding, ListCodec, Postings};
 use crate::names::Names;
 use crate::output::{Output, PostingsOutput, Written};
+use crate::summary::write_summaries;
 use crate::table::{PART_BYTES_MAX, Share};
 use crate::term_keys::TermKeys;
 use crate::terms::addresses::{IPV4_NETWORK_KEY_MAX, ipv4_network_keys, ipv6_network_key, key_address};
@@ -67,6 +68,7 @@ pub fn build_segment(
         }
         writer.finish();
     }
+    write_summaries(blocks.iter_mut().map(|block| (&block.info, block.summary.take())), output.packer());
     let mut writer = output.blocks(Share::WHOLE);
     blocks.into_iter().for_each(|block| {
         writer.push(Stored { info: block.info, sidecar: block.sidecar, prints: block.prints })

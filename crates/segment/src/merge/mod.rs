@@ -7,6 +7,7 @@ mod new_owners;
 mod plan;
 mod postings;
 mod renumber;
+mod summaries;
 mod tournament;
 
 pub use extract::extract_files;

@@ -11,6 +11,7 @@ use super::blocks::copy_blocks;
 use super::new_owners::NewOwners;
 use super::postings::merge_postings;
 use super::renumber::Renumbering;
+use super::summaries::merge_summaries;
 use super::{OpenInput, upload};
 use crate::codec::times::ZONE_BLOCKS;
 use crate::key::{Key, Table};
@@ -165,6 +166,9 @@ impl MergePlan {
                 let mut blocks = output.blocks(share);
                 blocks.sets_prints_apart = sets_prints_apart;
                 copy_blocks(&inputs, numbers, owners, blocks, store).await?;
+            } else if table == Table::GroupSummaries {
+                let source = owners.map(|it| it.source);
+                merge_summaries(&inputs, (self.blocks, source), share, &mut output, store).await?;
             } else {
                 let codec = ListCodec::new(table, self.blocks, self.span(), self.coding);
                 let postings = output.postings(table, codec, share);
@@ -251,7 +255,7 @@ fn jobs(
     job_bytes: u64,
 ) -> Vec<Job> {
     let mut jobs = Vec::new();
-    for table in [Table::Blocks].into_iter().chain(Table::OF_POSTINGS) {
+    for table in [Table::Blocks].into_iter().chain(Table::OF_POSTINGS).chain([Table::GroupSummaries]) {
         let bytes: u64 = inputs.iter().map(|layout| layout.table_bytes(table)).sum();
         let bytes = bytes + if table == Table::Blocks { print_bytes } else { 0 };
         let (last_key, alignment) = match table {

@@ -31,6 +31,12 @@ impl Renumbering {
         }
     }
 
+    /// None unless all of them are kept.
+    pub fn whole_run(&self, old: Range<u32>) -> Option<Range<u32>> {
+        let new = self.new_number(old.start)?..self.new_number(old.end - 1)? + 1;
+        (new.len() == old.len()).then_some(new)
+    }
+
     /// `new` must be one of the output's numbers for this input.
     pub fn old_number(&self, new: u32) -> u32 {
         let kept = new - self.output.start;

@@ -7,6 +7,7 @@ mod probe;
 mod sidecar;
 mod sightings;
 pub(crate) mod stored;
+mod summaries;
 mod verify;
 
 pub use blocks::Zone;
@@ -60,7 +61,7 @@ impl SegmentReader {
 
     /// What the index's bytes are spent on. `Blocks` includes the sidecars.
     pub fn bytes_by_table(&self) -> Vec<(String, u64)> {
-        let tables = [Table::Blocks].into_iter().chain(Table::OF_POSTINGS);
+        let tables = [Table::Blocks].into_iter().chain(Table::OF_POSTINGS).chain(Table::OF_SUMMARIES);
         tables.map(|table| (format!("{table:?}"), self.tables.layout.table_bytes(table))).collect()
     }
 

@@ -57,12 +57,21 @@ impl SegmentReader {
         let every_block = || BlockSet::from(0..self.tables.meta.blocks);
         let mut sets: Vec<BlockSet> =
             needs().map(|need| answers.blocks(need).unwrap_or_else(every_block)).collect();
+        self.narrow_if_large(&mut sets, scope).await?;
+        Ok(sets)
+    }
+
+    pub(super) async fn narrow_if_large(
+        &self,
+        sets: &mut [BlockSet],
+        scope: &Scope,
+    ) -> Result<(), SegmentError> {
         let most = if scope.sources.is_some() { FEW_BLOCKS } else { UNNARROWED_MAX };
         if sets.iter().any(|set| set.len() > most) {
             let excluded = self.excluded(scope).await?;
             sets.iter_mut().for_each(|set| *set = set.difference(&excluded));
         }
-        Ok(sets)
+        Ok(())
     }
 
     /// One round trip, which gives the short lists and the lengths of the long ones.

@@ -9,6 +9,7 @@ use crate::codec::times;
 use crate::error::Malformed;
 use crate::key::{Key, Table};
 use crate::lists::postings::Postings;
+use crate::summary;
 use crate::table::Frame;
 
 const READ_BYTES: u64 = 8 << 20;
@@ -20,7 +21,7 @@ impl SegmentReader {
         while blocks.next(|_| true).await?.is_some() {
             tokio::task::yield_now().await;
         }
-        for table in [Table::Zones].into_iter().chain(Table::OF_POSTINGS) {
+        for table in [Table::Zones].into_iter().chain(Table::OF_POSTINGS).chain(Table::OF_SUMMARIES) {
             let mut scan = self.tables.scan(table, 0..=Key::MAX);
             while !scan.has_ended() {
                 scan.fill(READ_BYTES).await?;
@@ -37,6 +38,7 @@ impl SegmentReader {
         match table {
             Table::Zones => (read_zones(frame)?.zip(heap.chunks(times::ZONE_BYTES as usize)))
                 .try_for_each(|((zone, _), stored)| times::read(stored, zone).map(drop)),
+            Table::GroupSummaries | Table::SourceSummaries => summary::verify_frame(frame, heap),
             _ => {
                 let (codec, mut entries, mut postings) =
                     (self.tables.codec(table), EntryReader::default(), Postings::default());

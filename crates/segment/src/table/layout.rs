@@ -173,16 +173,26 @@ impl ColumnReader<'_> {
             Coding::new(term_keys, self.bits.take(1) == 1)
         };
         let [from, to] = [(); 2].map(|()| self.take::<u64>(Column::Time).map(|time| Timestamp(time as i64)));
-        let stored =
-            if Generation::of(meta) == Generation::First { Table::ShortIds as usize } else { Table::COUNT };
-        let table = |at| if at < stored { self.take_table(meta.objects.len()) } else { Some(Vec::new()) };
-        let tables: Vec<Vec<Part>> = (0..Table::COUNT).map(table).collect::<Option<_>>()?;
+        let stored = match Generation::of(meta) {
+            Generation::First => Table::ShortIds as usize,
+            Generation::Current => Table::COUNT_IN_FORMAT_3,
+        };
+        let mut parts: [Vec<Part>; Table::COUNT] = Default::default();
+        for table in &mut parts[..stored] {
+            *table = self.take_table(meta.objects.len())?;
+        }
+        // Past the end there are zeros.
+        if term_keys != TermKeys::Short && self.bits.take(1) == 1 {
+            for table in Table::OF_SUMMARIES {
+                parts[table as usize] = self.take_table(meta.objects.len())?;
+            }
+        }
         Some(Layout {
             span: TimeRange { from: from?, to: to? },
             generation: Generation::of(meta),
             term_keys,
             coding,
-            parts: tables.try_into().ok()?,
+            parts,
         })
     }
 }
@@ -193,7 +203,12 @@ impl Layout {
         columns.bits.put(self.coding.has_sections().into(), 1);
         columns.put(Column::Time, self.span.from.0 as u64);
         columns.put(Column::Time, self.span.to.0 as u64);
-        self.parts.iter().for_each(|parts| columns.put_table(parts));
+        let (usual, summaries) = self.parts.split_at(Table::COUNT_IN_FORMAT_3);
+        usual.iter().for_each(|parts| columns.put_table(parts));
+        if self.has_summaries() {
+            columns.bits.put(1, 1);
+            summaries.iter().for_each(|parts| columns.put_table(parts));
+        }
         let mut bytes = [self.term_keys.header(self.generation), columns.bits.bytes()].concat();
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         bytes
@@ -214,6 +229,10 @@ impl Layout {
             &[version, ..] => Err(SegmentError::Unsupported { segment: meta.id, version }),
             [] => Err(damaged()),
         }
+    }
+
+    pub fn has_summaries(&self) -> bool {
+        !self.table(Table::GroupSummaries).is_empty()
     }
 
     pub fn table(&self, table: Table) -> &[Part] {

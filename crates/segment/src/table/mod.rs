@@ -8,7 +8,7 @@ mod placement;
 mod reader;
 mod writer;
 
-use crate::key::{Key, TERM_BITS, Table};
+use crate::key::{Key, SUMMARY_KEY_MAX, TERM_BITS, Table};
 use crate::terms::addresses::IPV4_NETWORK_KEY_MAX;
 use crate::terms::numbers::NUMBER_KEY_BITS;
 use crate::terms::{SHORT_TERM_BITS, SOURCE_KEYS};
@@ -24,7 +24,10 @@ pub use reader::{Scan, Tables};
 pub use writer::{PART_BYTES_MAX, Packer, Share, TableWriter};
 
 impl Table {
-    pub const COUNT: usize = 11;
+    pub const COUNT: usize = 13;
+    /// All but those of summaries, which are stored and sent only if there are any.
+    pub const COUNT_IN_FORMAT_3: usize = Self::GroupSummaries as usize;
+    pub const OF_SUMMARIES: [Self; 2] = [Self::GroupSummaries, Self::SourceSummaries];
     pub const OF_POSTINGS: [Self; 9] = [
         Self::Owners,
         Self::Terms,
@@ -49,6 +52,7 @@ impl Table {
             Self::Terms => (1 << TERM_BITS) - 1,
             Self::Numbers => (1 << NUMBER_KEY_BITS) - 1,
             Self::ShortTerms => (1 << SHORT_TERM_BITS) - 1,
+            Self::GroupSummaries | Self::SourceSummaries => SUMMARY_KEY_MAX,
             Self::Ipv6 => Key::MAX,
             Self::Ipv4Networks => IPV4_NETWORK_KEY_MAX,
             Self::Ipv6Networks => u64::MAX.into(),
@@ -67,6 +71,7 @@ impl Table {
             | Self::Ipv4
             | Self::Ipv6
             | Self::ShortIds => 4,
+            Self::GroupSummaries | Self::SourceSummaries => 1,
         }
     }
 }

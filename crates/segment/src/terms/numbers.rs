@@ -9,7 +9,6 @@
 
 use spoor_query::Comparison;
 use spoor_query::text::Number;
-use spoor_records::{Field, Record};
 
 use super::need::Need;
 use super::recent::BlockTerms;
@@ -107,27 +106,6 @@ fn onwards<'a>(text: &'a [u8], value: &'a [u8]) -> &'a [u8] {
     value.first().and_then(|first| text.element_offset(first)).map_or(value, |at| &text[at..])
 }
 
-/// Remembers the hashes of names, which come back in every record.
-struct FieldHashes(Box<[([u64; 2], u8, u16); 1 << 8]>);
-
-impl FieldHashes {
-    #[inline(always)]
-    fn of(&mut self, name: &[u8]) -> u16 {
-        // Its two ends, which overlap, and its length tell a name exactly.
-        let ends = match (name.first_chunk(), name.last_chunk(), name.first_chunk(), name.last_chunk()) {
-            (Some(&first), Some(&last), ..) if name.len() <= 16 => [first, last].map(u64::from_le_bytes),
-            (None, _, Some(&first), Some(&last)) => [first, last].map(|end| u32::from_le_bytes(end).into()),
-            _ => return field_hash(name),
-        };
-        let place = (ends[0] ^ ends[1].rotate_left(29)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56;
-        let slot = &mut self.0[place as usize];
-        if (slot.0[0] != ends[0]) | (slot.0[1] != ends[1]) | (slot.1 != name.len() as u8) {
-            *slot = (ends, name.len() as u8, field_hash(name));
-        }
-        slot.2
-    }
-}
-
 /// Up to `MAX` distinct values, and the bounds of any number.
 struct Few<T, const MAX: usize> {
     bounds: [T; 2],
@@ -169,39 +147,27 @@ pub struct NumberCollector {
     /// Indices into `fields`, by hash. One that is out of date points at another field or at none.
     places: Box<[u16; 1 << 16]>,
     fields: Vec<FieldValues>,
-    hashes: FieldHashes,
 }
 
 impl Default for NumberCollector {
     fn default() -> Self {
-        Self {
-            places: vec![0; 1 << 16].try_into().expect("the length is right"),
-            fields: Vec::new(),
-            hashes: FieldHashes(Box::new([Default::default(); _])),
-        }
+        Self { places: vec![0; 1 << 16].try_into().expect("the length is right"), fields: Vec::new() }
     }
 }
 
 impl NumberCollector {
-    #[inline]
-    pub fn add(&mut self, record: &Record<'_>, terms: &mut BlockTerms) {
-        let text = record.text();
-        record.fields().for_each(|field| self.add_field(field, text, terms));
-        record.decoded_fields().for_each(|field| self.add_field(field, text, terms));
-    }
-
+    /// `field` is a [`field_hash`], and `text` the record's. A value that is no number may give a term.
     #[inline(always)]
-    fn add_field(&mut self, field: Field<'_>, text: &[u8], terms: &mut BlockTerms) {
-        let [0..=b'9', ..] = field.value.bytes else {
-            if let Some(hash) = value_hash(onwards(text, field.value.bytes), field.value.bytes.len()) {
-                terms.add_common(value_term(self.hashes.of(field.name()), hash));
+    pub fn add(&mut self, field: u16, value: &[u8], text: &[u8], terms: &mut BlockTerms) {
+        let [0..=b'9', ..] = value else {
+            if let Some(hash) = value_hash(onwards(text, value), value.len()) {
+                terms.add_common(value_term(field, hash));
             }
             return;
         };
-        let bytes @ [b'0'..=b'9' | b'-' | b'+' | b'.', ..] = field.value.bytes.trim_ascii() else { return };
+        let bytes @ [b'0'..=b'9' | b'-' | b'+' | b'.', ..] = value.trim_ascii() else { return };
         if let Some(value) = value_of_text(onwards(text, bytes), bytes.len()) {
-            let hash = self.hashes.of(field.name());
-            self.add_value(hash, value);
+            self.add_value(field, value);
         }
     }
 
@@ -274,15 +240,6 @@ mod tests {
                 "{}",
                 text[..length].escape_ascii()
             );
-        }
-    }
-
-    #[test]
-    fn a_remembered_hash_is_the_names_own() {
-        let (mut random, mut hashes) = (StdRng::seed_from_u64(1), NumberCollector::default().hashes);
-        for _ in 0..100_000 {
-            let name = random_text(&mut random, b"aaaaaaaaaab.\0");
-            assert_eq!(hashes.of(&name), field_hash(&name));
         }
     }
 }

@@ -10,8 +10,8 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use spoor_model::{
-    CopyPolicy, Environment, FileId, FileRef, FileVersion, ObjectKind, ReadSettings, Reading, SegmentMeta,
-    SourceId, SystemClock, TimeRange, Timestamp,
+    BlockInfo, CopyPolicy, Environment, FileId, FileRef, FileVersion, ObjectKind, ReadSettings, Reading,
+    SegmentMeta, SourceId, SystemClock, TimeRange, Timestamp,
 };
 use spoor_query::{Expr, Matcher};
 use spoor_records::{Block, Parser, ReadOptions, Record, read_file};
@@ -100,9 +100,11 @@ pub fn scan(files: &[LogFile], filters: &[Expr], scope: &Scope) -> Vec<BTreeSet<
 pub struct Bucket {
     /// A block's text stands for them.
     pub keeps_prints: bool,
+    /// Blocks claim to be so many times their size, which gives a small segment the groups of a large one.
+    pub size_factor: u32,
     pub store: Store,
     pub reader: Reader,
-    environment: Environment,
+    pub environment: Environment,
     builder: Builder,
 }
 
@@ -112,6 +114,7 @@ impl Bucket {
         let environment = Environment::seeded(seed, Arc::new(SystemClock));
         Self {
             keeps_prints: false,
+            size_factor: 1,
             reader: store.clone().into(),
             store,
             environment,
@@ -131,7 +134,12 @@ impl Bucket {
                     self.builder.add_record(&record);
                 }
                 let prints = if self.keeps_prints && !block.is_copied() { block.bytes() } else { &[] };
-                self.builder.end_block_with_prints(block.info(time), block.sidecar(), prints);
+                let bytes = block.info(time).bytes.saturating_mul(self.size_factor);
+                self.builder.end_block_with_prints(
+                    BlockInfo { bytes, ..block.info(time) },
+                    block.sidecar(),
+                    prints,
+                );
             });
             indexed.push(self.builder.take());
         }
@@ -153,7 +161,7 @@ impl Bucket {
         let plan = MergePlan::new(&self.reader, inputs.collect(), expired, task_bytes, 2).await?;
         let plan: MergePlan = sent(&plan);
         let tasks = (0..plan.tasks()).map(|task| plan.run(task, &self.reader, &self.environment));
-        Ok(plan.finish(sent(&try_join_all(tasks).await?)))
+        Ok(plan.finish(try_join_all(tasks).await?.iter().map(sent).collect()))
     }
 
     pub async fn merge(&self, segments: &[SegmentMeta], hidden: &[FileId], task_bytes: u64) -> SegmentMeta {

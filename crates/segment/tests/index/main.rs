@@ -11,5 +11,6 @@ mod requests;
 mod router;
 mod sections;
 mod sightings;
+mod summaries;
 mod traps;
 mod wide_router;

@@ -14,7 +14,7 @@ Stages: `count by f`, `top 10 f`, `histogram 1h`, `stats count, sum(f), distinct
 const SWEEP: &str = "Looks for many indicators at once. Gives the count, first and last time and sources of each that was \
     seen, with a query for `hunt`, and names any that could not be searched for.";
 const FIELDS: &str =
-    "Gives the fields that a source's newest lines have, commonest first, each with an example.";
+    "Gives a source's fields, commonest first, each with an example and, if it has few, its top values.";
 const ALERTS: &str = "Lists the alerts of detection rules, the most recently recorded first.";
 
 pub(super) fn tools() -> Vec<Tool> {

@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use spoor_model::RuleInfo;
 use spoor_query::Pipeline;
-use spoor_search::{Event, Events, SearchRequest, Summary, SweepRequest};
+use spoor_search::{Event, Events, GapCode, SearchRequest, Summary, SweepRequest};
 
 use super::arguments::{Alerts, Fields, Hunt, Lists, Moment, Rules, Sources, Sweep, time_of};
 use super::fields::FieldTally;
@@ -21,6 +21,8 @@ use crate::state::Node;
 const USUAL_LIMIT: u64 = 20;
 const LIMIT_MAX: u64 = 500;
 const SAMPLED_LINES: u64 = 200;
+/// What `fields` may scan beside the index's summaries. Beyond it, a sample must do.
+const SCAN_BYTES_FOR_FIELDS: u64 = 256 << 20;
 
 /// None if there is no such tool.
 pub(super) async fn call(node: &Node, caller: &Caller, tool: &str, arguments: Value) -> Option<Reply<Value>> {
@@ -79,8 +81,7 @@ async fn hunt(node: &Node, caller: &Caller, hunt: Hunt) -> Reply<SizedAnswer> {
         cursor: hunt.cursor,
         ..SearchRequest::default()
     };
-    let has_pages =
-        !gives_table(node, caller, &request, |it| matches!(it, Pipeline::Aggregate { .. })).await?;
+    let has_pages = !gives_table(node, caller, &request, Pipeline::sums_up).await?;
     loop {
         let (mut answer, mut shown) = (SizedAnswer::with_lists(&["results"]), 0);
         let take = |event| match event {
@@ -141,7 +142,31 @@ async fn sweep(node: &Node, caller: &Caller, sweep: Sweep) -> Reply<SizedAnswer>
     Ok(answer)
 }
 
+/// Those of all the sample's sources. None if that would be a large scan, or fails.
+async fn summarised_fields(
+    node: &Node,
+    caller: &Caller,
+    sample: SearchRequest,
+    tally: &FieldTally,
+) -> Option<SizedAnswer> {
+    let max_scan_bytes = Some(SCAN_BYTES_FOR_FIELDS.min(node.searcher.scan_limit()));
+    let request = SearchRequest { query: "* | fieldsummary".into(), limit: None, max_scan_bytes, ..sample };
+    let mut answer = SizedAnswer::with_lists(&["fields"]);
+    let take = |event| {
+        if let Event::Row { values } = event {
+            answer.add("fields", tally.describe(values));
+        }
+    };
+    let summary = until_summary(searches::search(node, caller, request).await.ok()?, take).await.ok()?;
+    if summary.uncovered.iter().any(|gap| gap.code == GapCode::ScanLimit) {
+        return None;
+    }
+    answer.conclude(summary);
+    Some(answer)
+}
+
 async fn fields(node: &Node, caller: &Caller, Fields { source, filter }: Fields) -> Reply<SizedAnswer> {
+    let is_of_all = filter.as_deref().is_none_or(|it| it.trim() == "*");
     let (query, sources) = (filter.unwrap_or_else(|| "*".into()), Some(vec![source]));
     let request = SearchRequest {
         query,
@@ -160,7 +185,10 @@ async fn fields(node: &Node, caller: &Caller, Fields { source, filter }: Fields)
             tally.add(line.fields.unwrap_or_default());
         }
     };
-    let mut summary = until_summary(searches::search(node, caller, request).await?, take).await?;
+    let mut summary = until_summary(searches::search(node, caller, request.clone()).await?, take).await?;
+    if is_of_all && let Some(answer) = summarised_fields(node, caller, request, &tally).await {
+        return Ok(answer);
+    }
     let mut answer = SizedAnswer::with_lists(&["fields"]);
     answer.set("lines_read", summary.lines.into());
     tally.commonest_first().for_each(|field| _ = answer.add("fields", field));

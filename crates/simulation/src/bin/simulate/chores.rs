@@ -166,7 +166,37 @@ async fn keep_searching(world: &World, node: &Node, saved: &BTreeSet<String>) ->
         if let Some(answer) = every_line(node).await {
             check_answer(&answer, saved)?;
         }
+        check_summaries(world, node).await?;
     }
+}
+
+/// On one snapshot, a count from summaries is that of a scan.
+async fn check_summaries(world: &World, node: &Node) -> Result<()> {
+    let snapshot = node.catalog.latest();
+    let _pin = node.catalog.pin(&snapshot);
+    let count = async |filter| {
+        let query = format!("{filter} | stats count, min(@time), max(@time) by event");
+        let request = SearchRequest { query, snapshot: Some(snapshot.clone()), ..Default::default() };
+        let (mut events, mut rows) = (node.searcher.search(request).await.ok()?, Vec::new());
+        loop {
+            match events.next().await? {
+                Event::Row { values } => rows.push(values),
+                Event::Summary(it) => return it.uncovered.is_empty().then_some((rows, it.stats.blocks)),
+                _ => {}
+            }
+        }
+    };
+    // A search whose segment seems to be missing starts again, on the newest snapshot.
+    let is_current = || node.catalog.latest().seq() == snapshot.seq();
+    if let (Some((ours, read)), Some((scanned, all))) = (count("*").await, count(COMMON_WORD).await)
+        && is_current()
+    {
+        ensure!(ours == scanned, "summaries give {ours:?}, and a scan {scanned:?}");
+        if read < all {
+            world.note("counts from summaries", format_args!("{read} of {all} blocks"));
+        }
+    }
+    Ok(())
 }
 
 async fn lie(world: &World) -> Result<()> {

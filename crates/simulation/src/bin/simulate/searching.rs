@@ -9,6 +9,7 @@ use futures::StreamExt;
 use spoor_catalog::Catalog;
 use spoor_model::TimeRange;
 use spoor_net::{Services, Transport};
+use spoor_query::Row;
 use spoor_search::{
     Config, Event, GapCode, Line, Opener, OwnReads, SearchError, SearchRequest, Searcher, Uncovered,
 };
@@ -23,6 +24,9 @@ use crate::world::{Node, World};
 
 /// For a page on a node that reaches the store, whatever has become of its peers.
 const PAGE_TIME_MAX: Duration = Duration::from_secs(15);
+
+/// Each text of a file has a user of its own. The segments' summaries answer this.
+const COUNT_OF_EACH_FILE: &str = "* | stats count, min(@time) as first by @source, user";
 
 pub fn start(
     world: &World,
@@ -46,12 +50,27 @@ pub struct Answer {
     pub gaps: Vec<Uncovered>,
 }
 
-/// For every line, at times in pages, or for the user of one file.
+/// For every line, at times in pages, or for the user of one file. The lines of all are then counted too.
 pub async fn search(world: &World, node: &Node) -> Result<()> {
-    let (mut saved, began) = (world.history.lock().saved.clone(), Instant::now());
+    let saved = world.history.lock().saved.clone();
     let hunted = world.pick(&Vec::from_iter(saved.clone())).filter(|_| !world.one_in(4));
     let query = hunted.map_or(COMMON_WORD.into(), |(name, version)| name.user(version.generation));
     let limit = world.one_in(3).then(|| if hunted.is_some() { 3 } else { 100 + world.below(200) });
+    check_answer(world, node, saved.clone(), hunted, (query, limit)).await?;
+    if hunted.is_none() {
+        check_answer(world, node, saved, None, (COUNT_OF_EACH_FILE.into(), None)).await?;
+    }
+    Ok(())
+}
+
+async fn check_answer(
+    world: &World,
+    node: &Node,
+    mut saved: Versions,
+    hunted: Option<(FileName, Version)>,
+    (query, limit): (String, Option<u64>),
+) -> Result<()> {
+    let began = Instant::now();
     let probes_saved = || node.searcher.metrics().filters.probes_saved;
     let saved_before = probes_saved();
     let Some(mut answer) = ask(world, node, query, limit).await? else {
@@ -132,6 +151,7 @@ async fn ask(world: &World, node: &Node, query: String, limit: Option<u64>) -> R
                     has_unknown_marks |= line.gone_unknown;
                     answer.lines.push(line);
                 }
+                Event::Row { values } => answer.lines.extend(counted_lines(&world.history.lock(), &values)?),
                 Event::Summary(summary) => break summary,
                 Event::Error { error } => return unanswered(error, &answer.lines),
                 _ => {}
@@ -144,6 +164,9 @@ async fn ask(world: &World, node: &Node, query: String, limit: Option<u64>) -> R
                 "{address} left marks out for nothing, or in silence"
             );
             world.note("unknown marks", address);
+        }
+        if request.query == COUNT_OF_EACH_FILE && summary.lines > 0 && summary.stats.blocks == 0 {
+            world.note("counts from summaries", summary.lines);
         }
         let was_at_work = |outage| world.outages.lock().was_at_work(outage, began);
         let is_collected = summary.uncovered.iter().any(|gap| gap.code == GapCode::IndexMissing)
@@ -164,6 +187,33 @@ async fn ask(world: &World, node: &Node, query: String, limit: Option<u64>) -> R
             return Ok(Some(answer));
         }
     }
+}
+
+/// Those that a row of [`COUNT_OF_EACH_FILE`] stands for, so that a count is judged as a search for them is.
+fn counted_lines(history: &History, row: &Row) -> Result<Vec<Line>> {
+    let mut texts = (history.landed.iter())
+        .flat_map(|(&name, last)| (name.successor..=last.generation).map(move |it| (name, it)));
+    let is_it = |(name, generation): &(FileName, u32)| {
+        row["user"] == name.user(*generation)
+            && row["@source"] == source_name(name.source)
+            && row["first"] == name.time().to_string()
+    };
+    let (name, generation) = texts.find(is_it).with_context(|| format!("no such lines: {row:?}"))?;
+    let line = |record| Line {
+        source: source_name(name.source).into(),
+        file: name.key().into(),
+        record,
+        time: name.time(),
+        time_guessed: false,
+        gone: false,
+        gone_unknown: false,
+        version: Default::default(),
+        raw: name.line(generation, record as u32),
+        raw_base64: None,
+        fields: None,
+        fields_cut: false,
+    };
+    Ok((1..=row["count"].as_u64().context("a row has no count")?).map(line).collect())
 }
 
 /// The file and the generation that wrote it.
