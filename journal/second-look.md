@@ -34,6 +34,8 @@ It does not see the time that a section's first lines inherited from a misread o
 | A hunt of the last hour fetched 30,000 files, took 15 s, and reported 7 requests | The look covered all time, and was left out of the statistics | It leaves out files that landed over 26 hours before the range, and is counted |
 | A source stayed in doubt until every other was done | Only the count after the round for all sources ended an upgrade | A source is counted as soon as its files are counted off |
 | A source with a retention was partial for 55 s of a 57 s upgrade | Its misdated files are its oldest, and the queue is ranked newest first | The source's other files wait for them. A new rank would have changed a call between nodes |
+| It was bounded by bytes, so small files could cost any number of requests | The bound was chosen with blocks of 1 MiB in mind | It gives up after 4,096 requests. From format 4, a hunt whose address is in 30,000 small files that all landed lately is partial after 4.6 s |
+| It ran over every source for the whole upgrade | Any file could differ | Only over sources in which [the survey](surveys.md) has marked files |
+| An OTLP batch and a guest's address were missed in silence until their turn | It read the old block's records, and asked for the address with its `@` | A block with an unopened batch differs, and the address is also asked for with `_` |
 
-It cannot see a change of framing, as of an OTLP batch or a cut list, since it reads the old block's records. Those files answer as in the earlier release until their turn.
-While format 5 is in force, answers go by its reading and say so.
+It still cannot see that a cut list would be framed otherwise. While format 5 is in force, and until the survey ends, answers go by the old reading and say so.

@@ -48,8 +48,7 @@ At first all syslog was indexed again, because a message of pairs had gained the
 With `--cost`, on 2 GB of generated logs and the Sigma rules, the upgrade took 13.6, 13.4 and 12.9 CPU seconds, and indexing again 23.3, 23.9 and 22.8 (release build, load 40 on 32 cores).
 That is 1.75 times less, or 27 days for 48, and it writes no segment. The guess had been seven times. The comparison parses each record twice, which is the likely cause; it was not profiled.
 
-Two things would do better, and neither is built. A parse that never asks for the edition need not be repeated. And if the ledger noted each file's formats, a later release could name the formats
-that it changes, and fetch no other file.
+A parse that never asks for the edition need not be repeated, but that is not built.
 
 A rule such as "fewer than three" would judge old windows on the changed files alone. So a source that one reads is indexed again whole.
 
@@ -58,14 +57,6 @@ A rule such as "fewer than three" would judge old windows on the changed files a
 Old editions still branch in the reader, in some 200 places. A migration cannot replace them: a block whose file is archived or gone must go on matching its terms and times, and the others must
 until their turn. A frozen reader for each release would be one module, of 12,700 lines for 0.3.0-dev and 17,800 for 0.3.0, each with a record type of its own. The comparison above needs the last edition too.
 
-## Which files the sixth edition can change
+## The upgrade from 0.4.0
 
-The wish is again to fetch only those, by the ledger or a query of the old index. Each change was asked for such a rule. [Framing](framing-in-the-sixth-edition.md) and [spellings](spellings.md) have theirs.
-
-| Change | Found by |
-|---|---|
-| A time that is not in its place | The ledger: its earliest line is over 14 hours before the file's time. That also finds every late copy of old logs |
-| Times with no zone | One block of each source and day would do, since only the source's days are noted |
-| A date inside an ID; unescaped quotes; a written tab in a path; some cut files | Nothing. The index has no terms for punctuation |
-
-So the comparison of both readings stays for now, and every file is fetched.
+It fetches only the files that [a survey](surveys.md) has marked. The comparison above still decides which of those are indexed again.

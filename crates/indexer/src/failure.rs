@@ -100,3 +100,46 @@ pub(crate) fn damage_is_dismissed(entry: &FileEntry) -> bool {
         _ => entry.facts.dismissed,
     }
 }
+
+#[test]
+fn a_file_of_0_4_0_that_expires_in_due_course_is_not_fetched_again() {
+    use spoor_model::{TimeRange, Timestamp};
+    let landed = Timestamp::from_seconds(1_800_000_000);
+    let reading = |version| Reading { version, settings: 1 };
+    let need_of = |first_line| {
+        let stated = TimeRange { from: first_line, to: landed };
+        let stream = Some(spoor_catalog::Stream {
+            stated,
+            links: Vec::new(),
+            id: 1,
+            log: 1,
+            first_name: None,
+            mark: spoor_catalog::Mark { bytes: 1, hash: 1 },
+            head: None,
+            cut: None,
+            asides: 0,
+            is_rest: false,
+            given_start: None,
+            matched: Vec::new(),
+            alerted_as: Vec::new(),
+            identity: None,
+            needs_copy: false,
+            origin: None,
+        });
+        let entry = FileEntry {
+            file: (*spoor_records::loose_file("a", landed)).clone(),
+            outcome: FileOutcome::Expired,
+            facts: spoor_catalog::FileFacts {
+                reading: reading(Reading::OF_FORMAT_5),
+                stream,
+                ..Default::default()
+            },
+            seq: 1,
+            segments: Vec::new(),
+            alerts: Vec::new(),
+        };
+        need(Some(&entry), &entry.file.version, reading(Reading::VERSION))
+    };
+    assert_eq!(need_of(landed.minus(std::time::Duration::from_hours(1))), Need::Nothing);
+    assert_eq!(need_of(Timestamp(0)), Need::Indexing);
+}
