@@ -1,10 +1,11 @@
 # Counting without a scan
 
 `* | count by eventName` read every block, which for a year is 11 PB. The targets were an exact answer in 5 s, for under 0.1% of
-the logs and under 3% more CPU to index. **The last is missed: indexing takes about 8% more.** The first holds in a scaled-down year,
+the logs and under 3% more CPU to index. **The last is missed: indexing takes about 5% more.** The first holds in a scaled-down year,
 but would not in a true one where the time range ends among the logs.
 
-Figures are from builds without LTO on 32 shared vCPUs, with generated logs. † is calculated.
+Figures are from builds without LTO on 32 shared vCPUs, with generated logs. † is calculated. The first sections are of commit 74140635, and
+[the last](#bringing-them-to-format-6) says what has changed since.
 
 ## What to keep a summary of
 
@@ -66,14 +67,52 @@ that instant is read. With files of five minutes at 30 TB a day that is at least
 
 A hunt for 20 lines took 222 to 233 ms at the median, and 224 to 234 ms before: three runs each in turn, on two indexes of those logs.
 
-## Which blocks have a field
-
-The key is in the table of numbers, under a role that no earlier release wrote. A second key marks each block that has such keys.
-A flag for the whole segment would be lost in the first merge with an old one, and a hashed term as the mark would be
-shared by about one old block a year†, which would then be passed over. Such a filter still counts as a scan, so it keeps its lane and its refusal.
-
 ## Counting a hash from the index: not built
 
 An address is its own key, so its count is exact. Any other identifier is a hash of 46 bits, which about three blocks of a year share with any
 term†, and only reading them shows that. Wider keys and a count for each block would make that rarer and never exact, and would
 add to the largest table. Such a count reads the sections that hold its lines.
+
+## Bringing them to format 6
+
+The code predated several invariants, and each of these would have given a complete, wrong answer.
+
+| Case | What went wrong | Now |
+|---|---|---|
+| A source is split | Groups kept the old source's ID, so the new one counted nothing | The merge that extracts the files renames the groups that it keeps whole |
+| A line that only mentions its date outlasts the retention | Its group lay before the bound and was passed over | A group also keeps where its blocks' times end, and is chosen by those, as blocks are |
+| `count(f)` of an empty list | It had become no value to a measure, while it is still a key of `by` | A field that holds an object or an empty list is not counted in that block |
+
+`fieldsummary` gave a gap where a group had thousands of names, and could spell a name otherwise than a scan. It now scans such
+a group, and both take the least spelling. A warning that a shipper and its line share a name needed nothing: such a block is scanned anyway.
+
+A worker sees from the job whether summaries fit it, so the job has no new field, and no switch turns them off. `@file=*` gives a scan to compare with.
+A layout or a merge's reply without summaries has the bytes that it had before.
+
+The keys that said which blocks have a field were left out. They would add to every block's keys and change the plans of filters, for scans that are rare.
+
+### Size again
+
+I had expected the 0.012% above, but that was of segments of several GB. One segment for each of eleven sources, 3 GB in all, gave:
+
+| Least size of a group | Summaries, % of the logs | CloudTrail | Okta |
+|---|--:|--:|--:|
+| 16 MiB | 0.18 | 0.37 | 1.17 |
+| 64 MiB, chosen | 0.014 | 0.030 | 0.011 |
+
+The fall is more than fourfold because fields such as a user's name pass 1,024 values in the larger group and are given up. They would be at the next merge
+anyway. A range that ends within a small segment's group now scans up to 64 MiB there. A stricter rule on values for each line was not tried:
+what a fresh segment gives up is lost for good, also for fields that a large group could keep.
+
+### Time again
+
+These are of builds with groups of 16 MiB, on a machine at load 100 to 400.
+
+| | Without | With |
+|---|--:|--:|
+| CPU seconds to index and merge those 3 GB, side by side, four times | 51.6, 44.7, 45.2, 44.1 | 53.1, 47.9, 47.4, 46.2 |
+| Requests of 15 kinds of hunt with up to 20 lines | 5 to 50 | the same, kind for kind |
+| `count by eventName` over 1.2 GB in a local index | 1.8 s, 462 requests | 0.012 s, 2 requests |
+| `count by` over 3,800 tiny segments, in simulated time with S3's latency and 1% errors | | 0.26 s, 3,942 requests |
+
+About 1% of the CPU goes to finding each record's schema, which rules need too. No year of full-sized segments was counted.

@@ -89,6 +89,9 @@ async fn the_scan_limit_counts_only_what_summaries_leave() {
         let refusal = rig.nodes[0].searcher.search(request(query)).await.err();
         assert!(matches!(refusal, Some(SearchError::OverLimit(_))), "{query}: {refusal:?}");
     }
+    let rights = Some(SOURCES.map(String::from).into());
+    let confined = rig.search(SearchRequest { default_sources: rights, ..request("* | top 1 user") }).await;
+    assert!(confined.summary.uncovered.iter().any(|gap| gap.code == GapCode::ScanLimit), "{confined:?}");
 }
 
 /// Time is simulated, so this measures round trips and queueing alone.
