@@ -51,6 +51,7 @@ mod status;
 mod stepper;
 mod superseded;
 mod task;
+mod timeline;
 mod transitions;
 mod version_retry;
 mod views;

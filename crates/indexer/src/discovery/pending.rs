@@ -218,6 +218,7 @@ impl Pending {
     }
 
     fn new_entry(&mut self, task: Task, age: Duration, seen: Instant, now: Instant) -> Entry {
+        crate::timeline::reached("found", [&*task.key]);
         self.last_serial += 1;
         Entry {
             task,

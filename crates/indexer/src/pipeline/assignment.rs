@@ -23,6 +23,7 @@ use super::tools::Tools;
 use super::workload::Slot;
 use crate::node::Node;
 use crate::task::Outcome;
+use crate::timeline;
 
 const UPLOADS_AT_ONCE: usize = 2;
 /// They are held in memory until all stripes are done. A file with more is read by one node, which uploads as it goes.
@@ -68,6 +69,8 @@ impl Assignment {
         Tools { pool, fetcher }: &Tools,
         slot: Option<Slot>,
     ) -> Result<Option<(ReadResults, Uploaded)>, Outcome> {
+        let keys = || self.files.iter().map(|file| &*file.item.file.key);
+        timeline::reached("admitted", keys());
         let catalog = node.catalog.clone();
         let (products, mut receiver) = mpsc::channel(1);
         let stall_detector = StallDetector::default();
@@ -94,7 +97,9 @@ impl Assignment {
         };
         let index = async {
             let _slot = slot;
-            pool.run_until(stall_detector.stalled(node.config.stall_limit), work).await.ok_or(())
+            let results = pool.run_until(stall_detector.stalled(node.config.stall_limit), work).await;
+            timeline::reached("indexed", keys());
+            results.ok_or(())
         };
         let (is_whole, mut alerts, mut alert_bytes) = (self.stripe.of == 1, Vec::new(), 0);
         let products = stream::poll_fn(move |context| receiver.poll_recv(context)).filter_map(|product| {

@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use super::download::Download;
 use super::local::LocalFile;
 use super::stall_detector::StallDetector;
+use crate::timeline;
 
 const DIGEST_READ_BYTES: usize = 256 << 10;
 
@@ -79,7 +80,7 @@ impl FileInput {
             return None;
         }
         self.stall_detector.beat();
-        match download.fill() {
+        match timeline::fetching(&self.file.key, || download.fill()) {
             Ok(first) => first.id.clone(),
             Err(error) => {
                 self.error = Some(error);
@@ -115,7 +116,7 @@ impl FileInput {
 
     fn supply(&mut self, buffer: &mut [u8]) -> Result<usize, ReadError> {
         match &mut self.supply {
-            Supply::Download(download) => download.read(buffer),
+            Supply::Download(download) => timeline::fetching(&self.file.key, || download.read(buffer)),
             Supply::Unopened(root, head) => {
                 let path = root.join(&self.file.key);
                 self.supply = Supply::Open(LocalFile::open(&path, &self.file.version, head.clone())?);

@@ -651,6 +651,7 @@ impl Job {
         if files.is_empty() {
             return Ok(());
         }
+        crate::timeline::reached("uploaded", files.iter().map(|it| &*it.file.key));
         for PublishedFile { facts, .. } in &mut files {
             (facts.read_as_of, facts.listed.version) = (self.as_of, self.watcher.version());
         }

@@ -22,10 +22,10 @@ use super::pool::Pool;
 use super::stripes::{self, STRIPE, StripeRequest};
 use super::tools::Tools;
 use super::workload::{Slot, Taken, Workload};
-use crate::lag_relay;
 use crate::node::{Node, RETRY_PAUSE};
 use crate::protocol::{Claim, Finish, Heartbeat, Lags, Lane, Lease, LeaseId, LeasedFile, Want};
 use crate::task::{Outcome, Task};
+use crate::{lag_relay, timeline};
 
 const HEARTBEAT: Duration = Duration::from_secs(1);
 const LEASE_PATIENCE: Duration = Want::WAIT.saturating_add(Duration::from_secs(3));
@@ -212,6 +212,8 @@ impl Worker {
         let began = self.node.catalog.latest().seq();
         self.held.lock().insert(lease);
         let _holding = Holding(self.clone(), lease);
+        let keys = || claim.lease.files.iter().map(|file| &*file.task.key);
+        timeline::reached("leased", keys());
         let outcomes = tokio::select! {
             biased;
             // Another node is done with all of it sooner than this one with the rest.
@@ -219,6 +221,8 @@ impl Worker {
             outcomes = self.index(claim.lease.clone(), tools, slot) => outcomes,
             () = self.tell_new_leaders(&claim, leader) => unreachable!(),
         };
+        let is_done = |(key, outcome): (_, &Outcome)| (*outcome == Outcome::Done).then_some(key);
+        timeline::reached("committed", keys().zip(&outcomes).filter_map(is_done));
         teller.tell(&fetched, &outcomes);
         let done = claim.lease.files.into_iter().zip(&outcomes).filter(|(_, it)| **it == Outcome::Done);
         let is_local = |it: &Task| it.version.etag.inode().is_some() && it.reason.redoes().is_none();

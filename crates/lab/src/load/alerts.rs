@@ -1,6 +1,6 @@
 //! A webhook, and the time from each file's landing to the arrival of its alerts.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,6 +45,8 @@ pub struct Alerts {
     mb_per_second: f64,
     /// For each alert but the storm's: when its file landed, and how much later it arrived.
     seconds: Vec<(f64, f64)>,
+    /// By key: when it landed, in Unix time, and how much later each of its alerts arrived.
+    by_file: BTreeMap<String, (f64, Vec<f64>)>,
     /// Recorded and not delivered, or certain to match and not recorded.
     missing: usize,
     storm_seconds: Option<f64>,
@@ -83,7 +85,7 @@ impl Receiver {
         run.nodes.call(|node| async move { node.get("status?wait=true").await }).await?;
         let recorded = self.recorded(run, landed).await?;
         let canaries = landed.keys().filter(|(source, _)| *source == source_name(CANARY)).count();
-        let unrecorded = canaries.abs_diff(recorded.iter().filter(|(_, rule, _)| rule == CANARY).count());
+        let unrecorded = canaries.abs_diff(recorded.iter().filter(|(_, rule, ..)| rule == CANARY).count());
         let undelivered = || {
             let inbox = self.inbox.lock();
             let others = recorded.iter().filter(|(id, ..)| !inbox.others.contains_key(id)).count();
@@ -96,23 +98,28 @@ impl Receiver {
         run.nodes.call(|node| async move { node.delete(removal).await }).await?;
 
         let (missing, inbox) = (unrecorded + undelivered(), self.inbox.lock());
-        let seconds = recorded.iter().filter_map(|(id, _, landed)| {
-            Some(((*landed - run.started).as_secs_f64(), (*inbox.others.get(id)? - *landed).as_secs_f64()))
-        });
+        let (mut seconds, mut by_file) = (Vec::new(), BTreeMap::new());
+        for (id, _, key, landed) in &recorded {
+            let Some(delay) = inbox.others.get(id).map(|at| (*at - *landed).as_secs_f64()) else { continue };
+            seconds.push(((*landed - run.started).as_secs_f64(), delay));
+            let unix_time = (Timestamp::now() - landed.elapsed()).as_duration().as_secs_f64();
+            by_file.entry(key.clone()).or_insert((unix_time, Vec::new())).1.push(delay);
+        }
         let storm_landed = landed.iter().find(|((source, _), _)| *source == source_name(STORM));
         let storm = inbox.storm.values().max().zip(storm_landed);
         Ok(Alerts {
             files: landed.len(),
             files_per_second: (landed.len() - canaries) as f64 / landing_seconds,
             mb_per_second: bytes as f64 / 1e6 / landing_seconds,
-            seconds: seconds.collect(),
+            seconds,
+            by_file,
             missing,
             storm_seconds: storm.map(|(last, (_, landed))| (*last - *landed).as_secs_f64()),
         })
     }
 
-    /// The ID, the rule and the landing time of each alert of these files, but for the storm.
-    async fn recorded(&self, run: &Run, landed: &Landed) -> anyhow::Result<Vec<(String, String, Instant)>> {
+    /// The ID, the rule, the key and the landing time of each alert of these files, but for the storm.
+    async fn recorded(&self, run: &Run, landed: &Landed) -> anyhow::Result<Vec<(String, String, String, Instant)>> {
         let mut sources = BTreeSet::from_iter(landed.keys().map(|(source, _)| source));
         // One list is far quicker than one for each of thousands of sources, unless it holds a storm.
         let filters = match sources.remove(&source_name(STORM)) {
@@ -125,7 +132,7 @@ impl Receiver {
         };
         let ours = |alert: Value| {
             let text = |name: &str| alert[name].as_str().map(String::from);
-            Some((text("id")?, text("rule")?, *landed.get(&(text("source")?, text("file")?))?))
+            Some((text("id")?, text("rule")?, text("file")?, *landed.get(&(text("source")?, text("file")?))?))
         };
         Ok(try_join_all(filters.into_iter().map(list))
             .await?
