@@ -53,7 +53,9 @@ def read_events(logs: list[str]) -> dict[str, list[Event]]:
     for log in logs:
         for entry in (json.loads(line) for line in lines_of(log) if "spoor_indexer::timeline" in line):
             fields = entry.get("fields", entry)
-            events[fields["file"]].append(Event(log, datetime.fromisoformat(entry["timestamp"]).timestamp(), fields))
+            events[fields["file"]].append(
+                Event(log, datetime.fromisoformat(entry["timestamp"]).timestamp(), fields)
+            )
     return events
 
 
@@ -61,7 +63,11 @@ def phases_of(events: list[Event], landed: float, wait: float) -> dict[str, floa
     """Goes back from the first commit, so that an attempt that was lost counts as waiting for a lease."""
 
     def times(step: str, before: float, node: str | None = None) -> list[float]:
-        return [it.at for it in events if it.fields.get("step") == step and it.at <= before and node in (None, it.node)]
+        return [
+            it.at
+            for it in events
+            if it.fields.get("step") == step and it.at <= before and node in (None, it.node)
+        ]
 
     end = landed + wait
     upload = min((it for it in events if it.fields.get("step") == "uploaded"), key=lambda it: it.at)
@@ -77,7 +83,9 @@ def phases_of(events: list[Event], landed: float, wait: float) -> dict[str, floa
     phases, before = {}, landed
     for step, at in steps.items():
         phases[PHASES[step]], before = at - before, at
-    fetching = sum(it.fields.get("waited", 0) for it in events if it.node == upload.node and leased < it.at < upload.at)
+    fetching = sum(
+        it.fields.get("waited", 0) for it in events if it.node == upload.node and leased < it.at < upload.at
+    )
     phases["indexing"] -= fetching
     return {**phases, "fetching": fetching, "delivery": end - before}
 
@@ -91,8 +99,14 @@ def main() -> None:
             alerts += [Alert(file, wait, nodes, phases_of(events[file], landed, wait)) for wait in waits]
     alerts.sort(key=lambda it: it.wait)
     count = len(alerts)
-    groups = [alerts[count * 4 // 10 : count * 6 // 10], alerts[count * 9 // 10 :], alerts[count * 99 // 100 :]]
-    print(f"{count} alerts\n\n| Seconds | The middle fifth | The slowest 10% | The slowest 1% |\n|---|--:|--:|--:|")
+    groups = [
+        alerts[count * 4 // 10 : count * 6 // 10],
+        alerts[count * 9 // 10 :],
+        alerts[count * 99 // 100 :],
+    ]
+    print(
+        f"{count} alerts\n\n| Seconds | The middle fifth | The slowest 10% | The slowest 1% |\n|---|--:|--:|--:|"
+    )
     for phase in alerts[0].phases:
         print(f"| {phase} |", *(f"{mean(it.phases[phase] for it in group):.2f} |" for group in groups))
     print("| all |", *(f"{mean(it.wait for it in group):.2f} |" for group in groups))

@@ -34,6 +34,7 @@ impl Setup {
             if ["AWS_", "AZURE_", "IDENTITY_", "GOOGLE_", "GCE_", "SPOOR_"]
                 .iter()
                 .any(|prefix| name.to_string_lossy().starts_with(prefix))
+                && name != "SPOOR_LOG"
             {
                 command.env_remove(name);
             }

@@ -119,7 +119,11 @@ impl Receiver {
     }
 
     /// The ID, the rule, the key and the landing time of each alert of these files, but for the storm.
-    async fn recorded(&self, run: &Run, landed: &Landed) -> anyhow::Result<Vec<(String, String, String, Instant)>> {
+    async fn recorded(
+        &self,
+        run: &Run,
+        landed: &Landed,
+    ) -> anyhow::Result<Vec<(String, String, String, Instant)>> {
         let mut sources = BTreeSet::from_iter(landed.keys().map(|(source, _)| source));
         // One list is far quicker than one for each of thousands of sources, unless it holds a storm.
         let filters = match sources.remove(&source_name(STORM)) {

@@ -8,7 +8,8 @@ use tokio::time::{Instant, sleep_until};
 
 use super::link::Link;
 use super::stage::{Stage, ZONES};
-use crate::harness::Signal;
+use super::upgrade;
+use crate::harness::{Node, Signal};
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Fault {
@@ -24,11 +25,17 @@ pub enum Fault {
     SlowLeader,
     /// Every third node is stopped, the leader among them
     Zone,
+    /// Each node in turn is told to stop, and is started again
+    Restart,
 }
 
 impl Fault {
     fn node(self) -> usize {
-        usize::from(!matches!(self, Fault::CutLeader | Fault::SlowLeader | Fault::Zone))
+        usize::from(!matches!(self, Fault::CutLeader | Fault::SlowLeader | Fault::Zone | Fault::Restart))
+    }
+
+    pub fn restarts(self) -> bool {
+        self == Fault::Restart
     }
 
     /// What must be in place before the nodes start.
@@ -37,7 +44,17 @@ impl Fault {
             .then(|| Link::of_node(self.node()))
     }
 
-    pub async fn inflict(self, stage: &Stage, span: Range<Instant>) -> anyhow::Result<()> {
+    /// Gives any nodes that it has started.
+    pub async fn inflict(
+        self,
+        args: &super::Args,
+        stage: &Stage,
+        span: Range<Instant>,
+    ) -> anyhow::Result<Vec<Node>> {
+        if self.restarts() {
+            sleep_until(span.start).await;
+            return upgrade::replace_in_turn(args, stage).await;
+        }
         sleep_until(span.start - Duration::from_secs(2)).await;
         let node = &stage.cluster.nodes[self.node()];
         let leader = node.client.leader().await?.context("no node leads")?;
@@ -55,6 +72,6 @@ impl Fault {
                 _ => node.process.signal_family(signal),
             }
         }
-        Ok(())
+        Ok(Vec::new())
     }
 }

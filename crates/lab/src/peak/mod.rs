@@ -149,8 +149,9 @@ async fn put_under_load(args: &Args, year: &Year, stage: &Stage) -> anyhow::Resu
     let load = Load::prepare(work, year.spec.clone(), &stage.cloud()).await?;
 
     let (started, length) = (Instant::now(), load.length());
-    let fault =
-        args.fault.map(|fault| fault.inflict(stage, started + fault_span.start..started + fault_span.end));
+    let fault = args
+        .fault
+        .map(|fault| fault.inflict(args, stage, started + fault_span.start..started + fault_span.end));
     let upgrade = args.upgrade_from.as_ref().map(|_| upgrade::run(args, stage, started + WARM_UP));
     let (outcome, machine, inflicted, upgraded) = tokio::join!(
         load.run(),
@@ -164,7 +165,7 @@ async fn put_under_load(args: &Args, year: &Year, stage: &Stage) -> anyhow::Resu
     }
     report.section("machine", &machine?);
     outcome?.finish(report)?;
-    inflicted.unwrap_or(Ok(()))
+    inflicted.transpose().map(drop)
 }
 
 /// Shows whether the nodes got the cores that they were promised, and what the store took.

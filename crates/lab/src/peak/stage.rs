@@ -138,7 +138,9 @@ impl Stage {
             let start = async {
                 match &mut self.link {
                     Some(link) => link.start_node(nth, &setup, &self.store_endpoint).await,
-                    None if args.upgrade_from.is_some() => Node::start_restartable(&setup).await,
+                    None if args.upgrade_from.is_some() || args.fault.is_some_and(|it| it.restarts()) => {
+                        Node::start_restartable(&setup).await
+                    }
                     None => Node::start(&setup).await,
                 }
             };

@@ -20,15 +20,9 @@ pub async fn run(
     start: Instant,
 ) -> anyhow::Result<(Vec<Node>, Vec<Figure>)> {
     sleep_until(start).await;
-    let setup =
-        Setup { spoor: harness::spoor_program(args.spoor.as_deref())?, ..stage.cluster.setup.clone() };
-    let (client, mut nodes) = (stage.cluster.client(0), Vec::new());
+    let client = stage.cluster.client(0);
     let old_format = client.status().await?["format"].as_u64();
-    // The first leads, and goes last.
-    for (nth, old) in stage.cluster.nodes.iter().enumerate().rev() {
-        nodes.insert(0, args.stage.on_cores_of(nth, old.replace(&setup)).await?);
-        sleep(BETWEEN_NODES).await;
-    }
+    let nodes = replace_in_turn(args, stage).await?;
     let mut figures = vec![("nodes_replaced_seconds", start.elapsed().as_secs_f64())];
     let has_risen = || async { Ok((client.status().await?["format"].as_u64() > old_format).then_some(())) };
     wait_for("the new format", PATIENCE, has_risen).await?;
@@ -37,6 +31,18 @@ pub async fn run(
     wait_for("the files to be indexed again", PATIENCE, has_ended).await?;
     figures.push(("ended_seconds", start.elapsed().as_secs_f64()));
     Ok((nodes, figures))
+}
+
+pub async fn replace_in_turn(args: &super::Args, stage: &Stage) -> anyhow::Result<Vec<Node>> {
+    let setup =
+        Setup { spoor: harness::spoor_program(args.spoor.as_deref())?, ..stage.cluster.setup.clone() };
+    let mut nodes = Vec::new();
+    // The first leads, and goes last.
+    for (nth, old) in stage.cluster.nodes.iter().enumerate().rev() {
+        nodes.insert(0, args.stage.on_cores_of(nth, old.replace(&setup)).await?);
+        sleep(BETWEEN_NODES).await;
+    }
+    Ok(nodes)
 }
 
 /// With no search running, whatever is read of the logs is read for the upgrade.
