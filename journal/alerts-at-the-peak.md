@@ -73,20 +73,67 @@ and a node that has missed one heartbeat gets no lease. Nodes that die together 
 - The slow link's first real run gained nothing. The lab did not slow the connection that a node opens while it starts, so on three nodes half of its pings were quick.
 - Staggering the polls of directories too broke a test of a nested pair in 29 runs of 40. A line came and went between two of the inner source's listings, which until then had fallen together with the outer one's. Only buckets are staggered. That left 1 in 60, so the test now waits until the inner source has seen the line.
 
+## Where an alert's time goes
+
+Nodes log each step of a file (`indexer/src/timeline.rs`), and [`alert_timeline.py`](../experiments/twelve-machines/README.md) joins those with the times of landing and delivery.
+The model's columns are of seed 0 with no fault, by megabyte. It cannot tell fetching from indexing. The real column is of one-line canaries on three nodes, one of which had a slow link for 12 s, on a machine with a load over 100.
+
+| Seconds | Real: the middle fifth | Model: the middle fifth, 73 MB | Its limit | Model: the slowest 1%, 750 MB | Its limit |
+|---|--:|--:|--:|--:|--:|
+| Discovery | 0.57 | 0.73 | 0.6 | 1.08 | 1.1 |
+| Waiting for a lease | 0.23 | 0.03 | 0 | 0 | 0 |
+| Checks of the ledger | 0.04 | 0.03 | 0.03 | 0.02 | 0.03 |
+| Fetching | 0.01 | | 0.05 | | 0.05 |
+| Indexing | 0.34 | 1.23 | 0.41 | 3.14 | 1.43 |
+| Upload | 0.16 | 0.13 | 0.07 | 0.11 | 0.07 |
+| Commit | 0.24 | 0.20 | 0.1 | 0.13 | 0.1 |
+| Delivery | 0.03 | 0.05 | 0.03 | 0.07 | 0.03 |
+| **All** | **1.63** | **2.41** | **1.3** | **4.55** | **2.8** |
+
+The limits are half or all of a poll's second and a listing; one request each for the ledger, the first range, the upload and the delivery; a write and its check for the commit; and four idle cores, on one node or on four.
+Notifications would take discovery away. **The rest is cores that are shared.** In the four seconds around that file, 1.6 GB land a second, where twelve nodes can do 2.2.
+
+## The leader's faults
+
+Alerts took 11 to 17 s then. The journal had blamed objects that were fetched twice, which was half of it. The timeline showed the other half: **no lease was handed out for 3 s**, so a cluster that is half busy began 3 s behind.
+Then every file had waited for 2 s, and was fetched to [note its lines](fate-of-waiting-files.md). Each source did eight at once, at the priority of indexing: 32 threads against a node's four. So more files waited for 2 s.
+
+**A deputy.** The queue is not needed for safety, so it need not wait for the election. A node that has not heard the leader for 1.1 s turns to the first in the line of succession, which hands out leases half a second later,
+when all have told it of theirs. Jobs then wait only to commit. If the deputy wins the election, nothing moves again. It may have missed a new source, so it tells nobody of the lag or of what is pending.
+A node that alone has lost the leader finds no deputy, unless it is that one. It then indexes its own sources' files a second time, for at most 9 s.
+The wait is twice the recent gaps between heartbeats, if that is longer. With a fixed one, a leader that was only slow lost its followers between any two answers, and at a round trip of 0.9 s files did not alert in a minute.
+
+**No note of what is in hand.** Before it fetches an object of over 256 KiB, a discoverer asks the dispatcher. If a lease that is on time has the object, or the queue before it has moved in the last 2 s, the job will fetch it, and note it if need be.
+Objects that have overwritten others, that are late or that have had trouble are noted as before. The price is a needless gap for such an object, if it has no MD5 and is overwritten for the first time in those seconds. In the lost zone's backlog, notes had come 3 to 5 s after their files anyway.
+
+**The least busy node.** Least loaded had lost to taking turns, since a load does not show how much of it is done. The dispatcher now plays each node's leases through at an assumed speed, and goes by what is left.
+
+| p99, s, on seed 0 | No fault | Killed | Paused | Slow link | Cut off | Its zone |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 4.9 | 11.4 | 12.4 | 8.9 | 8.1 | 17.2 |
+| A deputy alone | 4.9 | 7.3 to 8.1 | 10.6 to 11.2 | 8.6 to 8.9 | 8.9 | 13.8 |
+| And no notes at all, as a bound | 4.9 | 6.4 | 7.8 | 8.0 | 7.8 | 8.3 |
+| **All three changes** | **4.8** | **6.0** | **6.0** | **6.0** | **5.8** | **10.4** |
+
+The same seed does not always give the same run, hence the ranges. When the fault befalls the deliverer, the p99 is now 5.1 to 5.9 s, and for the busiest node 5.1 to 7.5 s.
+Over five seeds with no fault, the least busy node by itself took the mean p99 from 4.46 to 4.25 s. It won on three and lost on one.
+
+| Also tried | Result |
+|---|---|
+| No note of a leased object, but one of each that is queued | The lost zone stayed at 15 s. Its backlog is real, and notes took a third of the cores |
+| A lost partner's stripe goes to another partner, not to the holder | 9.6 against 6.0 s with the leader paused. The model takes a late stripe for a whole file, so it cannot judge this. Not kept |
+| A holder waits twice its own time for a partner, not 1.5 times | We had seen five stripes begun anew in vain. It was no better: 4.25 against 4.14 s |
+| Fetch at 2 s, and hash only if the object goes | Not built. It would keep every proof, but the model charges for the fetch, so it could show no gain |
+| Each discoverer indexes its own files while there is no leader | Not built. A few sources have most bytes, and there would be no stripes |
+
 ## What is left
 
-**The leader's faults miss the 10 s, which 74140635 met.** A discoverer now fetches every object that has waited 2 s, to [note its lines](fate-of-waiting-files.md). After a failover that is nearly every file, just when cores are short.
+- **With no fault the p99 is about 4.2 s in the model**, against a target of 4. A stripe shares its node's threads equally with younger batches. Giving them to the oldest file first is the next step, but the model has no threads, so only real machines can judge it.
+- **A lost zone takes 7 to 14 s**, by the seed. Eight nodes are then over three quarters busy, and begin with a third of the leases to do again.
+- A lost node's sources and destinations wait 3 s for their duties to move.
+- When every round trip takes 0.5 to 1 s, the slowest alerts take 10 to 27 s, with a deputy or without. That was not traced.
 
-| p99 with stripes, s | The leader is killed | It has a slow link |
-|---|--:|--:|
-| Lines are noted after 2 s | 14.0 | 13.0 |
-| After 2 s and the time that indexing the file should take | 15.1 | 13.5 |
-| Never | 8.8 | 11.3 |
-
-The model overstates that cost: it takes noting for a quarter of indexing, and cannot tell the two apart for files under 16 MB of text, which it charges in full. Noting only late files would win the time back, and leave needless gaps
-for objects that grow while they wait for 2 to 10 s. We kept the proof. Untried: noting on idle cores alone, and not noting a file that is leased. The rest of the slow leader's miss was not traced.
-
-The model also found that noting stopped simulated time for good, since it waited on one of the runtime's blocking threads. It now has a thread of the indexer's, at the priority of indexing and no longer at that of searches.
+The model once found that noting stopped simulated time for good, since it waited on one of the runtime's blocking threads. It now has a thread of the indexer's, at the priority of indexing and no longer at that of searches.
 
 **Real processes have confirmed little**, and only of 74140635. On five nodes of four cores its p99 was 3.8 to 5.9 s, against 10 to 20 s for 0.4.0. At a load near 200, when three nodes got about one core and needed four,
 it was slower: 95 against 50 s with no fault, and 52 against 31 s with a slow link. That may be noise. It may also be that stripes, stripes done twice,

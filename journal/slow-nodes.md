@@ -26,6 +26,21 @@ It replaces three rules: avoiding a silent node for 10 s, forgiving it if most o
 
 **A hedge that wins gets its cost back.** That alone gives the last two rows, where no ping is slow. The budget is there for a store that is slow for everyone, where most hedges lose.
 
+## On real processes
+
+Three nodes took ten hunts a second and a burst of 40, with each fault of `spoor-lab peak` for 12 s, on a machine with a load of 80 to 110. So only waits of a second and more say anything. Every answer was right.
+
+| Fault | Small hunts that took over 0.9 s in its first 2 s | The longest, s | Their longest on the node that answered, s |
+|---|--:|--:|--:|
+| Killed | 0 | | |
+| Paused | 20 | 2.5 | 0.3 |
+| The leader is cut off | 20 | 2.4 | 0.3 |
+| A slow link | 18 | 1.4 | 0.9 |
+| A slow leader | 22 | 1.7 | 1.1 |
+
+**Those waits are the load balancer's.** The lab's takes 2 to 3 s to drop a silent node, and until then sends it its share of the hunts, which no other node hears of. After that no small hunt was slow.
+On twelve nodes that is two or three hunts, or six with a burst, so a run of 2,000 keeps its p99. Hunts of 1,000 lines took up to 3.4 s, of which their slices spent about 70% waiting for a core.
+
 ## Left out
 
 - The same patch had one rule of hedging in place of ours. It would lose the rule that a hedge which only repeats the first reads does not renew the patience, which ended a hang.

@@ -219,6 +219,12 @@ impl Catalog {
         self.node.replica.leaders.subscribe()
     }
 
+    /// Follows the leader, or its likely successor while it has been silent for a second and not yet been replaced.
+    /// Nodes may differ on it, so this saves time and guarantees nothing.
+    pub fn acting_leaders(&self) -> watch::Receiver<Option<NodeAddress>> {
+        self.node.acting_leaders.subscribe()
+    }
+
     pub fn is_leader(&self) -> bool {
         self.node.leadership().holder.is_some_and(|holder| holder.incarnation == self.node.incarnation)
     }

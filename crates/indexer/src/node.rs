@@ -73,19 +73,24 @@ impl Node {
         told.unwrap_or_else(|| TimeRange::at(self.environment.now()))
     }
 
-    /// Ends when the leader is no longer this one.
-    pub async fn leader_replaced(&self, leader: Option<&NodeAddress>) {
-        if self.catalog.leader_changes().wait_for(|now| now.as_ref() != leader).await.is_err() {
+    /// The node that hands out leases: the leader, or its deputy.
+    pub fn dispatcher(&self) -> Option<NodeAddress> {
+        self.catalog.acting_leaders().borrow().clone()
+    }
+
+    /// Ends when the dispatcher is no longer this one.
+    pub async fn dispatcher_replaced(&self, dispatcher: Option<&NodeAddress>) {
+        if self.catalog.acting_leaders().wait_for(|now| now.as_ref() != dispatcher).await.is_err() {
             std::future::pending().await
         }
     }
 
-    /// `None` if there is no answer in time, or as soon as another node leads.
+    /// `None` if there is no answer in time, or as soon as another node dispatches.
     pub async fn ask_dispatcher<Q: Request>(&self, request: &Q, patience: Duration) -> Option<Q::Reply> {
-        let leader = self.catalog.leader()?;
+        let dispatcher = self.dispatcher()?;
         tokio::select! {
-            reply = timeout(patience, call(&*self.transport, &leader, Q::SERVICE, request)) => reply.ok()?.ok()?,
-            () = self.leader_replaced(Some(&leader)) => None,
+            reply = timeout(patience, call(&*self.transport, &dispatcher, Q::SERVICE, request)) => reply.ok()?.ok()?,
+            () = self.dispatcher_replaced(Some(&dispatcher)) => None,
         }
     }
 

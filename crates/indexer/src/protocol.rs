@@ -258,6 +258,18 @@ impl Request for FindPartners {
     type Reply = Vec<NodeAddress>;
 }
 
+/// Asks, of each of these keys, whether a job has it or soon will. Since format 6.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AreInHand {
+    pub source: SourceId,
+    pub keys: Vec<String>,
+}
+
+impl Request for AreInHand {
+    const SERVICE: &'static str = "dispatch.in-hand";
+    type Reply = Vec<bool>;
+}
+
 /// Tells a new dispatcher of an earlier one's lease that is still being worked on. Since format 6.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Claim {

@@ -3,6 +3,7 @@
 
 mod admission;
 mod call_back;
+mod deputy;
 mod detours;
 mod duties;
 mod election;
@@ -29,6 +30,7 @@ use std::sync::Arc;
 
 use spoor_net::Services;
 
+pub use deputy::DEPUTY_KNOWN_WITHIN;
 pub use failures::Declined;
 pub use members::Member;
 pub use node::Node;
@@ -59,6 +61,7 @@ pub fn join(node: &Arc<Node>, services: &Services) {
     node.run_loop("watching the history", store_watch::follow_displacement);
     node.run_loop("following the catalog", feed::follow);
     node.run_loop("elections", election::run);
+    node.run_loop("turning to a deputy", deputy::run);
     node.run_loop("asking to be called", call_back::run);
     node.run_loop("finding detours", detours::run);
 }

@@ -31,7 +31,7 @@ use crate::replica::Replica;
 pub const HEARTBEAT_OVERDUE: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(250));
 
 /// Far longer than an election takes.
-const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(10);
+pub(super) const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(10);
 
 const SLOW_LINK: &str = "its link is far slower than those of the others";
 
@@ -74,6 +74,7 @@ pub struct Node {
     pub pins: Pins,
     pub contact: watch::Sender<Option<Contact>>,
     pub leading: Mutex<Option<Arc<Leader>>>,
+    pub acting_leaders: watch::Sender<Option<NodeAddress>>,
     pub beat_now: Notify,
     pub stop: CancellationToken,
     /// Whether this node cannot read the store, and whether it cannot write there, while others can.
@@ -100,6 +101,7 @@ impl Node {
         environment: Environment,
         config: Config,
     ) -> Arc<Self> {
+        let acting_leaders = watch::Sender::new(replica.leaders.borrow().clone());
         Arc::new(Self {
             members: watch::Sender::new([me.clone()].into()),
             me,
@@ -114,6 +116,7 @@ impl Node {
             pins: Pins::default(),
             contact: watch::Sender::new(None),
             leading: Mutex::default(),
+            acting_leaders,
             beat_now: Notify::new(),
             stop: CancellationToken::new(),
             lacks_store: false.into(),

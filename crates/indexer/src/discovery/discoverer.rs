@@ -18,7 +18,7 @@ use super::backfill;
 use super::in_flight::InFlight;
 use super::overflow::Overflow;
 use super::pace::{Arrivals, BucketSources, Kind, POLL};
-use super::pending::{Lost, Pending, Serial};
+use super::pending::{Lost, Pending, Risk, Serial};
 use super::ranges::{Listed, Ranges, Scan, Unqueued};
 use super::reconcile::losses::Successors;
 use super::reconcile::{Missing, Reconciler, Scanned};
@@ -38,7 +38,7 @@ use crate::task::{Outcome, Reason, Task};
 
 const OFFERS_PER_REPORT: usize = 10_000;
 const INHERITED_KEYS_PER_ROUND: usize = 1_000;
-const GLIMPSES_PER_ROUND: usize = 32;
+const GLIMPSES_CONSIDERED: usize = 256;
 const ALLOWANCE_UNTIL_TOLD: u64 = 20_000;
 /// A wait gives up on a source once its listing has failed for this long.
 const FAILING_FOR_MAX: Duration = Duration::from_secs(8);
@@ -64,7 +64,7 @@ enum Event {
     /// With the twins that have the lines of some.
     RecordedLost(Vec<Lost>, Successors),
     Overflow(OverflowEvent),
-    Glimpsed(Vec<Task>),
+    Glimpsed(Risk, Vec<Task>),
     /// Files that a notification told of, and that neither wait nor are in the ledger.
     Untraced(Result<Vec<Task>, String>, Reply),
     Noted(Option<Note>),
@@ -109,7 +109,7 @@ struct Discoverer {
     inherited_keys: Vec<Arc<str>>,
     overflow: Overflow,
     overflow_work: OverflowWork,
-    is_glimpsing: bool,
+    is_glimpsing: [bool; 2],
     allowance: u64,
     work: JoinSet<Event>,
     waiters: Vec<Waiter>,
@@ -230,7 +230,7 @@ impl Discoverer {
             inherited_keys: Vec::new(),
             overflow: Overflow::default(),
             overflow_work: OverflowWork::default(),
-            is_glimpsing: false,
+            is_glimpsing: [false; 2],
             work: JoinSet::new(),
             waiters: Vec::new(),
             early_orders: Vec::new(),
@@ -283,23 +283,26 @@ impl Discoverer {
             self.renew_note(now);
         }
         self.tend_overflow();
-        self.glimpse_objects(now);
+        self.glimpse_objects(Risk::Changing, now);
+        self.glimpse_objects(Risk::HeldUp, now);
         self.advance_watermark(now);
         self.mark_end_of_history();
         self.record_backfill();
         self.report_due = true;
     }
 
-    fn glimpse_objects(&mut self, now: Instant) {
+    fn glimpse_objects(&mut self, risk: Risk, now: Instant) {
         if let Some((reconciler, _)) = &self.listing
             && kind_of(&self.source) == Kind::Bucket
-            && !self.is_glimpsing
-            && let tasks = self.pending.unseen_objects(GLIMPSES_PER_ROUND, now)
+            && !self.is_glimpsing[risk as usize]
+            && let tasks = self.pending.unseen_objects(risk, GLIMPSES_CONSIDERED, now)
             && !tasks.is_empty()
         {
             let reconciler = reconciler.clone();
-            self.is_glimpsing = true;
-            self.work.spawn(async move { Event::Glimpsed(reconciler.look_at_objects(tasks).await) });
+            self.is_glimpsing[risk as usize] = true;
+            self.work.spawn(async move {
+                Event::Glimpsed(risk, reconciler.look_at_some_objects(risk, tasks).await)
+            });
         }
     }
 
@@ -666,8 +669,8 @@ impl Discoverer {
                 }
             }
             Event::Marked => {}
-            Event::Glimpsed(tasks) => {
-                self.is_glimpsing = false;
+            Event::Glimpsed(risk, tasks) => {
+                self.is_glimpsing[risk as usize] = false;
                 tasks.iter().for_each(|task| self.pending.note_look(task));
             }
             Event::Untraced(Ok(tasks), reply) => self.note_untraced(tasks, reply),
@@ -852,7 +855,7 @@ impl Discoverer {
             }
         }
         if has_overwrites {
-            self.glimpse_objects(now);
+            self.glimpse_objects(Risk::Changing, now);
         }
         (unqueued, overflow)
     }

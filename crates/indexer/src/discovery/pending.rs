@@ -27,6 +27,14 @@ const GLIMPSE_AFTER: Duration = Duration::from_secs(2);
 
 const SETTLED_MAX: usize = 100_000;
 
+/// Why an object may be overwritten before it is read.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Risk {
+    /// It has overwritten another.
+    Changing,
+    HeldUp,
+}
+
 /// Numbers a discoverer's files in the order in which they were found.
 pub(super) type Serial = u64;
 
@@ -255,8 +263,8 @@ impl Pending {
         self.oust(entry, now);
     }
 
-    /// Some of the new objects that are held up or have overwritten others, and of whose lines nothing is known.
-    pub fn unseen_objects(&self, most: usize, now: Instant) -> Vec<Task> {
+    /// Some of the new objects of whose lines nothing is known, and which have that reason to be looked at.
+    pub fn unseen_objects(&self, risk: Risk, most: usize, now: Instant) -> Vec<Task> {
         let is_changing = |it: &Task| {
             it.overwrites
                 || (!self.ousted.is_empty() && self.ousted.range(versions_of(&it.key)).next().is_some())
@@ -267,7 +275,10 @@ impl Pending {
                 && !it.stale
                 && !it.was_looked_at
                 && it.task.glimpse.as_ref().is_none_or(|it| !it.has_lines())
-                && (now - it.entered >= GLIMPSE_AFTER || is_changing(&it.task))
+                && match risk {
+                    Risk::Changing => is_changing(&it.task),
+                    Risk::HeldUp => now - it.entered >= GLIMPSE_AFTER && !is_changing(&it.task),
+                }
         };
         self.entries.values().filter(is_due).take(most).map(|it| it.task.clone()).collect()
     }

@@ -50,24 +50,24 @@ pub(super) async fn run(
     events: mpsc::UnboundedSender<SessionEvent>,
 ) {
     loop {
-        let leader = node.catalog.leader();
+        let dispatcher = node.dispatcher();
         let talk = async {
-            if let Some(leader) = &leader {
+            if let Some(dispatcher) = &dispatcher {
                 let watch = Watch { source: source.id, session: node.environment.random() };
-                converse(&node, leader, watch, Path::new(&source.url), &queue, &stalls, &events).await;
+                converse(&node, dispatcher, watch, Path::new(&source.url), &queue, &stalls, &events).await;
             }
             sleep(RETRY_PAUSE).await;
         };
         tokio::select! {
             () = talk => {}
-            () = node.leader_replaced(leader.as_ref()) => {}
+            () = node.dispatcher_replaced(dispatcher.as_ref()) => {}
         }
     }
 }
 
 async fn converse(
     node: &Node,
-    leader: &String,
+    dispatcher: &String,
     watch: Watch,
     root: &Path,
     queue: &Mutex<QueueHealth>,
@@ -77,9 +77,9 @@ async fn converse(
     let format = node.catalog.format();
     let mut news = match format >= SIXTH {
         true => {
-            call_stream(&*node.transport, leader, WATCH_GLIMPSED, &watch).map_ok(Glimpsed::unpack).boxed()
+            call_stream(&*node.transport, dispatcher, WATCH_GLIMPSED, &watch).map_ok(Glimpsed::unpack).boxed()
         }
-        false => call_stream::<_, News>(&*node.transport, leader, WATCH, &watch).boxed(),
+        false => call_stream::<_, News>(&*node.transport, dispatcher, WATCH, &watch).boxed(),
     };
     timeout(PATIENCE, news.next()).await.ok()??.ok()?;
     events.send(SessionEvent::Opened).ok()?;

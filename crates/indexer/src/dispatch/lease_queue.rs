@@ -19,6 +19,7 @@ use crate::task::{Outcome, Reason, Task};
 const MIB: u64 = 1 << 20;
 /// A fresh batch that is not full waits this long after the last one, which bounds segments a second.
 const GATHER: Duration = Duration::from_millis(500);
+const STANDS_STILL_AFTER: Duration = Duration::from_secs(2);
 /// The queue of late files, after those of the lanes.
 const LATE: usize = Lane::ALL.len();
 /// One source's share, which is about a quarter of what a core does.
@@ -87,6 +88,8 @@ struct Entry {
     /// The tick from which a file in the fresh lane is late.
     late_from: u64,
     losses: u8,
+    /// Its last, which may have ended.
+    lease: Option<LeaseId>,
     /// The nodes that had trouble with it, since all last had, and the tick until which it is kept from them.
     failed_on: (Vec<NodeAddress>, u64),
     /// Half of a batch that it came back from, which may have been too slow to commit.
@@ -157,6 +160,8 @@ pub(crate) struct LeaseQueue {
     pub cores: u64,
     next_backfill: u32,
     gathering_until: [Option<Instant>; 3],
+    /// Until then the queue of new files counts as moving.
+    moves_until: Option<Instant>,
     ticks: u64,
     is_choosy_until: u64,
     began_after: Seq,
@@ -215,6 +220,7 @@ impl LeaseQueue {
             first_tick,
             late_from,
             losses: 0,
+            lease: None,
             failed_on,
             batch_work_max,
             lane,
@@ -290,6 +296,15 @@ impl LeaseQueue {
         }
     }
 
+    fn is_ready(&self, queue: usize, lane: Lane, now: Instant) -> bool {
+        let gathering = lane == Lane::Fresh && Some(now) < self.gathering_until[queue];
+        self.queues[queue].work >= if gathering { self.fresh_batch_work } else { 1 }
+    }
+
+    pub fn has_new_batch(&self, now: Instant) -> bool {
+        self.is_ready(Lane::Fresh as usize, Lane::Fresh, now)
+    }
+
     /// The next batch, if one is ready. Batches shrink with the backlog, so that the cluster's `threads`
     /// finish together.
     pub fn lease_to(
@@ -308,10 +323,7 @@ impl LeaseQueue {
             Lane::Fresh => (self.fresh_batch_work, 2 * self.fresh_batch_work),
             Lane::Bulk => BULK_BATCH_WORK,
         };
-        let is_ready = |queue: usize| {
-            let gathering = lane == Lane::Fresh && Some(now) < self.gathering_until[queue];
-            self.queues[queue].work >= if gathering { least } else { 1 }
-        };
+        let is_ready = |queue: usize| self.is_ready(queue, lane, now);
         // Late files leave half of the fresh lane's threads free, and take the backfill's if they need more.
         let late = &self.queues[LATE];
         let has_room = || {
@@ -368,6 +380,7 @@ impl LeaseQueue {
         if lane == Lane::Fresh {
             // What a halved batch leaves has nothing to wait for, or an outage's files would go two at a second.
             self.gathering_until[chosen] = queue.files.is_empty().then_some(now + GATHER);
+            self.moves_until = Some(now + STANDS_STILL_AFTER);
         }
         Some(self.grant(id, Held { catches_up, ..Held::of(keys, now) }))
     }
@@ -423,7 +436,7 @@ impl LeaseQueue {
             LeasedFile { known_for: TICK * ticks, ..entry.file.clone() }
         };
         let files = held.files.iter().map(|key| leased(&self.entries[key])).collect();
-        self.leases.insert(id, Held { silent_ticks: 0, ..held });
+        self.hold(id, Held { silent_ticks: 0, ..held });
         Lease { id, files }
     }
 
@@ -450,8 +463,31 @@ impl LeaseQueue {
             self.dequeue(key);
             self.entries.entry(key.clone()).and_modify(|entry| entry.is_behind = false);
         }
-        self.leases.insert(lease.id, Held::of(keys, now));
+        self.hold(lease.id, Held::of(keys, now));
         true
+    }
+
+    fn hold(&mut self, id: LeaseId, held: Held) {
+        for key in &held.files {
+            self.entries.entry(key.clone()).and_modify(|entry| entry.lease = Some(id));
+        }
+        self.leases.insert(id, held);
+    }
+
+    /// Whether nothing but other files stands between a file and the job that fetches it, and it is not late yet.
+    pub fn is_in_hand(&self, key: &FileKey, is_on_time: impl Fn(LeaseId) -> bool, now: Instant) -> bool {
+        let Some(entry) =
+            self.entries.get(key).filter(|it| it.file.troubles == 0 && self.ticks < it.late_from)
+        else {
+            return false;
+        };
+        match entry.lease.filter(|id| self.is_held(*id)) {
+            Some(lease) => is_on_time(lease),
+            None => {
+                Some(now) < self.moves_until
+                    && self.queues[Lane::Fresh as usize].files.contains_key(&(entry.rank, key.clone()))
+            }
+        }
     }
 
     /// Whether its only file is worth several nodes' time, which a late one is not. Nor may a suspect crash them all.

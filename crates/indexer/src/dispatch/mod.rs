@@ -1,4 +1,4 @@
-//! Hands out files to indexers. It runs on the catalog's leader and keeps everything in memory.
+//! Hands out files to indexers. It runs on the catalog's leader, or its deputy, and keeps everything in memory.
 
 mod lease_queue;
 mod overdue;

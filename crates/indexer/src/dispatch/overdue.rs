@@ -28,13 +28,6 @@ struct LeaseTerm {
     allowed: Duration,
 }
 
-/// What a node is working on.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Load {
-    pub leases: u64,
-    pub work: u64,
-}
-
 #[derive(Default)]
 pub(super) struct Deadlines {
     /// The nodes that the leader has not heard of lately.
@@ -132,25 +125,44 @@ impl Deadlines {
         self.late.values().any(|term| term.lane == lane) || self.held_by_silent(lane).is_some()
     }
 
+    pub fn is_on_time(&self, id: LeaseId) -> bool {
+        self.running.get(&id).is_some_and(|term| !self.silent.contains(&term.holder))
+    }
+
     pub fn note_partners(&mut self, id: LeaseId, partners: Vec<NodeAddress>) {
         self.running.entry(id).and_modify(|term| term.partners = partners);
     }
 
-    /// Nodes with nothing to do are left out.
-    pub fn loads(&self, lane: Lane) -> HashMap<NodeAddress, Load> {
-        let share_of = |term: &LeaseTerm| term.work / (1 + term.partners.len() as u64);
-        let mut loads = HashMap::<_, Load>::new();
+    /// How long each node's threads are likely to stay busy with new files. Nodes with none are left out.
+    pub fn busy_for(
+        &self,
+        threads: impl Fn(&NodeAddress) -> u64,
+        now: Instant,
+    ) -> HashMap<&NodeAddress, Duration> {
+        let mut terms =
+            Vec::from_iter(self.running.values().chain(self.overdue()).filter(|it| it.lane == Lane::Fresh));
+        terms.sort_by_key(|term| term.began);
+        let mut ends = HashMap::<_, (Instant, Duration)>::new();
+        for term in terms {
+            let share = term.work as f64 / (1 + term.partners.len()) as f64;
+            for node in std::iter::once(&term.holder).chain(&term.partners) {
+                let takes =
+                    Duration::from_secs_f64(share / SLOW_WORK_PER_SECOND / threads(node).max(1) as f64);
+                let (end, all) = ends.entry(node).or_insert((term.began, Duration::ZERO));
+                (*end, *all) = (term.began.max(*end) + takes, *all + takes);
+            }
+        }
+        // What should have been done by now, and is not, may be on a slow node.
+        ends.into_iter().map(|(node, (end, all))| (node, (end - now).max(all / 4))).collect()
+    }
+
+    /// A stripe counts for none, or a holder that hangs would keep its partners from relieving it.
+    pub fn leases_by_holder(&self, lane: Lane) -> HashMap<NodeAddress, u64> {
+        let mut leases = HashMap::new();
         for term in self.running.values().chain(self.overdue()).filter(|term| term.lane == lane) {
-            let load = loads.entry(term.holder.clone()).or_default();
-            (load.leases, load.work) = (load.leases + 1, load.work.saturating_add(share_of(term)));
+            *leases.entry(term.holder.clone()).or_default() += 1;
         }
-        // Only as work, and until the deadline. Or a holder that hangs would keep its partners from relieving it.
-        for term in self.running.values().filter(|term| term.lane == lane) {
-            term.partners
-                .iter()
-                .for_each(|node| loads.entry(node.clone()).or_default().work += share_of(term));
-        }
-        loads
+        leases
     }
 
     /// For the source's status, about the lease that is most overdue.
@@ -176,7 +188,6 @@ mod tests {
         let lease = Lease { id: LeaseId(1), files: Vec::new() };
         deadlines.start(&lease, Lane::Fresh, "holder".into(), Instant::now());
         deadlines.note_partners(lease.id, partners);
-        let loads = deadlines.loads(Lane::Fresh);
-        assert_eq!((loads["holder"].leases, loads["partner"].leases), (1, 0));
+        assert_eq!(deadlines.leases_by_holder(Lane::Fresh), HashMap::from([("holder".into(), 1)]));
     }
 }

@@ -1,5 +1,7 @@
 //! Which nodes share a large new file with its holder, as policy with no I/O.
 
+use std::time::Duration;
+
 use spoor_net::NodeAddress;
 
 use crate::protocol::THREADS_PER_FILE_MAX;
@@ -11,14 +13,14 @@ const PARTNERS_MAX: usize = 7;
 pub(super) struct Candidate<'a> {
     pub node: &'a NodeAddress,
     pub threads: u64,
-    /// What it has been given already.
-    pub work: u64,
+    /// With what it has been given already.
+    pub busy_for: Duration,
 }
 
 /// The least loaded nodes, until with the holder's they have about the `wanted` threads.
 pub(super) fn choose(wanted: u64, holders: u64, mut candidates: Vec<Candidate<'_>>) -> Vec<NodeAddress> {
     let usable = |threads: u64| threads.min(THREADS_PER_FILE_MAX as u64);
-    candidates.sort_by_key(|it| (it.work / it.threads.max(1), it.node));
+    candidates.sort_by_key(|it| (it.busy_for, it.node));
     let mut threads = usable(holders);
     let is_needed = |candidate: &Candidate<'_>| {
         let more = usable(candidate.threads);
@@ -36,9 +38,13 @@ mod tests {
     fn a_larger_file_gets_more_of_the_least_loaded_nodes_up_to_what_inflating_feeds() {
         let nodes = ["a", "b", "c", "d", "e"].map(String::from);
         let partners = |wanted| {
-            let candidates = nodes.iter().zip([90, 0, 50, 70, 10]);
-            choose(wanted, 4, candidates.map(|(node, work)| Candidate { node, threads: 4, work }).collect())
-                .concat()
+            let candidates = nodes.iter().zip([90, 0, 50, 70, 10].map(Duration::from_secs));
+            choose(
+                wanted,
+                4,
+                candidates.map(|(node, busy_for)| Candidate { node, threads: 4, busy_for }).collect(),
+            )
+            .concat()
         };
         assert_eq!([5, 6, 10, 1_000].map(partners), ["", "b", "be", "bec"]);
     }

@@ -1,4 +1,4 @@
-//! Serves the queue of leases to the cluster while this node leads.
+//! Serves the queue of leases to the cluster while this node leads, or is the deputy of a silent leader.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::future::ready;
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use spoor_catalog::{Member, SIXTH, Snapshot};
+use spoor_catalog::{DEPUTY_KNOWN_WITHIN, Member, SIXTH, Snapshot};
 use spoor_model::{Environment, Seq, SourceId};
 use spoor_net::{NodeAddress, Services, serve, serve_stream};
 use tokio::sync::{mpsc, oneshot};
@@ -62,8 +62,9 @@ struct Dispatcher {
     discoverers: HashMap<SourceId, Discoverer>,
     stale_files: StaleFiles,
     health: BTreeMap<SourceId, (Health, Instant)>,
-    /// `health` has every source that there was at this instant.
-    sources_counted: Instant,
+    /// `health` has every source that there was at this instant. A deputy may have missed some, so it tells nobody of
+    /// the lag or of what is pending.
+    sources_counted: Option<Instant>,
     sources_counted_as_of: Seq,
     /// When each node was last heard, and its threads.
     nodes: HashMap<NodeAddress, (Instant, u64)>,
@@ -78,12 +79,12 @@ struct Dispatcher {
 
 type Shared = Arc<Mutex<Option<Dispatcher>>>;
 
-/// Registers the services at once. The future makes them answer whenever this node is the leader.
+/// Registers the services at once. The future makes them answer whenever this node is the acting leader.
 pub(crate) fn run(node: Arc<Node>, services: &Services) -> impl Future<Output = ()> + use<> {
     let shared = Shared::default();
     register(&shared, services);
     async move {
-        let mut leader = node.catalog.leader_changes();
+        let mut leader = node.catalog.acting_leaders();
         let _stop = StopOnDrop(shared.clone());
         while leader.wait_for(|leader| leader.as_ref() == Some(&node.config.me)).await.is_ok() {
             let mut dispatcher =
@@ -91,6 +92,10 @@ pub(crate) fn run(node: Arc<Node>, services: &Services) -> impl Future<Output = 
             dispatcher.follow_members(node.catalog.members());
             if node.catalog.has_peers() && node.catalog.format() >= SIXTH {
                 dispatcher.hands_out_from += Claim::WAIT;
+            }
+            if !leads(&node) {
+                dispatcher.sources_counted = None;
+                dispatcher.hands_out_from = Instant::now() + DEPUTY_KNOWN_WITHIN;
             }
             *shared.lock() = Some(dispatcher);
             tokio::select! {
@@ -100,6 +105,10 @@ pub(crate) fn run(node: Arc<Node>, services: &Services) -> impl Future<Output = 
             *shared.lock() = None;
         }
     }
+}
+
+fn leads(node: &Node) -> bool {
+    node.catalog.leader().as_ref() == Some(&node.config.me)
 }
 
 struct StopOnDrop(Shared);
@@ -116,8 +125,10 @@ async fn keep_time(shared: &Shared, node: &Node) {
         sleep(STEP).await;
         let now = Instant::now();
         if let Some(dispatcher) = &mut *shared.lock() {
-            let snapshot = node.catalog.latest();
-            dispatcher.count_sources(&snapshot, now);
+            let (leads, snapshot) = (leads(node), node.catalog.latest());
+            if leads {
+                dispatcher.count_sources(&snapshot, now);
+            }
             dispatcher.follow_members(node.catalog.members());
             dispatcher.deadlines.silent = node.catalog.unheard_nodes(2);
             dispatcher.falling_silent = node.catalog.unheard_nodes(1);
@@ -147,6 +158,7 @@ fn register(shared: &Shared, services: &Services) {
     answer(shared, services, Dispatcher::finish);
     answer(shared, services, Dispatcher::claim);
     answer(shared, services, Dispatcher::find_partners);
+    answer(shared, services, Dispatcher::are_in_hand);
     answer(shared, services, Dispatcher::overview);
     answer(shared, services, Dispatcher::pending);
     answer(shared, services, |it, report: Glimpsed<Report>, now| it.report(report.unpack(), now));
@@ -195,7 +207,7 @@ impl Dispatcher {
             discoverers: HashMap::new(),
             stale_files: StaleFiles::default(),
             health: snapshot.sources().map(|state| (state.source.id, (Health::default(), now))).collect(),
-            sources_counted: now,
+            sources_counted: Some(now),
             sources_counted_as_of: snapshot.seq(),
             nodes: HashMap::new(),
             threads: 0,
@@ -208,13 +220,13 @@ impl Dispatcher {
     }
 
     fn count_sources(&mut self, snapshot: &Snapshot, now: Instant) {
-        let added = || (Health::of_source_added(Some(now - self.sources_counted)), now);
+        let added = || (Health::of_source_added(self.sources_counted.map(|at| now - at)), now);
         if snapshot.seq() != self.sources_counted_as_of {
             for state in snapshot.sources() {
                 self.health.entry(state.source.id).or_insert_with(added);
             }
         }
-        (self.sources_counted, self.sources_counted_as_of) = (now, snapshot.seq());
+        (self.sources_counted, self.sources_counted_as_of) = (Some(now), snapshot.seq());
     }
 
     fn follow_members(&mut self, members: Arc<[Member]>) {
@@ -251,6 +263,9 @@ impl Dispatcher {
     fn hand_out(&mut self, now: Instant) {
         if now < self.hands_out_from {
             return;
+        }
+        if self.lease_queue.has_new_batch(now) {
+            self.put_least_busy_first(now);
         }
         // They have waited longer than any in the queue.
         if self.deadlines.held_by_silent(Lane::Fresh).is_some() {
@@ -309,9 +324,9 @@ impl Dispatcher {
             return;
         }
         // A node that asked only to fetch ahead may have fallen idle since.
-        let loads = self.deadlines.loads(lane);
+        let leases = self.deadlines.leases_by_holder(lane);
         let pass_on = |dispatcher: &mut Self, node: &NodeAddress, id| {
-            let has_room = loads.get(node).is_none_or(|load| load.leases < dispatcher.nodes[node].1);
+            let has_room = leases.get(node).is_none_or(|leases| *leases < dispatcher.nodes[node].1);
             let late = has_room.then(|| dispatcher.deadlines.pass_on(lane, node, id, now)).flatten();
             Continue(late.and_then(|(late, is_silent)| dispatcher.lease_queue.reissue(late, id, is_silent)))
         };
@@ -325,13 +340,19 @@ impl Dispatcher {
         Some(())
     }
 
+    fn are_in_hand(&mut self, AreInHand { source, keys }: AreInHand, now: Instant) -> Option<Vec<bool>> {
+        let is_on_time = |lease| self.deadlines.is_on_time(lease);
+        let is_in_hand = |key: String| self.lease_queue.is_in_hand(&(source, key.into()), is_on_time, now);
+        Some(keys.into_iter().map(is_in_hand).collect())
+    }
+
     fn find_partners(
         &mut self,
         FindPartners { lease, wanted, own }: FindPartners,
-        _: Instant,
+        now: Instant,
     ) -> Option<Vec<NodeAddress>> {
         let holder = self.deadlines.holder(lease).filter(|_| self.lease_queue.may_be_shared(lease))?;
-        let loads = self.deadlines.loads(Lane::Fresh);
+        let busy = self.deadlines.busy_for(|node| self.nodes.get(node).map_or(1, |it| it.1), now);
         let is_fit = |node: &&NodeAddress| {
             *node != holder
                 && !self.falling_silent.contains(*node)
@@ -339,23 +360,20 @@ impl Dispatcher {
         };
         let nodes = self.members.iter().filter(|member| member.cores > 0).map(|member| &member.address);
         let candidates = nodes.filter(is_fit).filter_map(|node| {
-            let work = loads.get(node).map_or(0, |load| load.work);
-            Some(Candidate { node, threads: self.nodes.get(node)?.1, work })
+            let busy_for = busy.get(node).copied().unwrap_or_default();
+            Some(Candidate { node, threads: self.nodes.get(node)?.1, busy_for })
         });
         let partners = partners::choose(wanted, own, candidates.collect());
         self.deadlines.note_partners(lease, partners.clone());
-        self.put_least_loaded_first();
         Some(partners)
     }
 
-    /// A batch gets all its node's idle threads, so a large file is quickest if others go elsewhere meanwhile. Otherwise
-    /// nodes take turns, which does better, since a load does not show how much of it is done already.
-    fn put_least_loaded_first(&mut self) {
-        let loads = self.deadlines.loads(Lane::Fresh);
-        let work_per_thread =
-            |waiter: &Waiter| Some(loads.get(&waiter.node)?.work / self.nodes.get(&waiter.node)?.1.max(1));
-        for waiters in &mut self.waiters[Lane::Fresh as usize] {
-            waiters.make_contiguous().sort_by_cached_key(work_per_thread);
+    /// A batch gets all its node's idle threads, so a large file is quickest if others go elsewhere meanwhile. Nodes that
+    /// are equally busy take turns.
+    fn put_least_busy_first(&mut self, now: Instant) {
+        for waiters in self.waiters[Lane::Fresh as usize].iter_mut().filter(|it| it.len() > 1) {
+            let busy = self.deadlines.busy_for(|node| self.nodes.get(node).map_or(1, |it| it.1), now);
+            waiters.make_contiguous().sort_by_cached_key(|waiter| busy.get(&waiter.node));
         }
     }
 
@@ -378,7 +396,7 @@ impl Dispatcher {
         let under_way = (now - std::mem::replace(&mut discoverer.answered, now)).saturating_sub(made_after);
         let before = match self.health.get(&watch.source) {
             Some((before, heard)) => before.ages.after(now - *heard),
-            None => Health::of_source_added(Some(now - self.sources_counted)).ages,
+            None => Health::of_source_added(self.sources_counted.map(|at| now - at)).ages,
         };
         health.ages = before.updated(health.ages.after(under_way));
         self.stale_files.hear_report(watch.source, &offers, health.files_pending);
@@ -403,7 +421,7 @@ impl Dispatcher {
         heartbeat.leases.into_iter().for_each(|lease| self.lease_queue.renew(lease));
         let sources =
             self.health.iter().map(|(&source, (health, heard))| (source, health.ages.after(now - *heard)));
-        Some(Lags { sources: sources.collect(), others_added_within: now - self.sources_counted })
+        Some(Lags { sources: sources.collect(), others_added_within: now - self.sources_counted? })
     }
 
     fn finish(&mut self, finish: Finish, now: Instant) -> Option<()> {
@@ -437,6 +455,7 @@ impl Dispatcher {
     }
 
     fn overview(&mut self, _: ShowOverview, now: Instant) -> Option<Overview> {
+        self.sources_counted?;
         let sources = self.health.iter().map(|(&source, (health, heard))| {
             let mut health = health.after(now - *heard);
             health.indexing_error = self.deadlines.complaint(source, now).or(health.indexing_error);
@@ -447,6 +466,7 @@ impl Dispatcher {
     }
 
     fn pending(&mut self, list: ListPending, _: Instant) -> Option<Vec<Task>> {
+        self.sources_counted?;
         let tasks = self.lease_queue.tasks_after(list.after.map(|(source, key)| (source, key.into())));
         Some(tasks.filter(|task| task.reason.redoes().is_none()).take(PENDING_PAGE).cloned().collect())
     }
@@ -462,8 +482,7 @@ mod tests {
     #[test]
     fn a_file_that_failed_on_a_free_node_goes_to_a_busy_one_and_stays_if_there_is_none() {
         for has_peer in [true, false] {
-            let config = Config::new("leader".into(), Arc::new(InMemory::new()), "s3://index".into());
-            let mut dispatcher = Dispatcher::new(&config, Environment::system(), &Snapshot::default());
+            let mut dispatcher = dispatcher();
             let want = |node: &str, idle| Want { node: node.into(), threads: 1, lane: Lane::Fresh, idle };
             let mut now = Instant::now();
             let mut busy = has_peer.then(|| dispatcher.wait(want("busy", false), now));
@@ -484,10 +503,69 @@ mod tests {
         }
     }
 
+    fn dispatcher() -> Dispatcher {
+        let config = Config::new("leader".into(), Arc::new(InMemory::new()), "s3://index".into());
+        Dispatcher::new(&config, Environment::system(), &Snapshot::default())
+    }
+
+    fn ask(dispatcher: &mut Dispatcher, node: &str, now: Instant) -> oneshot::Receiver<Lease> {
+        dispatcher.wait(Want { node: node.into(), threads: 1, lane: Lane::Fresh, idle: true }, now)
+    }
+
+    fn offer(dispatcher: &mut Dispatcher, key: &str, megabytes: u64) {
+        dispatcher.lease_queue.offer_after(example(1, key, megabytes << 20, Reason::Fresh), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_deputy_renews_leases_but_tells_of_the_lag_only_once_it_leads() {
+        let (mut deputy, now) = (Dispatcher { sources_counted: None, ..dispatcher() }, Instant::now());
+        offer(&mut deputy, "a", 1);
+        let lease = ask(&mut deputy, "node", now).try_recv().unwrap().id;
+        let heartbeat = || Heartbeat { node: "node".into(), leases: vec![lease] };
+        for _ in 0..20 {
+            assert!(deputy.heartbeat(heartbeat(), now).is_none());
+            deputy.tick(TICK, now, |_| true);
+        }
+        assert!(deputy.lease_queue.is_held(lease) && deputy.overview(ShowOverview, now).is_none());
+        assert!(deputy.pending(ListPending { after: None }, now).is_none());
+        deputy.count_sources(&Snapshot::default(), now);
+        assert!(deputy.heartbeat(heartbeat(), now).is_some());
+    }
+
+    #[test]
+    fn a_file_is_in_hand_only_while_its_lease_is_on_time_or_the_queue_moves() {
+        let (mut dispatcher, start) = (dispatcher(), Instant::now());
+        let in_hand = |dispatcher: &mut Dispatcher, seconds| {
+            let now = start + Duration::from_secs(seconds);
+            dispatcher.tick(TICK, now, |_| true);
+            let keys = ["a", "b", "unknown"].map(String::from).into();
+            dispatcher.are_in_hand(AreInHand { source: SourceId(1), keys }, now).unwrap()
+        };
+        ["a", "b"].into_iter().for_each(|key| offer(&mut dispatcher, key, 100));
+        assert_eq!(in_hand(&mut dispatcher, 0), [false; 3]);
+        ask(&mut dispatcher, "node", start).try_recv().unwrap();
+        assert_eq!(in_hand(&mut dispatcher, 1), [true, true, false]);
+        assert_eq!(in_hand(&mut dispatcher, 3), [true, false, false]);
+        assert_eq!(in_hand(&mut dispatcher, 6), [false; 3]);
+    }
+
+    #[test]
+    fn a_batch_goes_to_the_node_with_the_least_left_to_do_though_it_was_given_more() {
+        let (mut dispatcher, start) = (dispatcher(), Instant::now());
+        let now = start + Duration::from_secs(4);
+        for (node, megabytes, since) in [("nearly done", 200, start), ("just begun", 100, now)] {
+            offer(&mut dispatcher, node, megabytes);
+            ask(&mut dispatcher, node, since).try_recv().unwrap();
+        }
+        let mut asked = ["just begun", "nearly done"].map(|node| ask(&mut dispatcher, node, now));
+        offer(&mut dispatcher, "next", 100);
+        dispatcher.hand_out(now);
+        assert_eq!(asked.each_mut().map(|it| it.try_recv().is_ok()), [false, true]);
+    }
+
     #[test]
     fn while_the_others_have_a_backlog_a_hung_lease_is_reported_and_then_it_is_passed_on() {
-        let config = Config::new("leader".into(), Arc::new(InMemory::new()), "s3://index".into());
-        let mut dispatcher = Dispatcher::new(&config, Environment::system(), &Snapshot::default());
+        let mut dispatcher = dispatcher();
         let want = |node: &str| Want { node: node.into(), threads: 1, lane: Lane::Bulk, idle: true };
         for key in (0..10).map(|number| number.to_string()) {
             dispatcher.lease_queue.offer_after(example(1, &key, 1 << 30, Reason::Historical), Duration::ZERO);
@@ -506,8 +584,7 @@ mod tests {
 
     /// The longest that a file waits, when one lands each tick and the first node renews its leases but ends none.
     fn longest_wait_beside_a_hung_node(nodes: usize, threads: u64, is_shared: bool) -> Duration {
-        let config = Config::new("leader".into(), Arc::new(InMemory::new()), "s3://index".into());
-        let mut dispatcher = Dispatcher::new(&config, Environment::system(), &Snapshot::default());
+        let mut dispatcher = dispatcher();
         let member = |number| Member { address: format!("node{number}"), cores: threads as u32, zone: None };
         dispatcher.follow_members((0..nodes).map(member).collect());
         let (mut now, mut longest) = (Instant::now(), Duration::ZERO);

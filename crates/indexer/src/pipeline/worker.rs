@@ -30,7 +30,7 @@ use crate::{lag_relay, timeline};
 const HEARTBEAT: Duration = Duration::from_secs(1);
 const LEASE_PATIENCE: Duration = Want::WAIT.saturating_add(Duration::from_secs(3));
 const FINISH_PATIENCE: Duration = Duration::from_secs(5);
-const CLAIM_ATTEMPTS: u32 = 4;
+const CLAIM_PAUSE: Duration = Duration::from_millis(50);
 const DRAIN_PATIENCE: Duration = Duration::from_secs(10);
 /// Tiny files are bound by the store's latency, so each thread needs many of them on their way.
 const REQUESTS_PER_THREAD: usize = 128;
@@ -181,13 +181,13 @@ impl Worker {
                     lane,
                     idle: taken.jobs < threads && taken.work < work_max,
                 };
-                let leader = catalog.leader();
+                let dispatcher = self.node.dispatcher();
                 match self.node.ask_dispatcher(&want, LEASE_PATIENCE).await {
                     Some(Some(lease)) => {
                         let fresh = lease.files.iter().filter(|_| lane == Lane::Fresh);
                         let slot = workload.take(fresh.map(|file| file.task.work()).sum());
                         let claim = Claim { node: self.node.config.me.clone(), lane, lease };
-                        jobs.spawn(self.clone().run(claim, leader, tools.clone(), slot, teller.clone()));
+                        jobs.spawn(self.clone().run(claim, dispatcher, tools.clone(), slot, teller.clone()));
                     }
                     Some(None) => {}
                     None => sleep(RETRY_PAUSE).await,
@@ -202,7 +202,7 @@ impl Worker {
     async fn run(
         self: Arc<Self>,
         claim: Claim,
-        leader: Option<NodeAddress>,
+        dispatcher: Option<NodeAddress>,
         mut tools: Tools,
         slot: Slot,
         teller: Arc<Teller>,
@@ -219,7 +219,7 @@ impl Worker {
             // Another node is done with all of it sooner than this one with the rest.
             () = self.until_link_is_slow() => Vec::new(),
             outcomes = self.index(claim.lease.clone(), tools, slot) => outcomes,
-            () = self.tell_new_leaders(&claim, leader) => unreachable!(),
+            () = self.tell_new_dispatchers(&claim, dispatcher) => unreachable!(),
         };
         let is_done = |(key, outcome): (_, &Outcome)| (*outcome == Outcome::Done).then_some(key);
         timeline::reached("committed", keys().zip(&outcomes).filter_map(is_done));
@@ -243,16 +243,17 @@ impl Worker {
     }
 
     /// Or they would have its files indexed a second time, just when the cluster is behind.
-    async fn tell_new_leaders(&self, claim: &Claim, mut leader: Option<NodeAddress>) {
+    async fn tell_new_dispatchers(&self, claim: &Claim, mut told: Option<NodeAddress>) {
         loop {
-            self.node.leader_replaced(leader.as_ref()).await;
-            leader = self.node.catalog.leader();
-            // A node is known to lead a moment before it dispatches.
-            for _ in (0..CLAIM_ATTEMPTS).filter(|_| leader.is_some() && self.node.catalog.format() >= SIXTH) {
-                if self.node.ask_dispatcher(claim, HEARTBEAT).await.is_some() {
-                    break;
-                }
-                sleep(Claim::WAIT / CLAIM_ATTEMPTS).await;
+            self.node.dispatcher_replaced(told.as_ref()).await;
+            let dispatcher = self.node.dispatcher();
+            // Others may turn to a node a moment before it dispatches.
+            if self.node.catalog.format() < SIXTH
+                || self.node.ask_dispatcher(claim, HEARTBEAT).await.is_some()
+            {
+                told = dispatcher;
+            } else {
+                sleep(CLAIM_PAUSE).await;
             }
         }
     }

@@ -64,6 +64,41 @@ fn a_file_alerts_within_ten_seconds_when_any_node_is_killed_paused_or_cut_off() 
     assert!(all.iter().all(|waits| longest(waits) < SECOND * 10));
 }
 
+#[test]
+fn files_are_fetched_while_a_silent_leader_is_yet_to_be_replaced() {
+    for seed in seeds(3) {
+        simulate(async {
+            let cluster =
+                Cluster::start(seed, 4, Vec::from_iter((0..12).map(|_| Bucket::empty())), |_| {}).await;
+            let links_to_logs = || cluster.nodes.iter().flat_map(|node| &node.links[1..]);
+            let bytes_fetched = || links_to_logs().map(|link| link.take_traffic().bytes_read).sum::<u64>();
+            cluster.land_for(8).await;
+            cluster.waits(Instant::now()).await;
+            cluster.nodes[0].process.set(Status::Paused);
+            bytes_fetched();
+            for bucket in 0..12 {
+                cluster.land(bucket, "file-a").await;
+            }
+            // Any later, a discoverer would fetch them for its notes.
+            sleep(SECOND * 2).await;
+            assert!(bytes_fetched() > 0 && !cluster.nodes[1..].iter().any(|node| node.catalog.is_leader()));
+        });
+    }
+}
+
+/// Nodes that turned to a deputy between any two heartbeats would finish no exchange with the leader.
+#[test]
+fn files_alert_while_every_round_trip_takes_most_of_a_second() {
+    simulate(async {
+        let cluster = Cluster::start(1, 4, Vec::from_iter((0..12).map(|_| Bucket::empty())), |_| {}).await;
+        cluster.land_for(3).await;
+        cluster.network.set_delay(Duration::from_millis(450));
+        let since = Instant::now();
+        cluster.land_for(20).await;
+        assert_eq!(cluster.waits(since).await.0.len(), 200);
+    });
+}
+
 /// Of the files that land in the 10 s after the store is back, with `outage` before that.
 fn waits_after(what: &str, outage: &[(Faults, u64)]) -> Samples {
     let run = async |seed| {

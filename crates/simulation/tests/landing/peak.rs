@@ -133,9 +133,9 @@ fn p99(what: &str, victim: Victim, fault: Fault) -> Duration {
     alerts.0[alerts.0.len() * 99 / 100]
 }
 
-fn check_whichever_follower_it_befalls(what: &str, fault: Fault) {
-    let all = [Victim::Deliverer, Victim::Busiest].map(|victim| p99(what, victim, fault));
-    assert!(all.iter().all(|p99| p99.as_secs_f64() < 10.0 * LEEWAY), "{all:?}");
+fn check_whichever_node_it_befalls(what: &str, fault: Fault) {
+    let all = [Victim::Leader, Victim::Deliverer, Victim::Busiest].map(|victim| p99(what, victim, fault));
+    assert!(all.iter().all(|p99| p99.as_secs_f64() < 8.0 * LEEWAY), "{all:?}");
 }
 
 #[test]
@@ -144,35 +144,26 @@ fn alerts_take_about_five_seconds_without_a_fault() {
 }
 
 #[test]
-fn alerts_take_about_ten_seconds_when_a_follower_is_killed() {
-    check_whichever_follower_it_befalls("killed", kill);
+fn alerts_take_about_eight_seconds_when_any_node_is_killed() {
+    check_whichever_node_it_befalls("killed", kill);
 }
 
 #[test]
-fn alerts_take_about_ten_seconds_when_a_follower_is_paused() {
-    check_whichever_follower_it_befalls("paused", pause);
+fn alerts_take_about_eight_seconds_when_any_node_is_paused() {
+    check_whichever_node_it_befalls("paused", pause);
 }
 
 #[test]
-fn alerts_take_about_ten_seconds_when_a_follower_has_a_slow_link() {
-    check_whichever_follower_it_befalls("slow link", slow_link);
+fn alerts_take_about_eight_seconds_when_any_node_has_a_slow_link() {
+    check_whichever_node_it_befalls("slow link", slow_link);
 }
 
 #[test]
-fn alerts_take_about_ten_seconds_when_a_follower_is_cut_off() {
-    check_whichever_follower_it_befalls("cut off", cut_off);
+fn alerts_take_about_eight_seconds_when_any_node_is_cut_off() {
+    check_whichever_node_it_befalls("cut off", cut_off);
 }
 
-#[test]
-#[ignore = "known issue: journal/alerts-at-the-peak.md"]
-fn known_issue_alerts_take_about_ten_seconds_when_the_fault_is_the_leaders() {
-    let faults: [(_, Fault); 4] =
-        [("killed", kill), ("paused", pause), ("slow link", slow_link), ("cut off", cut_off)];
-    let all = faults.map(|(what, fault)| p99(what, Victim::Leader, fault));
-    assert!(all.iter().all(|p99| p99.as_secs_f64() < 10.0 * LEEWAY), "{all:?}");
-}
-
-/// It prints the p99, which misses the target of 10 s by far.
+/// It prints the p99, which misses the target of 8 s.
 #[test]
 fn hunts_stay_quick_and_every_file_alerts_when_the_leaders_zone_goes_silent() {
     assert!(p99("silent zone", Victim::Leader, silence_zone) < SECOND * 30);

@@ -5,9 +5,11 @@ use std::collections::HashMap;
 use std::iter::{repeat, repeat_n};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
+use spoor_catalog::SIXTH;
 use spoor_model::{FileId, FileRef, SourceId};
 use spoor_net::Services;
 use spoor_store::ReadError;
@@ -15,10 +17,12 @@ use tokio::task::spawn_blocking;
 
 use super::{Reconciler, text};
 use crate::discovery::page::ListedFile;
+use crate::discovery::pending::Risk;
 use crate::glimpse::{Glimpse, OBJECT_BYTES_MAX};
 use crate::node::Node;
 use crate::object_bytes::Object;
 use crate::pipeline::{FirstLook, Known, Sighted, old_end};
+use crate::protocol::AreInHand;
 use crate::task::{Reason, Task};
 use crate::views::serve_view;
 
@@ -31,6 +35,11 @@ const OLD_BYTES_PER_PAGE: u64 = 64 << 20;
 /// Another node must answer in time.
 const NEW_BYTES_ELSEWHERE: u64 = 128 << 20;
 const OBJECTS_AT_ONCE: usize = 8;
+const OBJECTS_PER_ROUND: usize = 32;
+/// The first version of a log that will grow is seldom larger, and such objects hold few of all bytes.
+const CHEAP_OBJECT_BYTES: u64 = 256 << 10;
+/// Long enough for a deputy to take over.
+const DISPATCHER_PATIENCE: Duration = Duration::from_millis(1_500);
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Depth {
@@ -86,8 +95,16 @@ fn note(task: &mut Task, look: FirstLook) {
 }
 
 impl Reconciler {
+    pub async fn look_at_some_objects(&self, risk: Risk, mut tasks: Vec<Task>) -> Vec<Task> {
+        if risk == Risk::HeldUp {
+            tasks = self.not_in_hand(tasks).await;
+        }
+        tasks.truncate(OBJECTS_PER_ROUND);
+        self.look_at_objects(tasks).await
+    }
+
     /// Leaves out those that are worth another try. Reads that hang are for the indexers to report.
-    pub async fn look_at_objects(&self, tasks: Vec<Task>) -> Vec<Task> {
+    pub(super) async fn look_at_objects(&self, tasks: Vec<Task>) -> Vec<Task> {
         let look = |mut task: Task| async move {
             if task.version.size <= OBJECT_BYTES_MAX {
                 let scheduler = &self.node.config.scheduler;
@@ -105,6 +122,20 @@ impl Reconciler {
             .filter_map(std::future::ready)
             .collect()
             .await
+    }
+
+    /// A job notes what it has fetched and cannot commit. To fetch that here too would take cores from indexing
+    /// just when it is behind, so that yet more objects would be held up.
+    async fn not_in_hand(&self, mut tasks: Vec<Task>) -> Vec<Task> {
+        let is_dear = |task: &Task| task.version.size > CHEAP_OBJECT_BYTES;
+        let keys = Vec::from_iter(tasks.iter().filter(|task| is_dear(task)).map(|task| task.key.to_string()));
+        if !keys.is_empty() && self.node.catalog.format() >= SIXTH {
+            let answer =
+                self.node.insist(&AreInHand { source: self.source.id, keys }, DISPATCHER_PATIENCE).await;
+            let mut in_hand = answer.into_iter().flatten();
+            tasks.retain(|task| !is_dear(task) || in_hand.next() != Some(true));
+        }
+        tasks
     }
 
     pub(super) async fn newly_hidden(&self, mut files: Vec<ListedFile>) -> Result<Vec<Task>, String> {
