@@ -58,7 +58,7 @@ So each entry is filed under its rarest keys, and a block's keys are looked up: 
 
 ## Measured
 
-[`measure.py`](../experiments/watched-lists/README.md) makes a CSV feed of five columns, 315 MB for 5 million rows. These are release builds at a load of 50 to 110, one run each unless several are given.
+[`measure.py`](../experiments/watched-lists/README.md) makes a CSV feed of five columns, 315 MB for 5 million rows. The first table is of an earlier reader of feeds, at a load of 50 to 110. All are release builds, one run each unless several are given.
 The node has `--cores 4` and takes 57 MB without lists.
 
 | | 500,000 entries | 5 million |
@@ -74,6 +74,21 @@ So a whole feed of 5 million misses both 10 s and 500 MB while it is compared. R
 The last row is of two nodes at the same time. One after the other, the same comparison gave 6 and 44%, and 14% under all Sigma rules, which mostly measures the machine's other work.
 A profile had 3% in the filter and 13% in binary searches of the parts' tables. Each table has since got a directory. In a debug build the searches then took 2%; the row was not measured again.
 
+Feeds are now read by the sweep's reader, which accounts for every cell. Again with 5 million entries, on a machine at a load of 180 to 970, so that only CPU time and memory say much:
+
+| | CPU | Peak memory, afterwards |
+|---|--:|--:|
+| No list | | 80 MB |
+| The first add | 230 s | 420, 400 MB |
+| The whole feed again | 200 s | 757, 464 MB |
+| One entry appended, which alerted after 1.1 s | 0.8 s | 557, 499 MB |
+| Indexing 3 GB with no rules, with the list and without, on two nodes at once | 56 and 51, 51 and 44, 47 and 41 s: 9 to 15% more | 940 to 990, and 700 MB at the peak |
+
+Reading takes 40 µs a row, nearly three quarters of it in the sweep's reader, where no function has more than 7%. So a whole feed of this size is live only after about a minute on four cores.
+Rows that have not changed could be known by a hash of their text and skipped; that was not tried.
+
+A hunt of 98,800 networks in 231 MB of flow logs took 7 s of CPU, and `list()` 4. Its 13,129 alerts stood for exactly the 16,293 matches that a sweep counts.
+
 With 300,000 entries a node stayed at 240 MB after the add, and at 96 with `MIMALLOC_PURGE_DELAY=0`. So a large update now has threads of its own, and ends by asking the allocator to give memory back.
 Larger pages, with like entries sorted together, took an entry from 70 bytes to 51.
 
@@ -86,6 +101,13 @@ Hunts ran on the lab's scaled-down year, with three nodes of 4 cores:
 | 100,000, and 1,103 planted values with 15,000 lines. Each had exactly its count | 38 s | 79,000 |
 
 That index is small enough to be read whole, so this does not show the cost of a true year. [Sizing](../docs/sizing.md) has 50 requests for each indicator, which makes $2 for 100,000, twice the target.
+
+## Indicators and keys
+
+At first every form used all of a list's entries. `user in list(staff)` then excused a manager who was named in another column, and `lookup` missed rows that `list()` found.
+Now a row has indicators, which are looked for anywhere, and one key, which a field must equal. [One table](../docs/lists.md#what-each-form-matches) says which form uses which.
+
+An entry used to carry its whole row, so one wide row with many indicators took memory by their product. A row is now cut to what its entries can afford.
 
 ## Checks
 
