@@ -18,6 +18,9 @@ from typing import Any
 Answer = tuple[list[tuple[str, str, int]], dict[str, Any]]
 
 up, server, query, width, rounds = sys.argv[1], sys.argv[2], sys.argv[3], int(sys.argv[4]), int(sys.argv[5])
+headers = {"content-type": "application/json"}
+if token := os.environ.get("SPOOR_TOKEN"):
+    headers["authorization"] = f"Bearer {token}"
 random.seed(1)
 
 
@@ -51,9 +54,7 @@ def hunt(hedging: bool, faults: bool) -> Answer:
     harm = threading.Timer(0.05, strike, (victims[:killed], victims[killed:]))
     body = json.dumps({"query": query, "tuning": {"workers": width, "hedging": hedging}}).encode()
     harm.start()
-    reply = urllib.request.urlopen(
-        urllib.request.Request(server + "/api/v1/search", body, {"content-type": "application/json"})
-    )
+    reply = urllib.request.urlopen(urllib.request.Request(server + "/api/v1/search", body, headers))
     events = [json.loads(line) for line in reply]
     harm.join()
     time.sleep(1)
