@@ -3,6 +3,7 @@
 usage: width.py PID_OF_SPOOR_UP SERVER QUERY WORKERS ROUNDS
 """
 
+import contextlib
 import json
 import os
 import random
@@ -13,6 +14,7 @@ import sys
 import threading
 import time
 import urllib.request
+from pathlib import Path
 from typing import Any
 
 Answer = tuple[list[tuple[str, str, int]], dict[str, Any]]
@@ -21,6 +23,7 @@ up, server, query, width, rounds = sys.argv[1], sys.argv[2], sys.argv[3], int(sy
 headers = {"content-type": "application/json"}
 if token := os.environ.get("SPOOR_TOKEN"):
     headers["authorization"] = f"Bearer {token}"
+KEYS = ("elapsed_seconds", "workers", "hedges", "retries", "store_requests")
 random.seed(1)
 
 
@@ -30,15 +33,24 @@ def children(parents: list[str]) -> list[str]:
     ).stdout.split()
 
 
-def send(pids: list[str], number: int) -> None:
+def handles(pids: list[str]) -> list[int]:
+    """Workers come and go by the thousand, so a process ID may be another's by the time that it is signalled."""
+    opened = []
     for pid in pids:
-        try:
-            os.kill(int(pid), number)
-        except ProcessLookupError:
-            pass
+        with contextlib.suppress(ProcessLookupError, FileNotFoundError):
+            handle = os.pidfd_open(int(pid))
+            parent = Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1].split()[1]
+            opened += [handle] if parent in nodes else []
+    return opened
 
 
-def strike(killed: list[str], paused: list[str]) -> None:
+def send(victims: list[int], number: int) -> None:
+    for victim in victims:
+        with contextlib.suppress(ProcessLookupError):
+            signal.pidfd_send_signal(victim, number)
+
+
+def strike(killed: list[int], paused: list[int]) -> None:
     send(killed, signal.SIGKILL)
     send(paused, signal.SIGSTOP)
 
@@ -48,20 +60,29 @@ def statistic(runs: list[Answer], key: str) -> list[float]:
 
 
 def hunt(hedging: bool, faults: bool) -> Answer:
-    workers = children(children([up]))
+    workers = children(nodes)
     killed, paused = (len(workers) * n // 1000 if faults else 0 for n in (5, 20))
-    victims = random.sample(workers, killed + paused)
+    victims = handles(random.sample(workers, killed + paused))
     harm = threading.Timer(0.05, strike, (victims[:killed], victims[killed:]))
     body = json.dumps({"query": query, "tuning": {"workers": width, "hedging": hedging}}).encode()
     harm.start()
     reply = urllib.request.urlopen(urllib.request.Request(server + "/api/v1/search", body, headers))
     events = [json.loads(line) for line in reply]
     harm.join()
+    print(
+        f"{len(workers)} processes before; faults {faults}:",
+        events[-1]["status"],
+        {key: events[-1]["stats"][key] for key in KEYS},
+        file=sys.stderr,
+    )
     time.sleep(1)
     send(victims[killed:], signal.SIGCONT)
+    for victim in victims:
+        os.close(victim)
     return [(e["source"], e["file"], e["record"]) for e in events if e["type"] == "line"], events[-1]
 
 
+nodes = children([up])
 warm_ups = [hunt(True, False) for _ in range(3)]
 expected = warm_ups[0][0]
 cases = {"healthy": (True, False), "faults, hedged": (True, True)}
@@ -71,10 +92,7 @@ for _ in range(rounds):
         results[name].append(hunt(*case))
 results["faults, not hedged"] = [hunt(False, True)]
 for name, runs in results.items():
-    medians = {
-        key: round(statistics.median(statistic(runs, key)), 2)
-        for key in ("elapsed_seconds", "workers", "hedges", "retries", "store_requests")
-    }
+    medians = {key: round(statistics.median(statistic(runs, key)), 2) for key in KEYS}
     print(
         name,
         f"exact {sum(lines == expected for lines, _ in runs)}/{len(runs)}",
