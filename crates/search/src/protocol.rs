@@ -56,7 +56,7 @@ pub struct Terms {
     pub lane: Lane,
     pub hedging: bool,
     /// In a query that asks for a number of workers: names the slices that start together. Each of them gets
-    /// a process of its own, however small it is and however soon another is done.
+    /// a process of its own, however small it is and however soon another is done, while its node has slots.
     pub wave: Option<u64>,
     /// A probe leaves older blocks unread, since lookups that have yet to start may find newer ones.
     pub read_down_to: Option<Timestamp>,

@@ -39,6 +39,8 @@ pub struct Pool {
     memory_bytes: usize,
     /// What the smallest slice in a process counts as.
     least_requests: usize,
+    /// Of one lane, beyond which even the slices of a wave share processes.
+    most_workers: usize,
     /// Longer than any parent waits for a silent worker, unless its hedge is stuck in the queue.
     pub(super) longest_silence: Duration,
     right_of_way: Mutex<RightOfWay>,
@@ -129,6 +131,7 @@ impl Pool {
             memory: Line::new((config.memory_bytes >> 20).max(1)),
             memory_bytes: config.memory_bytes,
             least_requests: config.hunt_requests_per_core.div_ceil(config.hunt_workers_per_core),
+            most_workers: config.hunt_workers_per_core * cores,
             longest_silence: config.patience * 2,
             right_of_way: Mutex::new(RightOfWay::new(cores, background_workers)),
             giving_way: GivingWay::start(),
@@ -197,7 +200,9 @@ impl Pool {
         let (order, idle, mut spent) =
             (Order::Run(task.with_sources_in_job().into(), window), &self.lane(lane).idle, Stats::default());
         loop {
-            let mut worker = match idle.take(wave) {
+            // A wave's finished workers hold no slot, so nothing else would bound them.
+            let has_room = idle.len() + self.lane(lane).line.slots.holders() <= self.most_workers;
+            let mut worker = match idle.take(wave.filter(|_| has_room)) {
                 Some(worker) => worker,
                 None => self.launch(lane).await.map_err(|error| format!("cannot start a worker: {error}"))?,
             };

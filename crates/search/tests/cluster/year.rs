@@ -71,6 +71,18 @@ async fn a_burst_of_forty_hunts_a_second_stays_quick_while_nodes_fail() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_width_starts_no_more_processes_than_a_node_has_slots_for() {
+    let mut rig = Rig::new(1).await;
+    rig.publish((0..10).map(|n| (0..80).map(|f| file(n * 80 + f, 2, 0..1000)).collect()).collect()).await;
+    let tuning = Tuning { workers: Some(400), hedging: false, ..Tuning::default() };
+    let answer = rig.search(SearchRequest { tuning, ..request(BUSY) }).await;
+    answer.assert_exact(&scan(&rig.entries, |entry| entry.address == BUSY));
+    // Two cores have 64 in each lane of hunts.
+    let started = rig.nodes[0].searcher.metrics().workers_started;
+    assert!((64..=2 * 64).contains(&started), "{started}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_hunt_that_asks_for_a_width_gets_a_worker_for_every_slice() {
     let mut rig = Rig::new(16).await;
     rig.publish((0..100).map(|n| (0..8).map(|f| file(n * 8 + f, 2, 0..1000)).collect()).collect()).await;
