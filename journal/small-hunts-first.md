@@ -52,6 +52,9 @@ The least rate also takes the first column of the table above to 0.30; 0.72, and
 **The aim was twice the wait alone. It is met at the median from a limit of 500, and missed in the tail and at 100.** A refused read costs a round trip, and at 100
 the reads need 0.2 s of the whole limit once a large hunt has used up the burst. Only leaving part of the limit unused would avoid both.
 
+Trying a refused read again with no pause left the longest waits at 0.26, 0.21 and 0.18 s, for the table's last three columns. Sending two or three copies of each further try made them 0.69, 0.56 and 0.23, or 0.40, 0.30 and 0.18,
+since more refusals cut the small hunts' rate. Neither was kept.
+
 ## At the connections
 
 A pool has no limit on its connections, but opens only 32 at a time, so a burst queues. It now uses the same order, and the catalog's requests and all writes go first.

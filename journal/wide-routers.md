@@ -110,5 +110,19 @@ A key of their own would not meet it either: one UUID in 43 starts with eight de
 - **A short key can lie in one object and be asked for in the next**, since its tail moves the position. The first version kept only keys within its object. It was found by reading, as it befalls about one key in 2^29.
 - **We took 6 bytes of a table for a key.** Rare keys take under 5, which made fingerprints a bit too short. A test of false names showed it.
 - **The tail remains, though thinner.** An absent term meets the fingerprint of a short ID once in 2^16 hunts at 110 PB, and once in 2^13 at 11 PB (calculated), and then probes all of that ID's members.
-- One damaged page drops a whole router, now of thousands of members. Building only its object again would be 100,000 times less work.
-- A hunt whose time range or sources leave out some of a router's members still walks that router's members.
+  On 35,150 segments that were indexed in two minutes, the dearest of about 800 absent hunts took 33 to 165 requests. A least width of 36 bits would remove the tail there, but only because such members are tiny: at true size all
+  are wider already. Moving terms off the positions of short IDs would remove the true-size case, and was not built.
+
+## Mending
+
+One damaged page used to drop its router. At the large estate every hunt would then probe 6,000 members, for the hours of a build from their keys.
+
+| Option | Verdict |
+|---|---|
+| Leave a hole that names all members | Nothing is read, but every merge must carry the holes on, for ever |
+| Parity across objects | Not built. It costs bytes and a second pass in every build |
+| **Build the one object again, from the members** | Built. Its terms are one short read of each member. Networks are hashed, so all their tables are read, but only one share is kept |
+
+The register lists the damaged objects, and until they are mended only their keys name every member: one hunt in 262,144 for the largest router. A sweep loses only those of its indicators.
+The router keeps its name and its members' numbers. A member that is gone by then has no keys in the new object, and a cursor's snapshot may still hold it, so it ceases to be a member.
+A merge that meets damage still starts again once that is mended. Nothing here was measured at true size.
