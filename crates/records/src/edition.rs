@@ -216,7 +216,7 @@ changes! {
         NamedMicrosoftProperties => [Words(&[MICROSOFTS_LISTS, &["name"]])],
         NamedPorts => [
             Words(&[&["ip", "ip6", "ipv4", "ipv6"], &["flags"], &["seq", "ack"], &["length"]]),
-            Missing("a host before a named port, in tcpdump's output without any TCP"),
+            Missing("a host before a named port, in tcpdump's output with no `seq` or `ack`"),
         ],
         Route53 => [Words(&[ROUTE_53_OUTCOMES])],
         SpacedBytes => [Missing("a hash with spaces between its bytes")],
