@@ -271,7 +271,10 @@ async fn both_parts_of_a_split_source_are_counted_as_a_scan_counts_them() {
         let ids = HashMap::from_iter(given.iter().map(|it| (it.file.id, FileId(it.file.id.0 ^ 2))));
         let source = SourceId(7);
         let extract = extract_files(&bucket.reader, &meta, (source, &ids), &bucket.environment, 2).await;
-        let extract = extract.unwrap().unwrap();
+        let Some(extract) = extract.unwrap() else {
+            assert!(given.is_empty());
+            continue;
+        };
         for LogFile { file, .. } in &mut given {
             *file = Arc::new(FileRef { id: ids[&file.id], source, ..FileRef::clone(file) });
         }
