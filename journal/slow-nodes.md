@@ -41,6 +41,26 @@ Three nodes took ten hunts a second and a burst of 40, with each fault of `spoor
 **Those waits are the load balancer's.** The lab's takes 2 to 3 s to drop a silent node, and until then sends it its share of the hunts, which no other node hears of. After that no small hunt was slow.
 On twelve nodes that is two or three hunts, or six with a burst, so a run of 2,000 keeps its p99. Hunts of 1,000 lines took up to 3.4 s, of which their slices spent about 70% waiting for a core.
 
+In a rolling restart (`--fault restart`) each node was back 4.7 to 5.5 s after its signal, and no hunt failed. Most of that is the wait for four checks of `/readyz`, through which it answers.
+It waits 15 s for a balancer that has checked fewer than four times. Slices that took over 0.5 s again spent 70 to 80% of it waiting for a core.
+
+## A node that answers pings, but reads slowly
+
+**This misses the 1.4 s, and has not been fixed.** The figures are the slowest of 48 hunts in `peak.rs`, with these `Faults` on one node's `worker_store`. Any one node that falls silent, a keeper or not, costs at most 0.41 s there.
+
+| Its reads, with S3's latency | Others coordinate | It coordinates a third |
+|---|--:|--:|
+| Sound | 0.42 | 0.44 |
+| Each takes 0.1 s more | 0.56 | 0.93 |
+| 0.25 s more | 0.72 | **1.73** |
+| 0.6 s more | 0.56 | 0.72 |
+| 30% take 1 s more | 0.85 | **1.92** |
+| One every 30 ms | 1.06 | 1.02 |
+| One every 100 ms | **2.95** | **3.00** |
+
+The worst node is the one that is just quick enough. A slice counts as stalled after 0.3 s without progress, and only stalls make a node avoided. One that crawls is hedged only once two thirds of its kind have finished, and its node is not blamed.
+That is from reading the rules, not from a trace. The next thing to try is to count a slice that a hedge has overtaken against its node.
+
 ## Left out
 
 - The same patch had one rule of hedging in place of ours. It would lose the rule that a hedge which only repeats the first reads does not renew the patience, which ended a hang.
