@@ -109,18 +109,26 @@ impl Fetcher {
         mut visit: impl FnMut(usize, Bytes) -> Result<(), Malformed>,
     ) -> Result<(), SegmentError> {
         let requests = coalesce(extents);
+        if requests.is_empty() {
+            return Ok(());
+        }
+        let mut visit_members = |(request, members): &(Extent, Range<usize>), bytes: Bytes| {
+            members.clone().try_for_each(|index| {
+                let member = bytes.slice_ref(request.cut(&bytes, &extents[index]));
+                visit(index, member).map_err(|malformed| self.distrust(request, malformed))
+            })
+        };
+        // As for nearly every hunted line. A set of futures would cost more than decoding its row.
+        if let [only] = &requests[..] {
+            return visit_members(only, self.read(&only.0).await?);
+        }
         let largest = requests.iter().map(|(request, _)| request.len()).max().unwrap_or(0);
         let in_flight = ((BYTES_IN_FLIGHT / largest.max(1)) as usize).clamp(1, REQUESTS_IN_FLIGHT);
         let mut replies = stream::iter(requests)
-            .map(|(request, members)| async move {
-                self.read(&request).await.map(|bytes| (request, members, bytes))
-            })
+            .map(|request| async move { self.read(&request.0).await.map(|bytes| (request, bytes)) })
             .buffer_unordered(in_flight);
-        while let Some((request, members, bytes)) = replies.try_next().await? {
-            for index in members {
-                let member = bytes.slice_ref(request.cut(&bytes, &extents[index]));
-                visit(index, member).map_err(|malformed| self.distrust(&request, malformed))?;
-            }
+        while let Some((request, bytes)) = replies.try_next().await? {
+            visit_members(&request, bytes)?;
         }
         Ok(())
     }

@@ -8,12 +8,14 @@ use std::time::Duration;
 use object_store::client::HttpClient;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
+use rustls::client::WebPkiServerVerifier;
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{CipherSuite, ClientConfig, RootCertStore};
 
 use super::Refusal;
+use super::chains::KnownChains;
 use super::renewed::Renewed;
 
 pub(super) const AGENT: &str = concat!("spoor/", env!("CARGO_PKG_VERSION"));
@@ -63,8 +65,15 @@ pub(super) fn tls(roots: RootCertStore) -> ClientConfig {
     let mut crypto = aws_lc_rs::default_provider();
     // Processors have instructions for SHA-256, and none for the SHA-384 of the usual first choice.
     crypto.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
-    let builder = ClientConfig::builder_with_provider(Arc::new(crypto)).with_safe_default_protocol_versions();
-    builder.expect("the defaults agree").with_root_certificates(roots).with_no_client_auth()
+    let (crypto, roots) = (Arc::new(crypto), Arc::new(roots));
+    let builder = ClientConfig::builder_with_provider(crypto.clone()).with_safe_default_protocol_versions();
+    let mut config =
+        builder.expect("the defaults agree").with_root_certificates(roots.clone()).with_no_client_auth();
+    // With no roots there is none, and nothing would pass.
+    if let Ok(verifier) = WebPkiServerVerifier::builder_with_provider(roots, crypto).build() {
+        config.dangerous().set_certificate_verifier(Arc::new(KnownChains::new(verifier)));
+    }
+    config
 }
 
 /// For requests that carry credentials, so it follows no redirect. It obeys the usual proxy variables.

@@ -6,6 +6,7 @@
 
 mod access_point;
 mod broker;
+mod chains;
 mod classes;
 mod client;
 mod cloud;
