@@ -538,13 +538,14 @@ fn threads_and_buckets_take_over_each_others_connections_but_none_that_has_close
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let cloud = cloud_at(&format!("http://{}", listener.local_addr().unwrap()));
     // It has one connection at a time, so a read on any other would never end.
-    let serve = |reads| {
+    let serve = |listener: std::net::TcpListener, reads| {
         let mut stream = std::io::BufReader::new(listener.accept().unwrap().0);
         for _ in 0..reads {
             (&mut stream).lines().find(|line| line.as_ref().unwrap().is_empty());
             let head = format!("HTTP/1.1 206 X\r\n{OBJECT}Content-Range: bytes 0-0/1\r\nContent-Length: 1");
             write!(stream.get_mut(), "{head}\r\n\r\na").unwrap();
         }
+        stream
     };
     // Each runtime stands still while the other reads.
     let node = spoor_store::Pools::default();
@@ -559,9 +560,10 @@ fn threads_and_buckets_take_over_each_others_connections_but_none_that_has_close
         }
     });
     for reads in [[&first, &second, &first], [&second, &first, &second]] {
-        std::thread::scope(|scope| {
-            scope.spawn(|| serve(reads.len()));
-            reads.iter().for_each(|read| read());
-        });
+        let (listener, count) = (listener.try_clone().unwrap(), reads.len());
+        let server = std::thread::spawn(move || serve(listener, count));
+        reads.iter().for_each(|read| read());
+        // Closed only now, when no runtime looks.
+        drop(server.join());
     }
 }
