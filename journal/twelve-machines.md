@@ -50,3 +50,5 @@ Five nodes on one machine take all of Harborline's hunts on 20 cores, so there a
 3. What do a killed, paused or slowed machine and a leader that is cut off cost on real links?
 
 Twelve nodes of four cores are the size that the targets name. Each has the store's gateway on four further cores, with a copy of the year's logs, since the links between these machines are far narrower than those to S3.
+
+The table raised a fourth: what do the priorities of threads, the number of slices, ready connections and the hedges each gain there? Uneven machines and shares of 48 threads do not show on one.
