@@ -36,7 +36,7 @@ impl Lane {
 
     /// Fresh files are indexed at 5. A core runs four background workers, which together must weigh less than that.
     pub fn niceness(self) -> i32 {
-        [0, 4, 15][self as usize]
+        [0, 2, 15][self as usize]
     }
 }
 

@@ -7,13 +7,14 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, SinkExt, StreamExt};
-use rustix::process::{Pid, Resource, Rlimit, getrlimit, setpriority_process, setrlimit};
+use rustix::process::{Pid, Resource, Rlimit, getpid, getpriority_process, getrlimit, setrlimit};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::process::{Child, Command};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
+use super::priority::lower_priority;
 use crate::protocol::Lane;
 
 const LARGEST_FRAME_BYTES: usize = 1 << 30;
@@ -77,11 +78,8 @@ impl Launcher for WorkerCommand {
             tokio::spawn(
                 spoor_store::Cloud::of_this_process().lend(tokio::net::UnixStream::from_std(lender)?),
             );
-            if lane != Lane::Quick
-                && let Some(pid) = child.id().and_then(|id| Pid::from_raw(id as i32))
-            {
-                // Refused only if the node is nicer still, which serves the purpose.
-                _ = setpriority_process(Some(pid), lane.niceness());
+            if let Some(pid) = child.id().and_then(|id| Pid::from_raw(id as i32)) {
+                lower_priority(pid, lane, getpriority_process(Some(getpid()))?);
             }
             ours.set_nonblocking(true)?;
             Ok(Launched {

@@ -10,6 +10,7 @@ mod launch;
 mod lookup;
 mod misreadings;
 mod pool;
+mod priority;
 mod resident;
 mod serve;
 mod sift;
