@@ -46,6 +46,7 @@ so a store that is steadily slow makes none so, and a keeper that hangs makes al
 | One keeper's reads hang | 30; 268; 0.29 | 0; 295; 0.33 |
 | Two keepers' | 78; 280; 0.29 | 0; 385; 0.34 |
 
+A keeper behind a narrow link also keeps ending builds, and held a hunt for 1.01 s. So any build is overdue after 600 ms, which came after the table and makes four keepers build each filter in a store that slow.
 A store that turns slow all at once looks like a hang until its first reply, so for that long up to four keepers build each filter. Stopping at one stand-in would spare that, but two hung keepers would then cost every hunt 3 s.
 
 ## What still grows

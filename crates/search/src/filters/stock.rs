@@ -26,6 +26,8 @@ const LONG_BUILDS_AT_ONCE: usize = 32;
 const QUICK_READ_BYTES: u64 = 2 << 20;
 /// For each such share of a build. One that takes this much longer than the builds before it may hang.
 pub const QUICK_BUILD: Duration = Duration::from_millis(250);
+/// Behind a narrow link builds keep ending too, and only asking another keeper tells that from a slow store.
+const SLOWEST_BUILD: Duration = Duration::from_millis(600);
 /// Hunts that began just before a merge still ask about its inputs.
 const LINGER: Duration = Duration::from_secs(1);
 
@@ -84,7 +86,7 @@ impl<F> Stock<F> {
         self.entries.get(&id).is_some_and(|it| it.is_quick() && matches!(it.state, State::Building { .. }))
     }
 
-    /// From when its build counts as hung. In a store that is slow for all, none does, since those before it keep ending.
+    /// From when its build counts as hung. In a store that is slow for all that is later, since those before it keep ending.
     pub fn overdue_at(&self, id: SegmentId) -> Option<Instant> {
         self.entries.get(&id)?.overdue_at()
     }
@@ -201,8 +203,9 @@ impl<F> Entry<F> {
     }
 
     fn overdue_at(&self) -> Option<Instant> {
-        let State::Building { moved, .. } = self.state else { return None };
-        Some(moved + QUICK_BUILD * self.size.read_bytes.div_ceil(QUICK_READ_BYTES).max(1) as u32)
+        let State::Building { since, moved } = self.state else { return None };
+        let shares = self.size.read_bytes.div_ceil(QUICK_READ_BYTES).max(1) as u32;
+        Some((moved + QUICK_BUILD * shares).min(since + SLOWEST_BUILD * shares))
     }
 }
 
