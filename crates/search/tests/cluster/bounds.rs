@@ -98,8 +98,9 @@ async fn giant_records_are_read_only_as_many_at_once_as_the_budget_allows() {
     rig.publish(vec![(0..4).map(giant).collect()]).await;
     let tuning = Tuning { workers: Some(4), ..Tuning::default() };
     let count = async {
-        let answer = rig.search(SearchRequest { tuning, ..request("* | stats count(ip) as count") }).await;
-        assert_eq!(answer.rows[0]["count"], 4);
+        let answer =
+            rig.search(SearchRequest { tuning, ..request("@file=* | stats count(ip) as count") }).await;
+        assert_eq!((&answer.rows[0]["count"], answer.summary.stats.blocks), (&4.into(), 4));
     };
     // One is left over from looking the blocks up.
     assert!(most_workers(&rig, count).await <= 2);
