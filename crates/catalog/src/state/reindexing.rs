@@ -109,6 +109,11 @@ impl Reindexing {
         self.may_be_misread().filter(|_| self.is_redating && self.awaited_survey().is_none())
     }
 
+    /// The times of files that a survey passed over, which may still have one of the forms that leave no trace.
+    pub fn passed_over(&self) -> Option<TimeRange> {
+        self.may_be_misread().filter(|_| self.scope == Scope::Marked)
+    }
+
     /// The upgrade's order, until its files have been marked.
     pub fn awaited_survey(&self) -> Option<Seq> {
         self.upgrade.filter(|_| self.scope == Scope::Unsurveyed)
@@ -193,11 +198,18 @@ impl Reindexing {
         match files {
             _ if self.newest_order().is_none_or(|order| order > as_of) => {}
             0 => {
+                let is_for_all =
+                    |&(order, time): &(Seq, _)| time == TimeRange::ALL && Some(order) != self.upgrade;
+                let leaves_none_passed_over =
+                    self.scope == Scope::Marked && self.orders.iter().any(is_for_all);
                 for (order, time) in std::mem::take(&mut self.orders) {
                     if !self.is_only_for_marked(order) {
                         self.coverage.note_order_done(order, time);
                         self.begin_purge(order, time, as_of);
                     }
+                }
+                if leaves_none_passed_over {
+                    self.scope = Scope::All;
                 }
                 (self.reading, self.files, self.awaited_until) = (self.reading(), None, None);
                 self.is_upgrade_overtaken = false;

@@ -328,6 +328,25 @@ async fn no_hunt_takes_a_second_look_until_a_survey_has_marked_files() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_answer_without_lines_warns_of_files_that_a_survey_passed_over_until_all_are_indexed_again() {
+    let rig = unsurveyed(&LOGS, Setup::default()).await;
+    end_the_survey(&rig, Survey::default()).await;
+    let warns = async |request| {
+        rig.search(request).await.summary.warnings.iter().any(|it| it.contains("spoor source reindex"))
+    };
+    assert!(warns(request("absent")).await && warns(request("annabel | count")).await);
+    let from = "2999-01-01T00:00:00Z".parse().ok();
+    assert!(!warns(request("annabel")).await && !warns(SearchRequest { from, ..request("absent") }).await);
+    for (time, still_warns) in
+        [(TimeRange { from: Timestamp(0), ..TimeRange::ALL }, true), (TimeRange::ALL, false)]
+    {
+        rig.commit(Command::Reindex { source: rig.source("old"), time }).await;
+        end_the_upgrade(&rig).await;
+        assert_eq!(warns(request("absent")).await, still_warns);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_guest_and_a_batch_are_gaps_until_their_turn() {
     let rig = upgraded(&[
         br#"{"time":"2026-02-01T10:00:00Z","user":"kim_partner.example#EXT#@corp.example"}"#,
