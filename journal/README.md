@@ -54,6 +54,9 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [tokenising](tokenising.md) | What made the tokeniser faster, and what did not |
 | [index-layout](index-layout.md) | One request for each segment, whatever its size |
 | [line-cpu](line-cpu.md) | Where a hunted line's CPU goes, its floor, and designs that are not built |
+| [line-cost](line-cost.md) | A hunted line's CPU by cause, shared connections, and why the inflater is no longer the way |
+| [index-bytes](index-bytes.md), [cold-storage](cold-storage.md) | Where the index's bytes are; old segments in a colder class, and the bill |
+| [summaries](summaries.md) | Counting a field's values without a scan |
 | [shared-reads](shared-reads.md) | A ledger read that hung held up every later reader |
 | [sections](sections.md) | Making one hit cheap, within 3% |
 | [line-bytes](line-bytes.md) | The inflater's four lanes, and what a byte of index buys a hunted line |
@@ -71,6 +74,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [histories](histories.md) | Keeping a node to its own index, through copies and rollbacks |
 | [backup](backup.md) | What a backup copies, and how a restore alerts before it has copied everything |
 | [upgrades](upgrades.md) | Mixing releases, and which files an upgrade indexes again |
+| [surveys](surveys.md) | An upgrade that asks the index which files to read |
 | [guarding-formats](guarding-formats.md) | Holding every stored and sent shape to the last release's, and raising format 4 at once |
 | [backup-access](backup-access.md) | A backup with access of its own |
 | [chart](chart.md) | The Helm chart's pause before a stop, and its private authority |
@@ -114,6 +118,8 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [fresh-segments](fresh-segments.md), [bounded-hunts](bounded-hunts.md) | Keepers' filters of the newest segments; a hunt's work that does not grow with the load |
 | [slow-nodes](slow-nodes.md), [giving-way](giving-way.md) | Pings and slow links; scans that wait for large hunts |
 | [slots-between-hunts](slots-between-hunts.md) | Why the p99 was hunts that waited for a larger one |
+| [where-time-goes](where-time-goes.md), [priorities](priorities.md) | A hunt's phases on twelve machines, beside the limit; who gets a core |
+| [programs](programs.md) | One JSON document, detached searches and MCP |
 | [computed-fields](computed-fields.md), [pivots](pivots.md) | `parse` and `eval`; subsearches that are bound before planning |
 | [repeated-hunts](repeated-hunts.md) | Remembering hunts without giving a stale answer |
 | [access](access.md) | One port, the audit log, and what is safe by default |
@@ -142,6 +148,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [rules-from-git](rules-from-git.md) | Syncing a folder of rules, and samples |
 | [alerts-at-the-peak](alerts-at-the-peak.md), [large-estate](large-estate.md) | Dispatch, stripes, zones and slow links; an earlier build on 36 machines |
 | [alert-ids](alert-ids.md) | Finding an alert by its ID |
+| [watched-lists](watched-lists.md) | One alert for each line and indicator, between indexing and hunts; 5 million entries |
 | [landing-under-faults](landing-under-faults.md) | Where an alert's time goes under each fault, and after an outage |
 
 | Checking and measuring | |

@@ -43,9 +43,9 @@ Pinning then gave 413, 432 and 461, but alerts of 12 to 35 s. Ready connections 
 
 | Calculated p50, ms | 20 lines | 1,000 | 10,000 | Requests for each read, in a large hunt | The mix's p99 |
 |---|--:|--:|--:|--:|--:|
-| Today | 196 | 296 | 339 | 1.04 | 376 |
-| A reserve that grows with a read's lateness | 195 | 297 | 337 | 1.05 | 379 |
-| And all hedged at two medians | 199 | 267 | 299 | 1.14 | 347 |
-| Or hedged by how far its chain of reads is behind | 195 | 247 | 268 | 1.15 | 331 |
+| Today | 196 | 296 | 338 | 1.04 | 376 |
+| A reserve that grows with a read's lateness | 195 | 297 | 337 | 1.05 | 377 |
+| And all hedged at two medians | 199 | 267 | 298 | 1.14 | 346 |
+| Or hedged by how far its chain of reads is behind | 195 | 247 | 269 | 1.15 | 329 |
 
 The best saves 45 ms of the p99 for a tenth more requests, and the second row from the end showed no gain on real processes. So the hedges stay as they are.

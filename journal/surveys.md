@@ -35,7 +35,9 @@ The last trace names every late copy of old logs in a source with a retention. N
 | A date in an ID; lines that end in CR | Mark every file of plain lines | A quarter of the generator's logs. No block says whether all its lines had a known format |
 | | Narrow the change until the ledger can find it | New files would be misread again, so that old ones could be called right |
 
-These costs are calculated. Such lines answer exactly as in 0.4.0, and the manual lists them; a test holds it to the list in the code. The first three can be missed by a hunt.
+These costs are calculated. Such lines answer exactly as in 0.4.0, and the manual lists them; a test holds it to the list in the code. The first three can be missed by any hunt, and the others by one with a range or a field.
+At first such an answer was complete and said nothing, which a second reader found. Now one that shows no line has a warning, until the whole source has been indexed again. That is no fix:
+the only one is to fetch every file, as each earlier upgrade did, and its cost is left to the operator.
 
 So that this does not recur, the ledger now notes each file's *forms*: its formats, its encodings, and whether it has a backslash, a CR, broken JSON or a time
 from an unusual place. They take about ten bytes a file. Their cost in CPU was not measured.
