@@ -69,7 +69,7 @@ pub struct Unread {
     pub until: Timestamp,
     /// False once the earliest or latest of those files may have been mended, until someone has looked at the others.
     pub is_tight: bool,
-    /// The commit that last added such a file.
+    /// The commit that last added such a file, or mended one while the bounds were loose. A look from before it is stale.
     pub grown: Seq,
 }
 
@@ -185,6 +185,9 @@ impl SourceState {
         let has_left_start = after.from > before.from && before.from == unread.from;
         let has_left_end = after.to < before.to && before.to == unread.until;
         unread.is_tight &= !has_left_start && !has_left_end;
+        if !unread.is_tight && (after.from > before.from || after.to < before.to) {
+            unread.grown = seq;
+        }
     }
 }
 

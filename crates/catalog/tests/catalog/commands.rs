@@ -260,6 +260,16 @@ async fn a_gap_is_not_narrowed_by_one_who_has_missed_a_failure() {
     assert_eq!(end(), Some(31));
     catalog.commit(bound(current, 21)).await.unwrap();
     assert_eq!(end(), Some(21));
+
+    // One who has missed a failure's end must not have the last word either.
+    fail("d", 40).await;
+    let stale = catalog.commit(amend("d", 40, Amend::Dismiss)).await.unwrap().seq;
+    let current = catalog.commit(amend("b", 20, Amend::Dismiss)).await.unwrap().seq;
+    let is_tight = || catalog.latest().source(SOURCE).unwrap().unread.is_tight;
+    catalog.commit(bound(stale, 21)).await.unwrap();
+    assert!(!is_tight());
+    catalog.commit(bound(current, 11)).await.unwrap();
+    assert_eq!((end(), is_tight()), (Some(11), true));
 }
 
 #[tokio::test(start_paused = true)]
