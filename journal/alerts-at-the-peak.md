@@ -93,6 +93,16 @@ The model's columns are of seed 0 with no fault, by megabyte. It cannot tell fet
 The limits are half or all of a poll's second and a listing; one request each for the ledger, the first range, the upload and the delivery; a write and its check for the commit; and four idle cores, on one node or on four.
 Notifications would take discovery away. **The rest is cores that are shared.** In the four seconds around that file, 1.6 GB land a second, where twelve nodes can do 2.2.
 
+On [twelve machines](where-time-goes.md#at-1273847e), in one run of 15,245 alerts. The slowest 1% are nearly all of one large file.
+
+| Seconds | Discovery | Lease and ledger | Fetching | Indexing | Upload | Commit | Delivery | All |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| The middle fifth | 0.73 | 0.07 | 0.07 | 0.72 | 0.28 | 0.30 | 0.09 | 2.25 |
+| The slowest 10% | 1.20 | 0.07 | 0.86 | 2.46 | 1.79 | 0.36 | 0.11 | 6.84 |
+| The slowest 1% | 0.80 | 0.03 | 1.90 | 3.54 | 2.75 | 0.31 | 0.14 | 9.47 |
+
+Half of that tail is fetching and uploading through the tunnels, which the model lacks. Three small files also waited over 5 s to be discovered, which we did not trace.
+
 ## The leader's faults
 
 Alerts took 11 to 17 s then. The journal had blamed objects that were fetched twice, which was half of it. The timeline showed the other half: **no lease was handed out for 3 s**, so a cluster that is half busy began 3 s behind.

@@ -33,7 +33,7 @@ Pinning then gave 413, 432 and 461, but alerts of 12 to 35 s. Ready connections 
 ## The choice
 
 - **Scans and sweeps are in the idle class.** That takes about a third to a half off the alerts' tail, and makes a scan at the peak about a third slower.
-- **Large hunts are at 2.** Under an endless flood of them, indexing keeps 30% of a core by the weights, against 36% before and 23% at 0, where [alerts suffered](giving-way.md). We did not time 2 by itself.
+- **Large hunts are at 2.** Under an endless flood of them, indexing keeps 30% of a core by the weights, against 36% before and 23% at 0, where [alerts suffered](giving-way.md). We did not time 2 by itself, nor a flood.
 - **No pinning.** It gains about 40 ms, but only a node that has exactly its cores can do it, and a pinned thread cannot leave a core that its host has taken away.
 - A node that was started nicer than 0 keeps its scans out of the idle class. It shares its machine, and beside three busy threads of niceness 10 they would get a hundredth of a core.
 

@@ -52,3 +52,16 @@ Five nodes on one machine take all of Harborline's hunts on 20 cores, so there a
 Twelve nodes of four cores are the size that the targets name. Each has the store's gateway on four further cores, with a copy of the year's logs, since the links between these machines are far narrower than those to S3.
 
 The table raised a fourth: what do the priorities of threads, the number of slices, ready connections and the hedges each gain there? Uneven machines and shares of 48 threads do not show on one.
+And a fifth: what do analysts wait while a program sends the large estate's bursts, first a third of them and then all? On one machine that figure was only its load.
+
+## The answers for 0.5.0
+
+[The table](where-time-goes.md) answers the first, and [performance.md](../docs/performance.md#the-peak) the second, third and fifth. 0.4.0 was not run here, since it cannot be kept from merging the scaled-down year.
+
+The fourth was lost to our own mistakes. A patch that kept the year unmerged also did so while it was indexed, and the gateways' copies of the index then took retired segments too, which filled their disks.
+We gave those machines back and [tried the priorities on one](priorities.md), where they belonged. The number of slices was not tried.
+
+In the second run at the peak, our script stopped the nodes before one of the two landing clients had checked its alerts, so half of that run's alerts are unchecked.
+
+Under the large estate's hunts, twelve nodes refused none, and the analysts' p99 did not move between a third of them and all. The program's own bursts took 1.8 s at the p99, and its largest hunts up to 2.6 s.
+That run had Harborline's 3,700 segments, 11 old sources and files, so it shows the load and not the size. We do not know why the stand-in was less late in it, 2 to 4 ms, than at the smaller peak before.

@@ -45,3 +45,40 @@ Times are milliseconds from a hunt's start, at the median of the hunts. Small hu
 
 After 105 s the nodes, which run with true sizes, began to merge the scaled-down year's small segments. That swamped the stand-in, whose replies were then far later than planned, and the p99 of the whole run was 6.1 s, with alerts at 15 to 20 s.
 A true year owes no such merge, so we left those seconds out, and later runs keep the year from being merged. It does show what a store that is slow for everyone costs: an absent hunt's requests rose from 18 to 96.
+
+## At 1273847e
+
+Since then, hunts share their connections, [a line costs less](line-cost.md), and [scans yield their cores](priorities.md). The set-up changed too, so not all of the gain is Spoor's: these were other machines,
+the year was kept from being merged, and each gateway had a copy of its index. A 10,000-line hunt took 3.6 CPU-seconds here and 5.3 there, of which the code explains about half. The build lacked one later bound on worker processes.
+
+Three runs of 2,040 hunts had a **p50 of 0.22, 0.26 and 0.25 s, and a p99 of 0.78, 1.04 and 1.53 s**. Every answer was right. The first and the worst run:
+
+| Lines found | 0 | 20 | 1,000 | 10,000 | Worst run: 20 | 10,000 |
+|---|--:|--:|--:|--:|--:|--:|
+| Hunts | 825 | 711 | 87 | 24 | 712 | 32 |
+| **The client's wait; its p99, or the slowest** | **153; 634** | **256; 744** | **444; 1,163** | **640; 1,390** | **281; 1,705** | **757; 1,513** |
+| The limit | 106 | 193 | 254 | 281 | 193 | 281 |
+| Routers answered | 54; 342 | 60; 351 | 88 | 85 | 81; 935 | 121 |
+| Pages and rows read: half of the machines, 90%, the last | 112; 460 | 192; 634 | 280, 329, 372 | 345, 429, 498 | 211; 1,137 | 375, 444, 515 |
+| Logs read and matched: the same | | 241; 690 | 345, 387, 425 | 423, 550, 590 | 261; 1,273 | 473, 559, 656 |
+| Answered and audited | 144; 627 | 247; 735 | 432 | 623 | 274; 1,627 | 736 |
+| Slices' time up to the 90%: computing | 3% | 5% | 13% | 36% | 4% | 38% |
+| Waiting for a core | 2% | 4% | 9% | 22% | 3% | 23% |
+| Waiting for the store | 80% | 83% | 73% | 34% | 64% | 31% |
+| Sending, or waiting for the snapshot | 15% | 7% | 5% | 5% | 29% | 6% |
+| Waiting for slots or a hedge; on disk | 0% | 1% | 1% | 3% | 0% | 2% |
+| Why the last slice was last: the store | | | 77% | 33% | | 38% |
+| Waiting for a core | | | 7% | 25% | | 38% |
+| More computing | | | 6% | 12% | | 3% |
+| A stall, slots or a late start | | | 10% | 28% | | 21% |
+
+At the median, hunts of up to 1,000 lines are within twice the limit, and the largest take 2.3 to 2.7 times it. The p99 is 2.2 to 4.4 times its limit.
+
+## What stands in the way
+
+- **The p99 is no longer the largest hunts alone.** In the second and third run it is that of small hunts, whose first step, a read of each router and of the catalog's head, has a p90 of about 270 ms against 120.
+  Those objects cross a tunnel. The stand-in was then 5.9 and 6.5 ms late on average, against 4.3, and over 5 it is part of what is measured. Merges' share of the cores had risen from 9% to 13 or 14%.
+  We take the cause for merges' traffic on the shards' links, but did not trace it, and a real link may suffer from it too.
+- **A large hunt's threads still wait for a core for over a fifth of their time.** While it runs, indexing has 40% of the busy cores and the hunt 22%.
+- **The last machine ends 170 to 200 ms after the median one.** In two runs it was most often one of the two whose gateways also took the landing files. A slice cannot be split once it runs, so a slow machine's share is only ever done again whole.
+- **Each step waits for its slowest read.** Hunts of 1,000 lines wait for the store for 73% of their time, and [better hedges](priorities.md#hedges-are-not-what-is-left) would save about 45 ms.

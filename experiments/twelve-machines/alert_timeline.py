@@ -95,6 +95,9 @@ def main() -> None:
     alerts = []
     for path in (path for path in sys.argv[1:] if ".json" in path):
         for file, (landed, waits) in json.loads("".join(lines_of(path)))["alerts"]["by_file"].items():
+            # The logs may have been taken before the last files were done.
+            if not any(it.fields.get("step") == "uploaded" for it in events[file]):
+                continue
             nodes = len({it.node for it in events[file] if it.fields.get("step") == "admitted"})
             alerts += [Alert(file, wait, nodes, phases_of(events[file], landed, wait)) for wait in waits]
     alerts.sort(key=lambda it: it.wait)
