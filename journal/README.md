@@ -173,6 +173,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [second-reading-of-look-alikes](second-reading-of-look-alikes.md) | Which changed tests are as strict, and which look-alikes are shown |
 | [census](census.md) | Which files a large source had when it was added |
 | [dates-in-prose](dates-in-prose.md) | Dates that a line only mentions |
+| [second-reading-of-the-upgrade](second-reading-of-the-upgrade.md) | Which judges and tests the survey, lists and summaries made looser |
 | [cost-of-format-5](cost-of-format-5.md) | What the fixes cost indexing and hunts |
 | [prints](prints.md), [stable-alert-ids](stable-alert-ids.md) | A hash for each record; IDs that outlast a restore |
 | [dating-matches](dating-matches.md), [recorded-findings](recorded-findings.md) | When a window's wait begins; what a rule's readers are given |

@@ -182,10 +182,14 @@ async fn a_hunt_stays_on_its_node_though_filters_are_lacking() {
     let mut rig = Rig::with_own_reads(3).await;
     publish(&mut rig, 0..400).await;
     rig.nodes[2].calls.lock().clear();
-    absent_hunt(&rig).await;
+    let answer = rig.search(request("192.0.0.0")).await;
+    answer.assert_exact(&[]);
     assert_eq!(total(&rig, |it| it.probes_saved), 0);
-    let has_called = |name| rig.nodes[2].calls.lock().iter().any(|(service, _)| service.starts_with(name));
-    assert!(has_called("search.filters") && !has_called("search.slice"));
+    let calls =
+        |name| rig.nodes[2].calls.lock().iter().filter(|(service, _)| service.starts_with(name)).count();
+    let stats = answer.summary.stats;
+    // A late slice is hedged on another node, which depends on the store's draws. No first attempt may leave.
+    assert!(calls("search.filters") > 0 && calls("search.slice") as u64 == stats.hedges, "{stats:?}");
 }
 
 #[tokio::test(start_paused = true)]
