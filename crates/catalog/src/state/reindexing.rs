@@ -199,7 +199,7 @@ impl Reindexing {
             _ if self.newest_order().is_none_or(|order| order > as_of) => {}
             0 => {
                 let is_for_all =
-                    |&(order, time): &(Seq, _)| time == TimeRange::ALL && Some(order) != self.upgrade;
+                    |&(order, time): &(Seq, _)| time == TimeRange::ALL && Some(order) > self.upgrade;
                 let leaves_none_passed_over =
                     self.scope == Scope::Marked && self.orders.iter().any(is_for_all);
                 for (order, time) in std::mem::take(&mut self.orders) {
@@ -303,4 +303,14 @@ fn an_order_purges_its_times_though_nothing_was_dismissed() {
     reindexing.order(5, TimeRange::ALL);
     reindexing.counted(7, 0, Timestamp(0));
     assert_eq!((reindexing.purge, reindexing.erased), (Some((7, TimeRange::ALL)), None));
+}
+
+#[test]
+fn an_order_from_before_an_upgrade_does_not_read_the_files_that_its_survey_passes_over() {
+    let mut reindexing = Reindexing::nothing(Reading::OF_FORMAT_5);
+    reindexing.order(5, TimeRange::ALL);
+    reindexing.catch_up(6, Reading::VERSION, Timestamp(0), false);
+    reindexing.end_survey(6, Survey::default());
+    reindexing.counted(7, 0, Timestamp(0));
+    assert!(reindexing.passed_over().is_some());
 }

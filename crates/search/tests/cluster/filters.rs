@@ -190,6 +190,7 @@ async fn a_hunt_stays_on_its_node_though_filters_are_lacking() {
     let stats = answer.summary.stats;
     // A late slice is hedged on another node, which depends on the store's draws. No first attempt may leave.
     assert!(calls("search.filters") > 0 && calls("search.slice") as u64 == stats.hedges, "{stats:?}");
+    assert!(stats.workers == 1 && 10 * stats.hedges <= stats.slices, "{stats:?}");
 }
 
 #[tokio::test(start_paused = true)]
