@@ -11,6 +11,9 @@ The target is stated for 36 machines of 4 vCPUs, so that is the smallest cluster
 
 The first cluster left a second question, since its tunnels and stolen time took three tenths of each machine: does the peak fit if Spoor has four vCPUs to itself, or else in eight?
 
+**The question for 0.5.0.** Since then a hunt's requests are bounded, routers are wide and each gateway has a copy of the year. Twelve machines carried 100 hunts a second on Harborline's index, and three nodes 35,000 segments.
+Neither shows whether one leader orders 350 notified files a second in 2,000 sources for 36 nodes while those hunts run, or whether 24 machines carry it without a zone. That again takes all 36.
+
 ## Method
 
 The script made 46,000 segments of one block, under 77 routers, from 42 GB. Files of 10 MB landed in 2,002 notified sources under all Sigma rules,

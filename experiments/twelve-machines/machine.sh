@@ -10,7 +10,7 @@ listen=${LISTEN:-0.0.0.0}
 true_year_gb=11000000
 warm_up_seconds=8
 # A rehearsal of the large estate lowers these.
-estate_segments=${ESTATE_SEGMENTS:-38000} estate_accounts=${ESTATE_ACCOUNTS:-182}
+estate_segments=${ESTATE_SEGMENTS:-38000} estate_accounts=${ESTATE_ACCOUNTS:-182} estate_indicators=${ESTATE_INDICATORS:-5000000}
 
 # STORE:PORT,... NODE:PORT,... GIGABYTES SEED [VARIETY]. Each store also takes the port after its own.
 step_configure() {
@@ -155,9 +155,17 @@ step_estate_year_node() {
         --scale-down $((true_segment_bytes * 20 / 21 / segment_bytes))
 }
 
-# BUILD THIS_HOST:PORT. Adds the sources that files will land in.
+# Prints a feed. Its addresses are moved to where the logs have none, or they would raise thousands of alerts a second.
+step_estate_feed() {
+    python3 "$(dirname "$0")/../watched-lists/measure.py" feed "$estate_indicators" |
+        awk -F. -v OFS=. '/,(ip|cidr),/ { $1 = 200 + $1 % 16 } 1'
+}
+
+# BUILD THIS_HOST:PORT FEED. Adds the sources that files will land in, and watches the feed.
 step_estate_prepare() {
+    "$kit/$1/spoor" list add feed "$3" --watch &
     step_estate_land "$1" 99 1 1 "$2"
+    wait $!
 }
 
 # As `land`, in all those sources and with a notification for each file.

@@ -40,11 +40,12 @@ landing=$!
 "${machine[@]}" peak 101 10
 wait $landing
 
-export ESTATE_ACCOUNTS=3
+export ESTATE_ACCOUNTS=3 ESTATE_INDICATORS=10000
 restart_nodes estate-node
 "${machine[@]}" await "$build"
 for nth in 0 1; do "${machine[@]}" copy-index $nth "$build"; done
-"${machine[@]}" estate-prepare "$build" "$(at 20)"
+"${machine[@]}" estate-feed >"$scratch/feed.csv"
+"${machine[@]}" estate-prepare "$build" "$(at 20)" "$scratch/feed.csv"
 "${machine[@]}" estate-land "$build" 112 10 2 "$(at 20)" --json "$scratch/files.json" &
 landing=$!
 "${machine[@]}" estate-hunt 111 10 5 20 --json "$scratch/hunts.json"
