@@ -1,6 +1,6 @@
 # Promises that a fix changed
 
-[The list](../docs/promise-list.md) once kept each row as it stood at 698e884. These have read otherwise since.
+[The list](../docs/internals/promise-list.md) once kept each row as it stood at 698e884. These have read otherwise since.
 
 | Row | Now | Why |
 |---|---|---|

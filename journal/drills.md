@@ -13,7 +13,7 @@ they last, and has no local logs and one kind of counting rule. CI needed a brie
 | Bring in the [independent checker](../experiments/promise-check/README.md) | It fails on 698e884, and judges more kinds of question | Its plans take 100 to 380 s each on fixed ports, and 13 at once overloaded 32 cores. It holds failovers to 2.5 to 25 s, which gave 51 and 71 violations on a busy machine. It has one counting rule for buckets, and no races, false 200 or upgrade |
 | **Drills beside `check`** | Each trouble is certain to happen, and to hit the node whose duty it threatens | A second, smaller judge |
 
-We wrote [drills](../docs/lab.md#drill). The independent checker stays independent, for longer runs.
+We wrote [drills](../docs/internals/lab.md#drill). The independent checker stays independent, for longer runs.
 
 ## Decisions
 

@@ -3,7 +3,7 @@
 These were measured on the way to 0.3.0, against a [kinder stand-in store](stand-in-store.md#as-harsh-as-s3). "Now" means the commit that each section names.
 [performance.md](../docs/performance.md) has the current ones.
 
-The [lab](../docs/lab.md) checks every answer behind these figures. Logs are generated, and they and the index are in the stand-in store; nothing has run on AWS.
+The [lab](../docs/internals/lab.md) checks every answer behind these figures. Logs are generated, and they and the index are in the stand-in store; nothing has run on AWS.
 Sizes are uncompressed, and MB is 10^6 bytes. "Per core" means per CPU-second of all Spoor's processes. Bold figures miss their target.
 
 ## The peak on twelve machines
@@ -130,7 +130,7 @@ spoor-lab bench --size 16GB --seed 90210 --repeats 1 --only traffic,scan,sweep,h
 | All searchable after, s | | 6.9 (7.3) | 5.0 (5.0) |
 | Peak memory, GB | | 2.7 (2.8) | 2.3 (2.4) |
 
-So few segments get no [router](../docs/routers.md), which would add to the index.
+So few segments get no [router](../docs/internals/routers.md), which would add to the index.
 
 A cold hunt is the first search of a new node. Each row asks for the same indicator in every run.
 
@@ -175,7 +175,7 @@ Of 1,500 random UUIDs, none read a block in 4 GB. A node's first empty answer fo
 
 ## Peers
 
-Quickwit 0.9.0 beside Spoor `115e2eb`, in one run of [`spoor-lab compare`](../docs/lab.md#compare) on 16 GB, with every answer checked. Other work kept
+Quickwit 0.9.0 beside Spoor `115e2eb`, in one run of [`spoor-lab compare`](../docs/internals/lab.md#compare) on 16 GB, with every answer checked. Other work kept
 the machine's 32 vCPUs at a load of 20 to 65, unevenly, so the ratios are rough and the rates are low. Traffic is 9 s on four cores, with p99 under 1 s.
 
 ```

@@ -125,7 +125,7 @@ Earlier the same day, with the machine's load near 90, the three did 215, 78 and
 ## 0.2.0 beside all the peers
 
 Quickwit 0.9.0, ClickHouse 26.12 (chdb), VictoriaLogs 1.26.0 and DuckDB 2.0.1 beside Spoor `85c3e25`, in one run of
-[`spoor-lab compare`](../docs/lab.md#compare) with every answer checked. The corpus is 16 GB, 39.5 million records. The machine is 32 vCPUs of an
+[`spoor-lab compare`](../docs/internals/lab.md#compare) with every answer checked. The corpus is 16 GB, 39.5 million records. The machine is 32 vCPUs of an
 AMD EPYC (Zen 5), with little else on it. The store speaks plain HTTP.
 
 ```

@@ -357,7 +357,7 @@ without routers and indexes again all the time, and the longer runs drew 290 GB 
 
    A node that the head names now never answers as a relay (a625ed1). A catalog test on simulated time cuts the leader off while it refuses a command: without
    that rule it fails with the same "no leader answered". The first point stands: such a turn still does not report the silence, so the takeover waits until the read fails.
-   The sixth run was then repeated once on that commit, with the same checker, seeds and faults, by the fix's author: [no violation](../docs/promises.md#result).
+   The sixth run was then repeated once on that commit, with the same checker, seeds and faults, by the fix's author: [no violation](../docs/internals/promises.md#result).
    The cut met the leader again, and another led within 3 s, so it was probably not in such a turn. The catalog test is the evidence for the fix.
 
 Hunts were far slower than in the fourth run, which had few segments. Medians rose from 0.2 s at under 100 segments to 10 to 19 s at 250 to 370, and the checker's own uploads

@@ -58,7 +58,7 @@ A second reader found two holes in the first form of this, and closed them. A de
 ## Every file, once more
 
 Another model, which had written none of them, read every test and judge file of 698e884 that had lost or changed a line by 1f39d0f.
-Rows such as P29 are those of the [promise list](../docs/promise-list.md).
+Rows such as P29 are those of the [promise list](../docs/internals/promise-list.md).
 
 ### Looser, and strict again
 

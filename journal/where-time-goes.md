@@ -3,7 +3,7 @@
 ## How it is measured
 
 Twelve machines have four cores each for Spoor. 64 GB of logs stand for the year, in 3,700 segments, and 1 GB a second lands under all Sigma rules. Beside ten first-time hunts a second, with bursts of 40, run two scans and a sweep.
-That is the full load, but not the full data: [a scaled-down year](../docs/lab.md#peak) has a true year's segments, and its large hunts make about two thirds of the requests.
+That is the full load, but not the full data: [a scaled-down year](../docs/internals/lab.md#peak) has a true year's segments, and its large hunts make about two thirds of the requests.
 
 The machines are virtual and talk through tunnels, which are slower than a real network. The store's gateway has four further cores on each, with a copy of the year's logs. The index lies on six other machines.
 
