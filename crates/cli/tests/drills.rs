@@ -1,4 +1,4 @@
-//! Every drill of `spoor-lab drill`, as docs/lab.md describes them.
+//! Every drill of `spoor-lab drill`, as docs/internals/lab.md describes them.
 
 use clap::Parser;
 use spoor_lab::drill::{Args, Drill, drill};

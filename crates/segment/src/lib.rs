@@ -1,4 +1,4 @@
-//! The index format: building, probing and merging segments. `docs/index-format.md` describes the bytes.
+//! The index format: building, probing and merging segments. `docs/internals/index-format.md` describes the bytes.
 //!
 //! The index may offer too many blocks, never too few, and damage gives an error, never a wrong answer.
 //!

@@ -1,4 +1,4 @@
-//! Follows docs/backup.md on real processes. The commands are taken from the page itself.
+//! Follows docs/guides/backup-and-restore.md on real processes. The commands are taken from the page itself.
 
 use std::collections::BTreeSet;
 use std::process::{Output, Stdio};
@@ -16,7 +16,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::setup;
 
-const GUIDE: &str = include_str!("../../../../docs/backup.md");
+const GUIDE: &str = include_str!("../../../../docs/guides/backup-and-restore.md");
 const BOOTSTRAP: &str = "the nodes' own token";
 pub const PATIENCE: Duration = Duration::from_secs(120);
 

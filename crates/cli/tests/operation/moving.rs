@@ -1,4 +1,4 @@
-//! An index that is moved as docs/operation.md says.
+//! An index that is moved as docs/internals/catalog.md says.
 
 use std::time::Duration;
 

@@ -8,7 +8,7 @@ use jiff::Timestamp;
 use super::history::{Alert, Entry, Event, Found, Match, NO_SUCH_KEY, Promise, Seconds};
 use crate::gap::{Code, Uncovered};
 
-/// As docs/promises.md allows.
+/// As docs/internals/promises.md allows.
 const LAG_SLACK: Seconds = 2.0;
 const FEWEST_ANSWERS: usize = 50;
 

@@ -35,7 +35,7 @@ pub async fn export_and_import(stage: &Stage) -> anyhow::Result<()> {
     stage.demand_progress(&EVERY_NODE).await
 }
 
-/// Copies the folders that docs/operation.md names, and leaves nothing of the old index.
+/// Copies the folders that docs/internals/catalog.md names, and leaves nothing of the old index.
 async fn move_objects(site: &Site) -> anyhow::Result<()> {
     let objects: Vec<_> = site.site.list(Some(&object_path("index"))).try_collect().await?;
     let moves = futures::stream::iter(objects).map(anyhow::Ok).try_for_each_concurrent(32, async |object| {
