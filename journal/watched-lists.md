@@ -105,7 +105,7 @@ That index is small enough to be read whole, so this does not show the cost of a
 ## Indicators and keys
 
 At first every form used all of a list's entries. `user in list(staff)` then excused a manager who was named in another column, and `lookup` missed rows that `list()` found.
-Now a row has indicators, which are looked for anywhere, and one key, which a field must equal. [One table](../docs/lists.md#what-each-form-matches) says which form uses which.
+Now a row has indicators, which are looked for anywhere, and one key, which a field must equal. [One table](../docs/internals/lists.md#what-each-form-matches) says which form uses which.
 
 An entry used to carry its whole row, so one wide row with many indicators took memory by their product. A row is now cut to what its entries can afford.
 

@@ -12,6 +12,7 @@ mod computed;
 mod detection;
 mod erasure;
 mod gone;
+mod guides;
 mod hints;
 mod ledger;
 mod lengthened;

@@ -24,7 +24,7 @@ async fn assert_refused(user: &User, folder: &str, reason: &str) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_guide_to_rules_in_ci_can_be_followed() {
-    let (user, guide) = (User::new().await, include_str!("../../../../docs/rules-in-ci.md"));
+    let (user, guide) = (User::new().await, include_str!("../../../../docs/guides/rules-in-ci.md"));
     let block =
         |kind: &str| guide.split_once(&format!("```{kind}\n")).unwrap().1.split_once("```").unwrap().0;
     user.write("rules/root-login.yml", block("yaml"));
