@@ -2,7 +2,7 @@
 //!
 //! A page that holds [`MARK`] is followed in an empty folder, block by block:
 //!
-//! - A block whose lead-in ends with "as `PATH`:" is saved under that path.
+//! - A block whose lead-in ends with "as `PATH`:" is saved under that path, which may start with `s3://`.
 //! - Each line of an `sh` block goes to a shell and must succeed. `spoor up` and `spoor node` stay running, on a
 //!   free port, and later commands reach the newest.
 //! - A `text` block right after that is what its last command prints. `...` stands for any text within a line.
@@ -16,7 +16,8 @@ use std::process::{Command, Output, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use spoor_lab::harness::{Process, Setup};
+use object_store::ObjectStoreExt;
+use spoor_lab::harness::{Process, Setup, bucket};
 use spoor_lab::store::{Args, Server};
 
 const MARK: &str = "<!-- A test follows this page. -->";
@@ -44,7 +45,7 @@ async fn follow(page: &str) -> anyhow::Result<()> {
         let just_printed = printed.take().filter(|_| lead_in.trim().is_empty());
         if let Some((_, path)) = lead_in.trim_end().strip_suffix("`:").and_then(|it| it.rsplit_once(" as `"))
         {
-            reader.save(path, text)?;
+            reader.save(path, text).await?;
         } else if language == "sh" {
             for line in text.trim().lines() {
                 printed = Some(reader.run(line).await.with_context(|| line.to_owned())?);
@@ -74,7 +75,7 @@ struct Reader {
     nodes: Vec<Process>,
     setup: Setup,
     variables: Vec<(&'static str, String)>,
-    _store: Server,
+    store: Server,
     scratch: tempfile::TempDir,
 }
 
@@ -98,11 +99,15 @@ impl Reader {
             logs: scratch.path().join("reader"),
         };
         fs::create_dir(&setup.logs)?;
-        Ok(Self { nodes: Vec::new(), setup, variables, _store: store, scratch })
+        Ok(Self { nodes: Vec::new(), setup, variables, store, scratch })
     }
 
     /// The file appears whole.
-    fn save(&self, path: &str, text: &str) -> anyhow::Result<()> {
+    async fn save(&self, path: &str, text: &str) -> anyhow::Result<()> {
+        if let Some((name, key)) = path.strip_prefix("s3://").and_then(|it| it.split_once('/')) {
+            bucket(&self.store.endpoint(), name)?.put(&key.into(), text.to_owned().into()).await?;
+            return Ok(());
+        }
         let (draft, path) = (self.scratch.path().join("draft"), self.setup.logs.join(path));
         fs::create_dir_all(path.parent().context("a file has no name")?)?;
         fs::write(&draft, text)?;
