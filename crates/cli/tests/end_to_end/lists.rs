@@ -244,3 +244,26 @@ async fn only_an_unlimited_author_changes_a_list_and_that_is_audited() {
     let audited = ["search", "--source=_audit", "action=list.add author", &admin];
     eventually("audited", async || user.run(&audited).await.out.contains("sha256")).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_whose_upload_breaks_off_at_a_line_s_end_changes_nothing() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let (user, feed) = (User::new().await, "10.0.0.1\n10.0.0.2\n10.0.0.3\n");
+    user.add_list("feed.txt", feed, &[]).await;
+    let (server, start) = (user.cluster.client(0).url(), &feed[..18]);
+    let address = server.strip_prefix("http://").unwrap();
+    for rest in [
+        format!("Content-Length: {}\r\n\r\n{start}", feed.len()),
+        format!("Transfer-Encoding: chunked\r\n\r\n{:x}\r\n{start}\r\n", start.len()),
+    ] {
+        let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
+        let request = format!("PUT /api/v1/lists/feed HTTP/1.1\r\nHost: {address}\r\n{rest}");
+        stream.write_all(request.as_bytes()).await.unwrap();
+        stream.shutdown().await.unwrap();
+        let mut reply = String::new();
+        stream.read_to_string(&mut reply).await.unwrap();
+        assert!(reply.starts_with("HTTP/1.1 400"), "{reply}");
+        assert_eq!(user.json(&["list", "list"]).await[0]["entries"], 3);
+    }
+}

@@ -111,6 +111,33 @@ async fn only_the_first_or_the_chosen_column_holds_keys() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn neither_a_title_row_nor_the_header_below_it_holds_a_key() {
+    let update = Update { is_table: Some(true), ..watched() };
+    for titles in
+        ["Staff\n", "Staff list,,\n", "Staff,,\n,,\n", "Staff list\nAs of: 1 March\n\n", "\"Staff, all\",,\n"]
+    {
+        let file = format!("{titles}user,site,tag\nann,Oslo,x\n");
+        let found = finds(&update, &[&file], &["ann", "user", "Staff", "Staff list"]).await;
+        assert_eq!(found, [KEY_AND_INDICATOR, NEITHER, NEITHER, NEITHER], "{file}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_fill_one_cell_are_not_taken_for_titles() {
+    let update = Update { is_table: Some(true), ..watched() };
+    for file in [
+        "user,\nann,\nbob,left\ncy,new\ndee,new\n",
+        "user name,\nann,\nbob,left\ncy,new\ndee,new\n",
+        "user,\nann,new\nbob,left\n",
+        "ann\nbob,left\n",
+        "ann\nbob,left\ncy,new\ndee\neve\n",
+    ] {
+        let found = finds(&update, &[file], &["ann", "bob"]).await;
+        assert!(found.iter().all(|(_, is_key)| *is_key), "{file}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_appended_row_takes_no_other_rows_key() {
     let files =
         ["user,manager,tag\nann,boss@corp.example,x\n", "user,manager,tag\nbob,boss@corp.example,x\n"];

@@ -14,6 +14,7 @@ use super::remarks::{common_separator, content, has_even_rows, is_only_layout, t
 use super::shorthand::are_all_neighbours;
 use super::spot::holds_any;
 use super::table::{Readers, Standing, Table, bare_cell, is_comment};
+use super::title_rows::count_title_rows;
 
 impl IndicatorList {
     /// Reads pasted text, tables, a hosts file or a JSON feed, in UTF-8 or UTF-16.
@@ -40,7 +41,7 @@ impl IndicatorList {
 }
 
 /// Also gives the header of the table that the text ends in. If it `is_table`, its first line is one, whatever the
-/// titles, unless it holds an indicator.
+/// titles, unless it holds an indicator or is a [title row](super::title_rows).
 pub(super) fn read_into(
     file: &[u8],
     builder: Builder,
@@ -55,6 +56,9 @@ pub(super) fn read_into(
     }
     let text = with_masks_joined(&text);
     let mut reader = Reader { is_table, awaits_header: is_table, ..Reader::new(&text, builder) };
+    if is_table {
+        reader.title_rows = count_title_rows(&text, &mut reader.readers);
+    }
     let (mut rest, mut lines_read) = (&*text, 0);
     while !rest.is_empty() {
         let first = reader.builder.next_row();
@@ -77,6 +81,8 @@ pub(super) fn read_into(
 struct Reader<'a> {
     is_table: bool,
     awaits_header: bool,
+    /// How many lines stand above that header.
+    title_rows: usize,
     /// The last one read.
     header: Option<&'a str>,
     builder: Builder,
@@ -110,6 +116,7 @@ impl<'a> Reader<'a> {
         Self {
             is_table: false,
             awaits_header: false,
+            title_rows: 0,
             header: None,
             builder,
             account,
@@ -182,8 +189,11 @@ impl<'a> Reader<'a> {
         let expects_header = previous.is_empty() || self.table.is_none() && !self.builder.has_unmistakable;
         let columns = &self.builder.columns;
         let open = self.table.as_ref().filter(|_| columns.are_chosen());
-        let is_declared =
-            !is_comment(line) && std::mem::take(&mut self.awaits_header) && self.header.is_none();
+        let is_title_row = self.builder.line <= self.title_rows && self.header.is_none();
+        let is_declared = !is_comment(line)
+            && !is_title_row
+            && std::mem::take(&mut self.awaits_header)
+            && self.header.is_none();
         let table = self.readers.headed(whole_line.trim_start_matches('#'), expects_header, columns);
         if let Some(table) = table.or_else(|| is_declared.then(|| self.readers.declared(whole_line))?)
             && (table.width() > 1 || self.builder.is_empty() || columns.are_chosen())
@@ -224,7 +234,9 @@ impl<'a> Reader<'a> {
             return Ok((Part::Layout, length));
         }
         let next = after.trim_start().lines().next().unwrap_or_default();
-        if self.builder.is_empty() && self.table.is_none() && self.is_title_of_table(line, next) {
+        if is_title_row
+            || self.builder.is_empty() && self.table.is_none() && self.is_title_of_table(line, next)
+        {
             match self.builder.columns.are_chosen() {
                 true => self.builder.doubt(line.trim_end_matches([',', ';']), DoubtKind::Cited),
                 false => self.builder.note_unsearched_in(REMARKS, line),

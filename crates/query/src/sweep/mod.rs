@@ -21,6 +21,7 @@ mod shorthand;
 mod spot;
 mod stix;
 mod table;
+mod title_rows;
 mod titles;
 mod url;
 mod variants;

@@ -99,7 +99,7 @@ impl Readers {
     }
 
     /// The line's cells by the delimiter that gives the most.
-    fn widest(&mut self, line: &str, may_part: impl Fn(char) -> bool) -> Option<(usize, Vec<String>)> {
+    pub fn widest(&mut self, line: &str, may_part: impl Fn(char) -> bool) -> Option<(usize, Vec<String>)> {
         let line = format!("{line}\n");
         let readings = (0..DELIMITERS.len())
             .filter(|&at| may_part(DELIMITERS[at].into()))
