@@ -51,3 +51,8 @@ inside the coordinator would save it, but would put one client's way of shorteni
 
 Warnings beyond the tenth were dropped in silence, and a model could not learn a rule's ID, which for Sigma is a UUID. Asked by title, `alerts` was empty and `complete`.
 Now the number left out is told, an unknown ID gets a warning, and there is a tool `rules`.
+
+## Names of saved searches
+
+One name for the whole cluster told a limited analyst which names others had used. Names for each owner alone would have broken `saved run NAME` for a team, and dropping the hidden search would lose it.
+So a name is taken only for those who see its search. Of several, a caller's own has the plain name, and then the oldest, so that nobody can redirect another's script by saving a namesake.

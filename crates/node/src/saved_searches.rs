@@ -1,9 +1,14 @@
 //! The searches that a team keeps by name, each in a register. One runs with the rights of whoever runs it.
+//!
+//! A name is taken only for those who see its search, so several searches may have one.
+
+use std::collections::BTreeMap;
 
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{Catalog, Command, RegisterUpdate, Snapshot};
 use spoor_model::{Seq, SourceId};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::access::{Caller, Role, require_sixth_format};
 use crate::error::ApiError;
@@ -35,9 +40,24 @@ struct Kept {
     identity: String,
     /// Of those that it names. A later source with one of their names is another.
     newest_source: Option<SourceId>,
+    /// The commit before its first saving, so that no later search takes its name from those who run it.
+    #[serde(default)]
+    saved_after: Seq,
+}
+
+/// A search as one caller sees it.
+struct Shown {
+    kept: Kept,
+    register: String,
+    version: Seq,
 }
 
 impl Kept {
+    /// No other search has it, and none can be saved under it.
+    fn full_name(&self) -> String {
+        format!("{}~{:016x}", self.search.name, xxh3_64(self.identity.as_bytes()))
+    }
+
     /// What is sought in other sources tells of them.
     fn is_shown_to(&self, caller: &Caller, snapshot: &Snapshot) -> bool {
         let is_same =
@@ -59,10 +79,8 @@ impl SavedSearches {
     }
 
     pub async fn list(&self, caller: &Caller) -> Result<Vec<SavedSearch>, ApiError> {
-        let snapshot = self.0.confirmed().await?;
-        let all =
-            snapshot.registers(PREFIX).filter_map(|(_, it)| serde_json::from_slice::<Kept>(&it.value).ok());
-        Ok(all.filter(|it| it.is_shown_to(caller, &snapshot)).map(|it| it.search).collect())
+        let all = shown_to(caller, &*self.0.confirmed().await?).into_iter();
+        Ok(all.map(|(name, it)| SavedSearch { name, ..it.kept.search }).collect())
     }
 
     /// It takes the place of any of its name that the caller may change.
@@ -73,24 +91,30 @@ impl SavedSearches {
         for name in search.sources.iter().filter(|name| !name.contains('*')) {
             newest_source = newest_source.max(Some(caller.source_named(&snapshot, name)?.source.id));
         }
-        let version = version_to_change(&snapshot, caller, &search.name)?;
-        if version.is_none() && snapshot.registers(PREFIX).count() >= SEARCHES_MAX {
+        let earlier = to_change(&snapshot, caller, &search.name)?;
+        if earlier.is_none() && snapshot.registers(PREFIX).count() >= SEARCHES_MAX {
             return Err(ApiError::invalid(format!("up to {SEARCHES_MAX} searches can be saved")));
         }
-        let register = format!("{PREFIX}{}", search.name);
-        let kept = Kept { search, identity: caller.identity(), newest_source };
+        let saved_after = earlier.as_ref().map_or(snapshot.seq(), |it| it.kept.saved_after);
+        let kept = Kept { search, identity: caller.identity(), newest_source, saved_after };
+        let register = format!("{PREFIX}{}", kept.full_name());
+        let (version, others) = match earlier {
+            Some(own) if own.register == register => (Some(own.version), None),
+            other => (None, other.map(|it| RegisterUpdate::delete(it.register, it.version))),
+        };
         let value = serde_json::to_vec(&kept).expect("a search has only string keys");
-        self.commit(RegisterUpdate::set(register, version, value)).await
+        self.commit(others.into_iter().chain([RegisterUpdate::set(register, version, value)]).collect()).await
     }
 
     pub async fn remove(&self, caller: &Caller, name: &str) -> Result<(), ApiError> {
-        let version = version_to_change(&*self.0.confirmed().await?, caller, name)?;
-        let version = version.ok_or_else(|| ApiError::no_such("saved search", name))?;
-        self.commit(RegisterUpdate::delete(format!("{PREFIX}{name}"), version)).await
+        let search = to_change(&*self.0.confirmed().await?, caller, name)?;
+        let Shown { register, version, .. } =
+            search.ok_or_else(|| ApiError::no_such("saved search", name))?;
+        self.commit(vec![RegisterUpdate::delete(register, version)]).await
     }
 
-    async fn commit(&self, update: RegisterUpdate) -> Result<(), ApiError> {
-        self.0.commit(Command::Transact { registers: vec![update], alerts: Vec::new() }).await?;
+    async fn commit(&self, registers: Vec<RegisterUpdate>) -> Result<(), ApiError> {
+        self.0.commit(Command::Transact { registers, alerts: Vec::new() }).await?;
         Ok(())
     }
 }
@@ -104,13 +128,30 @@ impl SavedSearch {
     }
 }
 
-/// Its register's version, unless the search is someone else's.
-fn version_to_change(snapshot: &Snapshot, caller: &Caller, name: &str) -> Result<Option<Seq>, ApiError> {
-    let Some(register) = snapshot.register(&format!("{PREFIX}{name}")) else { return Ok(None) };
-    let is_own =
-        serde_json::from_slice(&register.value).is_ok_and(|it: Kept| it.identity == caller.identity());
-    if !is_own && caller.role != Role::Admin {
+/// By the names that the caller knows them by. Of several with one name, the caller's own has it, or else the oldest.
+fn shown_to(caller: &Caller, snapshot: &Snapshot) -> BTreeMap<String, Shown> {
+    let all = snapshot.registers(PREFIX).filter_map(|(register, it)| {
+        let kept: Kept = serde_json::from_slice(&it.value).ok()?;
+        kept.is_shown_to(caller, snapshot).then(|| Shown {
+            kept,
+            register: register.into(),
+            version: it.version,
+        })
+    });
+    let (mut all, identity, mut by_name) = (Vec::from_iter(all), caller.identity(), BTreeMap::new());
+    all.sort_by_key(|it| (it.kept.identity != identity, it.kept.saved_after));
+    for shown in all {
+        let name = &shown.kept.search.name;
+        by_name.insert(if by_name.contains_key(name) { shown.kept.full_name() } else { name.clone() }, shown);
+    }
+    by_name
+}
+
+/// The one that the caller knows by this name, unless it is someone else's.
+fn to_change(snapshot: &Snapshot, caller: &Caller, name: &str) -> Result<Option<Shown>, ApiError> {
+    let search = shown_to(caller, snapshot).remove(name);
+    if caller.role != Role::Admin && search.as_ref().is_some_and(|it| it.kept.identity != caller.identity()) {
         return Err(ApiError::new(StatusCode::CONFLICT, format!("the search `{name}` is someone else's")));
     }
-    Ok(Some(register.version))
+    Ok(search)
 }

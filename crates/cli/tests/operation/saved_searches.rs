@@ -41,6 +41,26 @@ async fn a_limited_analyst_sees_only_searches_of_their_sources_and_changes_only_
         assert!(refusal.contains(reason), "{refusal}");
     }
 
+    // A name that only a hidden search has is as free as any other.
+    let refusal = run(&cleo, &["saved", "remove", "raises"]).await.unwrap_err().to_string();
+    assert!(refusal.contains("no saved search named"), "{refusal}");
+    for _ in 0..2 {
+        run(&cleo, &["saved", "add", "raises", "ann | count", "--source=app"]).await.unwrap();
+    }
+    assert_eq!(names(&cleo).await, ["logins", "mine", "raises"]);
+    assert_eq!(run(&cleo, &["saved", "run", "raises"]).await.unwrap(), "1\n");
+    let (all, bo) =
+        (names(&admin).await, create_token(&cluster, &["bo", "--role=reader", "--token", &admin]).await);
+    assert_eq!((all.len(), &all), (5, &names(&bo).await));
+    assert!(run(&bo, &["saved", "run", "raises"]).await.unwrap().contains("2026-03-02"));
+    assert_eq!(run(&bo, &["saved", "run", &all[4]]).await.unwrap(), "1\n");
+    run(&admin, &["saved", "remove", &all[4]]).await.unwrap();
+    assert_eq!(names(&cleo).await, ["logins", "mine"]);
+    run(&cleo, &["saved", "add", "theirs", "bob"]).await.unwrap();
+    run(&admin, &["saved", "add", "theirs", "ann"]).await.unwrap();
+    run(&admin, &["saved", "remove", "theirs"]).await.unwrap();
+    assert_eq!(names(&admin).await, ["everywhere", "logins", "mine", "raises"]);
+
     // Neither a token nor a source inherits anything with its name.
     run(&admin, &["token", "revoke", "cleo"]).await.unwrap();
     let client = cluster.client(0).clone().with_token(Some(admin.clone()));
