@@ -81,3 +81,24 @@ These are block blobs, rewritten each minute with more records before the closin
 2. With a copy, a first version of one instant was no evidence, and its line was shown twice.
 
 Both follow from not knowing that the file is only added to. For the name `PT1H.json` in Azure we do know, and the store's abilities now say so.
+
+### A flow log that grew before it was fetched
+
+It stayed a failed file: 26 of 200 that grew within 2 s of their first version. The listing had given only an opaque ETag and a size, and nothing can be compared with those.
+
+| Evidence | Verdict |
+|---|---|
+| Content-MD5 | Put Block List stores only one that its writer supplies |
+| Creation time | Azurite keeps it through any Put Block List, also one that replaces every block |
+| The later version's block list | It shows that the old size fits its first blocks and its last. A writer that replaced a block with one as long gives the same list, so it is a guess by size |
+| The old version's block list | A block's ID can be given other bytes, and the list can be as late as a fetch |
+| **Fetching it as part of the listing** | **Chosen.** A version is noted with its lines, which later versions must have |
+
+So a version that was only listed does look the same whether it grew or was replaced. If the fetch finds a longer blob, the listing takes that one, just as if it had come a moment later. A shorter one leaves the gap.
+Later versions were fetched for their notes already. The price is one fetch for each first version, and that the listing waits for it, up to 10 s.
+
+## Noted lines of an append blob were not looked for
+
+We asked whether noting a held-up object's lines after 10 s, and no longer after 2, could lose anything. The version itself is still noted at once, and without its lines it has fewer proofs, so that can only add gaps.
+Append blobs were the exception. One with no note of its lines is ended by any longer one with its creation time, so their lines are now noted at once.
+And a job reads such a blob as it is by then, yet reports the offered version as done, which dropped the note unread. It is now kept until the ledger has that version or its lines.

@@ -22,7 +22,7 @@ const LINE_BYTES: usize = 16 << 20;
 const READ_BYTES: usize = 64 << 10;
 /// Of a larger object, or one with more text, no lines are noted.
 pub(crate) const OBJECT_BYTES_MAX: u64 = 64 << 20;
-const OBJECT_TEXT_BYTES_MAX: u64 = 1 << 30;
+pub(crate) const OBJECT_TEXT_BYTES_MAX: u64 = 1 << 30;
 /// Format 5 noted only samples of a text that was longer, or had so many runs.
 const FIFTH_WHOLE_BYTES: u64 = 64 << 10;
 const FIFTH_RUNS_MAX: usize = 192;

@@ -6,13 +6,14 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use spoor_model::FileVersion;
+use spoor_model::{FileVersion, Tag};
 use tokio::time::Instant;
 
 use super::heirs::Heirs;
 use super::page::content_hash;
 use super::ranges::Room;
 use crate::age::Age;
+use crate::glimpse::Glimpse;
 use crate::pipeline::earlier_keys;
 use crate::protocol::{Found, LATE_AFTER, Offer};
 use crate::task::{Outcome, Reason, Task};
@@ -30,7 +31,7 @@ const SETTLED_MAX: usize = 100_000;
 /// Why an object may be overwritten before it is read.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Risk {
-    /// It has overwritten another.
+    /// It has overwritten another. Or it is an append blob, which any longer one stands for until its lines are noted.
     Changing,
     HeldUp,
 }
@@ -267,6 +268,7 @@ impl Pending {
     pub fn unseen_objects(&self, risk: Risk, most: usize, now: Instant) -> Vec<Task> {
         let is_changing = |it: &Task| {
             it.overwrites
+                || it.version.etag.is_of_append_blob()
                 || (!self.ousted.is_empty() && self.ousted.range(versions_of(&it.key)).next().is_some())
         };
         let is_due = |it: &&Entry| {
@@ -323,10 +325,22 @@ impl Pending {
         }
     }
 
-    /// An object is read in exactly the version that was offered.
-    fn note_read(&mut self, task: &Task) {
-        let is_present = self.entries.get(&task.key).is_some_and(|it| it.task.same_work(task));
-        let serial = self.ousted.remove(&version_key(task)).map(|it| it.entry.serial);
+    /// An object is read in exactly the version that was offered. An append blob is read as it is by then, so the lines that
+    /// were noted of it must still be found.
+    fn note_read(&mut self, task: &Task, now: Instant) {
+        let is_in_doubt = |Entry { task, .. }: &Entry| {
+            let can_be_found = |it: &Glimpse| it.has_lines() || it.bytes().is_some();
+            task.version.etag.is_of_append_blob() && task.glimpse.as_deref().is_some_and(can_be_found)
+        };
+        let present = self.entries.get(&task.key).filter(|it| it.task.same_work(task));
+        let (is_present, version) = (present.is_some(), version_key(task));
+        if present.is_some_and(is_in_doubt) {
+            self.note_ousting(&task.key, true, now);
+        }
+        let serial = self.ousted.get(&version).map(|it| it.entry.serial);
+        if self.ousted.get(&version).is_some_and(|it| !is_in_doubt(&it.entry)) {
+            self.ousted.remove(&version);
+        }
         for (_, earlier) in self.ousted.range_mut(versions_of(&task.key)) {
             earlier.awaits_successor &= !is_present && Some(earlier.entry.serial) > serial;
         }
@@ -541,7 +555,16 @@ impl Pending {
             || self.finished.get(&task.key).is_some_and(|(done, _)| done.same_work(task))
     }
 
-    /// The same, of this very version.
+    /// That of the object with its key and ETag, if that waits here or was done a moment ago.
+    pub fn size_of(&self, key: &str, etag: &Tag) -> Option<u64> {
+        let gone =
+            self.vanished.get(key).into_iter().chain(self.ousted.range(versions_of(key)).map(|it| it.1));
+        let waiting = self.entries.get(key).into_iter().chain(gone.map(|it| &it.entry));
+        let mut known = waiting.map(|it| &it.task).chain(self.finished.get(key).map(|(done, _)| done));
+        known.find(|it| it.version.etag == *etag).map(|it| it.version.size)
+    }
+
+    /// The same as [`Self::knows`], of this very version.
     pub fn knows_version(&self, task: &Task) -> bool {
         let waiting =
             self.entries.get(&task.key).into_iter().chain(self.vanished.get(&task.key).map(|it| &it.entry));
@@ -633,8 +656,8 @@ impl Pending {
         if outcome == Outcome::Stale && is_news && !self.entries.contains_key(&task.key) {
             self.add(task.clone(), Duration::ZERO, now);
         }
-        if outcome == Outcome::Done && task.version.etag.inode().is_none() && !self.ousted.is_empty() {
-            self.note_read(&task);
+        if outcome == Outcome::Done && task.version.etag.inode().is_none() {
+            self.note_read(&task, now);
         }
         let Some(entry) = self.entries.get_mut(&task.key) else {
             return task.overwrites && outcome == Outcome::Done;
@@ -770,6 +793,35 @@ mod tests {
         assert_eq!(pending.totals(now + SECOND * 3).oldest, Some(SECOND * 2));
         pending.hear(new, Outcome::Done, now + SECOND * 4);
         assert_eq!((pending.totals(now).files, pending.room(5).fresh), (0, 5));
+    }
+
+    fn append_blob(size: u64) -> Task {
+        let mut task = example(1, "a", size, Reason::Fresh);
+        task.version.etag = Tag::AppendBlob { etag: size.to_string().into(), created: 0, size };
+        task
+    }
+
+    #[test]
+    fn the_lines_of_an_append_blob_are_noted_at_once() {
+        let (mut pending, now) = (Pending::default(), Instant::now());
+        pending.add(append_blob(1 << 20), Duration::ZERO, now);
+        assert_eq!(pending.unseen_objects(Risk::Changing, 9, now).len(), 1);
+    }
+
+    /// Its job may have read a longer blob that was made anew.
+    #[test]
+    fn the_noted_lines_of_an_append_blob_are_looked_for_though_its_job_is_done() {
+        for (is_noted, is_listed_again) in [(true, false), (true, true), (false, false), (false, true)] {
+            let (mut pending, now) = (Pending::default(), Instant::now());
+            let glimpse = Glimpse::of(&mut &b"a line\n"[..], 0).ok().filter(|_| is_noted);
+            pending.add(Task { glimpse: glimpse.map(Box::new), ..append_blob(7) }, Duration::ZERO, now);
+            if is_listed_again {
+                pending.add(append_blob(9), Duration::ZERO, now);
+            }
+            pending.hear(append_blob(7), Outcome::Done, now);
+            let lost = pending.take_lost(Some(now + SECOND));
+            assert_eq!(lost.len(), usize::from(is_noted), "{is_noted} {is_listed_again}");
+        }
     }
 
     /// As an excluded file is that has changed since it expired, for as long as its source's lines are being brought back.

@@ -1,6 +1,7 @@
 //! Compares what the store has with what the ledger has.
 
 pub(super) mod first_looks;
+mod hourly_logs;
 pub(super) mod losses;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -75,6 +76,7 @@ pub(super) struct Reconciler {
     deleted: DeletedObjects,
     absences: Mutex<Absences>,
     mapped: Arc<MappedLogs>,
+    hourly_looks: hourly_logs::Looks,
     views: Arc<Views>,
     /// The fingerprints of the files that were last hidden under each key.
     hidden: Mutex<HashMap<String, Vec<u64>>>,
@@ -144,6 +146,7 @@ impl Reconciler {
             census_taker: mark.is_some().then(|| node.environment.random()),
             end_of_history: Mutex::new(mark),
             views: node.views(&source.url),
+            hourly_looks: Default::default(),
             hidden: Default::default(),
             tried: Default::default(),
             recording: Default::default(),
@@ -409,13 +412,14 @@ impl Reconciler {
         let check = |task: Task| async move {
             let (told, is_told) = (&task.version, task.version.etag != Tag::Unknown);
             let held = ledger.file(self.source.id, &task.key).await.map_err(text)?.map(|it| it.file.version);
-            if held.as_ref().is_some_and(|it| !is_told || it.same_content(told))
+            // A message need not give a size, and under one key the ETag says enough.
+            if held.as_ref().is_some_and(|it| !is_told || it.etag == told.etag)
                 || self.lister.leaves_out(&task.key).await.map_err(text)?
             {
                 return Ok(Vec::new());
             }
             let present = self.current_version(task.key.to_string()).await?.map(|it| it.version);
-            let lacks_it = present.as_ref().is_none_or(|now| is_told && !now.same_content(told));
+            let lacks_it = present.as_ref().is_none_or(|now| is_told && now.etag != told.etag);
             Ok(Vec::from_iter(lacks_it.then_some(Task { overwrites: present.is_some(), ..task })))
         };
         stream::iter(tasks)
@@ -752,10 +756,11 @@ impl Reconciler {
     /// `has_landed` says that an earlier listing lacked a file. `seen` has the sorted fingerprints of all that the last found.
     async fn tasks(
         &self,
-        pairs: Vec<Pair>,
+        mut pairs: Vec<Pair>,
         has_landed: impl Fn(&ListedFile) -> bool,
         seen: Option<&[u64]>,
     ) -> Vec<Task> {
+        self.look_at_hourly_logs(&mut pairs).await;
         let (mut tasks, mut unreadable, snapshot) = (Vec::new(), Vec::new(), self.node.catalog.latest());
         let Some(state) = snapshot.source(self.source.id) else { return tasks };
         let under = |retained_from| Review { retained_from, ..self.review() };
@@ -825,6 +830,7 @@ impl Reconciler {
             known
                 .extend(entry.iter().filter(|_| self.is_local()).map(|it| (file.key.clone(), Known::of(it))));
             list.push(Task {
+                glimpse: self.hourly_looks.glimpse(&file.key, &file.version),
                 source: self.source.id,
                 key: file.key.into(),
                 version: file.version,
@@ -835,7 +841,6 @@ impl Reconciler {
                 start: None,
                 born: None,
                 found_by: snapshot.seq(),
-                glimpse: None,
             });
         }
         unreadable.sort_by_cached_key(|_| self.node.environment.random());

@@ -65,7 +65,7 @@ pub(crate) use fetch::Fetcher;
 pub(crate) use filled::{digest_and_end, may_be_mapped};
 pub(crate) use first_look::{FirstLook, Known, Sighted};
 pub(crate) use held_blocks::{HeldBlocks, holders};
-pub(crate) use identity::{clue_of_name, clues_of_removed, names_from_outside};
+pub(crate) use identity::{BLOB_ENDED_AFTER, clue_of_name, clues_of_removed, names_from_outside};
 pub(crate) use index_copy::lines_of;
 pub(crate) use input::FileInput;
 pub(crate) use local::open;

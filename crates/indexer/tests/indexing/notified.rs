@@ -105,6 +105,24 @@ async fn an_object_that_was_told_of_without_an_etag_and_deleted_unread_is_failed
     assert_eq!(cluster.ledger().await["a"], Ok(1));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_that_was_told_of_without_a_size_is_known_by_its_etag() {
+    let mut cluster = Cluster::of(1).await;
+    cluster.add_source().await;
+    let mut event: Value = serde_json::from_slice(&upload(&cluster, "a", b"a line\n").await).unwrap();
+    event["s3"]["object"]["size"] = Value::Null;
+    let gaps_after = async |cluster: &Cluster, event: &Value| {
+        cluster.node().indexer.notify(event.to_string().as_bytes()).await.unwrap();
+        cluster.settle().await;
+        failed_files(cluster).await.len()
+    };
+    assert_eq!(gaps_after(&cluster, &event).await, 0);
+    delete_and_restart(&mut cluster, "a").await;
+    assert_eq!(gaps_after(&cluster, &event).await, 0);
+    event["s3"]["object"]["eTag"] = "another".into();
+    assert_eq!(gaps_after(&cluster, &event).await, 1);
+}
+
 /// Gives the event of its creation.
 async fn upload(cluster: &Cluster, key: &str, bytes: &[u8]) -> Vec<u8> {
     let key = format!("logs/{key}");

@@ -13,7 +13,7 @@ use spoor_lab::store::{self, Faults, Server};
 use spoor_store::object_path;
 
 use super::{
-    assert_finds, gzip, lines, pass_on, serve, start_azurite, start_azurite_with_versions, start_user,
+    assert_finds, gzip, line, lines, pass_on, serve, start_azurite, start_azurite_with_versions, start_user,
 };
 use crate::user::eventually;
 
@@ -154,6 +154,53 @@ async fn a_block_blob_that_gains_records_inside_its_brackets_shows_and_judges_ea
         user.cluster.wait_until_indexed().await.unwrap();
         assert_eq!(user.search(&["203.0.113.9"]).await.len(), minutes as usize);
         assert_eq!(user.json(&["alerts"]).await.len(), minutes as usize);
+    }
+}
+
+const FLOW_LOG: &str = "logs/h=10/PT1H.json";
+
+/// As Network Watcher writes it: a block for the head, one for each minute, and one for the closing brackets.
+async fn write_flow_log(azure: &Azurite, minutes: u32) {
+    let records = (0..minutes).map(|n| [if n > 0 { "," } else { "" }, &line(n)].concat());
+    let blocks = [r#"{"records":["#.into()].into_iter().chain(records).chain(["]}".into()]);
+    let mut list = String::new();
+    for (n, block) in blocks.enumerate() {
+        azure.put(&format!("{FLOW_LOG}?comp=block&blockid=B{n:03}"), &[], block.into()).await.unwrap();
+        list += &format!("<Latest>B{n:03}</Latest>");
+    }
+    let list = format!(r#"<?xml version="1.0" encoding="utf-8"?><BlockList>{list}</BlockList>"#);
+    azure.put(&format!("{FLOW_LOG}?comp=blocklist"), &[], list.into()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_AZURITE"]
+async fn a_flow_log_that_changes_just_before_a_fetch_is_a_gap_only_if_it_has_not_grown() {
+    // The minutes that it has when it is listed, and from each of its first fetches on.
+    for (versions, status) in [(&[1, 2, 3, 3, 4][..], "complete"), (&[2, 1], "partial")] {
+        let scratch = tempfile::tempdir().unwrap();
+        let azure = Arc::new(start_azurite(scratch.path()).await);
+        let due = Arc::new(tokio::sync::Mutex::new(versions.windows(2)));
+        let writer = azure.clone();
+        let write_first = move |request: Request| async move {
+            let mut due = due.lock().await;
+            if request.method() == "GET"
+                && request.uri().path().ends_with("PT1H.json")
+                && let Some(&[before, minutes]) = due.next()
+                && before != minutes
+            {
+                write_flow_log(&writer, minutes).await;
+            }
+            pass_on(&writer.origin, request).await
+        };
+        let (origin, _proxy) = serve(axum::Router::new().fallback(write_first)).await;
+        let user = start_user(None, None, &Azurite::variables(&origin)).await;
+        user.ok(&["source", "add", "flows", "az://logs"]).await;
+        write_flow_log(&azure, versions[0]).await;
+        let answer = async || user.cluster.client(0).search("event").await.unwrap();
+        let minutes = versions[versions.len() - 1] as usize;
+        eventually("its last version", async || answer().await.lines.len() == minutes).await;
+        user.run(&["status", "--wait"]).await;
+        assert_eq!(answer().await.summary.status, status, "{versions:?}");
     }
 }
 

@@ -19,6 +19,8 @@ impl Discoverer {
         let (source, now) = (self.source.id, self.node.time_at(Place::of(&self.source)).to);
         let tasks = files.into_iter().map(|(key, mut version)| {
             version.modified = version.modified.min(now.max(self.source.added_at));
+            // A message need not give it.
+            version.size = self.pending.size_of(&key, &version.etag).unwrap_or(version.size);
             Task::of(FileRef { id: FileId(0), source, key, version }, Reason::Doubtful)
         });
         let may_be_lost = |task: &Task| {

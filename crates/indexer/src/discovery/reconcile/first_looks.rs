@@ -34,7 +34,7 @@ const NEW_BYTES_PER_PAGE: u64 = 1 << 30;
 const OLD_BYTES_PER_PAGE: u64 = 64 << 20;
 /// Another node must answer in time.
 const NEW_BYTES_ELSEWHERE: u64 = 128 << 20;
-const OBJECTS_AT_ONCE: usize = 8;
+pub(super) const OBJECTS_AT_ONCE: usize = 8;
 const OBJECTS_PER_ROUND: usize = 32;
 /// The first version of a log that will grow is seldom larger, and such objects hold few of all bytes.
 const CHEAP_OBJECT_BYTES: u64 = 256 << 10;

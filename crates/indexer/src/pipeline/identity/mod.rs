@@ -45,4 +45,5 @@ pub(super) use prints::Print;
 pub(super) use record_sum::RecordSum;
 pub(super) use rest::write_rests;
 pub(super) use samples::{Hunt, Sample};
+pub(crate) use subject::BLOB_ENDED_AFTER;
 pub(super) use subject::{Context, Subject};

@@ -66,7 +66,7 @@ impl Seen {
 }
 
 /// Azure begins another blob each hour.
-const BLOB_ENDED_AFTER: Duration = Duration::from_hours(1);
+pub(crate) const BLOB_ENDED_AFTER: Duration = Duration::from_hours(1);
 
 impl Subject<'_> {
     /// Its cloud writes it, and only ever adds records. Its name has its hour, so it is no next log that says the same.
