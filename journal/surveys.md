@@ -35,9 +35,8 @@ The last trace names every late copy of old logs in a source with a retention. N
 | A date in an ID; lines that end in CR | Mark every file of plain lines | A quarter of the generator's logs. No block says whether all its lines had a known format |
 | | Narrow the change until the ledger can find it | New files would be misread again, so that old ones could be called right |
 
-These costs are calculated. Such lines answer exactly as in 0.4.0, and the manual lists them; a test holds it to the list in the code. The first three can be missed by any hunt, and the others by one with a range or a field.
-At first such an answer was complete and said nothing, which a second reader found. Now one that shows no line has a warning, until the whole source has been indexed again. That is no fix:
-the only one is to fetch every file, as each earlier upgrade did, and its cost is left to the operator.
+These costs are calculated. The first three forms can be missed by any hunt, and the others by one with a range or a field. The manual lists them, and a test holds it to the list in the code.
+They wait for [the last pass](#the-last-pass).
 
 So that this does not recur, the ledger now notes each file's *forms*: its formats, its encodings, and whether it has a backslash, a CR, broken JSON or a time
 from an unusual place. They take about ten bytes a file. Their cost in CPU was not measured.
@@ -53,21 +52,46 @@ have reached idle sources too, and was not built.
 | An order for the times of the hits | One batch at each end of the year makes all of it due |
 | **Mark the files that have a trace** | Each costs less than the fetch that follows. A survey can start again on any node, and keeps no cursor |
 
-An order for marked files does not count as showing the source to newer rules, and purges nothing. A rule such as "fewer than three" still gets all files or none.
+An order for marked files does not count as showing the source to newer rules, and purges nothing.
 
 Between the new format and the survey's end, a gap would have made every hunt partial for a scan of the ledger, 13 minutes by extrapolation. So that time counts as part of
 format 5: answers are the old release's and say so.
+
+## The last pass
+
+At first the survey's files were the only ones read. A hunt for one of the six forms was then complete, and wrong for ever, which [a second reader](second-reading-of-the-upgrade.md) found.
+
+**So the target of fetching under 2% of the logs is missed: an upgrade from 0.4.0 fetches all of them.** It is met only for the time until no hunt can be partial.
+
+| Option | Fetches | Verdict |
+|---|--:|---|
+| Only the marked files | 0% | Silent misses |
+| Those, and a warning until the operator indexes again | 0% | It landed for a while. A warning is no fix, and nearly every operator would have lived with it |
+| Excuse files by their source's format, or by a sample | Unknown | A guess. The ledger of 0.4.0 does not say which formats a file has, and a spaced hash can be in any |
+| Mark every file | 100% | Each hunt takes a second look for weeks, and large ones are partial |
+| **The marked files, and then all others with no second look** | 100% | Nothing is lost. `--skip-last-pass` is for those who cannot pay, and keeps the warning |
+
+Only exact rules excuse a file: it has today's reading, it has expired, or it is a duplicate with no blocks. One that is *kept* has had its turn, and answers name it. It brings the second look back for its source, as before.
+
+The pass is no order, but runs whenever a source has none. As an order it would have held up the end of every other for weeks, and with that the purge of erased lines and the gap of a restoration.
+A file is due by its reading alone, so the pass keeps no cursor, and a source that is split off takes its old files along. All sources' marked files still go first.
+
+The warning's time follows the pass back, by a scan of the ledger that takes a twentieth of the time. It is 14 hours after the last unread file landed, and not that file's last line, since the old dates are among the things in doubt.
+A source that was copied into its bucket lately therefore warns of all its times until the end.
+
+A rule such as "fewer than three" withholds its historical verdicts until the pass ends, as under earlier upgrades. It counts as shown the source only then. Before, one marked file made all
+files due with a second look.
 
 ## Wrong guesses
 
 - That the second look could be deleted. Without it a source with marked files is either partial throughout or silent.
 - That it should ask for the traces' words too. That is some forty more lookups in each segment, to save reading a block or two.
-- That a file which keeps the old reading's number costs nothing. A listing read each one again as it expired, which would have fetched the year after all. Its first overwrite still judges its old lines again, as history.
+- That a file which keeps the old reading's number costs nothing. A listing read each one again as it expired, which would have fetched the year after all.
 - That comparing both readings could forget no change. It overlooked wrappers, so EventBridge's events had always passed for unchanged. The seeded test found that in its first run.
 
 ## Measured
 
-`scripts/time-upgrade`, with the real 0.4.0, three nodes, and 8 GB in 1,000 files and 1,952 segments. Every answer was checked.
+Before there was a last pass: `scripts/time-upgrade`, with the real 0.4.0, three nodes, and 8 GB in 1,000 files and 1,952 segments. Every answer was checked.
 
 | With no search running | |
 |---|--:|
@@ -85,6 +109,13 @@ format 5: answers are the old release's and say so.
 None was wrong, partial or failed, but 17 were first refused with 429. The target of twice the p99 was missed in two runs of three. That tail is the large hunts, whose low priority starved
 among other work, so the figure needs an idle machine. At a load of 196 and with fewer files landing, 4 were refused for good. In that pair a hunt took 276 requests against 274, and 131 ms of CPU against 99.
 Old blocks have coarser sections, so a hunt of 1,000 lines goes on reading 1.8 times as much of them until they expire.
+
+On an idle machine, from 0.4.0 to 6383f5f6, which had no last pass, the target was met. That was with five nodes, 8 GB, no rules and no LTO, in three runs of 1,140 hunts in turn. None was partial.
+
+| First-time hunts | No upgrade | During one |
+|---|--:|--:|
+| p50, s | 0.20, 0.18, 0.18 | 0.21, 0.21, 0.22 |
+| p99, s | 0.92, 0.79, 0.75 | 1.45, 1.21, 1.35 |
 
 With a guest's address in half of 30,000 small files, those were read newest first in 9 s. At 26% done, `status` said 9.5 s where 7 were left.
 

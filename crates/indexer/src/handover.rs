@@ -52,7 +52,8 @@ async fn move_all(node: &Node, parent: &Source, heir: SourceId) -> Result<bool, 
     while let Some(entry) = entries.try_next().await? {
         let matters = entry.records() > 0 || matches!(entry.outcome, FileOutcome::Failed { .. });
         if matters && takers.find(entry.name()).is_some_and(|(taker, _)| taker == heir) {
-            match state.must_reindex(&entry) {
+            // The heir has a last pass of its own.
+            match state.reindexing.last_pass().is_none() && state.must_reindex(&entry) {
                 true => is_any_due = true,
                 false => batch.push(entry),
             }
@@ -67,8 +68,7 @@ async fn move_all(node: &Node, parent: &Source, heir: SourceId) -> Result<bool, 
     // The order to index a file again would not follow it.
     if is_any_due {
         let mut snapshots = node.catalog.changes();
-        let _ =
-            snapshots.wait_for(|it| it.source(parent.id).is_none_or(|it| it.files_to_reindex() == 0)).await;
+        let _ = snapshots.wait_for(|it| it.source(parent.id).is_none_or(|it| it.files_ordered() == 0)).await;
     }
     Ok(has_moved_all && !is_any_due)
 }

@@ -187,6 +187,9 @@ pub(crate) fn overlap_notes(snapshot: &Snapshot) -> impl Iterator<Item = (Source
 pub(crate) async fn check_settings(node: &Node, url: &str, settings: &SourceSettings) -> Result<(), Error> {
     spoor_records::check_settings(&settings.read).map_err(Error::invalid)?;
     KeyFilter::of(settings).map_err(Error::Invalid)?;
+    if settings.skip_last_pass && node.catalog.format() < SIXTH {
+        return Err(Error::invalid("the last pass can be skipped once every node has been upgraded"));
+    }
     let (cloud, access) = (&node.config.cloud, &settings.access);
     if Abilities::of(url).is_file_system && (settings.sqs_queue_url.is_some() || !access.is_default()) {
         return Err(Error::invalid(

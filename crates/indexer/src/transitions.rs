@@ -99,9 +99,8 @@ async fn restore(node: &Node, source: SourceId) -> Result<(), Error> {
                 drop(ledger);
                 order(node, source, Order::Settle).await?;
                 let mut snapshots = node.catalog.changes();
-                let _ = snapshots
-                    .wait_for(|it| it.source(source).is_none_or(|it| it.files_to_reindex() == 0))
-                    .await;
+                let _ =
+                    snapshots.wait_for(|it| it.source(source).is_none_or(|it| it.files_ordered() == 0)).await;
                 Command::EndRestoration { source, bound_moved_back: state.bound_moved_back }
             }
         };

@@ -67,6 +67,11 @@ pub struct SourceSettings {
     /// The source that had this one's files until they were split off. Rules that name that one read this one too.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub split_from: Option<String>,
+    // Off by default, because old lines of a few forms are then never found, and answers warn of that for as long as they last.
+    // It saves fetching nearly all the logs once. Turn it on where that is too dear, as in a cold class. See journal/surveys.md.
+    /// From format 6 on. An upgrade reads only the files that its survey has marked.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub skip_last_pass: bool,
 }
 
 /// What becomes of a key's lines when it gets a text that does not start with the last one.

@@ -58,7 +58,7 @@ impl Edition {
     }
 }
 
-/// How an upgrade finds the files that a change may read otherwise, without fetching the others. It may find too many.
+/// How an upgrade finds the files that a change may read otherwise, so that they go first. It may find too many.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trace {
     /// A block has one text out of each list, as whole words in any case.
@@ -69,7 +69,7 @@ pub enum Trace {
     MalformedJson,
     /// It has a line from long before it landed, and its source has a retention.
     LongBeforeItsFile,
-    /// Nothing shows these lines, so they keep their old reading. docs/upgrading.md must name them in these words.
+    /// Nothing shows these lines, so they wait for the last pass. docs/upgrading.md must name them in these words.
     Missing(&'static str),
 }
 
@@ -268,7 +268,7 @@ pub(crate) mod older_limits {
 }
 
 #[test]
-fn the_manual_names_the_old_lines_that_keep_their_reading() {
+fn the_manual_names_the_old_lines_that_wait_for_the_last_pass() {
     let manual = include_str!("../../../docs/upgrading.md");
     for trace in Trace::all_since(Reading::OF_FORMAT_5).unwrap() {
         assert!(!matches!(trace, Trace::Missing(lines) if !manual.contains(lines)), "{trace:?}");

@@ -194,6 +194,12 @@ pub enum Command {
         alerts: Vec<AlertBatchMeta>,
         rule: u32,
     },
+    /// From format 6 on. No file that awaits this last pass of an upgrade can have a line from `until` on.
+    BoundPassedOver {
+        source: SourceId,
+        last_pass: Seq,
+        until: Timestamp,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -48,7 +48,7 @@ impl Coverage {
     }
 
     pub(super) fn note_order_done(&mut self, order: Seq, time: TimeRange) {
-        self.reindexed.retain(|(_, earlier)| !time.covers(*earlier));
+        self.reindexed.retain(|(other, its)| *other > order || !time.covers(*its));
         self.reindexed.push((order, time));
         self.reindexed.drain(..self.reindexed.len().saturating_sub(MOST_ORDERS));
     }

@@ -214,6 +214,12 @@ impl FileEntry {
             || self.stated().from < self.file.version.modified.minus(Timestamp::GUESS_MARGIN)
     }
 
+    /// Whether its blocks are those of an earlier [`Reading::version`] than this.
+    pub fn is_read_before(&self, version: u16) -> bool {
+        let is_indexed = matches!(self.outcome, FileOutcome::Indexed { .. });
+        is_indexed && self.facts.duplicate_of.is_none() && self.facts.reading.version < version
+    }
+
     /// Whether a line of it may last longer under this [`Reading::version`] than under its own.
     pub fn may_expire_too_soon_for(&self, version: u16) -> bool {
         let own = self.facts.reading.version;

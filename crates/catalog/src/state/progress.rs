@@ -22,7 +22,7 @@ impl ReindexingProgress {
         // Sources that are done still count, or the share would fall as each ended.
         let starts = sources.iter().filter_map(|it| it.reindexing.start());
         let all: u64 =
-            starts.filter(|it| open.iter().any(|open| open.order == it.order)).map(|it| it.files).sum();
+            starts.filter(|it| open.iter().any(|open| open.is_same_work(it))).map(|it| it.files).sum();
         let left = unfinished().map(|it| it.files_to_reindex()).sum::<u64>().min(all) as f64;
         let done = all as f64 - left;
         let estimated_seconds = (done > 0.0).then(|| now.since(since).as_secs_f64() * left / done);

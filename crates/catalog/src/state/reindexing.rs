@@ -3,10 +3,12 @@
 //! No file is marked, since there may be hundreds of millions. An *order* names a commit and a time range, and a
 //! file is due for as long as its entry is older than an order for its times. An upgrade from 0.4.0 is the exception: a
 //! *survey* of the ledger and the index marks the files that may read otherwise, and its order is only for those.
+//! Some forms leave no trace, so a *last pass* then reads the rest, whenever the source has no order.
 
 use serde::{Deserialize, Serialize};
 use spoor_model::{Reading, SegmentMeta, Seq, TimeRange, Timestamp};
 
+use super::FileEntry;
 use super::coverage::Coverage;
 use super::file::ZONES_AHEAD;
 
@@ -43,6 +45,15 @@ pub struct Reindexing {
     /// Only for show. It outlasts its orders, since other sources may have theirs from the same commit.
     #[serde(skip_serializing_if = "Option::is_none")]
     start: Option<Start>,
+    /// While it runs, the commit that began or resumed it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    last_pass: Option<Seq>,
+    /// The latest time that the lines which await it could turn out to have.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    passed_over_until: Option<Timestamp>,
+    /// The upgrade's first order, if a counting rule has all the old files indexed again and so is shown them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    shown_since: Option<Seq>,
 }
 
 /// Which of the older files an upgrade's order is for.
@@ -52,6 +63,7 @@ enum Scope {
     All,
     /// Any may yet be marked. Meanwhile the source answers as it did before the upgrade.
     Unsurveyed,
+    /// The others await the last pass.
     Marked,
 }
 
@@ -77,6 +89,14 @@ pub(super) struct Start {
     pub order: Seq,
     pub files: u64,
     pub at: Timestamp,
+    pub is_last_pass: bool,
+}
+
+impl Start {
+    /// Each source begins its last pass by a commit of its own.
+    pub fn is_same_work(&self, other: &Self) -> bool {
+        self.order == other.order || self.is_last_pass && other.is_last_pass
+    }
 }
 
 impl Reindexing {
@@ -111,7 +131,28 @@ impl Reindexing {
 
     /// The times of files that a survey passed over, which may still have one of the forms that leave no trace.
     pub fn passed_over(&self) -> Option<TimeRange> {
-        self.may_be_misread().filter(|_| self.scope == Scope::Marked)
+        let until = self.passed_over_until.filter(|_| self.scope == Scope::Marked);
+        until.map(|to| TimeRange { from: Timestamp::MIN, to })
+    }
+
+    /// The last pass only takes files away, so a bound from any ledger since it began holds.
+    pub(super) fn bound_passed_over(&mut self, last_pass: Seq, until: Timestamp) {
+        if self.last_pass == Some(last_pass) {
+            self.passed_over_until = self.passed_over_until.min(Some(until));
+        }
+    }
+
+    /// While it runs, the commit that began or resumed it. No order is open then.
+    pub fn last_pass(&self) -> Option<Seq> {
+        self.last_pass
+    }
+
+    /// After commit `seq` has changed anything. The pass can take weeks, so it gives way to an order, whose end others await.
+    pub(super) fn steer_last_pass(&mut self, seq: Seq, is_allowed: bool) {
+        let should_run = is_allowed && self.scope == Scope::Marked && self.orders.is_empty();
+        if should_run != self.last_pass.is_some() {
+            (self.last_pass, self.files) = (should_run.then_some(seq), None);
+        }
     }
 
     /// The upgrade's order, until its files have been marked.
@@ -123,8 +164,8 @@ impl Reindexing {
         if self.awaited_survey() != Some(order) {
             return;
         }
-        self.scope = if found.has_marked && found.is_indivisible { Scope::All } else { Scope::Marked };
-        self.is_redating = found.has_misdated;
+        (self.scope, self.is_redating) = (Scope::Marked, found.has_misdated);
+        self.shown_since.take_if(|_| !found.is_indivisible);
         if !found.has_marked {
             self.orders.retain(|(it, _)| *it != order);
             self.is_upgrade_overtaken = false;
@@ -143,6 +184,7 @@ impl Reindexing {
         self.coverage = parent.coverage.clone();
         if parent.scope != Scope::All {
             (self.scope, self.misread_until) = (Scope::Marked, parent.misread_until);
+            self.passed_over_until = parent.passed_over_until;
         }
     }
 
@@ -161,7 +203,7 @@ impl Reindexing {
         self.is_redating = false;
     }
 
-    /// Whether files still await their turn after an upgrade.
+    /// Whether files still await their turn after an upgrade, other than in the last pass.
     pub fn is_upgrading(&self) -> bool {
         self.orders.iter().any(|(order, _)| Some(*order) == self.upgrade) || self.is_upgrade_overtaken
     }
@@ -178,6 +220,9 @@ impl Reindexing {
             self.reading = reading;
             self.misread_until = (reading > Reading::OF_FORMAT_4).then(|| now.plus(ZONES_AHEAD));
             self.is_redating = has_bound && self.misread_until.is_some();
+            if is_traced {
+                (self.passed_over_until, self.shown_since) = (self.misread_until, Some(seq));
+            }
         }
     }
 
@@ -208,8 +253,11 @@ impl Reindexing {
                         self.begin_purge(order, time, as_of);
                     }
                 }
-                if leaves_none_passed_over {
-                    self.scope = Scope::All;
+                if let Some(order) = self.shown_since.filter(|_| self.last_pass.is_some()) {
+                    self.coverage.note_order_done(order, TimeRange::ALL);
+                }
+                if leaves_none_passed_over || self.last_pass.is_some() {
+                    (self.scope, self.passed_over_until, self.shown_since) = (Scope::All, None, None);
                 }
                 (self.reading, self.files, self.awaited_until) = (self.reading(), None, None);
                 self.is_upgrade_overtaken = false;
@@ -220,7 +268,8 @@ impl Reindexing {
                 if let Some(order) = self.newest_order().filter(|_| self.reading > Reading::OF_FORMAT_5)
                     && self.start.is_none_or(|it| it.order != order)
                 {
-                    self.start = Some(Start { order, files, at: now });
+                    self.start =
+                        Some(Start { order, files, at: now, is_last_pass: self.last_pass.is_some() });
                 }
             }
         }
@@ -238,7 +287,7 @@ impl Reindexing {
         self.purge.is_some_and(|(done, time)| segment.id.born <= done && time.overlaps(segment.time))
     }
 
-    pub(super) fn count_off(&mut self, entry: &super::FileEntry) {
+    pub(super) fn count_off(&mut self, entry: &FileEntry) {
         // Its segments may lie outside the order's times.
         if entry.time_of_text() != entry.time() && self.is_asked_for(entry) {
             let (done, time) = self.purge.unwrap_or((0, TimeRange::EMPTY));
@@ -247,13 +296,15 @@ impl Reindexing {
         self.files = self.files.map(|files| files.saturating_sub(1));
     }
 
-    pub(super) fn covers(&self, entry: &super::FileEntry) -> bool {
+    pub(super) fn covers(&self, entry: &FileEntry) -> bool {
         let is_for_it = |&(order, time): &(Seq, TimeRange)| {
             entry.seq < order
                 && time.overlaps(entry.time_of_text())
                 && (entry.facts.may_be_misread || !self.is_only_for_marked(order))
         };
-        self.is_behind() || self.orders.iter().any(is_for_it)
+        // One that was kept has had its turn, and answers name it in any case.
+        let is_passed_over = || entry.is_read_before(self.reading) && entry.facts.kept.is_none();
+        self.is_behind() || self.orders.iter().any(is_for_it) || self.last_pass.is_some() && is_passed_over()
     }
 
     pub(super) fn start(&self) -> Option<Start> {
@@ -261,12 +312,12 @@ impl Reindexing {
     }
 
     /// Whether nothing but an upgrade can have made the file due, so that its index may stay if it reads as it did.
-    pub fn is_only_upgraded(&self, entry: &super::FileEntry) -> bool {
+    pub fn is_only_upgraded(&self, entry: &FileEntry) -> bool {
         !self.is_behind() && !self.is_asked_for(entry)
     }
 
     /// Whether a user's order has made the file due.
-    pub fn is_asked_for(&self, entry: &super::FileEntry) -> bool {
+    pub fn is_asked_for(&self, entry: &FileEntry) -> bool {
         let mut asked = self.orders.iter().filter(|(order, _)| Some(*order) != self.upgrade);
         asked.any(|(order, time)| entry.seq < *order && time.overlaps(entry.time_of_text()))
     }
@@ -285,11 +336,11 @@ impl Reindexing {
     }
 
     pub fn newest_order(&self) -> Option<Seq> {
-        self.orders.last().map(|(seq, _)| *seq)
+        self.orders.last().map(|(seq, _)| *seq).or(self.last_pass)
     }
 
     pub fn is_done(&self) -> bool {
-        !self.is_behind() && self.orders.is_empty()
+        !self.is_behind() && self.newest_order().is_none()
     }
 
     pub fn is_counted(&self) -> bool {

@@ -94,7 +94,7 @@ impl SourceState {
             && reindexing.is_done()
             && !reindexing.is_upgrading()
             && reindexing.awaited_survey().is_none()
-            && reindexing.awaited().or(reindexing.unredated()).is_none()
+            && reindexing.awaited().or(reindexing.unredated()).or(reindexing.passed_over()).is_none()
             && (restoration, once_retained_from, dividing_since) == (&None, &None, &None)
             && (unzoned.is_none() || source.settings.read.timezone.is_some())
     }

@@ -387,4 +387,20 @@ impl SourceState {
         let most = if self.reindexing.is_done() { 0 } else { self.totals.files_indexed };
         counted.map_or(most, |files| files.max(1).min(most))
     }
+
+    /// Those of them that an order has made due, as opposed to an upgrade's last pass.
+    pub fn files_ordered(&self) -> u64 {
+        if self.reindexing.last_pass().is_some() { 0 } else { self.files_to_reindex() }
+    }
+
+    /// The times of the files that await an upgrade's last pass, if there may be any.
+    pub fn passed_over(&self) -> Option<TimeRange> {
+        self.reindexing.passed_over().filter(|_| self.totals.files_indexed > 0)
+    }
+
+    pub(super) fn steer_last_pass(&mut self, seq: Seq) {
+        // A source that is being split off may yet be handed old files.
+        let is_allowed = !self.source.settings.skip_last_pass && self.dividing_since.is_none();
+        self.reindexing.steer_last_pass(seq, is_allowed);
+    }
 }

@@ -145,6 +145,9 @@ pub struct Settings {
     /// Agree to pay for reading a requester-pays bucket
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     requester_pays: Option<bool>,
+    /// After an upgrade, do not fetch all the old files. Answers go on warning that rare forms in them may be missed
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    skip_last_pass: Option<bool>,
 }
 
 impl Settings {
@@ -186,6 +189,9 @@ impl Settings {
         }
         if let Some(agreed) = self.requester_pays {
             settings["access"]["requester_pays"] = agreed.into();
+        }
+        if let Some(skips) = self.skip_last_pass {
+            settings["skip_last_pass"] = skips.into();
         }
         let texts = [
             ("sqs_queue_url", &self.sqs_queue_url),

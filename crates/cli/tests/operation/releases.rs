@@ -216,10 +216,7 @@ async fn assert_first_overwrite(site: &Site, admin: &Client, has_prints: bool) {
     admin.get("status?wait=true").await.unwrap();
     let answer = admin.search_with(&json!({ "query": "exported", "sources": ["app"] })).await.unwrap();
     assert_eq!((&*answer.summary.status, answer.lines.len()), ("partial", 10));
-    // Lines that still had the reading of 0.4.0 are judged again, as history.
-    let alerts = admin.get("alerts?rule=later").await.unwrap();
-    assert_eq!(alerts.iter().filter(|it| it["historical"] != true).count(), if has_prints { 2 } else { 10 });
-    assert_eq!(BTreeSet::from_iter(alerts.iter().map(|it| it["raw"].to_string())).len(), alerts.len());
+    assert_eq!(admin.get("alerts?rule=later").await.unwrap().len(), if has_prints { 2 } else { 10 });
 }
 
 /// While all the alerts' objects are missing.

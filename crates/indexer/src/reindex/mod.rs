@@ -3,6 +3,7 @@
 //! It keeps nothing: the ledger says which files are due. One node goes through all sources together, newest first,
 //! because segments mix sources, and a segment goes only when all its files have been replaced.
 
+mod last_pass;
 mod orders;
 mod queue;
 mod redating;
@@ -74,7 +75,13 @@ async fn work(node: &Arc<Node>) -> Result<(), Error> {
     if survey::is_awaited(&node.catalog.latest()) {
         survey::run(node).await?;
     }
-    if orders(&node.catalog.latest()).is_empty() { Ok(()) } else { round(node).await }
+    if orders(&node.catalog.latest()).is_empty() {
+        return Ok(());
+    }
+    tokio::select! {
+        ended = round(node) => ended,
+        never = last_pass::narrow_warnings(node) => never,
+    }
 }
 
 /// A source waits for its survey, and until its misdated files have been read, which are its oldest and would else go last.
@@ -89,7 +96,9 @@ fn orders(snapshot: &Snapshot) -> BTreeMap<SourceId, Option<Seq>> {
 }
 
 fn if_due(state: &SourceState, entry: &FileEntry) -> Option<Timestamp> {
-    state.must_reindex(entry).then(|| newest(entry))
+    let delay =
+        if state.reindexing.last_pass().is_some() { last_pass::AFTER_ALL_ORDERS } else { Duration::ZERO };
+    state.must_reindex(entry).then(|| newest(entry).minus(delay))
 }
 
 /// Adds the source's due files to the queue. Only such a count shows that a source is done.
@@ -113,7 +122,7 @@ async fn count(
 /// Counts what is due and has it indexed. It ends early for a new order.
 async fn round(node: &Arc<Node>) -> Result<(), Error> {
     let (ledger, mut queue) = (node.catalog.confirmed_ledger().await?, Queue::new(&if_due));
-    let known = orders(ledger.snapshot());
+    let mut known = orders(ledger.snapshot());
     for state in unfinished(ledger.snapshot()) {
         count(node, &ledger, state, &mut queue).await?;
     }
@@ -121,8 +130,9 @@ async fn round(node: &Arc<Node>) -> Result<(), Error> {
     let mut running = Orders::new(node.clone(), SourceState::files_to_reindex);
     loop {
         let snapshot = node.catalog.latest();
-        let has_news = orders(&snapshot).iter().any(|(source, order)| known.get(source) != Some(order));
-        if has_news
+        let is_news = |it: &SourceState| known.get(&it.source.id) != Some(&it.reindexing.newest_order());
+        // Sources begin their last pass one by one, and a new round for each would count all the others again.
+        if unfinished(&snapshot).any(|it| is_news(it) && it.reindexing.last_pass().is_none())
             || survey::is_awaited(&snapshot)
             || !node.catalog.owns(DUTY)
             || running.should_retry_stalled()
@@ -130,11 +140,11 @@ async fn round(node: &Arc<Node>) -> Result<(), Error> {
             return Ok(());
         }
         // A source's answers are in doubt until it is done, so it does not wait for the others.
-        if let Some(id) =
-            unfinished(&snapshot).find(|it| it.reindexing.is_counted_off()).map(|it| it.source.id)
-        {
+        let to_count = unfinished(&snapshot).find(|it| is_news(it) || it.reindexing.is_counted_off());
+        if let Some(id) = to_count.map(|it| it.source.id) {
             let ledger = node.catalog.confirmed_ledger().await?;
-            if let Some(state) = ledger.snapshot().source(id) {
+            if let Some(state) = unfinished(ledger.snapshot()).find(|it| it.source.id == id) {
+                known.insert(id, state.reindexing.newest_order());
                 count(node, &ledger, state, &mut queue).await?;
             }
         }

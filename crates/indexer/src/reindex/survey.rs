@@ -116,7 +116,7 @@ async fn mark(node: &Node, mut files: Vec<Arc<FileRef>>) -> Result<(), Error> {
         let ledger = &node.catalog.confirmed_ledger().await?;
         let lookups = stream::iter(files).map(|file| async move { ledger.entry_of(&file).await });
         let entries: Vec<_> = lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
-        let is_to_mark = |it: &FileEntry| !it.facts.may_be_misread && has_earlier_reading(it);
+        let is_to_mark = |it: &FileEntry| !it.facts.may_be_misread && it.is_read_before(Reading::VERSION);
         let mut by_source = BTreeMap::<_, Vec<_>>::new();
         files = Vec::new();
         for entry in entries.into_iter().flatten().filter(is_to_mark) {
@@ -130,11 +130,6 @@ async fn mark(node: &Node, mut files: Vec<Arc<FileRef>>) -> Result<(), Error> {
         }
     }
     Ok(())
-}
-
-fn has_earlier_reading(entry: &FileEntry) -> bool {
-    let is_indexed = matches!(entry.outcome, FileOutcome::Indexed { .. });
-    is_indexed && entry.facts.duplicate_of.is_none() && entry.facts.reading.version < Reading::VERSION
 }
 
 /// What an entry says of its file.
@@ -189,7 +184,7 @@ async fn by_ledger(
     while let Some(mut group) = groups.try_next().await.map_err(|failed| failed.1)? {
         found.has_misdated |=
             !state.source.is_internal() && group.iter().any(|it| state.may_have_misdated(it));
-        group.retain(has_earlier_reading);
+        group.retain(|it| it.is_read_before(Reading::VERSION));
         let verdicts = Vec::from_iter(group.iter().map(|entry| {
             let version = entry.facts.reading.version;
             let traces = traces.entry(version).or_insert_with(|| Trace::all_since(version));
@@ -212,10 +207,8 @@ async fn by_ledger(
         let unmarked = traced.into_iter().filter(|it| !it.facts.may_be_misread);
         mark(node, unmarked.map(|it| it.file.clone().into()).collect()).await?;
     }
-    if found.has_marked {
-        let rules = node.rules.for_snapshot(&node.catalog.latest()).await.map_err(Error::unavailable)?;
-        found.is_indivisible = rules.need_every_line_of(&state.source);
-    }
+    let rules = node.rules.for_snapshot(&node.catalog.latest()).await.map_err(Error::unavailable)?;
+    found.is_indivisible = rules.need_every_line_of(&state.source);
     node.catalog.commit(Command::EndSurvey { source, order, found }).await?;
     Ok(())
 }

@@ -61,9 +61,9 @@ async fn only_misread_files_get_a_new_index_and_no_second_alert_and_missing_zone
     let mut cluster = in_format_5().await;
     cluster.add_rule("Deny").await;
     let source = cluster.add_source().await.id;
-    cluster.put("ids", "2026-03-01T08:00:00Z_7 2026-03-01T10:00:00Z Deny a_b.example#EXT#\n").await;
-    cluster.put("local", "2026-02-01 10:00:00 up on TLSv1.2, ext 7\n").await;
-    cluster.put("hash", "2026-03-01T10:00:00Z d4 1d 8c d9 8f 00 b2 04 e9 80 09 98 ec f8 42 7e ext\n").await;
+    cluster.put("ids", "2026-03-01T08:00:00Z_7 2026-03-01T10:00:00Z Deny\n").await;
+    cluster.put("local", "2026-02-01 10:00:00 up on TLSv1.2\n").await;
+    cluster.put("hash", "2026-03-01T10:00:00Z d4 1d 8c d9 8f 00 b2 04 e9 80 09 98 ec f8 42 7e\n").await;
     cluster.settle().await;
     let hour = |entry: FileEntry| (entry.facts.reading.version, entry.time().from.seconds() / 3_600 % 24);
     assert_eq!(hour(entry(&cluster, source, "ids").await), (Reading::OF_FORMAT_5, 8));
@@ -93,7 +93,7 @@ async fn lines_that_expired_by_a_mention_come_back_before_their_gap_ends_and_bef
     let mention = |user| format!("purged through 2020-01-01 00:00:00 by {user}\n");
     cluster.put("whole", mention("ann")).await;
     cluster.put("part", format!("{}{now} ended\n", mention("bob"))).await;
-    cluster.put("sound", format!("{now} began, ext 7\n")).await;
+    cluster.put("sound", format!("{now} began\n")).await;
     cluster.settle().await;
     replace_node(&mut cluster).await;
     let has_ended = |it: &Arc<Snapshot>| {
@@ -119,7 +119,7 @@ async fn a_source_ends_its_upgrade_while_another_is_held_up() {
     for name in ["quick", "slow"] {
         let url = format!("{LOGS}/{name}");
         ids.push(cluster.node().indexer.add_source(name, &url, SourceSettings::default()).await.unwrap().id);
-        cluster.put(&format!("{name}/a"), "2026-03-01T10:00:00Z up, ext 7\n").await;
+        cluster.put(&format!("{name}/a"), "2026-03-01T10:00:00Z up\n").await;
     }
     cluster.settle().await;
     replace_node(&mut cluster).await;

@@ -1,7 +1,8 @@
-//! An upgrade from 0.4.0 fetches only the files that have a trace of a change, and ends with the index that a new cluster makes.
+//! An upgrade from 0.4.0 first fetches the files that have a trace of a change and then the rest, and ends with the index that a new cluster makes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::Unbounded;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
@@ -9,11 +10,13 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
-use spoor_catalog::{FileEntry, SIXTH};
+use spoor_catalog::{Command, FileEntry, SIXTH, SourceState};
 use spoor_loggen::{Corpus, Source, Spec};
-use spoor_model::{Environment, Reading, SourceId, TimeRange};
+use spoor_model::{Environment, Reading, SourceId, SourceSettings, TimeRange, Timestamp};
+use spoor_query::Matcher;
 use spoor_records::{BlockReader, Parser};
-use spoor_segment::SegmentReader;
+use spoor_segment::{Plan, Scope, SegmentReader};
+use spoor_store::testing::{Broken, Faults, Verb};
 use spoor_store::{Reader, object_path};
 
 use crate::cluster::{Cluster, LOGS, eventually, gzip};
@@ -21,6 +24,8 @@ use crate::format_5::{in_format_5, replace_node};
 use crate::retention::keeping;
 
 const TIME: &str = "2026-03-01T10:00:00Z";
+/// What the forms without a trace hide from the index, though their fields may be the same.
+const HUNTS: [&str; 3] = ["evil.com", "d41d8cd98f00b204e9800998ecf8427e", "domain(bad.example)"];
 
 /// Each is one record of JSON, and reads otherwise now.
 fn documents(random: &mut StdRng) -> Vec<Value> {
@@ -67,6 +72,22 @@ fn affected(random: &mut StdRng) -> Vec<Vec<u8>> {
     Vec::from_iter(files.into_iter().map(|it| if random.random() { gzip(&it) } else { it.into() }))
 }
 
+/// One of each form that no survey can find.
+fn untraced(random: &mut StdRng) -> Vec<Vec<u8>> {
+    let escape = ["t", "n", "r"].choose(random).unwrap();
+    let files = [
+        format!("{TIME} ran C:\\a.exe\\{escape}evil.com\n"),
+        format!("{TIME} cert d4 1d 8c d9 8f 00 b2 04 e9 80 09 98 ec f8 42 7e\n"),
+        format!("{TIME} IP 10.0.0.1.51 > bad.example.https: tcp 0\n"),
+        format!(
+            r#"{{"time":"{TIME}","event":{{"url":"a.example/?v={{"kind":"page"}}","action":"Allowed"}}}}"#
+        ) + "\n",
+        format!("2026-03-01T08:00:00Z_7 {TIME} Deny 203.0.113.9\n"),
+        format!("{TIME} began\n{}", format!("{TIME} up\r").repeat(random.random_range(3..9))),
+    ];
+    Vec::from_iter(files.into_iter().map(|it| if random.random() { gzip(&it) } else { it.into() }))
+}
+
 async fn put_ordinary(cluster: &Cluster, seed: u64) -> BTreeSet<String> {
     let corpus = Corpus::new(Spec { seed, files: 2 * Source::ALL.len(), variety: 0, ..Spec::sized(300_000) });
     for (index, file) in corpus.files().iter().enumerate() {
@@ -97,6 +118,15 @@ async fn contents(cluster: &Cluster) -> BTreeMap<String, BTreeSet<String>> {
     let (index, mut parser) = (Reader::from(cluster.index.clone()), Parser::default());
     for segment in cluster.node().catalog.latest().segments() {
         let reader = SegmentReader::new(index.clone(), &segment.meta).unwrap();
+        let mut hunts = Vec::new();
+        for filter in HUNTS.map(|it| spoor_query::parse(it).unwrap().filter) {
+            let probed = reader.probe(&Plan::new(&filter), &Scope::ALL).await.unwrap();
+            let offered = reader.blocks(&probed, &Scope::ALL).await.unwrap();
+            hunts.push((
+                Matcher::new(&filter).unwrap(),
+                BTreeSet::from_iter(offered.iter().map(|it| it.number)),
+            ));
+        }
         for row in reader.blocks_of(|id| !segment.hidden.contains(&id), TimeRange::ALL).await.unwrap() {
             let (info, sidecar) = (&row.info, row.sidecar.read(&index).await.unwrap());
             let object = cluster.bucket.get(&object_path(&format!("logs/{}", info.file.key))).await.unwrap();
@@ -111,7 +141,11 @@ async fn contents(cluster: &Cluster) -> BTreeMap<String, BTreeSet<String>> {
                         .map(|it| format!("{}={}", it.name().escape_ascii(), it.value.bytes.escape_ascii())),
                 );
                 let bridged = record.get(&spoor_records::FieldPath::new("eventName")).count();
+                let found = hunts
+                    .iter_mut()
+                    .map(|(it, offered)| offered.contains(&row.number) && it.matches(&record));
                 let whole = (
+                    Vec::from_iter(found),
                     raw.number,
                     record.time(),
                     record.format(),
@@ -132,35 +166,62 @@ async fn upgrade(cluster: &mut Cluster) {
     cluster.settle().await;
 }
 
+/// Before the upgrade, where no user can, so that the pass has no time to begin.
+async fn skip_last_pass(cluster: &Cluster) {
+    let catalog = &cluster.node().catalog;
+    let source = catalog.confirmed().await.unwrap().source(SourceId(1)).unwrap().source.clone();
+    let settings = SourceSettings { skip_last_pass: true, ..source.settings.clone() };
+    let replaces = source.settings.clone().into();
+    catalog.commit(Command::UpdateSource { id: source.id, replaces, settings }).await.unwrap();
+}
+
+async fn resume_last_pass(cluster: &Cluster) {
+    cluster.node().indexer.update_source("logs", Default::default()).await.unwrap();
+    cluster.settle().await;
+}
+
+fn state(cluster: &Cluster) -> SourceState {
+    cluster.node().catalog.latest().source(SourceId(1)).unwrap().clone()
+}
+
 async fn check(seed: u64) {
     let mut cluster = in_format_5().await;
     let ordinary = put_ordinary(&cluster, seed).await;
     for (number, file) in affected(&mut StdRng::seed_from_u64(seed)).into_iter().enumerate() {
         cluster.put(&format!("affected/{number}"), file).await;
     }
+    for (number, file) in untraced(&mut StdRng::seed_from_u64(seed)).into_iter().enumerate() {
+        cluster.put(&format!("untraced/{number}"), file).await;
+    }
     cluster.add_source().await;
     cluster.settle().await;
     let before = contents(&cluster).await;
+    // Half the seeds look at what the survey has marked. The others get no help.
+    let pauses = seed % 2 == 1;
+    if pauses {
+        skip_last_pass(&cluster).await;
+    }
     upgrade(&mut cluster).await;
+    if pauses {
+        let unmarked = before.keys().filter(|it| !it.starts_with("affected/")).cloned().collect();
+        assert_eq!(unfetched(&cluster).await, unmarked, "seed {seed}");
+        resume_last_pass(&cluster).await;
+    }
 
     let mut fresh = Cluster::empty(cluster.bucket.clone());
     fresh.add_node(|_| {}).await;
     fresh.add_source().await;
     fresh.settle().await;
-    let (upgraded, left_alone) = (contents(&cluster).await, unfetched(&cluster).await);
+    let upgraded = contents(&cluster).await;
     for (key, expected) in contents(&fresh).await {
-        let is_affected = !ordinary.contains(&key);
-        assert!(!is_affected || before[&key] != expected, "seed {seed}: {key} always read so");
-        assert_eq!(left_alone.contains(&key), !is_affected, "seed {seed}: {key}: {:?}", before[&key].last());
-        // Paths in Windows' logs gain a reading with every break, which is one of the missing traces.
-        if is_affected || !expected.iter().any(|it| it.contains(r"\\")) {
-            assert_eq!(upgraded[&key], expected, "seed {seed}: {key}");
-        }
+        assert!(ordinary.contains(&key) || before[&key] != expected, "seed {seed}: {key} always read so");
+        assert_eq!(upgraded[&key], expected, "seed {seed}: {key}");
     }
+    assert_eq!((unfetched(&cluster).await, state(&cluster).passed_over()), (BTreeSet::new(), None));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_upgraded_index_equals_a_fresh_one_though_only_affected_files_are_fetched() {
+async fn an_upgraded_index_equals_a_fresh_one() {
     let seeds = std::env::var("SPOOR_SEEDS").map_or(4, |it| it.parse().unwrap());
     futures::StreamExt::for_each_concurrent(futures::stream::iter(0..seeds), 8, check).await;
 }
@@ -193,32 +254,92 @@ async fn a_first_retention_has_the_files_read_whose_lines_it_could_expire_by_a_m
     cluster.put("mention", format!("purged through 2020-01-01 00:00:00 by ann\n{now} ended\n")).await;
     cluster.put("sound", format!("{now} began\n")).await;
     cluster.settle().await;
+    skip_last_pass(&cluster).await;
     upgrade(&mut cluster).await;
     assert_eq!(unfetched(&cluster).await.len(), 2);
-    cluster.node().indexer.update_source("logs", keeping(7)).await.unwrap();
+    cluster
+        .node()
+        .indexer
+        .update_source("logs", SourceSettings { skip_last_pass: true, ..keeping(7) })
+        .await
+        .unwrap();
     cluster.settle().await;
     assert_eq!(unfetched(&cluster).await, ["sound".to_owned()].into());
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_rule_that_more_lines_could_undo_is_shown_all_of_an_affected_source_or_nothing() {
-    for (is_affected, left) in [(false, 2), (true, 0)] {
+async fn a_rule_that_more_lines_could_undo_counts_as_shown_the_source_only_once_it_has_seen_every_file() {
+    for has_rule in [false, true] {
         let mut cluster = in_format_5().await;
-        cluster.node().indexer.add_source("logs", LOGS, Default::default()).await.unwrap();
+        cluster.add_source().await;
         let rule = "id: lone\nwindow: 1m\nquery: 'beat | count by host | where count < 2'\n";
         let file = spoor_alerts::RuleFile { name: "rule.yml".into(), text: rule.into() };
-        cluster.node().alerts.rules().add(vec![file]).await.unwrap();
         cluster.put("a", format!("{TIME} beat\n")).await;
-        cluster
-            .put("b", format!("{TIME} beat {}\n", if is_affected { "a_b.example#EXT#" } else { "" }))
-            .await;
+        cluster.put("b", format!("{TIME} beat a_b.example#EXT#\n")).await;
         cluster.settle().await;
+        if has_rule {
+            cluster.node().alerts.rules().add(vec![file]).await.unwrap();
+        }
+        let first = entries(&cluster).await[0].file.id;
+        skip_last_pass(&cluster).await;
         upgrade(&mut cluster).await;
-        assert_eq!(unfetched(&cluster).await.len(), left);
-        let snapshot = cluster.node().catalog.latest();
-        assert_eq!(
-            snapshot.source(SourceId(1)).unwrap().reindexing.coverage().reindexed.len(),
-            usize::from(is_affected)
-        );
+        let shown = || state(&cluster).reindexing.coverage().reindexed.len();
+        assert_eq!((unfetched(&cluster).await, shown()), (["a".to_owned()].into(), 0));
+        resume_last_pass(&cluster).await;
+        let is_indexed_again = entries(&cluster).await[0].file.id != first;
+        assert_eq!((is_indexed_again, shown()), (has_rule, usize::from(has_rule)));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_pass_narrows_its_times_gives_way_to_an_order_and_goes_on_at_another_node() {
+    let mut cluster = in_format_5().await;
+    cluster.add_source().await;
+    cluster.put("stuck", format!("{TIME} up\n")).await;
+    cluster.settle().await;
+    let stuck = entries(&cluster).await.remove(0);
+    let skipping = SourceSettings { skip_last_pass: true, ..Default::default() };
+    let refusal = cluster.node().indexer.update_source("logs", skipping.clone()).await.unwrap_err();
+    assert!(refusal.to_string().contains("once every node has been upgraded"), "{refusal}");
+    skip_last_pass(&cluster).await;
+    upgrade(&mut cluster).await;
+    assert!(state(&cluster).passed_over().unwrap().to > stuck.until_landed().to);
+
+    let broken = Broken { verb: Verb::Get, keys: "stuck", after: Duration::from_hours(1) };
+    cluster.node().logs.set_faults(Faults { broken: Some(broken), ..Faults::default() });
+    let indexer = &cluster.node().indexer;
+    indexer.update_source("logs", Default::default()).await.unwrap();
+    eventually(async || state(&cluster).passed_over() == Some(stuck.until_landed())).await;
+    assert_eq!((state(&cluster).files_to_reindex(), state(&cluster).files_ordered()), (1, 0));
+
+    // Erasures and restorations wait for the end of an order.
+    indexer.reindex(SourceId(1), TimeRange::at(Timestamp(0))).await.unwrap();
+    eventually(async || state(&cluster).reindexing.coverage().reindexed.len() == 1).await;
+    assert!(state(&cluster).reindexing.last_pass().is_some());
+
+    indexer.update_source("logs", skipping).await.unwrap();
+    assert_eq!((state(&cluster).files_to_reindex(), state(&cluster).passed_over().is_some()), (0, true));
+    indexer.update_source("logs", Default::default()).await.unwrap();
+    cluster.kill(1);
+    cluster.add_node(|_| {}).await;
+    cluster.settle().await;
+    assert_eq!((unfetched(&cluster).await, state(&cluster).passed_over()), (BTreeSet::new(), None));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_source_that_is_split_off_has_a_last_pass_of_its_own() {
+    let mut cluster = in_format_5().await;
+    cluster.add_source().await;
+    cluster.put("web/a", format!("2026-03-01T08:00:00Z_7 {TIME} Deny\n")).await;
+    cluster.settle().await;
+    skip_last_pass(&cluster).await;
+    upgrade(&mut cluster).await;
+    let (indexer, settings) =
+        (&cluster.node().indexer, SourceSettings { include: vec!["web/*".into()], ..Default::default() });
+    let checked = indexer.check_new_source("web", LOGS, settings, Some("logs")).await.unwrap();
+    let heir = indexer.add_checked_source(checked).await.unwrap().id;
+    cluster.settle().await;
+    let ledger = cluster.node().catalog.confirmed_ledger().await.unwrap();
+    assert_eq!(ledger.file(heir, "web/a").await.unwrap().unwrap().time().from, TIME.parse().unwrap());
+    assert_eq!(ledger.snapshot().source(heir).unwrap().passed_over(), None);
 }

@@ -152,7 +152,7 @@ async fn put_under_load(args: &Args, year: &Year, stage: &Stage) -> anyhow::Resu
     let fault = args
         .fault
         .map(|fault| fault.inflict(args, stage, started + fault_span.start..started + fault_span.end));
-    let upgrade = args.upgrade_from.as_ref().map(|_| upgrade::run(args, stage, started + WARM_UP));
+    let upgrade = args.upgrade_from.as_ref().map(|_| upgrade::run(args, stage, started + WARM_UP, None));
     let (outcome, machine, inflicted, upgraded) = tokio::join!(
         load.run(),
         machine_load(stage, length),

@@ -177,7 +177,7 @@ impl Stage {
         harness::cloud(&self.store_endpoint)
     }
 
-    fn admin(&self) -> Admin {
+    pub fn admin(&self) -> Admin {
         Admin::new(vec![self.store_endpoint.clone()])
     }
 

@@ -36,6 +36,8 @@ pub(super) struct Status {
     files_indexed: u64,
     files_failed: u64,
     files_to_reindex: u64,
+    /// Those of them that only an upgrade's last pass reads.
+    files_in_last_pass: u64,
     /// Left out unless files are due and have been counted.
     #[serde(skip_serializing_if = "Option::is_none")]
     reindexing: Option<spoor_catalog::ReindexingProgress>,
@@ -202,6 +204,16 @@ pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
         if !state.unrestored(snapshot.seq()).is_empty() {
             warnings.push(format!("Lines of {name} that had expired are being indexed again."));
         }
+        if let Some(old) = state.passed_over() {
+            let pass = match state.source.settings.skip_last_pass {
+                true => format!("`spoor source set {name} --skip-last-pass=false` has them read again"),
+                false => "The upgrade's last pass will read them again".into(),
+            };
+            warnings.push(format!(
+                "Lines of {name} before {} may still be read as 0.4.0 read them. {pass}.",
+                old.to
+            ));
+        }
         let mut discovery = discovery.clone();
         // What a source leaves out may be the files of another.
         let settings = &state.source.settings;
@@ -242,6 +254,7 @@ pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
         files_indexed: total(|totals| totals.files_indexed),
         files_failed: total(|totals| totals.files_failed),
         files_to_reindex: visible.values().map(|state| state.files_to_reindex()).sum(),
+        files_in_last_pass: visible.values().map(|it| it.files_to_reindex() - it.files_ordered()).sum(),
         reindexing: spoor_catalog::ReindexingProgress::of(
             &Vec::from_iter(visible.values().copied()),
             node.environment.now(),

@@ -43,6 +43,16 @@ pub struct Coverage {
     passing: Vec<(SourceId, TimeRange)>,
 }
 
+fn warning(selection: &Selection, what: &str, bounds: Vec<(SourceId, Timestamp)>) -> Option<String> {
+    let first = bounds.iter().take(MOST_SOURCES_NAMED);
+    let named = Vec::from_iter(first.map(|(id, bound)| format!("{} before {bound}", selection.name(*id))));
+    match bounds.len() {
+        0 => None,
+        1..=MOST_SOURCES_NAMED => Some(format!("{what}: {}.", named.join(", "))),
+        all => Some(format!("{what}: {}, of {all} sources.", named.join(", "))),
+    }
+}
+
 impl Coverage {
     /// The gaps that the catalog already knows of, and those that it knew of at the first page.
     pub fn new(selection: &Selection, cursor: Option<&Cursor>) -> Self {
@@ -126,21 +136,22 @@ impl Coverage {
             Some((state.source.id, former?))
         });
         let once_expired = once_expired.collect();
-        let warn = |(what, bounds): (&str, Vec<(SourceId, Timestamp)>)| {
-            let first = bounds.iter().take(MOST_SOURCES_NAMED);
-            let named =
-                Vec::from_iter(first.map(|(id, bound)| format!("{} before {bound}", selection.name(*id))));
-            match bounds.len() {
-                0 => None,
-                1..=MOST_SOURCES_NAMED => Some(format!("{what}: {}.", named.join(", "))),
-                all => Some(format!("{what}: {}, of {all} sources.", named.join(", "))),
-            }
-        };
         let lists = [
             ("Lines that are past their retention were not searched", expired),
             ("Lines that had once expired came back only from the files that still existed", once_expired),
         ];
-        lists.into_iter().filter_map(warn).collect()
+        lists.into_iter().filter_map(|(what, bounds)| warning(selection, what, bounds)).collect()
+    }
+
+    /// Which of the files that the query covers await an upgrade's last pass.
+    pub fn upgrade_warning(selection: &Selection) -> Option<String> {
+        let old = selection.unusual_sources().filter_map(|state| {
+            let (id, times) = (state.source.id, state.passed_over()?);
+            times.overlaps(selection.sources.reach(id)).then_some((id, times.to))
+        });
+        let what =
+            "Some files were last read by 0.4.0, which misses a few rare forms that docs/upgrading.md lists";
+        warning(selection, what, old.collect())
     }
 
     pub fn add(&mut self, selection: &Selection, unread: &Unread) {

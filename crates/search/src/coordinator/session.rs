@@ -13,7 +13,6 @@ use super::coverage::Coverage;
 use super::gather::Outgrown;
 use super::gone::GoneFiles;
 use super::outlet::NotRead;
-use super::question::Selection;
 use super::{Gather, Outlet, Question};
 use super::{misreadings, undecoded, zones};
 use crate::job::Goal;
@@ -26,8 +25,6 @@ use crate::{Event, Progress, SearchError, Stats, Status, Summary, timeline};
 
 const OF_FORMAT_5: &str = "An upgrade is under way. Until it has replaced the last node and surveyed the index, logs are read as 0.4.0 \
     reads them, which finds less.";
-const PASSED_OVER: &str = "Some of these logs were last read by 0.4.0, which misses a few rare forms that docs/upgrading.md lists. \
-                           `spoor source reindex` finds those, and ends this warning.";
 const MOST_TRIES: u32 = 3;
 /// A hunt that has sent nothing can still be refused, should it turn out to be large.
 const FIRST_PROGRESS: Duration = Duration::from_secs(1);
@@ -310,7 +307,7 @@ impl<'a> Session<'a> {
             self.local.catalog.format() < spoor_catalog::SIXTH || states.clone().any(|it| is_unsurveyed(&it));
         let due: Vec<_> = states
             .filter(|it| !is_unsurveyed(it))
-            .map(|state| (&state.source.name, state.files_to_reindex()))
+            .map(|state| (&state.source.name, state.files_ordered()))
             .filter(|(_, files)| *files > 0)
             .collect();
         let has_shown_lines = self.sent > 0 && matches!(self.question.goal, Goal::Lines(_));
@@ -336,19 +333,11 @@ impl<'a> Session<'a> {
                 .chain(kept)
                 .chain(Coverage::retention_warnings(selection, has_shown_lines))
                 .chain(zones::warning(selection))
-                .chain((!has_shown_lines && reaches_unread_old_files(selection)).then(|| PASSED_OVER.into()))
+                .chain(Coverage::upgrade_warning(selection))
                 .chain(is_of_format_5.then(|| OF_FORMAT_5.into()))
                 .chain(self.gone.warning())
                 .chain(self.warnings)
                 .collect(),
         }
     }
-}
-
-/// After an upgrade that is true of every source, so it does not make one unusual, and the first ends the walk.
-fn reaches_unread_old_files(selection: &Selection) -> bool {
-    selection.sources.keys().any(|&id| {
-        let times = selection.snapshot.source(id).and_then(|it| it.reindexing.passed_over());
-        times.is_some_and(|it| it.overlaps(selection.sources.reach(id)))
-    })
 }

@@ -320,7 +320,7 @@ async fn no_hunt_takes_a_second_look_until_a_survey_has_marked_files() {
             .await
             .summary;
         assert_eq!((summary.stats.raw_bytes as usize, summary.uncovered.len()), (LOGS[2].len(), 0));
-        summary.warnings.iter().any(|it| it.contains("0.4.0"))
+        summary.warnings.iter().any(|it| it.contains("An upgrade is under way"))
     };
     assert!(hunt().await);
     end_the_survey(&rig, Survey::default()).await;
@@ -328,15 +328,47 @@ async fn no_hunt_takes_a_second_look_until_a_survey_has_marked_files() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_answer_without_lines_warns_of_files_that_a_survey_passed_over_until_all_are_indexed_again() {
+async fn every_answer_names_the_source_and_times_that_await_the_last_pass() {
+    let rig = unsurveyed(&LOGS, Setup::default()).await;
+    end_the_survey(&rig, Survey::default()).await;
+    let (source, snapshot) = (rig.source("old"), rig.nodes[0].catalog.confirmed().await.unwrap());
+    let last_pass = snapshot.source(source).unwrap().reindexing.last_pass().unwrap();
+    let (until, sources) = (at(1_000), Some(vec!["old".to_owned()]));
+    rig.commit(Command::BoundPassedOver { source, last_pass, until }).await;
+    let warnings = async |request| {
+        let summary = rig.search(SearchRequest { sources: sources.clone(), ..request }).await.summary;
+        assert_eq!((summary.uncovered.len(), summary.files_to_reindex), (0, 0));
+        summary.warnings
+    };
+    for query in ["annabel", "nobody", "* | count", "annabel | count by port"] {
+        let said = warnings(request(query)).await;
+        assert!(
+            matches!(&said[..], [it] if it.ends_with(&format!(": old before {until}."))),
+            "{query}: {said:?}"
+        );
+        assert_eq!(warnings(SearchRequest { from: Some(until), ..request(query) }).await, [""; 0]);
+    }
+    let sweep = SweepRequest {
+        indicators: vec!["192.0.2.77".into()],
+        sources: sources.clone(),
+        ..Default::default()
+    };
+    assert_eq!(Answer::of(rig.nodes[0].searcher.sweep(sweep).await.unwrap()).await.summary.warnings.len(), 1);
+    rig.commit(Command::CountReindexing { source, as_of: last_pass - 1, files: 0 }).await;
+    assert_eq!(warnings(request("annabel")).await.len(), 1, "a count from before the pass has ended it");
+    rig.commit(Command::CountReindexing { source, as_of: last_pass, files: 0 }).await;
+    assert_eq!(warnings(request("annabel")).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_an_order_for_all_times_takes_the_place_of_the_last_pass() {
     let rig = unsurveyed(&LOGS, Setup::default()).await;
     end_the_survey(&rig, Survey::default()).await;
     let warns = async |request| {
-        rig.search(request).await.summary.warnings.iter().any(|it| it.contains("spoor source reindex"))
+        rig.search(request).await.summary.warnings.iter().any(|it| it.contains("last read by 0.4.0"))
     };
-    assert!(warns(request("absent")).await && warns(request("annabel | count")).await);
     let from = "2999-01-01T00:00:00Z".parse().ok();
-    assert!(!warns(request("annabel")).await && !warns(SearchRequest { from, ..request("absent") }).await);
+    assert!(warns(request("absent")).await && !warns(SearchRequest { from, ..request("absent") }).await);
     for (time, still_warns) in
         [(TimeRange { from: Timestamp(0), ..TimeRange::ALL }, true), (TimeRange::ALL, false)]
     {

@@ -214,9 +214,12 @@ impl<'a> Draft<'a> {
             &Command::EndSurvey { source, order, found } => {
                 return self.change_source(source, |state, _| state.reindexing.end_survey(order, found));
             }
+            &Command::BoundPassedOver { source, last_pass, until } => {
+                return self.change_source(source, |it, _| it.reindexing.bound_passed_over(last_pass, until));
+            }
             &Command::NoteUnzoned { source, time } => {
                 return self.change_source(source, |SourceState { unzoned, reindexing, .. }, _| {
-                    // Earlier releases noted none, and most of their files are never read again.
+                    // Earlier releases noted none, and their files may not be read again for long.
                     let time = reindexing
                         .may_be_misread()
                         .map_or(time, |old| spoor_model::TimeRange { from: old.from, ..time });
@@ -414,6 +417,7 @@ impl<'a> Draft<'a> {
         let has_bound = state.retained_from > Timestamp::MIN && !state.source.is_internal();
         state.reindexing.catch_up(self.seq, reading_in(self.format), self.now, has_bound);
         change(&mut state, self.seq);
+        state.steer_last_pass(self.seq);
         self.sources.insert(id, state.clone());
         if state != (SourceState { totals: state.totals, ..before.clone() }) {
             self.changes.push(Change::PutSource(state.into()));
