@@ -31,10 +31,8 @@ pub(crate) async fn run(backend: &Backend) {
             expire(backend, latest, &mut expired_through).await?;
             triage::forget(backend, expired_through).await
         };
-        if backend.catalog.owns(REGISTER)
-            && let Err(error) = round.await
-        {
-            tracing::warn!(%error, "cannot expire alerts yet");
+        if backend.catalog.owns(REGISTER) {
+            backend.catalog.do_round(REGISTER, round).await;
         }
     }
 }

@@ -38,8 +38,7 @@ pub(crate) async fn run(backend: &Backend, book: &RuleBook, search: &LineSearch)
             erasure::carry_out(backend, book, search, &mut waiting).await;
             Ok::<_, AlertsError>(())
         };
-        if let Err(error) = round.await {
-            tracing::warn!(%error, "cannot revise the recorded alerts yet");
+        if backend.catalog.do_round(DUTY, round).await.is_none() {
             tokio::time::sleep(AFTER_A_FAILURE).await;
         }
     }

@@ -315,6 +315,20 @@ impl Catalog {
         self.node.duty_failed(duty, cause);
     }
 
+    /// Does one round of a duty, and logs its failure. Once rounds have failed for 20 s, this node declines the duty.
+    pub async fn do_round<T, E: std::fmt::Display>(
+        &self,
+        duty: &str,
+        round: impl Future<Output = Result<T, E>>,
+    ) -> Option<T> {
+        let outcome = round.await.map_err(|error| format!("{error:#}"));
+        if let Err(error) = &outcome {
+            tracing::warn!(duty, error, "a duty failed, and will be tried again");
+        }
+        self.node.round_ended(duty, outcome.as_ref().err().cloned());
+        outcome.ok()
+    }
+
     /// For a duty that has already been stuck for that long.
     pub fn duty_stalled(&self, duty: &str, cause: &str) {
         self.node.duty_stalled(duty, cause);

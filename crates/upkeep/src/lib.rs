@@ -151,10 +151,8 @@ impl Context {
     {
         loop {
             tokio::time::sleep(interval).await;
-            if self.catalog.owns(duty)
-                && let Err(error) = step().await
-            {
-                tracing::warn!(duty, error = format!("{error:#}"), "upkeep will try again");
+            if self.catalog.owns(duty) {
+                self.catalog.do_round(duty, step()).await;
             }
         }
     }

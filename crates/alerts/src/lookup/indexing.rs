@@ -22,16 +22,9 @@ pub(crate) async fn run(backend: &Backend) {
     let mut first_retry = 0;
     loop {
         tokio::time::sleep(INTERVAL).await;
-        while backend.catalog.owns(REGISTER) {
-            match round(backend, first_retry).await {
-                Ok(true) => {}
-                Ok(false) => break,
-                Err(error) => {
-                    tracing::warn!(%error, "cannot add to the index of alerts' IDs yet");
-                    break;
-                }
-            }
-        }
+        while backend.catalog.owns(REGISTER)
+            && backend.catalog.do_round(REGISTER, round(backend, first_retry)).await == Some(true)
+        {}
         first_retry += READ_AHEAD;
     }
 }

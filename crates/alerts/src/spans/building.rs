@@ -18,9 +18,8 @@ const INTERVAL: Duration = Duration::from_secs(10);
 pub(crate) async fn run(backend: &Backend) {
     loop {
         tokio::time::sleep(INTERVAL).await;
-        let warn = |error: &AlertsError| tracing::warn!(%error, "cannot sum up the recorded alerts yet");
         let is_due = || backend.catalog.owns(DUTY) && backend.catalog.format() >= SIXTH;
-        while is_due() && build_next(backend).await.inspect_err(warn).unwrap_or(false) {}
+        while is_due() && backend.catalog.do_round(DUTY, build_next(backend)).await == Some(true) {}
     }
 }
 

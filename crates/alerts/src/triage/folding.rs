@@ -25,13 +25,7 @@ pub(crate) async fn run(backend: &Backend) {
     while changes.wait_for(|it| it.registers(log::PREFIX).next().is_some()).await.is_ok() {
         tokio::time::sleep(INTERVAL).await;
         if backend.catalog.owns(DUTY) {
-            match fold(backend, &backend.catalog.latest()).await {
-                Ok(()) => backend.catalog.duty_worked(DUTY),
-                Err(error) => {
-                    tracing::warn!(%error, "cannot file the changes to alerts yet");
-                    backend.catalog.duty_failed(DUTY, &error.to_string());
-                }
-            }
+            backend.catalog.do_round(DUTY, fold(backend, &backend.catalog.latest())).await;
         }
     }
 }

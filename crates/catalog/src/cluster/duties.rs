@@ -56,6 +56,17 @@ impl Node {
         }
     }
 
+    pub fn round_ended(&self, duty: &str, failure: Option<String>) {
+        let mut failures = self.failures.lock();
+        match failure {
+            None => failures.forgive(duty),
+            Some(cause) if self.reached_store.load(Relaxed) => {
+                failures.note_round(duty, &cause, Instant::now())
+            }
+            Some(_) => failures.break_series(duty),
+        }
+    }
+
     pub fn duty_stalled(&self, duty: &str, cause: &str) {
         if self.reached_store.load(Relaxed) {
             self.failures.lock().decline(duty, cause, Instant::now());

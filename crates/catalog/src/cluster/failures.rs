@@ -13,6 +13,7 @@ const FAILING_FOR_MAX: Duration = Duration::from_secs(20);
 /// Failures further apart than this are not one trouble. A request that hangs takes about a minute to fail.
 const FAILURES_APART_MAX: Duration = Duration::from_secs(90);
 const DECLINED_FOR: Duration = Duration::from_secs(300);
+const DECLINED_FOR_MAX: Duration = Duration::from_hours(1);
 /// Only the node that holds a duty can show that it works there. So where all have declined one, they take turns.
 const FIRST_REST: Duration = Duration::from_secs(30);
 /// Every node is told of it.
@@ -53,12 +54,15 @@ impl Declined {
 pub struct Failures {
     /// The first and the last of an unbroken series.
     series: BTreeMap<String, (Instant, Instant)>,
+    /// The same, of rounds. Only one that works breaks it, however far apart they are.
+    failed_rounds: BTreeMap<String, (Instant, Instant)>,
     declined: BTreeMap<String, Failure>,
     pub last_panic: Option<Instant>,
 }
 
 struct Failure {
     at: Instant,
+    lasts: Duration,
     cause: String,
     has_recovered: bool,
     /// It doubles with each turn that fails, or what fails everywhere would keep moving.
@@ -81,11 +85,24 @@ impl Failures {
         }
     }
 
+    /// A duty whose rounds are far apart is declined for long enough that the next node has one.
+    pub fn note_round(&mut self, duty: &str, cause: &str, now: Instant) {
+        let (first, last) = self.failed_rounds.entry(duty.to_owned()).or_insert((now, now));
+        let two_rounds = 2 * (now - std::mem::replace(last, now));
+        if now - *first >= FAILING_FOR_MAX {
+            self.failed_rounds.remove(duty);
+            self.decline(duty, cause, now);
+            let lasts = two_rounds.clamp(DECLINED_FOR, DECLINED_FOR_MAX);
+            self.declined.entry(duty.to_owned()).and_modify(|failure| failure.lasts = lasts);
+        }
+    }
+
     pub fn decline(&mut self, duty: &str, cause: &str, now: Instant) {
         let failure = self.declined.entry(duty.to_owned()).or_insert_with(|| {
             tracing::warn!(duty, cause, "this node declines a duty that fails here");
             Failure {
                 at: now,
+                lasts: DECLINED_FOR,
                 cause: cause.chars().take(CAUSE_CHARACTERS_MAX).collect(),
                 has_recovered: false,
                 rest: FIRST_REST,
@@ -106,6 +123,7 @@ impl Failures {
 
     pub fn break_series(&mut self, duty: &str) {
         self.series.remove(duty);
+        self.failed_rounds.remove(duty);
     }
 
     pub fn forgive(&mut self, duty: &str) {
@@ -114,7 +132,7 @@ impl Failures {
     }
 
     pub fn declined(&mut self, me: &NodeAddress, now: Instant) -> impl Iterator<Item = Declined> {
-        self.declined.retain(|_, failure| now - failure.at < DECLINED_FOR);
+        self.declined.retain(|_, failure| now - failure.at < failure.lasts);
         self.declined.iter().map(move |(duty, failure)| Declined {
             node: me.clone(),
             duty: duty.clone(),

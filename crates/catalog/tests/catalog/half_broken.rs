@@ -440,3 +440,21 @@ async fn nodes_that_look_slow_one_after_another_leave_two_thirds_at_work() {
     }
     assert_eq!(nodes[0].members().len(), 4);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_duty_whose_rounds_fail_on_one_node_gets_done_by_another_however_rare_they_are() {
+    for interval in [5.0, 600.0] {
+        let nodes = Cluster::new().start_all(2).await;
+        seconds(2.0).await;
+        let unable = nodes.iter().position(|node| node.owns("expiry")).unwrap();
+        let mut failures = 0;
+        while !nodes[1 - unable].owns("expiry") {
+            seconds(interval * 0.1).await;
+            nodes[unable].do_round("expiry", async { Err::<(), _>("denied") }).await;
+            failures += 1;
+            assert!(failures <= 5);
+            seconds(interval * 0.9).await;
+        }
+        assert!(failures > 1, "one failure is no reason to move it");
+    }
+}

@@ -169,3 +169,29 @@ async fn judge_a_window_with_older_lines(user: User) {
     let alerts = user.alerts("few", 1).await;
     assert_eq!(Vec::from_iter(places(&alerts)), [r#"2 {"host":"quiet"} 2.0"#]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_exception_excuses_no_line_that_has_another_value_too() {
+    let user = User::new().await;
+    let line = |value: &str| format!("{{\"act\":\"bad\",\"user\":{value}}}\n");
+    user.add_rules("id: bad\nquery: act=bad\n").await;
+    user.land("a.json", line(r#""a*""#) + &line(r#""b%41 \"c\"""#)).await;
+    for alert in user.alerts("bad", 2).await {
+        user.ok(&["alerts", "except", alert["id"].as_str().unwrap(), "--field=user", "--expires=2d"]).await;
+    }
+    let excused = [r#""A*""#, r#"["a*","A*"]"#, r#""B%41 \"c\"""#];
+    let others = [
+        r#"["a*","root"]"#,
+        r#"[["root"],"a*"]"#,
+        r#"["a*",{"n":"root"}]"#,
+        r#""a*","user":"root""#,
+        r#""a%2A""#,
+    ];
+    user.land("b.json", String::from_iter(excused.into_iter().chain(others).map(line))).await;
+    let alerts = user.alerts("bad", 2).await;
+    let later = alerts.iter().filter(|it| it["file"] == "b.json");
+    assert_eq!(
+        Vec::from_iter(later.map(|it| format!("{}\n", it["raw"].as_str().unwrap()))),
+        others.map(line)
+    );
+}

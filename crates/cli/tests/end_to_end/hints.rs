@@ -191,3 +191,16 @@ async fn a_range_that_ends_where_it_starts_gets_a_hint() {
     assert!(hints(&user, &[&from[..], &["2026-03-01"]].concat()).await.contains("range is empty"));
     assert_eq!(hints(&user, &[&from[..], &["2026-03-01T01:00:00Z"]].concat()).await, "");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_is_found_and_a_term_that_is_simply_absent_gets_no_hint() {
+    let user = User::new().await;
+    user.land("logins.json", LOGINS).await;
+    user.land("net.log", "connection from 2001:db8::1:7 closed\n").await;
+    for folder in [r#""\Temp\""#, r"Image:Temp\ | count"] {
+        assert_eq!(user.run(&["search", folder]).await.code, 0, "{folder}");
+    }
+    for query in ["2001:db8::2", r"\Other\", "Tem"] {
+        assert_eq!(hints(&user, &[query]).await, "", "{query}");
+    }
+}

@@ -112,3 +112,27 @@ async fn an_unnamed_code_page_hides_only_what_is_not_ascii() {
     user.ok(&["status", "--wait"]).await;
     assert_eq!([user.exit_of(&["search", "Иван"]).await, user.exit_of(&["search", "Пётр"]).await], [0, 1]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_is_left_of_a_file_meets_newer_rules_with_the_times_that_a_new_reading_would_lose() {
+    let user = User::new().await;
+    let line =
+        |year, second, word| format!("{{\"time\":\"{year}-03-01T10:00:{second:02}Z\",\"a\":\"{word}\"}}\n");
+    let shared = String::from_iter((10..30).map(|second| line(2026, second, "fine")));
+    user.land("a.json", line(2026, 0, "evil") + &line(2020, 1, "evil") + &shared).await;
+    user.land("a.json", shared + &line(2026, 30, "fine")).await;
+    let left = user.search(&["a=evil"]).await;
+    assert_eq!(left.len(), 2);
+    user.add_rules("id: new\nquery: a=evil").await;
+    user.ok(&["source", "set", "logs", "--format=csv"]).await;
+    user.ok(&["source", "reindex", "logs", "--to=2026-03-01T10:00:05Z"]).await;
+    assert_eq!(user.settled().await["files_kept"], 1);
+    assert_eq!(user.alerts("new", 0).await.len(), 2);
+    assert_eq!(user.exit_of(&["search", "a=evil"]).await, 0);
+
+    user.ok(&["source", "set", "logs", "--format="]).await;
+    user.ok(&["source", "reindex", "logs"]).await;
+    assert_eq!(user.settled().await["files_kept"], 0);
+    assert_eq!((user.search(&["a=evil"]).await, user.search(&["*"]).await.len()), (left, 23));
+    assert_eq!(user.alerts("new", 0).await.len(), 2);
+}

@@ -9,6 +9,7 @@ use spoor_model::{FileRef, ObjectId, ObjectKind, SegmentId};
 use spoor_segment::{SegmentError, SegmentReader};
 use spoor_store::{ReadError, Reader, object_path};
 
+use super::DUTY;
 use super::damage::{Damaged, NamedFiles};
 use crate::Error;
 use crate::certainty::lasting_register;
@@ -54,11 +55,14 @@ pub(super) async fn mark_all_that_are_missing(node: &Node) -> Result<(), Error> 
     Ok(())
 }
 
-/// Gives those that are damaged, and takes the mark from the sound ones. One that cannot be checked now is left out.
+/// Gives those that are damaged, and takes the mark from the sound ones. One that cannot be checked now is left out,
+/// and counts against this node.
 pub(super) async fn examine(node: &Node, reported: Vec<SegmentId>) -> Vec<Damaged> {
     let check = |id| async move {
-        let warn =
-            |error: &Error| tracing::warn!(segment = %id, %error, "cannot check a damaged segment yet");
+        let warn = |error: &Error| {
+            tracing::warn!(segment = %id, %error, "cannot check a damaged segment yet");
+            node.catalog.duty_failed(DUTY, &error.to_string());
+        };
         if_damaged(node, id).await.inspect_err(warn).ok().flatten()
     };
     let checks = stream::iter(reported).map(check).buffer_unordered(SEGMENTS_READ_AT_ONCE);

@@ -98,7 +98,10 @@ pub(crate) async fn run(node: Arc<Node>) {
             // A failure leaves them to the next look.
             let _ = round::forget_rebuilt(&node).await;
         } else if has_news || Instant::now() >= retry_at {
-            let warn = |error: &Error| tracing::warn!(%error, "cannot rebuild damaged segments yet");
+            let warn = |error: &Error| {
+                tracing::warn!(%error, "cannot rebuild damaged segments yet");
+                node.catalog.duty_failed(DUTY, &error.to_string());
+            };
             let surveyed_in = rebuild(&node, &known, &mut last).await.inspect_err(warn);
             // Only files that stay unreadable are worth ever longer pauses.
             pause = match surveyed_in {

@@ -10,6 +10,7 @@
 //! | `SPOOR_HISTORY_EXPORT=FILE` | Writes the histories and their scores, for `experiments/line-identity` |
 
 mod history;
+mod holes;
 mod judge;
 mod logs;
 mod lookalikes;

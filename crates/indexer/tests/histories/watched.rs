@@ -94,3 +94,10 @@ async fn a_listed_line_alerts_once_however_its_file_changes_around_the_hunt() {
     );
     assert!(alerts.iter().sum::<usize>() >= alerts.len(), "the histories hardly alert");
 }
+
+/// An export with no copy slides on, and has its old last line and a new one like it. The search here gives a line its
+/// block's first time, so the rule's alert and the list's date the old one differently.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_that_has_alerted_under_two_times_does_not_silence_an_equal_new_one() {
+    assert_eq!(play(&History::of(1_800_597)).await.0, None);
+}

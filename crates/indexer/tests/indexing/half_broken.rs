@@ -349,3 +349,36 @@ async fn the_pending_files_of_one_source_are_listed_while_the_discoverer_of_anot
     services.register("discovery.order", Arc::new(|_| Box::pin(futures::stream::pending())));
     assert!(indexer.pending_files_of(|name| name == "other").await.unwrap().is_empty());
 }
+
+/// It has no lease and is beyond the relays, so it has no other cause to speak to the leader.
+#[tokio::test(start_paused = true)]
+async fn an_idle_node_whose_word_of_a_relieved_lease_was_lost_is_not_called_hung() {
+    let mut cluster = only_discovering(9).await;
+    let hung = cluster.add_node(|config| config.threads = 1).await;
+    for _ in 0..25 {
+        cluster.add_node(|config| config.threads = 0).await;
+    }
+    eventually(async || cluster.nodes[hung].catalog.relay().is_some()).await;
+    let broken = Some(Broken { verb: Verb::Get, keys: "the-file", after: Duration::from_secs(1_000) });
+    cluster.nodes[hung].logs.set_faults(Faults { broken, ..Faults::default() });
+    cluster.add_source().await;
+    cluster.put("the-file", "a line\n").await;
+    let is_called_hung = async |cluster: &Cluster| {
+        let status = cluster.nodes[0].indexer.status().await;
+        status.sources[0].indexing_error.as_ref().is_some_and(|it| it.contains("node9 has spent"))
+    };
+    eventually(async || is_called_hung(&cluster).await).await;
+
+    cluster.nodes[0].services.register("dispatch.finish", Arc::new(|_| Box::pin(futures::stream::pending())));
+    cluster.bucket.delete(&"logs/the-file".into()).await.unwrap();
+    // The file stays with this one.
+    let relief = cluster.add_node(|config| config.threads = 1).await;
+    cluster.nodes[relief].logs.set_faults(Faults { broken, ..Faults::default() });
+    eventually(async || cluster.nodes[relief].indexer.has_work()).await;
+    cluster.nodes[0].services.register("dispatch.lease", Arc::new(|_| Box::pin(futures::stream::pending())));
+    cluster.nodes[hung].logs.set_faults(Faults::default());
+    while cluster.nodes[hung].indexer.has_work() {
+        sleep(Duration::from_secs(1)).await;
+    }
+    eventually(async || !is_called_hung(&cluster).await).await;
+}

@@ -7,9 +7,16 @@ use std::sync::Arc;
 use futures::{FutureExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
-use spoor_catalog::{Catalog, Command, FileEntry, RegisterUpdate, Segment, Unrebuilt};
-use spoor_model::{CopyPolicy, ObjectKind, ReadSettings, SourceId, SourceSettings, TimeRange, Timestamp};
+use spoor_catalog::{
+    Catalog, Command, FileEntry, FileOutcome, PublishedFile, RegisterUpdate, Segment, Unrebuilt,
+};
+use spoor_model::{
+    BlockInfo, CopyPolicy, Environment, FileId, FileRef, FileVersion, ObjectKind, ReadSettings, SourceId,
+    SourceSettings, TimeRange, Timestamp,
+};
+use spoor_segment::{Builder, build_segment};
 use spoor_store::object_path;
+use spoor_store::testing::{Broken, Faults, FaultyStore, Verb};
 use tokio::sync::watch;
 
 use crate::cluster::{Cluster, LOGS, eventually};
@@ -262,4 +269,47 @@ async fn a_wait_has_the_files_tried_again_that_an_earlier_round_could_not_read()
     cluster.settle().await;
     assert!(catalog.latest().segments().all(|it| it.damaged.is_none()));
     assert_eq!(cluster.records_in_segments(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_cannot_read_segments_leaves_damaged_ones_to_another() {
+    for unable in 0..2 {
+        let mut cluster = Cluster::empty(Arc::new(InMemory::new()));
+        for number in 0..2 {
+            let broken = (number == unable).then_some(Broken {
+                verb: Verb::Get,
+                keys: "segments/",
+                after: Default::default(),
+            });
+            let index = FaultyStore::new(cluster.index.clone(), 1, Faults { broken, ..Faults::default() });
+            cluster.add_node(|it| (it.index, it.threads) = (Arc::new(index), 0)).await;
+        }
+        cluster.add_source().await;
+        eventually(async || cluster.nodes.iter().all(|it| it.catalog.members().len() == 2)).await;
+        let (catalog, time) = (&cluster.node().catalog, TimeRange::at(time_of(0)));
+        let version = FileVersion::new("e", 1, time.from);
+        let (file, mut builder) =
+            (FileRef { id: FileId(1), source: SOURCE, key: "a".into(), version }, Builder::default());
+        let (shared, resume) = (file.clone().into(), Vec::new());
+        builder.end_block(
+            BlockInfo { file: shared, first_record: 1, records: 1, bytes: 1, time, raw: 0..1, resume },
+            b"",
+        );
+        let built =
+            build_segment(vec![builder.take()], &Environment::system(), catalog.latest().seq()).unwrap();
+        for (id, bytes) in built.objects {
+            cluster.index.put(&id.key(ObjectKind::Segment).into(), bytes.into()).await.unwrap();
+        }
+        let outcome = FileOutcome::Indexed { records: 1, log_bytes: 1, time, warning: None };
+        let (segment, (replaces, facts, alerts, log)) = (built.meta.id, Default::default());
+        let files = vec![PublishedFile { file, replaces, outcome, facts, alerts, log }];
+        catalog
+            .commit(Command::Publish { files, segments: vec![built.meta], alerts: Vec::new() })
+            .await
+            .unwrap();
+
+        catalog.commit(Command::MarkDamaged { segment, cause: "a bad read".into() }).await.unwrap();
+        eventually(async || catalog.confirmed().await.unwrap().segment(segment).unwrap().damaged.is_none())
+            .await;
+    }
 }

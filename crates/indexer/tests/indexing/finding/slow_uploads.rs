@@ -9,6 +9,8 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 
 use crate::cluster::{Cluster, LOGS};
+use crate::vanishing::until_counted;
+use spoor_catalog::{Command, RegisterUpdate};
 
 type Answer = fn(&str) -> (u16, String);
 
@@ -189,4 +191,121 @@ async fn after_the_backfill_a_slow_upload_pages_across_a_restart_and_a_file_that
     cluster.node().indexer.update_source("logs", Default::default()).await.unwrap();
     cluster.settle().await;
     assert_eq!(cluster.alerts().await, [("old".to_owned(), 1, true), ("slow".to_owned(), 1, false)]);
+}
+
+async fn add_small_node(cluster: &mut Cluster, threads: usize) {
+    let configure = |config: &mut spoor_indexer::Config| {
+        (config.threads, config.queued_files_max, config.bucket_page_files) = (threads, 20, 10);
+        config.queued_files_min = 1;
+    };
+    cluster.add_node(configure).await;
+}
+
+async fn paged_by_the_next_node(mut cluster: Cluster) -> Vec<String> {
+    cluster.kill(0);
+    add_small_node(&mut cluster, 2).await;
+    cluster.settle().await;
+    cluster.alerts().await.into_iter().filter(|(.., is_historical)| !is_historical).map(|it| it.0).collect()
+}
+
+async fn add_source_ahead(cluster: &Cluster) -> Timestamp {
+    let added_at = Environment::system().now().plus(Duration::from_hours(1));
+    let baseline = json!({"in_bucket_v1": {"time": added_at, "uploads": null}}).to_string();
+    let commands = vec![
+        Command::AddSource { name: "logs".into(), url: LOGS.into(), added_at, settings: Default::default() },
+        Command::Transact {
+            registers: vec![RegisterUpdate::set("baseline/logs", None, baseline)],
+            alerts: Vec::new(),
+        },
+    ];
+    cluster.node().catalog.commit(Command::Together(commands)).await.unwrap();
+    added_at
+}
+
+/// The source is added an hour ahead of the bucket's dates, as if each later upload had taken that long.
+async fn with_old_objects(files: usize, threads: usize) -> (Cluster, Timestamp) {
+    let mut cluster = Cluster::of(0).await;
+    add_small_node(&mut cluster, threads).await;
+    cluster.add_rule("evil").await;
+    for n in 0..files {
+        cluster.put(&format!("{n:02}"), format!("evil {n}\n")).await;
+    }
+    let added_at = add_source_ahead(&cluster).await;
+    (cluster, added_at)
+}
+
+async fn exclude(cluster: &Cluster, globs: &[&str]) {
+    let catalog = &cluster.node().catalog;
+    let source = catalog.confirmed().await.unwrap().source_named("logs").unwrap().source.clone();
+    let settings =
+        SourceSettings { exclude: globs.iter().map(|it| it.to_string()).collect(), ..Default::default() };
+    let replaces = source.settings.clone().into();
+    catalog.commit(Command::UpdateSource { id: source.id, replaces, settings }).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_with_an_old_date_pages_if_it_lands_in_a_large_directory_during_a_restart() {
+    let (mut cluster, folder) = (Cluster::of(0).await, tempfile::tempdir().unwrap());
+    add_small_node(&mut cluster, 0).await;
+    cluster.add_rule("evil").await;
+    let added_at = Environment::system().now().plus(Duration::from_hours(1));
+    let (name, url) = ("logs".into(), folder.path().to_str().unwrap().into());
+    let registers =
+        vec![RegisterUpdate::set("baseline/logs", None, json!({"written_before_v1": added_at}).to_string())];
+    let add = Command::AddSource { name, url, added_at, settings: Default::default() };
+    let commands = vec![add, Command::Transact { registers, alerts: Vec::new() }];
+    cluster.node().catalog.commit(Command::Together(commands)).await.unwrap();
+    tokio::time::sleep(Duration::from_mins(6)).await;
+    cluster.node().indexer.abort();
+    std::fs::write(folder.path().join("late.log"), "evil and late\n").unwrap();
+    tokio::time::resume();
+    assert_eq!(paged_by_the_next_node(cluster).await, ["late.log"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_request_pages_if_it_ends_among_old_objects_that_were_listed_but_have_no_room() {
+    let (cluster, _) = with_old_objects(25, 0).await;
+    until_counted(&cluster, 25).await;
+    cluster.put("22-slow", "evil and slow\n").await;
+    until_counted(&cluster, 26).await;
+    assert_eq!(paged_by_the_next_node(cluster).await, ["22-slow"]);
+}
+
+#[tokio::test]
+async fn a_slow_request_pages_if_it_ends_as_the_globs_change() {
+    for is_in_the_backfill in [true, false] {
+        tokio::time::pause();
+        let (cluster, _) = with_old_objects(if is_in_the_backfill { 5 } else { 0 }, 0).await;
+        exclude(&cluster, &["hidden"]).await;
+        tokio::time::sleep(Duration::from_mins(6)).await;
+        cluster.node().indexer.abort();
+        exclude(&cluster, &[]).await;
+        cluster.put("slow", "evil and slow\n").await;
+        tokio::time::resume();
+        assert_eq!(paged_by_the_next_node(cluster).await, ["slow"], "{is_in_the_backfill}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_request_pages_if_it_ends_during_a_restart_in_the_backfill() {
+    let check = async |files: usize| {
+        let (cluster, _) = with_old_objects(files, 0).await;
+        until_counted(&cluster, files as u64).await;
+        cluster.kill(0);
+        let slow = ["0-first", "02-slow", "33-slow", "last"];
+        for key in slow {
+            cluster.put(key, format!("evil and {key}\n")).await;
+        }
+        assert_eq!(paged_by_the_next_node(cluster).await, slow, "among {files}");
+    };
+    tokio::join!(check(5), check(45));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_request_pages_if_it_overwrites_an_indexed_object_during_a_restart() {
+    let (cluster, _) = with_old_objects(2, 2).await;
+    cluster.settle().await;
+    cluster.kill(0);
+    cluster.put("01", "evil and slow\n").await;
+    assert_eq!(paged_by_the_next_node(cluster).await, ["01"]);
 }
