@@ -10,7 +10,9 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde_json::{Map, Value};
 use spoor_query::text::{Number, fold};
-use spoor_query::{Comparison, Edge, Expr, Input, Key, Leaf, LineStep, Part, Pattern, Pipeline, Query, Test};
+use spoor_query::{
+    Comparison, Edge, Expr, Input, Key, Leaf, LineStep, Part, Pattern, Pipeline, Query, RowOperator, Test,
+};
 use spoor_records::FieldPath;
 use spoor_search::{Event, Events, SearchRequest, Searcher, Uncovered};
 use tokio::time::timeout;
@@ -123,6 +125,15 @@ impl Unseen {
             };
             unseen.grouped.extend(aggregate.by.iter().filter_map(field).take(MOST_FIELDS));
         }
+        if let Pipeline::Timeline { steps, .. } = &query.pipeline
+            && let Some(RowOperator::Delta(delta)) = steps.first()
+        {
+            let (shown, read) =
+                (query.pipeline.columns(), delta.by.iter().chain(delta.of.iter().map(|it| &it.0)));
+            unseen
+                .grouped
+                .extend(read.filter(|it| shown.contains(it)).map(|it| it.as_str().into()).take(MOST_FIELDS));
+        }
         wanted_fields(&query.filter, &mut wanted);
         excluded_fields(&query.filter, &mut excluded);
         excluded.retain(|(field, _)| wanted.iter().all(|(other, _)| other != field));
@@ -161,6 +172,13 @@ impl FollowUp {
         if let Pipeline::Aggregate { aggregate, .. } = &self.query.pipeline {
             for measure in &aggregate.measures {
                 if let Some(Input::Field(field)) = measure.function.input() {
+                    add_wanted(field, &Test::Exists, &mut tested);
+                }
+            }
+        }
+        if let Pipeline::Timeline { fields, .. } = &self.query.pipeline {
+            for input in fields {
+                if let Input::Field(field) = input {
                     add_wanted(field, &Test::Exists, &mut tested);
                 }
             }

@@ -7,13 +7,13 @@ use std::fmt::{self, Display, Formatter};
 use crate::compute::Definition;
 use crate::parse::{DURATION_UNITS, has_star_at_an_end, is_bare_field, quote};
 use crate::{
-    Addition, Aggregate, Edge, Expr, Formula, Input, Key, Leaf, LineStep, Lookup, Measure, Part, Pattern,
-    Pipeline, Query, Relation, RowOperator, SortKey, Target, Test,
+    Addition, Aggregate, Delta, Edge, Expr, Formula, Input, Key, Leaf, LineStep, Lookup, Measure, Part,
+    Pattern, Pipeline, Query, Relation, RowOperator, SortKey, Target, Test,
 };
 
 /// Quoted wherever the bare name could be read as something else.
 fn name(name: &str) -> String {
-    const RESERVED: [&str; 6] = ["and", "or", "not", "by", "arn", "urn"];
+    const RESERVED: [&str; 7] = ["and", "or", "not", "by", "all", "arn", "urn"];
     if let Some(input) = Input::of_origin_path(name) {
         return input.name().to_owned();
     }
@@ -160,6 +160,7 @@ impl Display for Addition {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         match self {
             Self::Eval { name: field, formula } => write!(f, "eval {} = {formula}", name(field)),
+            Self::Parse { input, regex, takes_all: true, .. } => write!(f, "parse all {input} /{regex}/"),
             Self::Parse { input, regex, .. } => write!(f, "parse {input} /{regex}/"),
             Self::Lookup(Lookup { list, key, outputs, .. }) => {
                 let output = |(title, field): &(String, String)| match title == field {
@@ -252,7 +253,23 @@ impl Display for RowOperator {
             Self::Fields(columns) => write!(f, "fields {}", joined(columns, ", ", |column| name(column))),
             Self::Aggregate(aggregate) => aggregate.fmt(f),
             Self::Add(addition) => addition.fmt(f),
+            Self::Delta(delta) => delta.fmt(f),
         }
+    }
+}
+
+impl Display for Delta {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let column = |column: &String| if Input::is_built_in(column) { column.clone() } else { name(column) };
+        let difference = |(of, given): &(String, String)| match &**given {
+            Self::DEFAULT_NAME => column(of),
+            given => format!("{} as {}", column(of), name(given)),
+        };
+        write!(f, "delta {}", joined(&self.of, ", ", difference))?;
+        if !self.by.is_empty() {
+            write!(f, " by {}", joined(&self.by, ", ", column))?;
+        }
+        Ok(())
     }
 }
 
@@ -269,6 +286,10 @@ impl Display for Query {
                     write!(f, " | fields {}", joined(fields, ", ", Input::to_string))?;
                 }
                 Ok(())
+            }
+            Pipeline::Timeline { fields, steps } => {
+                write!(f, " | fields {}", joined(fields, ", ", Input::to_string))?;
+                steps.iter().try_for_each(|step| write!(f, " | {step}"))
             }
             Pipeline::FieldSummary { steps } => {
                 write!(f, " | fieldsummary")?;

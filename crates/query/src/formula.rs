@@ -18,6 +18,8 @@ pub enum Addition {
         regex: String,
         /// What the name of each group meant so far. It keeps that value where the group does not match.
         groups: Vec<(String, Option<Input>)>,
+        /// `parse all`, as opposed to the first match in each value.
+        takes_all: bool,
     },
     Lookup(Lookup),
 }
@@ -46,17 +48,6 @@ impl Addition {
         }
     }
 
-    /// The column of each name: the one that has it, or a new one at the end.
-    pub(crate) fn place_among(&self, columns: &mut Vec<String>) -> Vec<usize> {
-        let place = |name: &str| {
-            columns.iter().position(|column| column == name).unwrap_or_else(|| {
-                columns.push(name.to_owned());
-                columns.len() - 1
-            })
-        };
-        self.names().into_iter().map(place).collect()
-    }
-
     pub fn inputs(&self) -> Vec<&Input> {
         match self {
             Self::Eval { formula, .. } => (formula.leaves().into_iter())
@@ -75,6 +66,17 @@ impl Addition {
             Self::Lookup(_) => Vec::new(),
         }
     }
+}
+
+/// The column of each name: the one that has it, or a new one at the end.
+pub(crate) fn place_among(names: Vec<&str>, columns: &mut Vec<String>) -> Vec<usize> {
+    let place = |name: &str| {
+        columns.iter().position(|column| column == name).unwrap_or_else(|| {
+            columns.push(name.to_owned());
+            columns.len() - 1
+        })
+    };
+    names.into_iter().map(place).collect()
 }
 
 impl Formula {

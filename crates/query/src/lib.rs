@@ -41,7 +41,7 @@ pub use parse::{
 };
 pub use parse::{may_have_lists, may_have_subsearches, parse_bound, subsearches};
 pub use pattern::{Edge, Part, Pattern};
-pub use pipeline::{Aggregate, Function, Key, Measure, Pipeline, Query, RowOperator, SortKey};
+pub use pipeline::{Aggregate, Delta, Function, Key, Measure, Pipeline, Query, RowOperator, SortKey};
 pub use pipeline::{NEEDS_UPGRADE, Row};
 pub use regex_size::MAX_REGEX_BYTES;
 pub use required::{Literal, Required};

@@ -125,7 +125,10 @@ impl Query {
             return self;
         }
         self.origins.iter_mut().chain([&mut self.filter]).for_each(|it| *it = it.with_lists(lists));
-        if let Pipeline::Aggregate { steps, .. } | Pipeline::FieldSummary { steps } = &mut self.pipeline {
+        if let Pipeline::Aggregate { steps, .. }
+        | Pipeline::FieldSummary { steps }
+        | Pipeline::Timeline { steps, .. } = &mut self.pipeline
+        {
             for step in steps {
                 match step {
                     // A row is no line, so only plain tests can read it.

@@ -7,6 +7,7 @@ use serde_json::Value;
 use spoor_model::Timestamp;
 use spoor_records::FieldPath;
 
+use crate::formula::place_among;
 use crate::text::Number;
 use crate::{Addition, Expr, Input, Test};
 
@@ -29,6 +30,8 @@ pub enum Pipeline {
     Aggregate { aggregate: Aggregate, steps: Vec<RowOperator> },
     /// Likewise, with one row for each field.
     FieldSummary { steps: Vec<RowOperator> },
+    /// Likewise, with one row for each line, oldest first. Its first step is a [`RowOperator::Delta`].
+    Timeline { fields: Vec<Input>, steps: Vec<RowOperator> },
 }
 
 pub(crate) const FIELD_SUMMARY_COLUMNS: [&str; 5] = ["field", "lines", "distinct", "top", "top_lines"];
@@ -71,6 +74,8 @@ pub enum Function {
     /// By the lines' times.
     First(Input),
     Last(Input),
+    /// Of a sample, so that one number has none.
+    Stdev(Input),
 }
 
 /// Works on rows, whose columns it names.
@@ -82,6 +87,34 @@ pub enum RowOperator {
     Fields(Vec<String>),
     Aggregate(Aggregate),
     Add(Addition),
+    Delta(Delta),
+}
+
+/// Adds what a column is, less what it was in the last row with the same values of `by`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delta {
+    /// Each column, and the name of its difference.
+    pub of: Vec<(String, String)>,
+    pub by: Vec<String>,
+}
+
+impl Delta {
+    pub(crate) const DEFAULT_NAME: &str = "delta";
+
+    pub(crate) fn names(&self) -> Vec<&str> {
+        self.of.iter().map(|(_, name)| &**name).collect()
+    }
+}
+
+impl RowOperator {
+    /// Of the columns that it adds or replaces.
+    pub(crate) fn names(&self) -> Vec<&str> {
+        match self {
+            Self::Add(addition) => addition.names(),
+            Self::Delta(delta) => delta.names(),
+            _ => Vec::new(),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,40 +135,42 @@ impl Query {
     /// Whether nodes of format 5 could not read it.
     pub fn is_past_fifth_format(&self) -> bool {
         let is_new = |Aggregate { measures, .. }: &Aggregate| {
-            use Function::{First, Last, Median, Percentile, Values};
-            measures
-                .iter()
-                .any(|it| matches!(it.function, Percentile(..) | Median(_) | Values(_) | First(_) | Last(_)))
+            use Function::{First, Last, Median, Percentile, Stdev, Values};
+            measures.iter().any(|it| {
+                matches!(it.function, Percentile(..) | Median(_) | Values(_) | First(_) | Last(_) | Stdev(_))
+            })
         };
         let is_new_step = |step: &RowOperator| match step {
-            RowOperator::Add(_) => true,
+            RowOperator::Add(_) | RowOperator::Delta(_) => true,
             RowOperator::Aggregate(aggregate) => is_new(aggregate),
             _ => false,
         };
         self.filter.has_steps()
             || !self.lists().is_empty()
-            || matches!(self.pipeline, Pipeline::FieldSummary { .. })
+            || matches!(self.pipeline, Pipeline::FieldSummary { .. } | Pipeline::Timeline { .. })
             || matches!(&self.pipeline, Pipeline::Aggregate { aggregate, steps }
                 if is_new(aggregate) || steps.iter().any(is_new_step))
     }
 }
 
 /// Why a query is refused while such nodes may run.
-pub const NEEDS_UPGRADE: &str = "`eval`, `parse`, `fieldsummary`, lists, subsearches, percentiles, `values`, `first` and `last` need format 6: \
-    upgrade every node first";
+pub const NEEDS_UPGRADE: &str = "`eval`, `parse`, `delta`, `fieldsummary`, lists, subsearches, percentiles, `stdev`, `values`, `first` and \
+    `last` need format 6: upgrade every node first";
 
 impl Pipeline {
     /// What is done to the rows of its first table.
     pub fn steps(&self) -> &[RowOperator] {
         match self {
             Self::Lines { .. } | Self::Sorted { .. } => &[],
-            Self::Aggregate { steps, .. } | Self::FieldSummary { steps } => steps,
+            Self::Aggregate { steps, .. } | Self::FieldSummary { steps } | Self::Timeline { steps, .. } => {
+                steps
+            }
         }
     }
 
     /// Whether its rows are made of many lines each.
     pub fn sums_up(&self) -> bool {
-        matches!(self, Self::Aggregate { .. } | Self::FieldSummary { .. })
+        !matches!(self, Self::Lines { .. } | Self::Sorted { .. })
     }
 
     /// All that it reads from a line by name, which for `fieldsummary` is nothing. A computed field stands for [what its filter's steps read](Expr::inputs_of_steps).
@@ -143,6 +178,7 @@ impl Pipeline {
         match self {
             Self::Lines { fields, .. } => fields.iter().collect(),
             Self::FieldSummary { .. } => Vec::new(),
+            Self::Timeline { fields, .. } => fields.iter().chain([&Input::Time]).collect(),
             // Time breaks ties.
             Self::Sorted { order, fields, .. } => {
                 order.iter().map(|it| &it.by).chain(fields).chain([&Input::Time]).collect()
@@ -188,7 +224,8 @@ impl Function {
             | Self::Median(input)
             | Self::Values(input)
             | Self::First(input)
-            | Self::Last(input) => Some(input),
+            | Self::Last(input)
+            | Self::Stdev(input) => Some(input),
         }
     }
 
@@ -197,7 +234,7 @@ impl Function {
             Self::Count => None,
             Self::CountOf(it) | Self::Sum(it) | Self::Min(it) | Self::Max(it) | Self::Avg(it) => Some(it),
             Self::Distinct(it) | Self::Percentile(_, it) | Self::Median(it) => Some(it),
-            Self::Values(it) | Self::First(it) | Self::Last(it) => Some(it),
+            Self::Values(it) | Self::First(it) | Self::Last(it) | Self::Stdev(it) => Some(it),
         }
     }
 
@@ -223,6 +260,7 @@ impl Function {
             Self::Values(_) => "values",
             Self::First(_) => "first",
             Self::Last(_) => "last",
+            Self::Stdev(_) => "stdev",
         };
         keyword.to_owned()
     }
@@ -248,12 +286,16 @@ impl Aggregate {
 impl Pipeline {
     /// Whether this is the row that an aggregate with no `by` gives when nothing reaches it.
     pub fn counted_nothing(&self, row: &Row) -> bool {
-        let Self::Aggregate { aggregate: first, steps } = self else { return false };
-        let last = steps.iter().rev().find_map(|step| match step {
+        let first = match self {
+            Self::Aggregate { aggregate, .. } => Some(aggregate),
+            Self::Timeline { .. } => None,
+            _ => return false,
+        };
+        let last = self.steps().iter().rev().find_map(|step| match step {
             RowOperator::Aggregate(aggregate) => Some(aggregate),
             _ => None,
         });
-        [first].into_iter().chain(last).any(|Aggregate { by, measures }| {
+        first.into_iter().chain(last).any(|Aggregate { by, measures }| {
             let is_empty = |(name, value): (&String, &Value)| {
                 measures.iter().find(|measure| measure.name == *name).is_some_and(|measure| {
                     match measure.function {
@@ -280,8 +322,9 @@ impl Pipeline {
             _ => None,
         });
         let (columns, mut compared) = (Vec::from_iter(keys.chain(extremes)), Vec::new());
-        for step in
-            steps.iter().take_while(|step| !matches!(step, RowOperator::Aggregate(_) | RowOperator::Add(_)))
+        for step in steps
+            .iter()
+            .take_while(|step| !matches!(step, RowOperator::Aggregate(_)) && step.names().is_empty())
         {
             let RowOperator::Where(filter) = step else { continue };
             filter.for_each_leaf(&mut |leaf| {
@@ -298,7 +341,7 @@ impl Pipeline {
     /// The columns of its rows, in order. Empty when it gives lines.
     pub fn columns(&self) -> Vec<String> {
         let first = match self {
-            Self::Lines { fields, .. } | Self::Sorted { fields, .. } => {
+            Self::Lines { fields, .. } | Self::Sorted { fields, .. } | Self::Timeline { fields, .. } => {
                 fields.iter().map(|input| input.name().to_owned()).collect()
             }
             Self::Aggregate { aggregate, .. } => aggregate.columns(),
@@ -307,11 +350,10 @@ impl Pipeline {
         self.steps().iter().fold(first, |mut columns, step| match step {
             RowOperator::Fields(kept) => kept.clone(),
             RowOperator::Aggregate(aggregate) => aggregate.columns(),
-            RowOperator::Add(addition) => {
-                addition.place_among(&mut columns);
+            other => {
+                place_among(other.names(), &mut columns);
                 columns
             }
-            _ => columns,
         })
     }
 }

@@ -113,6 +113,30 @@ def pipeline(rng: random.Random) -> tuple[str, str]:
     return ours, sql
 
 
+def sequence(rng: random.Random) -> tuple[str, str]:
+    """Compares each line with the one before it in its group."""
+    n, t, g, c = (formula(rng, kind, depth) for kind, depth in [("N", 2), ("T", 1), ("S", 1), ("C", 1)])
+    ours = (
+        rf"* | parse said /of x(?<who>\S+) port (?<port>\d+)/ | eval x = {n[0]}, t = {t[0]}, g = {g[0]}"
+        f" | delta x, t as gap, n as north, price as east by g | eval c = {c[0]},"
+        " km = distance(n - north, price - east, n, price) | where c = true"
+        " | parse all said /(?<digit>[0-9])/ | stats count, count(delta), sum(delta), stdev(delta),"
+        " stdev(gap), min(gap), max(km), sum(digit) by g"
+    )
+    haversine = (
+        "2 * 6371.0088 * asin(sqrt(sin(radians(n - lag(n) OVER w) / 2) ^ 2"
+        " + cos(radians(n)) * cos(radians(lag(n) OVER w)) * sin(radians(price - lag(price) OVER w) / 2) ^ 2))"
+    )
+    sql = (
+        "SELECT g, count(*), count(delta), sum(delta), stddev_samp(delta), stddev_samp(gap), min(gap),"
+        " round(max(km), 3), sum(list_sum(regexp_extract_all(said, '[0-9]')::INT[]))"
+        f" FROM (SELECT *, x - lag(x) OVER w delta, epoch(t) - epoch(lag(t) OVER w) gap, {haversine} km"
+        f" FROM (SELECT *, ({n[1]})::DOUBLE x, {t[1]} t, {g[1]} g FROM lines)"
+        f" WINDOW w AS (PARTITION BY g ORDER BY time)) WHERE {c[1]} GROUP BY g ORDER BY g NULLS LAST"
+    )
+    return ours, sql
+
+
 def main() -> None:
     rng, folder = random.Random(1), Path(sys.argv[1])
     (folder / "logs").mkdir()
@@ -124,7 +148,8 @@ def main() -> None:
         rf" nullif(regexp_extract(said, 'port (\d+)', 1), '') port FROM read_json('{folder}/logs/*.json',"
         " columns = {time: TIMESTAMP, n: DOUBLE, price: DOUBLE, name: TEXT, ended: TIMESTAMP, said: TEXT})"
     )
-    expected = {ours: duckdb.sql(sql).fetchall() for ours, sql in (pipeline(rng) for _ in range(300))}
+    queries = [make(rng) for make in [pipeline] * 300 + [sequence] * 100]
+    expected = {ours: duckdb.sql(sql).fetchall() for ours, sql in queries}
     (folder / "expected.json").write_text(json.dumps(expected))
 
 

@@ -1,4 +1,4 @@
-//! Random `parse`, `eval` and `stats` pipelines give the tables that DuckDB gives for the same in SQL.
+//! Random `parse`, `eval`, `delta` and `stats` pipelines give the tables that DuckDB gives for the same in SQL.
 
 use std::collections::BTreeMap;
 

@@ -58,7 +58,7 @@ impl Pipeline {
                 aggregate.takes_counts() && aggregate.counted_field().is_none_or(FieldNames::covers)
             }
             Self::FieldSummary { .. } => true,
-            Self::Lines { .. } | Self::Sorted { .. } => false,
+            Self::Lines { .. } | Self::Sorted { .. } | Self::Timeline { .. } => false,
         }
     }
 }

@@ -21,6 +21,7 @@ const MAX_GROUPS_PER_LINE: usize = 1 << 20;
 const NULL: u8 = 0;
 const TEXT: u8 = 1;
 const TIME: u8 = 2;
+const LIST: u8 = 3;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Groups {
@@ -335,6 +336,19 @@ fn encode(value: Scalar<'_>, out: &mut Vec<u8>) {
             out.push(TIME);
             out.extend_from_slice(&time.0.to_le_bytes());
         }
+    }
+}
+
+/// For a row that must fall in one group, so that a list is one key.
+pub(super) fn encode_cell(cell: &Cell, out: &mut Vec<u8>) {
+    match (cell, cell.as_scalar()) {
+        (_, Some(value)) => encode(value, out),
+        (Cell::List(cells), _) => {
+            out.push(LIST);
+            cells.iter().for_each(|cell| encode_cell(cell, out));
+            out.push(NULL);
+        }
+        _ => out.push(NULL),
     }
 }
 

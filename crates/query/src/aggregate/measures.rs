@@ -11,7 +11,7 @@ use super::cell::{Cell, Scalar};
 use super::first_last::Sighting;
 use super::memory::{SLACK, allocation};
 use super::percentile::Distribution;
-use super::sum::Sum;
+use super::sum::{Spread, Sum};
 use super::values::ValueSet;
 use crate::{Function, LineContext};
 
@@ -25,6 +25,7 @@ pub(super) enum Column {
     Distributions(Vec<Distribution>),
     Values(Vec<ValueSet>),
     Sightings { lines: Vec<Sighting>, latest: bool },
+    Spreads(Vec<Spread>),
 }
 
 impl Column {
@@ -39,6 +40,7 @@ impl Column {
             Function::Values(_) => Self::Values(Vec::new()),
             Function::First(_) => Self::Sightings { lines: Vec::new(), latest: false },
             Function::Last(_) => Self::Sightings { lines: Vec::new(), latest: true },
+            Function::Stdev(_) => Self::Spreads(Vec::new()),
         }
     }
 
@@ -56,6 +58,7 @@ impl Column {
             Self::Distributions(all) => push(all, Distribution::default()),
             Self::Values(sets) => push(sets, ValueSet::default()),
             Self::Sightings { lines, .. } => push(lines, Sighting::none()),
+            Self::Spreads(all) => push(all, Spread::default()),
         };
     }
 
@@ -91,6 +94,7 @@ impl Column {
             }
             (Self::Values(sets), _) => sets[group].add(value, bytes),
             (Self::Sums(sums), _) => value.number().into_iter().for_each(|number| sums[group].add(number)),
+            (Self::Spreads(all), _) => value.number().into_iter().for_each(|number| all[group].add(number)),
             (Self::Extremes { values, greatest }, _) => {
                 let best = &mut values[group];
                 if beats(value, best, *greatest) {
@@ -155,6 +159,9 @@ impl Column {
             (Self::Sightings { lines: ours, latest }, Self::Sightings { lines: theirs, .. }) => {
                 groups.zip(theirs).for_each(|(to, line)| ours[to].merge(line, *latest, bytes))
             }
+            (Self::Spreads(ours), Self::Spreads(theirs)) => {
+                groups.zip(theirs).for_each(|(to, spread)| ours[to].merge(spread))
+            }
             _ => unreachable!("partials of one pipeline have the same measures"),
         }
     }
@@ -171,6 +178,7 @@ impl Column {
             }
             Self::Values(sets) => sets[group].to_cell(),
             Self::Sightings { lines, .. } => lines[group].value.clone(),
+            Self::Spreads(all) => all[group].deviation(),
         }
     }
 }

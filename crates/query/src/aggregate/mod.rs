@@ -2,6 +2,7 @@
 
 mod cell;
 mod counted;
+mod delta;
 mod exact_json;
 mod field_summary;
 mod first_last;
@@ -14,6 +15,7 @@ mod row_reader;
 mod sorted;
 mod steps;
 mod sum;
+mod timeline;
 mod unsettled;
 mod values;
 
@@ -28,6 +30,7 @@ use self::field_summary::FieldSummary;
 use self::groups::Groups;
 pub use self::readings::{Choice, Readings, exact_field};
 use self::sorted::SortedLines;
+use self::timeline::Timeline;
 pub use self::unsettled::Unsettled;
 use crate::pipeline::Row;
 use crate::{Input, LineContext, Origin, Pipeline, TooMuchComputed};
@@ -55,6 +58,11 @@ pub enum TooLarge {
         "a line has too many field names for `fieldsummary`, which takes 8,192; leave it out with a filter"
     )]
     Names,
+    #[error(
+        "`delta` puts all the matching lines in order, and their fields need more than {} MiB; narrow the search or its time",
+        .limit >> 20
+    )]
+    Lines { limit: usize },
 }
 
 /// What some of the matching lines contribute to a table.
@@ -69,6 +77,7 @@ enum State {
     Groups(Groups, Vec<crate::RowOperator>),
     Sorted(SortedLines),
     Fields(FieldSummary, Vec<crate::RowOperator>),
+    Timeline(Timeline, Vec<crate::RowOperator>),
 }
 
 impl Partial {
@@ -81,6 +90,7 @@ impl Partial {
             }
             Pipeline::Aggregate { aggregate, steps } => State::Groups(Groups::new(aggregate), steps),
             Pipeline::FieldSummary { steps } => State::Fields(FieldSummary::default(), steps),
+            Pipeline::Timeline { fields, steps } => State::Timeline(Timeline::new(fields), steps),
         };
         Some(Self { state, limit: MEMORY_LIMIT })
     }
@@ -95,6 +105,7 @@ impl Partial {
             State::Groups(groups, _) => groups.memory_bytes(),
             State::Sorted(lines) => lines.memory_bytes(),
             State::Fields(fields, _) => fields.memory_bytes(),
+            State::Timeline(lines, _) => lines.memory_bytes(),
         }
     }
 
@@ -103,6 +114,7 @@ impl Partial {
             State::Groups(groups, _) => groups.add(record, context, self.limit)?,
             State::Sorted(lines) => lines.add(record, context, self.limit)?,
             State::Fields(fields, _) => fields.add(record)?,
+            State::Timeline(lines, _) => lines.add(record, context, self.limit)?,
         }
         self.check_size()
     }
@@ -114,7 +126,7 @@ impl Partial {
     pub fn add_unread(&mut self, lines: u64, time: TimeRange, origin: Origin<'_>) -> Result<bool, TooLarge> {
         let added = match &mut self.state {
             State::Groups(groups, _) => groups.add_unread(lines, time, origin),
-            State::Sorted(_) | State::Fields(..) => false,
+            State::Sorted(_) | State::Fields(..) | State::Timeline(..) => false,
         };
         self.check_size().map(|()| added)
     }
@@ -142,6 +154,7 @@ impl Partial {
             (State::Groups(groups, _), State::Groups(other, _)) => groups.merge(other),
             (State::Sorted(lines), State::Sorted(other)) => lines.merge(other),
             (State::Fields(fields, _), State::Fields(other, _)) => fields.merge(other),
+            (State::Timeline(lines, _), State::Timeline(other, _)) => lines.merge(other),
             _ => unreachable!("partials of one pipeline are of one kind"),
         }
         self.check_size()
@@ -158,6 +171,7 @@ impl Partial {
             State::Groups(groups, steps) => (groups.into_table(&mut hold)?, steps),
             State::Sorted(lines) => (lines.into_table(), Vec::new()),
             State::Fields(fields, steps) => (fields.into_table(), steps),
+            State::Timeline(lines, steps) => (lines.into_table(), steps),
         };
         let Table { columns, rows } =
             steps.into_iter().try_fold(first, |table, step| steps::apply(table, step, &mut hold))?;
@@ -165,7 +179,10 @@ impl Partial {
     }
 
     fn check_size(&self) -> Result<(), TooLarge> {
-        memory::fits(self.memory_bytes(), self.limit)
+        match &self.state {
+            State::Timeline(lines, _) => lines.fits(self.limit),
+            _ => memory::fits(self.memory_bytes(), self.limit),
+        }
     }
 }
 

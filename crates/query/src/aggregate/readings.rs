@@ -110,7 +110,6 @@ pub(super) fn exact_value(value: &compute::Value<'_>) -> Json {
     exactly(&Vec::from_iter(texts.iter().map(|bytes| Value { bytes, kind: Kind::String })))
 }
 
-/// Each byte that is not UTF-8 is followed by its value, so that names in other encodings stay apart.
 fn exactly(values: &[Value<'_>]) -> Json {
     if values.iter().all(|value| str::from_utf8(value.bytes).is_ok()) {
         let scalars = values.iter().filter_map(|&value| Scalar::of(value));
@@ -119,9 +118,17 @@ fn exactly(values: &[Value<'_>]) -> Json {
             other => other,
         };
     }
+    values.iter().map(|value| spelt_exactly(value.bytes)).collect()
+}
+
+/// Each byte that is not UTF-8 is followed by its value, so that names in other encodings stay apart.
+pub(super) fn spelt_exactly(text: &[u8]) -> String {
+    if let Ok(text) = str::from_utf8(text) {
+        return text.to_owned();
+    }
     let spell = |chunk: std::str::Utf8Chunk<'_>| {
         let bytes = chunk.invalid().iter().map(|byte| format!("{}{byte:02x}", char::REPLACEMENT_CHARACTER));
         chunk.valid().to_owned() + &String::from_iter(bytes)
     };
-    values.iter().map(|value| String::from_iter(value.bytes.utf8_chunks().map(spell))).collect()
+    text.utf8_chunks().map(spell).collect()
 }

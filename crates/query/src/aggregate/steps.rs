@@ -3,11 +3,13 @@
 use spoor_records::FieldPath;
 
 use super::cell::Cell;
+use super::delta::add_deltas;
 use super::groups::Groups;
 use super::memory::fits;
 use super::row_reader::{self, RowReader};
 use super::{MEMORY_LIMIT, Table, TooLarge};
 use crate::compute::{self, Evaluator, Inputs, Room};
+use crate::formula::place_among;
 use crate::{Addition, Aggregate, Expr, Function, Input, Key, LineContext, Matcher, RowOperator, Test};
 
 /// `hold` is asked for the bytes in use whenever they may have grown.
@@ -39,6 +41,7 @@ pub(super) fn apply(
             table.columns = columns;
         }
         RowOperator::Add(addition) => add_columns(&mut table, &addition, hold)?,
+        RowOperator::Delta(delta) => add_deltas(&mut table, &delta, hold)?,
         RowOperator::Aggregate(aggregate) => return regroup(table, aggregate, hold),
     }
     Ok(table)
@@ -50,7 +53,7 @@ fn add_columns(
     hold: &mut impl FnMut(usize) -> bool,
 ) -> Result<(), TooLarge> {
     let evaluator = Evaluator::new(addition).expect("the parser checked every call");
-    let places = addition.place_among(columns);
+    let places = place_among(addition.names(), columns);
     let bytes = |row: &[Cell]| row.iter().map(Cell::memory_bytes).sum::<usize>();
     let mut table_bytes = rows.iter().map(|row| bytes(row)).sum::<usize>();
     for row in rows {
@@ -123,8 +126,12 @@ impl Table {
         self.columns.iter().position(|column| column == name).or_else(alike)
     }
 
+    pub(super) fn column(&self, name: &str) -> usize {
+        self.position(name).expect("the parser checked every column's name")
+    }
+
     fn path_of(&self, name: &str) -> FieldPath {
-        row_reader::path_of(self.position(name).expect("the parser checked every column's name"))
+        row_reader::path_of(self.column(name))
     }
 
     /// Makes the condition name its columns as a [`RowReader`] does.

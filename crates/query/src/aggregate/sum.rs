@@ -78,6 +78,41 @@ impl Sum {
     }
 }
 
+/// The sums of some numbers and of their squares. Being exact, they lose nothing when one is taken from the other.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Spread {
+    numbers: Sum,
+    squares: Sum,
+}
+
+impl Spread {
+    pub fn add(&mut self, number: Number) {
+        let (units, exponent) = number.parts();
+        self.numbers.add(number);
+        self.squares.terms += 1;
+        match units.checked_mul(units) {
+            Some(square) => self.squares.add_units(square, 2 * exponent),
+            None => self.squares.overflow.get_or_insert_default().0 += number.to_decimal().square(),
+        }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.numbers.merge(other.numbers);
+        self.squares.merge(other.squares);
+    }
+
+    /// The standard deviation of a sample, as the nearest double.
+    pub fn deviation(&self) -> Cell {
+        let deviation = || {
+            let count = BigDecimal::from(Some(self.numbers.terms).filter(|&count| count > 1)?);
+            let scatter = &count * self.squares.exact()? - self.numbers.exact()?.square();
+            let variance = scatter / (count.square() - count);
+            Some(nearest_double(&variance.sqrt()?)).filter(|it| it.is_finite())
+        };
+        deviation().map_or(Cell::Null, Cell::number)
+    }
+}
+
 fn decimal(units: i128, exponent: i16) -> BigDecimal {
     BigDecimal::new(units.into(), -i64::from(exponent))
 }

@@ -17,12 +17,16 @@ pub enum Unsettled<'a> {
 impl<'a> Unsettled<'a> {
     /// Each once, in an order that every node agrees on.
     pub fn all_of(filters: &'a [Expr], pipeline: &'a Pipeline) -> Vec<Self> {
-        let Pipeline::Aggregate { aggregate, .. } = pipeline else { return Vec::new() };
-        let keys = aggregate.by.iter().filter_map(|key| match key {
+        let (by, measures, of_timeline) = match pipeline {
+            Pipeline::Aggregate { aggregate, .. } => (&aggregate.by[..], &aggregate.measures[..], &[][..]),
+            Pipeline::Timeline { fields, .. } => (&[][..], &[][..], &fields[..]),
+            _ => return Vec::new(),
+        };
+        let keys = by.iter().filter_map(|key| match key {
             Key::Value(input) => Some((input, false)),
             Key::Bucket(_) => None,
         });
-        let measured = aggregate.measures.iter().filter_map(|measure| match &measure.function {
+        let measured = measures.iter().filter_map(|measure| match &measure.function {
             Function::Count | Function::CountOf(_) => None,
             Function::Distinct(it) | Function::Values(it) | Function::First(it) | Function::Last(it) => {
                 Some((it, false))
@@ -32,9 +36,11 @@ impl<'a> Unsettled<'a> {
             | Function::Max(it)
             | Function::Avg(it)
             | Function::Percentile(_, it)
+            | Function::Stdev(it)
             | Function::Median(it) => Some((it, true)),
         });
-        let computed_from = filters.iter().flat_map(Expr::inputs_of_steps).map(|input| (input, true));
+        let computed_from =
+            filters.iter().flat_map(Expr::inputs_of_steps).chain(of_timeline).map(|input| (input, true));
         let mut all = Vec::new();
         for (input, is_number) in keys.chain(measured).chain(computed_from) {
             let Input::Field(field) = input else { continue };

@@ -3,7 +3,7 @@
 use spoor_records::{Kind, Record};
 
 use super::value::{Value, text_of};
-use super::{Inputs, search_value};
+use super::{Captures, Inputs, search_value};
 use crate::Input;
 
 /// Where a record came from, for `@source` and `@file`.
@@ -43,20 +43,20 @@ impl Inputs for (&Record<'_>, LineContext<'_>) {
 
     /// Where a field's values have no match, it goes on to where `f:/regex/` would look: in what they say once
     /// decoded, and inside an object.
-    fn search(&self, input: &Input, finds: &mut dyn FnMut(&str) -> bool) {
+    fn search(&self, input: &Input, captures: &mut Captures<'_>) {
         let (record, Input::Field(path)) = (self.0, input) else {
-            return search_value(&self.read(input), finds);
+            return search_value(&self.read(input), captures);
         };
-        let (mut has_match, mut has_object) = (false, false);
-        for value in record.get(path) {
-            match value.kind {
-                Kind::Null => {}
-                Kind::Object => has_object = true,
-                _ => has_match |= finds(&text_of(value.bytes)),
+        let (has_object, mut has_match) = (|| record.get(path).any(|it| it.kind == Kind::Object), false);
+        // An object's pieces come with the values beside it, which must not be taken twice.
+        if !(captures.takes_all() && has_object()) {
+            for value in record.get(path).filter(|it| !matches!(it.kind, Kind::Null | Kind::Object)) {
+                has_match |= captures.add(&text_of(value.bytes));
             }
         }
-        if !has_match && (has_object || record.may_have_readings()) {
-            let _ = record.decoded(path).chain(record.pieces_of(path)).any(|bytes| finds(&text_of(bytes)));
+        if !has_match && (record.may_have_readings() || has_object()) {
+            let mut texts = record.decoded(path).chain(record.pieces_of(path));
+            let _ = texts.any(|bytes| captures.add_reading(&text_of(bytes)));
         }
     }
 }

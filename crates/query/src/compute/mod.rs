@@ -2,6 +2,7 @@
 //!
 //! A formula never fails on a line's content: what cannot be worked out is null. Only its size can stop it.
 
+mod captures;
 mod decimal;
 mod functions;
 mod line;
@@ -14,6 +15,7 @@ use jiff::tz::TimeZone;
 use regex::Regex;
 use smallvec::SmallVec;
 
+use self::captures::Captures;
 use self::functions::{Body, Call, Prepared};
 pub(crate) use self::functions::{Definition, Gives, Takes, time_zone};
 pub use self::line::{LineContext, Origin};
@@ -27,14 +29,14 @@ use crate::{Addition, Formula, Input, Lookup};
 pub(crate) trait Inputs {
     fn read(&self, input: &Input) -> Value<'_>;
 
-    /// Offers `parse` the input's texts. It says whether it found a match in each.
-    fn search(&self, input: &Input, finds: &mut dyn FnMut(&str) -> bool) {
-        search_value(&self.read(input), finds)
+    /// Offers `parse` the input's texts.
+    fn search(&self, input: &Input, captures: &mut Captures<'_>) {
+        search_value(&self.read(input), captures)
     }
 }
 
-fn search_value(value: &Value<'_>, finds: &mut dyn FnMut(&str) -> bool) {
-    value.elements().iter().filter_map(Value::text).for_each(|text| _ = finds(&text));
+fn search_value(value: &Value<'_>, captures: &mut Captures<'_>) {
+    value.elements().iter().filter_map(Value::text).for_each(|text| _ = captures.add(&text));
 }
 
 type Values<'a> = SmallVec<[Value<'a>; 3]>;
@@ -50,12 +52,7 @@ pub(crate) struct Evaluator {
 #[derive(Debug)]
 enum Work {
     Eval(Node),
-    /// Each group is its number in the expression, and what it falls back on.
-    Parse {
-        input: Input,
-        regex: Regex,
-        groups: Vec<(usize, Option<Input>)>,
-    },
+    Parse(captures::Parse),
     /// With the column of each output.
     Lookup(Lookup, Vec<Option<usize>>),
 }
@@ -73,12 +70,12 @@ impl Evaluator {
         let mut inputs: IndexSet<_> = addition.inputs().into_iter().cloned().collect();
         let work = match addition {
             Addition::Eval { formula, .. } => Work::Eval(Node::new(formula)?),
-            Addition::Parse { input, regex, groups } => {
+            Addition::Parse { input, regex, groups, takes_all } => {
                 inputs.extend(groups.iter().filter_map(|(_, earlier)| earlier.clone()));
                 let regex = text_regex(regex)?;
                 let numbers = regex.capture_names().enumerate().filter_map(|(at, name)| name.and(Some(at)));
                 let groups = numbers.zip(groups.iter().map(|(_, earlier)| earlier.clone())).collect();
-                Work::Parse { input: input.clone(), regex, groups }
+                Work::Parse(captures::Parse { input: input.clone(), regex, groups, takes_all: *takes_all })
             }
             Addition::Lookup(lookup) => {
                 let columns = lookup.outputs.iter().map(|(title, _)| lookup.table.column(title));
@@ -92,7 +89,7 @@ impl Evaluator {
     pub fn values(&self, inputs: &impl Inputs, room: &Room) -> Result<Values<'static>, TooMuchComputed> {
         let values = match &self.work {
             Work::Eval(node) => Values::from_iter([node.value(inputs, room).into_owned()]),
-            Work::Parse { input, regex, groups } => captured(inputs, input, regex, groups, room),
+            Work::Parse(parse) => parse.values(inputs, room),
             Work::Lookup(lookup, columns) => looked_up(inputs, lookup, columns, room).unwrap_or_default(),
         };
         room.check().map(|()| values)
@@ -104,41 +101,6 @@ pub(crate) fn text_regex(regex: &str) -> Result<Regex, String> {
     Regex::new(regex).map_err(|error| {
         error.to_string().lines().last().unwrap_or_default().trim_start_matches("error: ").to_owned()
     })
-}
-
-/// From the first match in each of the input's texts.
-fn captured(
-    inputs: &impl Inputs,
-    input: &Input,
-    regex: &Regex,
-    groups: &[(usize, Option<Input>)],
-    room: &Room,
-) -> Values<'static> {
-    let mut values = Values::from_elem(Value::Null, groups.len());
-    let mut add_match = |text: &str| {
-        let Some(found) = regex.captures(text) else { return false };
-        for (value, (number, _)) in values.iter_mut().zip(groups) {
-            if let Some(part) = found.get(*number)
-                && room.take(size_of::<Value<'_>>() + part.len()).is_some()
-            {
-                let part = Value::from(part.as_str().to_owned());
-                match value {
-                    Value::List(parts) => parts.push(part),
-                    _ => *value = Value::of_all([std::mem::take(value), part]),
-                }
-            }
-        }
-        true
-    };
-    inputs.search(input, &mut add_match);
-    for (value, (_, earlier)) in values.iter_mut().zip(groups) {
-        if let (Value::Null, Some(earlier)) = (&value, earlier) {
-            // The index has no terms for an object's own JSON, so it could not narrow a search by this field.
-            let kept = charged(inputs.read(earlier), room);
-            *value = Value::of_all(kept.scalars().map(Value::borrowed)).into_owned();
-        }
-    }
-    values
 }
 
 /// Each column's distinct cells, from the rows of each of the key's values. None once there is no room.

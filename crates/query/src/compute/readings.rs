@@ -5,7 +5,7 @@
 
 use spoor_records::{FieldPath, Record};
 
-use super::{Evaluator, Inputs, LineContext, Room, TooMuchComputed, Value};
+use super::{Captures, Evaluator, Inputs, LineContext, Room, TooMuchComputed, Value};
 use crate::Input;
 
 /// Beside their values as written, by slot.
@@ -86,8 +86,8 @@ impl<Line: Inputs> Inputs for Reread<'_, Line> {
         self.reading_of(input).map_or_else(|| self.line.read(input), Value::borrowed)
     }
 
-    fn search(&self, input: &Input, finds: &mut dyn FnMut(&str) -> bool) {
-        let Some(reading) = self.reading_of(input) else { return self.line.search(input, finds) };
-        reading.scalars().filter_map(Value::text).for_each(|text| _ = finds(&text));
+    fn search(&self, input: &Input, captures: &mut Captures<'_>) {
+        let Some(reading) = self.reading_of(input) else { return self.line.search(input, captures) };
+        reading.scalars().filter_map(Value::text).for_each(|text| _ = captures.add(&text));
     }
 }

@@ -28,9 +28,10 @@ pub(super) fn eval(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Vec<Add
     Ok(additions)
 }
 
-/// Reads `f /(?<name>...)/`. With no field it is `@raw`.
+/// Reads `all f /(?<name>...)/`. `all` is optional, and with no field it is `@raw`.
 pub(super) fn parse(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Addition> {
     const EXAMPLE: &str = r"write it like `| parse message /user (?<user>\S+)/`";
+    let takes_all = cursor.eat_keyword("all");
     let names_none = cursor.peek() == Some('/');
     let start = cursor.at;
     let input = if names_none { Input::Raw } else { input(cursor)? };
@@ -48,7 +49,7 @@ pub(super) fn parse(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Additi
         return Err(ParseError::new(start..cursor.at, "this has no named group, so it adds no field")
             .suggest(EXAMPLE));
     }
-    Ok(Addition::Parse { input, regex: regex.as_str().to_owned(), groups })
+    Ok(Addition::Parse { input, regex: regex.as_str().to_owned(), groups, takes_all })
 }
 
 /// Reads `NAME by f output a, b as c`.
@@ -83,7 +84,7 @@ pub(super) fn lookup(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Addit
     Ok(Addition::Lookup(Lookup { list, key, outputs, table: Default::default() }))
 }
 
-fn count_field(cursor: &mut Cursor<'_>, name: &str, span: std::ops::Range<usize>) -> Parsed<()> {
+pub(super) fn count_field(cursor: &mut Cursor<'_>, name: &str, span: std::ops::Range<usize>) -> Parsed<()> {
     cursor.added_fields += 1;
     if cursor.added_fields > MAX_LISTED {
         return Err(ParseError::new(span, format!("a query may add {MAX_LISTED} fields")));

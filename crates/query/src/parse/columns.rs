@@ -7,7 +7,7 @@ use std::ops::Range;
 use super::{ParseError, Parsed};
 use crate::compute::{Definition, Gives, Takes};
 use crate::pipeline::FIELD_SUMMARY_COLUMNS;
-use crate::{Addition, Aggregate, Formula, Function, Input, Key};
+use crate::{Addition, Aggregate, Delta, Formula, Function, Input, Key};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Holds {
@@ -47,6 +47,8 @@ pub(super) struct Columns {
     computed: Vec<Input>,
     slots: usize,
     are_of_rows: bool,
+    /// `delta` has made rows of the lines, and each of their fields becomes a column if a stage names it.
+    are_open: bool,
 }
 
 impl Columns {
@@ -63,6 +65,10 @@ impl Columns {
         self.find(name).map(|(_, holds)| *holds)
     }
 
+    pub fn are_open(&self) -> bool {
+        self.are_open
+    }
+
     /// The exact spelling wins, as with fields. On lines no other counts, since a line may have that very field.
     fn find(&self, name: &str) -> Option<&(String, Holds)> {
         let alike =
@@ -72,6 +78,9 @@ impl Columns {
 
     /// What a name means here. `span` is where to report a column that the rows lack.
     pub fn resolve(&self, input: Input, span: Range<usize>) -> Parsed<Input> {
+        if self.are_open {
+            return Ok(Input::Field(input.name().into()));
+        }
         if !self.are_of_rows {
             return Ok(input.or_computed(&self.computed));
         }
@@ -98,10 +107,23 @@ impl Columns {
         }
     }
 
+    pub fn add_deltas(&mut self, delta: &Delta) {
+        if !self.are_of_rows && !self.are_open {
+            let holds = |input: &Input| if *input == Input::Time { Holds::Times } else { Holds::Anything };
+            self.known.extend(Input::BUILT_IN.iter().map(|input| (input.name().to_owned(), holds(input))));
+            self.are_open = true;
+        }
+        for name in delta.names() {
+            self.known.retain(|(column, _)| column != name);
+            self.known.push((name.to_owned(), Holds::Numbers));
+        }
+    }
+
     /// Lines keep all their fields for later stages.
     pub fn keep(&mut self, inputs: &[Input]) {
-        if self.are_of_rows {
-            self.known = inputs.iter().filter_map(|input| self.find(input.name()).cloned()).collect();
+        if self.are_of_rows || self.are_open {
+            let known = inputs.iter().map(|input| (input.name().to_owned(), self.read_from(input))).collect();
+            *self = Self { known, are_of_rows: true, ..Self::default() };
         }
     }
 

@@ -16,6 +16,7 @@ mod outline;
 mod regexes;
 mod stages;
 mod term;
+mod timeline;
 
 use std::collections::BTreeSet;
 use std::fmt;

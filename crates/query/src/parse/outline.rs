@@ -79,23 +79,20 @@ fn field_columns(pipeline: &Pipeline) -> Vec<String> {
         let of_key = |key: &Key| if let Key::Value(input) = key { name(input) } else { None };
         aggregate.by.iter().filter_map(of_key).collect()
     };
-    match pipeline {
-        Pipeline::Lines { fields, .. } | Pipeline::Sorted { fields, .. } => {
-            fields.iter().filter_map(name).collect()
-        }
+    let mut names = match pipeline {
+        Pipeline::Lines { fields, .. }
+        | Pipeline::Sorted { fields, .. }
+        | Pipeline::Timeline { fields, .. } => fields.iter().filter_map(name).collect(),
         Pipeline::FieldSummary { .. } => Vec::new(),
-        Pipeline::Aggregate { aggregate, steps } => {
-            let mut names = keys(aggregate);
-            for step in steps {
-                if let RowOperator::Aggregate(later) = step {
-                    names.retain(|name| keys(later).contains(name));
-                } else if let RowOperator::Add(addition) = step {
-                    names.retain(|name| !addition.names().contains(&&**name));
-                }
-            }
-            names
+        Pipeline::Aggregate { aggregate, .. } => keys(aggregate),
+    };
+    for step in pipeline.steps() {
+        match step {
+            RowOperator::Aggregate(later) => names.retain(|name| keys(later).contains(name)),
+            other => names.retain(|name| !other.names().contains(&&**name)),
         }
     }
+    names
 }
 
 fn add_sought(filter: &Expr, sought: &mut Vec<String>) {

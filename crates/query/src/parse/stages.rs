@@ -6,10 +6,10 @@ use indexmap::IndexSet;
 
 use super::columns::Columns;
 use super::cursor::Cursor;
-use super::{MAX_LISTED, ParseError, Parsed, additions, ambiguity, filter, names, parse_duration};
+use super::{MAX_LISTED, ParseError, Parsed, additions, ambiguity, filter, names, parse_duration, timeline};
 use crate::text::Number;
 use crate::{
-    Addition, Aggregate, Expr, Function, Input, Key, LineStep, Measure, Pipeline, Query, RowOperator,
+    Addition, Aggregate, Delta, Expr, Function, Input, Key, LineStep, Measure, Pipeline, Query, RowOperator,
     SortKey, Test,
 };
 
@@ -26,6 +26,11 @@ enum Stage {
     Aggregate(Aggregate),
     FieldSummary,
     Add(Addition),
+    /// Each input has the name of its difference.
+    Delta {
+        of: Vec<(Input, String)>,
+        by: Vec<Input>,
+    },
 }
 
 pub(super) fn pipeline(cursor: &mut Cursor<'_>, filter: Expr) -> Parsed<Query> {
@@ -34,7 +39,7 @@ pub(super) fn pipeline(cursor: &mut Cursor<'_>, filter: Expr) -> Parsed<Query> {
     let (mut columns, mut steps) = (Columns::default(), Vec::new());
     for _ in 0..=MAX_LISTED {
         if cursor.is_at_end_of_query() {
-            name_default_columns(&mut query.pipeline, columns.computed());
+            name_default_columns(&mut query.pipeline, columns.computed(), &steps);
             if !steps.is_empty() {
                 query.filter = Expr::all([query.filter, Expr::anywhere(Test::Steps(steps))]);
             }
@@ -56,7 +61,14 @@ pub(super) fn pipeline(cursor: &mut Cursor<'_>, filter: Expr) -> Parsed<Query> {
     Err(cursor.error(format!("a query may have {MAX_LISTED} stages")))
 }
 
-fn name_default_columns(pipeline: &mut Pipeline, computed: &[Input]) {
+fn name_default_columns(pipeline: &mut Pipeline, computed: &[Input], line_steps: &[LineStep]) {
+    if let Pipeline::Timeline { fields, steps } = pipeline {
+        let computed = LineStep::fields(line_steps);
+        if fields.is_empty() {
+            fields.extend([&Input::Time].into_iter().chain(&computed).cloned());
+        }
+        *fields = timeline::needed_fields(fields, steps, &computed);
+    }
     if let Pipeline::Sorted { order, fields, .. } = pipeline
         && fields.is_empty()
     {
@@ -73,6 +85,12 @@ fn resolve(stage: &mut Stage, columns: &mut Columns, span: &Range<usize>) -> Par
     let resolve = |input: &mut Input| columns.resolve(input.clone(), span.clone()).map(|it| *input = it);
     match stage {
         Stage::Where(filter) => {
+            let mut names_fields = true;
+            filter.for_each_leaf(&mut |leaf| names_fields &= leaf.field.is_some());
+            if columns.are_open() && !names_fields {
+                return Err(ParseError::new(span.clone(), "after `delta`, a condition must name a field")
+                    .suggest("write it like `@raw:text`, or search for the text before the first `|`"));
+            }
             filter.fields().into_iter().try_for_each(|field| resolve(&mut Input::Field(field.clone())))?
         }
         Stage::Sort(order) => order.iter_mut().try_for_each(|key| resolve(&mut key.by))?,
@@ -92,15 +110,29 @@ fn resolve(stage: &mut Stage, columns: &mut Columns, span: &Range<usize>) -> Par
         }
         Stage::FieldSummary => *columns = Columns::of_field_summary(),
         Stage::Add(addition) => columns.add(addition),
+        Stage::Delta { of, by } => {
+            of.iter_mut().map(|(input, _)| input).chain(&mut *by).try_for_each(resolve)?;
+            columns.add_deltas(&delta_of(of, by));
+        }
     }
     Ok(())
 }
 
+fn delta_of(of: &[(Input, String)], by: &[Input]) -> Delta {
+    Delta {
+        of: of.iter().map(|(input, name)| (input.name().to_owned(), name.clone())).collect(),
+        by: by.iter().map(|input| input.name().to_owned()).collect(),
+    }
+}
+
 fn append(query: &mut Query, line_steps: &mut Vec<LineStep>, stage: Stage, span: Range<usize>) -> Parsed<()> {
     match (&mut query.pipeline, stage) {
-        (Pipeline::Aggregate { steps, .. } | Pipeline::FieldSummary { steps }, stage) => {
-            steps.push(row_step(stage, span)?)
-        }
+        (
+            Pipeline::Aggregate { steps, .. }
+            | Pipeline::FieldSummary { steps }
+            | Pipeline::Timeline { steps, .. },
+            stage,
+        ) => steps.push(row_step(stage, span)?),
         (Pipeline::Sorted { order, .. }, Stage::Add(addition))
             if order.iter().any(|key| addition.names().contains(&key.by.name())) =>
         {
@@ -138,6 +170,14 @@ fn append(query: &mut Query, line_steps: &mut Vec<LineStep>, stage: Stage, span:
         (Pipeline::Lines { fields, .. }, Stage::Sort(order)) => {
             query.pipeline = Pipeline::Sorted { order, limit: None, fields: std::mem::take(fields) };
         }
+        (Pipeline::Sorted { .. }, Stage::Delta { .. }) => {
+            return Err(ParseError::new(span, "`delta` takes lines in the order of their times")
+                .suggest("move the `sort` after it"));
+        }
+        (Pipeline::Lines { fields, .. }, delta @ Stage::Delta { .. }) => {
+            let (fields, steps) = (std::mem::take(fields), vec![row_step(delta, span)?]);
+            query.pipeline = Pipeline::Timeline { fields, steps };
+        }
         (_, Stage::FieldSummary) => query.pipeline = Pipeline::FieldSummary { steps: Vec::new() },
         (_, Stage::Aggregate(aggregate)) => {
             query.pipeline = Pipeline::Aggregate { aggregate, steps: Vec::new() }
@@ -169,6 +209,7 @@ fn row_step(stage: Stage, span: Range<usize>) -> Parsed<RowOperator> {
             RowOperator::Fields(Vec::from_iter(inputs.iter().map(column).collect::<IndexSet<_>>()))
         }
         Stage::Add(addition) => RowOperator::Add(addition),
+        Stage::Delta { of, by } => RowOperator::Delta(delta_of(&of, &by)),
         Stage::FieldSummary => {
             return Err(ParseError::new(span, "`fieldsummary` describes lines, and these are rows")
                 .suggest("put it in place of the first aggregate"));
@@ -178,8 +219,13 @@ fn row_step(stage: Stage, span: Range<usize>) -> Parsed<RowOperator> {
             if aggregate.by.iter().any(|key| matches!(key, Key::Bucket(_)))
                 || aggregate.measures.iter().any(is_by_time)
             {
-                return Err(ParseError::new(span, "the rows here have no column `@time`")
-                    .suggest("`first`, `last` and spans of time belong in the first aggregate"));
+                return Err(ParseError::new(
+                    span,
+                    "`first`, `last` and spans of time work on lines, and these are rows",
+                )
+                .suggest(
+                    "put them in the first aggregate; after `delta`, group by `| eval hour = bin(@time, 1h)`",
+                ));
             }
             RowOperator::Aggregate(aggregate)
         }
@@ -201,6 +247,7 @@ fn stages(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Vec<Stage>> {
         "eval" => additions::eval(cursor, columns)?.into_iter().map(Stage::Add).collect(),
         "parse" => vec![Stage::Add(additions::parse(cursor, columns)?)],
         "lookup" => vec![Stage::Add(additions::lookup(cursor, columns)?)],
+        "delta" => vec![delta(cursor, columns)?],
         "sort" => {
             cursor.eat_keyword("by");
             vec![Stage::Sort(comma_separated(cursor, columns, sort_key)?)]
@@ -241,6 +288,30 @@ fn stages(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Vec<Stage>> {
     Ok(stages)
 }
 
+/// Reads `f as a, g as b by h`.
+fn delta(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Stage> {
+    let start = cursor.at;
+    let of = comma_separated(cursor, columns, |cursor, columns| {
+        let (start, input) = (cursor.at, input(cursor, columns)?);
+        let name = match cursor.eat_keyword("as") {
+            true => names::input(cursor)?.name().to_owned(),
+            false => Delta::DEFAULT_NAME.to_owned(),
+        };
+        additions::count_field(cursor, &name, start..cursor.at).map(|()| (input, name))
+    })?;
+    if IndexSet::<_>::from_iter(of.iter().map(|(_, name)| name)).len() < of.len() {
+        return Err(ParseError::new(start..cursor.at, "two of these would have one name")
+            .suggest("name them, as in `| delta @time as seconds, bytes as growth by host`"));
+    }
+    let (start, keys) = (cursor.at, group_keys(cursor, columns)?);
+    let field = |key| match key {
+        Key::Value(input) => Ok(input),
+        Key::Bucket(_) => Err(ParseError::new(start..cursor.at, "`delta` groups by fields")
+            .suggest("write `| eval hour = bin(@time, 1h)` before it")),
+    };
+    Ok(Stage::Delta { of, by: keys.into_iter().map(field).collect::<Parsed<_>>()? })
+}
+
 fn stage_help(keyword: &str) -> &'static str {
     match keyword {
         "table" | "select" | "project" | "keep" => "write `| fields f, g`",
@@ -250,6 +321,7 @@ fn stage_help(keyword: &str) -> &'static str {
         "rex" | "extract" | "grok" | "dissect" => r"write it like `| parse message /user (?<user>\S+)/`",
         "extend" | "convert" | "strcat" => "write it like `| eval ip = coalesce(src, client)`",
         "join" => "write `f in (search ... | fields f)`, or `| lookup LIST by f output g`",
+        "streamstats" | "autoregress" => "to compare a line with the one before it, write `| delta f by g`",
         "rename" => "write `| eval new = old`",
         "fillnull" => "write `| eval f = coalesce(f, 0)`",
         "order" | "orderby" => "write `| sort f`, or `| sort -f` for largest first",
@@ -258,8 +330,8 @@ fn stage_help(keyword: &str) -> &'static str {
         }
         "sum" | "min" | "max" | "avg" | "summarize" => "write it like `| stats sum(f) by g`",
         _ => {
-            "the stages are count, top, histogram, stats, fieldsummary, where, eval, parse, lookup, sort, limit \
-              and fields; for either of two terms write `a OR b`, and to search for a `|` put it in quotes"
+            "the stages are count, top, histogram, stats, fieldsummary, where, eval, parse, lookup, delta, sort, \
+              limit and fields; for either of two terms write `a OR b`, and to search for a `|` put it in quotes"
         }
     }
 }
@@ -336,7 +408,7 @@ fn close_call(cursor: &mut Cursor<'_>) -> Parsed<()> {
 
 fn measure(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Measure> {
     type Constructor = fn(Input) -> Function;
-    const FUNCTIONS: [(&str, Constructor); 13] = [
+    const FUNCTIONS: [(&str, Constructor); 14] = [
         ("count", Function::CountOf),
         ("sum", Function::Sum),
         ("min", Function::Min),
@@ -345,6 +417,7 @@ fn measure(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Measure> {
         ("distinct", Function::Distinct),
         ("dc", Function::Distinct),
         ("median", Function::Median),
+        ("stdev", Function::Stdev),
         ("values", Function::Values),
         ("first", Function::First),
         ("earliest", Function::First),
@@ -366,7 +439,7 @@ fn measure(cursor: &mut Cursor<'_>, columns: &Columns) -> Parsed<Measure> {
             return Err(cursor
                 .error("expected something to measure")
                 .suggest("there are count, count(f), sum(f), min(f), max(f), avg(f), distinct(f), values(f), first(f), last(f), \
-                 median(f), and p0(f) to p100(f)"));
+                 stdev(f), median(f), and p0(f) to p100(f)"));
         }
     };
     match cursor.eat_keyword("as") {

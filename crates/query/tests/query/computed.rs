@@ -315,6 +315,9 @@ fn only_the_new_stages_and_measures_need_format_6() {
         ("parse /(?<a>.)/ | count", true),
         ("count | eval a = 1", true),
         ("stats p95(a)", true),
+        ("stats stdev(a)", true),
+        ("delta a", true),
+        ("count | delta count", true),
         ("stats first(a)", true),
         ("count by a | stats values(a)", true),
     ] {

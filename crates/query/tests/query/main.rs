@@ -15,6 +15,7 @@ mod labels;
 mod language;
 mod later_stages;
 mod list_shapes;
+mod neighbours;
 mod planted;
 mod published;
 mod random;

@@ -168,7 +168,7 @@ pub fn from_pipeline(pipeline: &Pipeline, document: &Node) -> Result<Option<Coun
         Function::Max(_) => Measure::Max,
         Function::Percentile(percent, _) => Measure::Percentile(percent.to_f64()),
         Function::Median(_) => Measure::Percentile(50.0),
-        Function::Values(_) | Function::First(_) | Function::Last(_) => {
+        Function::Values(_) | Function::First(_) | Function::Last(_) | Function::Stdev(_) => {
             return Err("a rule measures a count, distinct, sum, avg, min, max, median or percentile".into());
         }
         Function::CountOf(_) => return Err("for `count(f)`, search for `f=*` and use `count`".into()),

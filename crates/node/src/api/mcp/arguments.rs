@@ -10,7 +10,7 @@ use crate::error::ApiError;
 const HUNT: &str = r#"Searches the logs, and gives lines, newest first, or the rows of an aggregate. Aggregates are exact, so count before you list.
 A query is a filter, then stages after `|`.
 Filter: `10.1.2.3`, `10.0.0.0/8`, `domain(evil.com)`, `word`, `"two words"`, `*part*`, `/regex/`, `field=value`, `field=*.exe`, `field:word`, `field>5`, `field in (a, b)`, `field in (search Q | fields g)`, `list(NAME)` for any of a stored list's indicators, `field in list(NAME)`, `NOT x`, `a OR b`, or `*` for all. A space means AND; AND mixed with OR needs parentheses. Case is ignored. A `*` in quotes is no wildcard.
-Stages: `count by f`, `top 10 f`, `histogram 1h`, `stats count, sum(f), distinct(f), values(f), p95(f), min(@time), last(f) by g`, `where count > 5`, `where user = "ann"`, `sort -f`, `limit 10`, `fields @time, @source, f`, `parse f /user (?<user>\S+)/`, `eval x = coalesce(a, b)`, `lookup NAME by f output g`."#;
+Stages: `count by f`, `top 10 f`, `histogram 1h`, `stats count, sum(f), distinct(f), values(f), p95(f), stdev(f), min(@time), last(f) by g`, `where count > 5`, `where user = "ann"`, `sort -f`, `limit 10`, `fields @time, @source, f`, `parse f /user (?<user>\S+)/`, `eval x = coalesce(a, b)`, `delta @time by g`, `lookup NAME by f output g`."#;
 const SWEEP: &str = "Looks for many indicators at once. Gives the count, first and last time and sources of each that was \
     seen, with a query for `hunt`, and names any that could not be searched for.";
 const FIELDS: &str =

@@ -3,6 +3,7 @@
 mod addresses;
 mod logic;
 mod numbers;
+mod places;
 mod texts;
 mod times;
 
@@ -91,7 +92,7 @@ const fn define(name: &'static str, takes: &'static [Takes], gives: Gives, body:
 
 impl Definition {
     pub fn all() -> impl Iterator<Item = &'static Self> {
-        [logic::ALL, texts::ALL, numbers::ALL, times::ALL, addresses::ALL].into_iter().flatten()
+        [logic::ALL, texts::ALL, numbers::ALL, times::ALL, addresses::ALL, places::ALL].into_iter().flatten()
     }
 
     pub fn named(name: &str) -> Option<&'static Self> {
