@@ -22,6 +22,8 @@ const GATHER: Duration = Duration::from_millis(500);
 const STANDS_STILL_AFTER: Duration = Duration::from_secs(2);
 /// The queue of late files, after those of the lanes.
 const LATE: usize = Lane::ALL.len();
+/// Late files go before new ones until they have one thread in this many. In a busy cluster they would wait for ever.
+const THREADS_PER_SURE_CATCH_UP: u64 = 16;
 /// One source's share, which is about a quarter of what a core does.
 const SOURCES_WORK_PER_CORE_SECOND: u64 = 12 * MIB;
 const BULK_BATCH_WORK: (u64, u64) = (128 * MIB, 512 * MIB);
@@ -326,12 +328,16 @@ impl LeaseQueue {
         let is_ready = |queue: usize| self.is_ready(queue, lane, now);
         // Late files leave half of the fresh lane's threads free, and take the backfill's if they need more.
         let late = &self.queues[LATE];
-        let has_room = || {
-            (self.leases.values().filter(|held| held.catches_up).count() as u64) < threads.div_ceil(2).max(1)
+        let has_under_one_in = |share| {
+            let catching_up = self.leases.values().filter(|held| held.catches_up).count() as u64;
+            catching_up < threads.div_ceil(share).max(1)
         };
         let takes_late = match lane {
-            Lane::Fresh => !is_ready(lane as usize) && is_ready(LATE) && has_room(),
-            Lane::Bulk => late.work >= least && !has_room(),
+            Lane::Fresh if is_ready(lane as usize) => {
+                is_ready(LATE) && has_under_one_in(THREADS_PER_SURE_CATCH_UP)
+            }
+            Lane::Fresh => is_ready(LATE) && has_under_one_in(2),
+            Lane::Bulk => late.work >= least && !has_under_one_in(2),
         };
         let (chosen, catches_up) =
             (if takes_late { LATE } else { lane as usize }, takes_late && lane == Lane::Fresh);
@@ -711,6 +717,17 @@ mod tests {
             queue.offer(example(1, "new", 1, Reason::Fresh));
             assert_eq!(keys(&lease(&mut queue, Lane::Fresh).unwrap()), ["new"]);
         }
+    }
+
+    #[test]
+    fn late_files_keep_a_few_threads_while_new_ones_could_take_all() {
+        let (mut queue, now, threads) = (LeaseQueue::usual(), Instant::now(), 32);
+        for n in 0..threads {
+            queue.offer_after(example(1, &format!("late{n}"), 64 * MIB, Reason::Fresh), LATE_AFTER);
+            queue.offer(example(2, &format!("new{n}"), 64 * MIB, Reason::Fresh));
+        }
+        let leases = (0..threads).map(|id| queue.lease(Lane::Fresh, LeaseId(id), threads, now).unwrap());
+        assert_eq!(leases.filter(|it| it.files[0].task.key.starts_with("late")).count(), 2);
     }
 
     #[test]
