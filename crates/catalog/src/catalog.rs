@@ -16,7 +16,9 @@ use tokio_util::sync::DropGuard;
 use crate::cluster::{self, Node};
 use crate::log::Bucket;
 use crate::replica::{Replica, View};
-use crate::{CatalogError, Command, CommitError, Committed, Config, Declined, Ledger, Member, Pin, Snapshot};
+use crate::{
+    CatalogError, Command, CommitError, Committed, Config, Declined, Ledger, LinkLooks, Member, Pin, Snapshot,
+};
 
 const FIRST_CONTACT_LIMIT: Duration = Duration::from_secs(1);
 const CUT_OFF_READ_LIMIT: Duration = Duration::from_secs(1);
@@ -268,8 +270,8 @@ impl Catalog {
 
     /// To be called several times a second. While its link stays far slower than those of the others, a node gives up
     /// its duties and the lead.
-    pub fn observe_link(&self, looks_slow: bool) {
-        self.node.observe_link(looks_slow);
+    pub fn observe_link(&self, looks: LinkLooks) {
+        self.node.observe_link(looks);
     }
 
     /// Whether this node should leave its work to others for that reason.

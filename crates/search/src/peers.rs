@@ -110,8 +110,8 @@ impl Peers {
             if let Some(node) = round.pop_first() {
                 peers.ping(&node);
             }
-            let has_slow_link = peers.health.lock().has_slow_link();
-            peers.catalog.observe_link(has_slow_link);
+            let looks = peers.health.lock().link();
+            peers.catalog.observe_link(looks);
             drop(peers);
             tokio::time::sleep(BETWEEN_PINGS).await;
         }

@@ -37,6 +37,7 @@ pub use node::Node;
 pub use original::runs_elsewhere;
 pub use pins::Pin;
 pub use roster::Roster;
+pub use slow_link::LinkLooks;
 
 /// Has the node answer its peers, follow the leader, and stand in for one that fails.
 pub fn join(node: &Arc<Node>, services: &Services) {

@@ -22,7 +22,7 @@ use super::leader::Leader;
 use super::members::relay_of;
 use super::pins::Pins;
 use super::roster::{HEARTBEAT_INTERVAL, Report};
-use super::slow_link::Link;
+use super::slow_link::{Link, LinkLooks};
 use super::ways::Way;
 use crate::Config;
 use crate::log::Leadership;
@@ -171,9 +171,9 @@ impl Node {
         causes.into_iter().find_map(|(holds, cause)| holds.then_some(cause))
     }
 
-    pub fn observe_link(&self, looks_slow: bool) {
-        let looks_slow = looks_slow && (self.has_slow_link() || self.may_be_spared());
-        if self.link.lock().observe(looks_slow, Instant::now()) {
+    pub fn observe_link(&self, looks: LinkLooks) {
+        let looks = if self.has_slow_link() || self.may_be_spared() { looks } else { LinkLooks::Sound };
+        if self.link.lock().observe(looks, Instant::now()) {
             self.beat_now.notify_one();
         }
         if let Some(leader) = self.leader().filter(|leader| !leader.resign.is_cancelled())

@@ -10,6 +10,14 @@ use tokio::time::Instant;
 const SLOW_AFTER: Duration = Duration::from_millis(500);
 const SOUND_AFTER: Duration = Duration::from_secs(10);
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LinkLooks {
+    Sound,
+    /// It is not yet known whether all links are.
+    PerhapsSlow,
+    Slow,
+}
+
 #[derive(Default)]
 pub struct Link {
     is_slow: bool,
@@ -23,12 +31,13 @@ impl Link {
     }
 
     /// Whether the verdict has changed.
-    pub fn observe(&mut self, looks_slow: bool, now: Instant) -> bool {
-        let since = self.contradicted_since.take().unwrap_or(now);
+    pub fn observe(&mut self, looks: LinkLooks, now: Instant) -> bool {
+        let (since, looks_slow) = (self.contradicted_since.take().unwrap_or(now), looks != LinkLooks::Sound);
         if looks_slow == self.is_slow {
             return false;
         }
-        if now - since < if looks_slow { SLOW_AFTER } else { SOUND_AFTER } {
+        if looks == LinkLooks::PerhapsSlow || now - since < if looks_slow { SLOW_AFTER } else { SOUND_AFTER }
+        {
             self.contradicted_since = Some(since);
             return false;
         }
@@ -47,7 +56,7 @@ mod tests {
         let mut is_slow_after = |(tenths, looks_slow)| {
             for _ in 0..tenths {
                 now += Duration::from_millis(100);
-                link.observe(looks_slow, now);
+                link.observe(if looks_slow { LinkLooks::Slow } else { LinkLooks::Sound }, now);
             }
             link.is_slow()
         };

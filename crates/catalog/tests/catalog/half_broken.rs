@@ -418,7 +418,7 @@ async fn a_node_with_a_slow_link_gives_up_the_lead_and_its_duties_unless_it_is_t
     let nodes = cluster.start_all(3).await;
     let stay_slow_for = async |tenths| {
         for _ in 0..tenths {
-            nodes[0].observe_link(true);
+            nodes[0].observe_link(spoor_catalog::LinkLooks::Slow);
             seconds(0.1).await;
         }
     };
@@ -435,7 +435,7 @@ async fn a_node_with_a_slow_link_gives_up_the_lead_and_its_duties_unless_it_is_t
 async fn nodes_that_look_slow_one_after_another_leave_two_thirds_at_work() {
     let nodes = Cluster::new().start_all(6).await;
     for tenths in 0..150 {
-        nodes[1..=1 + tenths / 30].iter().for_each(|node| node.observe_link(true));
+        nodes[1..=1 + tenths / 30].iter().for_each(|node| node.observe_link(spoor_catalog::LinkLooks::Slow));
         seconds(0.1).await;
     }
     assert_eq!(nodes[0].members().len(), 4);

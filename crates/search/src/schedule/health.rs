@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use spoor_catalog::LinkLooks;
 use spoor_net::NodeAddress;
 use tokio::time::Instant;
 
@@ -41,12 +42,14 @@ struct Record {
     /// The last two. One long round trip alone is a hiccup, and no slow link.
     round_trips: [Duration; 2],
     usual_for_it: Option<Duration>,
+    /// This node's usual round trip when it sent the ping that brought that answer.
+    usual_when_asked: Duration,
     is_unreachable: bool,
 }
 
 #[derive(Clone, Copy)]
 enum Ping {
-    UnderWay { sent: Instant },
+    UnderWay { sent: Instant, usual: Duration },
     Ended { sent: Instant },
 }
 
@@ -65,7 +68,8 @@ impl Health {
             Some(Ping::Ended { sent }) => sent.elapsed() >= PULSE,
         };
         if is_due {
-            self.peers.entry(node.clone()).or_default().ping = Some(Ping::UnderWay { sent: Instant::now() });
+            let ping = Ping::UnderWay { sent: Instant::now(), usual: self.usual };
+            self.peers.entry(node.clone()).or_default().ping = Some(ping);
         }
         is_due
     }
@@ -73,8 +77,8 @@ impl Health {
     /// The answer is the peer's usual round trip.
     pub fn end_ping(&mut self, node: &NodeAddress, answer: Option<Duration>) {
         let Some(record) = self.peers.get_mut(node) else { return };
-        let Some(Ping::UnderWay { sent }) = record.ping else { return };
-        record.ping = Some(Ping::Ended { sent });
+        let Some(Ping::UnderWay { sent, usual }) = record.ping else { return };
+        (record.ping, record.usual_when_asked) = (Some(Ping::Ended { sent }), usual);
         (record.usual_for_it, record.is_unreachable) = (answer, answer.is_none());
         if answer.is_some() {
             record.round_trips = [record.round_trips[1], sent.elapsed()];
@@ -96,10 +100,22 @@ impl Health {
         self.usual_for_peers.is_some_and(|theirs| is_far_longer(self.usual, theirs))
     }
 
+    /// Answers are older than this node's own round trips, so when the whole network slows, each node at first takes itself
+    /// for the only one. It knows only once most peers have been quick *after* it was slow.
+    pub fn link(&self) -> LinkLooks {
+        let confirms = |it: &Record| Some(is_far_longer(it.usual_when_asked, it.usual_for_it?));
+        let (yes, no): (Vec<_>, Vec<_>) = self.peers.values().filter_map(confirms).partition(|it| *it);
+        match self.has_slow_link() {
+            true if yes.len() >= no.len() => LinkLooks::Slow,
+            true => LinkLooks::PerhapsSlow,
+            false => LinkLooks::Sound,
+        }
+    }
+
     pub fn is_out(&self, peer: &NodeAddress) -> bool {
         self.peers.get(peer).is_some_and(|record| match record.ping {
             _ if record.is_unreachable => true,
-            Some(Ping::UnderWay { sent }) => {
+            Some(Ping::UnderWay { sent, .. }) => {
                 is_far_longer(sent.elapsed().max(record.round_trip()), self.usual)
             }
             _ => is_far_longer(record.round_trip(), self.usual),
@@ -108,7 +124,7 @@ impl Health {
 
     pub fn is_dead(&self, peer: &NodeAddress) -> bool {
         self.peers.get(peer).is_some_and(|record| match record.ping {
-            Some(Ping::UnderWay { sent }) if !record.is_unreachable => {
+            Some(Ping::UnderWay { sent, .. }) if !record.is_unreachable => {
                 is_far_longer(sent.elapsed().saturating_sub(SILENCE_OF_THE_DEAD), self.usual)
             }
             _ => record.is_unreachable,
@@ -132,6 +148,7 @@ fn median(mut times: Vec<Duration>) -> Duration {
 
 #[cfg(test)]
 mod tests {
+    use spoor_catalog::LinkLooks::{PerhapsSlow, Slow, Sound};
     use tokio::time::advance;
 
     use super::*;
@@ -170,6 +187,21 @@ mod tests {
         assert_eq!(out_after(2, &[Some((200, 200)); 3]).await, [""; 0]);
         assert_eq!(out_after(1, &[Some((200, 1)); 3]).await, [""; 0]);
         assert_eq!(out_after(2, &[Some((200, 1))]).await, [""; 0]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_link_is_confirmed_only_by_answers_that_are_younger_than_its_slowness() {
+        for (theirs, verdict) in [(1, Slow), (200, Sound)] {
+            let (mut health, peers) = (Health::default(), ["a", "b"].map(str::to_owned));
+            let mut verdict_after = async |theirs| {
+                peers.iter().for_each(|peer| assert!(health.begin_ping(peer)));
+                advance(Duration::from_millis(200).max(PULSE)).await;
+                peers.iter().for_each(|peer| health.end_ping(peer, Some(Duration::from_millis(theirs))));
+                health.link()
+            };
+            assert_eq!([verdict_after(1).await, verdict_after(1).await], [Sound, PerhapsSlow]);
+            assert_eq!(verdict_after(theirs).await, verdict);
+        }
     }
 
     #[tokio::test(start_paused = true)]

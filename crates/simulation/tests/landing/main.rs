@@ -86,7 +86,8 @@ fn files_are_fetched_while_a_silent_leader_is_yet_to_be_replaced() {
     }
 }
 
-/// Nodes that turned to a deputy between any two heartbeats would finish no exchange with the leader.
+/// Nodes that turned to a deputy between any two heartbeats would finish no exchange with the leader. And if each took
+/// its own link for the slow one, all would give up their duties.
 #[test]
 fn files_alert_while_every_round_trip_takes_most_of_a_second() {
     simulate(async {
@@ -95,7 +96,8 @@ fn files_alert_while_every_round_trip_takes_most_of_a_second() {
         cluster.network.set_delay(Duration::from_millis(450));
         let since = Instant::now();
         cluster.land_for(20).await;
-        assert_eq!(cluster.waits(since).await.0.len(), 200);
+        let waits = cluster.waits(since).await;
+        assert!(waits.0.len() == 200 && longest(&waits) < SECOND * 8, "{waits}");
     });
 }
 
