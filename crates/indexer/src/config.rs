@@ -13,6 +13,7 @@ use spoor_net::NodeAddress;
 use spoor_records::ReadOptions;
 use spoor_store::{Cloud, OpenError, Store};
 
+use crate::giving_way::Hunters;
 use crate::scheduler::{Scheduler, SystemScheduler};
 
 pub type Publish =
@@ -29,6 +30,8 @@ pub struct Config {
     /// node only discovers and dispatches.
     pub threads: usize,
     pub scheduler: Arc<dyn Scheduler>,
+    /// Indexing leaves a core to each.
+    pub hunters: Arc<Hunters>,
     /// Commits what a job has indexed. A simulation watches and delays the commits here.
     pub publish: Publish,
     /// The uncompressed size that blocks aim at.
@@ -96,6 +99,7 @@ impl Config {
             restoring: Default::default(),
             threads: std::thread::available_parallelism().map_or(1, usize::from),
             scheduler: Arc::new(SystemScheduler),
+            hunters: Arc::default(),
             publish: Arc::new(|catalog, command| async move { catalog.commit(command).await }.boxed()),
             block_bytes: ReadOptions::default().block_bytes,
             segment_memory_bytes: 96 << 20,

@@ -1,5 +1,6 @@
 //! Starts a node's services, and drains them.
 
+use std::cell::Cell;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -9,7 +10,7 @@ use anyhow::{Context, Result};
 use spoor_alerts::Alerts;
 use spoor_backup::Restoring;
 use spoor_catalog::{Catalog, Member};
-use spoor_indexer::Indexer;
+use spoor_indexer::{Hunter, Hunters, Indexer};
 use spoor_model::Environment;
 use spoor_net::{Dialer, Port, Services, Transport};
 use spoor_search::{Lane, OwnReads, Searcher, WorkerCommand};
@@ -136,6 +137,7 @@ impl RunningNode {
         };
         let alerts = Alerts::start(catalog.clone(), store.clone(), environment.clone(), alerting);
         let mut indexing = spoor_indexer::Config::new(me.clone(), store.clone(), index_url.clone());
+        let hunters = indexing.hunters.clone();
         indexing.threads = config.cores;
         indexing.restoring = restoring.clone();
         indexing.block_bytes = config.block_bytes.unwrap_or(indexing.block_bytes);
@@ -170,7 +172,8 @@ impl RunningNode {
         // A restored index uses the numbers of lost commits again.
         let fork = catalog.latest().forks().last().map(|(number, _)| number.to_string()).unwrap_or_default();
         let threads_of = |name, lane: Lane| -> Result<Vec<_>> {
-            (0..config.cores).map(|_| SideRuntime::new(name, 1, lane.niceness())).collect()
+            let hunters = (lane == Lane::Large).then_some(&hunters);
+            (0..config.cores).map(|_| SideRuntime::new(name, 1, lane.niceness(), hunters)).collect()
         };
         let hunt_threads = [threads_of("hunt", Lane::Quick)?, threads_of("hunt-large", Lane::Large)?];
         let threads = hunt_threads.each_ref().map(|lane| lane.iter().map(SideRuntime::handle).collect());
@@ -186,7 +189,7 @@ impl RunningNode {
         let searcher =
             Searcher::start(catalog.clone(), transport.clone(), &services, &index_url, workers, search);
         alerts.start_hunting(searcher.clone(), Default::default());
-        let merge_runtime = SideRuntime::new("merge", config.cores, MERGE_NICENESS)?;
+        let merge_runtime = SideRuntime::new("merge", config.cores, MERGE_NICENESS, None)?;
         let storage_classes = Cloud::of_this_process().storage_classes(&index_url)?;
         let upkeep_config = spoor_upkeep::Config { storage_classes, ..config.upkeep };
         let directory = match Location::parse(&index_url)? {
@@ -284,10 +287,16 @@ fn own_names(advertised: &str) -> Vec<String> {
 struct SideRuntime(Option<Runtime>);
 
 impl SideRuntime {
-    fn new(name: &str, threads: usize, niceness: i32) -> Result<Self> {
+    /// Its threads count among the `hunters` while they have work.
+    fn new(name: &str, threads: usize, niceness: i32, hunters: Option<&Arc<Hunters>>) -> Result<Self> {
+        thread_local!(static HUNTER: Cell<Option<Hunter>> = const { Cell::new(None) });
         let lower_priority = move || _ = rustix::process::nice(niceness);
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         builder.worker_threads(threads).thread_name(name).on_thread_start(lower_priority).enable_all();
+        if let Some(hunters) = hunters.cloned() {
+            builder.on_thread_unpark(move || HUNTER.set(Some(hunters.enter())));
+            builder.on_thread_park(|| HUNTER.set(None));
+        }
         Ok(Self(Some(builder.build()?)))
     }
 

@@ -375,9 +375,13 @@ impl Crew {
     }
 
     fn index_block(&self, (at, offset): (usize, u64), block: &Block<'_>, pass: &mut Pass) {
-        let is_alive = || self.plan.stall_detector.progress();
-        let Plan { items, rules, watcher, .. } = &self.plan;
+        let Plan { items, rules, watcher, pool, stall_detector, .. } = &self.plan;
         let indexed = contain(|| {
+            let computing = pool.indexers.enter();
+            let is_alive = || {
+                stall_detector.progress();
+                computing.give_way();
+            };
             let (rows, mut findings) = pass.index(&items[at], block, offset, &is_alive);
             let indexed = IndexedBlock { item: &items[at], block, offset, rows: &rows };
             let judged =
@@ -421,7 +425,11 @@ impl Crew {
         drop(state);
         let _done = Finally(|| self.update(|state| state.builds -= 1));
         for (blocks, level) in pending_blocks.into_segments().filter(|_| !spoiled) {
-            if let Some(mut segment) = build_segment(blocks, &self.plan.environment, (self.plan.born)()) {
+            let computing = self.plan.pool.indexers.enter();
+            computing.give_way();
+            let built = build_segment(blocks, &self.plan.environment, (self.plan.born)());
+            drop(computing);
+            if let Some(mut segment) = built {
                 segment.meta.level = level;
                 self.send(Product::Segment(segment));
             }

@@ -7,6 +7,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
+use crate::Config;
+use crate::giving_way::Indexers;
 use crate::scheduler::Scheduler;
 
 type Work = Box<dyn FnOnce() + Send>;
@@ -24,6 +26,7 @@ struct State {
 
 pub(super) struct Pool {
     pub scheduler: Arc<dyn Scheduler>,
+    pub indexers: Indexers,
     name: &'static str,
     threads: usize,
     /// Added to that of the process.
@@ -34,13 +37,18 @@ pub(super) struct Pool {
 
 impl Pool {
     /// Threads start when they are first needed.
-    pub fn new(
-        scheduler: Arc<dyn Scheduler>,
-        name: &'static str,
-        threads: usize,
-        niceness: i32,
-    ) -> Arc<Self> {
-        Arc::new(Self { scheduler, name, threads, niceness, state: Mutex::default(), wake: Notify::new() })
+    pub fn new(config: &Config, name: &'static str, threads: usize, niceness: i32) -> Arc<Self> {
+        let (scheduler, indexers) =
+            (config.scheduler.clone(), Indexers::new(config.hunters.clone(), config.threads));
+        Arc::new(Self {
+            scheduler,
+            indexers,
+            name,
+            threads,
+            niceness,
+            state: Mutex::default(),
+            wake: Notify::new(),
+        })
     }
 
     /// `None` if the work panicked.

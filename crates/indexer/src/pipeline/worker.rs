@@ -142,14 +142,17 @@ impl Worker {
     }
 
     async fn work_in(self: &Arc<Self>, lane: Lane, draining: &CancellationToken) {
-        let (threads, scheduler) = (self.node.config.threads, &self.node.config.scheduler);
+        let (threads, config) = (self.node.config.threads, &self.node.config);
         let pool = CloseOnDrop(match lane {
-            Lane::Fresh => Pool::new(scheduler.clone(), "index-fresh", threads, 5),
-            Lane::Bulk => Pool::new(scheduler.clone(), "index-bulk", threads, 10),
+            Lane::Fresh => Pool::new(config, "index-fresh", threads, 5),
+            Lane::Bulk => Pool::new(config, "index-bulk", threads, 10),
         });
         let tools = Tools {
             pool: pool.0.clone(),
-            fetcher: Fetcher::new((threads * REQUESTS_PER_THREAD).min(REQUESTS_MAX), scheduler.clone()),
+            fetcher: Fetcher::new(
+                (threads * REQUESTS_PER_THREAD).min(REQUESTS_MAX),
+                config.scheduler.clone(),
+            ),
         };
         // Jobs that fetch while every thread is busy, so that no thread waits for the store.
         let ahead = threads.div_ceil(4);
@@ -273,7 +276,7 @@ pub(crate) struct LoneJobs {
 
 impl LoneJobs {
     pub fn new(node: Arc<Node>) -> Self {
-        Self { pool: CloseOnDrop(Pool::new(node.config.scheduler.clone(), "index-lone", 1, 0)), node }
+        Self { pool: CloseOnDrop(Pool::new(&node.config, "index-lone", 1, 0)), node }
     }
 
     pub async fn run(&self, file: LeasedFile) -> Outcome {
