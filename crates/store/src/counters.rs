@@ -4,7 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
 
+use crate::hedge::Reason;
 use crate::queue::Rank;
 use crate::traffic::Held;
 
@@ -12,6 +15,9 @@ use crate::traffic::Held;
 /// so that the ordinary tail cannot leave it waiting for one that has stalled. See journal/small-hunts-first.md.
 const HEDGES_WHEN_LATE: (u64, u64) = (4, 6);
 const HEDGES_WHEN_OVERDUE: (u64, u64) = (8, 5);
+const HEDGES_OF_THE_LAST: (u64, u64) = (0, 8);
+/// A hunt is at its last reads once it has under way only one in so many of the most that it had.
+const LAST_ONE_IN: u64 = 8;
 
 #[derive(Debug, Default)]
 pub struct ReadCounters {
@@ -29,6 +35,40 @@ pub struct ReadCounters {
 struct Hunt {
     reads: AtomicU64,
     hedges: AtomicU64,
+    under_way: AtomicU64,
+    most_under_way: AtomicU64,
+    few_left: Notify,
+}
+
+/// Counts as under way until dropped.
+pub(crate) struct HuntRead<'a>(&'a Hunt);
+
+impl HuntRead<'_> {
+    pub async fn is_among_the_last(&self, not_before: Instant) {
+        loop {
+            let few_left = self.0.few_left.notified();
+            if !self.are_few_left() {
+                few_left.await;
+            }
+            sleep_until(not_before).await;
+            if self.are_few_left() {
+                return;
+            }
+        }
+    }
+
+    fn are_few_left(&self) -> bool {
+        self.0.under_way.load(Relaxed) * LAST_ONE_IN <= self.0.most_under_way.load(Relaxed)
+    }
+}
+
+impl Drop for HuntRead<'_> {
+    fn drop(&mut self) {
+        self.0.under_way.fetch_sub(1, Relaxed);
+        if self.are_few_left() {
+            self.0.few_left.notify_waiters();
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,10 +111,20 @@ impl ReadCounters {
         self.hunt.as_ref().map_or(Rank::OUTSIDE_HUNTS, |hunt| Rank(hunt.reads.fetch_add(1, Relaxed) + 1))
     }
 
+    pub(crate) fn count_under_way(&self) -> Option<HuntRead<'_>> {
+        let hunt = self.hunt.as_deref()?;
+        hunt.most_under_way.fetch_max(hunt.under_way.fetch_add(1, Relaxed) + 1, Relaxed);
+        Some(HuntRead(hunt))
+    }
+
     /// False if its hunt has had all that it may.
-    pub(crate) fn take_hedge(&self, is_overdue: bool) -> bool {
-        self.hunt.as_deref().is_none_or(|Hunt { reads, hedges }| {
-            let (free, one_in) = if is_overdue { HEDGES_WHEN_OVERDUE } else { HEDGES_WHEN_LATE };
+    pub(crate) fn take_hedge(&self, reason: Reason) -> bool {
+        self.hunt.as_deref().is_none_or(|Hunt { reads, hedges, .. }| {
+            let (free, one_in) = match reason {
+                Reason::AmongTheLast => HEDGES_OF_THE_LAST,
+                Reason::Late => HEDGES_WHEN_LATE,
+                Reason::FarOverdue => HEDGES_WHEN_OVERDUE,
+            };
             let most = free + reads.load(Relaxed) / one_in;
             hedges.fetch_update(Relaxed, Relaxed, |taken| (taken < most).then_some(taken + 1)).is_ok()
         })

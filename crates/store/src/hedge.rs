@@ -1,12 +1,15 @@
 //! When to send a slow request again.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::counters::HuntRead;
 use crate::race::first_of;
 
 const SAMPLES_MAX: usize = 256;
@@ -17,6 +20,8 @@ const DELAY_MIN: Duration = Duration::from_millis(40);
 const SLOW_BYTES_PER_SECOND: f64 = 40e6;
 /// Only requests that are far overdue may spend these, so the ordinary tail cannot starve a stalled one.
 const HEDGES_RESERVED: f64 = 10.0;
+/// A store that answers sooner leaves a second request nothing to gain.
+const LEAST_WAIT_OF_THE_LAST: Duration = Duration::from_millis(3);
 /// What each of its first requests brings a hedger that starts without savings.
 const ADVANCE_PER_REQUEST: f64 = 0.2;
 
@@ -32,6 +37,16 @@ pub struct HedgePolicy {
     overdue_factor: u32,
     hedges_per_request: f64,
     hedges_saved_max: f64,
+    /// Whether a hunt's last reads are hedged before they are late.
+    hurries_the_last: bool,
+}
+
+/// Why a request is to be sent again, from the weakest reason.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Reason {
+    AmongTheLast,
+    Late,
+    FarOverdue,
 }
 
 impl HedgePolicy {
@@ -44,6 +59,7 @@ impl HedgePolicy {
         overdue_factor: 3,
         hedges_per_request: 0.06,
         hedges_saved_max: 20.0,
+        hurries_the_last: false,
     };
     /// At about S3's 80th percentile: for small hunts, whose every step is the slowest of a few dozen reads.
     pub const EAGER: Self = Self {
@@ -54,15 +70,18 @@ impl HedgePolicy {
         overdue_factor: 2,
         hedges_per_request: 0.3,
         hedges_saved_max: 60.0,
+        hurries_the_last: false,
     };
     /// For large hunts, whose bursts overflow a short queue. More than a twentieth of the replies are then lost at once,
     /// so a percentile would take the loss for the usual, and small savings would run out.
-    /// journal/giving-way.md has the figures.
+    /// journal/giving-way.md has the figures. The hunt ends with its slowest chain of reads, and so few are left by
+    /// then that sending them twice is cheap: see journal/large-hunts.md.
     pub const IN_BURSTS: Self = Self {
         medians: 3.0,
         delay_until_measured: Duration::from_millis(120),
         hedges_per_request: 0.2,
         hedges_saved_max: 200.0,
+        hurries_the_last: true,
         ..Self::EAGER
     };
     pub(crate) const URGENT_UPLOAD: Self =
@@ -133,13 +152,14 @@ impl Hedger {
     where
         F: Future<Output = Result<T, E>> + Send,
     {
-        self.run_if(|_| true, bytes, attempt).await
+        self.run_if(|_| true, None, bytes, attempt).await
     }
 
-    /// `permit` has the last word on each hedge, and is told whether the request is far overdue.
+    /// `permit` has the last word on each hedge.
     pub(crate) async fn run_if<T, E, F>(
         &self,
-        permit: impl Fn(bool) -> bool,
+        permit: impl Fn(Reason) -> bool,
+        of_a_hunt: Option<&HuntRead<'_>>,
         bytes: u64,
         mut attempt: impl FnMut(bool) -> F,
     ) -> Result<T, E>
@@ -147,9 +167,12 @@ impl Hedger {
         F: Future<Output = Result<T, E>> + Send,
     {
         let transfer = Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_SECOND);
-        let mut delay = self.state.lock().begin() + transfer;
-        let mut is_overdue = false;
-        let started = Instant::now();
+        let (usual, policy) = self.state.lock().begin();
+        let (started, mut delay, mut reason) = (Instant::now(), usual + transfer, Reason::Late);
+        let not_before = started + LEAST_WAIT_OF_THE_LAST + transfer;
+        let hurried = of_a_hunt.filter(|_| self.enabled && policy.hurries_the_last);
+        let mut is_among_the_last =
+            pin!(OptionFuture::from(hurried.map(|it| it.is_among_the_last(not_before).fuse())));
         let mut attempts = vec![attempt(false).boxed()];
         loop {
             tokio::select! {
@@ -162,12 +185,17 @@ impl Hedger {
                         return result;
                     }
                 }
-                () = tokio::time::sleep_until(started + delay), if self.enabled => {
-                    if self.state.lock().spend(is_overdue, &permit) {
+                Some(()) = &mut is_among_the_last, if attempts.len() == 1 => {
+                    if self.state.lock().spend(Reason::AmongTheLast, &permit) {
                         attempts.push(attempt(true).boxed());
                     }
-                    is_overdue = true;
-                    delay = delay.max(started.elapsed()).max(DELAY_MIN) * self.state.lock().policy.overdue_factor;
+                }
+                () = tokio::time::sleep_until(started + delay), if self.enabled => {
+                    if self.state.lock().spend(reason, &permit) {
+                        attempts.push(attempt(true).boxed());
+                    }
+                    reason = Reason::FarOverdue;
+                    delay = delay.max(started.elapsed()).max(DELAY_MIN) * policy.overdue_factor;
                 }
             }
         }
@@ -175,18 +203,18 @@ impl Hedger {
 }
 
 impl State {
-    fn begin(&mut self) -> Duration {
+    fn begin(&mut self) -> (Duration, HedgePolicy) {
         let HedgePolicy { hedges_per_request, hedges_saved_max, .. } = self.policy;
         let advance = self.withheld.min(ADVANCE_PER_REQUEST);
         self.withheld -= advance;
         self.budget = (self.budget + advance.max(hedges_per_request)).min(hedges_saved_max);
-        self.usual
+        (self.usual, self.policy)
     }
 
-    fn spend(&mut self, is_overdue: bool, permit: impl Fn(bool) -> bool) -> bool {
-        let reserve = if is_overdue { 0.0 } else { HEDGES_RESERVED };
+    fn spend(&mut self, reason: Reason, permit: impl Fn(Reason) -> bool) -> bool {
+        let reserve = if reason == Reason::FarOverdue { 0.0 } else { HEDGES_RESERVED };
         let reserve = (reserve * (1.0 - self.withheld / self.policy.hedges_saved_max)).floor();
-        let affordable = self.budget >= reserve + 1.0 && permit(is_overdue);
+        let affordable = self.budget >= reserve + 1.0 && permit(reason);
         if affordable {
             self.budget -= 1.0;
         }
@@ -233,10 +261,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_request_is_overtaken_only_once_it_has_stopped_moving() {
         let stall_first = |hedge| reply_after(if hedge { 30 } else { 100_000 });
-        assert_eq!(Hedger::default().run_if(|_| false, 100, stall_first).await, Ok(100_000));
+        assert_eq!(Hedger::default().run_if(|_| false, None, 100, stall_first).await, Ok(100_000));
         let (started, moves_for) = (Instant::now(), Duration::from_secs(5));
         let has_stopped = |_| started.elapsed() >= moves_for;
-        assert_eq!(Hedger::default().run_if(has_stopped, 100, stall_first).await, Ok(30));
+        assert_eq!(Hedger::default().run_if(has_stopped, None, 100, stall_first).await, Ok(30));
         assert!(started.elapsed() > moves_for);
     }
 

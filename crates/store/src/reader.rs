@@ -212,11 +212,11 @@ impl Reader {
             Priority::Background => Rank::LAST,
         };
         let attempt = |hedge| self.attempt((path, &options, rank), hedge, room.as_ref());
-        let permit = |is_overdue| {
-            !self.ranges.as_ref().is_some_and(|it| it.lacks_connections())
-                && self.counters.take_hedge(is_overdue)
+        let permit = |reason| {
+            !self.ranges.as_ref().is_some_and(|it| it.lacks_connections()) && self.counters.take_hedge(reason)
         };
-        let hedged = || self.hedger.run_if(permit, bytes, attempt);
+        let of_a_hunt = self.counters.count_under_way();
+        let hedged = || self.hedger.run_if(permit, of_a_hunt.as_ref(), bytes, attempt);
         Ok(persist(self.traffic.reads(self.priority, rank), rank, &self.counters.held, hedged).await?)
     }
 
@@ -338,6 +338,38 @@ mod tests {
             unreachable!()
         };
         assert!(hedges <= 20 && free_hedges > 40 && 10 * wait < 12 * free_wait);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_last_reads_of_a_large_hunt_are_sent_twice_unless_the_store_is_quick() {
+        let (inner, path) = (Arc::new(InMemory::new()), Path::from("a"));
+        inner.put(&path, "0".into()).await.unwrap();
+        // The mean milliseconds and hedges of hunts of 80 chains of three reads.
+        let mean_of = async |counters: fn() -> Arc<ReadCounters>, faults| {
+            let store: Store = Arc::new(FaultyStore::new(inner.clone(), 1, faults));
+            let (hedger, started) =
+                (Arc::new(Hedger::from(HedgePolicy::IN_BURSTS)), tokio::time::Instant::now());
+            let mut hedges = 0;
+            for _ in 0..40 {
+                let reader = Reader::new(store.clone(), hedger.clone(), counters());
+                let chain = async |steps| {
+                    for _ in 0..steps {
+                        reader.range(&path, 0..1, None).await.unwrap();
+                    }
+                };
+                join_all([3; 80].map(chain)).await;
+                hedges += reader.totals().hedges;
+            }
+            (started.elapsed().as_millis() / 40, hedges / 40)
+        };
+        let (unhurried, _) = mean_of(Arc::default, Faults::s3()).await;
+        let (wait, hedges) = mean_of(ReadCounters::of_a_hunt, Faults::s3()).await;
+        assert!(
+            100 * wait < 95 * unhurried && hedges <= 240 / 12,
+            "{wait} ms against {unhurried}, {hedges} hedges"
+        );
+        let quick = Faults { read_latency: Duration::from_micros(100), ..Faults::default() };
+        assert_eq!(mean_of(ReadCounters::of_a_hunt, quick).await.1, 0);
     }
 
     #[tokio::test]

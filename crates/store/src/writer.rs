@@ -95,7 +95,7 @@ async fn upload(
     let options = PutOptions { extensions, ..PutOptions::default() };
     let attempt = |_| store.put_opts(path, bytes.clone().into(), options.clone());
     // On a slow link, a hedge would only take half of that from an attempt that is moving.
-    let hedged = || hedgers.upload.run_if(|_| !sending.is_moving(), weight, attempt);
+    let hedged = || hedgers.upload.run_if(|_| !sending.is_moving(), None, weight, attempt);
     persist(traffic.writes(), Rank::OUTSIDE_HUNTS, &Held::default(), hedged).await.map(drop)
 }
 
