@@ -16,6 +16,7 @@ use crate::protocol::{Lane, Reply, Task, Terms, Vitals};
 use crate::schedule::hedging::{Action, AttemptId, Kind, Role, SliceId, Watch};
 use crate::schedule::placement::{Assignment, Neighbours, Reads};
 use crate::schedule::second_opinions::SecondOpinions;
+use crate::worker::Resident;
 use crate::{Stats, timeline};
 
 const TICK: Duration = Duration::from_millis(10);
@@ -40,6 +41,8 @@ pub struct Scatter {
     spent: Stats,
     workers: HashSet<u64>,
     helper: Option<NodeAddress>,
+    /// A slice of this hunt has stalled or crawled on each, while another node did it.
+    overtaken: Vec<NodeAddress>,
     pub second_opinions: SecondOpinions,
 }
 
@@ -102,6 +105,7 @@ impl Scatter {
             spent: Stats::default(),
             workers: HashSet::new(),
             helper: None,
+            overtaken: Vec::new(),
             second_opinions: SecondOpinions::default(),
         }
     }
@@ -173,7 +177,8 @@ impl Scatter {
     fn attempt(&mut self, slice_id: SliceId) {
         let id = self.fresh_id();
         let Some(slice) = self.slices.get_mut(&slice_id) else { return };
-        let assignment = assign(&self.local, slice, &self.second_opinions, &mut self.helper);
+        let assignment =
+            assign(&self.local, slice, (&self.second_opinions, &self.overtaken), &mut self.helper);
         self.local.peers.ping(&assignment.node);
         let hurry = slice.tried.len() <= RETRIES_AT_ONCE || !slice.attempts.is_empty();
         slice.tried.push(assignment.node.clone());
@@ -198,11 +203,8 @@ impl Scatter {
         let attempts = self.slices.values().flat_map(|slice| &slice.attempts);
         attempts.for_each(|attempt| self.local.peers.ping(&attempt.assignment.node));
         let stranded = self.slices.iter().filter(|(_, slice)| self.is_stranded(slice));
-        for slice in Vec::from_iter(stranded.map(|(id, _)| *id)) {
-            self.spent.retries += 1;
-            self.attempt(slice);
-        }
-        for action in self.watch.tick(TICK) {
+        let stranded = Vec::from_iter(stranded.map(|(id, _)| *id));
+        for action in self.watch.tick(TICK, &stranded) {
             match action {
                 Action::Hedge(slice) => {
                     self.spent.hedges += 1;
@@ -220,13 +222,13 @@ impl Scatter {
         self.vitals.report(self.spent(), false);
     }
 
-    /// It is only on nodes that are out, and there is a better place. A scan can wait to see whether it is a hiccup.
+    /// It is only on nodes that are out or overtaken, and there is a better place. A scan can wait to see whether it is a hiccup.
     fn is_stranded(&self, slice: &Slice) -> bool {
-        let is_out = |assignment: &Assignment| self.local.peers.is_out(&assignment.node);
+        let is_out = |it: &Assignment| self.local.peers.is_out(&it.node) || self.overtaken.contains(&it.node);
         slice.task.terms.hedging
             && slice.task.terms.lane != Lane::Background
             && slice.attempts.iter().all(|attempt| is_out(&attempt.assignment))
-            && !is_out(&assign(&self.local, slice, &self.second_opinions, &mut None))
+            && !is_out(&assign(&self.local, slice, (&self.second_opinions, &self.overtaken), &mut None))
     }
 
     fn hear(&mut self, slice_id: SliceId, attempt_id: AttemptId, news: News) {
@@ -256,11 +258,13 @@ impl Scatter {
                     let ids = self.watch.stalled_beside(slice_id, attempt_id);
                     let stalled = slice.attempts.iter().filter(|it| ids.contains(&it.id));
                     let reads = if spent.raw_bytes > 0 { Reads::Logs } else { Reads::Index };
-                    self.local.peers.placement.finished(
-                        winner,
-                        reads,
-                        &Vec::from_iter(stalled.map(|it| &it.assignment)),
-                    );
+                    let stalled = Vec::from_iter(stalled.map(|it| &it.assignment));
+                    self.local.peers.placement.finished(winner, reads, &stalled);
+                    // A process may stall by itself, but the slices that a node does share its threads and its connections.
+                    if self.local.pool.resident().is_some() && Resident::takes(&slice.task) {
+                        self.overtaken.extend(stalled.iter().map(|it| it.node.clone()));
+                        self.overtaken.retain(|node| *node != winner.node);
+                    }
                 }
                 self.watch.finished(slice_id, attempt_id);
                 self.vitals.note_progress(true);
@@ -308,10 +312,11 @@ impl Scatter {
 fn assign(
     local: &LocalNode,
     Slice { task, tried, .. }: &Slice,
-    second_opinions: &SecondOpinions,
+    (second_opinions, overtaken): (&SecondOpinions, &[NodeAddress]),
     helper: &mut Option<NodeAddress>,
 ) -> Assignment {
-    let tried = &[second_opinions.nodes_that_failed(&task.pieces), tried.clone()].concat();
+    let tried =
+        &[second_opinions.nodes_that_failed(&task.pieces), tried.clone(), overtaken.to_vec()].concat();
     let Terms { lane, wave, .. } = task.terms;
     let is_small = lane == Lane::Quick && wave.is_none() && task.workers == 1;
     if is_small && !local.pool.is_full(lane) {

@@ -37,10 +37,18 @@ pub struct Kind {
 pub enum Action {
     /// Start another attempt. The first to finish wins.
     Hedge(SliceId),
-    /// The last attempt has gone quiet. Start another, whatever the budget.
+    /// The last attempt has gone quiet, or all are on nodes that are out. Start another.
     Replace(SliceId),
     /// No attempt has made progress for the whole patience.
     GiveUp(SliceId),
+}
+
+/// Why a slice is to be sent again, from the weakest reason.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Trouble {
+    Late,
+    Stalled,
+    Lost,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +79,7 @@ pub struct Watch {
     pub is_hunt: bool,
     now: Duration,
     slices: BTreeMap<SliceId, Slice>,
+    most_slices: usize,
     total: Account,
     /// So that many small slices of reads do not pay for hedging the few large ones of probes.
     by_kind: BTreeMap<Kind, Account>,
@@ -98,6 +107,15 @@ struct Attempt {
     progressed: Duration,
     /// The bytes that it has read, once it has begun.
     reach: Option<u64>,
+    /// When that was first known. Until then it may have been in a queue.
+    began: Option<Duration>,
+}
+
+impl Attempt {
+    /// The pulse that told of its beginning came about a pulse after it.
+    fn has_read_for(&self, now: Duration) -> Duration {
+        self.began.map_or(Duration::ZERO, |began| now + PULSE - began)
+    }
 }
 
 impl Watch {
@@ -110,6 +128,7 @@ impl Watch {
             is_hunt: false,
             now: Duration::ZERO,
             slices: BTreeMap::new(),
+            most_slices: 0,
             total: Account::default(),
             by_kind: BTreeMap::new(),
             latencies: BTreeMap::new(),
@@ -125,19 +144,29 @@ impl Watch {
             slice,
             Slice { kind, weight, progressed: self.now, advanced: self.now, hedges: 0, attempts: Vec::new() },
         );
+        self.most_slices = self.most_slices.max(self.slices.len());
     }
 
     pub fn started(&mut self, slice: SliceId, id: AttemptId) {
         let now = self.now;
         if let Some(slice) = self.slices.get_mut(&slice) {
-            slice.attempts.push(Attempt { id, started: now, heard: now, progressed: now, reach: None });
+            slice.attempts.push(Attempt {
+                id,
+                started: now,
+                heard: now,
+                progressed: now,
+                reach: None,
+                began: None,
+            });
         }
     }
 
     /// Notes how many bytes an attempt that has begun has read.
     pub fn reached(&mut self, slice: SliceId, attempt: AttemptId, bytes: u64) {
         let attempts = self.slices.get_mut(&slice).into_iter().flat_map(|slice| &mut slice.attempts);
-        attempts.filter(|known| known.id == attempt).for_each(|known| known.reach = Some(bytes));
+        for known in attempts.filter(|known| known.id == attempt) {
+            (known.reach, known.began) = (Some(bytes), known.began.or(Some(self.now)));
+        }
     }
 
     /// Whether this is progress that puts off giving the slice up.
@@ -165,14 +194,18 @@ impl Watch {
         leads
     }
 
-    /// The attempts that have long stood still, and did so all the while that `winner` ran.
+    /// The attempts that have long stood still, and did so all the while that `winner` ran. In a hunt, also those that crawl beside it.
     pub fn stalled_beside(&self, slice: SliceId, winner: AttemptId) -> Vec<AttemptId> {
         let attempts = self.slices.get(&slice).map_or(&[][..], |slice| &slice.attempts);
         let Some(winner) = attempts.iter().find(|known| known.id == winner) else { return Vec::new() };
+        let crawl = LEAST_CRAWL.max(3 * (self.now - winner.started));
         let has_stalled = |it: &&Attempt| {
+            let stands_still = it.heard > it.progressed
+                && it.progressed <= winner.started
+                && self.now - it.progressed > LEAST_STALL;
+            let crawls = self.is_hunt && it.has_read_for(self.now) > crawl;
             // Silence may be due to this node's own link.
-            let is_alive = it.heard > it.progressed && self.now - it.heard < LEAST_SILENCE;
-            is_alive && it.progressed <= winner.started && self.now - it.progressed > LEAST_STALL
+            (stands_still || crawls) && self.now - it.heard < LEAST_SILENCE
         };
         attempts.iter().filter(has_stalled).map(|it| it.id).collect()
     }
@@ -201,7 +234,8 @@ impl Watch {
     }
 
     /// The caller must start an attempt for each `Hedge` and `Replace`, and remove each slice given up.
-    pub fn tick(&mut self, elapsed: Duration) -> Vec<Action> {
+    /// The `stranded` slices are only on unfit nodes, and there is a better place.
+    pub fn tick(&mut self, elapsed: Duration, stranded: &[SliceId]) -> Vec<Action> {
         self.now += elapsed;
         // What is usual right now sets the bar, so a slow store or a busy cluster causes no storm.
         let silence =
@@ -226,35 +260,52 @@ impl Watch {
             let stall = stall.max((last.progressed - last.started).min(MOST_EARNED_PAUSE));
             // One that may be silent is not hedged as stalled a moment sooner, which would spend the budget.
             let is_alive = last.heard > last.progressed;
-            if self.now - last.heard > silence * backoff && stalled_for > silence {
-                actions.push(Action::Replace(id));
+            let is_silent = self.now - last.heard > silence * backoff && stalled_for > silence;
+            if is_silent || stranded.contains(&id) {
+                stragglers.push((Trouble::Lost, stalled_for, id));
             } else if is_alive && stalled_for > stall * backoff * slack {
-                stragglers.push((true, stalled_for, id));
+                stragglers.push((Trouble::Stalled, stalled_for, id));
             } else if let Some(&(latency, weight)) = usual.get(&slice.kind) {
                 let size = (slice.weight as f64 / weight.max(1) as f64).max(1.0);
                 let (age, late) = (self.now - last.started, LEAST_AGE.max(latency.mul_f64(1.5 * size)));
                 if age > late * backoff * slack {
                     let crawls = self.is_hunt && age > LEAST_CRAWL.max(2 * late) * backoff * slack;
-                    stragglers.push((crawls && self.role == Role::Coordinator, stalled_for, id));
+                    let crawls = crawls && self.role == Role::Coordinator;
+                    stragglers.push((if crawls { Trouble::Stalled } else { Trouble::Late }, stalled_for, id));
                 }
+            } else if self.is_hunt
+                && self.total.hedged == 0
+                && last.has_read_for(self.now) > LEAST_CRAWL * backoff * slack
+            {
+                // With nothing to compare it with, only another node can show whether this one is slow.
+                stragglers.push((Trouble::Late, stalled_for, id));
             }
         }
 
         stragglers.sort_unstable_by(|a, b| b.cmp(a));
-        for (stalled, _, id) in stragglers {
+        let mut attempts: usize = self.slices.values().map(|slice| slice.attempts.len()).sum();
+        for (trouble, stalled_for, id) in stragglers {
+            // On starved nodes every attempt seems lost by turns. So one is replaced for free only in the place of a slice that
+            // has ended, or before it is given up untried.
+            if trouble == Trouble::Lost && (attempts < self.most_slices || stalled_for > self.patience / 4) {
+                attempts += 1;
+                actions.push(Action::Replace(id));
+                continue;
+            }
             let slice = self.slices.get_mut(&id).expect("it is running");
             let of_kind = self.by_kind.entry(slice.kind).or_default();
             let in_budget = (self.total.hedged + 1) as f64 <= HEDGES_AT_ONCE + self.total.earned(self.now);
             // An attempt that has stopped may never finish. One that is only late mostly waits for its last
             // request, so it gets half the budget, and no advance from each of a query's many relays.
             let is_advance = self.role == Role::Coordinator && self.total.hedged == 0;
-            let worth_it =
-                stalled || is_advance || (of_kind.hedged + 1) as f64 <= of_kind.earned(self.now) / 2.0;
+            let worth_it = trouble > Trouble::Late
+                || is_advance
+                || (of_kind.hedged + 1) as f64 <= of_kind.earned(self.now) / 2.0;
             if in_budget && worth_it {
                 self.total.hedged += 1;
                 of_kind.hedged += 1;
                 slice.hedges += 1;
-                actions.push(Action::Hedge(id));
+                actions.push(if trouble == Trouble::Lost { Action::Replace(id) } else { Action::Hedge(id) });
             }
         }
         actions
@@ -321,7 +372,7 @@ mod tests {
     fn run(watch: &mut Watch, pulses: u32, pulse: impl Fn(SliceId) -> Option<bool>) -> Vec<Action> {
         let mut all = Vec::new();
         for _ in 0..pulses {
-            for action in watch.tick(PULSE) {
+            for action in watch.tick(PULSE, &[]) {
                 match action {
                     Action::Hedge(slice) | Action::Replace(slice) => {
                         watch.started(slice, 1000 + all.len() as u64)
@@ -353,7 +404,16 @@ mod tests {
         assert_eq!(run(&mut watching(3, true), 4, |slice| pulse(slice).or(Some(true))), [Action::Hedge(0)]);
         let mut watch = watching(3, true);
         watch.total.hedged = 100;
+        watch.finished(2, 2);
         assert_eq!(run(&mut watch, 5, pulse), [Action::Replace(1)]);
+    }
+
+    #[test]
+    fn silence_widens_a_query_only_by_its_budget_and_no_slice_is_given_up_untried() {
+        let mut watch = watching(100, true);
+        assert_eq!(run(&mut watch, 5, |_| None).len(), 11);
+        let later = run(&mut watch, 290, |_| None);
+        assert!((0..100).all(|slice| later.contains(&Action::Replace(slice))));
     }
 
     #[test]

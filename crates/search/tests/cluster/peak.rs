@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use spoor_search::{SearchRequest, Status, SweepRequest};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use spoor_search::{SearchRequest, Status, SweepRequest, Tuning};
 use spoor_store::testing::Faults;
 use tokio::time::{Instant, sleep};
 
@@ -115,4 +117,56 @@ async fn a_third_of_the_nodes_falling_silent_holds_up_no_hunt_for_a_second() {
     let lose_a_zone = || rig.nodes[8..].iter().for_each(|node| rig.network.isolate(&node.address));
     let (slowest, sweep) = peak(&rig, &Vec::from_iter(0..8), lose_a_zone).await;
     assert!(slowest <= 1.0 && sweep <= 2.0 && unfit(&rig).is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_answers_pings_but_reads_slowly_holds_up_not_even_its_own_hunts() {
+    let longer =
+        |stall_rate, millis| Faults { stall_rate, stall: Duration::from_millis(millis), ..Faults::default() };
+    let narrow = Faults { spacing: Duration::from_millis(100), ..Faults::default() };
+    let mut slowest = Vec::new();
+    for faults in [longer(1.0, 250), longer(0.3, 1_000), narrow] {
+        let rig = twelve().await;
+        slowest
+            .push(peak(&rig, &[0, VICTIM, 2], || rig.nodes[VICTIM].worker_store.set_faults(faults)).await.0);
+    }
+    assert!(slowest.iter().all(|seconds| *seconds <= 1.4), "{slowest:.2?}");
+}
+
+/// Each node runs for about a second, and then stands still for about 0.4 s.
+#[tokio::test(start_paused = true)]
+async fn starved_nodes_are_not_given_all_their_work_again() {
+    let mut rig = Rig::new(16).await;
+    rig.publish((0..8).map(|n| (0..50).map(|f| file(n * 50 + f, 2, 0..1000)).collect()).collect()).await;
+    sleep(Duration::from_secs(5)).await;
+    rig.faulty.set_faults(Faults { stall_rate: 1.0, stall: Duration::from_secs(1), ..Faults::s3() });
+    let starve = async {
+        let (mut random, mut stands_still) = (StdRng::seed_from_u64(1), [false; 16]);
+        loop {
+            rig.network.heal();
+            for (node, stands_still) in rig.nodes.iter().zip(&mut stands_still) {
+                *stands_still ^= random.random_bool(if *stands_still { 0.25 } else { 0.1 });
+                stands_still.then(|| rig.network.isolate(&node.address));
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let hunts = async {
+        let mut repeated = 0;
+        for node in &rig.nodes[..3] {
+            let asked =
+                SearchRequest { tuning: Tuning { workers: Some(400), ..Tuning::default() }, ..request(BUSY) };
+            let answer = Answer::of(node.searcher.search(asked).await.unwrap()).await;
+            answer.assert_exact(&scan(&rig.entries, |entry| entry.address == BUSY));
+            repeated += answer.summary.stats.retries + answer.summary.stats.hedges;
+        }
+        repeated
+    };
+    let repeated = tokio::select! {
+        biased;
+        repeated = hunts => repeated,
+        never = starve => never,
+    };
+    println!("{repeated} slices sent again");
+    assert!(repeated < 3 * 400);
 }
