@@ -65,3 +65,7 @@ later texts show some of its lines, and may have been overwritten or moved thems
 Each such text also changes the gap's ID, so of a new version and the gap's end, whichever commits second is refused and compared again. Nothing leads from a log's number to its entries,
 so a job that ends gaps reads its source's ledger once. The options were judged on paper; only the last was built.
 The logs are kept in a field of the entry that was unused, so no shape changes. Gaps that an earlier release left name none, and stay.
+
+That was weighed again for format 4's gaps. Its ledger does not say where a later text has moved, so equal lines under another key may be that text's or another host's. Leaving them out can drop a line,
+and showing them can double one in a complete answer, so the gap is the only true answer. Where no other key has an equal line, the gap could end. Proving that means reading all the source's files of those times
+for each gap, and was not built for a format that no release had.

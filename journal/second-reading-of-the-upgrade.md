@@ -13,6 +13,26 @@ A model that wrote none of them read the changes to judges, and the deleted line
 | 02b0d839: a group may be paged again after any fault | It replaced the demand that some alert be muted. It is stricter in calm stretches, and asks little under `kills`, which has few |
 | cb89c38d: a sliding export's line may show twice across a skipped version | [Its journal](promise-checks.md) says so. It is stricter for neighbours |
 
+## What was done about them
+
+Nobody but their author has read these mends.
+
+| Judge | Now | Seen to fail |
+|---|---|---|
+| P127 and `format_5.rs` | As before the surveys, which [the last pass](surveys.md#the-last-pass) allows. The seeded comparison has the six forms, and excuses no path | With the pass switched off |
+| `releases.rs` | Allows no historical alert, as before | Not tried |
+| A router's damaged object | The router is asked again in the bucket itself, which never lies. An object that is there and still damaged fails the run, whatever the faults | With its bytes inverted, and smaller tasks. In seven seeds as they are, no router that was checked had the several objects that this needs |
+| A list's alerts after a restore | `check_live` runs, for the entries that the backup had | With the later alerts called historical |
+| A partial flood | Owes every line, since the judge waits for the hunt's end | With its count set to 0 |
+| A group that is paged again | Needs a fault from 2 s before its first page to 5 s after it. A later one cannot lose the note of that page | With a page repeated after a later fault |
+| A sliding export | A version that was fetched with no fault counts as read, so no line may double across it. Across one that was not, the pair is a [look-alike](../docs/known-issues.md), and no judge can ask for more | Not tried |
+| The lab's detached searches | After a 409 it waits for the job again, within the same deadline | See below |
+
+The 409 was the lab's mistake. At 12 jobs a second it came four times in a minute, each within 2 s of an order to index again. A job that was done then rightly runs again, and the lab had stopped polling.
+
+`scripts/check-upgrade --seed 1401` found one more. After five rejections a sender offers alerts without the logs' text, and the lab took those for alerts of no line.
+It now counts such a message as no delivery, so the whole alerts must still arrive.
+
 ## As strict as before, or stricter
 
 | Change | Why |

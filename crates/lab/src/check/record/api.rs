@@ -127,21 +127,27 @@ impl Api {
         plan["lookups"].as_u64().zip(plan["cost"]["segments"].as_u64())
     }
 
-    /// Gives a node that knows the job to have ended, and the job's path. One that never ends is given too, and
-    /// the refusal of its answer is then judged.
-    async fn detach(&self, node: usize, search: &Value) -> anyhow::Result<(usize, String)> {
+    async fn detach(&self, node: usize, search: &Value) -> anyhow::Result<String> {
         let started = self.send(node, Method::POST, "jobs", search).await?.pop().unwrap_or_default();
-        let job = format!("jobs/{}", started["id"].as_str().context("the job has no ID")?);
-        let (mut node, deadline) = (node, Instant::now() + 2 * TIMEOUT);
-        while Instant::now() < deadline {
+        Ok(format!("jobs/{}", started["id"].as_str().context("the job has no ID")?))
+    }
+
+    /// Asks a node that knows the job to have ended. One that never ends is asked for too, and that refusal is judged.
+    async fn result_of(&self, job: &str, node: &mut usize) -> reqwest::Result<reqwest::Response> {
+        let deadline = Instant::now() + 2 * TIMEOUT;
+        loop {
             sleep(JOB_POLL_INTERVAL).await;
-            node = (node + 1) % self.nodes();
-            let seen = timeout(JOB_POLL_PATIENCE, self.list::<Value>(node, &job)).await;
-            if matches!(seen, Ok(Ok(seen)) if seen.iter().any(|it| it["state"] != "running")) {
-                break;
+            *node = (*node + 1) % self.nodes();
+            let seen = timeout(JOB_POLL_PATIENCE, self.list::<Value>(*node, job)).await;
+            let is_late = Instant::now() >= deadline;
+            if is_late || matches!(seen, Ok(Ok(seen)) if seen.iter().any(|it| it["state"] != "running")) {
+                let response = self.request(*node, Method::GET, &format!("{job}/result")).send().await?;
+                // A job that was done runs again if an order to index one of its sources again has come in between.
+                if is_late || response.status() != reqwest::StatusCode::CONFLICT {
+                    return Ok(response);
+                }
             }
         }
-        Ok((node, job))
     }
 
     pub async fn page(
@@ -155,13 +161,12 @@ impl Api {
         let (call, asked) = call_for(question, cursor, &self.scope);
         let (mut http_status, mut body, mut job) = (None, Vec::new(), None);
         let received = async {
-            let request = if question.detached && cursor.is_none() {
-                let (node, path) = job.insert(self.detach(node, &asked).await?);
-                self.request(*node, Method::GET, &format!("{path}/result"))
+            let mut response = if question.detached && cursor.is_none() {
+                let (node, path) = job.insert((node, self.detach(node, &asked).await?));
+                self.result_of(path, node).await?
             } else {
-                self.request(node, Method::POST, call).json(&asked)
+                self.request(node, Method::POST, call).json(&asked).send().await?
             };
-            let mut response = request.send().await?;
             http_status = Some(response.status().as_u16());
             while let Some(chunk) = response.chunk().await? {
                 body.extend_from_slice(&chunk);

@@ -72,7 +72,9 @@ impl Receiver {
             Some(Outage::NeverAnswers) => std::future::pending().await,
             None => {
                 let Data { rule, ids, mut alerts } = serde_json::from_slice::<Notification>(&body)?.data;
-                if self.scope.owns(&rule) {
+                // Rejections make a sender try without the logs' text. That is no delivery, so the whole alerts must follow.
+                let has_no_text = alerts.first().is_some_and(|it| it.file.is_empty() && it.raw.is_empty());
+                if self.scope.owns(&rule) && !has_no_text {
                     alerts.iter_mut().for_each(|alert| self.scope.shorten(&mut alert.rule));
                     self.recorder.record(start, Event::Delivered { ids: ids.clone(), alerts });
                     self.acknowledged.lock().extend(ids);

@@ -39,6 +39,8 @@ pub struct Known {
     marks: Vec<String>,
     /// With whether the catalog had it as delivered.
     alerts: BTreeMap<String, bool>,
+    /// The list's entries, each with the files that had landed before it.
+    listed: BTreeMap<String, Versions>,
 }
 
 impl Backups {
@@ -159,6 +161,7 @@ async fn known_to(world: &World, node: &Node) -> Result<Known> {
     Ok(Known {
         copied: entries.iter().filter(|it| it.facts.copied).map(|it| history.attempts[&it.file.id]).collect(),
         marks,
+        listed: history.listed.clone(),
         alerts: alerts.map(|alert| (alert.id.clone(), is_delivered(&alert))).collect(),
     })
 }
@@ -180,6 +183,7 @@ pub async fn check_restored(
         let (described, sent) = (describe_alert(&alert.rule, &alert.raw), &world.history.lock().delivered);
         let is_first = crews::is_ours(&alert) || lists::is_ours(&alert) || recorded.insert(described.clone());
         ensure!(ids.insert(alert.id.clone()) && is_first, "recorded twice after the restore: {described}");
+        // `check_live` below refuses one that is wrongly historical.
         let is_withheld = lists::is_ours(&alert) && alert.historical;
         ensure!(
             is_withheld || sent.contains(&alert.id) || sent_before.contains(&alert.id),
@@ -201,7 +205,10 @@ pub async fn check_restored(
     if world.has_list {
         let entries = lists::hunted_entries(node).await?;
         let alerts = Vec::from_iter(all_alerts(node).await?.into_iter().filter(lists::is_ours));
-        lists::check(&world.history.lock(), &entries, &alerts, &found)?;
+        let history = world.history.lock();
+        lists::check(&history, &entries, &alerts, &found)?;
+        let (saved, delivered) = (Vec::from_iter(found), sent_before | &history.delivered);
+        lists::check_live(&known.listed, &entries, &saved, &alerts, &delivered)?;
     }
 
     let batches = ledger.alert_batches(0).map_ok(|batch| batch.meta.object.key(ObjectKind::Alerts).into());

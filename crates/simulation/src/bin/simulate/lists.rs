@@ -136,8 +136,8 @@ pub fn check(
             owed.difference(&alerted).try_for_each(|line| bail!("{entry} never alerted on {line}"))?;
             continue;
         };
-        let (covered, least) =
-            (alerted.len() + flood.count as usize, if flood.partial { 0 } else { owed.len() });
+        // The hunt has ended, so a flood that calls itself partial owes every line too.
+        let (covered, least) = (alerted.len() + flood.count as usize, owed.len());
         ensure!(
             (least..=possible.len()).contains(&covered),
             "the alerts of {entry} stand for {covered} lines, and it has {least} to {}",
@@ -148,15 +148,21 @@ pub fn check(
 }
 
 /// A line that landed after its entry had been listed alerted live, and was delivered.
-pub fn check_live(history: &History, entries: &BTreeSet<String>, alerts: &[ListedAlert]) -> Result<()> {
-    for (entry, landed_before) in &history.listed {
+pub fn check_live(
+    listed: &BTreeMap<String, Versions>,
+    entries: &BTreeSet<String>,
+    saved: &[(FileName, Version)],
+    alerts: &[ListedAlert],
+    delivered: &BTreeSet<String>,
+) -> Result<()> {
+    for (entry, landed_before) in listed {
         ensure!(entries.contains(entry), "{entry} was listed, and is lost");
-        let saved = history.acknowledged.iter().map(|id| history.attempts[id]);
         let is_later =
             |(name, version): &(FileName, Version)| landed_before.get(name).is_none_or(|old| old < version);
-        let later = &lines_with(entry, saved.filter(is_later)) - &lines_with(entry, landed_before.clone());
+        let later = &lines_with(entry, saved.iter().copied().filter(is_later))
+            - &lines_with(entry, landed_before.clone());
         let is_live = |it: &&ListedAlert| {
-            it.indicator.as_ref() == Some(entry) && !it.historical && history.delivered.contains(&it.id)
+            it.indicator.as_ref() == Some(entry) && !it.historical && delivered.contains(&it.id)
         };
         let live = BTreeSet::from_iter(alerts.iter().filter(is_live).map(|alert| alert.raw.clone()));
         later.difference(&live).try_for_each(|line| bail!("{entry} did not alert live on {line}"))?;

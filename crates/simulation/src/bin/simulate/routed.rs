@@ -1,10 +1,11 @@
 //! Compares what routers name with what probing every segment finds.
 
-use anyhow::{Result, ensure};
-use futures::TryFutureExt;
+use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
+use object_store::ObjectStoreExt;
 use spoor_catalog::{Command, RegisterChange, RegisterUpdate, Snapshot};
-use spoor_segment::{Plan, Router, Scope, SegmentError, SegmentReader};
+use spoor_model::ObjectKind;
+use spoor_segment::{Named, Plan, Router, Scope, SegmentError, SegmentReader};
 use spoor_store::{ReadError, Reader};
 use spoor_upkeep::router_policy::routers_in;
 
@@ -23,15 +24,12 @@ pub async fn check_routers(world: &World, node: &Node, snapshot: &Snapshot) -> R
         let found = SegmentReader::new(reader.clone(), &segment.meta)?.probe_many(plans, &Scope::ALL).await?;
         Ok::<_, SegmentError>((place, found))
     });
-    let excerpt = router.whole(router.members.len());
-    let missing = || SegmentError::Read(ReadError::Missing);
-    let asked = excerpt.ask(reader, plans).map_err(|error| match error {
-        SegmentError::Corrupt { cause, .. } if cause == "an object is missing" => missing(),
-        other => other,
-    });
-    let (named, probed) = tokio::try_join!(asked, try_join_all(Vec::from_iter(probes)))?;
-    // Nothing here damages an object, so it was missing.
-    ensure!(named.damaged_objects(&router).is_empty(), missing());
+    let (named, probed) =
+        tokio::try_join!(ask(&router, reader, plans), try_join_all(Vec::from_iter(probes)))?;
+    if !named.damaged_objects(&router).is_empty() {
+        ensure_none_is_corrupt(world, &router, plans).await?;
+        bail!(SegmentError::Read(ReadError::Missing));
+    }
     for (place, found) in probed {
         let named = named.plans_of(place);
         for ((number, blocks), user) in (0..).zip(found).zip(&users) {
@@ -43,6 +41,24 @@ pub async fn check_routers(world: &World, node: &Node, snapshot: &Snapshot) -> R
         world.note("mended routers checked", router.id());
     }
     raise_false_alarm(world, node, snapshot, &router).await;
+    Ok(())
+}
+
+async fn ask(router: &Router, reader: &Reader, plans: &[Plan]) -> Result<Named, SegmentError> {
+    router.whole(router.members.len()).ask(reader, plans).await.map_err(|error| match error {
+        SegmentError::Corrupt { cause, .. } if cause == "an object is missing" => {
+            SegmentError::Read(ReadError::Missing)
+        }
+        other => other,
+    })
+}
+
+/// A wide router calls a missing object damaged too. The bucket itself never lies, so it tells them apart.
+async fn ensure_none_is_corrupt(world: &World, router: &Router, plans: &[Plan]) -> Result<()> {
+    for object in ask(router, &Reader::from(world.bucket.clone()), plans).await?.damaged_objects(router) {
+        let key = object.key(ObjectKind::Blob);
+        ensure!(world.bucket.head(&key.as_str().into()).await.is_err(), "a router's {key} is corrupt");
+    }
     Ok(())
 }
 

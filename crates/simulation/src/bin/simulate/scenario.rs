@@ -193,7 +193,8 @@ async fn settled(world: &World, node: &Node, windows_have_closed: bool) -> Resul
         history.check_alerts(&alerts, &visible)?;
         history.check_crews(&alerts, &visible, windows_have_closed)?;
         lists::check(&history, &listed, &of_list, &visible)?;
-        lists::check_live(&history, &listed, &of_list)?;
+        let saved = Vec::from_iter(history.acknowledged.iter().map(|id| history.attempts[id]));
+        lists::check_live(&history.listed, &listed, &saved, &of_list, &history.delivered)?;
         history.check_marks(&newest)?;
     }
     searching::check_finds_exactly(world, node, &landed).await?;
