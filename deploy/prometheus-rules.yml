@@ -42,6 +42,15 @@ groups:
         expr: max(spoor_counting_loss) == 1
         annotations:
           summary: "Stored matches or windows were damaged, so counting rules may have missed alerts"
+      - alert: SpoorScheduledRuleBehind
+        expr: max by (rule) (spoor_scheduled_behind_seconds) > 600
+        annotations:
+          summary: "A period of {{ $labels.rule }} is {{ $value | humanizeDuration }} overdue"
+      - alert: SpoorScheduledRuleNotJudged
+        expr: max by (rule) (spoor_scheduled_not_judged) > 0
+        for: 15m
+        annotations:
+          summary: "Periods of {{ $labels.rule }} are not judged; `spoor status` says why"
       - alert: SpoorSourceSilent
         expr: time() - max by (source) (spoor_last_file_timestamp_seconds) > 3600
         annotations:

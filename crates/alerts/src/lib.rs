@@ -24,6 +24,8 @@ mod noise;
 mod patience;
 mod retention;
 mod revising;
+mod schedules;
+mod scheduling;
 mod spans;
 mod stand_in;
 mod stopwatch;
@@ -43,8 +45,8 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 pub use self::stored::StoreClock;
 pub use crate::batch::{
-    Batch, BatchWriter, Ceded, Claim, Flood, FormerNames, Lineage, Listing, MatchedLine, MatchedText,
-    Numbering, Part, Recorded, log_of, rule_hash,
+    Batch, BatchWriter, Ceded, Claim, Flood, FormerNames, FoundLine, Lineage, Listing, MatchedLine,
+    MatchedText, Numbering, Part, PeriodAnswer, Recorded, log_of, rule_hash,
 };
 pub use crate::book::{
     Folder, IndexingLag, ListedRule, RuleBook, RuleFile, SaveOutcome, SavedRule, Saving, SyncPlan,
@@ -66,6 +68,8 @@ use crate::hunting::Hunter;
 pub use crate::line_search::{LineSearch, Searched};
 pub use crate::listing::{AlertFilter, ListedAlert};
 pub use crate::noise::Noise;
+pub use crate::schedules::ScheduleStatus;
+pub use crate::scheduling::{PeriodSearch, PeriodSearcher, SearchedSources};
 use crate::stored::Backend;
 pub use crate::triage::{Reason, Status, TriageChange, TriageEvent};
 
@@ -206,6 +210,15 @@ impl Alerts {
         self.tasks.spawn(self.aborting.clone().run_until_cancelled_owned(hunt));
     }
 
+    /// And runs the scheduled rules.
+    pub fn start_scheduling(&self, searcher: std::sync::Arc<dyn PeriodSearcher>) {
+        let this = self.clone();
+        let run = async move {
+            this.stopping.run_until_cancelled(scheduling::run(&this.backend, &this.rules, searcher)).await
+        };
+        self.tasks.spawn(self.aborting.clone().run_until_cancelled_owned(run));
+    }
+
     /// One round of each list's hunt, for a test that chooses when that is.
     pub async fn hunt_once(&self, old_lines: &dyn spoor_lists::OldLines, limits: HuntLimits) -> Result<()> {
         Hunter { backend: &self.backend, rules: &self.rules, old_lines, limits }.hunt_each_list().await
@@ -287,6 +300,20 @@ impl Alerts {
             destinations: destination::statuses(&self.backend, &ledger).await?,
             counting: counting::status(&ledger, self.backend.environment.now()).await?,
         })
+    }
+
+    /// As this node last heard it, of the scheduled rules that search only sources which may be read.
+    pub async fn schedules(&self, may_read: impl Fn(&str) -> bool) -> Result<Vec<ScheduleStatus>> {
+        let snapshot = self.backend.catalog.latest();
+        if snapshot.registers(schedules::PREFIX).next().is_none() {
+            return Ok(Vec::new());
+        }
+        Ok(schedules::statuses(
+            &self.rules.as_written(&snapshot).await?,
+            &snapshot,
+            self.shared_time(),
+            may_read,
+        ))
     }
 
     /// Why the saved rules cannot be read, if a node has found that.

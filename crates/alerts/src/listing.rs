@@ -7,10 +7,10 @@ use futures::stream::{BoxStream, Stream, TryReadyChunksError};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{AlertPosition, Catalog, RecordedBatch, Snapshot};
-use spoor_model::{Level, SourceId, Timestamp};
-use spoor_rules::Window;
+use spoor_model::{Level, SourceId, TimeRange, Timestamp};
+use spoor_rules::{EVERY_SOURCE, Window};
 
-use crate::batch::{Counted, Entry, Place, RuleKey, Section, SectionRef, sections_of};
+use crate::batch::{Counted, Entry, Place, RuleKey, Section, SectionRef, overlaps, sections_of};
 use crate::destination::Stored;
 use crate::destination::former::{FormerDelivery, FormerDestination};
 use crate::destination::lane_key::LaneKey;
@@ -69,9 +69,7 @@ impl AlertFilter {
     }
 
     fn allows_source(&self, name: &str) -> bool {
-        self.sources
-            .as_ref()
-            .is_none_or(|names| names.iter().any(|allowed| spoor_model::names::covers(allowed, name)))
+        self.sources.as_ref().is_none_or(|names| overlaps(names, name))
     }
 }
 
@@ -102,13 +100,19 @@ pub struct ListedAlert {
     /// The entry of a watched list, as it was listed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub indicator: Option<String>,
-    /// Its row, object or line of the list's file.
+    /// Its row, object or line of the list's file. Or a scheduled rule's row, or the fields that it gave its line.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub row: Option<serde_json::Value>,
     /// This stands for all the entry's old lines. The line is the newest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub flood: Option<crate::Flood>,
-    /// The sources of the matches in `window` or `flood`. Empty if they are not known.
+    /// The times that a scheduled rule searched. An alert on a row has no `file`, and the period's end for its `time`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub period: Option<TimeRange>,
+    /// This stands for the period's rows beyond the limit.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub more_rows: bool,
+    /// The sources of the matches in `window` or `flood`, or those searched for `period`. Empty if they are not known.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub counted_sources: Vec<String>,
     /// The time of a match in `window` is a guess.
@@ -157,17 +161,20 @@ impl Section {
         entries.into_iter().enumerate().map(
             move |(index, Entry { id, file, record, time, raw, counted, .. })| {
                 let group = groups.0.get(index).copied().flatten();
-                let listing = counted.listing();
+                let (listing, of_period) = (counted.listing(), counted.period());
                 let time_guessed = matches!(counted, Counted::NothingAtAGuessedTime)
-                    || listing.is_some_and(|it| it.time_guessed);
+                    || listing.is_some_and(|it| it.time_guessed)
+                    || of_period.is_some_and(|it| it.time_guessed);
                 let row = listing
-                    .map(|it| serde_json::from_str(&it.row).unwrap_or_else(|_| it.indicator.as_str().into()));
+                    .map(|it| serde_json::from_str(&it.row).unwrap_or_else(|_| it.indicator.as_str().into()))
+                    .or_else(|| of_period?.row(&file, &raw));
+                let (period, more_rows) =
+                    (of_period.map(|it| it.time), of_period.is_some_and(|it| it.is_excess));
                 let indicator = listing.map(|it| it.indicator.clone());
-                let (flood, flooded_sources) = listing.and_then(|it| it.flood.clone()).unzip();
-                let (counted_sources, window, times_guessed) = counted
-                    .into_window()
-                    .map(|it| (it.sources, Some(it.window), it.times_guessed))
-                    .unwrap_or((flooded_sources.unwrap_or_default(), None, false));
+                let (flood, counted_sources) =
+                    (listing.and_then(|it| Some(it.flood.as_ref()?.0)), counted.sources().to_vec());
+                let (window, times_guessed) =
+                    counted.into_window().map_or((None, false), |it| (Some(it.window), it.times_guessed));
                 ListedAlert {
                     id: id.to_string(),
                     rule: rule.id.clone(),
@@ -188,6 +195,8 @@ impl Section {
                     indicator,
                     row,
                     flood,
+                    period,
+                    more_rows,
                     counted_sources,
                     times_guessed,
                     unreadable,
@@ -318,6 +327,15 @@ impl Selection {
 
     /// What only the section itself can tell, beyond [`Self::wants`].
     pub fn allows(&self, at: &SectionRef, section: &Section) -> bool {
+        if let Some(period) = section.entries.first().and_then(|it| it.counted.period()) {
+            let names = if section.source == EVERY_SOURCE {
+                &period.sources
+            } else {
+                std::slice::from_ref(&section.source)
+            };
+            // Namesakes are told by all the sources that were searched, for each alert.
+            return names.iter().any(|name| self.filter.allows_source(name));
+        }
         let holder = self.names.as_ref().and_then(|names| names.holder_of(&section.source));
         holder.is_none_or(|it| at.label.source >= it.source) && self.filter.allows_source(&section.source)
     }
@@ -331,7 +349,9 @@ impl Selection {
         let is_wanted = |mark| (self.first..=self.last).contains(&mark) && Some(mark) != self.skipped;
         let alerts =
             section.into_alerts(at.clone()).enumerate().filter(|(index, _)| is_wanted((at.place, *index)));
-        let was_anothers = |name: &String| holder(name).is_some_and(|it| at.place.batch <= it.added_after);
+        let was_anothers = |name: &String| {
+            name != EVERY_SOURCE && holder(name).is_some_and(|it| at.place.batch <= it.added_after)
+        };
         let alerts = alerts.filter(|(_, alert)| !alert.counted_sources.iter().any(was_anothers));
         let untouched = Touches::default();
         let states = touches.unwrap_or(&untouched).states(at.matches);

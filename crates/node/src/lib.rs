@@ -16,6 +16,7 @@ mod jobs;
 mod node;
 mod older_lines;
 mod page;
+mod periods;
 mod restore;
 mod rule_scope;
 mod rule_trial;
@@ -38,4 +39,4 @@ pub use restore::{
     restored_tokens_that_work, revoke_before_restore, revoke_groups_before_restore, token_names,
     tokens_to_restore,
 };
-pub use rule_trial::{RuleTrial, load_rules};
+pub use rule_trial::{RuleTrial, check_testable, load_rules};

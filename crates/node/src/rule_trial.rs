@@ -49,6 +49,17 @@ pub(crate) fn load_drafts_to_try(yaml: &str, saved: &RuleSet, book: &RuleBook) -
     }
 }
 
+/// Samples are not in the index, which is all that a search reads.
+pub fn check_testable(rule: &Rule) -> Result<()> {
+    if rule.schedule().is_some() {
+        bail!(
+            "`{}` is scheduled, and searches the index and not samples; backtest it instead",
+            rule.info().id
+        );
+    }
+    Ok(())
+}
+
 pub(crate) fn check_number(drafts: &[Rule]) -> Result<()> {
     if drafts.len() > DRAFTS_MAX {
         bail!("at most {DRAFTS_MAX} rules can be tried at once");

@@ -39,7 +39,7 @@ pub use parse::{MAX_NESTING, MAX_QUERY_BYTES, ParseError, hints, parse, parse_du
 pub use parse::{
     Outline, first_call, hints_on_optional_terms, outline, parse_new_rule, parse_saved_rule, quote,
 };
-pub use parse::{may_have_lists, may_have_subsearches, parse_bound, subsearches};
+pub use parse::{ScheduledQuery, may_have_lists, may_have_subsearches, parse_bound, subsearches};
 pub use pattern::{Edge, Part, Pattern};
 pub use pipeline::{Aggregate, Delta, Function, Key, Measure, Pipeline, Query, RowOperator, SortKey};
 pub use pipeline::{NEEDS_UPGRADE, Row};

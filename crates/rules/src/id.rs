@@ -28,6 +28,11 @@ pub fn window_id(rule: &str, group: &[String], last_match: AlertId) -> AlertId {
     digest([b"window", rule.as_bytes(), &last_match.0].into_iter().chain(group.iter().map(String::as_bytes)))
 }
 
+/// For a row of the period that has this end, by its text.
+pub fn row_id(rule: &str, end: Timestamp, row: &str) -> AlertId {
+    digest([b"row", rule.as_bytes(), &end.0.to_le_bytes(), row.as_bytes()])
+}
+
 /// Whoever writes a log line must not be able to choose its ID, since equal IDs are dropped as repeats.
 fn digest<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> AlertId {
     let mut hash = Sha256::new();

@@ -17,6 +17,7 @@ mod routing;
 mod rule;
 mod samples;
 mod saving;
+mod schedule;
 mod set;
 mod shared_engines;
 mod sigma;
@@ -31,13 +32,14 @@ pub use correlator::{
 };
 pub use counting::{SomeReadings, Tally};
 pub use detector::{Detector, Match};
-pub use id::{alert_id, in_generation, line_id, nth_id};
+pub use id::{alert_id, in_generation, line_id, nth_id, row_id};
 pub use life::Lives;
 pub use notifying::{AlertGroup, Guidance};
 pub use recorded_tally::{RecordedTally, TallyReader};
 pub use rule::{EXCEPTION_PREFIX, Refusal, Rule, RuleKind, load, load_over, load_within, most_results};
 pub use samples::Checked;
 pub use saving::SavePoint;
+pub use schedule::{EVERY_SOURCE, Schedule};
 pub use set::RuleSet;
 pub use size::{Allowance, MAX_TOTAL_BYTES};
 pub use trial::{

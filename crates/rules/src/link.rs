@@ -201,7 +201,13 @@ impl Linked {
                 self.list_filters.entry(reference.clone()).or_default().push(index);
                 continue;
             }
-            let target = Some(self.find(reference, index)?).filter(|&target| self.matches_records(target));
+            let target = self.find(reference, index)?;
+            if self.rules[target].schedule().is_some() {
+                return Err(format!(
+                    "`{reference}` is scheduled, and takes no filter; add a `where` to its query"
+                ));
+            }
+            let target = Some(target).filter(|&target| self.matches_records(target));
             targets.push(target.ok_or_else(|| format!("`{reference}` has no detection to filter"))?);
         }
         if filter.body.targets.is_empty() {
@@ -250,6 +256,9 @@ impl Linked {
         }
         if inputs.iter().any(|&input| self.rules[input].kind() == RuleKind::Filter) {
             return Err("`rules` names a filter, which has no matches to count".into());
+        }
+        if inputs.iter().any(|&input| self.rules[input].schedule().is_some()) {
+            return Err("`rules` names a scheduled rule, whose rows cannot be counted".into());
         }
         let mut aliases = HashMap::new();
         for name in counting.group_by.iter().chain(&counting.fields).collect::<BTreeSet<_>>() {

@@ -6,11 +6,12 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spoor_query::{Readings, exact_field};
+use spoor_query::{Readings, Row, exact_field};
 use spoor_records::Record;
 
 use crate::counting::{Counting, span, stable_hash, value_in_key};
 use crate::routing::names_as_written;
+use crate::schedule::Schedule;
 use crate::yaml::Node;
 
 const FIELDS_MAX: usize = 20;
@@ -53,7 +54,11 @@ pub(crate) struct Dedup {
 }
 
 impl Dedup {
-    pub fn read(document: &Node, counting: Option<&Counting>) -> Result<Option<Self>, String> {
+    pub fn read(
+        document: &Node,
+        counting: Option<&Counting>,
+        schedule: Option<&Schedule>,
+    ) -> Result<Option<Self>, String> {
         let Some(section) = document.get("dedup") else { return Ok(None) };
         document.allow_only("dedup", &["by", "for"])?;
         let (by, seconds) = (section.texts("by")?, span(section, "for")?.as_secs() as u32);
@@ -68,7 +73,27 @@ impl Dedup {
                 "a counting rule's `dedup` takes only fields that it counts by, and `{field}` is not one"
             ));
         }
-        Ok(Some(Self { by, seconds }))
+        let dedup = Self { by, seconds };
+        let columns = schedule.map_or(&[][..], |it| &it.columns);
+        let is_missing = |field: &&String| !columns.iter().any(|it| it.eq_ignore_ascii_case(field));
+        match dedup.by.iter().find(is_missing).filter(|_| !columns.is_empty()) {
+            Some(field) => {
+                Err(format!("`dedup` names `{field}`, and the rows have only {}", columns.join(", ")))
+            }
+            None => Ok(Some(dedup)),
+        }
+    }
+
+    pub fn is_by(&self, field: &str) -> bool {
+        self.by.iter().any(|it| it.eq_ignore_ascii_case(field))
+    }
+
+    pub fn of_row(&self, rule: impl Serialize, row: Option<&Row>) -> Option<AlertGroup> {
+        let Some(row) = row else { return self.group((rule, "more rows"), |_| Some(())) };
+        self.group(rule, |field| {
+            let alike = || row.iter().find(|(name, _)| name.eq_ignore_ascii_case(field)).map(|(_, it)| it);
+            row.get(field).or_else(alike).filter(|it| !it.is_null()).map(|it| it.to_string())
+        })
     }
 
     /// Two lines are alike only if they are so under every reading.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::link::Linked;
-use crate::{Rule, RuleKind, RuleSet};
+use crate::{EVERY_SOURCE, Rule, RuleKind, RuleSet};
 
 impl RuleSet {
     /// The set as it would be if these were saved.
@@ -27,8 +27,12 @@ impl RuleSet {
         Self::of(linked)
     }
 
-    /// Whether the rule, or any that it names, names a source that fails the test.
+    /// Whether the rule, or any that it names, names a source that fails the test. A scheduled rule that names none
+    /// searches all at once, and so names [`EVERY_SOURCE`].
     pub fn names_other_source(&self, rule: &Rule, may_read: &impl Fn(&str) -> bool) -> bool {
+        if rule.schedule().is_some() && rule.sources().is_empty() {
+            return !may_read(EVERY_SOURCE);
+        }
         let names_none = rule.kind() == RuleKind::Filter && rule.body.targets.is_empty();
         let named = self.position(rule).filter(|_| !names_none).map(|index| self.base_rules(index));
         let rules = named.iter().flatten().map(|&index| &self.rules()[index]);

@@ -5,10 +5,11 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use spoor_model::{Level, LogSource, RuleInfo, Timestamp};
-use spoor_query::{Computation, Expr, Leaf, ListUse, Lists, Readings, Relation, Test};
+use spoor_query::{Computation, Expr, Leaf, ListUse, Lists, Readings, Relation, Row, Test};
 
 use crate::counting::{self, Counting};
 use crate::notifying::{AlertGroup, Dedup, Guidance};
+use crate::schedule::Schedule;
 use crate::size::{Allowance, MAX_TOTAL_BYTES, Size, check_bytes};
 use crate::yaml::{self, Node};
 use crate::{routing, sigma};
@@ -22,7 +23,7 @@ const LEAST_BYTES: usize = 2 << 10;
 const REFUSED_REGEX_BYTES: usize = 1 << 20;
 const MAX_ID_BYTES: usize = 200;
 /// A misspelt `sources`, `window` or `expires` would otherwise change a rule in silence.
-const NATIVE_KEYS: &str = "sources query window dedup runbook tests";
+const NATIVE_KEYS: &str = "sources query window schedule delay dedup runbook tests";
 const FILTER_KEYS: &str = "filter expires tests";
 const COMMON_KEYS: &str = "id name title level enabled logsource description author tags references falsepositives \
     fields status date modified related license scope taxonomy";
@@ -49,7 +50,10 @@ pub fn load_over<'a>(
         let saved = saved(&id(document)?);
         // In a Sigma rule of an earlier release, the key may be its author's own.
         if saved.is_none_or(|it| it.text() != body.text) {
-            Dedup::read(document, body.counting.as_ref())?;
+            Dedup::read(document, body.counting.as_ref(), body.schedule.as_ref())?;
+            if body.schedule.is_none() && document.get("schedule").is_some() {
+                return Err("`schedule` goes with `query`".to_owned());
+            }
         }
         check_new(text, document, saved)
     };
@@ -96,6 +100,8 @@ pub enum RuleKind {
     /// A Sigma correlation, or a native rule with a window.
     Counting,
     Filter,
+    /// A query with a schedule. It is searched for, and meets no record as that is indexed.
+    Scheduled,
 }
 
 /// Cheap to clone. To keep one, store its `text()` and version and call [`Rule::restore`].
@@ -130,6 +136,7 @@ pub(crate) struct Body {
     /// A hash of that, which every save asks for.
     pub meaning: OnceLock<Option<u64>>,
     pub counting: Option<Counting>,
+    schedule: Option<Schedule>,
     /// The fields that its query adds, which it may count by.
     additions: Option<Computation>,
     /// Each by its name.
@@ -243,6 +250,10 @@ impl Rule {
         self.enabled
     }
 
+    pub fn schedule(&self) -> Option<&Schedule> {
+        self.body.schedule.as_ref()
+    }
+
     /// A filter has no effect on lines of this time or later.
     pub fn expires(&self) -> Option<Timestamp> {
         self.body.expires
@@ -262,7 +273,11 @@ impl Rule {
     pub fn replacing(self, old: Option<&Self>) -> Self {
         let is_same =
             |old: &Self| old.text() == self.text() || self.query().is_some_and(|it| Some(it) == old.query());
-        if old.is_some_and(|old| old.is_inherited && is_same(old)) { self.inherited() } else { self }
+        if self.schedule().is_none() && old.is_some_and(|old| old.is_inherited && is_same(old)) {
+            self.inherited()
+        } else {
+            self
+        }
     }
 
     /// Such a rule reads fields as a search does, with no field map.
@@ -291,6 +306,9 @@ impl Rule {
 
     /// Sentences on the parts of its `query` that probably do not say what was meant, or that would be refused today.
     pub fn hints(&self) -> Vec<String> {
+        if let Some(schedule) = self.schedule() {
+            return schedule.hints();
+        }
         let query = if self.kind() == RuleKind::Sigma { None } else { self.query() };
         let Some(query) = query else { return Vec::new() };
         match spoor_query::parse_new_rule(&query) {
@@ -328,6 +346,7 @@ impl Rule {
         let mut has_only = false;
         self.body.expr.iter().for_each(|expr| expr.for_each_leaf(&mut |it| has_only |= is_only(it)));
         let uses = [
+            (self.schedule().is_some(), "a scheduled rule"),
             (self.body.is_past_fifth_format, "a rule with `eval`, `parse`, a list or a percentile"),
             (self.body.dedup.is_some(), "`dedup`"),
             (self.filtered_lists().next().is_some(), "a filter of a list"),
@@ -357,6 +376,18 @@ impl Rule {
     /// As for a record, from a counting rule's fields and their values.
     pub(crate) fn group_of_window(&self, group: &[(String, String)]) -> Option<AlertGroup> {
         self.body.dedup.as_ref()?.of_window((&self.info.id, self.info.level), group)
+    }
+
+    /// As for a record, from the columns of a scheduled rule's row or the fields of its line. No other field is needed
+    /// for None, which stands for the rows that were too many.
+    pub fn group_of_row(&self, row: Option<&Row>) -> Option<AlertGroup> {
+        self.body.dedup.as_ref()?.of_row((&self.info.id, self.info.level), row)
+    }
+
+    /// Whether the alert on a scheduled rule's line keeps this field beside the line's text.
+    pub fn keeps_field(&self, name: &str) -> bool {
+        self.schedule().is_some_and(|it| it.computed.iter().any(|it| it == name))
+            || self.body.dedup.as_ref().is_some_and(|it| it.is_by(name))
     }
 
     /// For what matching does not need, and so is not kept in memory twice.
@@ -469,6 +500,7 @@ fn body(text: &str, document: &Node, work: &mut Size) -> Result<Body, String> {
         expr: None,
         meaning: OnceLock::new(),
         counting: None,
+        schedule: None,
         additions: None,
         lists: Vec::new(),
         is_past_fifth_format: false,
@@ -493,6 +525,9 @@ fn body(text: &str, document: &Node, work: &mut Size) -> Result<Body, String> {
             filter.require("rules")?;
             body.targets = filter.texts("rules")?;
             body.targets.retain(|target| target != "any");
+        }
+        _ if document.get("schedule").is_some() => {
+            (body.kind, body.schedule) = (RuleKind::Scheduled, Some(Schedule::read(document)?))
         }
         _ => {
             let query = spoor_query::parse_saved_rule(document.required_text(section)?);
@@ -522,7 +557,7 @@ fn body(text: &str, document: &Node, work: &mut Size) -> Result<Body, String> {
         check_bytes(counting.links_bytes())?;
         body.bytes += counting.links_bytes();
     }
-    body.dedup = Dedup::read(document, body.counting.as_ref()).unwrap_or_default();
+    body.dedup = Dedup::read(document, body.counting.as_ref(), body.schedule.as_ref()).unwrap_or_default();
     Ok(body)
 }
 
@@ -564,7 +599,12 @@ fn check_new(text: &str, document: &Node, saved: Option<&Rule>) -> Result<(), St
         check.map_err(|rule| format!("`sources` takes whole names, not `{name}`; a source's name {rule}"))?;
     }
     if let Some(query) = document.text("query")? {
-        if let Err(error) = spoor_query::parse_new_rule(query)
+        let is_scheduled = document.get("schedule").is_some();
+        if !is_scheduled && document.get("delay").is_some() {
+            return Err("`delay` goes with `schedule`".into());
+        }
+        if !is_scheduled
+            && let Err(error) = spoor_query::parse_new_rule(query)
             && saved.and_then(Rule::query).is_none_or(|it| it != query)
         {
             return Err(format!("`query`: {error}"));

@@ -73,6 +73,7 @@ impl RuleSet {
     pub fn alerts_by_itself(&self, rule: &Rule) -> bool {
         self.position(rule).is_some_and(|index| match rule.kind() {
             RuleKind::Filter => false,
+            RuleKind::Scheduled => rule.is_enabled(),
             RuleKind::Counting => self.linked.links[index].findings.alerts,
             RuleKind::Sigma | RuleKind::Native => self.linked.links[index].matches.alerts,
         })
@@ -81,6 +82,9 @@ impl RuleSet {
     /// Whether records of this source can reach the rule, given the log sources recognised in it.
     /// A counting rule or a filter is fed if any rule that it names is.
     pub fn is_fed(&self, rule: &Rule, source: &Source, recognised: &[LogSource]) -> bool {
+        if rule.schedule().is_some() {
+            return rule.is_enabled() && rule.reads_source(source);
+        }
         let tables = self.tables(source);
         let is_fed = |index: usize| {
             let rule = &self.linked.rules[index];

@@ -6,6 +6,7 @@
 mod appendix;
 mod listed;
 mod numbering;
+mod period;
 mod recorded;
 mod reframed;
 mod revision;
@@ -28,6 +29,8 @@ use spoor_rules::{AlertGroup, RecordedTally, RecordedWindow, Window};
 pub(crate) use self::appendix::Appendix;
 pub use self::listed::{Flood, Listing};
 pub use self::numbering::Numbering;
+pub use self::period::{FoundLine, PeriodAnswer};
+pub(crate) use self::period::{JudgedPeriod, OfPeriod, overlaps};
 pub use self::recorded::{Ceded, Claim, FormerNames, Lineage, Part, Recorded};
 pub(crate) use self::revision::{ERASED, add_appendix, erase_lines};
 pub(crate) use self::salvage::leave_traces;
@@ -41,6 +44,8 @@ use crate::stored::{Backend, Trailing, decode, unpack};
 /// How many sections or batches one reader fetches at a time.
 pub(crate) const READ_AHEAD: usize = 16;
 const SMALL_SECTION_BYTES: u64 = 4 << 10;
+/// In the label of alerts that come of a search of several sources. No source has it.
+const SEVERAL_SOURCES: SourceId = SourceId(0);
 
 /// Stands for a rule's ID where space matters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -119,16 +124,19 @@ pub(crate) enum Counted {
     Found(Box<RecordedWindow>),
     /// Since format 6. The line holds an entry of a watched list.
     Listed(Box<Listing>),
+    /// Since format 6. A scheduled rule's search gave the row or line.
+    Scheduled(Box<OfPeriod>),
 }
 
 impl Counted {
-    /// Those of a window's or a flood's matches, if they are known.
-    fn sources(&self) -> &[String] {
+    /// Those of a window's or a flood's matches, if they are known, or those of a period's search.
+    pub fn sources(&self) -> &[String] {
         match self {
             Self::Nothing | Self::NothingAtAGuessedTime | Self::InUnknownSources(_) => &[],
             Self::In(sources, _) | Self::AtGuessedTimes(sources, _) => sources,
             Self::Found(found) => &found.sources,
             Self::Listed(listing) => listing.flood.as_ref().map_or(&[], |(_, sources)| sources),
+            Self::Scheduled(period) => &period.sources,
         }
     }
 
@@ -136,8 +144,12 @@ impl Counted {
         if let Self::Listed(listing) = self { Some(listing) } else { None }
     }
 
+    pub fn period(&self) -> Option<&OfPeriod> {
+        if let Self::Scheduled(period) = self { Some(period) } else { None }
+    }
+
     pub fn listed_bytes(&self) -> usize {
-        self.listing().map_or(0, Listing::bytes)
+        self.listing().map_or(0, Listing::bytes) + self.period().map_or(0, OfPeriod::bytes)
     }
 
     /// The rule's ID, or what stands for it.
@@ -147,7 +159,9 @@ impl Counted {
 
     pub fn into_window(self) -> Option<RecordedWindow> {
         let (sources, window, times_guessed) = match self {
-            Self::Nothing | Self::NothingAtAGuessedTime | Self::Listed(_) => return None,
+            Self::Nothing | Self::NothingAtAGuessedTime | Self::Listed(_) | Self::Scheduled(_) => {
+                return None;
+            }
             Self::InUnknownSources(window) => (Vec::new(), window, false),
             Self::In(sources, window) => (sources, window, false),
             Self::AtGuessedTimes(sources, window) => (sources, window, true),

@@ -20,6 +20,7 @@ impl Entry {
         (self.raw, self.tallies) = (ERASED.to_owned(), Vec::new());
         let window: Option<&mut Window> = match &mut self.counted {
             Counted::Nothing | Counted::NothingAtAGuessedTime | Counted::Listed(_) => None,
+            Counted::Scheduled(period) => return period.fields.clear(),
             Counted::InUnknownSources(it) | Counted::In(_, it) | Counted::AtGuessedTimes(_, it) => Some(it),
             Counted::Found(found) => Some(&mut found.window),
         };

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use spoor_rules::EVERY_SOURCE;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Section;
@@ -27,10 +28,13 @@ fn hash(tag: &str) -> [u8; 8] {
 
 impl Topics {
     pub(super) fn of(Section { rule, source, entries, .. }: &Section) -> Self {
-        let counted = entries.first().map(|it| it.counted.sources()).unwrap_or_default();
+        // A line that a scheduled rule found goes where the other lines of its source do.
+        let first = entries.first().filter(|it| it.counted.period().is_none() || it.file.is_empty());
+        let counted = first.map(|it| it.counted.sources()).unwrap_or_default();
+        let own = Some(source).filter(|it| *it != EVERY_SOURCE);
         let tags = BTreeSet::from_iter(rule.tags.iter().map(|tag| hash(tag)));
         Self {
-            sources: counted.iter().chain([source]).cloned().collect(),
+            sources: counted.iter().chain(own).cloned().collect(),
             tags: (tags.len() <= TAGS_MAX).then_some(tags),
         }
     }

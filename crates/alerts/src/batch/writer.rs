@@ -15,7 +15,7 @@ use spoor_rules::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Counted, Entry, Label, Listing, RuleKey, Section, SummaryEntry};
+use super::{Counted, Entry, Label, Listing, RuleKey, SEVERAL_SOURCES, Section, SummaryEntry};
 use crate::error::Result;
 use crate::stored::{decode, encode, pack, unpack};
 
@@ -185,7 +185,7 @@ impl BatchWriter {
         );
     }
 
-    fn add(
+    pub(super) fn add(
         &mut self,
         label: Label,
         rule: &Arc<RuleInfo>,
@@ -194,8 +194,11 @@ impl BatchWriter {
         entry: Entry,
     ) {
         self.open_bytes += entry_bytes(&entry);
-        let key =
-            (label, rule.version, if label.alerts { entry.counted.sources().to_vec() } else { Vec::new() });
+        let mut sources = if label.alerts { entry.counted.sources().to_vec() } else { Vec::new() };
+        sources.extend(
+            (label.source == SEVERAL_SOURCES && entry.counted.period().is_some()).then(|| source.to_owned()),
+        );
+        let key = (label, rule.version, sources);
         let section = self.open.entry(key.clone()).or_insert_with(|| Section {
             rule: rule.clone(),
             source: source.to_owned(),

@@ -120,6 +120,9 @@ pub struct ListedRule {
     /// The folder that it is synced from.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub origin: Option<String>,
+    /// How far it has come, if it is scheduled and enabled. Left empty for the node to fill in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub progress: Option<crate::ScheduleStatus>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -346,8 +349,13 @@ impl RuleBook {
                 (edition.to_bytes().into(), Arc::new(edition))
             })
             .await?;
-            let lists = self.0.lists.reserve_for_rules(&latest, &edition.lists()).await?;
-            if let Some((version, blob)) = copies::write(backend, bytes, expected, lists).await? {
+            let mut others = self.0.lists.reserve_for_rules(&latest, &edition.lists()).await?;
+            others.extend(crate::schedules::registers_for(
+                &edition.set,
+                &backend.catalog.latest(),
+                backend.shared_time(),
+            ));
+            if let Some((version, blob)) = copies::write(backend, bytes, expected, others).await? {
                 let mut newest = self.0.newest.lock().await;
                 if Some(version) > newest.version {
                     *newest = Newest { version: Some(version), blob: Some(blob), edition };
@@ -469,7 +477,8 @@ impl RuleBook {
                     expires: rule.and_then(Rule::expires),
                     logsource: rule.map(|rule| rule.logsource().clone()).unwrap_or_default(),
                     saved_at: page.saved_at,
- origin: edition.origins.get(id).cloned(),
+                    origin: edition.origins.get(id).cloned(),
+                    progress: None,
                     fed_by: sources.iter().filter(feeds).map(|(source, _)| source.name.clone()).collect(),
                     needs_logsource: rule.is_some_and(|rule| edition.set.needs_logsource(rule)),
                     error: edition.problem(id).map(|refusal| refusal.reason.clone()),

@@ -46,6 +46,10 @@ impl RuleBook {
             let Ok(rule) = &*document else { continue };
             let check = async {
                 rule.filtered_lists().try_for_each(|name| List::named(&snapshot, name).map(drop))?;
+                for (name, usage) in rule.schedule().map(|it| it.lists()).unwrap_or_default() {
+                    let members = self.0.lists.members(&List::named(&snapshot, &name)?).await?;
+                    members.check(&name, &usage).map_err(ListsError::Invalid)?;
+                }
                 if !rule.lists().is_empty() {
                     self.0.lists.reserve_for_rules(&snapshot, &uses_of([rule])).await?;
                 }

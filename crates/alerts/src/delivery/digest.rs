@@ -107,7 +107,16 @@ impl Digest<'_> {
             })
         };
         let sample = |alert: &ListedAlert| {
-            let place = inert(&format!("{} {}", alert.source, alert.file), 300);
+            let place = match alert.period.filter(|_| alert.file.is_empty()) {
+                Some(period) => {
+                    format!("{} since {}", inert(&alert.counted_sources.join(", "), 300), period.from)
+                }
+                None => format!(
+                    "{} record {}",
+                    inert(&format!("{} {}", alert.source, alert.file), 300),
+                    alert.record
+                ),
+            };
             let finding = alert.window.as_ref().map_or(String::new(), |window| {
                 let group: String =
                     window.group.iter().map(|(field, value)| format!(" {field}={value}")).collect();
@@ -115,12 +124,7 @@ impl Digest<'_> {
             });
             let listed = indicator_of(alert).map_or(String::new(), |text| format!(" ({text})"));
             let repeats = self.repeats_of(alert).map_or(String::new(), |text| format!("{text}\n"));
-            section(format!(
-                "{} {place} record {}{finding}{listed}\n{repeats}{}",
-                alert.time,
-                alert.record,
-                self.line(alert)
-            ))
+            section(format!("{} {place}{finding}{listed}\n{repeats}{}", alert.time, self.line(alert)))
         };
         let ListedAlert { rule, rule_version, author, .. } = &self.alerts[0];
         let author = author.as_ref().map_or(String::new(), |author| format!(", by {}", inert(author, 300)));

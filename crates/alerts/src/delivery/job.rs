@@ -269,6 +269,7 @@ fn without_log_text(alert: &ListedAlert) -> ListedAlert {
 
 /// No message could hold the rest of a longer line, and a turn must fit in memory whatever its lines.
 fn without_bulk(mut alert: ListedAlert) -> ListedAlert {
+    alert.row.take_if(|row| alert.period.is_some() && row.to_string().len() > webhook::MAX_BODY_BYTES);
     alert.raw.truncate(alert.raw.floor_char_boundary(webhook::MAX_BODY_BYTES));
     alert.raw.shrink_to_fit();
     alert

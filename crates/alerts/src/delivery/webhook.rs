@@ -81,7 +81,9 @@ pub(super) fn message(alerts: &[ListedAlert], has_text: bool, context: &Context)
 }
 
 fn shortened(alert: &ListedAlert) -> Value {
-    let mut value = json!(alert);
+    // A scheduled rule's row may be as long as its text.
+    let mut value =
+        json!(ListedAlert { row: alert.row.clone().filter(|_| alert.period.is_none()), ..alert.clone() });
     value["raw"] = alert.raw[..alert.raw.floor_char_boundary(SHORTENED_TEXT_BYTES)].into();
     value["raw_truncated"] = (alert.raw.len() > SHORTENED_TEXT_BYTES).into();
     value

@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 use spoor_catalog::Snapshot;
 use spoor_lists::List;
 use spoor_model::Level;
-use spoor_model::names::{self, covers, rights_cover};
+use spoor_model::names::{self, covers};
 use spoor_rules::RuleSet;
 
-use crate::batch::SectionRef;
+use crate::batch::{SectionRef, overlaps};
 
 const ITEMS_MAX: usize = 100;
 const ITEM_BYTES_MAX: usize = 200;
@@ -99,7 +99,7 @@ impl Route {
         self.max_level.is_none_or(|max| label.level <= max)
             && topics.as_ref().map_or(is_news || (any_tag && any_source), |topics| {
                 (any_tag || self.tags.iter().any(|tag| topics.has_tag(tag)))
-                    && (any_source || topics.sources.iter().any(|source| rights_cover(&self.sources, source)))
+                    && (any_source || topics.sources.iter().any(|source| overlaps(&self.sources, source)))
             })
     }
 }

@@ -16,4 +16,5 @@ mod rate_limits;
 mod rejections;
 mod replay;
 mod routing;
+mod scheduling;
 mod triage;

@@ -13,6 +13,7 @@ pub mod node;
 pub mod query;
 pub mod restore;
 pub mod rule;
+mod rule_files;
 pub mod saved;
 mod scope;
 pub mod search;

@@ -3,10 +3,11 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use serde_json::json;
+use serde_json::{Value, json};
 use spoor_model::Timestamp;
 use spoor_search::Explanation;
 
+use super::rule_files::naming_rule;
 use super::scope::Scope;
 use crate::client::Client;
 use crate::output::{Format, bytes, cell, note, say, say_json, scan_cost, show_answer};
@@ -41,7 +42,11 @@ pub struct Shown {
 
 #[derive(clap::Args)]
 pub struct ExplainArgs {
-    query: String,
+    #[arg(required_unless_present = "rule")]
+    query: Option<String>,
+    /// In place of a query, a scheduled rule's file or ID. Also gives its cost a day
+    #[arg(long, conflicts_with_all = ["query", "Scope"])]
+    rule: Option<String>,
     #[command(flatten)]
     scope: Scope,
     #[arg(long)]
@@ -114,11 +119,25 @@ pub async fn context(args: ContextArgs, client: Client) -> Result<ExitCode> {
     show_answer(call.lines().await?, "", args.shown.output, args.shown.stats).await
 }
 
+fn daily_cost(daily: &Value) -> Option<String> {
+    let [periods, least, most] = ["periods", "least_dollars", "most_dollars"].map(|key| daily[key].as_f64());
+    let (periods, logs) = ((periods? * 100.0).round() / 100.0, bytes(daily["most_log_bytes"].as_u64()?));
+    Some(format!(
+        "\na day     {periods} periods, for ${:.2} to ${:.2}; at most {logs} of logs",
+        least?, most?
+    ))
+}
+
 pub async fn explain(args: ExplainArgs, client: Client) -> Result<()> {
-    let answer = client.post(&["explain"], &args.scope.apply(json!({ "query": args.query }))).json().await?;
+    let call = match args.rule {
+        Some(rule) => client.post(&["rule-costs"], &naming_rule(json!({}), rule)?),
+        None => client.post(&["explain"], &args.scope.apply(json!({ "query": args.query }))),
+    };
+    let answer = call.json().await?;
     if args.json {
         return Ok(say_json(&answer)?);
     }
+    let daily = daily_cost(&answer["daily"]).unwrap_or_default();
     let Explanation {
         query,
         index,
@@ -150,7 +169,7 @@ pub async fn explain(args: ExplainArgs, client: Client) -> Result<()> {
     };
     let hints: String = hints.iter().map(|hint| format!("\nhint      {hint}")).collect();
     Ok(say(&format!(
-        "query     {query}\nindex     {index}\nsources   {}\nsegments  {extent}\nreads     {reads}{hints}",
+        "query     {query}\nindex     {index}\nsources   {}\nsegments  {extent}\nreads     {reads}{daily}{hints}",
         sources.join(", "),
     ))?)
 }

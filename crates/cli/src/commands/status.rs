@@ -200,8 +200,8 @@ fn show(status: &Value) -> std::io::Result<()> {
     if let Some(count @ 1..) = status["rules_broken"].as_u64() {
         say(&format!("Saved rules that cannot run: {count}; `spoor rule list` says why."))?;
     }
-    for list in status["lists"].as_array().into_iter().flatten() {
-        list["warning"].as_str().map(say).transpose()?;
+    for item in each("scheduled_rules").chain(each("lists")) {
+        item["warning"].as_str().map(say).transpose()?;
     }
     if let Some(loss) = status["counting"]["last_loss"]["message"].as_str() {
         say(loss)?;

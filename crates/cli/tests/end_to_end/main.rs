@@ -30,6 +30,7 @@ mod rule_limits;
 mod rule_plans;
 mod rule_syncs;
 mod rule_trials;
+mod scheduled_rules;
 mod spellings;
 mod subsearches;
 mod summaries;

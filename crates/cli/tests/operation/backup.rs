@@ -1,6 +1,6 @@
 //! Follows docs/guides/backup-and-restore.md on real processes. The commands are taken from the page itself.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::{Output, Stdio};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use spoor_lab::harness::{Client, Cluster, Node, Setup, bucket, wait_for};
 use spoor_lab::store::{Args, Server};
 use spoor_loggen::{Pages, write_parquet};
+use spoor_model::Timestamp;
 use spoor_store::{Store, object_path};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -771,4 +772,41 @@ async fn a_resumed_restore_is_refused_if_it_keeps_fewer_tokens_than_it_began_wit
     let resume = "restore s3://backup-bucket --index s3://other-bucket --keep-token analyst";
     site.refusal(resume, "`leaver` works").await;
     site.run(&format!("{resume} --keep-token leaver")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scheduled_rule_goes_on_from_its_backup_under_the_same_ids() {
+    let mut site = Site::new(true).await;
+    site.land("app/a.json", event(1, "sudo")).await;
+    site.run("source add app s3://logs/app").await;
+    std::fs::write(site.path("rules.yml"), "id: each\nschedule: 1s\nwindow: 1s\nquery: x | count").unwrap();
+    site.run(&format!("rule add {}", site.path("rules.yml"))).await;
+    // Each period has one row. Gives their seconds and IDs, once they reach beyond those known and have no hole.
+    let beyond = async |site: &Site, known: &BTreeMap<i64, String>| {
+        let have_come = || async {
+            let mut all = BTreeMap::new();
+            for line in site.run("alerts -ojsonl").await.lines() {
+                let alert: Value = serde_json::from_str(line).unwrap();
+                let end: Timestamp = alert["time"].as_str().unwrap().parse().unwrap();
+                assert_eq!(
+                    all.insert(end.seconds(), alert["id"].to_string()),
+                    None,
+                    "{end} has two verdicts"
+                );
+            }
+            let ends = Vec::from_iter(all.keys());
+            let is_beyond =
+                ends.last().copied() > known.keys().last() && known.keys().all(|it| all.contains_key(it));
+            Ok((is_beyond && ends.windows(2).all(|pair| pair[0] + 1 == *pair[1])).then_some(all))
+        };
+        wait_for("the periods", PATIENCE, have_come).await.unwrap()
+    };
+    let first = beyond(&site, &BTreeMap::new()).await;
+    site.run(step("back up")).await;
+    let lost = beyond(&site, &beyond(&site, &first).await).await;
+    site.lose_the_index().await;
+    site.run(PLAIN_RESTORE).await;
+    site.start_restored().await;
+    let restored = beyond(&site, &lost).await;
+    assert!(lost.iter().all(|(end, id)| restored[end] == *id), "{lost:?} {restored:?}");
 }

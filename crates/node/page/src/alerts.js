@@ -336,7 +336,12 @@ function alertRow(alert, signal) {
       ["rule", h("a", { href: linkToCause(alert) }, alert.rule)],
       ["version", !alert.indicator && String(alert.rule_version)],
       ["indicator", alert.indicator],
-      ["listed as", alert.row && alert.row !== alert.indicator && text(alert.row)],
+      ["listed as", alert.indicator && alert.row && alert.row !== alert.indicator && text(alert.row)],
+      ["period", alert.period && `${time(alert.period.from)} to ${time(alert.period.to)}`],
+      ["searched", alert.period && alert.counted_sources.join(", ").replace("*", "every source")],
+      ...Object.entries((alert.period && alert.row) || {}).map(
+        ([name, value]) => /** @type {[string, string]} */ ([name, text(value)]),
+      ),
       [
         "stands for",
         alert.flood &&
@@ -365,7 +370,8 @@ function alertRow(alert, signal) {
       .flatMap(([name, value]) => [h("dt", {}, name), h("dd", {}, value)]);
     return [
       h("dl", {}, ...listed),
-      ...evidence(alert, null, alert.id),
+      // A row is of no one line.
+      ...(alert.period && !alert.file ? [h("pre", {}, alert.raw)] : evidence(alert, null, alert.id)),
       ...triagePanel(alert.id, (now) => withState(element, now), signal),
     ];
   });

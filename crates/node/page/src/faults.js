@@ -139,6 +139,12 @@ export function faults(status, goneFiles) {
       `Saved rules that cannot run: ${status.rules_broken}.`,
       "The list of rules says why. Mend each and save it again.",
     ],
+    ...(status.scheduled_rules ?? []).map((/** @type {any} */ { warning, not_judged }) => [
+      warning,
+      not_judged
+        ? "Mend the cause or the rule, and they are judged. To give them up, disable the rule and enable it again."
+        : "No period is skipped. Check the lag of its sources, or give it a longer `schedule`.",
+    ]),
     ...(status.lists ?? []).map(
       (/** @type {any} */ { warning }) => warning && [warning, "Check the job that runs `spoor list add`."],
     ),

@@ -81,6 +81,7 @@ export function rulesView(main, params, signal) {
         [
           feeding(rule),
           expiry(rule),
+          rule.progress?.warning && sentence("bad", rule.progress.warning),
           ...(rule.hints ?? []).map((/** @type {string} */ hint) => sentence("warn", hint)),
         ],
         String(rule.version),

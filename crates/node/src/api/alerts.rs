@@ -227,10 +227,11 @@ pub(super) fn shown_to(node: &Node, caller: &Caller, alert: ListedAlert) -> List
     ListedAlert { cursor, delivery, former_delivery, unrouted: false, ..alert }
 }
 
-/// A counting rule's value and times tell of every source that it counted.
+/// A counting rule's value and times tell of every source that it counted, and a scheduled rule's row of all that it searched.
 fn may_see(caller: &Caller, alert: &ListedAlert) -> bool {
     let are_unknown = alert.window.is_some() && alert.counted_sources.is_empty();
-    alert.counted_sources.iter().chain([&alert.source]).all(|source| caller.may_read(source))
+    let own = Some(&alert.source).filter(|_| alert.period.is_none());
+    alert.counted_sources.iter().chain(own).all(|source| caller.may_read(source))
         && !(are_unknown && caller.sources.is_some())
 }
 

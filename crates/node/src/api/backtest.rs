@@ -13,12 +13,13 @@ use spoor_alerts::RuleBook;
 use spoor_catalog::Snapshot;
 use spoor_model::{Source, SourceId, TimeRange, Timestamp};
 use spoor_query::Expr;
-use spoor_rules::{CountingBacktest, Rule, RuleKind, RuleSet, SearchedRow};
+use spoor_rules::{CountingBacktest, Rule, RuleKind, RuleSet, Schedule, SearchedRow};
 use spoor_search::{Cost, Event, GapReason, Reservation, SearchError, SearchRequest, Status, Summary};
 
 use super::body::{Params, Queued};
+use super::scheduled::OVER_SCAN_LIMIT;
 use super::search::Paging;
-use super::{Reply, Shared};
+use super::{Reply, Shared, scheduled};
 use crate::access::Caller;
 use crate::error::ApiError;
 use crate::finish::{Asked, Finisher};
@@ -28,8 +29,6 @@ use crate::searches::on_behalf_of;
 use crate::state::Node;
 
 const DOUBTS_MAX: usize = 10;
-const OVER_SCAN_LIMIT: &str = "together, the searches of this backtest would pass the scan limit. \
-    Narrow it, or raise the limit with `--max-scan` or `max_scan_bytes`";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -101,10 +100,16 @@ pub(super) async fn backtest(
     };
     let request = on_behalf_of(&caller, request)?;
     let finisher = Finisher::new(&node, &caller, Some(&names));
-    let is_counting = matches!(searches, Searches::Counting(_));
+    let is_plain = matches!(searches, Searches::Plain(_));
     let events = match searches {
         Searches::Counting(_) if test.pipeline.is_some() || test.cursor.is_some() => {
             return Err(ApiError::invalid("a counting rule's backtest takes no pipeline or cursor"));
+        }
+        Searches::Periods(_) if test.pipeline.is_some() || test.cursor.is_some() => {
+            return Err(ApiError::invalid("a scheduled rule's backtest takes no pipeline or cursor"));
+        }
+        Searches::Periods(schedule) => {
+            scheduled::backtest(node.clone(), *schedule, SearchRequest { limit: test.limit, ..request })
         }
         Searches::Counting(counting) => {
             let (sender, events) = mpsc::channel(1);
@@ -132,7 +137,7 @@ pub(super) async fn backtest(
         let _held_until_the_end = &memory;
         if let Event::Summary(summary) = &mut event {
             // Those of a search would speak of a query that the user did not write.
-            summary.hints.retain(|_| is_counting);
+            summary.hints.retain(|_| !is_plain);
             summary.hints.extend_from_slice(&doubts);
             if summary.lines == 0 {
                 summary.hints.extend_from_slice(&hints);
@@ -157,6 +162,7 @@ struct Plan {
 
 enum Searches {
     Counting(Box<CountingBacktest>),
+    Periods(Box<Schedule>),
     Plain(Vec<(SourceId, Expr)>),
 }
 
@@ -170,6 +176,11 @@ impl Plan {
         snapshot: &Snapshot,
         mut memory: Reservation,
     ) -> Reply<Self> {
+        if let Some(schedule) = chosen[0].schedule() {
+            let names = scheduled::sources_of(&chosen[0], snapshot, asked.as_deref())?;
+            let searches = Searches::Periods(schedule.clone().into());
+            return Ok(Self { names, doubts: Vec::new(), hints: chosen[0].hints(), searches, memory });
+        }
         let sources: Vec<Source> = match asked {
             Some(names) => BTreeSet::from_iter(names)
                 .iter()
@@ -241,9 +252,11 @@ fn choose(
         (None, outermost) if outermost.is_empty() => drafts.iter().collect(),
         (None, outermost) => outermost,
     };
-    if chosen.len() > 1 && chosen.iter().any(|rule| rule.kind() == RuleKind::Counting) {
+    let alone = chosen.iter().find(|rule| matches!(rule.kind(), RuleKind::Counting | RuleKind::Scheduled));
+    if let Some(rule) = alone.filter(|_| chosen.len() > 1) {
+        let kind = if rule.kind() == RuleKind::Counting { "counting" } else { "scheduled" };
         let ids: Vec<_> = chosen.iter().map(|rule| rule.info().id.as_str()).collect();
-        bail!("counting rules are backtested one at a time; give the `id` of one of {}", ids.join(", "));
+        bail!("{kind} rules are backtested one at a time; give the `id` of one of {}", ids.join(", "));
     }
     chosen.iter().flat_map(|rule| rules.bases_of(rule)).try_for_each(Rule::check_lists)?;
     let is_any_disabled = chosen.iter().any(|rule| !rule.is_enabled());
@@ -321,19 +334,7 @@ async fn feed(
     mut request: SearchRequest,
     out: &mut mpsc::Sender<Event>,
 ) -> Result<Summary, String> {
-    let mut total = Summary {
-        hints: Vec::new(),
-        guessed_times: 0,
-        files_to_reindex: 0,
-        warnings: Vec::new(),
-        status: Status::Complete,
-        lines: 0,
-        uncovered: Vec::new(),
-        cursor: None,
-        lag_seconds: None,
-        late_lag_seconds: None,
-        stats: Default::default(),
-    };
+    let mut total = Summary::of_nothing();
     // In a later snapshot, a log that has grown is another version, whose lines would count again.
     let _pin = node.catalog.pin_for(&mut request).await.map_err(|error| error.to_string())?;
     let scan_limit = request.max_scan_bytes.unwrap_or(node.searcher.scan_limit());

@@ -46,6 +46,9 @@ pub(super) async fn add(
         ));
     }
     let alert = with_id(&node, &caller, &id).await?;
+    if alert.period.is_some() {
+        return Err(ApiError::invalid("a scheduled rule takes no exception; add a `where` to its query"));
+    }
     let rules = node.alerts.rules().as_written(&*node.catalog.confirmed(&caller).await?).await?;
     let rule = rules.get(&alert.rule);
     if rule.is_none() && alert.indicator.is_none() {

@@ -5,7 +5,7 @@ use std::fmt::Write;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use spoor_alerts::AlertsStatus;
+use spoor_alerts::{AlertsStatus, ScheduleStatus};
 
 use super::lists::Listed;
 use super::status::{self, SourceHealth, Status};
@@ -67,6 +67,16 @@ fn cluster(page: &mut Page, status: &Status) {
     by_list("list_updated_timestamp_seconds", "When a file was last added to it", |list| {
         list.updated_at.seconds() as f64
     });
+    let mut by_rule = |name, help, value: fn(&ScheduleStatus) -> u64| {
+        page.family(
+            name,
+            help,
+            "rule",
+            status.scheduled_rules.iter().map(|it| (it.rule.as_str(), value(it) as f64)),
+        );
+    };
+    by_rule("scheduled_behind_seconds", "How long a rule's next period is overdue", |it| it.behind_seconds);
+    by_rule("scheduled_not_judged", "Periods whose search failed or was partial", |it| it.not_judged);
     let destinations = || status.alerting.iter().flat_map(|alerting| &alerting.destinations);
     page.family(
         "delivery_backlog",

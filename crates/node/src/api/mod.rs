@@ -21,6 +21,7 @@ mod queries;
 mod rule_syncs;
 mod rules;
 mod saved_searches;
+mod scheduled;
 mod search;
 mod sessions;
 mod source_sets;
@@ -80,6 +81,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/lists/{name}/entries", get(lists::entries))
         .route("/rule-plans", post(drafts::plan_rules))
         .route("/rule-tests", post(rules::test))
+        .route("/rule-costs", post(scheduled::explain))
         .route("/rule-noise", get(triage::noise))
         .route("/backtests", post(backtest::backtest))
         .route("/alerts", get(alerts::list))

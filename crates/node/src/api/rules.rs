@@ -22,7 +22,7 @@ use super::change::Change;
 use super::{Reply, Shared};
 use crate::access::{Caller, Role};
 use crate::error::ApiError;
-use crate::rule_trial::{load_drafts_to_try, with_drafts};
+use crate::rule_trial::{check_testable, load_drafts_to_try, with_drafts};
 use crate::searches::on_behalf_of;
 use crate::state::Node;
 use crate::{RuleTrial, rule_scope};
@@ -64,6 +64,11 @@ pub(super) async fn visible(node: &Node, caller: &Caller) -> Reply<Vec<spoor_ale
     let set = node.alerts.rules().as_written(&node.catalog.latest(caller)).await?;
     rules.retain(|rule| !rule_scope::is_hidden(&set, caller, &rule.info.id));
     rules.iter_mut().for_each(|rule| rule.fed_by.retain(|source| caller.may_read(source)));
+    for progress in node.alerts.schedules(|source| caller.may_read(source)).await? {
+        if let Ok(at) = rules.binary_search_by(|rule| rule.info.id.cmp(&progress.rule)) {
+            rules[at].progress = Some(progress);
+        }
+    }
     Ok(rules)
 }
 
@@ -175,6 +180,7 @@ pub(super) async fn test(State(node): Shared, caller: Caller, Queued(test, uploa
         drop(upload);
         let saved = rule_scope::under_drafts(saved, &caller);
         let drafts = load_drafts_to_try(&test.text, &saved, node.alerts.rules())?;
+        drafts.iter().try_for_each(check_testable)?;
         let rules = with_drafts(&saved, &drafts)?;
         // With their engines, and the sample as it is read.
         let bytes = 2 * rules.rules().iter().map(Rule::bytes).sum::<usize>() + 3 * test.sample.len();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
-use spoor_alerts::AlertsStatus;
+use spoor_alerts::{AlertsStatus, ScheduleStatus};
 use spoor_backup::LastBackup;
 use spoor_catalog::{Declined, SourceTotals};
 use spoor_indexer::SourceStatus;
@@ -72,6 +72,8 @@ pub(super) struct Status {
     /// Saved rules that cannot run. Left out if not known, and for a limited token.
     #[serde(skip_serializing_if = "Option::is_none")]
     rules_broken: Option<usize>,
+    /// Those that are far behind, or have periods that are not judged.
+    pub scheduled_rules: Vec<ScheduleStatus>,
     pub lists: Vec<Listed>,
     /// When the last whole backup was taken.
     pub backed_up_at: Option<Timestamp>,
@@ -171,8 +173,9 @@ pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
     // A task of its own, so that a long first load of the rules is not begun anew by each call.
     let (book, latest) = (node.alerts.rules().clone(), node.catalog.latest(caller));
     let broken = tokio::spawn(async move { book.broken(&latest).await.ok() });
-    let (broken, confirmed, alerting, silent, releases) = tokio::join!(
+    let (broken, schedules, confirmed, alerting, silent, releases) = tokio::join!(
         async { timeout(PATIENCE, broken).await.ok()?.ok()? },
+        async { timeout(PATIENCE, node.alerts.schedules(|source| caller.may_read(source))).await.ok()?.ok() },
         async { timeout(PATIENCE, node.catalog.confirmed(caller)).await.ok()?.ok() },
         timeout(PATIENCE, node.alerts.status()),
         node.catalog.silent_nodes(),
@@ -285,6 +288,7 @@ pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
             .or(alerting.as_ref().err().cloned()),
         rules_broken: broken.map(|ids| ids.len()).filter(|_| caller.sources.is_none()),
         alerting: alerting.ok().filter(|_| caller.sources.is_none()),
+        scheduled_rules: schedules.into_iter().flatten().filter(|it| it.warning.is_some()).collect(),
         lists: lists::describe_all(node, &snapshot, caller).unwrap_or_default(),
         backed_up_at: LastBackup::of(&snapshot).map(|backup| backup.taken_at),
         restoring: node.restoring.is_under_way(),

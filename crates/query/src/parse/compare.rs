@@ -6,7 +6,7 @@ use spoor_records::FieldPath;
 use super::columns::{Holds, Subject};
 use super::cursor::{Cursor, Word};
 use super::names::field_name;
-use super::{ParseError, Parsed, arithmetic, is_bare_field};
+use super::{ParseError, Parsed, arithmetic, is_bare_field, now};
 use crate::text::Number;
 use crate::{Comparison, Expr, Input, Relation, Test};
 
@@ -46,12 +46,19 @@ pub(super) fn with_field(
     }))
 }
 
-/// What `<`, `<=`, `>` or `>=` and this word ask of the field.
+/// What `<`, `<=`, `>` or `>=` and the next word ask of the field.
 pub(super) fn in_order(
+    cursor: &mut Cursor<'_>,
     (field, comparison): (&FieldPath, Comparison),
-    word: Word,
     subject: Subject<'_>,
 ) -> Parsed<Test> {
+    if matches!(subject.column(field.as_str()), Some(Holds::Times | Holds::NumbersOrTimes))
+        && subject.column("now").is_none()
+        && let Some(time) = now::in_comparison(cursor)?
+    {
+        return Ok(Test::Time(comparison, time));
+    }
+    let word = cursor.word(false)?;
     let (text, symbol) = (word.text(), comparison.symbol());
     if subject.column(field.as_str()) == Some(Holds::Times) && subject.column(&text).is_none() {
         return time(field, &word).map(|time| Test::Time(comparison, time));
@@ -63,7 +70,7 @@ pub(super) fn in_order(
         return Ok(Test::Time(comparison, time));
     }
     let fix = match subject {
-        _ if is_bare_field(&text) => format!("for another field write `{field} {symbol} field({text})`"),
+        _ if is_bare_field(&text) && (subject.column(&text).is_some() || !now::is_now(&text)) => format!("for another field write `{field} {symbol} field({text})`"),
         Subject::Rows(_) => "for a column of times, aggregate `@time`, as in `min(@time)`, or write `| eval t = time(f)`".to_owned(),
         _ => "to bound time use --from and --to, and for a time in a field `| eval t = time(f) | where t > ...`".to_owned(),
     };

@@ -1,5 +1,6 @@
 //! A place in the text of a query, and the small things that can be read there.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use spoor_records::FieldPath;
@@ -36,6 +37,8 @@ pub(super) struct Cursor<'a> {
     pub subsearches: Vec<(&'a str, Range<usize>)>,
     /// How many subsearches the text lies inside.
     pub nesting: usize,
+    /// Those read so far, if the text is a scheduled rule's.
+    pub nows: Option<BTreeMap<usize, (usize, i64)>>,
 }
 
 pub(super) struct Term {
@@ -85,6 +88,7 @@ impl<'a> Cursor<'a> {
             bindings: None,
             subsearches: Vec::new(),
             nesting: 0,
+            nows: None,
         }
     }
 

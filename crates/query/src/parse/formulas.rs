@@ -8,7 +8,7 @@ use super::arguments::{check_call, check_times, unknown_function};
 use super::columns::Columns;
 use super::cursor::Cursor;
 use super::names::{field_name, is_bare_field, is_field_char};
-use super::{MAX_NESTING, ParseError, Parsed, parse_duration, quote, regexes};
+use super::{MAX_NESTING, ParseError, Parsed, now, parse_duration, quote, regexes};
 use crate::compute::{Definition, Value};
 use crate::text::Number;
 use crate::{Formula, Input};
@@ -204,6 +204,11 @@ impl<'text> Reader<'_, 'text> {
         }
         let whole = self.run(is_field_char).trim_end_matches('-');
         let name = whole.split('-').next().unwrap_or_default();
+        if self.columns.holds(name).is_none()
+            && let Some(time) = now::in_formula(self.cursor, name)
+        {
+            return Ok(Formula::Time(time));
+        }
         if name != whole {
             return Err(ParseError::new(
                 start..start + whole.len(),

@@ -11,6 +11,7 @@ mod filter;
 mod formulas;
 mod habits;
 mod names;
+mod now;
 mod origin;
 mod outline;
 mod regexes;
@@ -30,6 +31,7 @@ use crate::{Bindings, Query};
 
 pub(crate) use self::ambiguity::has_star_at_an_end;
 pub(crate) use self::names::is_bare_field;
+pub use self::now::ScheduledQuery;
 pub use self::outline::{Outline, outline};
 
 pub const MAX_QUERY_BYTES: usize = 256 << 10;
@@ -84,9 +86,13 @@ fn read_subsearch<'a>(outer: &mut Cursor<'a>) -> Parsed<&'a str> {
         let message = format!("subsearches may nest {MAX_SUBSEARCH_NESTING} deep");
         return Err(ParseError::new(offset..offset + text.len(), message));
     }
-    let (query, end) = parse_from(Cursor { nesting, looked_ahead: outer.looked_ahead, ..Cursor::new(text) })
+    let (looked_ahead, nows) = (outer.looked_ahead, outer.nows.as_ref().map(|_| now::Nows::new()));
+    let (query, end) = parse_from(Cursor { nesting, looked_ahead, nows, ..Cursor::new(text) })
         .map_err(|it| ParseError { span: it.span.start + offset..it.span.end + offset, ..it })?;
     (outer.at, outer.looked_ahead) = (offset + end.at, end.looked_ahead);
+    if let (Some(all), Some(nows)) = (&mut outer.nows, end.nows) {
+        all.extend(nows.into_iter().map(|(from, (to, added))| (offset + from, (offset + to, added))));
+    }
     let inner = text[..end.at].trim_end();
     if query.pipeline.columns().len() != 1 {
         return Err(ParseError::new(offset..offset + inner.len(), "a subsearch must give one column")
@@ -125,7 +131,7 @@ pub fn parse_saved_rule(text: &str) -> Result<Query, ParseError> {
 fn refuse_subsearches(cursor: &Cursor<'_>) -> Parsed<()> {
     let Some((_, span)) = cursor.subsearches.first() else { return Ok(()) };
     Err(ParseError::new(span.clone(), "a rule cannot hold a subsearch")
-        .suggest("store its values with `spoor list add`, and write `f in list(NAME)`"))
+        .suggest("give the rule a `schedule` and a `window`, or store its values with `spoor list add`, and write `f in list(NAME)`"))
 }
 
 /// The first `field(...)` or `text(...)` of a valid query. Up to 0.3.0 each was a word and a group.

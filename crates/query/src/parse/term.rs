@@ -182,8 +182,7 @@ fn field_test(
             Ok(other_than(equal))
         }
         Operator::Compare(comparison) => {
-            let word = cursor.word(false)?;
-            Ok(Expr::field(field.clone(), compare::in_order((field, comparison), word, subject)?))
+            Ok(Expr::field(field.clone(), compare::in_order(cursor, (field, comparison), subject)?))
         }
     }
 }

@@ -143,6 +143,27 @@ pub struct Summary {
     pub warnings: Vec<String>,
 }
 
+impl Summary {
+    /// To which those of several searches are added.
+    pub fn of_nothing() -> Self {
+        let (uncovered, cursor, lag_seconds, late_lag_seconds, stats, hints, warnings) = Default::default();
+        let (status, lines, guessed_times, files_to_reindex) = (Status::Complete, 0, 0, 0);
+        Self {
+            status,
+            lines,
+            uncovered,
+            cursor,
+            lag_seconds,
+            late_lag_seconds,
+            stats,
+            hints,
+            guessed_times,
+            files_to_reindex,
+            warnings,
+        }
+    }
+}
+
 /// Includes the work of attempts that lost to a hedge or died, as far as they reported it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]

@@ -57,6 +57,9 @@ pub struct SearchRequest {
     /// For an answer that is kept: these sources are searched as if their retention had moved on to these times.
     #[serde(skip)]
     pub not_before: BTreeMap<SourceId, Timestamp>,
+    /// Nobody waits for it, so it takes the background lane however little it reads.
+    #[serde(skip)]
+    pub is_background: bool,
     #[serde(skip)]
     pub hold: Hold,
     /// Who asks. Overload is shared fairly between principals.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use spoor_model::{SegmentMeta, TimeRange};
 
 use super::question::{Question, Selection};
-use crate::{Cost, SearchError};
+use crate::{Cost, Explanation, SearchError};
 
 /// What one core scans in a second, for estimates: if text that a match must hold rules most lines out, and
 /// if every line has to be parsed.
@@ -18,6 +18,13 @@ const DOLLARS_PER_CORE_SECOND: f64 = 0.04 / 3600.0;
 const DOLLARS_PER_REQUEST: f64 = 0.40e-6;
 /// A scan's request for log bytes, which comes with one for their sidecars.
 const COMPRESSED_BYTES_PER_REQUEST: u64 = 1 << 20;
+
+impl Explanation {
+    /// If the index named no block. At most it costs what a scan does.
+    pub fn least_dollars(&self) -> f64 {
+        if self.must_scan { self.cost.dollars } else { self.lookups as f64 * DOLLARS_PER_REQUEST }
+    }
+}
 
 impl Selection {
     /// By its sources' totals, or by its segments unless those are secret.

@@ -201,7 +201,7 @@ impl Question {
             must_scan,
             uses_summaries,
             scan_limit: request.max_scan_bytes.unwrap_or(local.config.scan_limit_bytes),
-            lane: if is_bulk { Lane::Background } else { Lane::Quick },
+            lane: if is_bulk || request.is_background { Lane::Background } else { Lane::Quick },
             probe_weight: match query.pipeline {
                 Pipeline::FieldSummary { .. } if uses_summaries => WEIGHT_OF_ALL_SUMMARIES,
                 _ if has_many_lookups => probe_weight(lookups),

@@ -1,6 +1,5 @@
 //! `spoor rule`.
 
-mod files;
 mod lists;
 mod origin;
 mod samples;
@@ -15,11 +14,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use spoor_model::{Clock, SystemClock};
-use spoor_node::{RuleTrial, load_rules};
+use spoor_node::{RuleTrial, check_testable, load_rules};
 use spoor_rules::RuleSet;
 
-use self::files::{files_under, read_text, rule_files};
 use super::ListArgs;
+use super::rule_files::{files_under, naming_rule, read_text, rule_files};
 use super::scope::{Scope, parse_span};
 use super::search::Shown;
 use super::source::Settings;
@@ -96,13 +95,8 @@ pub async fn run(command: Command, client: Client) -> Result<ExitCode> {
             return test(&rule, &logs, source, &lists, &settings, &list);
         }
         Command::Backtest { rule, id, pipeline, scope, limit, cursor, shown } => {
-            let mut request =
-                scope.apply(json!({ "pipeline": pipeline, "limit": limit, "cursor": cursor, "id": id }));
-            if Path::new(&rule).is_file() {
-                request["text"] = read_text(rule.as_ref())?.into();
-            } else {
-                request["id"] = rule.into();
-            }
+            let request = json!({ "pipeline": pipeline, "limit": limit, "cursor": cursor, "id": id });
+            let request = naming_rule(scope.apply(request), rule)?;
             return show_answer(
                 client
                     .post(&["backtests"], &request)
@@ -246,6 +240,7 @@ fn note_hints(rule: &Value) {
     if let Some(time) = expires.filter(|&time| time <= jiff::Timestamp::now()) {
         note(&format!("{} has expired: it has no effect on lines from {time} on", cell(&rule["id"])));
     }
+    rule["progress"]["warning"].as_str().into_iter().for_each(note);
     for hint in rule["hints"].as_array().into_iter().flatten() {
         note(&format!("hint for {}: {}", cell(&rule["id"]), cell(hint)));
     }
@@ -291,7 +286,7 @@ fn test(
         }
     }
     ensure!(!rules.is_empty(), "every rule was refused");
-    let rules = lists::with_lists(rules, lists, logs.is_empty())?;
+    let mut rules = lists::with_lists(rules, lists, logs.is_empty())?;
     let settings = serde_json::from_value(settings.to_json()?)?;
     if logs.is_empty() {
         let set = RuleSet::compile(rules.clone());
@@ -304,6 +299,11 @@ fn test(
         }
         return Ok(if is_any_refused { EXIT_PARTIAL.into() } else { ExitCode::SUCCESS });
     }
+    let untestable = Vec::from_iter(rules.iter().filter_map(|rule| check_testable(rule).err()));
+    ensure!(untestable.len() < rules.len(), "{}", untestable[0]);
+    untestable.iter().for_each(|error| note(&format!("not tested: {error}")));
+    is_any_refused |= !untestable.is_empty();
+    rules.retain(|rule| rule.schedule().is_none());
     let mut trial = RuleTrial::new(rules, source, settings)?;
     let (mut printer, mut matches, mut printed) = (Printer::new(list.output), 0, Ok(()));
     let mut show = |found: Value| {

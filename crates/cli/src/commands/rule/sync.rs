@@ -7,10 +7,10 @@ use serde_json::json;
 use spoor_alerts::{RuleFile, SaveOutcome, SavedRule, SyncPlan};
 use spoor_rules::RuleSet;
 
-use super::files::{read_text, rule_files};
 use super::origin::origin_of;
 use super::{note_on_saved, note_side_effects, samples};
 use crate::client::Client;
+use crate::commands::rule_files::{read_text, rule_files};
 use crate::output::{note, say};
 
 #[derive(clap::Args)]

@@ -1,4 +1,4 @@
-//! Functions of times. There is no `now()`: a rule, its backtest and each page of a search must agree.
+//! Functions of times. None reads a clock: a rule, its backtest and each page of a search must agree.
 
 use jiff::ZonedDateTime;
 use jiff::fmt::strtime;

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, ensure};
+use serde_json::Value;
 use walkdir::WalkDir;
 
 pub fn rule_files(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
@@ -49,4 +50,14 @@ pub fn read_text(path: &Path) -> Result<String> {
     let (text, _, malformed) = encoding_rs::UTF_8.decode(&bytes);
     ensure!(!malformed, "it is neither UTF-8 nor UTF-16");
     Ok(text.into_owned())
+}
+
+/// The request with the text of this file, or else with this ID.
+pub fn naming_rule(mut request: Value, rule: String) -> Result<Value> {
+    if Path::new(&rule).is_file() {
+        request["text"] = read_text(rule.as_ref())?.into();
+    } else {
+        request["id"] = rule.into();
+    }
+    Ok(request)
 }

@@ -1,0 +1,8 @@
+//! What the catalog holds of each scheduled rule. The rule book starts and ends it, and `scheduling` moves it on.
+
+mod progress;
+mod status;
+
+pub(crate) use self::progress::{PREFIX, RuleProgress, register_of, registers_for};
+pub use self::status::ScheduleStatus;
+pub(crate) use self::status::statuses;

@@ -1,0 +1,285 @@
+//! Scheduled rules, over a stand-in for the searcher.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+use spoor_alerts::{
+    AlertFilter, DestinationKind, ListedAlert, NewDestination, PeriodAnswer, PeriodSearch, PeriodSearcher,
+    SaveOutcome, ScheduleStatus,
+};
+use spoor_model::{Clock, SourceId};
+
+use crate::fixture::{Cluster, Node, seconds};
+
+/// The test clock's start, which is a multiple of every schedule here.
+const START: i64 = 1_780_000_000;
+
+/// From a query, the second at which its period ends and the number of the search.
+type Rows = Box<dyn Fn(&str, i64, usize) -> Result<Vec<Value>, String> + Send>;
+
+struct Index {
+    lag: Mutex<Option<Duration>>,
+    rows: Mutex<Rows>,
+    searches: Mutex<usize>,
+}
+
+impl Index {
+    fn new(rows: impl Fn(&str, i64, usize) -> Result<Vec<Value>, String> + Send + 'static) -> Arc<Self> {
+        Arc::new(Self {
+            lag: Some(Duration::ZERO).into(),
+            rows: Mutex::new(Box::new(rows)),
+            searches: 0.into(),
+        })
+    }
+}
+
+impl PeriodSearcher for Index {
+    fn lag(&self, _: &BTreeSet<SourceId>) -> Option<Duration> {
+        *self.lag.lock()
+    }
+
+    fn answer(&self, search: PeriodSearch) -> BoxFuture<'_, Result<PeriodAnswer, String>> {
+        *self.searches.lock() += 1;
+        let rows = self.rows.lock()(&search.query, search.time.to.seconds() - START, *self.searches.lock());
+        async move {
+            seconds(0.2).await;
+            let mut answer = PeriodAnswer::default();
+            rows?.into_iter().for_each(|row| _ = answer.push(serde_json::from_value(row).unwrap(), None));
+            Ok(answer)
+        }
+        .boxed()
+    }
+}
+
+async fn start(cluster: &Cluster, address: &str, index: &Arc<Index>) -> Node {
+    let node = cluster.start(address).await;
+    node.alerts.start_scheduling(index.clone());
+    node
+}
+
+/// Its query is its ID.
+fn rule(id: &str, every: u32, more: &str) -> String {
+    format!("id: {id}\nschedule: {every}s\nwindow: 1m\ndelay: 1s\nquery: {id}\n{more}")
+}
+
+fn clock(cluster: &Cluster) -> i64 {
+    cluster.clock.now().seconds() - START
+}
+
+async fn wait_until(cluster: &Cluster, second: i64) {
+    seconds((second - clock(cluster)) as f64).await;
+}
+
+impl Node {
+    async fn alerts_of(&self, rule: &str) -> Vec<ListedAlert> {
+        self.list(AlertFilter { rule: Some(rule.into()), ..AlertFilter::default() }).await
+    }
+
+    /// The period of each alert, in order of time.
+    async fn periods_of(&self, rule: &str) -> Vec<i64> {
+        let alerts = self.alerts_of(rule).await;
+        let mut ends = Vec::from_iter(alerts.iter().map(|it| it.period.unwrap().to.seconds() - START));
+        ends.sort_unstable();
+        ends
+    }
+
+    async fn schedule_of(&self, rule: &str) -> ScheduleStatus {
+        self.alerts.schedules(|_| true).await.unwrap().into_iter().find(|it| it.rule == rule).unwrap()
+    }
+}
+
+/// No two searches give the same row, so a period that had two verdicts would show.
+#[tokio::test(start_paused = true)]
+async fn each_period_has_one_verdict_through_crashes_rivals_gaps_and_edits() {
+    for seed in 0..6 {
+        let (cluster, mut random) = (Cluster::new(seed), StdRng::seed_from_u64(seed));
+        let index = Index::new(|query, end, search| match (query, search % 7) {
+            (_, 0) => Err("a gap".into()),
+            ("rare", _) if end % 100 != 0 => Ok(Vec::new()),
+            _ => Ok(vec![json!({ "search": search })]),
+        });
+        let mut nodes = Vec::new();
+        for name in ["a", "b", "c"] {
+            nodes.push(start(&cluster, name, &index).await);
+        }
+        nodes[0].add_destination("hook", DestinationKind::Webhook).await;
+        wait_until(&cluster, 101).await;
+        nodes[0].add_rules([rule("often", 10, ""), rule("rare", 10, "")]).await;
+        for step in 0..25 {
+            let at = random.random_range(0..nodes.len());
+            match random.random_range(0..4) {
+                0 => {
+                    cluster.kill(&nodes[at]);
+                    seconds(random.random_range(0.0..20.0)).await;
+                    nodes[at] = start(&cluster, &format!("n{step}"), &index).await;
+                }
+                1 => {
+                    let rivals = Vec::from_iter(nodes.iter().map(|node| cluster.double(node)));
+                    rivals.iter().for_each(|rival| rival.start_scheduling(index.clone()));
+                    seconds(random.random_range(15.0..40.0)).await;
+                    rivals.iter().for_each(|rival| rival.abort());
+                }
+                2 => drop(
+                    nodes[at]
+                        .add_rules(["often", "rare"].map(|id| rule(id, 10, &format!("title: v{step}"))))
+                        .await,
+                ),
+                _ => {
+                    nodes.drain(..).for_each(|node| cluster.kill(&node));
+                    seconds(random.random_range(0.0..90.0)).await;
+                    for name in ["a", "b", "c"] {
+                        nodes.push(start(&cluster, &format!("{name}{step}"), &index).await);
+                    }
+                }
+            }
+            seconds(random.random_range(0.0..15.0)).await;
+        }
+        let last = clock(&cluster);
+        seconds(120.0).await;
+        for (id, step) in [("often", 10), ("rare", 100)] {
+            let mut judged = nodes[0].periods_of(id).await;
+            judged.retain(|end| *end <= last);
+            assert_eq!(
+                judged,
+                Vec::from_iter((100 + step..=last).step_by(step as usize)),
+                "{id}, seed {seed}"
+            );
+        }
+        let recorded = nodes[0].all_ids().await;
+        nodes[0].drained("hook").await;
+        assert!(recorded.is_subset(&cluster.receiver.ids("hook").into_iter().collect()));
+        nodes.iter().for_each(|node| cluster.kill(node));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_period_waits_for_the_lag_and_one_with_a_gap_is_owed_and_holds_up_no_other() {
+    let (cluster, index) = (Cluster::new(1), Index::new(|_, _, _| Ok(vec![json!({ "host": "a" })])));
+    let node = start(&cluster, "a", &index).await;
+    wait_until(&cluster, 101).await;
+    *index.lag.lock() = None;
+    node.add_rules([rule("silent", 100, "")]).await;
+    wait_until(&cluster, 390).await;
+    assert!(node.periods_of("silent").await.is_empty());
+    assert!(node.schedule_of("silent").await.warning.unwrap().contains("behind"));
+    *index.lag.lock() = Some(Duration::from_secs(150));
+    wait_until(&cluster, 450).await;
+    assert_eq!(node.periods_of("silent").await, [200]);
+
+    let with_gaps =
+        |ends: &'static [i64]| -> Rows {
+            Box::new(|_, end, _| {
+                if ends.contains(&end) { Err("logs: a file failed".into()) } else { Ok(vec![json!({})]) }
+            })
+        };
+    (*index.rows.lock(), *index.lag.lock()) = (with_gaps(&[300, 400, 500]), Some(Duration::ZERO));
+    wait_until(&cluster, 690).await;
+    assert_eq!(node.periods_of("silent").await, [200, 600]);
+    let status = node.schedule_of("silent").await;
+    assert!(status.not_judged == 3 && status.warning.unwrap().ends_with("logs: a file failed."));
+    *index.rows.lock() = with_gaps(&[300, 500]);
+    wait_until(&cluster, 1090).await;
+    assert_eq!(node.periods_of("silent").await, [200, 400, 600, 700, 800, 900, 1000]);
+    let before = *index.searches.lock();
+    wait_until(&cluster, 2090).await;
+    assert!(*index.searches.lock() - before <= 20, "trying again costs no more than the rule");
+
+    // Under another schedule too, each period that is owed is judged, and no time is passed over.
+    *index.rows.lock() = with_gaps(&[]);
+    node.add_rules([rule("silent", 1000, "")]).await;
+    wait_until(&cluster, 3020).await;
+    assert_eq!(node.periods_of("silent").await, Vec::from_iter((200..=2000).step_by(100).chain([3000])));
+    assert_eq!(node.schedule_of("silent").await.warning, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_periods_of_a_rule_that_is_disabled_or_removed_are_not_made_up() {
+    let (cluster, index) = (Cluster::new(2), Index::new(|_, _, _| Ok(vec![json!({})])));
+    let node = start(&cluster, "a", &index).await;
+    for (second, more) in [(150, ""), (250, "enabled: false"), (450, "")] {
+        wait_until(&cluster, second).await;
+        node.add_rules([rule("r", 100, more)]).await;
+    }
+    wait_until(&cluster, 550).await;
+    node.alerts.rules().remove(["r".to_owned()]).await.unwrap();
+    assert_eq!(node.catalog.latest().registers("scheduled-rules/").count(), 0);
+    wait_until(&cluster, 750).await;
+    node.add_rules([rule("r", 100, "")]).await;
+    wait_until(&cluster, 850).await;
+    assert_eq!(node.periods_of("r").await, [200, 500, 800]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_are_routed_and_grouped_and_those_beyond_the_limit_are_one_alert() {
+    let index = Index::new(|query, _, _| match query {
+        "many" => Ok(vec![json!({ "host": "a" }); 1_001]),
+        _ => Ok(vec![json!({ "host": "a", "n": 1 }), json!({ "host": "a", "n": 2 }), json!({ "host": "b" })]),
+    });
+    let cluster = Cluster::new(3);
+    let node = start(&cluster, "a", &index).await;
+    let sources = ["other".to_owned()].into();
+    let (url, kind) = (Some("https://hook.invalid/".to_owned()), Some(DestinationKind::Webhook));
+    let new = NewDestination { name: "hook".into(), url, kind, sources, ..Default::default() };
+    node.alerts.add_destination(new).await.unwrap();
+    wait_until(&cluster, 150).await;
+    let (grouped, both) = ("dedup: {by: [host], for: 1h}", "sources: [logs, other]");
+    node.add_rules([
+        rule("all", 100, grouped),
+        rule("both", 100, both),
+        rule("many", 100, "sources: [logs]"),
+    ])
+    .await;
+    node.add_rules([rule("lost", 100, "sources: [logs, lgos]")]).await;
+    wait_until(&cluster, 250).await;
+
+    let all = node.alerts_of("all").await;
+    assert_eq!((&all[1].row, &*all[1].source), (&Some(json!({ "host": "a", "n": 2 })), "*"));
+    assert!(all[0].group == all[1].group && all[0].group != all[2].group && all[2].group.is_some());
+    let many = node.alerts_of("many").await;
+    assert_eq!(BTreeSet::from_iter(many.iter().map(|it| &it.id)).len(), 1_001);
+    assert_eq!(Vec::from_iter(many.iter().filter(|it| it.more_rows).map(|it| &it.row)), [&None]);
+    let of_other = node.list(AlertFilter { sources: Some(vec!["other".into()]), ..Default::default() }).await;
+    assert_eq!(BTreeSet::from_iter(of_other.iter().map(|it| &*it.rule)), ["all", "both"].into());
+    node.drained("hook").await;
+    assert_eq!(
+        BTreeSet::from_iter(cluster.receiver.ids("hook")),
+        of_other.into_iter().map(|it| it.id).collect()
+    );
+    assert!(node.schedule_of("lost").await.warning.unwrap().contains("no source named `lgos`"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_thousand_rules_share_their_commits() {
+    let index =
+        Index::new(|query, end, _| Ok(Vec::from_iter((end == 400).then(|| json!({ "rule": query })))));
+    let cluster = Cluster::new(4);
+    let node = start(&cluster, "a", &index).await;
+    wait_until(&cluster, 101).await;
+    node.add_rules((0..1_000).map(|number| rule(&format!("r{number}"), 100, ""))).await;
+    let mut commits = BTreeMap::new();
+    for second in [290, 390, 490] {
+        let before = node.catalog.latest().seq();
+        wait_until(&cluster, second).await;
+        commits.insert(second, node.catalog.latest().seq() - before);
+    }
+    assert_eq!((node.all_ids().await.len(), *index.searches.lock()), (1_000, 3_000));
+    // The searches of one period take 25 s.
+    assert!(commits[&390] <= 4 && commits[&490] <= 30, "{commits:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scheduled_rule_needs_the_sixth_format() {
+    let mut cluster = Cluster::new(5);
+    cluster.catalog_config.latest_format = spoor_catalog::SIXTH - 1;
+    let saved = cluster.start("a").await.add_rules([rule("r", 100, "")]).await;
+    assert!(
+        matches!(&saved[0].outcome, SaveOutcome::Refused { reason, .. } if reason.contains("needs format 6"))
+    );
+}
