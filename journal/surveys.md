@@ -61,15 +61,25 @@ format 5: answers are the old release's and say so.
 
 At first the survey's files were the only ones read. A hunt for one of the six forms was then complete, and wrong for ever, which [a second reader](second-reading-of-the-upgrade.md) found.
 
-**So the target of fetching under 2% of the logs is missed: an upgrade from 0.4.0 fetches all of them.** It is met only for the time until no hunt can be partial.
+**So the target of fetching under 2% of the logs is missed: an upgrade from 0.4.0 fetches all of them, and many twice.** It is met only for the time until no hunt can be partial.
 
 | Option | Fetches | Verdict |
 |---|--:|---|
 | Only the marked files | 0% | Silent misses |
 | Those, and a warning until the operator indexes again | 0% | It landed for a while. A warning is no fix, and nearly every operator would have lived with it |
 | Excuse files by their source's format, or by a sample | Unknown | A guess. The ledger of 0.4.0 does not say which formats a file has, and a spaced hash can be in any |
-| Mark every file | 100% | Each hunt takes a second look for weeks, and large ones are partial |
-| **The marked files, and then all others with no second look** | 100% | Nothing is lost. `--skip-last-pass` is for those who cannot pay, and keeps the warning |
+| Mark every file | All | Each hunt takes a second look for weeks, and large ones are partial |
+| **The marked files, and then all others with no second look** | All | Nothing is lost. `--skip-last-pass` is for those who cannot pay, and keeps the warning |
+
+| From the real 0.4.0, three nodes, 1 GB in 125 files, no search running | Run 1 | Run 2 |
+|---|--:|--:|
+| Fetched until no hunt can be partial | 0% | 0% |
+| Fetched in all | 206% | 149% |
+| From the new format until then, s | 4.5 | 4.4 |
+| From then to the end, s | 44 | 17 |
+
+The total is over 100% because a file that differs is fetched once to compare it and once to index it. The machine's load was over 90 on 32 cores, and overdue leases went to a second node too,
+which is the likely cause of the first run's figure. Hunts at the peak have not been timed during the pass.
 
 Only exact rules excuse a file: it has today's reading, it has expired, or it is a duplicate with no blocks. One that is *kept* has had its turn, and answers name it. It brings the second look back for its source, as before.
 
