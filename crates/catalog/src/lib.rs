@@ -22,7 +22,7 @@ mod state;
 
 pub use archive::{Imported, export, import};
 pub use catalog::Catalog;
-pub use cluster::{DEPUTY_KNOWN_WITHIN, Declined, LinkLooks, Member, Pin};
+pub use cluster::{DEPUTY_KNOWN_WITHIN, Declined, LinkLooks, Member, Pin, signature_of};
 pub use config::Config;
 pub use error::CatalogError;
 pub use format::{FIFTH, Release, SIXTH, latest_format};

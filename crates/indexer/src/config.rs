@@ -34,6 +34,8 @@ pub struct Config {
     pub hunters: Arc<Hunters>,
     /// Commits what a job has indexed. A simulation watches and delays the commits here.
     pub publish: Publish,
+    /// Shown each segment before its upload, so that nobody need read it back.
+    pub written: Arc<dyn Fn(&spoor_segment::BuiltSegment) + Send + Sync>,
     /// The uncompressed size that blocks aim at.
     pub block_bytes: usize,
     /// A job cuts a segment whenever its unsorted index reaches this size, which bounds its memory.
@@ -101,6 +103,7 @@ impl Config {
             scheduler: Arc::new(SystemScheduler),
             hunters: Arc::default(),
             publish: Arc::new(|catalog, command| async move { catalog.commit(command).await }.boxed()),
+            written: Arc::new(|_| ()),
             block_bytes: ReadOptions::default().block_bytes,
             segment_memory_bytes: 96 << 20,
             fresh_batch_work: 64 << 20,

@@ -23,10 +23,16 @@ impl Clock for SystemClock {
     }
 }
 
+/// Sixteen bits of a segment's name, which hint at the node that wrote it, so that a hunt knows whom to ask for its filter.
+/// Nothing that must be right depends on them: older names have random bits there, and two nodes may sign alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Signature(pub u16);
+
 #[derive(Clone)]
 pub struct Environment {
     clock: Arc<dyn Clock>,
     random: Arc<Mutex<StdRng>>,
+    pub(crate) signature: Option<Signature>,
 }
 
 impl Environment {
@@ -35,11 +41,17 @@ impl Environment {
         Self {
             clock: Arc::new(SystemClock),
             random: Arc::new(Mutex::new(StdRng::from_rng(&mut rand::rng()))),
+            signature: None,
         }
     }
 
     pub fn seeded(seed: u64, clock: Arc<dyn Clock>) -> Self {
-        Self { clock, random: Arc::new(Mutex::new(StdRng::seed_from_u64(seed))) }
+        Self { clock, random: Arc::new(Mutex::new(StdRng::seed_from_u64(seed))), signature: None }
+    }
+
+    /// For the node that writes segments with it.
+    pub fn signing(self, signature: Signature) -> Self {
+        Self { signature: Some(signature), ..self }
     }
 
     pub fn now(&self) -> Timestamp {

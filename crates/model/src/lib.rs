@@ -14,7 +14,7 @@ mod trailing;
 mod version;
 
 pub use alert::{Alert, AlertBatchMeta, AlertId, Level, RuleInfo};
-pub use environment::{Clock, Environment, SystemClock};
+pub use environment::{Clock, Environment, Signature, SystemClock};
 pub use file::{BlockInfo, FIRST_ASIDE, FileId, FileRef, Reading};
 pub use object::{ObjectId, ObjectKind, Seq};
 pub use segment::{SegmentId, SegmentMeta};

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Environment;
+use crate::{Environment, Signature};
 
 /// The position of a commit in the catalog's one order.
 pub type Seq = u64;
@@ -40,9 +40,22 @@ pub struct ObjectId {
     pub random: u64,
 }
 
+/// Between the bits that pick a folder and those that number a segment's objects.
+const SIGNATURE_SHIFT: u32 = 40;
+
 impl ObjectId {
     pub fn new(environment: &Environment, born: Seq) -> Self {
         Self { born, random: environment.random() }
+    }
+
+    pub fn signed(environment: &Environment, born: Seq) -> Self {
+        let id = Self::new(environment, born);
+        let change = environment.signature.map_or(0, |it| it.0 ^ id.signature().0);
+        Self { born, random: id.random ^ u64::from(change) << SIGNATURE_SHIFT }
+    }
+
+    pub fn signature(self) -> Signature {
+        Signature((self.random >> SIGNATURE_SHIFT) as u16)
     }
 
     /// The key below the index area. S3 limits requests per prefix, so the random part picks the folder.

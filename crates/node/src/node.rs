@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -147,6 +147,12 @@ impl RunningNode {
         indexing.fresh_batch_work = (indexing.fresh_batch_work / config.scale_down as u64).max(2 << 20);
         indexing.polling_budget = config.polling_budget.unwrap_or(indexing.polling_budget);
         indexing.lists_uploads = true;
+        let node = started_node.clone();
+        indexing.written = Arc::new(move |segment| {
+            node.get()
+                .and_then(Weak::upgrade)
+                .inspect(|node: &Arc<Node>| node.searcher.note_written(segment));
+        });
         indexing.trial_command = Some(vec![config.program.clone().into(), "trial".into()]);
         indexing.breadcrumbs = Some(lasting_folder().join(format!("spoor-{me}.reading")));
         if let Some(area) = former_index(&catalog, &index_url) {

@@ -33,7 +33,7 @@ pub struct Config {
     pub merge_memory_bytes: usize,
     /// For the pages that the node reads itself. The default holds the block tables of about two terabytes of logs.
     pub index_cache_bytes: u64,
-    /// For filters of fresh segments, on each of the few nodes that keep them. A larger segment gets none.
+    /// For filters of fresh segments, on each node that keeps them. A larger segment gets none.
     pub filter_bytes: u64,
     /// Fewer fresh segments are as cheap to probe as to ask about.
     pub filtered_segments_min: usize,

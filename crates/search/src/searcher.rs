@@ -250,6 +250,11 @@ impl Searcher {
         self.local.peers.is_out(&self.local.catalog.me().address)
     }
 
+    /// This node is about to upload and commit the segment.
+    pub fn note_written(&self, segment: &spoor_segment::BuiltSegment) {
+        self.local.filters.iter().for_each(|filters| filters.keep(segment));
+    }
+
     pub fn metrics(&self) -> Metrics {
         let pool = &self.local.pool;
         Metrics {

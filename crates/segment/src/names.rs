@@ -12,7 +12,7 @@ pub struct Names {
 
 impl Names {
     pub fn fresh(environment: &Environment, born: Seq) -> Self {
-        Self { first: 0, reserved: 0, fresh: ObjectId::new(environment, born) }
+        Self { first: 0, reserved: 0, fresh: ObjectId::signed(environment, born) }
     }
 
     pub fn starting_with(self, first: u64, reserved: u64) -> Self {

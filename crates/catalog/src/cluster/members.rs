@@ -28,6 +28,10 @@ impl Member {
     }
 }
 
+pub fn signature_of(node: &NodeAddress) -> spoor_model::Signature {
+    spoor_model::Signature(xxhash_rust::xxh3::xxh3_64(node.as_bytes()) as u16)
+}
+
 pub fn is_large(members: &[Member]) -> bool {
     members.len() > RELAYS
 }

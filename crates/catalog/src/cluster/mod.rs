@@ -32,7 +32,7 @@ use spoor_net::Services;
 
 pub use deputy::DEPUTY_KNOWN_WITHIN;
 pub use failures::Declined;
-pub use members::Member;
+pub use members::{Member, signature_of};
 pub use node::Node;
 pub use original::runs_elsewhere;
 pub use pins::Pin;

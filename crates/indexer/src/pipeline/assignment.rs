@@ -82,7 +82,7 @@ impl Assignment {
             stripe: self.stripe,
             options: ReadOptions { block_bytes: node.config.block_bytes, ..Default::default() },
             segment_memory_bytes: node.config.segment_memory_bytes,
-            environment: node.environment.clone(),
+            environment: node.environment.clone().signing(spoor_catalog::signature_of(&node.config.me)),
             born: Box::new(move || catalog.latest().seq()),
             products,
             pool: pool.clone(),
@@ -140,6 +140,7 @@ pub(super) async fn upload(
     let upload = |mut product| async move {
         match &mut product {
             Product::Segment(segment) => {
+                (node.config.written)(segment);
                 let objects = segment.objects.drain(..);
                 try_join_all(objects.map(|(id, bytes)| put(id.key(ObjectKind::Segment), bytes))).await?;
             }

@@ -4,7 +4,7 @@
 //! waited for, as is one whose reads are late, while the next in rank is asked to stand in: the filters that it builds serve every hunt. A segment is
 //! probed only when no living keeper may yet rule it out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,7 +31,7 @@ type Call = Box<dyn Fn(&NodeAddress, FilterRequest) -> BoxStream<'static, Result
 
 pub struct Inquiry {
     keepers: Vec<NodeAddress>,
-    has_failed: [bool; KEEPERS],
+    has_failed: Vec<bool>,
     peers: Arc<Peers>,
     call: Call,
     sought: SoughtKeys,
@@ -46,6 +46,7 @@ pub struct Inquiry {
 struct Open {
     meta: Arc<SegmentMeta>,
     is_young: bool,
+    was_asked_about: bool,
     unasked: Vec<usize>,
     awaited: Vec<usize>,
     /// The awaited that have called it overdue.
@@ -65,14 +66,22 @@ impl Inquiry {
             let (is_young, unasked) = (added + YOUNG_COMMITS > seq, keepers.ranked(meta.id));
             (
                 meta.id,
-                Open { meta: meta.clone(), is_young, unasked, awaited: Vec::new(), overdue: Vec::new() },
+                Open {
+                    meta: meta.clone(),
+                    is_young,
+                    was_asked_about: false,
+                    unasked,
+                    awaited: Vec::new(),
+                    overdue: Vec::new(),
+                },
             )
         };
+        let addresses = keepers.addresses();
         let mut ticks = interval_at(Instant::now() + TICK, TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
-            keepers: keepers.addresses(),
-            has_failed: Default::default(),
+            has_failed: vec![false; addresses.len()],
+            keepers: addresses,
             peers,
             call,
             sought,
@@ -101,7 +110,9 @@ impl Inquiry {
                 },
                 _ = self.ticks.tick() => {
                     self.ticks_left = self.ticks_left.saturating_sub(1);
-                    self.keepers.iter().for_each(|node| self.peers.ping(node));
+                    let awaited = self.open.values().flat_map(|open| open.awaited.iter().copied());
+                    let watched = BTreeSet::from_iter(awaited.chain(0..self.keepers.len().min(KEEPERS)));
+                    watched.into_iter().for_each(|at| self.peers.ping(&self.keepers[at]));
                 }
             }
         }
@@ -110,11 +121,11 @@ impl Inquiry {
 
     /// Asks about each segment for which no fit keeper is awaited. Gives those for which none is left to ask or to wait for.
     fn ask(&mut self) -> Vec<SegmentId> {
-        let standing = |(node, has_failed)| match has_failed || self.ticks_left == 0 {
+        let standing = |(node, &has_failed)| match has_failed || self.ticks_left == 0 {
             true => Standing::Dead,
             false => self.peers.standing(node),
         };
-        let standings = Vec::from_iter(self.keepers.iter().zip(self.has_failed).map(standing));
+        let standings = Vec::from_iter(self.keepers.iter().zip(&self.has_failed).map(standing));
         let (mut requests, mut unfiltered) = (BTreeMap::<_, FilterRequest>::new(), Vec::new());
         for (&id, open) in &mut self.open {
             let standing = |it: &usize| match open.overdue.contains(it) {
@@ -128,7 +139,7 @@ impl Inquiry {
                     let request =
                         requests.entry(keeper).or_insert_with(|| FilterRequest::new(self.sought.clone()));
                     request.segments.push(id);
-                    let is_its_own = rank == 0 && open.unasked.len() == self.keepers.len();
+                    let is_its_own = !std::mem::replace(&mut open.was_asked_about, true) && rank == 0;
                     request.introduced.extend((open.is_young || !is_its_own).then(|| open.meta.clone()));
                     open.awaited.push(open.unasked.remove(rank));
                 }

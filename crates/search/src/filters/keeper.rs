@@ -5,12 +5,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::stream::{self, FuturesUnordered};
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{Catalog, Segment};
 use spoor_model::{Access, SegmentId, SegmentMeta};
-use spoor_segment::{FilterSize, KeyFilter, SoughtKeys};
+use spoor_segment::{BuiltSegment, FilterSize, KeyFilter, SoughtKeys};
 use spoor_store::{ReadCounters, Reader};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -61,6 +61,8 @@ pub struct Keeper {
     budget: u64,
     /// None while idle.
     stock: Mutex<Option<Stock<KeyFilter>>>,
+    /// Segments whose builds have started, and need no store.
+    written: Mutex<Vec<BuiltSegment>>,
     asked: Notify,
     built: watch::Sender<()>,
     reads: Arc<ReadCounters>,
@@ -69,8 +71,18 @@ pub struct Keeper {
 
 impl Keeper {
     pub fn new(budget: u64) -> Self {
-        let (stock, asked, built, reads, ruled_out) = Default::default();
-        Self { budget, stock, asked, built, reads, ruled_out }
+        let (stock, written, asked, built, reads, ruled_out) = Default::default();
+        Self { budget, stock, written, asked, built, reads, ruled_out }
+    }
+
+    pub fn keep(&self, BuiltSegment { meta, objects }: &BuiltSegment) {
+        if let Some(stock) = self.stock.lock().as_mut()
+            && size_of_filter(meta)
+                .is_some_and(|size| stock.start_written(meta.clone().into(), size, Instant::now()))
+        {
+            self.written.lock().push(BuiltSegment { meta: meta.clone(), objects: objects.clone() });
+            self.asked.notify_one();
+        }
     }
 
     /// What it knows at once, and then what the filters say that are as good as built, or that those are overdue.
@@ -163,10 +175,16 @@ impl Keeper {
             let idle_at = {
                 let mut stock = self.stock.lock();
                 stock.take_if(|stock| stock.asked_at().elapsed() >= IDLE_AFTER);
+                let written = std::mem::take(&mut *self.written.lock());
                 let Some(stock) = stock.as_mut() else { return };
                 stock.start_due(Instant::now());
                 for meta in stock.take_started() {
-                    building.push(async move { (meta.id, KeyFilter::build(reader.clone(), &meta).await) });
+                    let read = async move { (meta.id, KeyFilter::build(reader.clone(), &meta).await) };
+                    building.push(read.left_future());
+                }
+                for segment in written {
+                    building
+                        .push(async move { (segment.meta.id, KeyFilter::of(segment).await) }.right_future());
                 }
                 stock.asked_at() + IDLE_AFTER
             };
@@ -189,9 +207,10 @@ impl Keeper {
     }
 
     fn follow(&self, catalog: &Catalog, groups: &KnownGroups) {
-        let (keepers, groups) = (Keepers::among(&catalog.members()), groups.of(&catalog.latest()));
+        let groups = groups.of(&catalog.latest());
+        let keepers = Keepers::of(groups.loose().map(|it| it.meta.id), &catalog.members());
         let is_mine = |segment: &&Segment| {
-            gets_filter(segment, self.budget) && keepers.of(segment.meta.id) == Some(&catalog.me().address)
+            gets_filter(segment, self.budget) && keepers.first(segment.meta.id) == Some(&catalog.me().address)
         };
         let mine = Vec::from_iter(groups.loose().filter(is_mine).map(|it| &it.meta).take(FILTERS_MAX));
         if let Some(stock) = self.stock.lock().as_mut() {

@@ -1,8 +1,9 @@
-//! Rules out the segments that are too young for a router, by filters of their keys that a few nodes keep in memory.
+//! Rules out the segments that are too young for a router, by filters of their keys that nodes keep in memory.
 //!
 //! At a peak such segments are three in four of a hunt's lookups, and each lives for seconds. A node coordinates too few
 //! hunts in that time to repay a filter of its own, so each filter has one *keeper*, which every coordinator asks while
-//! it reads the routers. A segment is skipped only if a keeper says that it cannot match. See `journal/fresh-segments.md`.
+//! it reads the routers. That is the node that wrote the segment, which need not read it back, or else one of four.
+//! A segment is skipped only if a keeper says that it cannot match. See `journal/fresh-segments.md`.
 
 mod inquiry;
 mod keeper;
@@ -16,7 +17,7 @@ use futures::stream::BoxStream;
 use spoor_catalog::{Catalog, SIXTH, Segment};
 use spoor_model::Seq;
 use spoor_net::{NetError, NodeAddress, Services, Transport, call_stream, serve_stream};
-use spoor_segment::SoughtKeys;
+use spoor_segment::{BuiltSegment, SoughtKeys};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::inquiry::Inquiry;
@@ -75,8 +76,16 @@ impl Filters {
             true => keeper.clone().answer(request).map(Ok::<_, NetError>).boxed(),
             false => call_stream(&*transport, node, SERVICE, &request),
         };
-        let keepers = Keepers::among(&self.catalog.members());
+        let keepers = Keepers::of(segments.iter().map(|it| it.meta.id), &self.catalog.members());
         Inquiry::new(keepers, self.peers.clone(), Box::new(call), sought, segments, seq).verdicts()
+    }
+
+    /// Its filter is then ready by the time that it is committed.
+    pub fn keep(&self, written: &BuiltSegment) {
+        let id = written.meta.id;
+        if Keepers::of([id], &self.catalog.members()).first(id) == Some(&self.catalog.me().address) {
+            self.keeper.keep(written);
+        }
     }
 
     pub fn totals(&self) -> FilterTotals {

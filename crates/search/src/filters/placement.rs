@@ -1,15 +1,18 @@
 //! Which segments get a filter, and which node keeps it. Nodes that disagree for a moment only probe more.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
-use spoor_catalog::{Member, Segment};
-use spoor_model::SegmentId;
+use spoor_catalog::{Member, Segment, signature_of};
+use spoor_model::{SegmentId, Signature};
 use spoor_net::NodeAddress;
 use spoor_segment::Generation;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Each costs every hunt a call, in a cluster of any size.
 pub const KEEPERS: usize = 4;
+/// So does each node that has lately written a segment. In a larger cluster the others leave theirs to those four.
+const WRITERS_MAX: usize = 64;
 
 /// A filter takes about a sixth of its segment's size, so several of the largest fit in a keeper's `budget`.
 pub fn gets_filter(segment: &Segment, budget: u64) -> bool {
@@ -18,30 +21,47 @@ pub fn gets_filter(segment: &Segment, budget: u64) -> bool {
         && Generation::of(&segment.meta) != Generation::First
 }
 
-/// Each with the hash of its address.
-pub struct Keepers(Vec<(u64, NodeAddress)>);
+/// The first [`KEEPERS`] stand in for any other, and keep what no member has signed.
+pub struct Keepers(Vec<Keeper>);
+
+struct Keeper {
+    address: NodeAddress,
+    hash: u64,
+    signature: Signature,
+}
 
 impl Keepers {
-    pub fn among(members: &[Member]) -> Self {
+    /// Leaves out the writers of no `segments`.
+    pub fn of(segments: impl IntoIterator<Item = SegmentId>, members: &[Member]) -> Self {
+        let signatures = BTreeSet::from_iter(segments.into_iter().map(SegmentId::signature));
         let working = members.iter().filter(|member| member.cores > 0);
         let mut ranked = Vec::from_iter(working.map(|it| (xxh3_64(it.address.as_bytes()), &it.address)));
         ranked.sort_unstable();
-        Self(ranked.into_iter().take(KEEPERS).map(|(seed, address)| (seed, address.clone())).collect())
+        let keeper = |(place, (hash, address)): (usize, (u64, &NodeAddress))| {
+            let signature = signature_of(address);
+            (place < KEEPERS || signatures.contains(&signature)).then(|| Keeper {
+                address: address.clone(),
+                hash,
+                signature,
+            })
+        };
+        Self(ranked.into_iter().take(WRITERS_MAX).enumerate().filter_map(keeper).collect())
     }
 
     pub fn addresses(&self) -> Vec<NodeAddress> {
-        self.0.iter().map(|(_, address)| address.clone()).collect()
+        self.0.iter().map(|keeper| keeper.address.clone()).collect()
     }
 
     /// The places of the segment's keeper, and then of those that stand in for it. By rendezvous hashing, so that most
     /// filters stay where they are when a keeper is replaced.
     pub fn ranked(&self, segment: SegmentId) -> Vec<usize> {
-        let mut places = Vec::from_iter(0..self.0.len());
-        places.sort_by_key(|&at| Reverse(xxh3_64_with_seed(&segment.random.to_le_bytes(), self.0[at].0)));
-        places
+        let writer = self.0.iter().position(|keeper| keeper.signature == segment.signature());
+        let mut places = Vec::from_iter((0..self.0.len().min(KEEPERS)).filter(|&at| Some(at) != writer));
+        places.sort_by_key(|&at| Reverse(xxh3_64_with_seed(&segment.random.to_le_bytes(), self.0[at].hash)));
+        writer.into_iter().chain(places).collect()
     }
 
-    pub fn of(&self, segment: SegmentId) -> Option<&NodeAddress> {
-        self.ranked(segment).first().map(|&at| &self.0[at].1)
+    pub fn first(&self, segment: SegmentId) -> Option<&NodeAddress> {
+        self.ranked(segment).first().map(|&at| &self.0[at].address)
     }
 }

@@ -30,6 +30,8 @@ pub const QUICK_BUILD: Duration = Duration::from_millis(250);
 const SLOWEST_BUILD: Duration = Duration::from_millis(600);
 /// Hunts that began just before a merge still ask about its inputs.
 const LINGER: Duration = Duration::from_secs(1);
+/// A segment may never be committed. The filter of one that takes longer is built again.
+const UNCOMMITTED_MAX: Duration = Duration::from_secs(60);
 
 enum State<F> {
     Wanted,
@@ -169,6 +171,17 @@ impl<F> Stock<F> {
                 bytes += entry.size.memory_bytes;
             }
         }
+    }
+
+    /// One that this node is about to commit. It takes no read, so hunts need not pay. False if there is no room for it.
+    pub fn start_written(&mut self, meta: Arc<SegmentMeta>, size: FilterSize, now: Instant) -> bool {
+        let has_room = self.memory_bytes() + size.memory_bytes <= self.budget && self.builds < BUILDS_AT_ONCE;
+        if has_room {
+            let (state, expires) = (State::Building { since: now, moved: now }, Some(now + UNCOMMITTED_MAX));
+            self.entries.insert(meta.id, Entry { meta, size, state, expires });
+            self.builds += 1;
+        }
+        has_room
     }
 
     /// Each must be built, and then [finished](Self::finish).

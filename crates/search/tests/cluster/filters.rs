@@ -94,6 +94,51 @@ async fn silent_keepers_delay_only_the_hunt_that_finds_them_silent() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn writers_keep_the_filters_of_their_segments_and_read_none_back() {
+    let mut rig = Rig::with_own_reads(36).await;
+    // The leader of so many does no indexing.
+    rig.writers = Vec::from_iter(1..36);
+    publish(&mut rig, 0..100).await;
+    hunt_for_a_while(&rig).await;
+    let read = total(&rig, |it| it.store_requests);
+    for first in (100..300).step_by(20) {
+        publish(&mut rig, first..first + 20).await;
+        // A filter passes a few absent keys in a thousand.
+        assert!(absent_hunt(&rig).await <= 4);
+    }
+    assert_eq!(total(&rig, |it| it.store_requests), read);
+    assert!(rig.nodes[1..].iter().all(|node| node.searcher.metrics().filters.memory_bytes > 0));
+    for address in rig.entries.iter().step_by(301).map(|it| &it.address) {
+        rig.search(request(address)).await.assert_exact(&scan(&rig.entries, |it| it.address == *address));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keepers_stand_in_for_writers_that_are_late_paused_or_dead() {
+    let faults: [fn(&Rig, &str); 3] = [
+        |rig, node| rig.network.set_lag(node, Duration::from_millis(300)),
+        |rig, node| rig.network.isolate(node),
+        |rig, node| rig.network.leave(node),
+    ];
+    for fault in faults {
+        let mut rig = Rig::with_own_reads(12).await;
+        rig.writers = Vec::from_iter(0..12);
+        publish(&mut rig, 0..120).await;
+        hunt_for_a_while(&rig).await;
+        rig.nodes[1..5].iter().for_each(|node| fault(&rig, &node.address));
+        let mut requests = Vec::new();
+        for _ in 0..20 {
+            let began = Instant::now();
+            requests.push(absent_hunt(&rig).await);
+            assert!(began.elapsed() < Duration::from_millis(800), "{:?}", began.elapsed());
+            sleep(Duration::from_millis(50)).await;
+        }
+        // Forty segments have lost their keeper.
+        assert!(requests.iter().sum::<u64>() <= 80 && requests[10..] == [0; 10], "{requests:?}");
+    }
+}
+
 /// Fifty segments a second land beside a hundred, and from the `fault` on, twenty absent hunts a second come to a node that
 /// keeps no filter. Gives their requests in all, and the longest wait.
 async fn peak_with(fault: impl FnOnce(&Rig, &[usize])) -> (u64, f64) {
@@ -207,8 +252,9 @@ async fn a_segment_too_damaged_for_a_filter_is_probed_and_is_a_gap() {
 
 #[tokio::test(start_paused = true)]
 async fn every_kind_of_answer_is_the_same_through_merges_replacements_and_lost_keepers() {
-    for seed in 0..6 {
+    for seed in 0..9 {
         let (mut rig, mut random) = (Rig::with_own_reads(5).await, StdRng::seed_from_u64(seed));
+        rig.writers = Vec::from_iter(0..if seed < 6 { 0 } else { 5 });
         let mut files = 30;
         publish(&mut rig, 0..files).await;
         for _ in 0..20 {

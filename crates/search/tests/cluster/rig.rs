@@ -41,6 +41,8 @@ pub struct Rig {
     pub faulty: FaultyStore,
     pub mishaps: Arc<Mutex<Mishaps>>,
     pub entries: Vec<Entry>,
+    /// The nodes that write the next segments in turn. With none, no member has signed them.
+    pub writers: Vec<usize>,
     environment: Environment,
 }
 
@@ -255,7 +257,16 @@ impl Rig {
         while started.iter().any(|node| node.catalog.members().len() < nodes) {
             sleep(Duration::from_millis(100)).await;
         }
-        let rig = Self { nodes: started, network, bucket, faulty, mishaps, entries: Vec::new(), environment };
+        let rig = Self {
+            nodes: started,
+            network,
+            bucket,
+            faulty,
+            mishaps,
+            entries: Vec::new(),
+            writers: Vec::new(),
+            environment,
+        };
         for name in SOURCES.into_iter().chain([POISON]) {
             rig.add_source(name).await;
         }
@@ -342,7 +353,15 @@ impl Rig {
                 files.push(published);
             }
             let born = self.nodes[0].catalog.latest().seq();
-            let built = build_segment(vec![builder.take()], &self.environment, born).unwrap();
+            let writer = self.writers.first().map(|&it| &self.nodes[it]);
+            let environment = writer.iter().fold(self.environment.clone(), |it, writer| {
+                it.signing(spoor_catalog::signature_of(&writer.address))
+            });
+            let built = build_segment(vec![builder.take()], &environment, born).unwrap();
+            if let Some(writer) = writer {
+                writer.searcher.note_written(&built);
+                self.writers.rotate_left(1);
+            }
             for (id, bytes) in built.objects {
                 self.bucket.put(&index_path(id), bytes.into()).await.unwrap();
             }

@@ -2,9 +2,13 @@
 //!
 //! It is built from the segment's checksummed tables and lives only in memory, so it has no stored form to be damaged.
 
+use std::sync::Arc;
+
+use object_store::ObjectStoreExt;
+use object_store::memory::InMemory;
 use serde::{Deserialize, Serialize};
-use spoor_model::SegmentMeta;
-use spoor_store::Reader;
+use spoor_model::{ObjectKind, SegmentMeta};
+use spoor_store::{Reader, object_path};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::position::{Line, Position, Stretch, WIDE_TABLES, key_bytes, locate};
@@ -12,7 +16,7 @@ use super::route::Route;
 use crate::codec::entries::EntryReader;
 use crate::key::Key;
 use crate::table::{Layout, Tables};
-use crate::{Generation, Plan, SegmentError};
+use crate::{BuiltSegment, Generation, Plan, SegmentError};
 
 /// A key takes 5 bytes or more of its table, and so gets 13 bits or more. Sizing by bytes needs no pass to count them.
 const TABLE_BYTES_PER_FILTER_BYTE: u64 = 3;
@@ -89,6 +93,18 @@ impl KeyFilter {
             }
         }
         Ok(filter)
+    }
+
+    /// Of a segment that is still in its writer's memory.
+    pub async fn of(BuiltSegment { meta, objects }: BuiltSegment) -> Result<Self, SegmentError> {
+        let store = InMemory::new();
+        for (id, bytes) in objects {
+            store
+                .put(&object_path(&id.key(ObjectKind::Segment)), bytes.into())
+                .await
+                .expect("memory takes any object");
+        }
+        Self::build(Reader::new(Arc::new(store), Arc::default(), Arc::default()), &meta).await
     }
 
     /// False only if probing the segment would find no block.

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -249,14 +249,19 @@ impl World {
         let sender = Arc::new(Receiver { world: self.clone(), process: machine.process.clone() });
         let config = spoor_alerts::Config { sender, ..crate::crews::config(self.seed) };
         let alerts = Alerts::start(catalog.clone(), store.clone(), environment.clone(), config);
+        let started = Arc::new(OnceLock::<Searcher>::new());
+        let keeper = started.clone();
+        let written =
+            Arc::new(move |segment: &_| keeper.get().into_iter().for_each(|it| it.note_written(segment)));
         let (rules, config) = (
             alerts.rules().clone(),
-            spoor_indexer::Config { restoring, ..indexing::config(self, &machine.address, &store) },
+            spoor_indexer::Config { restoring, written, ..indexing::config(self, &machine.address, &store) },
         );
         let indexer =
             Indexer::start(catalog.clone(), rules, transport.clone(), &services, environment.clone(), config);
         let searcher =
             searching::start(self, catalog.clone(), transport, &services, Arc::new(machine.link.clone()));
+        started.get_or_init(|| searcher.clone());
         if self.has_list {
             alerts.start_hunting(searcher.clone(), crate::lists::hunt_limits());
         }
