@@ -20,6 +20,8 @@ use crate::{CatalogError, Snapshot, codec};
 
 /// Further callers share the next read, so a busy node's requests stay bounded.
 const CONFIRMATIONS_IN_FLIGHT: usize = 8;
+/// A larger head counts as several. Slow reads of it slow the commits, which makes it larger: see `journal/large-estate.md`.
+const HEAD_BYTES_PER_CONFIRMATION: usize = 32 << 10;
 /// Or those that hang since an outage would hold up all others after it.
 const CONFIRMATION_COUNTS_FOR: std::time::Duration = std::time::Duration::from_secs(1);
 const CHUNK_READS_IN_FLIGHT: usize = 64;
@@ -134,7 +136,9 @@ impl Replica {
 
     fn schedule_confirmation(self: Arc<Self>) -> Confirmation {
         let task = tokio::spawn(async move {
-            let permit = self.confirmations.acquire().await;
+            let bytes: usize = self.view().head.tail.iter().map(|group| group.sealed.len()).sum();
+            let count = bytes.div_ceil(HEAD_BYTES_PER_CONFIRMATION).clamp(1, CONFIRMATIONS_IN_FLIGHT);
+            let permit = self.confirmations.acquire_many(count as u32).await;
             self.unsent.lock().take();
             let asked = Instant::now();
             // One stale reply from a gateway must not cost the node its duties.
