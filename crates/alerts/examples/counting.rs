@@ -1,8 +1,8 @@
 //! Measures counting alone, in CPU seconds, as its state grows, and checks its alerts. Waiting takes no time.
 //!
-//! Usage: counting EMPTY_FOLDER MILLIONS_OF_MATCHES GROUPS WINDOW_SECONDS CONDITION MEMORY_MIB CORES
+//! Usage: counting MILLIONS_OF_MATCHES GROUPS WINDOW_SECONDS CONDITION MEMORY_MIB CORES
 //!
-//! The condition is `>= N` or `= N`. The folder is the store, and takes about 80 bytes a match.
+//! The condition is `>= N` or `= N`. The store is in memory, and takes about 80 bytes a match.
 //! Matches are 100,000 to a second of event time. A tenth are of a hundred busy groups, and the others of any group.
 
 use std::collections::HashSet;
@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
-use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -38,10 +37,12 @@ fn cpu_seconds() -> Result<f64> {
     Ok(stat.split(' ').skip(13).take(2).map(str::parse::<f64>).sum::<std::result::Result<f64, _>>()? / 100.0)
 }
 
-/// The number that follows a name in a file of `/proc/self`.
-fn figure(file: &str, name: &str) -> Result<u64> {
-    let text = std::fs::read_to_string(format!("/proc/self/{file}"))?;
-    Ok(text.split_whitespace().skip_while(|word| *word != name).nth(1).ok_or(name)?.parse()?)
+/// In megabytes: what the store has, and what the process holds beside that.
+async fn sizes(store: &Store) -> Result<[u64; 2]> {
+    let stored = store.list(None).try_fold(0, async |sum, object| Ok(sum + object.size)).await? / 1_000_000;
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let resident = status.split_whitespace().skip_while(|word| *word != "VmRSS:").nth(1).ok_or("no VmRSS")?;
+    Ok([stored, (resident.parse::<u64>()? * 1_024 / 1_000_000).saturating_sub(stored)])
 }
 
 /// The group of each line of a file.
@@ -114,14 +115,12 @@ fn batch(detector: &mut Detector, source: &Source, number: u64, groups: u64, obj
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn main() -> Result<()> {
-    let [_, folder, millions, groups, window, condition, memory, cores] =
-        &Vec::from_iter(std::env::args())[..]
+    let [_, millions, groups, window, condition, memory, cores] = &Vec::from_iter(std::env::args())[..]
     else {
-        return Err("usage: counting FOLDER MILLIONS GROUPS WINDOW_SECONDS CONDITION MEMORY_MIB CORES".into());
+        return Err("usage: counting MILLIONS GROUPS WINDOW_SECONDS CONDITION MEMORY_MIB CORES".into());
     };
     let (millions, groups): (u64, u64) = (millions.parse()?, groups.parse()?);
-    let metered =
-        FaultyStore::new(Arc::new(LocalFileSystem::new_with_prefix(folder)?), 0, Default::default());
+    let metered = FaultyStore::new(Arc::new(InMemory::new()), 0, Default::default());
     let (store, services): (Store, _) = (Arc::new(metered.clone()), Services::default());
     let (network, environment) = (Network::default(), Environment::system());
     let (transport, me) = (network.join("a", services.clone()), Member::new("a", cores.parse()?));
@@ -145,7 +144,7 @@ async fn main() -> Result<()> {
     let source = &snapshot.source_named("logs").ok_or("no source")?.source;
     let mut detector = Detector::new(&alerts.rules().for_snapshot(&snapshot).await?, source);
 
-    let (step, mut spent, mut traffic) = (millions.div_ceil(10), 0.0, [0; 3]);
+    let (step, mut spent, mut earlier_reads) = (millions.div_ceil(10), 0.0, 0);
     for million in 1..=millions {
         let mut batches = Vec::new();
         for number in (million - 1) * FILES_IN_A_MILLION..million * FILES_IN_A_MILLION {
@@ -161,26 +160,22 @@ async fn main() -> Result<()> {
         }
         tokio::time::sleep(Duration::from_secs(10)).await;
         spent += cpu_seconds()?;
+        collect(&store, &catalog).await?;
         if million % step == 0 {
             let rate = step as f64 * 1e6 / std::mem::take(&mut spent);
-            let totals =
-                [metered.reads(), figure("io", "rchar:")? / 1_000_000, figure("io", "wchar:")? / 1_000_000];
-            let [reads, read, written] = std::array::from_fn(|at| (totals[at] - traffic[at]) / step);
-            let (shards, held) =
-                (catalog.latest().registers("counting/").count(), figure("status", "VmRSS:")? / 1_000);
+            let reads = (metered.gets() - std::mem::replace(&mut earlier_reads, metered.gets())) / step;
+            let ([stored, held], shards) =
+                (sizes(&store).await?, catalog.latest().registers("counting/").count());
             println!(
-                "{million} million: {rate:.0} a CPU second; {reads} reads a million; {read} bytes read and {written} \
-                 written a match; {held} MB; {shards} shards"
+                "{million} million: {rate:.0} a CPU second, {reads} reads a million, {stored} MB stored, {held} MB held, \
+                 {shards} shards"
             );
-            traffic = totals;
         }
-        collect(&store, &catalog).await?;
     }
     let span = Duration::from_secs(window.parse()?);
     spent = -cpu_seconds()?;
     tokio::time::sleep(span + Duration::from_secs(180)).await;
-    let read = figure("io", "rchar:")? / 1_000_000 - traffic[1];
-    println!("closing the last windows took {:.0} CPU seconds, and read {read} MB", spent + cpu_seconds()?);
+    println!("closing the last windows took {:.0} CPU seconds", spent + cpu_seconds()?);
     let raised: Vec<_> = alerts.list(AlertFilter::default()).await?.try_collect().await?;
     let windows = raised.into_iter().filter_map(|alert| alert.window);
     let mut raised = Vec::from_iter(windows.map(|mut it| (it.group.remove(0).1, it.time.from)));
