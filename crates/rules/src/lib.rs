@@ -26,9 +26,9 @@ mod trial;
 mod yaml;
 
 pub use correlator::{
-    Appendix, Changes, Correlator, CountedAlert, Debt, Expired, Family, GRACE, HashRange, Horizon, Limits,
-    Line, LinePlace, Observed, OlderSearch, Passage, RecordedWindow, Recording, Recovery, ShardedRule,
-    SourceLag, SpilledPage, Unstored, Verdict, Window,
+    Appendix, Changes, Correlator, CountedAlert, DamagedPage, Debt, Expired, Family, GRACE, HashRange,
+    Horizon, Limits, Line, LinePlace, Observed, OlderSearch, PageRead, Passage, RecordedWindow, Recording,
+    Recovery, ShardedRule, SourceLag, Unstored, Verdict, Window,
 };
 pub use counting::{SomeReadings, Tally};
 pub use detector::{Detector, Match};

@@ -7,7 +7,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use spoor_catalog::Ledger;
 use spoor_model::{ObjectKind, Source, SourceId, Timestamp};
 use spoor_rules::{
-    Correlator, CountingBacktest, Horizon, LinePlace, Observed, OlderSearch, RuleSet, SearchedRow,
+    Correlator, CountingBacktest, Horizon, LinePlace, Observed, OlderSearch, PageRead, RuleSet, SearchedRow,
     TallyReader, Verdict,
 };
 use tokio::sync::SemaphorePermit;
@@ -21,7 +21,7 @@ use crate::batch::{BatchWriter, Entry, READ_AHEAD, RuleKey, Section, SectionRef}
 use crate::error::{AlertsError, Result};
 use crate::line_search::{LineSearch, Searched};
 use crate::stopwatch::Stopwatch;
-use crate::stored::{Backend, pack, unpack};
+use crate::stored::Backend;
 
 enum Pass {
     AsOf(Horizon),
@@ -149,7 +149,7 @@ impl Reading<'_> {
         loop {
             catalog.attend(duty, self.pass(horizon.cloned().map_or(Pass::Replay, Pass::AsOf))).await?;
             self.turn.take_if(|_| {
-                !self.windows.is_unfinished() || !self.memory.is_overdrawn(self.windows.bytes())
+                !self.windows.is_unfinished() || !self.memory.is_overdrawn(self.windows.booked_bytes())
             });
             if !self.windows.is_unfinished() {
                 return Ok(());
@@ -238,18 +238,28 @@ impl Reading<'_> {
     /// Brings back wanted pages, as many as may be held before they are judged.
     async fn restore(&mut self) -> Result<()> {
         let (backend, wanted) = (self.backend_for_pages, Vec::from_iter(self.windows.wanted_pages()));
-        let limits = self.memory.limits(self.windows.bytes());
+        let limits = self.memory.limits(self.windows.booked_bytes());
         let most = UNJUDGED_BYTES.min(self.largest_group.max(limits.memory).max(4 * limits.page));
-        let read = |object| async move { (object, backend.read(ObjectKind::Blob, object, None).await) };
-        let ahead = (UNJUDGED_BYTES / self.memory.shards() / limits.page.max(1)).clamp(1, READ_AHEAD);
-        let mut pages = stream::iter(wanted).map(read).buffered(ahead);
-        while let Some((object, bytes)) = backend.catalog.attend(self.duty, pages.next()).await {
-            let (mut windows, rules, bytes) = (std::mem::take(&mut self.windows), self.rules.clone(), bytes?);
-            self.windows = compute(move || {
-                windows.restore(&rules, object, unpack(&bytes)?);
-                Ok::<_, AlertsError>(windows)
-            })
-            .await??;
+        let size = |read: &PageRead| -> usize {
+            read.ranges()
+                .iter()
+                .map(|it| it.as_ref().map_or(limits.page, |it| (it.end - it.start) as usize))
+                .sum()
+        };
+        let largest = wanted.iter().map(size).fold(1, usize::max);
+        let ahead = (UNJUDGED_BYTES / self.memory.shards() / largest).clamp(1, READ_AHEAD);
+        let fetch = |read: PageRead| async move {
+            let parts =
+                read.ranges().into_iter().map(|range| backend.read(ObjectKind::Blob, read.object(), range));
+            future::try_join_all(parts).await.map(|parts| (read, parts))
+        };
+        let mut pages = stream::iter(wanted).map(fetch).buffered(ahead);
+        while let Some(page) = backend.catalog.attend(self.duty, pages.next()).await {
+            let (mut windows, rules, (read, parts)) =
+                (std::mem::take(&mut self.windows), self.rules.clone(), page?);
+            self.windows = compute(move || windows.restore(&rules, &read, &parts).map(|()| windows))
+                .await?
+                .map_err(|error| AlertsError::Damaged(error.to_string()))?;
             if self.windows.grown_bytes() >= most {
                 break;
             }
@@ -260,7 +270,7 @@ impl Reading<'_> {
 
     async fn pass(&mut self, pass: Pass) -> Result<()> {
         let (mut windows, rules) = (std::mem::take(&mut self.windows), self.rules.clone());
-        let (backend, limits) = (self.backend.clone(), self.memory.limits(self.windows.bytes()));
+        let (backend, limits) = (self.backend.clone(), self.memory.limits(self.windows.booked_bytes()));
         let horizon =
             if let Pass::AsOf(horizon) = &pass { horizon.clone() } else { Horizon::at(Timestamp::MIN) };
         let horizon = Horizon { largest_group: self.largest_group.max(limits.memory), ..horizon };
@@ -274,18 +284,17 @@ impl Reading<'_> {
             // By the end of time everything is old, and would be swept to the pages in every pass.
             let horizon = if horizon.at == Timestamp::MAX { Horizon::at(Timestamp::MIN) } else { horizon };
             let pages = windows.tidy(&rules, &horizon, limits, || backend.new_object());
-            (windows, verdicts, Vec::from_iter(pages.into_iter().map(|(object, page)| (object, pack(&page)))))
+            (windows, verdicts, pages)
         })
         .await?;
-        self.memory.note(self.windows.bytes());
+        self.memory.note(self.windows.booked_bytes());
         for verdict in verdicts {
             match self.batch.as_mut().filter(|_| verdict.is_silent()) {
                 Some(batch) => write_silent(self.ledger, verdict, batch),
                 None => self.verdicts.push(verdict),
             }
         }
-        let uploads =
-            pages.into_iter().map(|(id, bytes)| self.backend.upload(ObjectKind::Blob, id, bytes.into()));
+        let uploads = pages.into_iter().map(|(id, bytes)| self.backend.upload(ObjectKind::Blob, id, bytes));
         stream::iter(Vec::from_iter(uploads)).buffer_unordered(READ_AHEAD).try_collect().await
     }
 }

@@ -4,6 +4,7 @@ mod cases;
 mod debts;
 mod denied;
 mod edits;
+mod growth;
 mod history;
 mod model;
 mod moved;

@@ -27,6 +27,7 @@ mod lines;
 mod lookup;
 mod observing;
 mod older;
+mod page_index;
 mod pages;
 mod payments;
 mod pending;
@@ -67,7 +68,7 @@ pub use searching::OlderSearch;
 use serde::{Deserialize, Serialize};
 use sharding::Scope;
 pub use sharding::{Family, HashRange, ShardedRule};
-pub use spilled::SpilledPage;
+pub use spilled::{DamagedPage, PageRead};
 use spoor_model::Timestamp;
 use state::RuleState;
 use stored::Stored;
@@ -94,6 +95,9 @@ pub struct Correlator {
     /// By how many bytes the windows have grown since the last pass began.
     #[serde(skip)]
     grown: usize,
+    /// How much of the groups' memory the indexes of the pages have borrowed.
+    #[serde(skip)]
+    lent: usize,
     #[serde(skip)]
     is_unfinished: bool,
     /// The rules that keep their windows through the rebuild that is under way.
@@ -110,14 +114,19 @@ impl Correlator {
         self.rules.values().map(RuleState::bytes).sum()
     }
 
-    /// What has been added to that since the last pass began.
+    /// What they use of [`Limits::memory`], which includes what the indexes of their pages have borrowed.
+    pub fn booked_bytes(&self) -> usize {
+        self.bytes() + self.lent
+    }
+
+    /// What has been added to the windows since the last pass began.
     pub fn grown_bytes(&self) -> usize {
         self.grown
     }
 
     /// A pass adds only so much to the windows, so that the caller can weigh them before it asks for the next.
     pub fn is_unfinished(&self) -> bool {
-        self.is_unfinished || self.wanted_pages().next().is_some()
+        self.is_unfinished || self.rules.values().any(|state| state.wanted_pages().next().is_some())
     }
 
     /// When a window that waits to close (`count < 3`, an average) must be judged.

@@ -4,25 +4,27 @@
 //! time, so that live matches, which need only the last span, leave nearly all pages alone. Which groups a page has is
 //! only cached, so nothing in memory need grow with their number.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
+use foldhash::{HashMap, HashMapExt};
 use serde::{Deserialize, Serialize};
 use spoor_model::{ObjectId, TimeRange, Timestamp};
 
-use super::bounds::{Keys, Part, Sketch, Threshold, WHOLE};
+use super::bounds::{Part, Threshold, WHOLE};
 use super::group::Group;
-use super::ranges::{joined, overlaps};
+use super::page_index::{IndexedPage, PageIndex, TableUse};
+use super::ranges::overlaps;
 use super::retention::Expiry;
-use super::spilled::{Listed, Piece, SpilledPage};
+use super::spilled::{DamagedPage, Directory, Listed, PageName, PageRead, Piece, encode_page};
 use super::weight::group_bytes;
 use crate::counting::{Counting, key_hash};
 
 /// With more small pages than this, they are all taken back, to be written anew as few.
 const MOST_SMALL_PAGES: usize = 16;
-/// Asking a page for one group takes about as long as adding so many pieces to a sketch.
-const PIECES_PER_QUESTION: usize = 8;
-/// Finding one group in a page decodes about so many pieces.
+/// What is inflated to find one group, unless pages are tiny.
+const BLOCK_BYTES: usize = 4 << 10;
+/// Finding one group in a page that is not in blocks decodes about so many pieces.
 const PIECES_PER_SEARCH: usize = 8;
 
 /// Which of a group's pieces are wanted.
@@ -39,35 +41,33 @@ impl Sought {
     }
 }
 
-fn keys_of<'a>(rule: &Counting, pieces: impl Iterator<Item = &'a Piece>) -> Arc<Keys> {
-    let threshold = Threshold::of(rule);
+/// What the index keeps of it.
+fn entry_of(threshold: Threshold, Piece { hash, group, .. }: &Piece) -> (u64, Part) {
     // A sum's window that waits is ended by any later match, however far from its threshold that is.
-    let part = |group: &Group| if group.due.is_some() { WHOLE } else { threshold.part(group.events.iter()) };
-    Arc::new(Keys::new(pieces.map(|piece| (key_hash(&piece.key), part(&piece.group)))))
+    (*hash, if group.due.is_some() { WHOLE } else { threshold.part(group.events.iter()) })
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Pages {
-    /// By the end of their times.
-    all: BTreeMap<Name, Page>,
+    all: BTreeMap<PageName, Page>,
     /// By the hash of the group's key.
     #[serde(skip)]
     sought: HashMap<u64, Sought>,
+    /// The pages that may have a piece that is sought, each with the hashes of those groups if it is in the index.
     #[serde(skip)]
-    unstored: BTreeSet<Name>,
+    asked: BTreeMap<PageName, Vec<u64>>,
     #[serde(skip)]
-    sketch: Option<Sketch>,
-    /// Since the sketch was made: how often a page has had to be asked, and the pieces of those pages.
+    unstored: BTreeSet<PageName>,
     #[serde(skip)]
-    asked: (usize, usize),
+    index: PageIndex,
+    /// The pages that are not in the index, in order and each with the start of its times. None after a change.
+    #[serde(skip)]
+    unindexed: Option<Vec<(PageName, Timestamp)>>,
 }
-
-/// The end of a page's times, and its object.
-type Name = (Timestamp, ObjectId);
 
 /// None for a page that has gone.
 #[derive(Serialize, Deserialize)]
-pub struct PageChanges(Vec<(Name, Option<Page>)>);
+pub struct PageChanges(Vec<(PageName, Option<Page>)>);
 
 impl PageChanges {
     pub fn is_empty(&self) -> bool {
@@ -82,51 +82,51 @@ struct Page {
     taken: BTreeSet<u32>,
     /// Only nodes of format 4 read it.
     is_doubted: bool,
-    /// Of the pieces that it stood for when it was last read whole.
+    /// While it is in the index.
     #[serde(skip)]
-    keys: Option<Arc<Keys>>,
-    /// Since the sketch was made.
-    #[serde(skip)]
-    was_asked: bool,
-    /// What it still has of the groups for which it has been read, if its keys name them.
+    contents: Option<Contents>,
+    /// What it still has of the groups for which it has been read, unless the index rules them out.
     #[serde(skip)]
     listed: HashMap<u64, Vec<Listed>>,
-    /// It may have a piece that is sought.
-    #[serde(skip)]
-    is_sought: bool,
-    /// Of these groups, if its keys are cached.
-    #[serde(skip)]
-    sought_for: Vec<u64>,
     #[serde(skip)]
     chore: Option<Chore>,
 }
 
-impl Page {
-    /// What the sought pieces of a group take. None if only reading the page can tell.
-    fn bytes_of(&self, hash: u64, sought: &Sought) -> Option<usize> {
-        let own = match self.listed.get(&hash) {
-            Some(own) => &own[..],
-            None => self.keys.as_ref()?.part_of(hash).is_none().then_some(&[][..])?,
-        };
-        Some(own.iter().filter(|piece| sought.includes(piece)).map(|piece| piece.bytes).sum())
-    }
-
-    /// Those that it still stands for, with their positions.
-    fn pieces_of(&self, stored: &SpilledPage, hash: u64) -> Vec<(u32, Piece)> {
-        stored.find(hash).filter(|(position, _)| !self.taken.contains(position)).collect()
-    }
+#[derive(Clone, Debug)]
+struct Contents {
+    directory: Option<Directory>,
+    /// How many pieces it has of this shard's groups, and for how many of those it still stands.
+    own: usize,
+    left: usize,
 }
 
-/// `times` are sorted.
-fn of_times<'a>(
-    all: &'a mut BTreeMap<Name, Page>,
-    times: &[TimeRange],
-) -> impl Iterator<Item = (ObjectId, &'a mut Page)> {
-    let from = times.first().map_or(Timestamp::MAX, |first| first.from);
-    let later = all.iter_mut().rev().take_while(move |((to, _), _)| *to > from);
-    let within =
-        later.filter(|((to, _), page)| overlaps(times, TimeRange { from: page.summary.from, to: *to }));
-    within.map(|((_, object), page)| (*object, page))
+impl Page {
+    fn new(summary: Summary) -> Self {
+        let (taken, is_doubted, contents, listed, chore) = Default::default();
+        Self { summary, taken, is_doubted, contents, listed, chore }
+    }
+
+    fn as_stored(&self) -> Self {
+        Self { taken: self.taken.clone(), is_doubted: self.is_doubted, ..Self::new(self.summary) }
+    }
+
+    /// What the sought pieces of a group take. None if only reading the page can tell.
+    fn bytes_of(&self, hash: u64, sought: &Sought) -> Option<usize> {
+        Some(self.listed.get(&hash)?.iter().filter(|it| sought.includes(it)).map(|it| it.bytes).sum())
+    }
+
+    /// Whether so many groups are better found one by one than by reading it whole, which also brings its summary up to date.
+    fn is_searched_for(&self, groups: usize) -> bool {
+        let is_few = |Contents { directory, own, left }: &Contents| {
+            let share = if directory.is_some() { 2 } else { PIECES_PER_SEARCH };
+            groups < left / share && *left > own / 2
+        };
+        self.summary.withheld == 0 && self.contents.as_ref().is_some_and(is_few)
+    }
+
+    fn directory(&self) -> Option<&Directory> {
+        self.contents.as_ref()?.directory.as_ref()
+    }
 }
 
 /// Why a page is wanted when no group seeks it.
@@ -153,6 +153,11 @@ pub struct Summary {
 }
 
 impl Summary {
+    fn for_index(&self, name @ (to, _): PageName) -> IndexedPage {
+        let &Self { from, due, last_used, .. } = self;
+        IndexedPage { name, time: TimeRange { from, to }, waits: due.is_some(), last_used }
+    }
+
     fn of<'a>(pieces: impl Iterator<Item = &'a Piece>) -> Self {
         let mut all = Self {
             from: Timestamp::MAX,
@@ -163,7 +168,7 @@ impl Summary {
             oldest_batch: None,
             last_used: Timestamp::MIN,
         };
-        for Piece { key, time, group } in pieces {
+        for Piece { key, time, group, .. } in pieces {
             all.from = all.from.min(time.from);
             all.bytes += group_bytes(key, group);
             all.due = all.due.into_iter().chain(group.due).min();
@@ -199,36 +204,73 @@ impl Pages {
         self.all.values().map(|page| &page.summary)
     }
 
+    /// Without what is only cached.
+    pub fn as_stored(&self) -> Self {
+        Self {
+            all: self.all.iter().map(|(name, page)| (*name, page.as_stored())).collect(),
+            ..Self::default()
+        }
+    }
+
+    pub fn has(&self, page: PageName) -> bool {
+        self.all.contains_key(&page)
+    }
+
     /// Those that groups wait for come first, since those groups cannot leave memory meanwhile.
-    pub fn wanted(&self) -> impl Iterator<Item = ObjectId> {
-        let sought = self.all.iter().filter(|(_, page)| page.is_sought);
-        let chores = self.all.iter().filter(|(_, page)| !page.is_sought && page.chore.is_some());
-        sought.chain(chores).map(|((_, object), _)| *object)
+    pub fn wanted(&self) -> impl Iterator<Item = PageName> {
+        let chores =
+            self.all.iter().filter(|(name, it)| it.chore.is_some() && !self.asked.contains_key(name));
+        self.asked.keys().chain(chores.map(|(name, _)| name)).copied()
+    }
+
+    /// What [`Self::lend`] needs for a group, or with none what [`Self::take_back`] does.
+    pub fn read_of(&self, name: PageName, borrower: Option<&[String]>) -> PageRead {
+        let page = self.all.get(&name);
+        let few =
+            || self.asked.get(&name).filter(|it| page.is_some_and(|page| page.is_searched_for(it.len())));
+        match borrower.map(|key| vec![key_hash(key)]).or_else(|| few().cloned()) {
+            Some(hashes) => PageRead::of_groups(name, hashes, page.and_then(Page::directory)),
+            None => PageRead::of_all(name),
+        }
+    }
+
+    /// Those of these times, which are sorted.
+    fn unindexed(&mut self, times: &[TimeRange]) -> impl Iterator<Item = PageName> {
+        let all = self.all.iter().filter(|(_, page)| page.contents.is_none());
+        let all =
+            self.unindexed.get_or_insert_with(|| all.map(|(name, it)| (*name, it.summary.from)).collect());
+        let start = times.first().map_or(Timestamp::MAX, |first| first.from);
+        let later = all.iter().rev().take_while(move |((to, _), _)| *to > start);
+        later.filter(|&&((to, _), from)| overlaps(times, TimeRange { from, to })).map(|(name, _)| *name)
+    }
+
+    /// The pages that may have sought pieces of a group, each with what those take if that is known.
+    fn candidates(&mut self, hash: u64, sought: &Sought) -> Vec<(PageName, Option<usize>)> {
+        let mut names = Vec::from_iter(self.unindexed(&sought.times));
+        self.index.find(hash, &sought.times, |page, _| names.push(page));
+        names.sort_unstable();
+        names.dedup();
+        let sized = names.into_iter().rev().map(|name| (name, self.all[&name].bytes_of(hash, sought)));
+        sized.filter(|(_, bytes)| *bytes != Some(0)).collect()
     }
 
     /// `times` are sorted, and `room` is how much more the group may take.
-    pub fn seek(&mut self, key: &[String], times: &[TimeRange], mut room: usize) -> Presence {
+    pub fn seek(&mut self, key: &[String], times: &[TimeRange], room: usize) -> Presence {
         if self.all.is_empty() {
             return Presence::Whole;
         }
         let (hash, sought) = (key_hash(key), Sought { times: times.to_vec(), only_alerts: false });
-        let mut found = Vec::new();
-        for (_, page) in of_times(&mut self.all, times) {
-            let bytes = page.bytes_of(hash, &sought);
-            // Pieces of unknown size come until the group is full.
-            let Some(left) = room.checked_sub(bytes.unwrap_or(1)) else {
-                self.sought.remove(&hash);
-                return Presence::TooLarge;
-            };
-            room = left;
-            found.extend((bytes != Some(0)).then_some(page));
-        }
+        let found = self.candidates(hash, &sought);
         if found.is_empty() {
             return Presence::Whole;
         }
-        for page in found {
-            page.is_sought = true;
-            page.sought_for.extend(page.keys.is_some().then_some(hash));
+        // Pieces of unknown size come until the group is full.
+        if found.iter().map(|(_, bytes)| bytes.unwrap_or(1)).sum::<usize>() > room {
+            self.sought.remove(&hash);
+            return Presence::TooLarge;
+        }
+        for (name, _) in found {
+            self.asked.entry(name).or_default().extend(self.index.covers(name).then_some(hash));
         }
         self.sought.insert(hash, sought);
         Presence::Coming
@@ -239,59 +281,23 @@ impl Pages {
         if lacking == 0 || self.all.is_empty() {
             return lacking == 0;
         }
-        let (hash, mut most): (_, Part) = (key_hash(key), 0);
-        let sketched = self.sketch.as_ref().and_then(|sketch| sketch.part_of(hash, times));
-        if sketched.is_some_and(|most| most < lacking) {
-            return false;
-        }
-        let (questions, pieces) = &mut self.asked;
-        for (_, page) in of_times(&mut self.all, times) {
-            let Some(keys) = &page.keys else {
-                // If a full sketch is why pages must be read, a new one is cheap beside that.
-                *questions += sketched.and(self.sketch.as_ref()).map_or(0, |sketch| sketch.pieces);
-                return true;
-            };
-            most = most.saturating_add(keys.part_of(hash).unwrap_or(0));
-            *questions += 1;
-            *pieces += if std::mem::replace(&mut page.was_asked, true) { 0 } else { keys.len() };
-        }
-        // Once asking has cost as much as a new sketch would, whether the old one is too full or is of other times.
-        if *questions * PIECES_PER_QUESTION
-            > *pieces + self.sketch.as_ref().map_or(0, |it| it.pieces) + self.all.len()
-        {
-            self.sketch_those_asked();
-        }
-        most >= lacking
-    }
-
-    fn sketch_those_asked(&mut self) {
-        let (mut inside, mut outside) = (Vec::new(), Vec::new());
-        (self.sketch, self.asked) = Default::default();
-        for (&(to, _), page) in &mut self.all {
-            match (std::mem::take(&mut page.was_asked), page.keys.as_deref()) {
-                (true, Some(keys)) => inside.push(keys),
-                _ => outside.push(TimeRange { from: page.summary.from, to }),
-            }
-        }
-        self.sketch = Some(Sketch::new(&inside, joined(outside)));
+        let mut most: Part = 0;
+        self.index.find(key_hash(key), times, |_, part| most = most.saturating_add(part));
+        most >= lacking || self.unindexed(times).next().is_some()
     }
 
     /// They are parts of a threshold, so call it when that may have changed.
     pub fn forget_bounds(&mut self) {
-        self.sketch = None;
-        self.all.values_mut().for_each(|page| page.keys = None);
-    }
-
-    pub fn sketch_bytes(&self) -> usize {
-        self.sketch.as_ref().map_or(0, Sketch::bytes)
+        Vec::from_iter(self.tables()).into_iter().for_each(|table| self.evict(table));
     }
 
     pub fn take_changes(&mut self) -> PageChanges {
         let names = std::mem::take(&mut self.unstored).into_iter();
-        PageChanges(names.map(|name| (name, self.all.get(&name).cloned())).collect())
+        PageChanges(names.map(|name| (name, self.all.get(&name).map(Page::as_stored))).collect())
     }
 
     pub fn apply(&mut self, changes: PageChanges) {
+        self.unindexed = None;
         for (name, page) in changes.0 {
             self.all.remove(&name);
             self.all.extend(page.map(|page| (name, page)));
@@ -304,27 +310,24 @@ impl Pages {
         key: &[String],
         times: &[TimeRange],
         only_alerts: bool,
-    ) -> (Vec<ObjectId>, usize) {
-        let (hash, sought) = (key_hash(key), Sought { times: times.to_vec(), only_alerts });
-        let (mut objects, mut total) = (Vec::new(), 0);
-        for (object, page) in of_times(&mut self.all, times) {
-            let bytes = page.bytes_of(hash, &sought).unwrap_or(page.summary.bytes);
-            if bytes > 0 {
-                objects.push(object);
-                total += bytes;
-            }
-        }
-        (objects, total)
+    ) -> (Vec<PageName>, usize) {
+        let found = self.candidates(key_hash(key), &Sought { times: times.to_vec(), only_alerts });
+        let total = found.iter().map(|(name, bytes)| bytes.unwrap_or(self.all[name].summary.bytes)).sum();
+        (found.into_iter().map(|(name, _)| name).collect(), total)
     }
 
     /// Copies of a group's pieces, for which the page goes on standing.
-    pub fn lend(&mut self, object: ObjectId, stored: SpilledPage, key: &[String]) -> Vec<Group> {
-        let Some((_, page)) = self.all.iter_mut().find(|((_, it), _)| *it == object) else {
-            return Vec::new();
-        };
-        let own = page.pieces_of(&stored, key_hash(key));
+    pub fn lend(
+        &mut self,
+        read: &PageRead,
+        parts: &[Bytes],
+        key: &[String],
+    ) -> Result<Vec<Group>, DamagedPage> {
+        let Some(page) = self.all.get_mut(&read.name) else { return Ok(Vec::new()) };
+        let (mut own, _) = read.decode(parts)?;
+        own.retain(|(position, _)| !page.taken.contains(position));
         page.listed.insert(key_hash(key), own.iter().map(|(_, piece)| piece.listed()).collect());
-        own.into_iter().filter(|(_, it)| it.key == key).map(|(_, it)| it.group).collect()
+        Ok(own.into_iter().filter(|(_, it)| it.key == key).map(|(_, it)| it.group).collect())
     }
 
     fn chores_where(&mut self, is_hit: impl Fn(&Summary) -> bool) -> impl Iterator<Item = &mut Chore> {
@@ -355,13 +358,35 @@ impl Pages {
         }
     }
 
-    /// What is cached of each page: its last use, the size, and a way to drop it.
-    pub fn cached(&mut self) -> impl Iterator<Item = (Timestamp, usize, impl FnOnce())> {
-        self.all.values_mut().map(|page| {
-            let listed: usize = page.listed.values().map(|own| (own.len() + 2) * size_of::<Listed>()).sum();
-            let bytes = page.keys.as_deref().map_or(0, Keys::bytes) + listed;
-            (page.summary.last_used, bytes, || (page.keys, page.listed) = Default::default())
+    pub fn limit_tables(&mut self, bytes: usize) {
+        self.index.largest_table = bytes;
+    }
+
+    /// Those of the index. Each is weighed with the directories of its pages.
+    pub fn tables(&self) -> impl Iterator<Item = TableUse> {
+        self.index.uses().map(|(mut table, pages)| {
+            let directories = pages.filter_map(|name| self.all[&name].directory());
+            table.bytes += directories.map(Directory::bytes).sum::<usize>();
+            table
         })
+    }
+
+    pub fn evict(&mut self, table: TableUse) {
+        self.unindexed = None;
+        for name in self.index.evict(table.id) {
+            self.all.entry(name).and_modify(|page| page.contents = None);
+        }
+    }
+
+    /// Forgets the pieces that are listed if they take more than that. Gives what they take then.
+    pub fn trim_listed(&mut self, room: usize) -> usize {
+        let listed = self.all.values().flat_map(|page| page.listed.values());
+        let bytes = listed.map(|own| (own.len() + 2) * size_of::<Listed>()).sum();
+        if bytes <= room {
+            return bytes;
+        }
+        self.all.values_mut().for_each(|page| page.listed = HashMap::new());
+        0
     }
 
     pub fn write(
@@ -370,77 +395,56 @@ impl Pages {
         groups: Vec<(Vec<String>, Group)>,
         page_bytes: usize,
         mut new_object: impl FnMut() -> ObjectId,
-    ) -> Vec<(ObjectId, SpilledPage)> {
-        let mut pieces = Vec::new();
+    ) -> Vec<(ObjectId, Bytes)> {
+        let mut pieces = Vec::with_capacity(groups.len());
         for (key, group) in groups {
-            let cut = group.cut(rule, page_bytes / 4).into_iter();
-            pieces.extend(cut.map(|group| Piece { key: key.clone(), time: group.time(rule), group }));
+            let (hash, cut) = (key_hash(&key), group.cut(rule, page_bytes / 4));
+            let own = std::iter::repeat_n(key, cut.len()).zip(cut);
+            pieces.extend(own.map(|(key, group)| Piece { key, time: group.time(rule), group, hash }));
         }
-        pieces.sort_by_key(|piece| piece.time.to);
-        let (mut pages, mut room) = (Vec::<Vec<Piece>>::new(), 0);
-        for piece in pieces {
-            if room == 0 {
-                pages.push(Vec::new());
-                room = page_bytes.max(1);
-            }
-            room = room.saturating_sub(group_bytes(&piece.key, &piece.group));
-            pages.last_mut().expect("one was just begun").push(piece);
-        }
-        let add = |mut pieces: Vec<Piece>| {
-            let to = pieces.last().map_or(Timestamp::MIN, |piece| piece.time.to);
-            pieces.sort_by_cached_key(|piece| key_hash(&piece.key));
-            let keys = keys_of(rule, pieces.iter());
-            self.sketch.iter_mut().for_each(|sketch| sketch.add(&keys));
-            let page = Page {
-                summary: Summary::of(pieces.iter()),
-                taken: BTreeSet::new(),
-                is_doubted: false,
-                keys: Some(keys),
-                was_asked: false,
-                listed: HashMap::new(),
-                sought_for: Vec::new(),
-                is_sought: false,
-                chore: None,
+        pieces.sort_by_cached_key(|piece| piece.time.to);
+        let (mut rest, mut pages, threshold) = (&mut pieces[..], Vec::new(), Threshold::of(rule));
+        while !rest.is_empty() {
+            let mut room = page_bytes;
+            let is_last = |piece: &Piece| {
+                room = room.saturating_sub(group_bytes(&piece.key, &piece.group));
+                room == 0
             };
-            let object = new_object();
-            self.all.insert((to, object), page);
-            self.unstored.insert((to, object));
-            (object, SpilledPage::new(&pieces))
-        };
-        pages.into_iter().map(add).collect()
+            let length = rest.iter().position(is_last).map_or(rest.len(), |last| last + 1);
+            let own = rest.split_off_mut(..length).expect("it has so many");
+            let name @ (_, object) = (own[length - 1].time.to, new_object());
+            own.sort_by_cached_key(|piece| piece.hash);
+            let (bytes, directory) = encode_page(own, BLOCK_BYTES.min(page_bytes / 32));
+            let summary = Summary::of(own.iter());
+            self.index.add(summary.for_index(name), own.iter().map(|piece| entry_of(threshold, piece)));
+            let contents = Some(Contents { directory, own: length, left: length });
+            self.all.insert(name, Page { contents, ..Page::new(summary) });
+            self.unstored.insert(name);
+            pages.push((object, bytes));
+        }
+        pages
     }
 
     /// The pieces that were wanted. All, if few would be left, or pages would pile up that stand for next to nothing.
     pub fn take_back(
         &mut self,
         rule: &Counting,
-        object: ObjectId,
-        stored: SpilledPage,
+        read: &PageRead,
+        parts: &[Bytes],
         is_own: impl Fn(&[String]) -> bool,
-    ) -> Vec<(Vec<String>, Group)> {
-        let Some((&name, page)) = self.all.iter_mut().find(|((_, it), _)| *it == object) else {
-            return Vec::new();
-        };
-        let chore = if std::mem::take(&mut page.is_sought) { None } else { page.chore.take() };
-        let Chore { due_by, releases, takes_all } = chore.unwrap_or_default();
-        let hashes = BTreeSet::from_iter(std::mem::take(&mut page.sought_for));
-        let is_for_few = chore.is_none()
-            && page.summary.withheld == 0
-            && page.keys.as_ref().is_some_and(|keys| {
-                hashes.len() < keys.len() / PIECES_PER_SEARCH && page.taken.len() < keys.len() / 2
-            });
-        let (mut pieces, mut own) = (Vec::new(), 0);
-        if is_for_few {
-            pieces.extend(hashes.iter().flat_map(|hash| page.pieces_of(&stored, *hash)));
-        } else {
-            let all = stored.pieces().filter(|(_, piece)| is_own(&piece.key)).inspect(|_| own += 1);
-            pieces.extend(all.filter(|(position, _)| !page.taken.contains(position)));
-        }
-        let mut listed = HashMap::<_, Vec<_>>::from_iter(hashes.into_iter().map(|hash| (hash, Vec::new())));
-        let (mut taken, mut left) = (Vec::new(), Vec::new());
-        for (position, mut piece) in pieces {
-            let (hash, entry) = (key_hash(&piece.key), piece.listed());
-            let sought = self.sought.get(&hash);
+    ) -> Result<Vec<(Vec<String>, Group)>, DamagedPage> {
+        let (name, threshold) = (read.name, Threshold::of(rule));
+        let (mut pieces, directory) = read.decode(parts)?;
+        let Some(page) = self.all.get_mut(&name) else { return Ok(Vec::new()) };
+        let asked = self.asked.remove(&name);
+        let Chore { due_by, releases, takes_all } =
+            page.chore.take_if(|_| asked.is_none()).unwrap_or_default();
+        pieces.retain(|(_, piece)| is_own(&piece.key));
+        let own = pieces.len();
+        pieces.retain(|(position, _)| !page.taken.contains(position));
+        let mut listed = HashMap::<_, Vec<_>>::from_iter(asked.iter().flatten().map(|it| (*it, Vec::new())));
+        for (_, piece) in &mut pieces {
+            let (hash, entry, sought) = (piece.hash, piece.listed(), self.sought.get(&piece.hash));
             // So that it stays in memory until it has been judged.
             piece.group.changed = sought.is_some_and(|it| it.includes(&entry))
                 || piece.group.due.is_some_and(|due| Some(due) <= due_by)
@@ -448,23 +452,38 @@ impl Pages {
             if sought.is_some() || listed.contains_key(&hash) || page.listed.contains_key(&hash) {
                 listed.entry(hash).or_default().extend((!piece.group.changed).then_some(entry));
             }
-            if piece.group.changed { &mut taken } else { &mut left }.push((position, piece));
         }
         self.unstored.insert(name);
-        page.listed.extend(listed);
-        page.taken.extend(taken.iter().map(|(position, _)| position));
-        if !is_for_few {
-            if takes_all || (left.len() <= own / 2 && page.chore.is_none()) {
-                taken.append(&mut left);
-                self.all.remove(&name);
-            } else {
-                page.summary = Summary::of(left.iter().map(|(_, piece)| piece));
-                page.keys = Some(keys_of(rule, left.iter().map(|(_, piece)| piece)));
-            }
-        }
-        if !self.all.values().any(|page| page.is_sought) {
+        if self.asked.is_empty() {
             self.sought = HashMap::new();
         }
-        taken.into_iter().map(|(_, piece)| (piece.key, piece.group)).collect()
+        self.unindexed.take_if(|_| page.contents.is_none());
+        let (wanted, left): (Vec<_>, Vec<_>) =
+            pieces.iter().map(|(_, it)| it).partition(|it| it.group.changed);
+        if read.is_of_all() && (takes_all || (left.len() <= own / 2 && page.chore.is_none())) {
+            self.index.remove_page(name);
+            self.all.remove(&name);
+        } else {
+            let entry = |piece| entry_of(threshold, piece);
+            self.index.remove_pieces(name, wanted.iter().copied().map(entry));
+            if read.is_of_all() {
+                page.summary = Summary::of(left.iter().copied());
+                if page.contents.replace(Contents { directory, own, left: left.len() }).is_none() {
+                    self.index.add(page.summary.for_index(name), left.into_iter().map(entry));
+                }
+            } else if let Some(contents) = &mut page.contents {
+                contents.left -= wanted.len();
+            }
+            for (hash, own) in listed {
+                if self.index.rules_out(name, hash) {
+                    page.listed.remove(&hash);
+                } else {
+                    page.listed.insert(hash, own);
+                }
+            }
+            pieces.retain(|(_, piece)| piece.group.changed);
+            page.taken.extend(pieces.iter().map(|(position, _)| position));
+        }
+        Ok(pieces.into_iter().map(|(_, piece)| (piece.key, piece.group)).collect())
     }
 }

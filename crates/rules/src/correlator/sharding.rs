@@ -194,7 +194,7 @@ impl Correlator {
         [self.scope.range, _] = self.scope.range.halves();
         let half = |(id, state): (&String, &mut RuleState)| {
             let groups = state.groups.extract(|key, _| !self.scope.has(id, key)).into_iter().collect();
-            let (basis, pages) = (state.basis.clone(), state.pages.clone());
+            let (basis, pages) = (state.basis.clone(), state.pages.as_stored());
             let (unread, older) = (state.unread.clone(), state.older.clone());
             let spellings = state.spellings.clone();
             (id.clone(), RuleState { basis, groups, pages, unread, older, spellings, ..RuleState::default() })
@@ -213,6 +213,7 @@ impl Correlator {
             scope,
             recording,
             spared: self.spared.clone(),
+            lent: 0,
             ..*self
         }
     }

@@ -1,7 +1,7 @@
 //! The groups of one counting rule, and one pass over those that have something to be judged.
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{ObjectId, TimeRange, Timestamp};
+use spoor_model::{TimeRange, Timestamp};
 
 use super::basis::Basis;
 use super::bursts::Spellings;
@@ -14,6 +14,7 @@ use super::pages::Pages;
 use super::pending::Pending;
 use super::ranges::without;
 use super::retention::Expiry;
+use super::spilled::PageName;
 use super::weight::passed_on_bytes;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -107,7 +108,7 @@ impl RuleState {
             || self.unread.iter().any(|before| !without(*before, unread).is_empty())
     }
 
-    pub fn wanted_pages(&self) -> impl Iterator<Item = ObjectId> {
+    pub fn wanted_pages(&self) -> impl Iterator<Item = PageName> {
         let scanned = self.large.iter().flat_map(|large| large.wanted_pages()).copied();
         scanned.chain(self.pages.wanted().filter(|_| self.large.is_none()))
     }

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use spoor_model::{ObjectId, Timestamp};
 
 use super::Correlator;
@@ -13,7 +14,7 @@ use super::horizon::Horizon;
 use super::judging::input_delays;
 use super::lines::Lines;
 use super::retention::Expiry;
-use super::spilled::SpilledPage;
+use super::spilled::{DamagedPage, PageRead};
 use super::state::RuleState;
 use super::weight::{group_bytes, shares};
 use crate::RuleSet;
@@ -23,11 +24,13 @@ use crate::counting::Counting;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 /// How long past its rule's span a match stays in memory if there is room, and is kept whatever the retention.
 const IN_MEMORY: Duration = Duration::from_hours(24);
+/// One part in so many of the memory remembers the sizes and times of pieces that stay in their pages.
+const LISTED_SHARE: usize = 32;
 
 /// In bytes, as groups weigh in memory.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// For all rules. Half as much again caches which groups the pages have.
+    /// For all rules. The indexes of the pages have half as much again, and may borrow three quarters of it.
     pub memory: usize,
     pub page: usize,
 }
@@ -42,8 +45,9 @@ impl Correlator {
         horizon: &Horizon,
         limits: Limits,
         mut new_object: impl FnMut() -> ObjectId,
-    ) -> Vec<(ObjectId, SpilledPage)> {
+    ) -> Vec<(ObjectId, Bytes)> {
         let mut pages = Vec::new();
+        self.rules.values_mut().for_each(|state| state.pages.limit_tables(limits.memory / 8));
         let is_scanning = self.rules.values().any(|state| state.large.is_some());
         if !is_scanning && self.next_sweep().is_some_and(|due| due <= horizon.at) {
             pages = self.sweep(rules, horizon, limits, &mut new_object);
@@ -53,10 +57,12 @@ impl Correlator {
             let pieces = std::mem::take(&mut state.rewritten);
             pages.extend(state.pages.write(rule, pieces, limits.page, &mut new_object));
         }
+        self.lend_to_indexes(limits);
+        let room = limits.memory - self.lent;
         let weights = Vec::from_iter(self.rules.iter_mut().map(|(id, state)| (state.bytes(), (id, state))));
-        if weights.iter().map(|(bytes, _)| bytes).sum::<usize>() > limits.memory {
+        if weights.iter().map(|(bytes, _)| bytes).sum::<usize>() > room {
             // With room to spare, or every later round would have to do this again.
-            for (bytes, share, (id, state)) in shares(weights, limits.memory - limits.memory / 8) {
+            for (bytes, share, (id, state)) in shares(weights, room - room / 8) {
                 let Some((_, rule)) = rules.counting(id) else { continue };
                 let leaving = state.take_idle(rule, bytes - share, limits);
                 pages.extend(state.pages.write(rule, leaving, limits.page, &mut new_object));
@@ -64,7 +70,7 @@ impl Correlator {
         }
         // Until then, they are how a group knows that it has been given all its pieces.
         if !self.is_unfinished() {
-            self.trim_caches(limits.memory / 2);
+            self.trim_caches(limits);
         }
         pages
     }
@@ -75,7 +81,7 @@ impl Correlator {
         horizon: &Horizon,
         limits: Limits,
         mut new_object: impl FnMut() -> ObjectId,
-    ) -> Vec<(ObjectId, SpilledPage)> {
+    ) -> Vec<(ObjectId, Bytes)> {
         let awaited_below = self.awaited_below(rules);
         let (input_delay, mut pages) = (input_delays(rules), Vec::new());
         for (rule, counting, _) in rules.counting_in_order() {
@@ -106,15 +112,29 @@ impl Correlator {
         pages
     }
 
-    fn trim_caches(&mut self, room: usize) {
-        let sketches: usize = self.rules.values().map(|state| state.pages.sketch_bytes()).sum();
-        let mut room = room.saturating_sub(sketches);
-        let mut cached = Vec::from_iter(self.rules.values_mut().flat_map(|state| state.pages.cached()));
-        cached.sort_by_key(|(last_used, ..)| std::cmp::Reverse(*last_used));
-        for (_, bytes, evict) in cached {
-            match room.checked_sub(bytes) {
+    /// A group takes seventy times the room of its entry, and without a hot table every round reads all its pages.
+    fn lend_to_indexes(&mut self, limits: Limits) {
+        let hot = self.rules.values().flat_map(|state| state.pages.tables()).filter(|table| table.is_hot);
+        let needed = hot.map(|table| table.bytes).sum::<usize>() + limits.memory / LISTED_SHARE;
+        self.lent = needed.saturating_sub(limits.memory / 2).min(limits.memory - limits.memory / 4);
+    }
+
+    fn trim_caches(&mut self, limits: Limits) {
+        // The pages that were just written may have begun a table.
+        self.lend_to_indexes(limits);
+        let mut for_listed = limits.memory / LISTED_SHARE;
+        let mut room = limits.memory / 2 + self.lent - for_listed;
+        let mut all = Vec::from_iter(self.rules.values_mut().map(|state| &mut state.pages));
+        let mut tables = Vec::new();
+        for (rule, pages) in all.iter_mut().enumerate() {
+            for_listed -= pages.trim_listed(for_listed);
+            tables.extend(pages.tables().map(|table| (table, rule)));
+        }
+        tables.sort_unstable();
+        for (table, rule) in tables.into_iter().rev() {
+            match room.checked_sub(table.bytes) {
                 Some(left) => room = left,
-                None => evict(),
+                None => all[rule].evict(table),
             }
         }
     }
@@ -130,15 +150,20 @@ impl Correlator {
         self.rules.values().flat_map(|state| state.pages.objects())
     }
 
-    /// Give some to `restore`, from the first on, before the next pass.
-    pub fn wanted_pages(&self) -> impl Iterator<Item = ObjectId> {
-        self.rules.values().flat_map(RuleState::wanted_pages)
+    /// Read some and give them to `restore`, from the first on, before the next pass.
+    pub fn wanted_pages(&self) -> impl Iterator<Item = PageRead> {
+        self.rules.values().flat_map(|state| {
+            let borrower = state.large.as_ref().filter(|it| !it.rewrites()).map(|it| &it.key[..]);
+            state.wanted_pages().map(move |page| state.pages.read_of(page, borrower))
+        })
     }
 
-    pub fn restore(&mut self, rules: &RuleSet, object: ObjectId, page: SpilledPage) {
-        let owner = self.rules.iter_mut().find(|(_, state)| state.pages.objects().any(|it| it == object));
-        let Some((id, state)) = owner else { return };
-        let Some((_, rule)) = rules.counting(id) else { return };
+    /// `parts` has the bytes of each of its ranges.
+    pub fn restore(&mut self, rules: &RuleSet, read: &PageRead, parts: &[Bytes]) -> Result<(), DamagedPage> {
+        let name @ (_, object) = read.name;
+        let owner = self.rules.iter_mut().find(|(_, state)| state.pages.has(name));
+        let Some((id, state)) = owner else { return Ok(()) };
+        let Some((_, rule)) = rules.counting(id) else { return Ok(()) };
         let input_spans = &rules.get(id).map(|it| rules.input_spans(it)).unwrap_or_default();
         let lines = Lines {
             rule,
@@ -147,13 +172,13 @@ impl Correlator {
             refiltered: state.basis.refiltered(rules, id),
         };
         if let Some(large) = &mut state.large {
-            large.note_read(object);
+            large.note_read(name);
             if !large.rewrites() {
-                state.pages.lend(object, page, &large.key).iter().for_each(|it| large.look_at(lines, it));
-                return;
+                state.pages.lend(read, parts, &large.key)?.iter().for_each(|it| large.look_at(lines, it));
+                return Ok(());
             }
         }
-        let pieces = state.pages.take_back(rule, object, page, |key| self.scope.has(id, key));
+        let pieces = state.pages.take_back(rule, read, parts, |key| self.scope.has(id, key))?;
         for (key, mut piece) in state.brought_up_to_date(rule, object, pieces) {
             if let Some(expiry) = state.expiry {
                 state.basis.expired.add(rule.values_in(&key), expiry.apply(&mut piece, rule));
@@ -180,6 +205,7 @@ impl Correlator {
             }
             state.groups.join(key, piece);
         }
+        Ok(())
     }
 }
 

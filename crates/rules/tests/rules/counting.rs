@@ -130,13 +130,19 @@ impl Live {
             alerts.extend(correlator.advance(&self.set, &horizon).into_iter().map(with_line));
             let new_object = || ObjectId { born: 0, random: rand::random() };
             for (object, page) in correlator.tidy(&self.set, &horizon, limits, new_object) {
-                self.pages.insert(object, postcard::to_stdvec(&page).unwrap());
+                self.pages.insert(object, page.into());
             }
             if !correlator.is_unfinished() {
                 break;
             }
-            for object in Vec::from_iter(correlator.wanted_pages()) {
-                correlator.restore(&self.set, object, postcard::from_bytes(&self.pages[&object]).unwrap());
+            for read in Vec::from_iter(correlator.wanted_pages()) {
+                let page = &self.pages[&read.object()];
+                let part = |range: Option<std::ops::Range<u64>>| {
+                    range.map_or(&page[..], |it| &page[it.start as usize..it.end as usize]).to_vec().into()
+                };
+                correlator
+                    .restore(&self.set, &read, &Vec::from_iter(read.ranges().into_iter().map(part)))
+                    .unwrap();
             }
         }
         self.state = postcard::to_stdvec(&correlator).unwrap();

@@ -209,7 +209,7 @@ impl<'a> Counter<'a> {
         let chore = chores.into_iter().flatten().min();
         Agenda {
             is_due: overdue.iter().any(|(_, held)| held.is_none())
-                || self.memory.is_overdrawn(windows.bytes())
+                || self.memory.is_overdrawn(windows.booked_bytes())
                 || chore.is_some_and(|due| due <= horizon.at)
                 || windows.has_caught_up(&self.assignment.rules, horizon)
                 || self.has_payment()

@@ -13,7 +13,7 @@ mod witnesses;
 use std::collections::HashSet;
 use std::time::Duration;
 
-use spoor_model::{ObjectId, SourceId, TimeRange, Timestamp};
+use spoor_model::{SourceId, TimeRange, Timestamp};
 
 use self::retiring::Retiring;
 use self::sliding::LargeSlide;
@@ -25,6 +25,7 @@ use super::lines::Lines;
 use super::pages::Pages;
 use super::payments::Chunk;
 use super::ranges::widened;
+use super::spilled::PageName;
 use crate::counting::{Counting, stable_hash};
 
 /// What a task asks of the next scan.
@@ -77,8 +78,8 @@ struct Scan {
     /// Zero if no two matches can be one line.
     shares: u64,
     share: u64,
-    pages: Vec<ObjectId>,
-    unread: Vec<ObjectId>,
+    pages: Vec<PageName>,
+    unread: Vec<PageName>,
     gathered: Vec<Event>,
     /// These two are shared out by instant, since no more is known of a packed payment.
     packed: Vec<Chunk>,
@@ -169,7 +170,7 @@ impl LargeGroup {
         scan.unread.clone_from(&scan.pages);
     }
 
-    pub fn wanted_pages(&self) -> &[ObjectId] {
+    pub fn wanted_pages(&self) -> &[PageName] {
         &self.scan.unread
     }
 
@@ -178,7 +179,7 @@ impl LargeGroup {
         matches!(self.scan.need, Need::Rewrite(_))
     }
 
-    pub fn note_read(&mut self, page: ObjectId) {
+    pub fn note_read(&mut self, page: PageName) {
         self.scan.unread.retain(|it| *it != page);
     }
 
