@@ -54,3 +54,4 @@ Both demands hold, since the alerts no longer wait for the duty. While a read is
 Borrowing alone would hide a node that is broken for good. So the node goes on trying one such read itself, and declines after 40 s of that, as before.
 
 Counting still waits 40 s for such a node. It also reads its own pages and writes, so reading for it would not be enough.
+That was tried: with its sections read by others, it still raised nothing for 40 s, since each upload is confirmed by a read. Others would have to confirm its batches and blobs too.
