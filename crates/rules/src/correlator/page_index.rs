@@ -66,10 +66,13 @@ impl Table {
         self.pages.len() < PAGES_IN_A_TABLE && self.entries + pieces <= self.buckets.len() * USED_IN_A_BUCKET
     }
 
+    fn home(&self, hash: u64) -> usize {
+        ((u128::from(hash) * self.buckets.len() as u128) >> 64) as usize
+    }
+
     /// The buckets in which its entries may be, in order. They end with the first that is not full.
     fn path(&self, hash: u64) -> impl Iterator<Item = usize> {
-        let home = ((u128::from(hash) * self.buckets.len() as u128) >> 64) as usize;
-        std::iter::successors(Some(home), |&at| {
+        std::iter::successors(Some(self.home(hash)), |&at| {
             let is_full = self.buckets[at].0[ENTRIES_IN_A_BUCKET - 1] != FREE;
             is_full.then(|| if at + 1 == self.buckets.len() { 0 } else { at + 1 })
         })
@@ -168,6 +171,9 @@ impl PageIndex {
     /// Visits each piece that the group may have in the pages of these times, which are sorted.
     pub fn find(&mut self, hash: u64, times: &[TimeRange], mut visit: impl FnMut(PageName, Part)) {
         self.questions += 1;
+        // Touching every table before searching one lets their misses of the cache overlap.
+        let asked = self.tables.iter().filter(|it| overlaps(times, it.time));
+        std::hint::black_box(asked.fold(FREE, |all, it| all | it.buckets[it.home(hash)].0[0]));
         for table in self.tables.iter_mut().filter(|it| overlaps(times, it.time)) {
             table.last_question = self.questions;
             table.find(hash, |slot, part| {

@@ -202,7 +202,7 @@ pub fn encode_page(pieces: &[Piece], block_bytes: usize) -> (Bytes, Option<Direc
         start = end;
         FrameEnd { encoded: end, stored: stored.len() }
     }));
-    (stored.into(), Directory::new(&frames, &page.lengths, pieces.iter().map(|it| it.hash)))
+    (Bytes::copy_from_slice(&stored), Directory::new(&frames, &page.lengths, pieces.iter().map(|it| it.hash)))
 }
 
 /// What to read of a page that is wanted.
