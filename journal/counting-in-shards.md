@@ -54,9 +54,8 @@ The example `counting` of the alerts crate measures counting alone, on lines of 
 
 ## What is not level
 
-- **Past the cache of keys**, about 50 million groups a span for each 512 MiB, pages are read again and again. So 100 million need 1 GiB over
-  the nodes that count them, which is extrapolated. Two causes were guessed and mended: a full sketch was never made anew, and a busy group
-  under an alert looked unused and was spilled. Neither moved the limit, and what still asks for those pages was not found.
-- **Windows that wait** need all their matches. Spilled groups with several are read from pages all over the span, a few pages' worth at a time.
+- Past the cache of keys, about 50 million groups a span for each 512 MiB, pages were read again and again. Two causes were guessed and mended:
+  a full sketch was never made anew, and a busy group under an alert looked unused and was spilled. Neither moved the limit.
+  [Finding spilled groups](finding-spilled-groups.md) replaced the keys and the sketch, and has the figures for windows that wait.
 - **Each shard decodes all its rule's matches**, so 16 cost three times the CPU of one, and more with long lines. Shards are never joined.
 - A shard's list of pages is one register, which grows with its history unless alerts have a retention.

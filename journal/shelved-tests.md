@@ -9,8 +9,9 @@ Each was compared with the tests that are there. Those that could be compiled we
 |---|---|
 | `a_duty_whose_rounds_fail_on_one_node`, `a_node_that_cannot_read_segments` | Rebuilding, collection and other duties stayed on a node where they failed. [Fixed](declining.md#duties-that-work-in-rounds) |
 | Five of slow uploads, four in `holes.rs`, `an_idle_node_whose_word`, `an_exception_excuses_no_line`, `a_folder_is_found`, `what_is_left_of_a_file`, `a_line_that_has_alerted_under_two_times` | Nothing new |
+| `a_threshold_reads_next_to_nothing`, `every_piece_is_found` | They came with [the index of pages](finding-spilled-groups.md) |
 
-Four of those lost a case in which today's design differs. `2001:db8::1` now gets a hint. A file in a kept reading is no gap where both readings give the same answer.
+Four lost a case in which today's design differs. `2001:db8::1` now gets a hint. A file in a kept reading is no gap where both readings give the same answer.
 An object that lands while the globs change pages. A download that stands still beside an abandoned one is shown too.
 
 ## Renamed or merged
@@ -50,6 +51,6 @@ An object that lands while the globs change pages. A download that stands still 
 | Seven of tails: bookmarks, the running hash, extended blocks | [Append blobs](append-blobs.md) are indexed whole |
 | Two of the ledger for 10 billion files | [Not built](ledger-growth.md) |
 | Two in `presence.rs` | [Those keys](summaries.md#bringing-them-to-format-6) would grow every block |
-| Three of counting's pages | [Counting in shards](counting-in-shards.md) |
+| `closing_windows_does_not_read_their_whole_span` | It needs [lots](finding-spilled-groups.md#one-format) |
 | The promise check with sources in Azure | The checker has no such option. [Its last run](other-clouds.md#under-faults) was at `74140635` |
 | The page's four of picked columns, histograms by group and the fields of all matches | The page lacks those features |

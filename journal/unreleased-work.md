@@ -6,7 +6,7 @@ the tree of `51c1bb43`, so that bugs are fixed before anything is added. `git di
 | Kind | What it holds | In the tree |
 |---|---|---|
 | Features | Azure and Google Cloud, single sign-on, watched lists, triage, routing of alerts, rules from git, subsearches, computed fields, summaries, detached searches, MCP, cold storage, zones, a Helm chart | All but watched lists, summaries, detached searches, MCP and cold storage |
-| Speed | Fewer round trips in a hunt, finer sections, segment groups, a new inflater, large files on several nodes, counting's pages, a ledger for 10 billion files | All but counting's pages and that ledger |
+| Speed | Fewer round trips in a hunt, finer sections, segment groups, a new inflater, large files on several nodes, counting's pages, a ledger for 10 billion files | All but that ledger |
 | Renames, layers and guides | | The layers of `records` |
 | Fixes of its own features | | With those features |
 | Two audit tests that waited for the store's recovery | | No: [the system was wrong](bugs/audit_refuses_after_the_outage.md) |
