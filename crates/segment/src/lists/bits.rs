@@ -144,6 +144,10 @@ impl<'a> BitReader<'a> {
         self.position > self.bytes.len() * 8
     }
 
+    pub fn left(&self) -> usize {
+        (self.bytes.len() * 8).saturating_sub(self.position)
+    }
+
     #[inline(always)]
     fn peek(&self) -> u64 {
         let at = self.position / 8;

@@ -1,5 +1,6 @@
 //! `SegmentMeta::layout`: a version byte, from format 4 on another for its kind of keys, where each table's parts are, and a checksum.
 
+use std::hint::select_unpredictable;
 use std::mem;
 use std::ops::Range;
 
@@ -18,6 +19,8 @@ use crate::{Generation, SegmentError};
 /// It has the terms of format 2, and differs only in how lists are coded.
 const FIRST_VERSION: u8 = 1;
 const LAST_VERSION: u8 = 4;
+/// One for each of its columns.
+const PIECE_BITS_MIN: usize = 6;
 
 /// A range of one table's keys, stored in one object as a heap and then a stream of frames.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,43 +129,59 @@ struct ColumnReader<'a> {
     previous: Previous,
 }
 
+#[inline(always)]
+fn take_change(bits: &mut BitReader<'_>) -> Key {
+    let negative = bits.take(1) == 1;
+    let (zeros, top) = (bits.take_rice(3).min(127) as u32, bits.take_rice(2).min(127) as u32);
+    let size = (1 << top | bits.take_wide(top.saturating_sub(1)) << 1 | 1) << zeros;
+    select_unpredictable(negative, size.wrapping_neg(), size)
+}
+
 impl ColumnReader<'_> {
+    /// Past the end nothing changes, so it is enough that each count and table looks for that.
+    #[inline(always)]
     fn take<T: TryFrom<Key>>(&mut self, column: Column) -> Option<T> {
         let value = &mut self.previous[column as usize];
         if self.bits.take(1) == 1 {
-            let negative = self.bits.take(1) == 1;
-            let [zeros, top] = [3, 2].map(|width| self.bits.take_rice(width).min(127) as u32);
-            let size = (1 << top | self.bits.take_wide(top.saturating_sub(1)) << 1 | 1) << zeros;
-            *value = if negative { value.wrapping_sub(size) } else { value.wrapping_add(size) };
+            *value = value.wrapping_add(take_change(&mut self.bits));
         }
-        T::try_from(*value).ok().filter(|_| !self.bits.overran())
+        T::try_from(*value).ok()
     }
 
     /// Objects are far smaller than 4 GiB, and refusing more keeps all later sums from overflowing.
+    #[inline(always)]
     fn take_size(&mut self, column: Column) -> Option<u64> {
         self.take::<u32>(column).map(u64::from)
     }
 
+    /// Each of the things counted takes some bits, which bounds what is set aside for them.
+    #[inline(always)]
+    fn take_count(&mut self, column: Column) -> Option<usize> {
+        self.take(column).filter(|&count| count <= self.bits.left() / PIECE_BITS_MIN && !self.bits.overran())
+    }
+
     fn take_table(&mut self, objects: usize) -> Option<Vec<Part>> {
-        let (mut parts, mut object, mut next_key) = (Vec::new(), 0u32, Some(0));
-        for _ in 0..self.take_size(Column::Count)? {
+        let count = self.take_count(Column::Count)?;
+        let (mut parts, mut object, mut next_key) = (Vec::with_capacity(count), 0u32, Some(0));
+        for _ in 0..count {
             object =
                 object.checked_add(self.take(Column::ObjectStep)?).filter(|&at| (at as usize) < objects)?;
             let heap_start = self.take_size(Column::HeapStart)?;
             let heap = heap_start..heap_start + self.take_size(Column::HeapBytes)?;
-            let (mut pieces, mut position) = (Vec::new(), 0);
-            for _ in 0..self.take_size(Column::Pieces).filter(|&count| count > 0)? {
+            let count = self.take_count(Column::Pieces).filter(|&count| count > 0)?;
+            let (mut pieces, mut position) = (Vec::with_capacity(count), 0);
+            for _ in 0..count {
                 let first = Key::checked_add(next_key?, self.take(Column::KeyGap)?)?;
                 let keys = first..=first.checked_add(self.take(Column::Keys)?)?;
                 let stream = position..position + self.take_size(Column::StreamBytes)?;
                 (next_key, position) = (keys.end().checked_add(1), stream.end);
-                let [spread, before, after] =
-                    [Column::Spread, Column::Before, Column::After].map(|of| self.take_size(of));
-                pieces.push(Piece { keys, stream, spread: spread?, before: before?, after: after? });
+                let spread = self.take_size(Column::Spread)?;
+                let (before, after) = (self.take_size(Column::Before)?, self.take_size(Column::After)?);
+                pieces.push(Piece { keys, stream, spread, before, after });
             }
             parts.push(Part { object, heap, pieces });
         }
-        Some(parts)
+        (!self.bits.overran()).then_some(parts)
     }
 
     fn take_layout(&mut self, version: u8, meta: &SegmentMeta) -> Option<Layout> {
