@@ -86,6 +86,7 @@ const TRIPLES: [[Halves; 3]; 2] = {
     }
     tables
 };
+const WINDOW: usize = CHUNK + 2;
 /// In the second bank.
 const PLUS_BIT: u8 = 1;
 const BACKSLASH_BIT: u8 = 1 << 7;
@@ -156,7 +157,6 @@ impl Patterns {
         with_pluses: bool,
         mut visit: impl FnMut(usize),
     ) -> bool {
-        const WINDOW: usize = CHUNK + 2;
         let second_bank = if with_pluses { u8::MAX } else { !PLUS_BIT };
         let mut padded = [0; WINDOW];
         let whole = if text.len() < WINDOW {
@@ -168,21 +168,25 @@ impl Patterns {
         let (last, mut position) = (whole.len() - WINDOW, 0);
         let mut is_ascii = true;
         while position < last + CHUNK {
-            let start = position.min(last);
-            let window = &whole[start..start + WINDOW];
-            let first = u8x64::from_slice(simd, &window[..CHUNK]);
-            let (second, third) =
-                (u8x64::from_slice(simd, &window[1..=CHUNK]), u8x64::from_slice(simd, &window[2..]));
-            let is_beyond_ascii = (first | third).cast_signed().simd_lt(0).any_true();
-            is_ascii &= !is_beyond_ascii;
-            let likely = match is_one_register(simd) && !is_beyond_ascii {
-                true => self.starts_in_ascii(simd, [first, second, third], second_bank),
-                false => self.starts(simd, [first, second, third], second_bank),
-            };
-            if likely.any_true() {
+            // The windows of a stretch are sifted with no branch or call, so that the tables stay in registers.
+            let (stretch, mut suspects) = (position, 0);
+            for bit in 0..(last + CHUNK - stretch).div_ceil(CHUNK).min(u64::BITS as usize) {
+                let bytes = window_at(simd, whole, position.min(last));
+                let is_beyond_ascii = is_beyond_ascii(bytes);
+                let likely = match is_one_register(simd) {
+                    true => self.starts_in_ascii(simd, bytes, second_bank),
+                    false => self.starts(simd, bytes, second_bank),
+                };
+                suspects |= u64::from(likely.any_true() | is_beyond_ascii) << bit;
+                position += CHUNK;
+            }
+            for position in ones(suspects).map(|bit| stretch + bit * CHUNK) {
+                let start = position.min(last);
+                let bytes = window_at(simd, whole, start);
+                is_ascii &= !is_beyond_ascii(bytes);
+                let likely = self.starts(simd, bytes, second_bank);
                 ones(likely.to_bitmask() & !below(position - start)).for_each(|lane| visit(start + lane));
             }
-            position += CHUNK;
         }
         // No window starts at the last two bytes.
         for (at, &byte) in text.iter().enumerate().skip(last + CHUNK) {
@@ -192,6 +196,19 @@ impl Patterns {
         }
         is_ascii
     }
+}
+
+/// The bytes at 64 places, and the next two of each.
+#[inline(always)]
+fn window_at<S: Simd>(simd: S, text: &[u8], start: usize) -> [u8x64<S>; 3] {
+    let window = &text[start..start + WINDOW];
+    let first = u8x64::from_slice(simd, &window[..CHUNK]);
+    [first, u8x64::from_slice(simd, &window[1..=CHUNK]), u8x64::from_slice(simd, &window[2..])]
+}
+
+#[inline(always)]
+fn is_beyond_ascii<S: Simd>([first, _, third]: [u8x64<S>; 3]) -> bool {
+    (first | third).cast_signed().simd_lt(0).any_true()
 }
 
 #[inline(always)]
