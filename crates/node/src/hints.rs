@@ -319,7 +319,7 @@ impl FollowUp {
 
     async fn newest_of_each_source(&self) -> Vec<Fields> {
         let sources =
-            self.searcher.explain(self.request.clone()).await.map_or(Vec::new(), |plan| plan.sources);
+            self.searcher.explain_at_once(self.request.clone()).await.map_or(Vec::new(), |plan| plan.sources);
         let sampled = sources.into_iter().take(MOST_SOURCES_SAMPLED);
         let samples = sampled.map(|source| self.newest(Expr::TRUE, SAMPLE_LINES / 5, Some(source)));
         join_all(samples.collect::<Vec<_>>()).await.into_iter().flatten().flatten().collect()
@@ -336,7 +336,7 @@ impl FollowUp {
             fields: most > 1,
             ..self.request.clone()
         };
-        let plan = self.searcher.explain(request.clone()).await.ok()?;
+        let plan = self.searcher.explain_at_once(request.clone()).await.ok()?;
         let most_bytes = plan.cost.limit_bytes.min(MOST_BYTES_SCANNED);
         if plan.cost.log_bytes == 0 || (plan.must_scan && plan.cost.log_bytes > most_bytes) {
             return None;

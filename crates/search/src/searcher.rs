@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::{FutureExt, StreamExt, stream};
-use spoor_catalog::Catalog;
+use spoor_catalog::{Catalog, Snapshot};
 use spoor_net::{Services, Transport, serve_stream};
 use spoor_query::{IndicatorList, Query};
 use spoor_segment::Plan;
@@ -187,14 +187,27 @@ impl Searcher {
         question.check_limit(&selection, self.local.neighbours().cores)
     }
 
-    pub async fn explain(&self, mut request: SearchRequest) -> Result<Explanation, SearchError> {
+    pub async fn explain(&self, request: SearchRequest) -> Result<Explanation, SearchError> {
+        self.explain_in(request, async { Ok(self.local.catalog.confirmed().await?) }).await
+    }
+
+    /// Without asking the bucket, for one who follows up a query that just has.
+    pub async fn explain_at_once(&self, request: SearchRequest) -> Result<Explanation, SearchError> {
+        self.explain_in(request, async { Ok(self.local.catalog.latest()) }).await
+    }
+
+    async fn explain_in(
+        &self,
+        mut request: SearchRequest,
+        snapshot: impl Future<Output = Result<Arc<Snapshot>, SearchError>>,
+    ) -> Result<Explanation, SearchError> {
         self.assume_values(&mut request).await?;
         let as_written = match request.bindings.is_empty() && !spoor_query::may_have_lists(&request.query) {
             true => None,
             false => Some(self.read_query(&request, spoor_query::parse).await??),
         };
         let (question, query) = self.question(request).await?;
-        let selection = question.select(self.local.catalog.confirmed().await?)?;
+        let selection = question.select(snapshot.await?)?;
         let plans: Vec<_> = question.plans.iter().map(Plan::describe).collect();
         let pruned = selection.snapshot.segment_count() - selection.segments.len();
         Ok(Explanation {
