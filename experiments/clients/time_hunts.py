@@ -28,11 +28,14 @@ QUIET_BROWSER = [
 WATCH = """([outcome, total]) => {
   window.timed = new Promise((resolve) => addEventListener("keydown", () => {
     const started = performance.now();
-    let shown;
+    let shown, counted;
     const look = () => {
       const waited = performance.now() - started;
       if (new RegExp(outcome).test(document.querySelector(".outcome")?.textContent)) shown ??= waited;
-      if (shown && document.body.textContent.includes(total)) resolve([shown, waited]);
+      const peak = document.querySelector(".peak")?.textContent ?? "";
+      const isChecked = !total || peak.startsWith(`${total} in all`);
+      if (shown && (isChecked || peak.startsWith(`Up to ${total},`))) counted ??= waited;
+      if (shown && isChecked) resolve([shown, counted, waited]);
       else if (waited > 60000) resolve(document.body.innerText);
       else requestAnimationFrame(look);
     };
@@ -69,12 +72,12 @@ def by_command(query: str, hits: int) -> float:
 
 
 def by_page(page: Page, query: str, hits: int) -> list[float]:
-    """From the Enter key until the lines are shown, and until their total is too."""
+    """From the Enter key until the lines are shown, until their total is too, and until that has been checked."""
     page.goto(f"{server}/#/search")
     page.reload()
     page.get_by_label("Query").fill(query)
     if hits > PAGE_LINES:
-        page.evaluate(WATCH, [f"the newest {PAGE_LINES} lines", f"{hits:,} in all"])
+        page.evaluate(WATCH, [f"the newest {PAGE_LINES} lines", f"{hits:,}"])
     else:
         page.evaluate(WATCH, [f"Complete · ({hits}|no) " if hits == 0 else f"Complete · {hits} lines", ""])
     page.keyboard.press("Enter")
@@ -85,7 +88,7 @@ def by_page(page: Page, query: str, hits: int) -> list[float]:
 
 with sync_playwright() as playwright:
     page = playwright.chromium.launch(executable_path=chromium, args=QUIET_BROWSER).new_page()
-    print("| Median ms | API | Command line | Page: lines | Page: total |")
+    print("| Median ms | API | Command line | Page: lines | Page: total | Checked |")
     for hits, repeats in REPEATS.items():
         asked = queries(hits)
         rounds = [

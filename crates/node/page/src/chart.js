@@ -3,13 +3,16 @@
 import { missing, needsScan, Refusal } from "./api.js";
 import { button, fill, h } from "./dom.js";
 import { histogram } from "./histogram.js";
+import { isLoneAddress } from "./query-text.js";
 import { watched } from "./tasks.js";
-import { countTimeline, timelineOfLines } from "./timeline.js";
+import { countRoughly, refineCount, timelineOfLines } from "./timeline.js";
 
 export class Chart {
   /** @type {import("./timeline.js").Timeline | undefined} */
   #counted;
   #isCounting = false;
+  /** @type {{counted: Promise<import("./timeline.js").Timeline | undefined>, cancel: AbortController} | undefined} */
+  #early;
   #histogram;
   #results;
   #request;
@@ -26,9 +29,31 @@ export class Chart {
     this.element.hidden = true;
   }
 
+  /**
+   * Before the first page of lines. The index counts an address without reading a line, which is cheap enough to do
+   * before it is known whether there is a second page. See journal/page-total.md.
+   * @param {import("./query-text.js").Outline} outline
+   */
+  begin(outline) {
+    if (!isLoneAddress(outline)) return;
+    this.#early?.cancel.abort();
+    const cancel = new AbortController();
+    const options = { signal: AbortSignal.any([this.#results.signal, cancel.signal]) };
+    const counted = countRoughly(this.#request, outline, timelineOfLines(outline, [], []), options);
+    // Whatever kept it from being whole is met again, and reported, by the count that takes its place.
+    this.#early = {
+      cancel,
+      counted: counted.then(
+        (it) => (it.uncovered.length ? undefined : it),
+        () => undefined,
+      ),
+    };
+  }
+
   /** After each page of lines. @param {import("./query-text.js").Outline} outline @param {boolean} hasMore */
   update(outline, hasMore) {
     const results = this.#results;
+    if (!hasMore) this.#early?.cancel.abort();
     if (this.#counted) return this.#drawCounted(this.#counted);
     if (!results.lines.length && !results.uncovered.length) return this.element.remove();
     this.#histogram.draw(timelineOfLines(outline, results.lines, results.uncovered));
@@ -49,6 +74,8 @@ export class Chart {
   async #count(outline, allowance) {
     const [results, line] = [this.#results, h("span")];
     const ofLines = timelineOfLines(outline, results.lines, results.uncovered);
+    const early = this.#early;
+    this.#early = undefined;
     let isOverLimit = false;
     this.#isCounting = true;
     // A count that nobody asked for is quick, and its line would only make the view jump.
@@ -56,12 +83,10 @@ export class Chart {
     const failure = await watched(line, "Counting", async (cancel, onProgress) => {
       const options = { signal: AbortSignal.any([results.signal, cancel]), onProgress };
       try {
-        const counted = await countTimeline(
-          { ...this.#request, ...allowance },
-          outline,
-          ofLines,
-          results.scans,
-          options,
+        const request = { ...this.#request, ...allowance };
+        const rough = (await early?.counted) ?? (await countRoughly(request, outline, ofLines, options));
+        const counted = await refineCount(request, outline, rough, results.scans, options, (it) =>
+          this.#drawCounted(it),
         );
         isOverLimit = counted.uncovered.some(needsScan);
         if (!isOverLimit) this.#counted = counted;
@@ -71,8 +96,9 @@ export class Chart {
       }
     });
     this.#isCounting = false;
-    if (this.#counted) this.#showCounted(this.#counted);
-    else if (isOverLimit) this.#offerScan(outline);
+    if (this.#counted) return this.#showCounted(this.#counted);
+    this.#histogram.draw(timelineOfLines(outline, results.lines, results.uncovered));
+    if (isOverLimit) this.#offerScan(outline);
     else this.#offer(outline, failure || "The histogram has only the lines shown.");
   }
 

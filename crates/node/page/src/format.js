@@ -1,10 +1,12 @@
 // Numbers and times for people. Times are always UTC.
 
+const NUMBERS = new Intl.NumberFormat("en");
+
 export const LEVELS = ["informational", "low", "medium", "high", "critical"];
 
 /** @param {number} value */
 export function count(value) {
-  return value.toLocaleString("en");
+  return NUMBERS.format(value);
 }
 
 /** @param {number} value @param {string} noun */

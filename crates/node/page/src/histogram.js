@@ -31,7 +31,16 @@ export function histogram(zoom) {
    * @param {import("./timeline.js").Timeline} timeline
    * @param {import("./api.js").Uncovered[]} unreadable where lines could not be read, though the index may count them
    */
-  function draw({ points, range: [from, to], grain, uncovered, lost = [], mayHoldLost }, unreadable = []) {
+  function draw(timeline, unreadable = []) {
+    const {
+      points,
+      range: [from, to],
+      grain,
+      uncovered,
+      lost = [],
+      mayHoldLost,
+      isUnchecked,
+    } = timeline;
     // A bar holds whole spans of the count, or it would stand at the wrong time.
     const step = Math.ceil(stepFor(to - from) / grain) * grain;
     const floor = (/** @type {number} */ at) => Math.floor(at / step) * step;
@@ -78,13 +87,8 @@ export function histogram(zoom) {
           : lost.length || mayHoldLost
             ? "indexed, of which some may be in deleted files"
             : "in all";
-    fill(
-      element,
-      gaps,
-      ...bars,
-      ...ticks,
-      h("span", "peak", `${count(total)} ${extent}, ${count(peak)} in the tallest bar`),
-    );
+    const sum = isUnchecked ? `Up to ${count(total)}` : `${count(total)} ${extent}`;
+    fill(element, gaps, ...bars, ...ticks, h("span", "peak", `${sum}, ${count(peak)} in the tallest bar`));
   }
 
   /** @param {PointerEvent} event */

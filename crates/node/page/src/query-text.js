@@ -7,6 +7,7 @@
  */
 
 const IPV6 = /^[\da-f]*(:[\da-f.]*){7}$|^[\da-f:]*::[\da-f:.]*$/i;
+const IPV4 = /^\d+(\.\d+){3}$/;
 /** Its other spellings need no quotes anyway. */
 const MAC = /^[\da-f]{1,2}(:[\da-f]{1,2}){5}$/i;
 
@@ -31,6 +32,9 @@ export function quoteField(field, always) {
 export function hunt(value) {
   return IPV6.test(value) || MAC.test(value) ? value : quote(value);
 }
+
+/** @param {Outline} outline */
+export const isLoneAddress = ({ matching }) => IPV4.test(matching) || IPV6.test(matching);
 
 /** @param {Outline | undefined} outline @param {string} condition */
 export function narrow(outline, condition) {

@@ -109,6 +109,7 @@ export function searchView(main, params, signal) {
   function begin(outline) {
     const isPlain = Boolean(outline && !outline.stages);
     chart.element.hidden = !isPlain;
+    if (outline && isPlain && !results.isAnswered) chart.begin(outline);
     if (!isPlain && !state.to) newestLog ??= newestTime(request, signal);
     return isSweep ? {} : { limit: isPlain ? PAGE_LINES : TABLE_ROWS_MAX };
   }

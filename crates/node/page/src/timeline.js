@@ -13,8 +13,9 @@ const READ_LINES_MAX_AFTER_A_LOSS = 100_000;
 /**
  * @typedef {import("./query-text.js").Outline} Outline
  * @typedef {{points: [number, number][], range: [number, number], grain: number, uncovered: import("./api.js").Uncovered[],
- *   lost?: import("./api.js").Uncovered[], mayHoldLost?: boolean}} Timeline each point counts `grain` milliseconds, and
- *   `lost` is where the count may hold lines of deleted files
+ *   lost?: import("./api.js").Uncovered[], mayHoldLost?: boolean, isUnchecked?: boolean}} Timeline each point counts
+ *   `grain` milliseconds, and `lost` is where the count may hold lines of deleted files
+ * @typedef {{signal: AbortSignal, onProgress?: (event: any) => void}} Options
  */
 
 /** The search's range, or where it has none, the matches'. @param {Outline} outline @param {[number, number][]} points @param {number} step */
@@ -36,26 +37,40 @@ export function timelineOfLines(outline, lines, uncovered) {
   return { points, range: rangeOf(outline, points, 1), grain: 1, uncovered };
 }
 
+const stepOf = (/** @type {Timeline} */ { range }) => stepFor(range[1] - range[0]);
+
 /**
- * Counts every match: by day if the range has no start, and again more finely if they lie close.
- * @param {{sources?: string[]}} request @param {Outline} outline @param {Timeline} ofLines of the newest lines
- * @param {boolean} scans whether any count reads the lines
- * @param {{signal: AbortSignal, onProgress: (event: any) => void}} options
+ * @param {object} request @param {Outline} outline @param {Options} options @param {number} step
+ * @returns {Promise<Timeline>}
  */
-export async function countTimeline(request, outline, ofLines, scans, { signal, onProgress }) {
-  /** @param {number} step @returns {Promise<Timeline>} */
-  async function countBy(step, measure = "count") {
-    const query = `${outline.matching} | stats ${measure} by @time(${step / 1000}s)`;
-    /** @type {[number, number][]} */
-    const points = [];
-    const summary = await answer("search", { body: { ...request, query }, signal }, (event) => {
-      if (event.type === "row") points.push([Date.parse(event.values.time), event.values.count]);
-      else if (event.type === "progress") onProgress(event);
-    });
-    return { points, range: rangeOf(outline, points, step), grain: step, uncovered: missing(summary) };
-  }
-  const stepOf = (/** @type {Timeline} */ { range }) => stepFor(range[1] - range[0]);
-  let counted = await countBy(outline.from ? stepOf(ofLines) : DAY_MS);
+async function countInSteps(request, outline, { signal, onProgress }, step, measure = "count") {
+  const query = `${outline.matching} | stats ${measure} by @time(${step / 1000}s)`;
+  /** @type {[number, number][]} */
+  const points = [];
+  const summary = await answer("search", { body: { ...request, query }, signal }, (event) => {
+    if (event.type === "row") points.push([Date.parse(event.values.time), event.values.count]);
+    else if (event.type === "progress") onProgress?.(event);
+  });
+  return { points, range: rangeOf(outline, points, step), grain: step, uncovered: missing(summary) };
+}
+
+/**
+ * Counts every match, by day if the range has no start.
+ * @param {object} request @param {Outline} outline @param {Timeline} ofLines of the newest lines @param {Options} options
+ */
+export const countRoughly = (request, outline, ofLines, options) =>
+  countInSteps(request, outline, options, outline.from ? stepOf(ofLines) : DAY_MS);
+
+/**
+ * Counts again more finely if the matches lie close, and finds out which of them can be read.
+ * @param {{sources?: string[]}} request @param {Outline} outline @param {Timeline} counted roughly
+ * @param {boolean} scans whether any count reads the lines
+ * @param {Options} options @param {(counted: Timeline) => void} onChecking is given the index's count while its lines are read
+ */
+export async function refineCount(request, outline, counted, scans, options, onChecking) {
+  const { signal } = options;
+  /** @param {number} step @param {string} [measure] */
+  const countBy = (step, measure) => countInSteps(request, outline, options, step, measure);
   // Each count narrows the range, and so the step. A scan is too dear to repeat often.
   for (let left = scans ? 1 : Infinity; left > 0 && stepOf(counted) < counted.grain; left--) {
     if (counted.uncovered.some(needsScan)) break;
@@ -67,6 +82,7 @@ export async function countTimeline(request, outline, ofLines, scans, { signal, 
   // The index also counts the lines of deleted files. Only reading the lines tells which matches those are.
   const total = counted.points.reduce((sum, [, lines]) => sum + lines, 0);
   if (total <= (withLosses.length ? READ_LINES_MAX_AFTER_A_LOSS : READ_LINES_MAX)) {
+    if (!counted.uncovered.length) onChecking({ ...counted, isUnchecked: true });
     const read = await countBy(counted.grain, "count(@raw) as count").catch((error) => {
       if (!(error instanceof Refusal)) throw error;
     });

@@ -64,15 +64,16 @@ export function showFields(place, lines, origin) {
   const commonest = [...fields].sort(([, a], [, b]) => b.lines - a.lines).slice(0, FIELDS_MAX);
   const listed = commonest.map(([name, field]) => {
     const top = [...field.values].sort(([, a], [, b]) => b - a).slice(0, TOP_VALUES);
-    const tallies = top.map(([value, lines]) =>
-      h(
-        "div",
-        "tally",
-        valueButton(name, value, origin),
-        h("span", "grow"),
-        h("span", "quiet", count(lines)),
-      ),
-    );
+    const tallies = () =>
+      top.map(([value, lines]) =>
+        h(
+          "div",
+          "tally",
+          valueButton(name, value, origin),
+          h("span", "grow"),
+          h("span", "quiet", count(lines)),
+        ),
+      );
     const exact = () =>
       go("search", {
         ...origin.state,
@@ -83,13 +84,13 @@ export function showFields(place, lines, origin) {
     // A field whose values repeat, yet differ, tells most at a glance.
     const open = top.length > 1 && field.values.size <= field.lines / 2 && opened++ < FIELDS_OPEN;
     const summary = h("summary", { title: name }, name, h("span", "quiet", ` ${count(field.lines)}`));
-    return h(
-      "details",
-      { open },
-      summary,
-      ...tallies,
-      h("div", "tally", button("count all matches", exact, "plain quiet")),
-    );
+    const details = h("details", { open }, summary);
+    const addValues = () =>
+      details.append(...tallies(), h("div", "tally", button("count all matches", exact, "plain quiet")));
+    // Making those of every field would take as long as drawing the lines.
+    if (open) addValues();
+    else details.addEventListener("toggle", addValues, { once: true });
+    return details;
   });
   fill(
     place,

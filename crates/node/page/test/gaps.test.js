@@ -9,6 +9,7 @@ import {
   BROKEN_GZIP,
   folder,
   followCopiedLink,
+  gate,
   jsonLines,
   notice,
   open,
@@ -52,6 +53,22 @@ test("a deleted file is hatched before the lines shown have reached it", async (
   await open("search", { q: "203.0.113.9", sources: "early" });
   await page.locator(".peak", { hasText: /^30\d / }).waitFor();
   assert.match(await page.locator(".histogram .uncovered").getAttribute("title"), /^early/);
+});
+
+test("an address is counted beside its first page, and is only up to that many until its lines are read", async (context) => {
+  context.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  const [[counted, noteCount], [mayRead, allowReading]] = [gate(), gate()];
+  await page.route("**/api/v1/search", async (route) => {
+    const { query } = route.request().postDataJSON();
+    if (query.includes("@raw")) await mayRead;
+    else if (query.includes("| stats")) noteCount();
+    else await counted;
+    await route.continue();
+  });
+  await open("search", { q: "203.0.113.9", sources: "whole" });
+  await page.locator(".peak", { hasText: /^Up to 300,/ }).waitFor();
+  allowReading();
+  await page.locator(".peak", { hasText: /^300 in all/ }).waitFor();
 });
 
 test("a partial CSV export names the source and the time that it lacks", async () => {
