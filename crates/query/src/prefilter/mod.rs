@@ -112,17 +112,17 @@ impl Prefilter {
             }
         }
         pass.unfolded.into_iter().chain(block.respelt_records()).for_each(|index| marks[index] = true);
-        let mut marked_to = 0;
+        let mut marked = 0..0;
         let seeks_spaces = self.terms[..used].iter().flatten().any(Probe::seeks_spaces);
         find_hidden(block.bytes(), seeks_spaces, |escape, hidden| {
-            if escape.start >= marked_to
+            if !marked.contains(&escape.start)
                 && self.terms[..used]
                     .iter()
                     .flatten()
                     .any(|probe| probe.may_miss(block.bytes(), &escape, hidden))
                 && let Some(index) = block.index_at(escape.start)
             {
-                (marks[index], marked_to) = (true, block.record(index).range().end);
+                (marks[index], marked) = (true, escape.start..block.record(index).range().end);
             }
         });
         marks

@@ -22,21 +22,20 @@ pub enum Hidden {
     Anything,
 }
 
-/// Visits every escape that may stand for more than `"`, `\`, `/` or a control character, in order. It needs no
+/// Visits every escape that may stand for more than `"`, `\`, `/` or a control character. It needs no
 /// parse, so it also reports what only looks like one. A plus may be left out unless the caller `seeks_spaces`.
 pub fn find_hidden(bytes: &[u8], seeks_spaces: bool, mut visit: impl FnMut(Range<usize>, Hidden)) {
     static PATTERNS: Patterns = Patterns::new(b"uUxe=|]'0123");
-    let mut strays = code_page::strays(bytes).peekable();
     let mut examine = |start: usize| {
-        while let Some(stray) = strays.next_if(|stray| stray.start <= start) {
-            visit(stray, Hidden::BeyondAscii(None));
-        }
         if let Some((length, hidden)) = hidden_at(bytes, start) {
             visit(start..start + length, hidden);
         }
     };
-    dispatch!(Level::new(), simd => PATTERNS.each_place(simd, bytes, seeks_spaces, &mut examine));
-    strays.for_each(|stray| visit(stray, Hidden::BeyondAscii(None)));
+    let is_ascii =
+        dispatch!(Level::new(), simd => PATTERNS.each_place(simd, bytes, seeks_spaces, &mut examine));
+    if !is_ascii {
+        code_page::strays(bytes).for_each(|stray| visit(stray, Hidden::BeyondAscii(None)));
+    }
 }
 
 #[inline]

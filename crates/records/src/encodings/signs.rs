@@ -168,7 +168,7 @@ impl Patterns {
         let (last, mut position) = (whole.len() - WINDOW, 0);
         let mut is_ascii = true;
         while position < last + CHUNK {
-            // The windows of a stretch are sifted with no branch or call, so that the tables stay in registers.
+            // A stretch is sifted with no guess and no call between its windows. See journal/line-cost.md.
             let (stretch, mut suspects) = (position, 0);
             for bit in 0..(last + CHUNK - stretch).div_ceil(CHUNK).min(u64::BITS as usize) {
                 let bytes = window_at(simd, whole, position.min(last));
@@ -345,8 +345,9 @@ mod tests {
                      #EXT# a.b_>_c.d: argc proctitle auid =2F \"2F \"A\":[\"x \"A\":[null A\":[7 A\":_[_7 e\u{301} 字 x _ xxxxxxxxxxxxxxxxxxxxxxxxxxxx";
         let parts: Vec<_> = parts.split(' ').map(|part| part.replace('_', " ")).collect();
         let mut random = StdRng::seed_from_u64(1);
-        for _ in 0..5000 {
-            let count = random.random_range(0..30);
+        for round in 0..5050 {
+            // The last are longer than a stretch.
+            let count = random.random_range(0..if round < 5000 { 30 } else { 3000 });
             let text: String = (0..count).map(|_| &parts.choose(&mut random).unwrap()[..]).collect();
             let text = text.as_bytes();
             let sign_at = |at| Some(Sign { at: at as u32, encoding: encoding_at(text, at)? });
