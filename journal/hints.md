@@ -72,6 +72,17 @@ On `spoor-lab peak --size 2GB --hold`, five words, in three alternate runs at a 
 
 What is left is the search for the word, which the hint about a misspelt field needs.
 
+Each further search also waited for the bucket twice, since the estimate of its cost confirmed a snapshot of its own. That now uses the one at hand, which the answer has just confirmed.
+It saves one round trip, about 30 ms, of each step. On a year's shape at a load of 90, that is hardly more than the noise:
+
+| Median ms, three runs in turn | Before | After |
+|---|--:|--:|
+| Eight common words, in another field each run | 449, 508, 798 | 478, 431, 704 |
+| Nine absent addresses in a field | 232, 232, 207 | 214, 201, 234 |
+
+**So it still takes over 0.4 s.** The floor of this design is the empty answer, 0.1 s, and then the newest 100 lines with the word, 0.3 s. Ten lines take 0.24 s, but are a poor sample of mixed sources.
+Starting both searches together would hide the first, and double every search of a field that does find something. Neither was built.
+
 ## Wrong guesses
 
 - An answer that read no block seemed to prove that the value is nowhere, which would have saved the further hunt. A

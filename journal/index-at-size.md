@@ -78,4 +78,4 @@ uneven, but are under a tenth of the generated corpus's index.
   the address's first and last line: 2.1 MB and 50 to 90 ms for the busiest address.
 - A substring whose grams are all common reads their lists: 1.3 MB and 50 ms.
 - Decoding the layout takes 63 µs of the 160 µs of an absent lookup. At 40 hunts a second over 3,800 segments that
-  is 10 cores of the whole cluster (arithmetic), so we left it.
+  is 10 cores of the whole cluster (arithmetic), so we left it. It was [halved later](line-cost.md#a-second-look).

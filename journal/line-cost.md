@@ -102,3 +102,36 @@ We had expected a quarter from fewer instructions. But the lanes wait for four l
 - **Two thirds of what is inflated lies before the section.** Only more entries or sections shorten that, and [both cost index](line-bytes.md).
 - **A true segment's layout** takes [63 µs](index-at-size.md) to decode, with an allocation for each part. That is 22 µs† for each of 10,000 lines, which no scaled-down index shows.
 - The floor of 220 µs assumed 70 for inflating, which no decoder reaches here. With the limits above and a true year's requests it is about 280†.
+
+## A second look
+
+At 7098a68c, on 12 GB in a year's shape and two nodes, at a load of 30 to 100. **The targets for a line, for the default mix, for scans and for indexing all stay missed.**
+
+| % of the nodes' CPU, with callees | A hunt of 1,000 lines | Small hunts | A scan, by TLS |
+|---|--:|--:|--:|
+| Inflating, with the window and the checksum | 25 | 6 | 53 |
+| Framing, the prefilter and matching | 7 | 2 | 26 |
+| Of that, looking for escapes | 2 | Under 1 | 13 |
+| The store's client, with TLS and the kernel | 23 | 20 | 12 |
+| The node's other threads: relaying, the audit, chores and waking up | 14 | 44 | 4 |
+| Allocating and copying, wherever they are called | 13 | 10 | 6 |
+
+No caller of the allocator has over 0.6%. A hunt of 1,000 lines makes 2.65 requests a line and one of 10,000 makes 1.1, from which a request costs about 170 µs†, with its share of the index's work, and the rest of a line 200†.
+
+| Change | Without it | With it |
+|---|--:|--:|
+| 64 windows are sifted for escapes with no branch, and only then looked at. MB/s of a scan for a regular expression, in memory | 1,460, 1,342, 1,302 | 1,539, 1,419, 1,350 |
+| And a block that is all ASCII is not validated as UTF-8 | The last | 1,571, 1,444, 1,403 |
+| Both, for an address | 1,570, 1,304, 1,221 | 1,729, 1,411, 1,328 |
+| A layout is decoded in one loop, into vectors of the right size. µs for 533 objects, the best of 300 | 57, 58 | 27, 28 |
+| *Lost:* reading the lanes' tables back into the cache before each round. MB/s of opening blocks | 1,705, 1,837, 2,248 | 1,732, 1,838, 2,215 |
+
+The rates are of `examples/scan.rs` on 505 MB. Builds that ran in turn differed by a quarter, with whatever shared their core. So all ran at once on *one* processor and counted their own thread's time, which agrees to 2%.
+The first two rows are 8% of a scan in memory, and about 2%† of a line. Only AVX-512 was timed: elsewhere a window with a sign is now looked up twice. The layout is 30 µs† of each probe in a true year, or 4%† of a hunt of 1,000 lines.
+
+- **The lanes** take about 41 cycles† for a step of all four, of which 33† are one chain of four loads. We took the samples after those loads for misses of the cache, and were wrong.
+- **Twice ClickHouse's scan** would be about 1,400 MB/s where it does 700. Opening gzip blocks alone does 2,500 on such a core, and a scan in memory now 1,950. A node adds a third for the store and its workers, so that is the floor, with nothing to spare.
+- **A flag for blocks without escapes** would now save at most 6%† of a scan, for a change of the format. Not built.
+- **Tables of a layout that can be decoded apart** would save most of the remaining 27 µs, also for a change of the format. Sending the segment's record to the node that probes it takes 18 more.
+- **The default mix** gave 10.0 hunts for each CPU-second on five idle nodes, against a target of 15. Its hunts of 0, 1, 20, 1,000 and 10,000 lines took 14, 21, 47, 769 and 4,251 ms, so the last two are three quarters of it.
+- **Indexing** under all Sigma rules has no function over 6%, and [optimising by profile](indexing-speed.md) had gained 3%. It was left alone.
