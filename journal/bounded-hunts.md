@@ -113,4 +113,4 @@ They kept 4,200 to 4,270 processes in 20 GB, and 2,600 to 2,800 of those gave an
 | No fault | Equal | 21, 16 | 10,200, 13,700 | 77,000, 58,000 |
 | 0.5% of the workers killed, 2% paused | Equal to those | 24, 14 | 15,700, 12,900 | 92,000, 51,000 |
 
-**The retries are not bounded.** A slice on a node that is silent, or whose pings are late, is sent again outside the budget of hedges, and on starved machines all nodes are so by turns. Which of the two rules does more was not traced.
+**The retries were not bounded.** A slice on a node that was silent, or whose pings were late, was sent again outside the budget of hedges, and on starved machines all nodes are so by turns. They [now are](slow-nodes.md#starved-nodes).

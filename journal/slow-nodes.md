@@ -46,20 +46,35 @@ It waits 15 s for a balancer that has checked fewer than four times. Slices that
 
 ## A node that answers pings, but reads slowly
 
-**This misses the 1.4 s, and has not been fixed.** The figures are the slowest of 48 hunts in `peak.rs`, with these `Faults` on one node's `worker_store`. Any one node that falls silent, a keeper or not, costs at most 0.41 s there.
+The worst node is the one that is just quick enough. A slice counted as stalled only after 0.3 s without progress. One that crawled was hedged once two thirds of its kind had finished, which in the node's own small hunts is never, and nobody was blamed.
 
-| Its reads, with S3's latency | Others coordinate | It coordinates a third |
-|---|--:|--:|
-| Sound | 0.42 | 0.44 |
-| Each takes 0.1 s more | 0.56 | 0.93 |
-| 0.25 s more | 0.72 | **1.73** |
-| 0.6 s more | 0.56 | 0.72 |
-| 30% take 1 s more | 0.85 | **1.92** |
-| One every 30 ms | 1.06 | 1.02 |
-| One every 100 ms | **2.95** | **3.00** |
+- A hunt's slice that has read for 0.4 s, with none to compare it with, may take the query's first hedge. That costs a query at most one hedge that loses.
+- A slice that another node does in a third of the time counts against its node, as a stall does.
+- The hunt's other slices then leave that node at once.
 
-The worst node is the one that is just quick enough. A slice counts as stalled after 0.3 s without progress, and only stalls make a node avoided. One that crawls is hedged only once two thirds of its kind have finished, and its node is not blamed.
-That is from reading the rules, not from a trace. The next thing to try is to count a slice that a hedge has overtaken against its node.
+The figures are the slowest of 48 hunts in `peak.rs`, with these `Faults` on one node's `worker_store`. Each is the worst of three choices of the nodes that are asked. The three rules were not measured apart.
+
+| Its reads, with S3's latency | Others coordinate: before | After | It coordinates a third: before | After |
+|---|--:|--:|--:|--:|
+| Sound | 0.33 | 0.33 | 0.32 | 0.32 |
+| Each takes 0.1 s more | 0.50 | 0.50 | 0.76 | 0.79 |
+| 0.25 s more | 0.69 | 0.68 | **1.59** | 1.00 |
+| 0.6 s more | 0.56 | 0.56 | 0.84 | 0.79 |
+| 30% take 1 s more | 0.72 | 0.72 | **1.50** | 0.98 |
+| One every 30 ms | 0.77 | 0.75 | 1.02 | 0.85 |
+| One every 100 ms | 0.82 | 0.81 | 0.83 | 0.87 |
+
+An earlier run had 3.0 s in the last row. Six runs just before these rules did not show it, and we did not find out why.
+
+We also thought of having each node tell its usual read in its pings. A node that alone reads a distant bucket would then seem slow, whereas the same slice on two nodes is a fair comparison.
+
+## Starved nodes
+
+A slice on a node that was silent or out was sent again outside any budget, and [starved nodes](bounded-hunts.md#width) are all so by turns. Now it is sent for free only in the place of a slice that has ended, and otherwise from the budget of hedges.
+So a query has no more attempts under way than it once had slices, plus that budget. A slice that has been silent for a quarter of the patience is still sent, so that none is given up untried.
+
+Sixteen simulated nodes were each cut off for about 0.4 s in every 1.4. Three queries of 400 slices sent 2,072 again, and now send about 780, mostly as others end.
+That is still more than half. It was not run on real processes. When a third of the nodes fall silent, the slowest hunt takes 0.40 s as before, and on a leader that is cut off 0.51 s against 0.49.
 
 ## Left out
 

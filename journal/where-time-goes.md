@@ -82,3 +82,5 @@ At the median, hunts of up to 1,000 lines are within twice the limit, and the la
 - **A large hunt's threads still wait for a core for over a fifth of their time.** While it runs, indexing has 40% of the busy cores and the hunt 22%.
 - **The last machine ends 170 to 200 ms after the median one.** In two runs it was most often one of the two whose gateways also took the landing files. A slice cannot be split once it runs, so a slow machine's share is only ever done again whole.
 - **Each step waits for its slowest read.** Hunts of 1,000 lines wait for the store for 73% of their time, and [better hedges](priorities.md#hedges-are-not-what-is-left) would save about 45 ms.
+
+[The tail of large hunts](large-hunts.md) has what was done about the last three.
