@@ -4,6 +4,7 @@ mod lease_queue;
 mod overdue;
 mod partners;
 mod service;
+mod speeds;
 mod stale_files;
 mod throughput;
 mod turns;

@@ -11,11 +11,16 @@ use spoor_model::SourceId;
 use spoor_net::NodeAddress;
 use tokio::time::Instant;
 
+use super::speeds::Speeds;
 use crate::protocol::{Lane, Lease, LeaseId};
 
 const ALLOWANCE: Duration = Duration::from_secs(3);
 /// About half of what a slow core does with thousands of rules.
 const SLOW_WORK_PER_SECOND: f64 = 40e6;
+/// For the ledger, the upload and the commit.
+const WAITS_OF_A_LEASE: Duration = Duration::from_millis(500);
+/// Nodes are ranked by when they would be done with one more file of about this time, which is a large one's.
+const NEXT_FILE_TAKES: Duration = Duration::from_millis(1_500);
 
 struct LeaseTerm {
     holder: NodeAddress,
@@ -36,12 +41,17 @@ pub(super) struct Deadlines {
     late: BTreeMap<LeaseId, LeaseTerm>,
     /// Passed on, while their first holders are still at them.
     relieved: BTreeMap<LeaseId, LeaseTerm>,
+    speeds: Speeds,
+}
+
+fn time_for(work: u64, threads: u64) -> Duration {
+    Duration::from_secs_f64(work as f64 / SLOW_WORK_PER_SECOND / threads.max(1) as f64)
 }
 
 impl Deadlines {
     pub fn start(&mut self, lease: &Lease, lane: Lane, holder: NodeAddress, now: Instant) {
         let work = lease.files.iter().map(|file| file.task.work()).fold(0, u64::saturating_add);
-        let allowed = ALLOWANCE + Duration::from_secs_f64(work as f64 / SLOW_WORK_PER_SECOND);
+        let allowed = ALLOWANCE + time_for(work, 1);
         let sources = lease.files.iter().map(|file| file.task.source).collect();
         self.running.insert(
             lease.id,
@@ -58,11 +68,21 @@ impl Deadlines {
         self.running.retain(|id, _| is_held(*id));
         self.late.retain(|id, _| is_held(*id));
         self.relieved.retain(|_, term| is_alive(&term.holder));
+        self.speeds.forget(is_alive, now);
         self.late.extend(self.running.extract_if(.., |_, term| now - term.began > term.allowed));
     }
 
     pub fn holder(&self, id: LeaseId) -> Option<&NodeAddress> {
         self.running.get(&id).or(self.late.get(&id)).map(|term| &term.holder)
+    }
+
+    /// For a lease whose files are all done. A shared one shows nothing of its holder alone.
+    pub fn note_speed(&mut self, id: LeaseId, threads: impl Fn(&NodeAddress) -> u64, now: Instant) {
+        let term = [&self.running, &self.late, &self.relieved].into_iter().find_map(|terms| terms.get(&id));
+        if let Some(term) = term.filter(|it| it.lane == Lane::Fresh && it.partners.is_empty()) {
+            let expected = WAITS_OF_A_LEASE + time_for(term.work, threads(&term.holder));
+            self.speeds.note(&term.holder, now - term.began, expected);
+        }
     }
 
     pub fn finished(&mut self, id: LeaseId) {
@@ -133,8 +153,9 @@ impl Deadlines {
         self.running.entry(id).and_modify(|term| term.partners = partners);
     }
 
-    /// How long each node's threads are likely to stay busy with new files. Nodes with none are left out.
-    pub fn busy_for(
+    /// How long each node's threads are likely to stay busy with new files, and if it is slow, how much longer it would
+    /// then take over another. Nodes that would cause no delay are left out.
+    pub fn delays(
         &self,
         threads: impl Fn(&NodeAddress) -> u64,
         now: Instant,
@@ -144,16 +165,21 @@ impl Deadlines {
         terms.sort_by_key(|term| term.began);
         let mut ends = HashMap::<_, (Instant, Duration)>::new();
         for term in terms {
-            let share = term.work as f64 / (1 + term.partners.len()) as f64;
+            let share = term.work / (1 + term.partners.len() as u64);
             for node in std::iter::once(&term.holder).chain(&term.partners) {
-                let takes =
-                    Duration::from_secs_f64(share / SLOW_WORK_PER_SECOND / threads(node).max(1) as f64);
+                let takes = time_for(share, threads(node));
                 let (end, all) = ends.entry(node).or_insert((term.began, Duration::ZERO));
                 (*end, *all) = (term.began.max(*end) + takes, *all + takes);
             }
         }
         // What should have been done by now, and is not, may be on a slow node.
-        ends.into_iter().map(|(node, (end, all))| (node, (end - now).max(all / 4))).collect()
+        let mut delays =
+            HashMap::from_iter(ends.into_iter().map(|(node, (end, all))| (node, (end - now).max(all / 4))));
+        for (node, slowness) in self.speeds.slow_nodes() {
+            let delay = delays.entry(node).or_default();
+            *delay = (*delay + NEXT_FILE_TAKES).mul_f64(slowness) - NEXT_FILE_TAKES;
+        }
+        delays
     }
 
     /// A stripe counts for none, or a holder that hangs would keep its partners from relieving it.

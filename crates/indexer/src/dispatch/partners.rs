@@ -13,7 +13,7 @@ const PARTNERS_MAX: usize = 7;
 pub(super) struct Candidate<'a> {
     pub node: &'a NodeAddress,
     pub threads: u64,
-    /// With what it has been given already.
+    /// With what it has been given already, and more if it is slow.
     pub busy_for: Duration,
 }
 

@@ -352,7 +352,7 @@ impl Dispatcher {
         now: Instant,
     ) -> Option<Vec<NodeAddress>> {
         let holder = self.deadlines.holder(lease).filter(|_| self.lease_queue.may_be_shared(lease))?;
-        let busy = self.deadlines.busy_for(|node| self.nodes.get(node).map_or(1, |it| it.1), now);
+        let busy = self.deadlines.delays(|node| self.nodes.get(node).map_or(1, |it| it.1), now);
         let is_fit = |node: &&NodeAddress| {
             *node != holder
                 && !self.falling_silent.contains(*node)
@@ -372,7 +372,7 @@ impl Dispatcher {
     /// are equally busy take turns.
     fn put_least_busy_first(&mut self, now: Instant) {
         for waiters in self.waiters[Lane::Fresh as usize].iter_mut().filter(|it| it.len() > 1) {
-            let busy = self.deadlines.busy_for(|node| self.nodes.get(node).map_or(1, |it| it.1), now);
+            let busy = self.deadlines.delays(|node| self.nodes.get(node).map_or(1, |it| it.1), now);
             waiters.make_contiguous().sort_by_cached_key(|waiter| busy.get(&waiter.node));
         }
     }
@@ -434,6 +434,9 @@ impl Dispatcher {
                 &finish.outcomes,
                 &Vec::from_iter(self.nodes.keys()),
             );
+        }
+        if !finish.outcomes.is_empty() && finish.outcomes.iter().all(|it| *it == Outcome::Done) {
+            self.deadlines.note_speed(finish.lease, |node| self.nodes.get(node).map_or(1, |it| it.1), now);
         }
         self.deadlines.finished(finish.lease);
         let mut by_source: BTreeMap<SourceId, News> = BTreeMap::new();
@@ -561,6 +564,29 @@ mod tests {
         offer(&mut dispatcher, "next", 100);
         dispatcher.hand_out(now);
         assert_eq!(asked.each_mut().map(|it| it.try_recv().is_ok()), [false, true]);
+    }
+
+    #[test]
+    fn a_node_that_has_been_slow_is_the_last_choice_until_that_is_forgotten() {
+        for (millis, idle_seconds, is_chosen) in [(1_100, 0, true), (2_500, 0, false), (2_500, 120, true)] {
+            let (mut dispatcher, mut now) = (dispatcher(), Instant::now());
+            let nodes = ["doubtful", "second", "third"];
+            dispatcher.tick(TICK, now, |_| true);
+            for (turn, node) in nodes.iter().cycle().take(15).enumerate() {
+                offer(&mut dispatcher, &turn.to_string(), 20);
+                let lease = ask(&mut dispatcher, node, now).try_recv().unwrap().id;
+                now += Duration::from_millis(if *node == "doubtful" { millis } else { 1_000 });
+                dispatcher.finish(Finish { lease, outcomes: vec![Outcome::Done] }, now);
+            }
+            now += Duration::from_secs(idle_seconds);
+            if idle_seconds > 0 {
+                dispatcher.tick(TICK, now, |_| true);
+            }
+            let mut asked = nodes.map(|node| ask(&mut dispatcher, node, now));
+            offer(&mut dispatcher, "large", 200);
+            dispatcher.hand_out(now);
+            assert_eq!(asked.each_mut().map(|it| it.try_recv().is_ok()), [is_chosen, !is_chosen, false]);
+        }
     }
 
     #[test]
