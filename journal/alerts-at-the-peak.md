@@ -138,10 +138,9 @@ Over five seeds with no fault, the least busy node by itself took the mean p99 f
 
 ## What is left
 
-- **With no fault the p99 is about 4.2 s in the model**, against a target of 4. A stripe shares its node's threads equally with younger batches. Giving them to the oldest file first is the next step, but the model has no threads, so only real machines can judge it.
+- **With no fault the p99 is about 4.2 s in the model**, against a target of 4. [Later trials](slowest-alerts.md) found a higher floor, and that the model charges too much.
 - **A lost zone takes 7 to 14 s**, by the seed. Eight nodes are then over three quarters busy, and begin with a third of the leases to do again.
 - A lost node's sources and destinations wait 3 s for their duties to move.
-- When every round trip takes 0.5 to 1 s, the slowest alerts take 10 to 27 s, with a deputy or without. That was not traced.
 
 The model once found that noting stopped simulated time for good, since it waited on one of the runtime's blocking threads. It now has a thread of the indexer's, at the priority of indexing and no longer at that of searches.
 

@@ -32,7 +32,7 @@ A batch under 8 MB is now not halved for the store's errors. Over 20 seeds, file
 |---|---|
 | Newest first | Every thread is still busy with a batch of 256 MB, and the oldest files starve |
 | Send late files to the backfill's lane | A quiet source's file is found up to 45 s late, and would wait behind a backfill's batches |
-| **A queue of their own** | A file that has waited 10 s goes there. It gets half of the fresh lane's threads, and if it needs more, the backfill's, ahead of any backfill |
+| **A queue of their own** | A file that has waited 10 s goes there. It gets half of the fresh lane's threads, and if it needs more, the backfill's, ahead of any backfill. [A few are its own](slowest-alerts.md#late-files-waited-for-ever) even while new files wait |
 
 Simulated time cannot show that gain, since a backlog costs no computing there. A test of the queue checks the order.
 

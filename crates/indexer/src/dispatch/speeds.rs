@@ -1,7 +1,7 @@
 //! Which nodes have lately been slower than the others, as policy with no I/O.
 //!
 //! A node whose host or whose other work takes half of its cores misses no deadline, and is often the least loaded, since it
-//! is asked for less. But it makes a large file late. journal/alerts-at-the-peak.md
+//! is asked for less. But it makes a large file late. journal/slowest-alerts.md
 
 use std::collections::HashMap;
 use std::time::Duration;

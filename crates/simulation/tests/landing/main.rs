@@ -97,7 +97,8 @@ fn files_alert_while_every_round_trip_takes_most_of_a_second() {
         let since = Instant::now();
         cluster.land_for(20).await;
         let waits = cluster.waits(since).await;
-        assert!(waits.0.len() == 200 && longest(&waits) < SECOND * 8, "{waits}");
+        println!("slow round trips: {waits}");
+        assert!(waits.0.len() == 200 && longest(&waits) < SECOND * 8);
     });
 }
 
