@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use object_store::{ObjectMeta, ObjectStoreExt};
 use spoor_catalog::{Amend, Catalog, CatalogError, Command, RegisterUpdate, export, import};
-use spoor_model::{Environment, SystemClock};
+use spoor_model::{Environment, SegmentMeta, SystemClock};
 use spoor_store::testing::Faults;
 
 use crate::fixture::*;
@@ -183,4 +184,34 @@ async fn racing_nodes_on_a_directory_lose_no_update() {
     };
     let nodes = futures::future::join_all(["a", "b", "c"].map(count_to_ten)).await;
     assert_eq!(nodes[0].confirmed().await.unwrap().register("count").unwrap().value[..], [30]);
+}
+
+/// Reads of the head compete with its writes, and the slower those are, the larger it grows.
+#[tokio::test(start_paused = true)]
+async fn a_large_head_is_read_once_at_a_time_and_a_small_one_more_often() {
+    let mut reads = Vec::new();
+    for bytes in [100, 300_000] {
+        let nodes = Cluster::new().start_all(2).await;
+        let random = Environment::seeded(1, Arc::new(SystemClock));
+        let layout = (0..bytes).map(|_| random.random() as u8).collect();
+        let segments = vec![SegmentMeta { layout, ..segment(1) }];
+        let files = vec![file("a", 1, None)];
+        nodes[0].commit(Command::Publish { files, segments, alerts: Vec::new() }).await.unwrap();
+        // Its next write would move the commit out of the head.
+        nodes[0].abort();
+        nodes[1].confirmed().await.unwrap();
+        nodes[1].store.set_faults(Faults {
+            stall_rate: 1.0,
+            stall: Duration::from_millis(400),
+            ..Faults::default()
+        });
+        let before = nodes[1].store.gets();
+        let confirm = async |nth: u32| {
+            seconds(0.01 * f64::from(nth)).await;
+            nodes[1].confirmed().await.unwrap();
+        };
+        futures::future::join_all((0..20).map(confirm)).await;
+        reads.push(nodes[1].store.gets() - before);
+    }
+    assert!(3 * reads[1] < reads[0], "{reads:?}");
 }
