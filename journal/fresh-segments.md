@@ -83,6 +83,29 @@ Four more bits a key would remove most of the other false probes. For 11 PB that
   Spending the whole budget on any late slice took the slowest hunt of 24 seeds from 0.51–1.03 s to 0.47–0.59, but large hunts passed their bound on requests, and a node whose reads hang went unblamed.
   Now only a hunt's slice that takes three times as long as most, and 0.4 s, counts as stalled: 0.51–0.73 s. With scans included, a fitful store got a sound node blamed.
 
+## The writer keeps the filter
+
+On [36 machines](large-estate.md#050) the four keepers failed. Their threads were only two thirds busy, but they got half as much indexing as other nodes, which is how a node with a slow link is treated.
+So we take the cause for their links, which had to carry the keys of 3.5 GB a second. A keeper that is late gets stand-ins, which read the same keys again. Hunts waited 3 s for them, and then probed 200 segments.
+
+| Option | Bytes into a keeper | Calls a hunt | Verdict |
+|---|---|--:|---|
+| Twelve keepers | A third as many | 12 | Not built. Hunts still wait for reads, and the same loop comes at three times the load |
+| The writer sends its filter to the keeper | A third as many | 4 | Not built. Traffic between zones would cost about $460 a month for 11 PB, by calculation |
+| **The writer keeps it** | None | One for each recent writer | Built. The filter is made from memory during the upload, so it is ready before the commit |
+
+The first table had dismissed this, because every hunt asks every node. But since then a late node costs a hunt about 100 ms once, and then its segments have stand-ins.
+
+A hunt must know the writer. A field in the catalog would have changed a stored shape, and asking every node what it holds would have needed a second round for the rest. So the writer puts 16 bits of its address's hash into the segment's name.
+A wrong hint costs one read. The price is that names of one node and commit have 48 random bits in place of 64: about one chance in 5,000 of a clash in ten years of the large estate, which would damage one segment until it is indexed again.
+Merged segments still go to the four.
+
+| 36 machines at the whole peak, one run each, on different machines | Four keepers | Writers |
+|---|--:|--:|
+| An absent hunt's probes of loose segments: p50, p99 | 222, 477 | 18, 31 |
+| First-time hunts of up to 2,000 lines: p50, p90, s | 3.2, 5.1 | 0.26, 0.85 |
+| The store's reads a second | 112,000 | 60,000 |
+
 ## What is left
 
 110 PB have 70 full routers and about 40 false probes, so a hunt there takes some 150 requests (calculated). That needs routers over routers.

@@ -1,6 +1,6 @@
 # The large estate's peak
 
-These runs were of [the unreleased work](unreleased-work.md), at 74140635, and have not been made again. The script is in that commit's `experiments/twelve-machines`.
+The first runs were of [the unreleased work](unreleased-work.md), at 74140635, whose `experiments/twelve-machines` has their script. Those of [0.5.0](#050) come last.
 
 ## The question for a cluster
 
@@ -10,9 +10,6 @@ for 36 nodes, what a burst of 500 hunts does to the others, or whether 24 machin
 The target is stated for 36 machines of 4 vCPUs, so that is the smallest cluster that answers this.
 
 The first cluster left a second question, since its tunnels and stolen time took three tenths of each machine: does the peak fit if Spoor has four vCPUs to itself, or else in eight?
-
-**The question for 0.5.0.** Since then a hunt's requests are bounded, routers are wide and each gateway has a copy of the year. Twelve machines carried 100 hunts a second on Harborline's index, and three nodes 35,000 segments.
-Neither shows whether one leader orders 350 notified files a second in 2,000 sources for 36 nodes while those hunts run, or whether 24 machines carry it without a zone. That again takes all 36.
 
 ## Method
 
@@ -64,3 +61,46 @@ At half the peak, with the first change alone, the leader's zone was replaced in
 
 Three nodes with 20,000 sources, on one shared core, dropped a member nine times in 70 s and started 53,000 discoverers. Nothing bounds how many listings and reports a node starts at once, so heartbeats probably queue behind them.
 Adding a source still grows, from 8 ms of the cluster's CPU at first to 39 at 20,000. A quarter of the profile is the leader walking all registers of a kind to see whether one shares a new blob. Neither is mended.
+
+## 0.5.0
+
+**The question.** Since those runs a hunt's requests are bounded, routers are wide and each gateway has a copy of the year. Twelve machines carried 100 hunts a second on Harborline's index, and three nodes 35,000 segments.
+Neither shows whether one leader orders 350 notified files a second in 2,000 sources for 36 nodes while those hunts run, or whether 24 machines carry it without a zone. That again takes all 36.
+
+The load was the same, on 46,400 segments under 9 routers. Each of 36 machines gave Spoor four vCPUs, and the store's gateway four more, with a copy of the year. Fresh objects and the catalog lay on 24 other machines, behind tunnels.
+Builds had no link-time optimisation. The first three rows are of one cluster and the rest of another, where some processors lacked AVX-512. Each row is one run of 64 s, or of 40 s for a part alone.
+
+| First-time hunts: p50, p99, s | Up to 2,000 lines | More | Analysts, up to 2,000 | Alerts | Requests if absent | Store late, ms |
+|---|--:|--:|--:|--:|--:|--:|
+| Target for the p99; twice that without a zone | 1 | 3 | 1 | 5 | 40, 100 | 5 |
+| 7098a68c, hunts and scans alone | 0.20, 0.76 | 0.77, 1.5 | 0.18, 0.71 | | 12, 23 | 2 |
+| Files alone | | | | 1.9, 5.5 | | |
+| The whole peak | 3.2, 8.6 | 3.6, 9.3 | 2.9, 8.1 | 6.6, 48 | 312, 929 | 47 |
+| [Writers keep their filters](fresh-segments.md#the-writer-keeps-the-filter) | 0.26, 6.8 | 0.97, 4.9 | 0.23, 6.6 | The landers gave up | 33, 92 | 3 |
+| **And reads of the head are bounded** | **0.24, 1.2** | **1.1, 4.1** | **0.21, 0.71** | **11, 48** | **34, 57** | 3 |
+| The same, during 20 s without the leader's zone | 0.33, 3.2 | 1.1, 3.5 | | 21, 75 | | 16 |
+| The same on six vCPUs, which left the gateway two | 0.28, 1.8 | 1.2, 4.8 | 0.24, 1.4 | 3.1, 9.2 | 40, 72 | 21 |
+
+No answer was wrong or partial. Of 8,400 hunts, 25 failed in the run whose catalog stalled, and one on a node that was cut off. No alert was missing in the runs whose landers finished. The landers reached 85 to 96% of 350 files a second.
+
+**Each half passed alone, and together they collapsed,** twice over. Neither cause could show on twelve machines.
+
+1. The four keepers could not read the keys of 3.5 GB a second. Hunts waited their 3 s and then probed 200 segments each, which swamped the store.
+2. With that mended, the run was sound for a minute, and then the catalog stalled for three. The head holds the last commits, which is 125 kB at this rate. Every node reads it whole to confirm a snapshot, up to eight times at once,
+   and a slow read is hedged twice. Once its machine's link was full, commits took longer, so each held more and the head grew: one node's reads of the catalog averaged 450 kB. A read that takes over a second also stops counting towards the eight.
+
+| For the head | Verdict |
+|---|---|
+| Ask only for its ETag, and wait for the leader's copy | Not built. A hunt would then depend on the leader, or take a second round trip whenever the head has moved, which is always at this rate |
+| Read only its first bytes | Not built. It needs another layout of the one object that every release must read |
+| **Count a read once for each 32 kB of the head** | Built. At 125 kB a node has two reads under way, and from 256 kB one. Callers already share the next read, so they wait at most one more round trip |
+
+S3 would serve one object far faster than one tunnel does, so the stall may never have come there. The loop is real all the same. The three runs after the change had no stall, which is little evidence for a fault that came once.
+
+### What is missed, and why
+
+- **Indexing does not fit beside the hunts.** The cores were 98% busy: indexing had 61% of that, hunts 15%, the runtime 12% and merges 6%. So files queued, and alerts waited 5 s for a lease at the median.
+  Six vCPUs ended the queue. That run's hunts measured the starved gateway. The estate needs about half as many cores again as its target allows, or an indexer that is that much faster.
+- **Large hunts wait for slots in a burst,** 38% of their time. A burst of 500 holds about five of them and twenty of 1,000 lines, which is 35 CPU-seconds on cores that have none to spare. Outside bursts the p99 of smaller hunts was 0.7 to 0.8 s.
+- **A lost zone costs small hunts up to 3 s.** That is the limit on waiting for a keeper, which we take for the cause, since the keepers' links were full again with the filters of a third of the segments. It was not traced.
+- **Sweeps starve,** at 87 s against 16 with no files landing.

@@ -74,6 +74,29 @@ Three runs of 2,040 hunts had a **p50 of 0.22, 0.26 and 0.25 s, and a p99 of 0.7
 
 At the median, hunts of up to 1,000 lines are within twice the limit, and the largest take 2.3 to 2.7 times it. The p99 is 2.2 to 4.4 times its limit.
 
+## The large estate
+
+[36 machines at their whole peak](large-estate.md#050), once writers kept their filters and reads of the head were bounded. This is one run's program, with 80 hunts a second and bursts of 500. The limits are the same, since they do not depend on the estate's size.
+
+| Lines found | 0 | 20 | 1,000 | 10,000 |
+|---|--:|--:|--:|--:|
+| Hunts | 2,857 | 2,523 | 276 | 91 |
+| **The client's wait; its p99** | **173; 807** | **292; 934** | **640; 2,976** | **1,273; 3,697** |
+| The limit | 106 | 193 | 254 | 281 |
+| Routers answered | 93; 316 | 99; 328 | 143 | 193 |
+| Pages and rows read: half of the machines, 90%, the last | 136; 566 | 227; 683 | 331, 422, 553 | 670, 849, 1,098 |
+| Logs read and matched: the same | | 277; 771 | 394, 471, 617 | 788, 1,042, 1,174 |
+| Slices' time up to the 90%: computing | 7% | 9% | 15% | 17% |
+| Waiting for a core | 14% | 17% | 23% | 21% |
+| Waiting for the store | 39% | 50% | 29% | 14% |
+| Sending, or waiting for the snapshot | 40% | 23% | 7% | 6% |
+| Waiting for slots or a hedge; on disk | 0% | 1% | 25% | 41% |
+| Why the last slice was last: the store | | | 32% | 8% |
+| Waiting for a core, or more computing | | | 14% | 18% |
+| A stall, slots or a late start | | | 53% | 73% |
+
+Here the machines are busy, with 2% of their cores idle, so only less work or more cores would help.
+
 ## What stands in the way
 
 - **The p99 is no longer the largest hunts alone.** In the second and third run it is that of small hunts, whose first step, a read of each router and of the catalog's head, has a p90 of about 270 ms against 120.
