@@ -119,8 +119,11 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [slow-nodes](slow-nodes.md), [giving-way](giving-way.md) | Pings and slow links; scans that wait for large hunts |
 | [slots-between-hunts](slots-between-hunts.md) | Why the p99 was hunts that waited for a larger one |
 | [where-time-goes](where-time-goes.md), [priorities](priorities.md) | A hunt's phases on twelve machines, beside the limit; who gets a core |
+| [large-hunts](large-hunts.md) | Indexing gives way, the last reads go twice, and why no work is stolen |
+| [page-total](page-total.md) | Why the page's total comes with its lines, and what that costs |
 | [programs](programs.md) | One JSON document, detached searches and MCP |
 | [computed-fields](computed-fields.md), [pivots](pivots.md) | `parse` and `eval`; subsearches that are bound before planning |
+| [neighbouring-lines](neighbouring-lines.md) | Where `delta` runs, and why `stdev` keeps exact sums |
 | [repeated-hunts](repeated-hunts.md) | Remembering hunts without giving a stale answer |
 | [access](access.md) | One port, the audit log, and what is safe by default |
 | [audit-order](audit-order.md) | Storing an audit record before its search or change |
@@ -141,6 +144,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [counting-every-window](counting-every-window.md) | Windows larger than the memory, lines from before a rule, and equal lines of a removed source |
 | [counting-through-saves](counting-through-saves.md) | Backlogs, counts and mutes when the rules change |
 | [counting-in-shards](counting-in-shards.md) | Dividing counting, storing changes, and not reading pages |
+| [finding-spilled-groups](finding-spilled-groups.md) | An index of counting's pages, with no new format |
 | [alert-delivery](alert-delivery.md) | Delivery when one rule matches a million lines |
 | [throttled-delivery](throttled-delivery.md) | Learning a receiver's limit |
 | [unreadable-alerts](unreadable-alerts.md) | Giving up no batch of alerts |
@@ -149,6 +153,8 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [alerts-at-the-peak](alerts-at-the-peak.md), [large-estate](large-estate.md) | Dispatch, stripes, zones and slow links; an earlier build on 36 machines |
 | [alert-ids](alert-ids.md) | Finding an alert by its ID |
 | [watched-lists](watched-lists.md) | One alert for each line and indicator, between indexing and hunts; 5 million entries |
+| [scheduled-rules](scheduled-rules.md) | One verdict for each period, and what a partial answer raises |
+| [slowest-alerts](slowest-alerts.md) | Late files, a network that is slow for all, and slow nodes |
 | [landing-under-faults](landing-under-faults.md) | Where an alert's time goes under each fault, and after an outage |
 
 | Checking and measuring | |
@@ -161,6 +167,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [stalls-in-the-check](stalls-in-the-check.md) | Which waits were the product's, and which the check's |
 | [ci-time](ci-time.md) | All tests in one pool |
 | [unreleased-work](unreleased-work.md) | Features and speed work that are in history and not in the tree |
+| [shelved-tests](shelved-tests.md) | What became of each test of the unreleased work |
 | [passing-failures](passing-failures.md) | Telling a failure that passes from a loss |
 | [fate-of-waiting-files](fate-of-waiting-files.md) | Whether a file that went unread is lost |
 | [second-reading-of-format-6](second-reading-of-format-6.md) | Whether the tests and judges that changed after 0.4.0 are as strict |

@@ -102,5 +102,5 @@ S3 would serve one object far faster than one tunnel does, so the stall may neve
 - **Indexing does not fit beside the hunts.** The cores were 98% busy: indexing had 61% of that, hunts 15%, the runtime 12% and merges 6%. So files queued, and alerts waited 5 s for a lease at the median.
   Six vCPUs ended the queue. That run's hunts measured the starved gateway. The estate needs about half as many cores again as its target allows, or an indexer that is that much faster.
 - **Large hunts wait for slots in a burst,** 38% of their time. A burst of 500 holds about five of them and twenty of 1,000 lines, which is 35 CPU-seconds on cores that have none to spare. Outside bursts the p99 of smaller hunts was 0.7 to 0.8 s.
-- **A lost zone costs small hunts up to 3 s.** That is the limit on waiting for a keeper, which we take for the cause, since the keepers' links were full again with the filters of a third of the segments. It was not traced.
+- **A lost zone costs small hunts up to 3 s.** That is the limit on waiting for a keeper. By the times at which those hunts ended, a few filters hung on their stand-ins. We first took it for full links again. It is not mended.
 - **Sweeps starve,** at 87 s against 16 with no files landing.
