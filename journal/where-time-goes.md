@@ -107,3 +107,8 @@ Here the machines are busy, with 2% of their cores idle, so only less work or mo
 - **Each step waits for its slowest read.** Hunts of 1,000 lines wait for the store for 73% of their time, and [better hedges](priorities.md#hedges-are-not-what-is-left) would save about 45 ms.
 
 [The tail of large hunts](large-hunts.md) has what was done about the last three.
+
+## The question for the release
+
+Large hunts now get cores from indexing and send their last reads twice, writers keep their filters, and slow nodes get files last. Only simulation has judged most of that, and five nodes on one machine have no uneven machines or links.
+Whether the p99 of hunts and of alerts has fallen at Harborline's whole peak takes the twelve machines again.
